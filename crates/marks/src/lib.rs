@@ -1,0 +1,56 @@
+//! Two hooks for tests. Without the `sim` feature both compile to nothing.
+//!
+//! - [`mark`] records that a rare branch ran, so that a test can prove that it reached it.
+//! - [`rule`] guards a safety rule. A test removes the rule and demands that a promise then breaks,
+//!   which shows that the test would notice its loss.
+//!
+//! Both are per thread, because one simulation runs on one thread.
+
+/// Records that the named rare branch ran.
+#[inline(always)]
+pub fn mark(_name: &'static str) {
+    #[cfg(feature = "sim")]
+    sim::REACHED.with_borrow_mut(|reached| reached.insert(_name));
+}
+
+/// Whether the named safety rule is in force: always, unless a test has removed it.
+#[inline(always)]
+#[must_use]
+pub fn rule(_name: &'static str) -> bool {
+    #[cfg(feature = "sim")]
+    if sim::REMOVED.get() == Some(_name) {
+        return false;
+    }
+    true
+}
+
+#[cfg(feature = "sim")]
+pub use sim::{take_marks, without_rule};
+
+#[cfg(feature = "sim")]
+mod sim {
+    use std::cell::{Cell, RefCell};
+    use std::collections::BTreeSet;
+
+    thread_local! {
+        pub static REACHED: RefCell<BTreeSet<&'static str>> = const { RefCell::new(BTreeSet::new()) };
+        pub static REMOVED: Cell<Option<&'static str>> = const { Cell::new(None) };
+    }
+
+    /// The marks that this thread has reached since the last call.
+    pub fn take_marks() -> BTreeSet<&'static str> {
+        REACHED.take()
+    }
+
+    /// Runs `test` with one rule removed.
+    pub fn without_rule<T>(name: &'static str, test: impl FnOnce() -> T) -> T {
+        struct Restore(Option<&'static str>);
+        impl Drop for Restore {
+            fn drop(&mut self) {
+                REMOVED.set(self.0);
+            }
+        }
+        let _restore = Restore(REMOVED.replace(Some(name)));
+        test()
+    }
+}
