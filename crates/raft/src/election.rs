@@ -1,0 +1,311 @@
+//! Finding a leader: pre-votes, votes, and the waits that keep campaigns apart.
+//!
+//! A member that has a leader denies pre-votes, so one member's bad link never deposes it. When a leader fails,
+//! its followers campaign in turn, and each gives way to one that asked first.
+
+use std::time::Duration;
+
+use keelway_marks::{mark, rule};
+
+use crate::replica::Role;
+use crate::timing::backoff;
+use crate::{Ballot, Index, Member, Message, Raft, Standing, StartId, Term};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Phase {
+    Waiting,
+    /// Would campaign, but the host has not checked the whole tail.
+    Checking,
+    PreVoting,
+    /// Has voted for itself, and asks the others once that is durable.
+    Flushing,
+    Voting,
+}
+
+/// The state of a replica that has no leader.
+#[derive(Clone, Debug)]
+pub(crate) struct Seeker<M> {
+    phase: Phase,
+    /// `None` if there is nobody to ask.
+    pub retry_at: Option<Duration>,
+    tries: u8,
+    /// The other members' grants in this phase.
+    grants: Vec<(M, Standing)>,
+    /// The voters that have not answered since the last pre-vote began.
+    unheard: Vec<M>,
+    /// The voters that let a whole pre-vote pass, and have not answered since.
+    pub silent: Vec<M>,
+}
+
+impl<M> Default for Seeker<M> {
+    fn default() -> Self {
+        Self {
+            phase: Phase::Waiting,
+            retry_at: None,
+            tries: 0,
+            grants: vec![],
+            unheard: vec![],
+            silent: vec![],
+        }
+    }
+}
+
+impl<M: Member> Raft<M> {
+    /// The host distrusts the leader. Forgets it, and campaigns as soon as this member's turn comes.
+    pub fn suspect(&mut self, now: Duration) {
+        let Role::Follower(follower) = &mut self.role else { return };
+        let (leader, denied) = (follower.leader, follower.denied.take());
+        // Turns start after the failed leader, so that its committees do not all fall to one node.
+        let voters: Vec<M> = self.config().all_voters().collect();
+        let after_leader = voters.iter().position(|voter| *voter == leader).map_or(0, |at| at + 1);
+        let mut turns = voters.iter().cycle().skip(after_leader).take(voters.len());
+        let turn = turns.position(|voter| *voter == self.me).unwrap_or(voters.len());
+        self.await_leader(now);
+        self.retry_by(now + self.timing.stagger() * turn as u32);
+        if let Some(denied) = denied.filter(|denied| now < denied.at + self.timing.election) {
+            mark("raft.pre_vote_reconsidered");
+            self.on_pre_vote(now, denied.from, denied.ballot);
+        }
+        self.tick_seeker(now);
+    }
+
+    /// Campaigns at once, unless there is a leader. In term 0 there is none to disturb, so it skips the pre-vote.
+    pub fn campaign(&mut self, now: Duration) {
+        match self.phase() {
+            Some(Phase::Waiting) if self.vote.term == 0 && self.may_campaign() => self.stand(now),
+            Some(Phase::Waiting | Phase::PreVoting) => self.pre_vote(now),
+            _ => {}
+        }
+    }
+
+    /// The host has verified the entries up to `index`. A lower index than before is ignored.
+    pub fn checked(&mut self, now: Duration, index: Index) {
+        self.checked = self.checked.max(index.min(self.log.last_index()));
+        if self.phase() == Some(Phase::Checking) && self.may_campaign() {
+            self.pre_vote(now);
+        }
+    }
+
+    fn phase(&self) -> Option<Phase> {
+        if let Role::Seeker(seeker) = &self.role { Some(seeker.phase) } else { None }
+    }
+
+    /// Drops any leader or campaign, and waits a random time before the next.
+    pub(crate) fn await_leader(&mut self, now: Duration) {
+        self.enter_phase(now, Phase::Waiting);
+    }
+
+    fn enter_phase(&mut self, now: Duration, phase: Phase) {
+        if self.phase().is_none() {
+            self.role = Role::Seeker(Box::default());
+        }
+        let Role::Seeker(seeker) = &mut self.role else { return };
+        let wait = self.jitter.spread(backoff(self.timing.election, seeker.tries.saturating_sub(1)));
+        seeker.retry_at = (!self.log.config().voters.is_empty()).then_some(now + wait);
+        seeker.phase = phase;
+        seeker.grants.clear();
+    }
+
+    fn retry_by(&mut self, at: Duration) {
+        if let Role::Seeker(seeker) = &mut self.role {
+            seeker.retry_at = seeker.retry_at.map(|planned| planned.min(at));
+        }
+    }
+
+    /// Something has changed that may let a campaign succeed, so the backoff is cut short.
+    pub(crate) fn retry_soon(&mut self, now: Duration) {
+        let wait = self.jitter.spread(self.timing.election);
+        self.retry_by(now + wait);
+    }
+
+    pub(crate) fn tick_seeker(&mut self, now: Duration) {
+        if let Role::Seeker(seeker) = &mut self.role
+            && seeker.retry_at.is_some_and(|at| at <= now)
+        {
+            seeker.tries = seeker.tries.saturating_add(1);
+            seeker.silent = seeker.unheard.clone();
+            self.pre_vote(now);
+        }
+    }
+
+    fn may_campaign(&self) -> bool {
+        !self.is_removed() && (self.checked == self.log.last_index() || !rule("raft.check_before_campaign"))
+    }
+
+    fn ballot(&self, term: Term) -> Ballot {
+        Ballot { term, start: self.start, last_term: self.log.last_term(), last_index: self.log.last_index() }
+    }
+
+    fn next_term(&self) -> Term {
+        self.vote.term.saturating_add(1)
+    }
+
+    fn other_voters(&self) -> Vec<M> {
+        self.config().all_voters().filter(|voter| *voter != self.me).collect()
+    }
+
+    fn tell_voters(&mut self, message: &Message<M>) {
+        for voter in self.other_voters() {
+            self.send(voter, message.clone());
+        }
+    }
+
+    fn pre_vote(&mut self, now: Duration) {
+        if !self.may_campaign() {
+            self.enter_phase(now, if self.is_removed() { Phase::Waiting } else { Phase::Checking });
+            return self.tell_voters(&Message::Seek);
+        }
+        self.enter_phase(now, Phase::PreVoting);
+        let voters = self.other_voters();
+        if let Role::Seeker(seeker) = &mut self.role {
+            seeker.unheard = voters;
+        }
+        self.tell_voters(&Message::PreVote(self.ballot(self.next_term())));
+        self.count_votes(now);
+    }
+
+    /// Starts a real election.
+    pub(crate) fn stand(&mut self, now: Duration) {
+        if self.may_campaign() && self.next_term() > self.vote.term {
+            self.enter_term_voting(now, self.next_term(), Some((self.me, self.start)));
+            self.enter_phase(now, Phase::Flushing);
+            self.count_votes(now);
+        }
+    }
+
+    /// Moves a campaign on, as far as its flushes and grants allow.
+    pub(crate) fn count_votes(&mut self, now: Duration) {
+        if self.phase() == Some(Phase::Flushing)
+            && (self.tickets.vote_is_durable() || !rule("raft.flush_before_leading"))
+        {
+            self.enter_phase(now, Phase::Voting);
+            self.tell_voters(&Message::Vote(self.ballot(self.vote.term)));
+        }
+        let Role::Seeker(seeker) = &self.role else { return };
+        if !matches!(seeker.phase, Phase::PreVoting | Phase::Voting) {
+            return;
+        }
+        let grants = [&seeker.grants[..], &[(self.me, self.standing())]].concat();
+        let won = self.config().has_quorum(|voter| match grants.iter().find(|(from, _)| *from == voter) {
+            Some((_, standing)) => (true, self.believes(voter, *standing)),
+            None => (false, false),
+        });
+        match seeker.phase {
+            Phase::PreVoting if won => self.stand(now),
+            Phase::Voting if won => self.lead(now, &grants),
+            _ => {}
+        }
+    }
+
+    /// The end of the log, as a voter compares it. Unchecked entries count: they may have been acknowledged.
+    fn log_end(&self) -> (Term, Index) {
+        let last = if rule("raft.vote_counts_unchecked_tail") { self.log.last_index() } else { self.checked };
+        (self.log.term(last).unwrap_or(0), last)
+    }
+
+    /// `from` says that it has no leader.
+    pub(crate) fn on_leaderless(&mut self, now: Duration, from: M) {
+        match &mut self.role {
+            Role::Leader(leader) => leader.probe(from),
+            Role::Follower(follower) if follower.leader == from && rule("raft.former_leader_says_so") => {
+                mark("raft.leader_is_leaderless");
+                self.suspect(now);
+            }
+            _ => {}
+        }
+    }
+
+    pub(crate) fn on_pre_vote(&mut self, now: Duration, from: M, ballot: Ballot) {
+        self.on_leaderless(now, from);
+        if ballot.term <= self.vote.term {
+            self.send(from, Message::Stale { term: self.vote.term });
+        }
+        let (theirs, ours) = ((ballot.last_term, ballot.last_index), self.log_end());
+        let worthy = ballot.term > self.vote.term && theirs >= ours;
+        let granted = worthy && self.leader().is_none();
+        self.send(from, Message::PreVoteAnswer { term: ballot.term, granted, standing: self.standing() });
+        if !self.config().is_member(from) {
+            return;
+        }
+        match (self.phase(), &mut self.role) {
+            (_, Role::Follower(follower)) if worthy => follower.remember_denied(now, from, ballot),
+            // Of two that ask at once, the longer log goes on, or else the lower name.
+            (Some(Phase::PreVoting), _) if granted && (theirs > ours || from < self.me) => {
+                self.await_leader(now)
+            }
+            // It may have just come back, and missed the question.
+            (Some(Phase::PreVoting), _) if theirs < ours => {
+                self.send(from, Message::PreVote(self.ballot(self.next_term())));
+            }
+            (Some(Phase::Waiting), Role::Seeker(seeker)) if granted => {
+                seeker.retry_at = seeker.retry_at.map(|at| at.max(now + self.timing.election));
+            }
+            _ => {}
+        }
+    }
+
+    pub(crate) fn on_pre_vote_answer(&mut self, now: Duration, from: M, term: Term, grant: Option<Standing>) {
+        if let Role::Seeker(seeker) = &mut self.role {
+            seeker.unheard.retain(|voter| *voter != from);
+            seeker.silent.retain(|voter| *voter != from);
+        }
+        if let Some(standing) = grant.filter(|_| term == self.next_term()) {
+            self.record_grant(now, Phase::PreVoting, from, standing);
+        }
+    }
+
+    pub(crate) fn on_vote(&mut self, now: Duration, from: M, ballot: Ballot) {
+        if ballot.term < self.vote.term {
+            return self.send(from, Message::Stale { term: self.vote.term });
+        }
+        let up_to_date = (ballot.last_term, ballot.last_index) >= self.log_end();
+        // A stranger may be a newcomer that this log does not show yet. It is heard only if it can be of use.
+        if !self.config().is_member(from) && (self.leader().is_some() || !up_to_date) {
+            return mark("raft.stranger_vote_ignored");
+        }
+        let free = ballot.term > self.vote.term
+            || match self.vote.voted_for {
+                None => self.leader().is_none(),
+                Some((member, start)) => {
+                    member == from && (start == ballot.start || !rule("raft.vote_names_start"))
+                }
+            };
+        if free && up_to_date {
+            self.enter_term_voting(now, ballot.term, Some((from, ballot.start)));
+            self.owes_vote = true;
+        } else if ballot.term > self.vote.term {
+            self.enter_term(now, ballot.term);
+        }
+    }
+
+    /// Sends a granted vote once it is durable.
+    pub(crate) fn answer_vote(&mut self) {
+        if let Some((member, candidate)) = self.vote.voted_for
+            && self.owes_vote
+            && (self.tickets.vote_is_durable() || !rule("raft.flush_before_vote"))
+        {
+            self.owes_vote = false;
+            self.send(
+                member,
+                Message::VoteGranted { term: self.vote.term, candidate, standing: self.standing() },
+            );
+        }
+    }
+
+    pub(crate) fn on_vote_granted(&mut self, now: Duration, from: M, candidate: StartId, standing: Standing) {
+        if candidate == self.start || !rule("raft.vote_names_start") {
+            self.record_grant(now, Phase::Voting, from, standing);
+        }
+    }
+
+    fn record_grant(&mut self, now: Duration, phase: Phase, from: M, standing: Standing) {
+        if let Role::Seeker(seeker) = &mut self.role
+            && seeker.phase == phase
+            && self.log.config().is_voter(from)
+        {
+            seeker.grants.retain(|(voter, _)| *voter != from);
+            seeker.grants.push((from, standing));
+            self.count_votes(now);
+        }
+    }
+}

@@ -1,0 +1,185 @@
+//! Following a leader: taking its entries, and answering once they are flushed and checked.
+//!
+//! A follower has no deadline. It answers when it has more to acknowledge, or when an append brought nothing new.
+
+use std::time::Duration;
+
+use keelway_marks::{mark, rule};
+
+use crate::replica::Role;
+use crate::{Ballot, Effect, Entry, Index, MAX_IN_FLIGHT_BYTES, Member, Message, Raft, Term};
+
+/// A follower takes no more while this much waits to be flushed or checked. An honest leader stops well before.
+const MAX_BACKLOG_BYTES: u64 = 4 * MAX_IN_FLIGHT_BYTES;
+
+/// A pre-vote that was denied only because there was a leader.
+#[derive(Clone, Debug)]
+pub(crate) struct Denied<M> {
+    pub at: Duration,
+    pub from: M,
+    pub ballot: Ballot,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Owed {
+    Nothing,
+    Ack,
+    Miss { prev_index: Index, prev_term: Term },
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Follower<M> {
+    pub leader: M,
+    pub denied: Option<Box<Denied<M>>>,
+    owed: Owed,
+    acked_sent: Index,
+}
+
+impl<M> Follower<M> {
+    pub fn remember_denied(&mut self, at: Duration, from: M, ballot: Ballot) {
+        self.denied = Some(Box::new(Denied { at, from, ballot }));
+    }
+}
+
+impl<M: Member> Raft<M> {
+    /// Adopts `leader` and its term, as for a catch-up offer. Returns false if the claim is stale or not believed.
+    pub fn follow(&mut self, now: Duration, leader: M, term: Term) -> bool {
+        if !self.is_plausible(leader, term) {
+            return false;
+        }
+        if term < self.vote.term {
+            self.send(leader, Message::Stale { term: self.vote.term });
+            return false;
+        }
+        match self.leader() {
+            Some(known) if term == self.vote.term => return known == leader,
+            // It may lead a configuration that this log does not show yet. If so, ours has lost its quorum.
+            Some(known)
+                if known != leader && !self.config().is_member(leader) && rule("raft.strangers_wait") =>
+            {
+                mark("raft.stranger_claims_to_lead");
+                if known == self.me {
+                    self.verify_quorum(now);
+                } else {
+                    self.send(known, Message::Doubt { term: self.vote.term });
+                }
+                return false;
+            }
+            _ if term > self.vote.term => self.enter_term(now, term),
+            _ if now < self.shun_until => return false,
+            _ => {}
+        }
+        self.role = Role::Follower(Follower { leader, denied: None, owed: Owed::Nothing, acked_sent: 0 });
+        true
+    }
+
+    /// The entry at `index` failed the host's check. Cuts it and all after it, and distrusts the leader.
+    pub fn reject(&mut self, now: Duration, index: Index) {
+        if self.log.entry(index).is_none() {
+            return;
+        }
+        mark("raft.entry_rejected");
+        self.resign(now);
+        self.cut(index);
+        if self.vote.lifted.take_if(|(_, at)| *at >= index).is_some() {
+            self.save_vote();
+        }
+        self.effects.push(Effect::SaveCut { from: index, ticket: self.tickets.issue() });
+        self.shun_until = now + self.timing.resend;
+        if self.leader().is_some() { self.suspect(now) } else { self.await_leader(now) }
+    }
+
+    /// The host has proof, such as a certificate, that the entry at `index` with `term` is committed.
+    /// It is ignored unless this replica holds that entry.
+    pub fn learn_commit(&mut self, index: Index, term: Term) {
+        if !self.is_leader() && self.log.term(index) == Some(term) {
+            self.commit_through(index);
+        }
+    }
+
+    fn owe(&mut self, owed: Owed) {
+        if let Role::Follower(follower) = &mut self.role {
+            follower.owed = owed;
+        }
+    }
+
+    pub(crate) fn owe_ack(&mut self) {
+        self.owe(Owed::Ack);
+    }
+
+    pub(crate) fn on_append(
+        &mut self,
+        (prev_index, prev_term): (Index, Term),
+        entries: Vec<Entry<M>>,
+        commit: Index,
+        held_by_all: Index,
+    ) {
+        let terms = entries.iter().map(|entry| entry.term);
+        if ![prev_term].into_iter().chain(terms).chain([self.vote.term]).is_sorted()
+            || !entries.iter().filter_map(|entry| entry.config.as_ref()).all(|config| config.is_well_formed())
+        {
+            return mark("raft.malformed_append");
+        }
+        let (base, last_before) = (self.log.base_index(), self.log.last_index());
+        // What is before the base is committed, so every later leader has the same. An empty replica matches nothing.
+        if prev_index >= base && self.log.term(prev_index) != Some(prev_term) || prev_index == 0 && base == 0
+        {
+            return self.owe(Owed::Miss { prev_index, prev_term });
+        }
+        let mut held = prev_index;
+        for entry in entries {
+            let index = held + 1;
+            if index > base && self.log.term(index) != Some(entry.term) && !self.take_entry(index, entry) {
+                break;
+            }
+            held = index;
+        }
+        let news = held > self.matched && held > last_before;
+        self.matched = self.matched.max(held).max(base);
+        self.commit_through(commit.min(self.matched));
+        self.held_by_all = held_by_all;
+        if !news {
+            self.owe_ack();
+        }
+    }
+
+    /// Puts `entry` at `index`, over any other that is there.
+    fn take_entry(&mut self, index: Index, entry: Entry<M>) -> bool {
+        if index <= self.commit || self.log.term(index - 1).is_none_or(|before| before > entry.term) {
+            mark("raft.append_contradicts_commit");
+            return false;
+        }
+        if self.log.bytes_between(self.flushed.min(self.checked), index - 1) > MAX_BACKLOG_BYTES {
+            mark("raft.backlog_full");
+            return false;
+        }
+        if index <= self.log.last_index() {
+            mark("raft.tail_replaced");
+            self.cut(index);
+        }
+        self.push(entry);
+        true
+    }
+
+    pub(crate) fn answer_leader(&mut self) {
+        let (term, standing, acked) = (self.vote.term, self.standing(), self.acked());
+        let Role::Follower(follower) = &mut self.role else { return };
+        let message = match follower.owed {
+            Owed::Miss { prev_index, prev_term } => {
+                let hint = self.log.last_at_most(prev_index.saturating_sub(1), prev_term);
+                let hint_index = hint.unwrap_or(self.log.base_index());
+                let hint_term = self.log.term(hint_index).unwrap_or(0);
+                Message::Miss { term, standing, prev_index, hint_index, hint_term }
+            }
+            Owed::Nothing if acked <= follower.acked_sent => return,
+            _ if !self.tickets.vote_is_durable() => return,
+            _ => {
+                follower.acked_sent = acked;
+                Message::Ack { term, standing, held: self.matched, acked, commit: self.commit }
+            }
+        };
+        follower.owed = Owed::Nothing;
+        let leader = follower.leader;
+        self.send(leader, message);
+    }
+}

@@ -1,0 +1,252 @@
+//! Leading: appending, counting answers, committing, and stepping down.
+//!
+//! A leader sends entries before its own flush, and counts itself only after. It commits only entries of its own
+//! term by counting, and has a deadline only while something is outstanding.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use keelway_marks::{mark, rule};
+
+use crate::membership::Transfer;
+use crate::peer::Peer;
+use crate::replica::Role;
+use crate::{Config, Effect, Entry, Index, Member, Message, Progress, Raft, Standing, Term};
+
+#[derive(Clone, Debug)]
+pub(crate) struct Leader<M> {
+    /// The other members of the configuration at the tip.
+    pub peers: Vec<Peer<M>>,
+    pub transfer: Option<Transfer<M>>,
+    since: Duration,
+    /// It steps down then, unless it has committed something more.
+    commit_by: Option<Duration>,
+    /// It steps down then, unless a quorum has answered.
+    verify_by: Option<Duration>,
+}
+
+impl<M: Member> Leader<M> {
+    pub fn deadline(&self) -> Option<Duration> {
+        let own = [self.commit_by, self.verify_by, self.transfer.as_ref().map(|transfer| transfer.until)];
+        self.peers.iter().map(Peer::deadline).chain(own).flatten().min()
+    }
+
+    pub fn peer(&self, member: M) -> Option<&Peer<M>> {
+        self.peers.iter().find(|peer| peer.member == member)
+    }
+
+    fn peer_mut(&mut self, member: M) -> Option<&mut Peer<M>> {
+        self.peers.iter_mut().find(|peer| peer.member == member)
+    }
+
+    pub fn probe(&mut self, member: M) {
+        if let Some(peer) = self.peer_mut(member) {
+            peer.probe();
+        }
+    }
+}
+
+impl<M: Member> Raft<M> {
+    /// Appends `data`. Returns `None` unless this replica leads and is not handing over.
+    pub fn propose(&mut self, now: Duration, data: Bytes) -> Option<Index> {
+        self.can_propose().then(|| self.append(now, None, data))
+    }
+
+    /// Whether [`propose`](Self::propose) would append.
+    pub fn can_propose(&self) -> bool {
+        matches!(&self.role, Role::Leader(leader) if leader.transfer.is_none())
+    }
+
+    /// Steps down, if leading, and tells the followers.
+    pub fn resign(&mut self, now: Duration) {
+        let Role::Leader(leader) = &self.role else { return };
+        if rule("raft.former_leader_says_so") {
+            let message = Message::Resign { term: self.vote.term };
+            let notices =
+                leader.peers.iter().map(|peer| Effect::Send { to: peer.member, message: message.clone() });
+            self.effects.extend(notices);
+        }
+        self.await_leader(now);
+    }
+
+    /// What this leader knows of `member`, which may be itself.
+    pub fn progress(&self, member: M) -> Option<Progress> {
+        let Role::Leader(leader) = &self.role else { return None };
+        let (matched, standing, heard_at) = match leader.peer(member) {
+            Some(peer) => (peer.matched, peer.standing, peer.heard_at),
+            None if member == self.me => (self.durable_index(), Some(self.standing()), leader.since),
+            None => return None,
+        };
+        Some(Progress {
+            matched,
+            ungated: standing.is_some_and(|said| self.believes(member, said)),
+            heard_at,
+        })
+    }
+
+    /// Whether this leader counts `member`'s latest answer, or its own state, as ungated.
+    pub fn counts(&self, member: M) -> bool {
+        self.progress(member).is_some_and(|progress| progress.ungated)
+    }
+
+    /// Takes office. The first entry also rejoins the voters that need it.
+    pub(crate) fn lead(&mut self, now: Duration, grants: &[(M, Standing)]) {
+        let leader = Leader { peers: vec![], transfer: None, since: now, commit_by: None, verify_by: None };
+        self.role = Role::Leader(Box::new(leader));
+        let mut config = self.config().clone();
+        for (voter, standing) in grants {
+            if config.is_member(*voter) && config.start_of(*voter) != Some(standing.start) {
+                config.rejoin(*voter, standing.start);
+            }
+        }
+        let changed = config != *self.config();
+        self.append(now, changed.then_some(config), Bytes::new());
+    }
+
+    pub(crate) fn append(&mut self, now: Duration, config: Option<Config<M>>, data: Bytes) -> Index {
+        let new_members = config.is_some() || self.log.last_term() < self.vote.term;
+        let index = self.push(Entry { term: self.vote.term, config: config.map(Box::new), data });
+        (self.checked, self.matched) = (index, index);
+        let Role::Leader(leader) = &mut self.role else { return index };
+        leader.commit_by.get_or_insert(now + self.timing.step_down);
+        if new_members || leader.peers.is_empty() {
+            let config = self.log.config();
+            leader.peers.retain(|peer| config.is_member(peer.member));
+            for member in config.members().filter(|member| *member != self.me) {
+                if leader.peer(member).is_none() {
+                    let sent = if config.is_voter(member) { index - 1 } else { self.commit };
+                    leader.peers.push(Peer::new(now, member, sent));
+                }
+            }
+        }
+        index
+    }
+
+    pub(crate) fn on_ack(
+        &mut self,
+        now: Duration,
+        from: M,
+        standing: Standing,
+        held: Index,
+        acked: Index,
+        commit: Index,
+    ) {
+        if let Role::Leader(leader) = &mut self.role
+            && let Some(peer) = leader.peer_mut(from)
+            && acked <= held
+            && held <= self.log.last_index()
+        {
+            peer.on_ack(now, standing, held, acked, commit);
+            self.advance_commit(now);
+        }
+    }
+
+    pub(crate) fn on_miss(
+        &mut self,
+        now: Duration,
+        from: M,
+        standing: Standing,
+        prev: Index,
+        hint: (Index, Term),
+    ) {
+        if let Role::Leader(leader) = &mut self.role
+            && let Some(peer) = leader.peer_mut(from)
+        {
+            if peer.on_miss(now, standing, prev, hint, &self.log, &self.timing) {
+                mark("raft.catch_up_needed");
+                self.effects.push(Effect::CatchUp { member: from });
+            }
+            self.advance_commit(now);
+        }
+    }
+
+    /// Commits what a quorum holds, and does what waited for that.
+    pub(crate) fn advance_commit(&mut self, now: Duration) {
+        // A commit can lift this leader's own gate, which can commit more.
+        while self.is_leader() {
+            let index = self.config().quorum_index(|voter| {
+                self.progress(voter).map_or((0, false), |progress| (progress.matched, progress.ungated))
+            });
+            let own_term = self.log.term(index) == Some(self.vote.term) || !rule("raft.commit_own_term_only");
+            if index <= self.commit || !own_term {
+                break;
+            }
+            self.commit_through(index);
+            if let Role::Leader(leader) = &mut self.role {
+                leader.commit_by = (index < self.log.last_index()).then_some(now + self.timing.step_down);
+            }
+        }
+        let Role::Leader(leader) = &self.role else { return };
+        self.held_by_all = leader.peers.iter().map(|peer| peer.matched).fold(self.flushed, Index::min);
+        self.append_rejoins(now);
+        self.leave_if_removed(now);
+    }
+
+    /// Rejoins the members that answer under a new start ID, each at most once for each commit.
+    fn append_rejoins(&mut self, now: Duration) {
+        let Role::Leader(leader) = &mut self.role else { return };
+        let mut changed: Option<Config<M>> = None;
+        for peer in &mut leader.peers {
+            if let Some(Standing { start, .. }) = peer.standing
+                && self.log.config().start_of(peer.member) != Some(start)
+                && peer.rejoin_index <= self.commit
+            {
+                changed.get_or_insert_with(|| self.log.config().clone()).rejoin(peer.member, start);
+                peer.rejoin_index = self.log.last_index() + 1;
+            }
+        }
+        if changed.is_some() {
+            mark("raft.rejoin_appended");
+            self.append(now, changed, Bytes::new());
+        }
+    }
+
+    /// Asks every member, and steps down unless a quorum answers in time.
+    pub(crate) fn verify_quorum(&mut self, now: Duration) {
+        if let Role::Leader(leader) = &mut self.role
+            && leader.verify_by.is_none()
+        {
+            leader.verify_by = Some(now + self.timing.step_down);
+            for peer in &mut leader.peers {
+                peer.answered = false;
+                peer.probe();
+            }
+        }
+    }
+
+    pub(crate) fn tick_leader(&mut self, now: Duration) {
+        let Role::Leader(leader) = &mut self.role else { return };
+        leader.peers.iter_mut().for_each(|peer| peer.tick(now));
+        let stuck = leader.commit_by.is_some_and(|at| at <= now);
+        let verify = leader.verify_by.take_if(|at| *at <= now).is_some();
+        let gave_up = leader.transfer.take_if(|transfer| transfer.until <= now).is_some();
+        if stuck || verify && !self.quorum_answered() || gave_up && self.is_removed() {
+            mark("raft.stepped_down");
+            self.resign(now);
+        }
+    }
+
+    fn quorum_answered(&self) -> bool {
+        let Role::Leader(leader) = &self.role else { return false };
+        self.config()
+            .has_quorum(|voter| (leader.peer(voter).is_none_or(|peer| peer.answered), self.counts(voter)))
+    }
+
+    /// Composes the appends that are due, and sets the deadlines for their answers.
+    pub(crate) fn replicate(&mut self, now: Duration) {
+        let Role::Leader(leader) = &mut self.role else { return };
+        let (term, commit, held_by_all) = (self.vote.term, self.commit, self.held_by_all);
+        for peer in &mut leader.peers {
+            let takes_tail =
+                self.log.config().is_voter(peer.member) || !rule("raft.learners_get_committed_only");
+            let limit = if takes_tail { self.log.last_index() } else { commit };
+            while let Some((prev_index, entries)) = peer.next_append(&self.log, limit, commit) {
+                let prev_term = self.log.term(prev_index).unwrap_or(0);
+                let message = Message::Append { term, prev_index, prev_term, entries, commit, held_by_all };
+                self.effects.push(Effect::Send { to: peer.member, message });
+            }
+            peer.plan(now, limit, commit, &self.timing);
+        }
+        self.hand_over_if_ready();
+    }
+}

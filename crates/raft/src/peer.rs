@@ -1,0 +1,217 @@
+//! A leader's view of one other member, and the flow of entries to it.
+//!
+//! Entries are streamed without waiting, up to a limit in bytes. After a miss or a long silence the leader only
+//! probes, until an answer shows where the logs match. So a dead member costs one small message in each backoff.
+
+use std::time::Duration;
+
+use keelway_marks::{mark, rule};
+
+use crate::log::Log;
+use crate::timing::{COMMIT_LULL, backoff};
+use crate::{Entry, Gate, Index, Member, Standing, Term, Timing};
+
+/// The most unacknowledged bytes that a leader sends to one member, plus at most one append.
+pub const MAX_IN_FLIGHT_BYTES: u64 = 16 << 20;
+/// The most bytes in one append, unless its only entry is larger.
+pub const MAX_APPEND_BYTES: u64 = 2 << 20;
+
+/// What a leader knows of a member.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Progress {
+    /// The member has flushed and checked the leader's log up to here.
+    pub matched: Index,
+    /// Its latest answer counts as ungated.
+    pub ungated: bool,
+    /// When it last answered, or else when this leader began to ask.
+    pub heard_at: Duration,
+}
+
+/// The append to send at the next drain, whatever else is sent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Due {
+    Nothing,
+    Empty,
+    WithEntries,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Peer<M> {
+    pub member: M,
+    /// From its latest answer.
+    pub standing: Option<Standing>,
+    pub matched: Index,
+    pub heard_at: Duration,
+    /// The last rejoin that this leader appended for it.
+    pub rejoin_index: Index,
+    pub probing: bool,
+    /// It has answered since the leader last began to verify its quorum.
+    pub answered: bool,
+    /// The next append follows this index.
+    sent: Index,
+    /// What was sent after this index is in flight.
+    settled: Index,
+    commit_sent: Index,
+    commit_known: Index,
+    due: Due,
+    silences: u8,
+    resend_at: Option<Duration>,
+    notice_at: Option<Duration>,
+    next_catch_up_at: Duration,
+}
+
+impl<M: Member> Peer<M> {
+    /// A member that is presumed to hold the log up to `sent`.
+    pub fn new(now: Duration, member: M, sent: Index) -> Self {
+        Self {
+            member,
+            standing: None,
+            matched: 0,
+            heard_at: now,
+            rejoin_index: 0,
+            probing: false,
+            answered: false,
+            sent,
+            settled: sent,
+            commit_sent: 0,
+            commit_known: 0,
+            due: Due::Empty,
+            silences: 0,
+            resend_at: None,
+            notice_at: None,
+            next_catch_up_at: now,
+        }
+    }
+
+    pub fn deadline(&self) -> Option<Duration> {
+        self.resend_at.into_iter().chain(self.notice_at).min()
+    }
+
+    /// Asks where it stands, and goes on asking until it answers.
+    pub fn probe(&mut self) {
+        (self.commit_known, self.silences, self.resend_at) = (0, 0, None);
+        self.ask();
+    }
+
+    fn ask(&mut self) {
+        if self.due == Due::Nothing {
+            self.due = Due::Empty;
+        }
+    }
+
+    pub fn tick(&mut self, now: Duration) {
+        if self.resend_at.take_if(|at| *at <= now).is_some() {
+            self.probing |= self.silences > 0;
+            self.silences = self.silences.saturating_add(1);
+            self.ask();
+        }
+        if self.notice_at.take_if(|at| *at <= now).is_some() {
+            self.ask();
+        }
+    }
+
+    fn heard(&mut self, now: Duration, standing: Standing) {
+        if self.standing.is_some_and(|known| known.start != standing.start) {
+            mark("raft.member_restarted");
+            self.lower_mark(0);
+            self.commit_known = 0;
+        }
+        (self.standing, self.heard_at, self.answered) = (Some(standing), now, true);
+        (self.silences, self.resend_at) = (0, None);
+    }
+
+    fn lower_mark(&mut self, index: Index) {
+        if rule("raft.progress_resets") {
+            self.matched = self.matched.min(index);
+        }
+    }
+
+    pub fn on_ack(&mut self, now: Duration, standing: Standing, held: Index, acked: Index, commit: Index) {
+        self.heard(now, standing);
+        self.lower_mark(acked);
+        self.matched = self.matched.max(acked);
+        self.settled = self.settled.max(acked);
+        self.commit_known = commit;
+        if held >= self.sent {
+            (self.sent, self.probing) = (held, false);
+        }
+    }
+
+    /// Steps back to where the logs may match. Returns whether to ask the host for a catch-up.
+    pub fn on_miss(
+        &mut self,
+        now: Duration,
+        standing: Standing,
+        prev_index: Index,
+        (hint_index, hint_term): (Index, Term),
+        log: &Log<M>,
+        timing: &Timing,
+    ) -> bool {
+        self.heard(now, standing);
+        if self.probing && prev_index != self.sent {
+            return false;
+        }
+        self.lower_mark(hint_index);
+        self.probing = true;
+        let found = log.last_at_most(hint_index, hint_term).filter(|index| *index < prev_index && *index > 0);
+        self.sent = found.unwrap_or(log.base_index());
+        self.settled = self.sent;
+        if found.is_some() {
+            self.due = Due::WithEntries;
+            return false;
+        }
+        let wanted = now >= self.next_catch_up_at;
+        if wanted {
+            self.next_catch_up_at = now + timing.resend;
+        }
+        wanted
+    }
+
+    /// The next append to send, as the index that it follows and its entries, which stop at `limit`.
+    pub fn next_append(
+        &mut self,
+        log: &Log<M>,
+        limit: Index,
+        commit: Index,
+    ) -> Option<(Index, Vec<Entry<M>>)> {
+        if self.probing && self.due == Due::Nothing {
+            return None;
+        }
+        if self.sent < log.base_index() {
+            mark("raft.member_fell_behind_window");
+            (self.sent, self.probing, self.due) = (log.base_index(), true, Due::Empty);
+        }
+        let prev = self.sent;
+        let has_room = log.bytes_between(self.settled, prev) < MAX_IN_FLIGHT_BYTES;
+        let carries = if self.probing { self.due == Due::WithEntries } else { has_room };
+        let entries: Vec<Entry<M>> = (prev + 1..=limit)
+            .take_while(|index| {
+                carries && (*index == prev + 1 || log.bytes_between(prev, *index) <= MAX_APPEND_BYTES)
+            })
+            .filter_map(|index| log.entry(index).cloned())
+            .collect();
+        // A gated member may be waiting for just this commit index, so it does not wait for a lull.
+        let gated = self.standing.is_some_and(|standing| standing.gate == Gate::Closed);
+        if entries.is_empty() && self.due == Due::Nothing && !(gated && self.commit_sent < commit) {
+            return None;
+        }
+        if !self.probing {
+            self.sent += entries.len() as Index;
+        }
+        (self.due, self.commit_sent, self.notice_at) = (Due::Nothing, commit, None);
+        Some((prev, entries))
+    }
+
+    /// Keeps a deadline for just as long as the member lacks entries or the commit index.
+    pub fn plan(&mut self, now: Duration, limit: Index, commit: Index, timing: &Timing) {
+        let lacks_commit = self.commit_known < commit && rule("raft.commit_notice_is_acked");
+        if self.probing || self.matched < limit || lacks_commit {
+            self.resend_at.get_or_insert(now + backoff(timing.resend, self.silences));
+        } else {
+            self.resend_at = None;
+        }
+        if !self.probing && self.commit_sent < commit {
+            self.notice_at.get_or_insert(now + COMMIT_LULL);
+        }
+    }
+}

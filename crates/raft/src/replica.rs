@@ -1,0 +1,285 @@
+//! One replica's state, and the inputs that every role shares.
+
+use std::time::Duration;
+
+use keelway_marks::{mark, rule};
+
+use crate::disk::Tickets;
+use crate::election::Seeker;
+use crate::follower::Follower;
+use crate::leader::Leader;
+use crate::log::Log;
+use crate::timing::Jitter;
+use crate::{Base, Config, Effect, Entry, Index, Member, Message, StartId, Term, Timing, Vote};
+
+/// No honest member is this far ahead. Ignoring such terms keeps one bad message from using them all up.
+const MAX_TERM_JUMP: Term = 1 << 32;
+
+#[derive(Clone, Debug)]
+pub(crate) enum Role<M> {
+    /// Has no leader, and campaigns or asks for one.
+    Seeker(Box<Seeker<M>>),
+    Follower(Follower<M>),
+    Leader(Box<Leader<M>>),
+}
+
+/// One member's replica of one committee. See the [crate's documentation](crate).
+#[derive(Clone, Debug)]
+pub struct Raft<M> {
+    pub(crate) me: M,
+    pub(crate) start: StartId,
+    pub(crate) vouched: bool,
+    pub(crate) vote: Vote<M>,
+    pub(crate) role: Role<M>,
+    pub(crate) log: Log<M>,
+    pub(crate) commit: Index,
+    pub(crate) flushed: Index,
+    pub(crate) checked: Index,
+    /// The log is known to match that of this term's leader up to here.
+    pub(crate) matched: Index,
+    pub(crate) held_by_all: Index,
+    pub(crate) tickets: Tickets,
+    /// A vote is granted, and its answer waits for the flush.
+    pub(crate) owes_vote: bool,
+    /// This term's leader sent a bad entry, and is not heard until then.
+    pub(crate) shun_until: Duration,
+    pub(crate) timing: Timing,
+    pub(crate) jitter: Jitter,
+    pub(crate) effects: Vec<Effect<M>>,
+}
+
+impl<M: Member> Raft<M> {
+    /// A leaderless replica, from what was on disk. `entries` follow `base`, and are flushed but unchecked.
+    #[expect(clippy::too_many_arguments, reason = "each is a separate fact, and none has a default")]
+    pub fn new(
+        me: M,
+        start: StartId,
+        vote: Vote<M>,
+        base: Base<M>,
+        entries: Vec<Entry<M>>,
+        timing: Timing,
+        seed: u64,
+        now: Duration,
+    ) -> Self {
+        let commit = base.index;
+        let mut log = Log::new(base);
+        entries.into_iter().for_each(|entry| log.push(entry, 0));
+        let mut raft = Self {
+            me,
+            start,
+            vouched: false,
+            vote,
+            role: Role::Seeker(Box::default()),
+            commit,
+            flushed: log.last_index(),
+            checked: commit,
+            matched: 0,
+            held_by_all: 0,
+            log,
+            tickets: Tickets::default(),
+            owes_vote: false,
+            shun_until: Duration::ZERO,
+            timing,
+            jitter: Jitter(seed),
+            effects: Vec::new(),
+        };
+        if raft.log.last_term() > raft.vote.term {
+            raft.enter_term(now, raft.log.last_term());
+        }
+        raft.await_leader(now);
+        raft
+    }
+
+    /// Takes in one message.
+    pub fn step(&mut self, now: Duration, from: M, message: Message<M>) {
+        if !self.is_plausible(from, message.term().unwrap_or(0)) {
+            return mark("raft.implausible_message");
+        }
+        let current = message.term() == Some(self.vote.term);
+        let from_leader = self.leader() == Some(from);
+        match message {
+            Message::PreVote(ballot) => self.on_pre_vote(now, from, ballot),
+            Message::PreVoteAnswer { term, granted, standing } => {
+                self.on_pre_vote_answer(now, from, term, granted.then_some(standing));
+            }
+            Message::Vote(ballot) => self.on_vote(now, from, ballot),
+            Message::VoteGranted { candidate, standing, .. } if current => {
+                self.on_vote_granted(now, from, candidate, standing);
+            }
+            Message::Append { term, prev_index, prev_term, entries, commit, held_by_all } => {
+                if self.follow(now, from, term) {
+                    self.on_append((prev_index, prev_term), entries, commit, held_by_all);
+                }
+            }
+            Message::Ack { term, .. } | Message::Miss { term, .. } | Message::Doubt { term }
+                if !(current && self.is_leader()) =>
+            {
+                if rule("raft.former_leader_says_so") {
+                    self.send(from, Message::Resign { term });
+                }
+            }
+            Message::Ack { standing, held, acked, commit, .. } => {
+                self.on_ack(now, from, standing, held, acked, commit);
+            }
+            Message::Miss { standing, prev_index, hint_index, hint_term, .. } => {
+                self.on_miss(now, from, standing, prev_index, (hint_index, hint_term));
+            }
+            Message::Doubt { .. } => self.verify_quorum(now),
+            Message::Stale { term } if term > self.vote.term && self.config().is_member(from) => {
+                self.enter_term(now, term);
+            }
+            Message::Seek => self.on_leaderless(now, from),
+            Message::Resign { .. } if current && from_leader => self.suspect(now),
+            Message::TakeOver { .. } if current && from_leader => self.stand(now),
+            Message::VoteGranted { .. }
+            | Message::Stale { .. }
+            | Message::Resign { .. }
+            | Message::TakeOver { .. } => {}
+        }
+    }
+
+    /// Acts on the deadlines that have passed. It may be called at any time.
+    pub fn tick(&mut self, now: Duration) {
+        match self.role {
+            Role::Seeker(_) => self.tick_seeker(now),
+            Role::Follower(_) => {}
+            Role::Leader(_) => self.tick_leader(now),
+        }
+    }
+
+    /// When to call [`tick`](Self::tick) and [`drain`](Self::drain) next. Read it after each drain.
+    pub fn deadline(&self) -> Option<Duration> {
+        match &self.role {
+            Role::Seeker(seeker) => seeker.retry_at,
+            Role::Follower(_) => None,
+            Role::Leader(leader) => leader.deadline(),
+        }
+    }
+
+    /// What the host must do, in order. Appends and answers are composed here, so many inputs give one message.
+    pub fn drain(&mut self, now: Duration) -> Vec<Effect<M>> {
+        self.answer_vote();
+        match self.role {
+            Role::Seeker(_) => {}
+            Role::Follower(_) => self.answer_leader(),
+            Role::Leader(_) => self.replicate(now),
+        }
+        std::mem::take(&mut self.effects)
+    }
+
+    /// Messages to or from `member` may have been lost.
+    pub fn link_reset(&mut self, now: Duration, member: M) {
+        match &mut self.role {
+            Role::Seeker(_) if self.log.config().is_voter(member) => self.retry_soon(now),
+            Role::Follower(follower) if follower.leader == member => self.owe_ack(),
+            Role::Leader(leader) => leader.probe(member),
+            _ => {}
+        }
+    }
+
+    pub fn set_timing(&mut self, timing: Timing) {
+        self.timing = timing;
+    }
+
+    pub fn me(&self) -> M {
+        self.me
+    }
+
+    pub fn term(&self) -> Term {
+        self.vote.term
+    }
+
+    pub fn vote(&self) -> &Vote<M> {
+        &self.vote
+    }
+
+    pub fn leader(&self) -> Option<M> {
+        match &self.role {
+            Role::Seeker(_) => None,
+            Role::Follower(follower) => Some(follower.leader),
+            Role::Leader(_) => Some(self.me),
+        }
+    }
+
+    pub fn is_leader(&self) -> bool {
+        matches!(self.role, Role::Leader(_))
+    }
+
+    /// It can be ahead of what this replica has flushed or checked.
+    pub fn commit(&self) -> Index {
+        self.commit
+    }
+
+    pub fn last_index(&self) -> Index {
+        self.log.last_index()
+    }
+
+    /// The index just after the base.
+    pub fn first_index(&self) -> Index {
+        self.log.base_index() + 1
+    }
+
+    pub fn entry(&self, index: Index) -> Option<&Entry<M>> {
+        self.log.entry(index)
+    }
+
+    /// The configuration at the tip, which is the one in force.
+    pub fn config(&self) -> &Config<M> {
+        self.log.config()
+    }
+
+    /// The configuration in force at `index`, or at the nearest position held.
+    pub fn config_at(&self, index: Index) -> &Config<M> {
+        self.log.config_at(index)
+    }
+
+    /// The base at `index`, or at the nearest position held.
+    pub fn base_at(&self, index: Index) -> Base<M> {
+        self.log.base_at(index)
+    }
+
+    /// The highest index that this replica has flushed, has checked, and knows to match this term's leader.
+    pub fn acked(&self) -> Index {
+        if !self.tickets.vote_is_durable() {
+            return 0;
+        }
+        let checked = if rule("raft.check_before_ack") { self.checked } else { Index::MAX };
+        self.durable_index().min(checked).min(self.matched)
+    }
+
+    /// For status: the voters that did not answer the last campaign, or that lack a leader's uncommitted entries.
+    pub fn waits_for(&self) -> Vec<M> {
+        match &self.role {
+            Role::Seeker(seeker) => seeker.silent.clone(),
+            Role::Follower(_) => Vec::new(),
+            Role::Leader(_) => {
+                let last = self.last_index();
+                let lacks = |voter: &M| self.progress(*voter).is_none_or(|progress| progress.matched < last);
+                self.config().all_voters().filter(|voter| self.commit < last && lacks(voter)).collect()
+            }
+        }
+    }
+
+    pub(crate) fn is_plausible(&self, from: M, term: Term) -> bool {
+        from != self.me && term.saturating_sub(self.vote.term) <= MAX_TERM_JUMP
+    }
+
+    pub(crate) fn send(&mut self, to: M, message: Message<M>) {
+        self.effects.push(Effect::Send { to, message });
+    }
+
+    /// Moves to a later term, with no vote and no leader.
+    pub(crate) fn enter_term(&mut self, now: Duration, term: Term) {
+        self.enter_term_voting(now, term, None);
+    }
+
+    pub(crate) fn enter_term_voting(&mut self, now: Duration, term: Term, voted_for: Option<(M, StartId)>) {
+        if term > self.vote.term {
+            self.matched = 0;
+            self.shun_until = Duration::ZERO;
+        }
+        (self.vote.term, self.vote.voted_for, self.owes_vote) = (term, voted_for, false);
+        self.tickets.vote = self.save_vote();
+        self.await_leader(now);
+    }
+}

@@ -1,0 +1,59 @@
+//! How long a replica waits. No wait bears on safety.
+
+use std::time::Duration;
+
+/// Waits stop doubling here, unless their base is longer.
+const MAX_BACKOFF: Duration = Duration::from_secs(2);
+/// How long a commit index waits for an append to ride on.
+pub(crate) const COMMIT_LULL: Duration = Duration::from_millis(5);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Timing {
+    /// The base of the random wait between campaigns. It should exceed two round trips and two flushes.
+    pub election: Duration,
+    /// The base of the wait before a leader asks a silent member again.
+    pub resend: Duration,
+    /// How long a leader goes on without being able to commit.
+    pub step_down: Duration,
+}
+
+impl Default for Timing {
+    fn default() -> Self {
+        Self {
+            election: Duration::from_millis(40),
+            resend: Duration::from_millis(100),
+            step_down: Duration::from_millis(1500),
+        }
+    }
+}
+
+impl Timing {
+    /// The gap between the first campaigns of successive members after their leader fails.
+    pub(crate) fn stagger(&self) -> Duration {
+        self.election / 16
+    }
+
+    /// How long proposals are held back for a transfer.
+    pub(crate) fn transfer(&self) -> Duration {
+        self.resend * 4
+    }
+}
+
+/// `base`, doubled for each failed try.
+pub(crate) fn backoff(base: Duration, tries: u8) -> Duration {
+    base.saturating_mul(1 << tries.min(16)).min(MAX_BACKOFF.max(base))
+}
+
+/// A seeded source of waits (SplitMix64).
+#[derive(Clone, Debug)]
+pub(crate) struct Jitter(pub u64);
+
+impl Jitter {
+    /// Between one and two times `wait`.
+    pub fn spread(&mut self, wait: Duration) -> Duration {
+        self.0 = self.0.wrapping_add(0x9e37_79b9_7f4a_7c15);
+        let mixed = (self.0 ^ (self.0 >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+        let mixed = (mixed ^ (mixed >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
+        wait + wait / 1024 * (mixed >> 54) as u32
+    }
+}
