@@ -1,0 +1,39 @@
+//! Everything that Keelway signs, hashes or sends to a client.
+//!
+//! There is one binary encoding, [Borsh](https://borsh.io). It is canonical: a value has one
+//! encoding, and unknown variants and trailing bytes are refused. This crate proves who said what.
+//! Whether they had the right to is `keelway-log`'s question.
+
+mod certificate;
+mod codec;
+mod directory;
+mod ids;
+pub mod limits;
+mod merkle;
+mod network;
+mod outcome;
+mod page;
+mod policy;
+mod prefix;
+mod proof;
+mod seen;
+mod signature;
+mod token;
+pub mod wire;
+mod write;
+
+pub use certificate::{Certificate, Certified, Head, Item, ProofError, Receipt, Statement};
+pub use codec::{DecodeError, decode, decode_all, encode, encode_into};
+pub use directory::{Directory, Handover};
+pub use ids::{DiskId, Hash, NsId, ParseIdError, PublicKey, Seq, Time};
+pub use merkle::{Frontier, Subtree, leaf_hash, next_policy_hash, subtrees};
+pub use network::{Charter, Genesis, Member, NetworkSettings, NodeInfo, Operator};
+pub use outcome::{Decline, NotYet, Refusal, Verdict};
+pub use page::{Entry, Page, PolicyPage, Run};
+pub use policy::{Change, FirstPolicy, Grants, Invitation, Network, Owners, Placement, Retention, Role};
+pub use prefix::{Prefix, PrefixMap};
+pub use proof::{ItemTree, Proof};
+pub use seen::{Bucket, IdKey, Seen};
+pub use signature::{Claim, Purpose, SecretKey, Signature, backend, verify_each};
+pub use token::Token;
+pub use write::{Action, Author, Body, Fingerprint, Hashed, Payload, Signers, Write, WriteId, check_writes};

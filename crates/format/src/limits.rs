@@ -1,0 +1,26 @@
+//! The limits that every node and client share.
+
+/// The largest payload.
+pub const PAYLOAD_BYTES: usize = 1 << 20;
+/// The most keys in one grant or revocation. Clients split longer lists.
+pub const KEYS_PER_CHANGE: usize = 16_384;
+/// The most owners of a namespace.
+pub const OWNERS: usize = 32;
+/// The most changes in a first policy.
+pub const FIRST_CHANGES: usize = 16;
+/// The longest name of a namespace, node, operator or site.
+pub const NAME_BYTES: usize = 255;
+/// The largest encoded write.
+pub const WRITE_BYTES: usize = PAYLOAD_BYTES + 8192;
+/// The largest message between a client and a node, or between two nodes.
+pub const MESSAGE_BYTES: usize = 8 << 20;
+/// A page ends with the first entry that takes it past this size.
+pub const PAGE_BYTES: usize = 1 << 20;
+/// The most voting members of a committee.
+pub const MEMBERS: usize = 7;
+/// How far ahead clients set a write's deadline by default.
+pub const DEFAULT_DEADLINE_MS: u64 = 30_000;
+/// How far ahead of log time the deadline inside an automatic ID may be.
+pub const DEADLINE_AHEAD_MS: u64 = 300_000;
+/// How far ahead a reader's token may expire.
+pub const TOKEN_AHEAD_MS: u64 = 3_600_000;

@@ -1,0 +1,134 @@
+//! A namespace's RFC 6962 Merkle tree, held as its right edge.
+
+use crate::codec::invalid;
+use crate::ids::{Domain, Hash, Seq, Time};
+use borsh::{BorshDeserialize, BorshSerialize};
+use sha2::{Digest, Sha256};
+use std::io;
+
+pub fn leaf_hash(seq: Seq, time: Time, write: &Hash) -> Hash {
+    Hash::of(Domain::Leaf, &(seq, time, write))
+}
+
+/// Adds a policy entry's leaf to the running hash of policy entries, which starts at zero.
+pub fn next_policy_hash(previous: &Hash, leaf: &Hash) -> Hash {
+    Hash::of(Domain::PolicyChain, &(previous, leaf))
+}
+
+pub(crate) fn node_hash(left: &Hash, right: &Hash) -> Hash {
+    Hash::of(Domain::Node, &(left, right))
+}
+
+/// The perfect subtree over the leaves `index << level .. (index + 1) << level`, counted from 0.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Subtree {
+    pub level: u8,
+    pub index: u64,
+}
+
+/// The fewest perfect subtrees that cover the leaves `from..to`, counted from 0, left to right.
+pub fn subtrees(mut from: u64, to: u64) -> impl Iterator<Item = Subtree> {
+    std::iter::from_fn(move || {
+        let level = to.checked_sub(from)?.checked_ilog2()?.min(from.trailing_zeros());
+        let subtree = Subtree { level: level as u8, index: from >> level };
+        from += 1 << level;
+        Some(subtree)
+    })
+}
+
+/// The hashes of `subtrees(0, size)`: enough to compute the root and to append.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize)]
+pub struct Frontier {
+    size: u64,
+    hashes: Vec<Hash>,
+}
+
+impl Frontier {
+    /// Keeps sums of sizes from overflowing.
+    const MAX_SIZE: u64 = 1 << 62;
+
+    pub fn new(size: u64, hashes: Vec<Hash>) -> Option<Self> {
+        (size < Self::MAX_SIZE && hashes.len() == size.count_ones() as usize).then_some(Self { size, hashes })
+    }
+
+    pub fn size(&self) -> u64 {
+        self.size
+    }
+
+    pub fn hashes(&self) -> &[Hash] {
+        &self.hashes
+    }
+
+    pub fn push(&mut self, leaf: Hash) {
+        self.push_subtree(0, leaf, |_, _| {});
+    }
+
+    /// Appends a perfect subtree, and shows `completed` each larger one that this completes.
+    /// The size must be a multiple of `1 << level`.
+    pub fn push_subtree(&mut self, level: u8, mut hash: Hash, mut completed: impl FnMut(Subtree, &Hash)) {
+        assert!(self.size.trailing_zeros() >= level.into(), "a subtree starts at a multiple of its size");
+        let mut subtree = Subtree { level, index: self.size >> level };
+        self.size += 1 << level;
+        while subtree.index % 2 == 1 {
+            hash = node_hash(&self.hashes.pop().expect("one hash for each set bit"), &hash);
+            subtree = Subtree { level: subtree.level + 1, index: subtree.index / 2 };
+            completed(subtree, &hash);
+        }
+        self.hashes.push(hash);
+    }
+
+    pub fn root(&self) -> Hash {
+        let root = self.hashes.iter().copied().rev().reduce(|right, left| node_hash(&left, &right));
+        root.unwrap_or_else(|| Hash(Sha256::digest([]).into()))
+    }
+
+    /// The root at `size` leaves, given the hashes of `subtrees(self.size(), size)`.
+    pub fn root_at(&self, size: u64, right: &[Hash]) -> Option<Hash> {
+        if size < self.size || subtrees(self.size, size).count() != right.len() {
+            return None;
+        }
+        let mut whole = self.clone();
+        for (subtree, hash) in subtrees(self.size, size).zip(right) {
+            whole.push_subtree(subtree.level, *hash, |_, _| {});
+        }
+        Some(whole.root())
+    }
+}
+
+impl BorshDeserialize for Frontier {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (size, hashes) = BorshDeserialize::deserialize_reader(reader)?;
+        Self::new(size, hashes).ok_or_else(|| invalid("a tree's edge does not fit its size"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// RFC 6962's own recursive definition.
+    fn naive_root(leaves: &[Hash]) -> Hash {
+        match leaves {
+            [leaf] => *leaf,
+            _ => {
+                let (left, right) = leaves.split_at(leaves.len().next_power_of_two() / 2);
+                node_hash(&naive_root(left), &naive_root(right))
+            }
+        }
+    }
+
+    #[test]
+    fn every_cut_of_every_small_tree_gives_the_naive_root() {
+        let leaves: Vec<Hash> = (0..70).map(|seq| leaf_hash(seq, Time(0), &Hash::default())).collect();
+        let hash_of = |s: Subtree| naive_root(&leaves[(s.index << s.level) as usize..][..1 << s.level]);
+        let mut frontier = Frontier::default();
+        for (cut, leaf) in leaves.iter().enumerate() {
+            for size in cut + 1..=leaves.len() {
+                let right: Vec<Hash> = subtrees(cut as u64, size as u64).map(hash_of).collect();
+                assert_eq!(frontier.root_at(size as u64, &right), Some(naive_root(&leaves[..size])));
+                assert_eq!(frontier.root_at(size as u64, &right[1..]), None);
+            }
+            frontier.push_subtree(0, *leaf, |subtree, hash| assert_eq!(*hash, hash_of(subtree)));
+        }
+    }
+}

@@ -1,0 +1,93 @@
+//! What can become of a request. An application that hears "refused" bids again under a new ID, so
+//! a refusal must hold for ever, and is believed only when certified or plain from the bytes.
+
+use crate::ids::{Seq, Time};
+use borsh::{BorshDeserialize, BorshSerialize};
+
+/// A committee's final word on one write's exact bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Verdict {
+    /// This write, or one with the same identity and content, is in the log at this number.
+    Saved(Seq),
+    Refused(Refusal),
+}
+
+/// Why a write is not in the log and never will be.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
+pub enum Refusal {
+    #[error("the write is malformed")]
+    Malformed,
+    #[error("the write is over the limit of 1 MiB")]
+    TooLarge,
+    #[error("a signature does not match the write")]
+    BadSignature,
+    #[error("the namespace belongs to another network")]
+    WrongNetwork,
+    #[error("the key was revoked at {at}")]
+    Revoked { at: Seq },
+    #[error("the invitation's issuer was revoked at {at}")]
+    IssuerRevoked { at: Seq },
+    #[error("it names a key that was revoked at {at}, and a revocation is for ever")]
+    NamesRevokedKey { at: Seq },
+    #[error("the invitation has expired")]
+    InvitationExpired,
+    #[error("the namespace is closed")]
+    Closed,
+    #[error("the namespace was deleted at {at}")]
+    Deleted { at: Seq },
+    #[error("entry {at} has this write's ID and other content")]
+    Conflict { at: Seq },
+    #[error("the expected number is taken: the last is {last}")]
+    SeqPassed { last: Seq },
+    #[error("the write's deadline passed before it was saved")]
+    Expired { now: Time },
+    #[error("the write that had to come first was never saved")]
+    PredecessorLost,
+}
+
+/// Why a write was turned away now. A copy of it could still land before its deadline.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
+pub enum NotYet {
+    #[error("there is no such namespace")]
+    NoNamespace,
+    #[error("the key is not a writer")]
+    NotWriter,
+    #[error("the signers lack the right to make this change")]
+    NotEntitled,
+    #[error("the expected number is not next: the last is {last}")]
+    SeqAhead { last: Seq },
+    #[error("the write that must come first is not saved yet")]
+    PredecessorMissing,
+    #[error("the deadline is too far ahead of the network's time")]
+    DeadlineTooFar { now: Time },
+    #[error("creating a namespace on this network needs an operator's ticket")]
+    NoTicket,
+    #[error("the app is over its quota")]
+    OverQuota,
+    #[error("the operator has blocked the app")]
+    Blocked,
+    #[error("the committee's disks are nearly full")]
+    DiskFull,
+}
+
+/// An answer that nobody certifies. Whoever sends a false one costs the client time, no more.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
+pub enum Decline {
+    /// The client believes this only if its own check of the bytes agrees.
+    #[error("{0}")]
+    Invalid(Refusal),
+    #[error("{0}")]
+    NotYet(NotYet),
+    #[error("the node is busy")]
+    Busy { retry_ms: u32 },
+    #[error("the namespace's committee has no leader that can reach a majority")]
+    Unavailable,
+    #[error("the key may not read this namespace")]
+    NotReader,
+    #[error("the reader's token has expired or lasts too long")]
+    TokenTime { now: Time },
+    #[error("entries below {floor} were trimmed")]
+    Trimmed { floor: Seq },
+    #[error("the namespace was deleted at {at}")]
+    Deleted { at: Seq },
+}

@@ -1,0 +1,155 @@
+//! First policies and the changes that follow them.
+
+use crate::ids::{Domain, Hash, NsId, PublicKey, Seq, Time};
+use crate::network::Genesis;
+use crate::signature::{Claim, Purpose, SecretKey, Signature};
+use borsh::{BorshDeserialize, BorshSerialize};
+
+/// Entry 1 of a namespace. Its hash is the namespace's ID.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct FirstPolicy {
+    pub network: Network,
+    pub name: String,
+    pub owners: Owners,
+    /// Left empty by default, so that owner and name give the ID offline.
+    pub changes: Vec<Change>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Network {
+    Id(NsId),
+    /// The namespace is the roster of a new network, whose ID is its own.
+    Founding(Box<Genesis>),
+}
+
+impl FirstPolicy {
+    /// The first policy that `owner` and `name` stand for.
+    pub fn plain(network: NsId, owner: PublicKey, name: &str) -> Self {
+        Self {
+            network: Network::Id(network),
+            name: name.into(),
+            owners: Owners::one(owner),
+            changes: Vec::new(),
+        }
+    }
+
+    pub fn id(&self) -> NsId {
+        NsId(Hash::of(Domain::FirstPolicy, self).0)
+    }
+}
+
+/// Any `threshold` of `keys`, which are sorted and distinct.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Owners {
+    pub threshold: u8,
+    pub keys: Vec<PublicKey>,
+}
+
+impl Owners {
+    pub fn one(key: PublicKey) -> Self {
+        Self { threshold: 1, keys: vec![key] }
+    }
+
+    pub fn new(threshold: u8, mut keys: Vec<PublicKey>) -> Self {
+        keys.sort_unstable();
+        keys.dedup();
+        Self { threshold, keys }
+    }
+
+    /// Names these owners as the ones who may recover a namespace, without showing who they are.
+    pub fn commitment(&self) -> Hash {
+        Hash::of(Domain::Owners, self)
+    }
+}
+
+/// Owners outrank admins, who outrank inviters, who outrank writers and readers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub enum Role {
+    Reader,
+    Writer,
+    Inviter,
+    Admin,
+}
+
+/// A change of policy. One at N governs N+1 onward.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Change {
+    Grant {
+        role: Role,
+        keys: Vec<PublicKey>,
+    },
+    /// For ever. `grants` settles what becomes of the rights that these keys gave.
+    Revoke {
+        keys: Vec<PublicKey>,
+        grants: Grants,
+    },
+    /// Whether anybody may read.
+    SetPublic(bool),
+    /// Whether any key that isn't revoked may write data.
+    SetOpen(bool),
+    SetOwners(Owners),
+    /// Sets or clears the [`Owners::commitment`] of those who may recover the namespace.
+    SetRecovery(Option<Hash>),
+    /// Signed by the committed recovery owners, who become the owners.
+    Recover(Owners),
+    /// No data from here on.
+    Close,
+    /// No data stamped at or after this time. It can be moved until it has passed.
+    CloseAt(Option<Time>),
+    /// Drops the data entries numbered below `floor`.
+    Trim {
+        floor: Seq,
+    },
+    /// Drops all data and refuses everything from here on. The ID stays taken.
+    Delete,
+    SetRetention(Retention),
+    SetPlacement(Placement),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Grants {
+    Stand,
+    Fall,
+    /// Those made at a higher number fall.
+    FallAfter(Seq),
+}
+
+/// The default keeps everything.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Retention {
+    pub max_age_ms: Option<u64>,
+    pub max_bytes: Option<u64>,
+}
+
+/// What a namespace asks of its committee. It never affects who may write.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Placement {
+    pub own_committee: bool,
+    /// 3, 5 or 7. The default is the network's.
+    pub members: Option<u8>,
+    pub sites: Vec<String>,
+}
+
+/// A right to write, signed offline for one key. It rides with that key's first write.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Invitation {
+    pub issuer: PublicKey,
+    /// Whether the key becomes a reader too.
+    pub may_read: bool,
+    pub expires: Time,
+    pub signature: Signature,
+}
+
+impl Invitation {
+    pub fn sign(issuer: &SecretKey, ns: NsId, guest: PublicKey, may_read: bool, expires: Time) -> Self {
+        let mut invitation =
+            Self { issuer: issuer.public(), may_read, expires, signature: Signature([0; 64]) };
+        invitation.signature = issuer.sign(Purpose::Invitation, &invitation.claim(ns, guest).digest);
+        invitation
+    }
+
+    pub fn claim(&self, ns: NsId, guest: PublicKey) -> Claim {
+        let digest = Hash::of(Domain::Invitation, &(ns, guest, self.may_read, self.expires));
+        Claim { key: self.issuer, purpose: Purpose::Invitation, digest, signature: self.signature }
+    }
+}

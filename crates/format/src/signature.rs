@@ -1,0 +1,192 @@
+//! The one signature rule: Ed25519 by ZIP-215, with small-order and non-canonical keys refused.
+//!
+//! ZIP-215 gives the same answer for a signature alone and in a batch, so members that batch
+//! differently still agree. What is signed is always `len(purpose) ‖ purpose ‖ digest`.
+
+use crate::ids::{Domain, Hash, PublicKey};
+use borsh::{BorshDeserialize, BorshSerialize};
+use rand::{SeedableRng, rngs::ChaCha20Rng};
+use std::{fmt, sync::LazyLock};
+
+/// What a signature is for, so that one made for one purpose serves no other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize)]
+pub enum Purpose {
+    Write,
+    Invitation,
+    Token,
+    Batch,
+    Ticket,
+}
+
+impl Purpose {
+    /// At most 14 bytes, which keeps Ed25519's inner hash to one block.
+    pub fn label(self) -> &'static [u8] {
+        match self {
+            Self::Write => b"keelway1 write",
+            Self::Invitation => b"keelway1 invit",
+            Self::Token => b"keelway1 token",
+            Self::Batch => b"keelway1 batch",
+            Self::Ticket => b"keelway1 tickt",
+        }
+    }
+
+    /// The exact bytes that Ed25519 signs.
+    pub fn message(self, digest: &Hash) -> Vec<u8> {
+        [&[self.label().len() as u8], self.label(), &digest.0].concat()
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Signature(pub [u8; 64]);
+
+impl fmt::Debug for Signature {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "sig:{}", hex::encode(&self.0[..4]))
+    }
+}
+
+/// A signing key. Its secret is wiped on drop.
+#[derive(Clone)]
+pub struct SecretKey(ed25519_zebra::SigningKey);
+
+impl SecretKey {
+    pub fn from_seed(seed: [u8; 32]) -> Self {
+        Self(seed.into())
+    }
+
+    pub fn seed(&self) -> [u8; 32] {
+        self.0.to_bytes()
+    }
+
+    pub fn public(&self) -> PublicKey {
+        PublicKey(self.0.verification_key().into())
+    }
+
+    pub fn sign(&self, purpose: Purpose, digest: &Hash) -> Signature {
+        Signature(self.0.sign(&purpose.message(digest)).to_bytes())
+    }
+}
+
+impl fmt::Debug for SecretKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "secret of {:?}", self.public())
+    }
+}
+
+impl PublicKey {
+    /// False for a key of small order, under which anybody can sign, and for a second spelling of
+    /// a point, which would let a revoked key return.
+    pub fn is_usable(&self) -> bool {
+        static SMALL_ORDER: LazyLock<[[u8; 32]; 8]> = LazyLock::new(|| {
+            curve25519_dalek::constants::EIGHT_TORSION.map(|point| without_sign(point.compress().0))
+        });
+        let y = without_sign(self.0);
+        let past_the_prime = y[0] >= 0xed && y[1..31] == [0xff; 30] && y[31] == 0x7f;
+        !(past_the_prime || SMALL_ORDER.contains(&y))
+    }
+}
+
+fn without_sign(mut point: [u8; 32]) -> [u8; 32] {
+    point[31] &= 0x7f;
+    point
+}
+
+/// The claim that `key` signed `digest` for `purpose`.
+#[derive(Clone, Copy, Debug, BorshSerialize)]
+pub struct Claim {
+    pub key: PublicKey,
+    pub purpose: Purpose,
+    pub digest: Hash,
+    pub signature: Signature,
+}
+
+impl Claim {
+    pub fn holds(&self) -> bool {
+        self.key.is_usable() && if has_ifma() { ifma::one(self) } else { reference::one(self) }
+    }
+}
+
+/// Below this a batch costs more than its signatures do singly.
+const MIN_BATCH: usize = 8;
+
+/// Judges each claim, as one batch when all hold. A failed batch is retried singly, which costs
+/// less than bisecting it.
+pub fn verify_each(claims: &[Claim]) -> Vec<bool> {
+    if claims.len() >= MIN_BATCH && claims.iter().all(|claim| claim.key.is_usable()) {
+        // The batch's weights come from a hash of the batch, so its author cannot choose them.
+        let mut weights = ChaCha20Rng::from_seed(Hash::of(Domain::Weights, claims).0);
+        let all = if has_ifma() { ifma::all } else { reference::all };
+        if all(claims, &mut weights) {
+            return vec![true; claims.len()];
+        }
+    }
+    claims.iter().map(Claim::holds).collect()
+}
+
+/// The arithmetic that this processor gets.
+pub fn backend() -> &'static str {
+    if has_ifma() { "eight-lane AVX-512 IFMA" } else { "AVX2 or portable" }
+}
+
+fn has_ifma() -> bool {
+    #[cfg(target_arch = "x86_64")]
+    return std::arch::is_x86_feature_detected!("avx512ifma");
+    #[cfg(not(target_arch = "x86_64"))]
+    false
+}
+
+mod reference {
+    use super::{ChaCha20Rng, Claim};
+    use ed25519_zebra::batch::{Item, Verifier};
+
+    fn item(claim: &Claim) -> Item {
+        Item::from((claim.key.0.into(), claim.signature.0.into(), &claim.purpose.message(&claim.digest)))
+    }
+
+    pub fn one(claim: &Claim) -> bool {
+        item(claim).verify_single().is_ok()
+    }
+
+    pub fn all(claims: &[Claim], weights: &mut ChaCha20Rng) -> bool {
+        let mut verifier = Verifier::new();
+        claims.iter().for_each(|claim| verifier.queue(item(claim)));
+        verifier.verify(weights).is_ok()
+    }
+}
+
+mod ifma {
+    use super::{ChaCha20Rng, Claim};
+    use commonware_codec::DecodeExt;
+    use commonware_cryptography::{BatchEntry, BatchVerifier};
+    use commonware_cryptography_curve25519::signing::{Signature, VerifyingKey};
+
+    fn parts(claim: &Claim) -> (VerifyingKey, Signature) {
+        let key =
+            VerifyingKey::decode(commonware_codec::Copying(&claim.key.0[..])).expect("any 32 bytes decode");
+        (
+            key,
+            Signature::decode(commonware_codec::Copying(&claim.signature.0[..]))
+                .expect("any 64 bytes decode"),
+        )
+    }
+
+    pub fn one(claim: &Claim) -> bool {
+        let (key, signature) = parts(claim);
+        key.verify(claim.purpose.label(), &claim.digest.0, &signature)
+    }
+
+    pub fn all(claims: &[Claim], weights: &mut ChaCha20Rng) -> bool {
+        let items: Vec<_> = claims.iter().map(|claim| (claim, parts(claim))).collect();
+        VerifyingKey::verify_batch(
+            weights,
+            &items,
+            |_, (claim, (public_key, signature))| BatchEntry {
+                namespace: claim.purpose.label(),
+                message: &claim.digest.0,
+                public_key,
+                signature,
+            },
+            &commonware_parallel::Sequential,
+        )
+    }
+}

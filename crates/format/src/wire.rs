@@ -1,0 +1,124 @@
+//! What clients and nodes say to each other. Each WebSocket message at [`PATH`] holds one or more
+//! [`Request`]s or [`Reply`]s, back to back.
+//!
+//! Any node takes any request, and passes it to the leader that can answer. While a request is
+//! open the node sends it again after a change of leader, so a client retries only when it is
+//! declined, times out or loses the node.
+
+use crate::certificate::Certificate;
+use crate::directory::Handover;
+use crate::ids::{NsId, PublicKey, Seq, Time};
+use crate::network::NodeInfo;
+use crate::outcome::{Decline, Verdict};
+use crate::page::{Page, PolicyPage};
+use crate::policy::FirstPolicy;
+use crate::proof::Proof;
+use crate::token::Token;
+use crate::write::Write;
+use borsh::{BorshDeserialize, BorshSerialize};
+use std::sync::Arc;
+
+pub const PATH: &str = "/v1/socket";
+pub const VERSION: u16 = 1;
+
+/// Pairs a reply with its request. A request under a tag that is still open replaces the first.
+pub type Tag = u64;
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Request {
+    /// Answered by [`Reply::Verdicts`].
+    Write {
+        tag: Tag,
+        write: Write,
+    },
+    Query {
+        tag: Tag,
+        ns: NsId,
+        token: Option<Token>,
+        query: Query,
+    },
+    /// Ends a [`Query::Follow`], or drops interest in any other request.
+    Cancel {
+        tag: Tag,
+    },
+    /// Answered by [`Reply::Founding`].
+    Founding,
+    /// Answered by [`Reply::Hello`].
+    Ping,
+}
+
+/// Every query is answered from a head that was certified after the query reached the leader.
+/// For a namespace that does not exist, that head has size 0.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Query {
+    /// A [`Reply::Page`] of at most `limit` entries and about [`crate::limits::PAGE_BYTES`].
+    /// With `limit` 0, or `from` past the end, it is an empty page at the head.
+    Read { from: Seq, limit: u32 },
+    /// An empty [`Reply::Page`] at the head, then [`Reply::Live`] pages as batches are certified.
+    /// The empty page comes again after a change of leader, and [`Reply::Declined`] ends the
+    /// stream. Live pages can be skipped, never the latest: the reader fills gaps with `Read`.
+    /// A namespace that does not exist yet cannot be followed.
+    Follow,
+    /// A [`Reply::Policy`] with the policy entries numbered `from` or higher.
+    Policy { from: Seq },
+    /// A [`Reply::Located`]. It needs no token.
+    Locate,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Reply {
+    /// A node's first words on a connection.
+    Hello {
+        version: u16,
+        network: NsId,
+        node: PublicKey,
+        time: Time,
+    },
+    Founding(Arc<FirstPolicy>),
+    Verdicts(Verdicts),
+    Declined {
+        tag: Tag,
+        why: Decline,
+    },
+    Page {
+        tag: Tag,
+        page: Arc<Page>,
+    },
+    /// For all of this connection's follows of the page's namespace.
+    Live(Arc<Page>),
+    Policy {
+        tag: Tag,
+        page: Arc<PolicyPage>,
+    },
+    Located {
+        tag: Tag,
+        location: Box<Location>,
+    },
+}
+
+/// One batch's verdicts for one connection, under one certificate and one proof. The client
+/// rebuilds each [`crate::Receipt`] from the write that it sent under that tag.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Verdicts {
+    /// By ascending position.
+    pub verdicts: Vec<Judged>,
+    pub proof: Proof,
+    pub certificate: Arc<Certificate>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Judged {
+    pub tag: Tag,
+    pub position: u32,
+    pub verdict: Verdict,
+}
+
+/// Who orders a namespace. Only the handovers are proved.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Location {
+    /// From the founding to the committee's present charter.
+    pub chain: Vec<Handover>,
+    pub leader: PublicKey,
+    pub members: Vec<NodeInfo>,
+    pub size: Seq,
+}

@@ -1,0 +1,326 @@
+//! A write: what a key signs.
+
+use crate::ids::{Domain, Hash, NsId, PublicKey, Seq, Time};
+use crate::limits;
+use crate::outcome::Refusal;
+use crate::policy::{Change, FirstPolicy, Invitation, Owners};
+use crate::signature::{Claim, Purpose, SecretKey, Signature, verify_each};
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use std::{fmt, ops::Deref};
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Write {
+    pub body: Body,
+    pub signers: Signers,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Body {
+    pub ns: NsId,
+    pub id: WriteId,
+    /// An earlier write by the same author, which must be in the log first.
+    pub after: Option<WriteId>,
+    /// The only number that this write may take.
+    pub expect_seq: Option<Seq>,
+    pub action: Action,
+}
+
+/// With the author, a write's identity. A write cannot land once log time has passed its deadline.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub enum WriteId {
+    /// The deadline is part of the identity, so only recent IDs need memory.
+    Auto { deadline: Time, nonce: u64 },
+    /// Unique for ever. The same name may be signed again with a later deadline.
+    Named { deadline: Time, name: [u8; 16] },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Action {
+    Data { payload: Payload, invitation: Option<Box<Invitation>> },
+    Create(Box<FirstPolicy>),
+    Change(Box<Change>),
+}
+
+/// Signatures cover the payload's hash, so a write still checks once its payload is dropped.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Payload {
+    Bytes(Bytes),
+    Hash(Hash),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Signers {
+    Key(PublicKey, Signature),
+    /// Several owners, sorted by key. Whichever of them sign, the write has one identity.
+    Owners(Vec<(PublicKey, Signature)>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub enum Author {
+    Key(PublicKey),
+    Owners,
+}
+
+/// A write's identity within its namespace, hashed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Fingerprint(pub [u8; 16]);
+
+impl WriteId {
+    /// The ID that `text` stands for: an automatic ID as it was printed, or else a name.
+    pub fn from_text(text: &str, deadline_if_named: Time) -> Self {
+        let printed = text.strip_prefix("auto-").and_then(|digits| hex::FromHex::from_hex(digits).ok());
+        match printed.map(u128::from_be_bytes) {
+            Some(bits) => Self::Auto { deadline: Time((bits >> 64) as u64), nonce: bits as u64 },
+            None => Self::Named { deadline: deadline_if_named, name: Hash::of(Domain::Name, text).short() },
+        }
+    }
+
+    pub fn deadline(&self) -> Time {
+        let (Self::Auto { deadline, .. } | Self::Named { deadline, .. }) = self;
+        *deadline
+    }
+
+    pub fn fingerprint(&self, author: Author) -> Fingerprint {
+        let identity = match *self {
+            Self::Named { name, .. } => Self::Named { deadline: Time(0), name },
+            auto => auto,
+        };
+        Fingerprint(Hash::of(Domain::Identity, &(author, identity)).short())
+    }
+}
+
+impl fmt::Display for WriteId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Auto { deadline, nonce } => write!(f, "auto-{:016x}{nonce:016x}", deadline.0),
+            Self::Named { name, .. } => write!(f, "named-{}", hex::encode(name)),
+        }
+    }
+}
+
+impl Payload {
+    pub fn hash(&self) -> Hash {
+        match self {
+            Self::Bytes(bytes) => Hash::of(Domain::Payload, bytes),
+            Self::Hash(hash) => *hash,
+        }
+    }
+}
+
+impl Action {
+    pub fn data(payload: impl Into<Bytes>) -> Self {
+        Self::Data { payload: Payload::Bytes(payload.into()), invitation: None }
+    }
+
+    pub fn change(change: Change) -> Self {
+        Self::Change(Box::new(change))
+    }
+
+    /// What two writes with one ID must share to be the same write.
+    pub fn content(&self) -> Hash {
+        match self {
+            Self::Data { payload, .. } => payload.hash(),
+            policy => Hash::of(Domain::Content, policy),
+        }
+    }
+
+    pub fn invitation(&self) -> Option<&Invitation> {
+        match self {
+            Self::Data { invitation, .. } => invitation.as_deref(),
+            _ => None,
+        }
+    }
+
+    /// Whether an entry with this action is part of the policy's running hash.
+    pub fn is_policy(&self) -> bool {
+        !matches!(self, Self::Data { invitation: None, .. })
+    }
+}
+
+impl Body {
+    pub fn new(ns: NsId, id: WriteId, action: Action) -> Self {
+        Self { ns, id, after: None, expect_seq: None, action }
+    }
+
+    /// What `author` signs.
+    pub fn digest(&self, author: Author) -> Hash {
+        self.digest_of(author, self.action.content())
+    }
+
+    fn digest_of(&self, author: Author, content: Hash) -> Hash {
+        let Self { ns, id, after, expect_seq, action } = self;
+        Hash::of(Domain::Body, &(ns, author, id, after, expect_seq, content, action.invitation()))
+    }
+
+    pub fn sign(self, key: &SecretKey) -> Write {
+        let signature = key.sign(Purpose::Write, &self.digest(Author::Key(key.public())));
+        Write { body: self, signers: Signers::Key(key.public(), signature) }
+    }
+
+    /// One owner's share of an m-of-n write. [`Body::with_shares`] joins the shares.
+    pub fn share(&self, owner: &SecretKey) -> (PublicKey, Signature) {
+        (owner.public(), owner.sign(Purpose::Write, &self.digest(Author::Owners)))
+    }
+
+    pub fn with_shares(self, mut shares: Vec<(PublicKey, Signature)>) -> Write {
+        shares.sort_unstable_by_key(|share| share.0);
+        shares.dedup_by_key(|share| share.0);
+        Write { body: self, signers: Signers::Owners(shares) }
+    }
+}
+
+impl Write {
+    pub fn author(&self) -> Author {
+        match self.signers {
+            Signers::Key(key, _) => Author::Key(key),
+            Signers::Owners(_) => Author::Owners,
+        }
+    }
+
+    /// Each key that signed the body, with its signature.
+    pub fn signatures(&self) -> impl Iterator<Item = (PublicKey, Signature)> + '_ {
+        let (one, many) = match &self.signers {
+            Signers::Key(key, signature) => (Some((*key, *signature)), &[][..]),
+            Signers::Owners(shares) => (None, &shares[..]),
+        };
+        one.into_iter().chain(many.iter().copied())
+    }
+
+    /// The payload, if this is data and it has not been dropped.
+    pub fn payload(&self) -> Option<&Bytes> {
+        match &self.body.action {
+            Action::Data { payload: Payload::Bytes(bytes), .. } => Some(bytes),
+            _ => None,
+        }
+    }
+
+    pub fn is_stripped(&self) -> bool {
+        matches!(self.body.action, Action::Data { payload: Payload::Hash(_), .. })
+    }
+
+    /// The same write, with the same hash, without its payload.
+    #[must_use]
+    pub fn stripped(&self) -> Self {
+        let mut write = self.clone();
+        if let Action::Data { payload, .. } = &mut write.body.action {
+            *payload = Payload::Hash(payload.hash());
+        }
+        write
+    }
+
+    pub fn encoded_len(&self) -> usize {
+        borsh::object_length(self).expect("a write has a length")
+    }
+
+    /// The hash that receipts name and leaves hold. It covers the signatures.
+    pub fn hash(&self) -> Hash {
+        Hash::of(Domain::Write, &(self.body.digest(self.author()), &self.signers))
+    }
+
+    /// Refuses a write that its own bytes rule out, signatures aside.
+    pub fn check_form(&self) -> Result<(), Refusal> {
+        if self.payload().is_some_and(|bytes| bytes.len() > limits::PAYLOAD_BYTES)
+            || self.encoded_len() > limits::WRITE_BYTES
+        {
+            return Err(Refusal::TooLarge);
+        }
+        let signers_fit = match &self.signers {
+            Signers::Key(..) => true,
+            Signers::Owners(shares) => {
+                (1..=limits::OWNERS).contains(&shares.len())
+                    && shares.is_sorted_by(|a, b| a.0 < b.0)
+                    && self.body.action.invitation().is_none()
+            }
+        };
+        let action_fits = match &self.body.action {
+            Action::Data { .. } => true,
+            Action::Change(change) => change_fits(change),
+            Action::Create(first) => {
+                first.id() == self.body.ns
+                    && first.name.len() <= limits::NAME_BYTES
+                    && owners_fit(&first.owners)
+                    && first.changes.len() <= limits::FIRST_CHANGES
+                    && first.changes.iter().all(change_fits)
+            }
+        };
+        if signers_fit && action_fits { Ok(()) } else { Err(Refusal::Malformed) }
+    }
+}
+
+fn owners_fit(Owners { threshold, keys }: &Owners) -> bool {
+    (1..=keys.len()).contains(&usize::from(*threshold))
+        && keys.len() <= limits::OWNERS
+        && keys.is_sorted_by(|a, b| a < b)
+        && keys.iter().all(PublicKey::is_usable)
+}
+
+fn change_fits(change: &Change) -> bool {
+    match change {
+        Change::Grant { keys, .. } | Change::Revoke { keys, .. } => {
+            (1..=limits::KEYS_PER_CHANGE).contains(&keys.len()) && keys.iter().all(PublicKey::is_usable)
+        }
+        Change::SetOwners(owners) | Change::Recover(owners) => owners_fit(owners),
+        Change::SetPlacement(placement) => {
+            matches!(placement.members, None | Some(3 | 5 | 7))
+                && placement.sites.len() <= limits::MEMBERS
+                && placement.sites.iter().all(|site| site.len() <= limits::NAME_BYTES)
+        }
+        _ => true,
+    }
+}
+
+/// A write with its hashes, so that workers do the hashing and the node's one thread does not.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Hashed {
+    pub write: Write,
+    /// [`Action::content`].
+    pub content: Hash,
+    /// [`Body::digest`].
+    pub digest: Hash,
+    /// [`Write::hash`].
+    pub hash: Hash,
+    pub fingerprint: Fingerprint,
+}
+
+impl Deref for Hashed {
+    type Target = Write;
+    fn deref(&self) -> &Write {
+        &self.write
+    }
+}
+
+impl Hashed {
+    pub fn new(write: Write) -> Self {
+        let (author, content) = (write.author(), write.body.action.content());
+        let digest = write.body.digest_of(author, content);
+        let hash = Hash::of(Domain::Write, &(digest, &write.signers));
+        Self { fingerprint: write.body.id.fingerprint(author), write, content, digest, hash }
+    }
+
+    /// Every signature that the write carries, an invitation's included.
+    pub fn claims(&self) -> impl Iterator<Item = Claim> + '_ {
+        let invitation = match (self.body.action.invitation(), self.author()) {
+            (Some(invitation), Author::Key(guest)) => Some(invitation.claim(self.body.ns, guest)),
+            _ => None,
+        };
+        let claim = |(key, signature)| Claim { key, purpose: Purpose::Write, digest: self.digest, signature };
+        self.signatures().map(claim).chain(invitation)
+    }
+}
+
+/// Checks all that each write's own bytes can show: its form and its signatures, as one batch.
+pub fn check_writes<'a>(writes: impl Iterator<Item = &'a Hashed>) -> Vec<Result<(), Refusal>> {
+    let (mut results, mut claims, mut owners) = (Vec::new(), Vec::new(), Vec::new());
+    for (at, write) in writes.enumerate() {
+        results.push(write.check_form());
+        if results[at].is_ok() {
+            claims.extend(write.claims());
+            owners.resize(claims.len(), at);
+        }
+    }
+    for (at, _) in owners.into_iter().zip(verify_each(&claims)).filter(|(_, holds)| !holds) {
+        results[at] = Err(Refusal::BadSignature);
+    }
+    results
+}
