@@ -1,0 +1,108 @@
+//! The accept function.
+//!
+//! It looks for a duplicate, then for every reason that holds for ever, and only then for reasons
+//! that may pass. So a retry always learns its first number, and "refused" never lies: as long as
+//! log time does not go back, no later state accepts the same bytes.
+
+use crate::policy::Policy;
+use crate::rights;
+use keelway_format::{
+    Action, Hashed, NotYet, NsId, Refusal, Seen, Seq, Time, Verdict, Write, WriteId, limits,
+};
+use keelway_marks::{mark, rule};
+
+/// What the caller has looked up among the namespace's saved writes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Known {
+    /// The entry under the write's own [`Hashed::id_key`].
+    pub own: Option<Seen>,
+    /// Whether the write that `after` names is saved. True if it names none.
+    pub predecessor: bool,
+}
+
+impl Known {
+    /// A write that is not saved and waits for no other.
+    pub const NEW: Self = Self { own: None, predecessor: true };
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Decision {
+    /// The write takes the next number.
+    Accept,
+    Final(Verdict),
+    NotYet(NotYet),
+}
+
+/// What the entries before a number add up to.
+#[derive(Clone, Copy)]
+pub(crate) struct Before<'a> {
+    pub network: NsId,
+    pub size: Seq,
+    pub policy: Option<&'a Policy>,
+}
+
+impl Before<'_> {
+    pub fn judge(self, write: &Hashed, time: Time, known: Known) -> Decision {
+        let Some(seen) = known.own else { return self.judge_new(write, time, known.predecessor) };
+        // Trap 6: a saved write stays saved, whatever the policy has become.
+        if !rule("duplicate-first")
+            && let refused @ Decision::Final(_) = self.judge_new(write, time, known.predecessor)
+        {
+            return refused;
+        }
+        Decision::Final(if seen == write.seen_at(seen.seq) {
+            mark("log.duplicate");
+            Verdict::Saved(seen.seq)
+        } else {
+            mark("log.conflict");
+            Verdict::Refused(Refusal::Conflict { at: seen.seq })
+        })
+    }
+
+    fn judge_new(self, write: &Write, time: Time, predecessor: bool) -> Decision {
+        let ruling = match (&write.body.action, self.policy) {
+            (Action::Create(_), Some(policy)) if policy.deleted_at().is_none() => {
+                return Decision::Final(Verdict::Saved(1));
+            }
+            (_, Some(policy)) => policy.rule_on(write, time),
+            (Action::Create(first), None) => rights::create(self.network, first, write),
+            (_, None) => Ok(Err(NotYet::NoNamespace)),
+        };
+        let both = ruling.and_then(|right| Ok(right.and(self.rule_on_turn(write, time, predecessor)?)));
+        match both {
+            Ok(Ok(())) => Decision::Accept,
+            // Trap 2: the key may yet be granted, and a delayed copy land.
+            Ok(Err(NotYet::NotWriter)) if !rule("not-writer-is-not-final") => {
+                Decision::Final(Verdict::Refused(Refusal::Malformed))
+            }
+            Ok(Err(why)) => Decision::NotYet(why),
+            Err(why) => Decision::Final(Verdict::Refused(why)),
+        }
+    }
+
+    /// Rules on the conditions that the write sets itself: its number, deadline and predecessor.
+    fn rule_on_turn(self, write: &Write, time: Time, predecessor: bool) -> rights::Ruling {
+        let (body, last) = (&write.body, self.size);
+        let awaited = body.after.filter(|_| !predecessor);
+        if body.expect_seq.is_some_and(|seq| seq <= last) {
+            return Err(Refusal::SeqPassed { last });
+        }
+        if body.id.deadline() < time {
+            return Err(Refusal::Expired { now: time });
+        }
+        if matches!(awaited, Some(WriteId::Auto { deadline, .. }) if deadline < time) {
+            mark("log.predecessor-lost");
+            return Err(Refusal::PredecessorLost);
+        }
+        let furthest = time.plus_ms(limits::DEADLINE_AHEAD_MS);
+        Ok(if matches!(body.id, WriteId::Auto { deadline, .. } if deadline > furthest) {
+            Err(NotYet::DeadlineTooFar { now: time })
+        } else if awaited.is_some() {
+            Err(NotYet::PredecessorMissing)
+        } else if body.expect_seq.is_some_and(|seq| seq > last + 1) {
+            Err(NotYet::SeqAhead { last })
+        } else {
+            Ok(())
+        })
+    }
+}

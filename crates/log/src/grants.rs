@@ -1,0 +1,148 @@
+//! Every grant and revocation of one namespace: its capability chains.
+//!
+//! A revocation touches only the revoked key's row, however many grants it brings down. Whether a
+//! grant still stands is worked out when it is used, by following at most three links to the
+//! owners. A grant that has fallen never stands again.
+
+use crate::table::{Row, Table};
+use keelway_format::{Grants, PublicKey, Role, Seq};
+use smallvec::SmallVec;
+use std::num::NonZeroU64;
+
+/// How many issuers' grants of one role a key can hold at once. It bounds the work of a check.
+pub const GRANTS_PER_ROLE: usize = 4;
+
+/// How far a key's say over other keys goes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Rank {
+    None,
+    Inviter,
+    Admin,
+    Owner,
+}
+
+impl From<Role> for Rank {
+    fn from(role: Role) -> Self {
+        match role {
+            Role::Reader | Role::Writer => Self::None,
+            Role::Inviter => Self::Inviter,
+            Role::Admin => Self::Admin,
+        }
+    }
+}
+
+/// A role that a key holds, and where it came from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Right {
+    pub role: Role,
+    /// None if several owners signed together.
+    pub issuer: Option<PublicKey>,
+    pub granted_at: Seq,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Issuer {
+    Owners,
+    /// One key with owner rank. Its grants outlast its ownership.
+    Owner(Row),
+    /// An admin or inviter. Its grants last only as long as the right that it made them with.
+    Delegate(Row),
+}
+
+impl Issuer {
+    fn row(self) -> Option<Row> {
+        match self {
+            Self::Owners => None,
+            Self::Owner(row) | Self::Delegate(row) => Some(row),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Grant {
+    at: Seq,
+    issuer: Issuer,
+    role: Role,
+}
+
+/// All that the log says about one key.
+#[derive(Clone, Debug)]
+pub(crate) struct Record {
+    revoked_at: Option<NonZeroU64>,
+    /// The grants that this key made at a higher number have fallen.
+    trusted_until: Seq,
+    /// Whether it was an owner before a rotation.
+    pub former_owner: bool,
+    grants: SmallVec<[Grant; 1]>,
+}
+
+impl Default for Record {
+    fn default() -> Self {
+        Self { revoked_at: None, trusted_until: Seq::MAX, former_owner: false, grants: SmallVec::new() }
+    }
+}
+
+impl Record {
+    pub fn revoked_at(&self) -> Option<Seq> {
+        self.revoked_at.map(NonZeroU64::get)
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Keys {
+    pub table: Table<Record>,
+}
+
+impl Keys {
+    /// Whether a grant of a `wanted` role to this key stands, be the key revoked or not.
+    pub fn holds(&self, record: &Record, wanted: impl Fn(Role) -> bool) -> bool {
+        record.grants.iter().any(|grant| wanted(grant.role) && self.stands(grant))
+    }
+
+    /// The grants to this key that stand, oldest first.
+    pub fn rights<'a>(&'a self, record: &'a Record) -> impl Iterator<Item = Right> + 'a {
+        record.grants.iter().filter(|grant| self.stands(grant)).map(|grant| Right {
+            role: grant.role,
+            issuer: grant.issuer.row().map(|row| *self.table.key(row)),
+            granted_at: grant.at,
+        })
+    }
+
+    pub fn rank(&self, record: &Record) -> Rank {
+        let held = |role: &Role| self.holds(record, |held| held == *role);
+        [Role::Admin, Role::Inviter].into_iter().find(held).map_or(Rank::None, Rank::from)
+    }
+
+    /// The recursion ends because each step goes up a rank.
+    fn stands(&self, grant: &Grant) -> bool {
+        let Some(issuer) = grant.issuer.row().map(|row| &self.table[row]) else { return true };
+        let entitled = |basis: &Grant| {
+            basis.at < grant.at && Rank::from(basis.role) > Rank::from(grant.role) && self.stands(basis)
+        };
+        grant.at <= issuer.trusted_until
+            && (matches!(grant.issuer, Issuer::Owner(_)) || issuer.grants.iter().any(entitled))
+    }
+
+    pub fn grant(&mut self, key: &PublicKey, role: Role, issuer: Issuer, at: Seq) {
+        let row = self.table.row(key);
+        let mut grants: SmallVec<[Grant; 1]> =
+            self.table[row].grants.iter().filter(|grant| self.stands(grant)).copied().collect();
+        let held = || grants.iter().filter(|grant| grant.role == role);
+        if held().count() < GRANTS_PER_ROLE && held().all(|grant| grant.issuer.row() != issuer.row()) {
+            grants.reserve_exact(1);
+            grants.push(Grant { at, issuer, role });
+            self.table[row].grants = grants;
+        }
+    }
+
+    pub fn revoke(&mut self, key: &PublicKey, grants: Grants, at: Seq) {
+        let row = self.table.row(key);
+        let record = &mut self.table[row];
+        record.revoked_at = record.revoked_at.or(NonZeroU64::new(at));
+        record.trusted_until = record.trusted_until.min(match grants {
+            Grants::Stand => Seq::MAX,
+            Grants::Fall => 0,
+            Grants::FallAfter(last) => last,
+        });
+    }
+}

@@ -1,0 +1,81 @@
+//! One namespace's state: its tree, its policy and the running hash of its policy entries.
+
+use crate::accept::{Before, Decision, Known};
+use crate::policy::Policy;
+use keelway_format::{
+    Entry, Frontier, Hash, Hashed, Head, NsId, Seq, Subtree, Time, Write, leaf_hash, next_policy_hash,
+};
+
+/// Size 0 says that the namespace does not exist yet.
+#[derive(Clone, Debug)]
+pub struct Log {
+    network: NsId,
+    ns: NsId,
+    tree: Frontier,
+    policy_hash: Hash,
+    policy: Option<Box<Policy>>,
+}
+
+impl Log {
+    pub fn new(network: NsId, ns: NsId) -> Self {
+        Self::restore(network, ns, Frontier::default(), [])
+    }
+
+    /// Rebuilds a namespace from its tree and all its policy entries, which are not checked again.
+    pub fn restore(
+        network: NsId,
+        ns: NsId,
+        tree: Frontier,
+        policy_entries: impl IntoIterator<Item = Entry>,
+    ) -> Self {
+        let mut log = Self { network, ns, tree, policy_hash: Hash::default(), policy: None };
+        policy_entries.into_iter().for_each(|entry| log.fold(&entry.write, entry.seq, &entry.leaf()));
+        log
+    }
+
+    /// Decides whether a write for this namespace may take the next number, stamped `time`.
+    ///
+    /// [`keelway_format::check_writes`] must have passed it, and `time` must never go back.
+    /// A write without its payload gets the same decision.
+    pub fn judge(&self, write: &Hashed, time: Time, known: Known) -> Decision {
+        debug_assert_eq!(write.body.ns, self.ns, "a write is judged by its own namespace");
+        Before { network: self.network, size: self.size(), policy: self.policy() }.judge(write, time, known)
+    }
+
+    /// Gives an accepted write its number, and shows `completed` each subtree that it completes.
+    pub fn append(&mut self, write: &Hashed, time: Time, completed: impl FnMut(Subtree, &Hash)) -> Seq {
+        let seq = self.size() + 1;
+        let leaf = leaf_hash(seq, time, &write.hash);
+        self.tree.push_subtree(0, leaf, completed);
+        if write.body.action.is_policy() {
+            self.fold(write, seq, &leaf);
+        }
+        seq
+    }
+
+    fn fold(&mut self, write: &Write, seq: Seq, leaf: &Hash) {
+        self.policy_hash = next_policy_hash(&self.policy_hash, leaf);
+        Policy::fold(&mut self.policy, write, seq);
+    }
+
+    pub fn head(&self, time: Time) -> Head {
+        Head { ns: self.ns, size: self.size(), root: self.tree.root(), policy_hash: self.policy_hash, time }
+    }
+
+    pub fn ns(&self) -> NsId {
+        self.ns
+    }
+
+    pub fn size(&self) -> Seq {
+        self.tree.size()
+    }
+
+    pub fn tree(&self) -> &Frontier {
+        &self.tree
+    }
+
+    /// None until the namespace is created.
+    pub fn policy(&self) -> Option<&Policy> {
+        self.policy.as_deref()
+    }
+}

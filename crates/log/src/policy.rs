@@ -1,0 +1,213 @@
+//! A namespace's policy: the fold of its policy entries.
+
+use crate::grants::{Issuer, Keys, Rank, Record, Right};
+use keelway_format::{
+    Action, Change, FirstPolicy, Hash, Owners, Placement, PublicKey, Retention, Role, Seq, Time, Write,
+};
+
+#[derive(Clone, Debug)]
+pub struct Policy {
+    name: String,
+    owners: Owners,
+    recovery: Option<Hash>,
+    pub(crate) keys: Keys,
+    public: bool,
+    open: bool,
+    closed_at: Option<Seq>,
+    closing_time: Option<Time>,
+    deleted_at: Option<Seq>,
+    floor: Seq,
+    retention: Retention,
+    placement: Placement,
+}
+
+impl Policy {
+    /// The name in the first policy.
+    pub fn name(&self) -> &str {
+        &self.name
+    }
+
+    pub fn owners(&self) -> &Owners {
+        &self.owners
+    }
+
+    pub fn is_owner(&self, key: &PublicKey) -> bool {
+        self.owners.keys.contains(key)
+    }
+
+    /// The [`Owners::commitment`] of those who may recover the namespace.
+    pub fn recovery(&self) -> Option<Hash> {
+        self.recovery
+    }
+
+    /// Whether anybody may read.
+    pub fn is_public(&self) -> bool {
+        self.public
+    }
+
+    /// Whether any key that isn't revoked may write data.
+    pub fn is_open(&self) -> bool {
+        self.open
+    }
+
+    /// The number of the first `Close`.
+    pub fn closed_at(&self) -> Option<Seq> {
+        self.closed_at
+    }
+
+    pub fn closing_time(&self) -> Option<Time> {
+        self.closing_time
+    }
+
+    /// Whether data stamped `time` comes too late.
+    pub fn is_closed(&self, time: Time) -> bool {
+        self.closed_at.is_some() || self.closing_time.is_some_and(|closing| time >= closing)
+    }
+
+    pub fn deleted_at(&self) -> Option<Seq> {
+        self.deleted_at
+    }
+
+    /// The lowest number that can be read: 1 if nothing was ever trimmed.
+    pub fn floor(&self) -> Seq {
+        self.floor
+    }
+
+    pub fn retention(&self) -> Retention {
+        self.retention
+    }
+
+    pub fn placement(&self) -> &Placement {
+        &self.placement
+    }
+
+    /// How many keys the policy remembers: those granted or revoked, their issuers, and former owners.
+    pub fn key_count(&self) -> usize {
+        self.keys.table.len()
+    }
+
+    /// Those keys, in the order in which the log first names them.
+    pub fn keys(&self) -> impl Iterator<Item = &PublicKey> {
+        self.keys.table.iter().map(|(key, _)| key)
+    }
+
+    /// The number of the key's first revocation.
+    pub fn revoked_at(&self, key: &PublicKey) -> Option<Seq> {
+        self.keys.table.get(key)?.revoked_at()
+    }
+
+    /// The roles that the key holds, oldest first. Ownership is not a role.
+    pub fn rights(&self, key: &PublicKey) -> impl Iterator<Item = Right> {
+        self.unrevoked(key).into_iter().flat_map(|record| self.keys.rights(record))
+    }
+
+    /// Whether the key holds exactly this role. Owning, or holding a higher role, does not count.
+    pub fn has_role(&self, key: &PublicKey, role: Role) -> bool {
+        self.unrevoked(key).is_some_and(|record| self.keys.holds(record, |held| held == role))
+    }
+
+    /// Whether a reader who has proved this key, or none, may read.
+    pub fn may_read(&self, key: Option<&PublicKey>) -> bool {
+        let reads = |record| self.keys.holds(record, |role| role != Role::Writer);
+        self.public || key.is_some_and(|key| self.is_owner(key) || self.unrevoked(key).is_some_and(reads))
+    }
+
+    /// Whether the key may write data stamped `time`, with no invitation.
+    pub fn may_write(&self, key: &PublicKey, time: Time) -> bool {
+        let record = self.keys.table.get(key);
+        self.deleted_at.is_none()
+            && !self.is_closed(time)
+            && record.and_then(Record::revoked_at).is_none()
+            && self.is_writer(key, record)
+    }
+
+    pub(crate) fn is_writer(&self, key: &PublicKey, record: Option<&Record>) -> bool {
+        self.open
+            || record.is_some_and(|record| self.keys.holds(record, |role| role != Role::Reader))
+            || self.is_owner(key)
+    }
+
+    fn unrevoked(&self, key: &PublicKey) -> Option<&Record> {
+        self.keys.table.get(key).filter(|record| record.revoked_at().is_none())
+    }
+
+    /// Folds in a policy entry that was accepted at `seq`.
+    pub(crate) fn fold(policy: &mut Option<Box<Self>>, write: &Write, seq: Seq) {
+        match (&write.body.action, policy.as_deref_mut()) {
+            (Action::Create(first), None) => {
+                let policy = policy.insert(Box::new(Self::bare(first)));
+                first.changes.iter().for_each(|change| policy.change(change, write, seq));
+            }
+            (Action::Change(change), Some(policy)) => policy.change(change, write, seq),
+            (Action::Data { invitation: Some(invitation), .. }, Some(policy)) => {
+                let issuer = policy.issuer(&invitation.issuer);
+                for (guest, _) in write.signatures() {
+                    policy.keys.grant(&guest, Role::Writer, issuer, seq);
+                    if invitation.may_read {
+                        policy.keys.grant(&guest, Role::Reader, issuer, seq);
+                    }
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn bare(first: &FirstPolicy) -> Self {
+        Self {
+            name: first.name.clone(),
+            owners: first.owners.clone(),
+            recovery: None,
+            keys: Keys::default(),
+            public: false,
+            open: false,
+            closed_at: None,
+            closing_time: None,
+            deleted_at: None,
+            floor: 1,
+            retention: Retention::default(),
+            placement: Placement::default(),
+        }
+    }
+
+    fn change(&mut self, change: &Change, write: &Write, seq: Seq) {
+        match change {
+            Change::Grant { role, keys } => {
+                let mut signers = write.signatures();
+                let issuer = match (signers.next(), signers.next()) {
+                    (Some((key, _)), None) => self.issuer(&key),
+                    _ => Issuer::Owners,
+                };
+                keys.iter().for_each(|key| self.keys.grant(key, *role, issuer, seq));
+            }
+            Change::Revoke { keys, grants } => {
+                keys.iter().for_each(|key| self.keys.revoke(key, *grants, seq))
+            }
+            Change::SetPublic(public) => self.public = *public,
+            Change::SetOpen(open) => self.open = *open,
+            Change::SetOwners(owners) => self.rotate(owners),
+            Change::SetRecovery(commitment) => self.recovery = *commitment,
+            Change::Recover(owners) => {
+                self.rotate(owners);
+                self.recovery = None;
+            }
+            Change::Close => self.closed_at = self.closed_at.or(Some(seq)),
+            Change::CloseAt(time) => self.closing_time = *time,
+            Change::Trim { floor } => self.floor = self.floor.max(seq.min(*floor)),
+            Change::Delete => (self.deleted_at, self.floor) = (Some(seq), seq),
+            Change::SetRetention(retention) => self.retention = *retention,
+            Change::SetPlacement(placement) => self.placement = placement.clone(),
+        }
+    }
+
+    fn issuer(&mut self, key: &PublicKey) -> Issuer {
+        let row = self.keys.table.row(key);
+        if self.rank_of(key) == Rank::Owner { Issuer::Owner(row) } else { Issuer::Delegate(row) }
+    }
+
+    fn rotate(&mut self, owners: &Owners) {
+        for key in std::mem::replace(&mut self.owners, owners.clone()).keys {
+            let row = self.keys.table.row(&key);
+            self.keys.table[row].former_owner = true;
+        }
+    }
+}

@@ -1,0 +1,160 @@
+//! What a policy allows: the part of the accept function that policy entries alone decide.
+//!
+//! A [`Refusal`] here rests only on facts that no later entry can undo: a revocation, a close, a
+//! deletion or a time that has passed. A right that is merely missing is a [`NotYet`].
+
+use crate::grants::{Rank, Record};
+use crate::policy::Policy;
+use keelway_format::{
+    Action, Change, FirstPolicy, Network, NotYet, NsId, Owners, PublicKey, Refusal, Signers, Time, Write,
+};
+use keelway_marks::rule;
+
+/// The outer error is for ever, the inner one for now.
+pub(crate) type Ruling = Result<Result<(), NotYet>, Refusal>;
+
+/// Rules on the write that would create a namespace.
+pub(crate) fn create(network: NsId, first: &FirstPolicy, write: &Write) -> Ruling {
+    let named = match first.network {
+        Network::Id(id) => id,
+        Network::Founding(_) => write.body.ns,
+    };
+    if named != network {
+        return Err(Refusal::WrongNetwork);
+    }
+    if !first.changes.iter().all(fits_first_policy) {
+        return Err(Refusal::Malformed);
+    }
+    Ok(entitled(signed_by(&first.owners, &write.signers)))
+}
+
+fn fits_first_policy(change: &Change) -> bool {
+    use Change::{Close, Delete, Recover, Revoke, SetOwners, Trim};
+    !matches!(change, Revoke { .. } | SetOwners(_) | Recover(_) | Close | Trim { .. } | Delete)
+}
+
+/// Whether the signers are all among `owners` and reach their threshold.
+fn signed_by(owners: &Owners, signers: &Signers) -> bool {
+    match signers {
+        Signers::Key(key, _) => owners.threshold == 1 && owners.keys.contains(key),
+        Signers::Owners(shares) => {
+            shares.len() >= owners.threshold.into() && shares.iter().all(|(key, _)| owners.keys.contains(key))
+        }
+    }
+}
+
+fn entitled(holds: bool) -> Result<(), NotYet> {
+    if holds { Ok(()) } else { Err(NotYet::NotEntitled) }
+}
+
+impl Policy {
+    /// Rules on data or a change stamped `time`. Plain data costs one look-up.
+    pub(crate) fn rule_on(&self, write: &Write, time: Time) -> Ruling {
+        if let Some(at) = self.deleted_at() {
+            return Err(Refusal::Deleted { at });
+        }
+        let (record, revoked_at) = match &write.signers {
+            Signers::Key(key, _) => {
+                let record = self.keys.table.get(key);
+                (record, record.and_then(Record::revoked_at))
+            }
+            Signers::Owners(shares) => (None, shares.iter().find_map(|(key, _)| self.revoked_at(key))),
+        };
+        // Trap 9: an invitation does not bring a revoked key back.
+        if let Some(at) = revoked_at
+            && (write.body.action.invitation().is_none() || rule("revocation-is-for-ever"))
+        {
+            return Err(Refusal::Revoked { at });
+        }
+        match &write.body.action {
+            Action::Data { invitation: None, .. } => {
+                self.check_not_closed(time)?;
+                let allowed = match &write.signers {
+                    Signers::Key(key, _) => self.is_writer(key, record),
+                    shares => signed_by(self.owners(), shares),
+                };
+                Ok(if allowed { Ok(()) } else { Err(NotYet::NotWriter) })
+            }
+            Action::Data { invitation: Some(invitation), .. } => {
+                // Trap 9: revoking an issuer voids its invitations.
+                if let Some(at) = self.revoked_at(&invitation.issuer)
+                    && rule("issuer-unrevoked")
+                {
+                    return Err(Refusal::IssuerRevoked { at });
+                }
+                self.check_not_closed(time)?;
+                if invitation.expires < time {
+                    return Err(Refusal::InvitationExpired);
+                }
+                Ok(entitled(self.rank_of(&invitation.issuer) >= Rank::Inviter))
+            }
+            Action::Change(change) => self.rule_on_change(change, &write.signers, time),
+            Action::Create(_) => Err(Refusal::Conflict { at: 1 }),
+        }
+    }
+
+    fn rule_on_change(&self, change: &Change, signers: &Signers, time: Time) -> Ruling {
+        match change {
+            Change::Grant { keys, .. }
+            | Change::SetOwners(Owners { keys, .. })
+            | Change::Recover(Owners { keys, .. }) => {
+                if let Some(at) = keys.iter().find_map(|key| self.revoked_at(key)) {
+                    return Err(Refusal::NamesRevokedKey { at });
+                }
+            }
+            Change::CloseAt(_) => self.check_not_closed(time)?,
+            _ => {}
+        }
+        let (rank, signer) = match signers {
+            Signers::Key(key, _) => (self.rank_of(key), Some(*key)),
+            shares if signed_by(self.owners(), shares) => (Rank::Owner, None),
+            Signers::Owners(_) => (Rank::None, None),
+        };
+        Ok(entitled(match change {
+            Change::Grant { role, .. } => rank > Rank::from(*role),
+            Change::Revoke { keys, .. } => keys.iter().all(|key| self.may_revoke(rank, signer, key)),
+            Change::Recover(owners) => {
+                self.recovery() == Some(owners.commitment()) && signed_by(owners, signers)
+            }
+            Change::Close | Change::CloseAt(_) | Change::SetPlacement(_) => rank >= Rank::Admin,
+            Change::SetPublic(_)
+            | Change::SetOpen(_)
+            | Change::SetOwners(_)
+            | Change::SetRecovery(_)
+            | Change::Trim { .. }
+            | Change::Delete
+            | Change::SetRetention(_) => rank == Rank::Owner,
+        }))
+    }
+
+    /// A revocation cannot be undone, so an inviter reaches only the keys that nobody else vouches for.
+    fn may_revoke(&self, rank: Rank, signer: Option<PublicKey>, target: &PublicKey) -> bool {
+        let record = self.keys.table.get(target);
+        let outranks = |record: &Record| !record.former_owner && self.keys.rank(record) < rank;
+        let is_own_guest = |record: &Record| {
+            let mut rights = self.keys.rights(record).peekable();
+            rights.peek().is_some() && rights.all(|right| right.issuer == signer)
+        };
+        !self.is_owner(target)
+            && match rank {
+                Rank::Owner => true,
+                Rank::Admin => record.is_none_or(outranks),
+                Rank::Inviter => {
+                    !self.is_open() && record.is_some_and(|record| outranks(record) && is_own_guest(record))
+                }
+                Rank::None => false,
+            }
+    }
+
+    /// The rank of a key that signs alone, if it is not revoked.
+    pub(crate) fn rank_of(&self, key: &PublicKey) -> Rank {
+        if self.owners().threshold == 1 && self.is_owner(key) {
+            return Rank::Owner;
+        }
+        self.keys.table.get(key).map_or(Rank::None, |record| self.keys.rank(record))
+    }
+
+    fn check_not_closed(&self, time: Time) -> Result<(), Refusal> {
+        if self.is_closed(time) { Err(Refusal::Closed) } else { Ok(()) }
+    }
+}
