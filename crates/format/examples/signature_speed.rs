@@ -1,5 +1,7 @@
 //! Prints what one signature costs on this processor, by the size of its batch.
 
+#![allow(clippy::disallowed_methods, reason = "a benchmark reads the clock")]
+
 use keelway_format::{Claim, Hash, Purpose, SecretKey, backend, verify_each};
 use std::time::Instant;
 
