@@ -1,0 +1,371 @@
+//! The rules of `docs/rights.md`, word for word, with no thought for speed or memory.
+//!
+//! It keeps every grant that was ever made, and works out whether one stands each time it is asked.
+//! It knows nothing of duplicates, deadlines or order, which are not rights.
+
+use keelway_format::{
+    Action, Change, FirstPolicy, Grants, Hash, Invitation, Network, NsId, Owners, PublicKey, Retention, Role,
+    Seq, Signers, Time, Write,
+};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// How many issuers' standing grants of one role to one key are recorded.
+const ISSUERS: usize = 4;
+
+/// Why the policy does not allow a write.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Forbidden {
+    #[error("it is for another namespace or network")]
+    Misplaced,
+    #[error("a first policy is entry 1, and only that")]
+    NotFirst,
+    #[error("a first policy may not hold one of its changes")]
+    BadFirstChange,
+    #[error("the namespace was deleted at {at}")]
+    Deleted { at: Seq },
+    #[error("it carries or names a key that was revoked at {at}")]
+    Revoked { at: Seq },
+    #[error("the namespace is closed")]
+    Closed,
+    #[error("its invitation has expired")]
+    InvitationExpired,
+    #[error("its signers may not write")]
+    NotWriter,
+    #[error("its signers, or its invitation's issuer, lack the rank")]
+    NotEntitled,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Rank {
+    None,
+    Inviter,
+    Admin,
+    Owner,
+}
+
+fn rank_of(role: Role) -> Rank {
+    match role {
+        Role::Reader | Role::Writer => Rank::None,
+        Role::Inviter => Rank::Inviter,
+        Role::Admin => Rank::Admin,
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Grant {
+    role: Role,
+    at: Seq,
+    /// None for "the owners".
+    issuer: Option<PublicKey>,
+    by_owner: bool,
+}
+
+/// One namespace's rights after some entries. Before the first, nobody has any.
+#[derive(Clone, Debug)]
+pub struct Policy {
+    network: NsId,
+    ns: NsId,
+    owners: Option<Owners>,
+    ever_owners: BTreeSet<PublicKey>,
+    recovery: Option<Hash>,
+    grants: BTreeMap<PublicKey, Vec<Grant>>,
+    revocations: BTreeMap<PublicKey, Vec<(Seq, Grants)>>,
+    revoking_entries: BTreeSet<Seq>,
+    public: bool,
+    open: bool,
+    closed: bool,
+    closes_at: Option<Time>,
+    deleted_at: Option<Seq>,
+    floor: Seq,
+    ever_had_retention: bool,
+}
+
+impl Policy {
+    pub fn new(network: NsId, ns: NsId) -> Self {
+        Self {
+            network,
+            ns,
+            owners: None,
+            ever_owners: BTreeSet::new(),
+            recovery: None,
+            grants: BTreeMap::new(),
+            revocations: BTreeMap::new(),
+            revoking_entries: BTreeSet::new(),
+            public: false,
+            open: false,
+            closed: false,
+            closes_at: None,
+            deleted_at: None,
+            floor: 1,
+            ever_had_retention: false,
+        }
+    }
+
+    /// Whether `write`, stamped `time`, may be entry `seq`, given that all before it were applied.
+    pub fn allows(&self, seq: Seq, time: Time, write: &Write) -> Result<(), Forbidden> {
+        require(write.body.ns == self.ns, Forbidden::Misplaced)?;
+        require((seq == 1) == matches!(write.body.action, Action::Create(_)), Forbidden::NotFirst)?;
+        if let Some(at) = self.deleted_at {
+            return Err(Forbidden::Deleted { at });
+        }
+        self.none_revoked(write.signatures().map(|(key, _)| key))?;
+        match &write.body.action {
+            Action::Create(first) => self.allows_first(first, &write.signers),
+            Action::Data { invitation, .. } => self.allows_data(time, &write.signers, invitation.as_deref()),
+            Action::Change(change) => self.allows_change(time, &write.signers, change),
+        }
+    }
+
+    /// Takes in an entry that [`Policy::allows`].
+    pub fn apply(&mut self, seq: Seq, write: &Write) {
+        let mut signers = write.signatures().map(|(key, _)| key);
+        let issuer = signers.next().filter(|_| signers.next().is_none());
+        match &write.body.action {
+            Action::Create(first) => {
+                self.set_owners(&first.owners);
+                first.changes.iter().for_each(|change| self.change(seq, issuer, true, change));
+            }
+            Action::Change(change) => {
+                self.change(seq, issuer, self.rank(&write.signers) == Rank::Owner, change)
+            }
+            Action::Data { invitation: Some(invitation), .. } => {
+                let by_owner = self.rank_of_key(&invitation.issuer) == Rank::Owner;
+                let roles = [Some(Role::Writer), invitation.may_read.then_some(Role::Reader)];
+                for (role, guest) in roles.into_iter().filter_map(|role| role.zip(issuer)) {
+                    self.grant(guest, Grant { role, at: seq, issuer: Some(invitation.issuer), by_owner });
+                }
+            }
+            Action::Data { .. } => {}
+        }
+    }
+
+    pub fn may_read(&self, key: Option<&PublicKey>) -> bool {
+        let has_right = |key| self.is_owner(key) || self.holds(key, |role| role != Role::Writer);
+        self.public || key.is_some_and(has_right)
+    }
+
+    /// Whether `key` alone may write data stamped `time`, with no invitation.
+    pub fn may_write(&self, key: &PublicKey, time: Time) -> bool {
+        self.deleted_at.is_none() && !self.is_closed(time) && self.is_writer(key)
+    }
+
+    pub fn has_role(&self, key: &PublicKey, role: Role) -> bool {
+        self.holds(key, |held| held == role)
+    }
+
+    pub fn revoked_at(&self, key: &PublicKey) -> Option<Seq> {
+        self.revocations.get(key).map(|revocations| revocations[0].0)
+    }
+
+    pub fn deleted_at(&self) -> Option<Seq> {
+        self.deleted_at
+    }
+
+    /// The lowest readable number.
+    pub fn floor(&self) -> Seq {
+        self.floor
+    }
+
+    pub(crate) fn expires_data(&self) -> bool {
+        self.ever_had_retention
+    }
+
+    pub(crate) fn revokes_at(&self, seq: Seq) -> bool {
+        self.revoking_entries.contains(&seq)
+    }
+
+    pub(crate) fn may_be_closed(&self) -> bool {
+        self.closed || self.closes_at.is_some()
+    }
+
+    fn allows_first(&self, first: &FirstPolicy, signers: &Signers) -> Result<(), Forbidden> {
+        let network = match first.network {
+            Network::Id(network) => network,
+            Network::Founding(_) => self.ns,
+        };
+        require(first.id() == self.ns && network == self.network, Forbidden::Misplaced)?;
+        use Change::*;
+        let fits = |change: &Change| {
+            !matches!(change, Revoke { .. } | SetOwners(_) | Recover(_) | Close | Trim { .. } | Delete)
+        };
+        require(first.changes.iter().all(fits), Forbidden::BadFirstChange)?;
+        require(act_as(&first.owners, signers), Forbidden::NotEntitled)
+    }
+
+    fn allows_data(
+        &self,
+        time: Time,
+        signers: &Signers,
+        invitation: Option<&Invitation>,
+    ) -> Result<(), Forbidden> {
+        self.none_revoked(invitation.map(|invitation| invitation.issuer))?;
+        require(!self.is_closed(time), Forbidden::Closed)?;
+        match (invitation, signers) {
+            (Some(invitation), _) => {
+                require(invitation.expires >= time, Forbidden::InvitationExpired)?;
+                require(self.rank_of_key(&invitation.issuer) >= Rank::Inviter, Forbidden::NotEntitled)
+            }
+            (None, Signers::Key(key, _)) => require(self.is_writer(key), Forbidden::NotWriter),
+            (None, owners) => require(self.rank(owners) == Rank::Owner, Forbidden::NotWriter),
+        }
+    }
+
+    fn allows_change(&self, time: Time, signers: &Signers, change: &Change) -> Result<(), Forbidden> {
+        use Change::*;
+        match change {
+            Grant { keys, .. } | SetOwners(Owners { keys, .. }) | Recover(Owners { keys, .. }) => {
+                self.none_revoked(keys.iter().copied())?;
+            }
+            CloseAt(_) => require(!self.is_closed(time), Forbidden::Closed)?,
+            _ => {}
+        }
+        let rank = self.rank(signers);
+        let entitled = match change {
+            Grant { role, .. } => rank > rank_of(*role),
+            Revoke { keys, .. } => keys.iter().all(|key| self.may_revoke(signers, key)),
+            Recover(owners) => self.recovery == Some(owners.commitment()) && act_as(owners, signers),
+            Close | CloseAt(_) | SetPlacement(_) => rank >= Rank::Admin,
+            SetPublic(_)
+            | SetOpen(_)
+            | SetRetention(_)
+            | SetOwners(_)
+            | SetRecovery(_)
+            | Trim { .. }
+            | Delete => rank == Rank::Owner,
+        };
+        require(entitled, Forbidden::NotEntitled)
+    }
+
+    fn may_revoke(&self, signers: &Signers, key: &PublicKey) -> bool {
+        let standing: Vec<&Grant> = self.standing(key).collect();
+        let below =
+            |rank| !self.ever_owners.contains(key) && standing.iter().all(|grant| rank_of(grant.role) < rank);
+        match (self.rank(signers), signers) {
+            (Rank::Owner, _) => !self.is_owner(key),
+            (Rank::Admin, _) => below(Rank::Admin),
+            (Rank::Inviter, Signers::Key(inviter, _)) => {
+                let all_its_own =
+                    !standing.is_empty() && standing.iter().all(|grant| grant.issuer == Some(*inviter));
+                below(Rank::Inviter) && all_its_own && !self.open
+            }
+            _ => false,
+        }
+    }
+
+    fn change(&mut self, at: Seq, issuer: Option<PublicKey>, by_owner: bool, change: &Change) {
+        match change {
+            Change::Grant { role, keys } => {
+                keys.iter().for_each(|key| self.grant(*key, Grant { role: *role, at, issuer, by_owner }));
+            }
+            Change::Revoke { keys, grants } => {
+                self.revoking_entries.insert(at);
+                keys.iter().for_each(|key| self.revocations.entry(*key).or_default().push((at, *grants)));
+            }
+            Change::SetPublic(public) => self.public = *public,
+            Change::SetOpen(open) => self.open = *open,
+            Change::SetOwners(owners) => self.set_owners(owners),
+            Change::SetRecovery(recovery) => self.recovery = *recovery,
+            Change::Recover(owners) => {
+                self.set_owners(owners);
+                self.recovery = None;
+            }
+            Change::Close => self.closed = true,
+            Change::CloseAt(time) => self.closes_at = *time,
+            Change::Trim { floor } => self.floor = self.floor.max(at.min(*floor)),
+            Change::Delete => (self.deleted_at, self.floor) = (Some(at), at),
+            Change::SetRetention(retention) => self.ever_had_retention |= *retention != Retention::default(),
+            Change::SetPlacement(_) => {}
+        }
+    }
+
+    fn grant(&mut self, key: PublicKey, grant: Grant) {
+        let issuers: Vec<_> =
+            self.standing(&key).filter(|old| old.role == grant.role).map(|old| old.issuer).collect();
+        if !issuers.contains(&grant.issuer) && issuers.len() < ISSUERS {
+            self.grants.entry(key).or_default().push(grant);
+        }
+    }
+
+    fn set_owners(&mut self, owners: &Owners) {
+        self.ever_owners.extend(&owners.keys);
+        self.owners = Some(owners.clone());
+    }
+
+    fn grants_to(&self, key: &PublicKey) -> impl Iterator<Item = &Grant> {
+        self.grants.get(key).into_iter().flatten()
+    }
+
+    fn standing(&self, key: &PublicKey) -> impl Iterator<Item = &Grant> {
+        self.grants_to(key).filter(|grant| self.stands(grant))
+    }
+
+    fn stands(&self, grant: &Grant) -> bool {
+        let Some(issuer) = &grant.issuer else { return true };
+        let fell = self.revocations.get(issuer).into_iter().flatten().any(|(_, grants)| match grants {
+            Grants::Stand => false,
+            Grants::Fall => true,
+            Grants::FallAfter(after) => *after < grant.at,
+        });
+        let backs = |above: &Grant| {
+            above.at < grant.at && rank_of(above.role) > rank_of(grant.role) && self.stands(above)
+        };
+        !fell && (grant.by_owner || self.grants_to(issuer).any(backs))
+    }
+
+    fn holds(&self, key: &PublicKey, wanted: impl Fn(Role) -> bool) -> bool {
+        self.revoked_at(key).is_none() && self.standing(key).any(|grant| wanted(grant.role))
+    }
+
+    fn is_owner(&self, key: &PublicKey) -> bool {
+        self.owners.as_ref().is_some_and(|owners| owners.keys.contains(key))
+    }
+
+    fn is_writer(&self, key: &PublicKey) -> bool {
+        (self.open && self.revoked_at(key).is_none())
+            || self.is_owner(key)
+            || self.holds(key, |role| role != Role::Reader)
+    }
+
+    fn is_closed(&self, time: Time) -> bool {
+        self.closed || self.closes_at.is_some_and(|closes| time >= closes)
+    }
+
+    fn rank(&self, signers: &Signers) -> Rank {
+        match signers {
+            Signers::Key(key, _) => self.rank_of_key(key),
+            shares if self.owners.as_ref().is_some_and(|owners| act_as(owners, shares)) => Rank::Owner,
+            Signers::Owners(_) => Rank::None,
+        }
+    }
+
+    fn rank_of_key(&self, key: &PublicKey) -> Rank {
+        if self.is_owner(key) && self.owners.as_ref().is_some_and(|owners| owners.threshold == 1) {
+            Rank::Owner
+        } else if self.has_role(key, Role::Admin) {
+            Rank::Admin
+        } else if self.has_role(key, Role::Inviter) {
+            Rank::Inviter
+        } else {
+            Rank::None
+        }
+    }
+
+    fn none_revoked(&self, keys: impl IntoIterator<Item = PublicKey>) -> Result<(), Forbidden> {
+        keys.into_iter()
+            .find_map(|key| self.revoked_at(&key))
+            .map_or(Ok(()), |at| Err(Forbidden::Revoked { at }))
+    }
+}
+
+/// Whether `signers` are all among `owners`, and reach their threshold.
+fn act_as(owners: &Owners, signers: &Signers) -> bool {
+    let keys: BTreeSet<PublicKey> = match signers {
+        Signers::Key(key, _) => BTreeSet::from([*key]),
+        Signers::Owners(shares) => shares.iter().map(|share| share.0).collect(),
+    };
+    keys.iter().all(|key| owners.keys.contains(key)) && keys.len() >= owners.threshold.into()
+}
+
+fn require(holds: bool, otherwise: Forbidden) -> Result<(), Forbidden> {
+    if holds { Ok(()) } else { Err(otherwise) }
+}
