@@ -31,7 +31,7 @@ pub use network::{Charter, Genesis, Member, NetworkSettings, NodeInfo, Operator}
 pub use outcome::{Decline, NotYet, Refusal, Verdict};
 pub use page::{Entry, Page, PolicyPage, Run};
 pub use policy::{Change, FirstPolicy, Grants, Invitation, Network, Owners, Placement, Retention, Role};
-pub use prefix::{Prefix, PrefixMap};
+pub use prefix::{ParsePrefixError, Prefix, PrefixMap};
 pub use proof::{ItemTree, Proof};
 pub use seen::{Bucket, IdKey, Seen};
 pub use signature::{Claim, Purpose, SecretKey, Signature, backend, verify_each};

@@ -62,6 +62,32 @@ impl fmt::Display for Prefix {
     }
 }
 
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[error("a prefix is hexadecimal bytes and a length in bits, as in a8/5, with no bit set past that length")]
+pub struct ParsePrefixError;
+
+impl std::str::FromStr for Prefix {
+    type Err = ParsePrefixError;
+    fn from_str(text: &str) -> Result<Self, ParsePrefixError> {
+        let (digits, len) = text.split_once('/').ok_or(ParsePrefixError)?;
+        let id: NsId = format!("{digits:0<64}").parse().map_err(|_| ParsePrefixError)?;
+        let given = Self { bits: id.0, len: len.parse().map_err(|_| ParsePrefixError)? };
+        if Self::of(id, given.len) == given { Ok(given) } else { Err(ParsePrefixError) }
+    }
+}
+
+impl serde::Serialize for Prefix {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(self)
+    }
+}
+
+impl<'de> serde::Deserialize<'de> for Prefix {
+    fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        <String as serde::Deserialize>::deserialize(deserializer)?.parse().map_err(serde::de::Error::custom)
+    }
+}
+
 impl fmt::Debug for Prefix {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         fmt::Display::fmt(self, f)
