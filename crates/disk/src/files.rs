@@ -1,0 +1,195 @@
+//! Segments and notes as files.
+//!
+//! Writes go through the page cache, so that readers who are catching up find them there. Space is
+//! reserved a little ahead, so that most flushes do not change the file's length.
+
+use crate::{Result, at, sync_folder, unless_missing};
+use bytes::Bytes;
+use keelway_store::{Files, SEGMENT_BYTES, Segment};
+use rustix::buffer::spare_capacity;
+use rustix::fs::FallocateFlags;
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+/// A segment reserves as much again as it holds, within these bounds.
+const RESERVE_BYTES: (u64, u64) = (256 << 10, 8 << 20);
+const OPEN_SEGMENTS: usize = 64;
+const EXTENSION: &str = ".segment";
+
+pub struct Folder {
+    path: PathBuf,
+    notes_path: PathBuf,
+    segments: Mutex<BTreeMap<Segment, Arc<Open>>>,
+    notes: Mutex<BTreeMap<String, File>>,
+    _lock: Arc<File>,
+}
+
+struct Open {
+    file: File,
+    path: PathBuf,
+    len: AtomicU64,
+}
+
+fn locked<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+impl Folder {
+    pub fn open(path: PathBuf, notes_path: PathBuf, lock: Arc<File>) -> Result<Self> {
+        for folder in [&path, &notes_path] {
+            fs::create_dir_all(folder).map_err(at(folder))?;
+        }
+        Ok(Self { path, notes_path, segments: Mutex::default(), notes: Mutex::default(), _lock: lock })
+    }
+
+    fn path_of(&self, segment: Segment) -> PathBuf {
+        self.path.join(format!("{segment}{EXTENSION}"))
+    }
+
+    fn segment(&self, segment: Segment) -> io::Result<Arc<Open>> {
+        let mut segments = locked(&self.segments);
+        if let Some(open) = segments.get(&segment) {
+            return Ok(open.clone());
+        }
+        let path = self.path_of(segment);
+        let file = File::options().read(true).write(true).open(&path)?;
+        let open = Arc::new(Open { len: file.metadata()?.len().into(), file, path });
+        if segments.len() == OPEN_SEGMENTS {
+            segments.pop_first();
+        }
+        segments.insert(segment, open.clone());
+        Ok(open)
+    }
+
+    fn change(&self, segment: Segment, change: impl FnOnce(&Open) -> io::Result<()>) -> Result<()> {
+        let open = self.segment(segment).map_err(|error| at(&self.path_of(segment))(error))?;
+        change(&open).map_err(at(&open.path))
+    }
+}
+
+impl Open {
+    fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        let (len, end) = (self.len.load(Relaxed), offset + bytes.len() as u64);
+        if end > len {
+            let reserved = (end + end.clamp(RESERVE_BYTES.0, RESERVE_BYTES.1)).min(SEGMENT_BYTES.into());
+            rustix::fs::fallocate(&self.file, FallocateFlags::empty(), len, reserved - len)?;
+            self.len.store(reserved, Relaxed);
+        }
+        self.file.write_all_at(bytes, offset)?;
+        self.file.sync_data()
+    }
+
+    fn read(&self, offset: u64, len: usize) -> io::Result<Option<Bytes>> {
+        let mut bytes = Vec::with_capacity(len);
+        while bytes.len() < len {
+            let offset = offset + bytes.len() as u64;
+            if rustix::io::pread(&self.file, spare_capacity(&mut bytes), offset)? == 0 {
+                return Ok(None);
+            }
+        }
+        bytes.truncate(len);
+        Ok(Some(bytes.into()))
+    }
+}
+
+impl Files for Folder {
+    fn segment_bytes(&self) -> u32 {
+        SEGMENT_BYTES
+    }
+
+    fn list(&self) -> Result<Vec<(Segment, u32)>> {
+        let list = || {
+            let mut segments = Vec::new();
+            for entry in fs::read_dir(&self.path)? {
+                let entry = entry?;
+                let name = entry.file_name();
+                let digits = name.to_str().and_then(|name| name.strip_suffix(EXTENSION));
+                if let Some(number) = digits.and_then(|digits| u64::from_str_radix(digits, 16).ok())
+                    && let Some(metadata) = unless_missing(entry.metadata())?
+                {
+                    segments.push((Segment(number), metadata.len().min(SEGMENT_BYTES.into()) as u32));
+                }
+            }
+            segments.sort_unstable();
+            Ok(segments)
+        };
+        list().map_err(at(&self.path))
+    }
+
+    fn create(&self, segment: Segment, bytes: &[u8]) -> Result<()> {
+        let path = self.path_of(segment);
+        let draft = path.with_extension("draft");
+        let create = || {
+            let file = File::create(&draft)?;
+            file.write_all_at(bytes, 0)?;
+            file.sync_data()?;
+            fs::rename(&draft, &path)
+        };
+        create().map_err(at(&path))?;
+        locked(&self.segments).remove(&segment);
+        sync_folder(&self.path)
+    }
+
+    fn write(&self, segment: Segment, offset: u32, bytes: &[u8]) -> Result<()> {
+        self.change(segment, |open| open.write(offset.into(), bytes))
+    }
+
+    fn read(&self, segment: Segment, offset: u32, len: u32) -> Result<Option<Bytes>> {
+        match unless_missing(self.segment(segment)) {
+            Ok(Some(open)) => open.read(offset.into(), len as usize).map_err(at(&open.path)),
+            Ok(None) => Ok(None),
+            Err(error) => Err(at(&self.path_of(segment))(error)),
+        }
+    }
+
+    fn truncate(&self, segment: Segment, len: u32) -> Result<()> {
+        self.change(segment, |open| {
+            open.len.store(len.into(), Relaxed);
+            open.file.set_len(len.into())
+        })
+    }
+
+    fn remove(&self, segment: Segment) -> Result<()> {
+        let path = self.path_of(segment);
+        fs::remove_file(&path).map_err(at(&path))?;
+        // Closing the file frees its blocks, which a flush must not wait for behind the lock.
+        let open = locked(&self.segments).remove(&segment);
+        drop(open);
+        Ok(())
+    }
+
+    fn free_bytes(&self) -> Result<u64> {
+        let space = rustix::fs::statvfs(&self.path).map_err(|error| at(&self.path)(error.into()))?;
+        Ok(space.f_bavail * space.f_frsize)
+    }
+
+    fn note(&self, name: &str) -> Result<Option<Vec<u8>>> {
+        let path = self.notes_path.join(name);
+        unless_missing(fs::read(&path)).map_err(at(&path))
+    }
+
+    fn set_note(&self, name: &str, note: &[u8]) -> Result<()> {
+        let mut notes = locked(&self.notes);
+        let mut set = || {
+            if !notes.contains_key(name) {
+                let path = self.notes_path.join(name);
+                let file = File::options().create(true).truncate(false).write(true).open(path)?;
+                file.set_len(note.len() as u64)?;
+                notes.insert(name.into(), file);
+            }
+            notes[name].write_all_at(note, 0)
+        };
+        set().map_err(at(&self.notes_path))
+    }
+
+    fn remove_note(&self, name: &str) -> Result<()> {
+        locked(&self.notes).remove(name);
+        let path = self.notes_path.join(name);
+        unless_missing(fs::remove_file(&path)).map(drop).map_err(at(&path))
+    }
+}

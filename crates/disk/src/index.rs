@@ -1,0 +1,102 @@
+//! The index, in one fjall keyspace.
+//!
+//! With one keyspace, what survives a crash is the writes up to some point. Long rows are kept
+//! apart from the tree, so compaction never copies them. No filter or block index is pinned, so
+//! memory does not grow with the number of namespaces.
+
+use crate::{Result, at};
+use fjall::config::{PartitioningPolicy, PinningPolicy};
+use fjall::{
+    Database, Keyspace, KeyspaceCreateOptions, KvSeparationOptions, PersistMode, Readable, Snapshot,
+};
+use keelway_store::{Changes, Index, StoreError, View, Visit};
+use std::fs::File;
+use std::ops::RangeInclusive;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+/// Both of these fill only with use.
+const CACHE_BYTES: u64 = 16 << 20;
+const MEMTABLE_BYTES: u64 = 8 << 20;
+const LONG_ROW_BYTES: u32 = 4096;
+const OPEN_TABLES: usize = 256;
+
+pub struct Fjall {
+    rows: Keyspace,
+    database: Database,
+    path: PathBuf,
+    _lock: Arc<File>,
+}
+
+fn failure(path: &Path, error: fjall::Error) -> StoreError {
+    match error {
+        fjall::Error::Io(error) | fjall::Error::Storage(fjall::LsmError::Io(error)) => at(path)(error),
+        fjall::Error::Poisoned => StoreError::Io(format!("{}: an earlier write failed", path.display())),
+        fjall::Error::Locked => StoreError::Locked(path.display().to_string()),
+        error => StoreError::Damaged(format!("the index in {} reports {error:?}", path.display())),
+    }
+}
+
+fn options() -> KeyspaceCreateOptions {
+    KeyspaceCreateOptions::default()
+        .max_memtable_size(MEMTABLE_BYTES)
+        .with_kv_separation(Some(KvSeparationOptions::default().separation_threshold(LONG_ROW_BYTES)))
+        .filter_block_pinning_policy(PinningPolicy::new([true, false]))
+        .index_block_pinning_policy(PinningPolicy::new([true, false]))
+        .filter_block_partitioning_policy(PartitioningPolicy::new([false, true]))
+        .index_block_partitioning_policy(PartitioningPolicy::new([false, true]))
+}
+
+impl Fjall {
+    pub fn open(path: &Path, lock: Arc<File>) -> Result<Self> {
+        let open = || {
+            let builder = Database::builder(path).cache_size(CACHE_BYTES).max_cached_files(Some(OPEN_TABLES));
+            let database = builder.worker_threads(1).open()?;
+            Ok(Self { rows: database.keyspace("rows", options)?, database, path: path.into(), _lock: lock })
+        };
+        open().map_err(|error| failure(path, error))
+    }
+
+    fn check<T>(&self, result: fjall::Result<T>) -> Result<T> {
+        result.map_err(|error| failure(&self.path, error))
+    }
+}
+
+impl Index for Fjall {
+    fn view(&self) -> Result<Box<dyn View + '_>> {
+        Ok(Box::new(FjallView { index: self, snapshot: self.database.snapshot() }))
+    }
+
+    fn write(&self, changes: Changes, sync: bool) -> Result<()> {
+        let mode = if sync { PersistMode::SyncData } else { PersistMode::Buffer };
+        let mut batch = self.database.batch().durability(Some(mode));
+        for (key, value) in changes {
+            match value {
+                Some(value) => batch.insert(&self.rows, key, value),
+                None => batch.remove(&self.rows, key),
+            }
+        }
+        self.check(batch.commit())
+    }
+}
+
+struct FjallView<'a> {
+    index: &'a Fjall,
+    snapshot: Snapshot,
+}
+
+impl View for FjallView<'_> {
+    fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>> {
+        Ok(self.index.check(self.snapshot.get(&self.index.rows, key))?.map(|value| value.to_vec()))
+    }
+
+    fn scan(&self, keys: RangeInclusive<&[u8]>, visit: &mut Visit) -> Result<()> {
+        for row in self.snapshot.range(&self.index.rows, keys) {
+            let (key, value) = self.index.check(row.into_inner())?;
+            if visit(&key, &value)?.is_break() {
+                break;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,71 @@
+//! All that the store asks of the world.
+
+use crate::{Result, Segment};
+use bytes::Bytes;
+use std::collections::BTreeMap;
+use std::ops::{ControlFlow, RangeInclusive};
+use std::sync::Arc;
+
+#[derive(Clone)]
+pub struct Disk {
+    pub files: Arc<dyn Files>,
+    pub index: Arc<dyn Index>,
+}
+
+/// The journal's segments, and the restart notes. A change to a segment is durable when its call
+/// returns.
+pub trait Files: Send + Sync {
+    /// The size at which a new segment starts, up to [`crate::SEGMENT_BYTES`].
+    fn segment_bytes(&self) -> u32;
+
+    /// Every segment in order, with its length. Zeros may follow the bytes that were written.
+    fn list(&self) -> Result<Vec<(Segment, u32)>>;
+
+    /// Makes or replaces a segment. After a crash it holds all of `bytes`, or is as it was.
+    fn create(&self, segment: Segment, bytes: &[u8]) -> Result<()>;
+
+    /// A crash may tear these bytes in any way, but no others.
+    fn write(&self, segment: Segment, offset: u32, bytes: &[u8]) -> Result<()>;
+
+    /// Exactly `len` bytes, or None if the segment is missing or too short.
+    fn read(&self, segment: Segment, offset: u32, len: u32) -> Result<Option<Bytes>>;
+
+    /// Gives back the space past `len`. A crash may undo this.
+    fn truncate(&self, segment: Segment, len: u32) -> Result<()>;
+
+    /// A crash may undo this.
+    fn remove(&self, segment: Segment) -> Result<()>;
+
+    fn free_bytes(&self) -> Result<u64>;
+
+    /// Notes outlive the process but not the host's memory, and are no part of a backup.
+    fn note(&self, name: &str) -> Result<Option<Vec<u8>>>;
+
+    /// A name's notes all have one length. This is on the path of every flush.
+    fn set_note(&self, name: &str, note: &[u8]) -> Result<()>;
+
+    fn remove_note(&self, name: &str) -> Result<()>;
+}
+
+/// Rows to put, or with None to delete.
+pub type Changes = BTreeMap<Vec<u8>, Option<Vec<u8>>>;
+
+/// An ordered map of byte strings.
+pub trait Index: Send + Sync {
+    /// The rows as they are now. Later writes do not show in it.
+    fn view(&self) -> Result<Box<dyn View + '_>>;
+
+    /// Atomic. With `sync`, this write and all before it are durable on return. A crash may lose
+    /// the latest writes that are not.
+    fn write(&self, changes: Changes, sync: bool) -> Result<()>;
+}
+
+/// Sees a row's key and value, and says whether to go on.
+pub type Visit<'a> = dyn FnMut(&[u8], &[u8]) -> Result<ControlFlow<()>> + 'a;
+
+pub trait View {
+    fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>>;
+
+    /// Visits the rows in `keys`, in order.
+    fn scan(&self, keys: RangeInclusive<&[u8]>, visit: &mut Visit) -> Result<()>;
+}

@@ -1,0 +1,46 @@
+//! Faults of this node's own disk. None of them says anything about a write.
+
+use keelway_format::{DecodeError, Seq};
+use std::io;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum StoreError {
+    #[error("the disk failed: {0}. Check the device and the data folder, then start the node again")]
+    Io(String),
+    #[error(
+        "the data folder is damaged: {0}. Start the node with --new-disk, and it will copy its data from the other members"
+    )]
+    Damaged(String),
+    #[error("the disk is full. Free some space, then start the node again")]
+    Full,
+    #[error("the data folder holds no data. Check its path, or start the node with --new-disk")]
+    Empty,
+    #[error("the data folder already holds a node's data. Choose an empty folder")]
+    NotEmpty,
+    #[error("another process is using the data folder {0}. Stop it, or choose another folder")]
+    Locked(String),
+    #[error(
+        "the data folder is in format {0}, which this version cannot read. Run the version that wrote it"
+    )]
+    Version(u32),
+    #[error("the entries below {floor} have been trimmed. Read from {floor} on")]
+    Trimmed { floor: Seq },
+    /// The caller asked for entries that are not here, or left a gap.
+    #[error("the store does not hold {0}")]
+    Absent(String),
+}
+
+impl From<io::Error> for StoreError {
+    fn from(error: io::Error) -> Self {
+        match error.kind() {
+            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Self::Full,
+            _ => Self::Io(error.to_string()),
+        }
+    }
+}
+
+impl From<DecodeError> for StoreError {
+    fn from(error: DecodeError) -> Self {
+        Self::Damaged(error.to_string())
+    }
+}

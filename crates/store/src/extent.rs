@@ -1,0 +1,137 @@
+//! Where entries are in the journal, and reading them from there.
+
+use crate::rows::{self, Key, Kind, Summary, go_on_if};
+use crate::{Disk, Pos, Result, View};
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use keelway_format::{DecodeError, Run, Seq, Time, Write, decode};
+use std::ops::ControlFlow::{self, Break};
+
+/// Two extents are read with one call if no more than this lies between them,
+const GAP_BYTES: u64 = 8 << 10;
+/// and if the call reads no more than this.
+const READ_BYTES: u64 = 2 << 20;
+
+/// A run's `writes`, inside a flushed record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Extent {
+    pub first: Seq,
+    pub count: u32,
+    pub time: Time,
+    pub at: Pos,
+    pub len: u32,
+    /// The CRC-32 of those bytes.
+    pub crc: u32,
+}
+
+impl Extent {
+    /// The extent of `run`, whose first entry is numbered `first` and whose writes are at `at`.
+    pub fn of(run: &Run, first: Seq, at: Pos) -> Self {
+        let (len, crc) = (run.writes.len() as u32, crc32fast::hash(&run.writes));
+        Self { first, count: run.count, time: run.time, at, len, crc }
+    }
+
+    pub(crate) fn last(&self) -> Seq {
+        self.first + Seq::from(self.count) - 1
+    }
+
+    pub(crate) fn end(&self) -> Pos {
+        self.at.plus(self.len)
+    }
+
+    fn check(&self, writes: Bytes) -> Result<Run> {
+        if crc32fast::hash(&writes) == self.crc {
+            Ok(Run { time: self.time, count: self.count, writes })
+        } else {
+            Err(self.at.damaged("entries fail their checksum"))
+        }
+    }
+
+    pub(crate) fn read(&self, disk: &Disk) -> Result<Run> {
+        self.check(self.at.read(disk, self.len)?)
+    }
+
+    /// The part from entry `first` on, which is one of its own.
+    pub(crate) fn starting_at(&self, disk: &Disk, first: Seq) -> Result<Self> {
+        let run = skip(self.read(disk)?, first - self.first)?;
+        Ok(Self::of(&run, first, self.at.plus(self.len - run.writes.len() as u32)))
+    }
+}
+
+/// The run without its first `count` entries.
+pub(crate) fn skip(run: Run, count: u64) -> Result<Run> {
+    let (skipped, bytes) = measure(&run, count, usize::MAX)?;
+    Ok(Run { time: run.time, count: run.count - skipped, writes: run.writes.slice(bytes..) })
+}
+
+/// The run's first `count` entries, or fewer: it ends with the one that reaches `max_bytes`.
+pub(crate) fn take(run: Run, count: u64, max_bytes: usize) -> Result<Run> {
+    let (count, bytes) = measure(&run, count, max_bytes)?;
+    Ok(Run { time: run.time, count, writes: run.writes.slice(..bytes) })
+}
+
+fn measure(run: &Run, count: u64, max_bytes: usize) -> Result<(u32, usize), DecodeError> {
+    if count >= run.count.into() && max_bytes >= run.writes.len() {
+        return Ok((run.count, run.writes.len()));
+    }
+    let (mut taken, mut rest) = (0, &run.writes[..]);
+    while u64::from(taken) < count && !rest.is_empty() && run.writes.len() - rest.len() < max_bytes {
+        Write::deserialize(&mut rest)?;
+        taken += 1;
+    }
+    Ok((taken, run.writes.len() - rest.len()))
+}
+
+/// Visits the namespace's extents in order, from the one that holds entry `from`.
+pub(crate) fn visit_from(
+    view: &dyn View,
+    summary: &Summary,
+    from: Seq,
+    mut visit: impl FnMut(&Extent) -> Result<ControlFlow<()>>,
+) -> Result<()> {
+    let mut visit_list = |extents: &[Extent]| {
+        for extent in &extents[extents.partition_point(|extent| extent.last() < from)..] {
+            if visit(extent)?.is_break() {
+                return Ok(Break(()));
+            }
+        }
+        Result::<_>::Ok(go_on_if(true))
+    };
+    let mut flow = go_on_if(true);
+    if let Some(shelf) = summary.shelf
+        && summary.extents.first().is_none_or(|extent| from < extent.first)
+    {
+        let key = Key::shelf(shelf, Kind::Extents);
+        rows::scan(view, key.clone().number(from), key.last(), |_, row| {
+            flow = visit_list(&decode::<Vec<Extent>>(row)?)?;
+            Ok(flow)
+        })?;
+    }
+    if flow.is_continue() {
+        let _: ControlFlow<()> = visit_list(&summary.extents)?;
+    }
+    Ok(())
+}
+
+/// Reads and checks the extents, with one call for those that lie close together.
+pub(crate) fn read_all(disk: &Disk, mut extents: &[Extent]) -> Result<Vec<Run>> {
+    let mut runs = Vec::with_capacity(extents.len());
+    while let Some(first) = extents.first() {
+        let is_near = |pair: &&[Extent]| {
+            pair[1].at.segment() == first.at.segment()
+                && pair[1].at.0.checked_sub(pair[0].end().0).is_some_and(|gap| gap <= GAP_BYTES)
+                && pair[1].end().0 - first.at.0 <= READ_BYTES
+        };
+        let near;
+        (near, extents) = extents.split_at(1 + extents.windows(2).take_while(is_near).count());
+        let bytes = first.at.read(disk, (near[near.len() - 1].end().0 - first.at.0) as u32)?;
+        // Runs share the buffer only if they fill most of it, so a page holds little more than itself.
+        let is_dense = 2 * near.iter().map(|extent| extent.len as usize).sum::<usize>() >= bytes.len();
+        for extent in near {
+            let writes = &bytes[(extent.at.0 - first.at.0) as usize..][..extent.len as usize];
+            let writes = if is_dense { bytes.slice_ref(writes) } else { Bytes::copy_from_slice(writes) };
+            runs.push(extent.check(writes)?);
+        }
+    }
+    Ok(runs)
+}

@@ -1,0 +1,40 @@
+//! A node's data: one journal that holds every byte once, and an index that says where.
+//!
+//! The [`Journal`] takes records and hands out a [`Flush`]. Once entries are flushed and committed,
+//! an [`Update`] files their places in the index. [`open`] returns what the index knows and the
+//! records that came after it.
+//!
+//! All I/O goes through [`Disk`], and every function that takes one blocks. Flushes run one at a
+//! time, and so does everything that changes the index. Reads may run beside both.
+//!
+//! - What a flush or [`open`] has returned is durable.
+//! - A torn tail is cut. Damage to bytes that are known to have been flushed is an error.
+//! - Every read of entries is checked against a checksum that is held in the index.
+
+mod disk;
+mod error;
+mod extent;
+mod ids;
+mod journal;
+#[cfg(feature = "memory")]
+pub mod memory;
+mod namespace;
+mod note;
+mod page;
+mod recovery;
+mod rows;
+mod segment;
+mod update;
+
+pub use disk::{Changes, Disk, Files, Index, View, Visit};
+pub use error::StoreError;
+pub use extent::Extent;
+pub use ids::find_ids;
+pub use journal::{Flush, Journal, RECORD_BYTES, read_record};
+pub use namespace::{Stored, list, load, read_policy, size};
+pub use page::{Slice, TILE_LEVEL, read, read_runs};
+pub use recovery::{Opened, disk_id, init, open};
+pub use segment::{Pos, SEGMENT_BYTES, Segment};
+pub use update::{Growth, Update};
+
+type Result<T, E = StoreError> = std::result::Result<T, E>;

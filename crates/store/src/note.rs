@@ -1,0 +1,48 @@
+//! The restart notes, which tell a plain restart of the process from a disk that may be old.
+//!
+//! They are kept in the host's memory, outside the data folder, and say how far the journal and the
+//! index are known to be durable. A disk that is from the same opening, and has come at least that
+//! far, has forgotten nothing that the node ever promised.
+
+use crate::{Disk, Pos, Result};
+use borsh::{BorshDeserialize, BorshSerialize};
+use keelway_format::{DiskId, decode, encode};
+
+pub(crate) trait Note: BorshSerialize + BorshDeserialize {
+    const KIND: &str;
+
+    fn name(id: DiskId) -> String {
+        format!("{id}.{}", Self::KIND)
+    }
+
+    /// A note that cannot be understood proves nothing, like one that is missing.
+    fn read(disk: &Disk, id: DiskId) -> Result<Option<Self>> {
+        Ok(disk.files.note(&Self::name(id))?.and_then(|bytes| decode(&bytes).ok()))
+    }
+
+    fn write(&self, disk: &Disk, id: DiskId) -> Result<()> {
+        disk.files.set_note(&Self::name(id), &encode(self))
+    }
+}
+
+/// The last flush.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct Flushed {
+    pub opening: [u8; 16],
+    pub from: Pos,
+    pub to: Pos,
+}
+
+impl Note for Flushed {
+    const KIND: &str = "journal";
+}
+
+/// The index's last synced step.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct Synced {
+    pub step: u64,
+}
+
+impl Note for Synced {
+    const KIND: &str = "index";
+}

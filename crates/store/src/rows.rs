@@ -1,0 +1,240 @@
+//! The index's rows, and the one way to change them.
+//!
+//! A quiet namespace is one row, its [`Summary`]. What outgrows the summary spills into rows that
+//! are keyed by the namespace's [`Shelf`], a short number that is never used twice. So forgetting a
+//! namespace is one deletion, and its other rows can be swept away later.
+
+use crate::note::{Note, Synced};
+use crate::{Changes, Disk, Extent, Pos, Result, Segment, StoreError, View};
+use borsh::{BorshDeserialize, BorshSerialize};
+use keelway_format::{Bucket, DiskId, Entry, Frontier, IdKey, NsId, Seen, Seq, Time, decode, encode};
+use keelway_marks::rule;
+use std::collections::BTreeMap;
+use std::ops::ControlFlow::{self, Continue};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Shelf(pub u64);
+
+/// The kinds of row on a shelf, each with the rest of its key and its value.
+#[derive(Clone, Copy)]
+pub(crate) enum Kind {
+    /// The last entry's number: a list of extents.
+    Extents,
+    /// The last subtree's end and level: a list of subtrees' hashes, in that order.
+    Tiles,
+    /// An entry's number: that policy entry.
+    Policy,
+    /// A bucket and a serial number: automatic IDs, sorted.
+    Automatic,
+    /// A fingerprint: that named ID.
+    Named,
+}
+
+/// Numbers in keys are big-endian, so that they sort.
+#[derive(Clone)]
+pub(crate) struct Key(pub Vec<u8>);
+
+impl Key {
+    /// The length of [`Key::shelf`].
+    pub const SHELF_BYTES: usize = 10;
+
+    fn table(letter: u8) -> Self {
+        let mut key = Vec::with_capacity(40);
+        key.push(letter);
+        Self(key)
+    }
+
+    fn state() -> Self {
+        Self::table(b'a')
+    }
+
+    /// Each step puts its own link and deletes the one before.
+    fn link(step: u64) -> Self {
+        Self::table(b'b').number(step)
+    }
+
+    /// How many of a segment's bytes are in extents.
+    pub fn live(segment: Segment) -> Self {
+        Self::table(b'c').number(segment.0)
+    }
+
+    pub fn meta(key: &[u8]) -> Self {
+        Self::table(b'm').bytes(key)
+    }
+
+    pub fn after_meta() -> Self {
+        Self::table(b'n')
+    }
+
+    pub fn summary(ns: NsId) -> Self {
+        Self::table(b'n').bytes(&ns.0)
+    }
+
+    pub fn shelf(shelf: Shelf, kind: Kind) -> Self {
+        Self::table(b's').number(shelf.0).bytes(&[kind as u8])
+    }
+
+    pub fn number(self, number: u64) -> Self {
+        self.bytes(&number.to_be_bytes())
+    }
+
+    pub fn bytes(mut self, bytes: &[u8]) -> Self {
+        self.0.extend(bytes);
+        self
+    }
+
+    /// A key above all those of the store's own that start with this one.
+    pub fn last(self) -> Self {
+        self.bytes(&[u8::MAX; 33])
+    }
+}
+
+pub(crate) fn get<T: BorshDeserialize>(view: &dyn View, key: Key) -> Result<Option<T>> {
+    Ok(view.get(&key.0)?.map(|value| decode(&value)).transpose()?)
+}
+
+pub(crate) fn scan(
+    view: &dyn View,
+    first: Key,
+    last: Key,
+    mut visit: impl FnMut(&[u8], &[u8]) -> Result<ControlFlow<()>>,
+) -> Result<()> {
+    if first.0 > last.0 { Ok(()) } else { view.scan(&first.0[..]..=&last.0[..], &mut visit) }
+}
+
+pub(crate) fn go_on_if(more: bool) -> ControlFlow<()> {
+    if more { Continue(()) } else { ControlFlow::Break(()) }
+}
+
+/// A namespace's own row. Its lists hold the newest items, which follow any on its shelf.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Summary {
+    /// Of the last entry.
+    pub time: Time,
+    pub tree: Frontier,
+    /// The tree of the entries that have been trimmed.
+    pub trimmed: Frontier,
+    /// Given with the first row that spills.
+    pub shelf: Option<Shelf>,
+    pub has_shelved_policy: bool,
+    pub last_shelved_bucket: Option<Bucket>,
+    pub extents: Vec<Extent>,
+    pub ids: Vec<(IdKey, Seen)>,
+    pub policy: Vec<Entry>,
+}
+
+impl Summary {
+    /// An absent namespace's is empty.
+    pub fn read(view: &dyn View, ns: NsId) -> Result<Self> {
+        Ok(get(view, Key::summary(ns))?.unwrap_or_default())
+    }
+
+    /// The time and the size, without decoding the rest.
+    pub fn peek(mut row: &[u8]) -> Result<(Time, Seq)> {
+        BorshDeserialize::deserialize(&mut row).map_err(|_| StoreError::Damaged("a row is too short".into()))
+    }
+}
+
+/// The index's own row.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct State {
+    pub disk: DiskId,
+    /// Counts every write to the index.
+    pub step: u64,
+    pub epoch: u64,
+    pub replay_from: Pos,
+    /// The end of the last extent. The journal was flushed at least this far.
+    pub flushed: Pos,
+    pub shelves: u64,
+    /// Where the cleaner puts the next extent that it moves.
+    pub moved_end: Option<Pos>,
+}
+
+impl State {
+    pub const FIRST_STEP: u64 = 1;
+
+    pub fn find(view: &dyn View) -> Result<Option<Self>> {
+        get(view, Key::state())
+    }
+}
+
+/// One atomic change to the index. Reads through `view` do not see it.
+pub(crate) struct Step<'a> {
+    pub disk: &'a Disk,
+    pub view: Box<dyn View + 'a>,
+    pub state: State,
+    pub changes: Changes,
+    live_change: BTreeMap<Segment, i64>,
+}
+
+impl<'a> Step<'a> {
+    pub fn first(disk: &'a Disk, id: DiskId) -> Result<Self> {
+        Ok(Self::new(disk, disk.index.view()?, State { disk: id, ..State::default() }))
+    }
+
+    pub fn next(disk: &'a Disk) -> Result<Self> {
+        let view = disk.index.view()?;
+        let state = State::find(&*view)?.ok_or(StoreError::Empty)?;
+        Ok(Self::new(disk, view, state))
+    }
+
+    fn new(disk: &'a Disk, view: Box<dyn View + 'a>, state: State) -> Self {
+        Self { disk, view, state, changes: Changes::new(), live_change: BTreeMap::new() }
+    }
+
+    /// An index may drop damaged writes from the middle of its own log without a word. The link
+    /// that the first of them should have deleted is then still there.
+    pub fn check_no_hole(&self) -> Result<()> {
+        let mut links = 0;
+        scan(&*self.view, Key::link(0), Key::link(u64::MAX), |_, _| {
+            links += 1;
+            Ok(Continue(()))
+        })?;
+        if links == 1 || !rule("store.index_has_no_hole") {
+            Ok(())
+        } else {
+            Err(StoreError::Damaged("the index has lost an update and kept later ones".into()))
+        }
+    }
+
+    pub fn put(&mut self, key: Key, value: &(impl BorshSerialize + ?Sized)) {
+        self.changes.insert(key.0, Some(encode(value)));
+    }
+
+    pub fn delete(&mut self, key: Key) {
+        self.changes.insert(key.0, None);
+    }
+
+    /// The start of the keys of one kind on the namespace's shelf, which it is given if it has none.
+    pub fn shelf_key(&mut self, summary: &mut Summary, kind: Kind) -> Key {
+        let shelf = summary.shelf.get_or_insert_with(|| {
+            self.state.shelves += 1;
+            Shelf(self.state.shelves)
+        });
+        Key::shelf(*shelf, kind)
+    }
+
+    /// Counts the extent's bytes as in use.
+    pub fn hold(&mut self, extent: &Extent) {
+        *self.live_change.entry(extent.at.segment()).or_default() += i64::from(extent.len);
+    }
+
+    pub fn commit(mut self, sync: bool) -> Result<()> {
+        for (segment, change) in std::mem::take(&mut self.live_change) {
+            match get::<i64>(&*self.view, Key::live(segment))?.unwrap_or(0) + change {
+                0 => self.delete(Key::live(segment)),
+                live => self.put(Key::live(segment), &live),
+            }
+        }
+        self.delete(Key::link(self.state.step));
+        self.state.step += 1;
+        self.put(Key::link(self.state.step), &());
+        self.put(Key::state(), &self.state.clone());
+        drop(self.view);
+        self.disk.index.write(self.changes, sync)?;
+        if sync {
+            Synced { step: self.state.step }.write(self.disk, self.state.disk)?;
+        }
+        Ok(())
+    }
+}
