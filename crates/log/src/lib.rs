@@ -1,16 +1,22 @@
 //! Who may write what, decided from a namespace's own entries and nothing else.
 //!
 //! [`Log::judge`] is the one accept function: leaders, followers and auditors all run it.
-//! `docs/rights.md` states its rules in words.
+//! `docs/rights.md` states its rules in words. [`PolicyTrail`] runs it over policy entries alone,
+//! for those who may not see the data, and [`audit`] over a file, for those who trust no node.
 
 mod accept;
+pub mod audit;
 mod grants;
 mod log;
 mod policy;
+mod replay;
 mod rights;
 mod table;
+mod trail;
 
 pub use accept::{Decision, Known};
 pub use grants::{GRANTS_PER_ROLE, Right};
 pub use log::Log;
 pub use policy::Policy;
+pub use replay::{BadEntry, Fault};
+pub use trail::{MayWrite, PolicyTrail, TrailError};

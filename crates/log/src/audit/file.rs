@@ -1,0 +1,92 @@
+//! The container: [`MAGIC`], [`VERSION`], then records, each after its length.
+
+use super::fork::Fork;
+use borsh::{BorshDeserialize, BorshSerialize};
+use keelway_format::{
+    Certificate, Certified, Directory, Entry, FirstPolicy, Handover, Head, Page, Prefix, Receipt, Seq, Write,
+    encode, limits,
+};
+use std::collections::BTreeSet;
+use std::io::{self, Read};
+use std::sync::Arc;
+
+pub const MAGIC: [u8; 8] = *b"keelway\0";
+pub const VERSION: u16 = 1;
+
+/// The founding policy comes first, and each handover before the first certificate that needs it.
+/// A file has one subject: an `Export`, a `Receipt` or a `Fork`.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Record {
+    Founding(Arc<FirstPolicy>),
+    Handover(Box<Handover>),
+    /// `Policy` records follow with every policy entry below `first`, and then `Page`s with
+    /// every entry from `first` to the head's size.
+    Export {
+        head: Certified<Head>,
+        first: Seq,
+    },
+    Policy(Vec<Entry>),
+    Page(Arc<Page>),
+    Receipt {
+        receipt: Certified<Receipt>,
+        write: Option<Box<Write>>,
+    },
+    Fork(Box<Fork>),
+}
+
+pub(super) struct FileWriter<W> {
+    pub out: W,
+    /// The charters that the file proves so far.
+    charters: BTreeSet<(Prefix, u64)>,
+}
+
+impl<W: io::Write> FileWriter<W> {
+    pub fn new(mut out: W, directory: &Directory) -> io::Result<Self> {
+        (MAGIC, VERSION).serialize(&mut out)?;
+        let mut file = Self { out, charters: BTreeSet::new() };
+        file.put(&Record::Founding(directory.founding().clone()))?;
+        Ok(file)
+    }
+
+    pub fn put(&mut self, record: &Record) -> io::Result<()> {
+        encode(record).serialize(&mut self.out)
+    }
+
+    /// Writes the handovers that lead to the certificate's signers, unless the file has them.
+    pub fn introduce(&mut self, certificate: &Certificate, directory: &Directory) -> io::Result<()> {
+        let signed = &certificate.statement;
+        if !self.charters.contains(&(signed.committee, signed.generation)) {
+            for handover in directory.chain(&signed.committee) {
+                if self.charters.insert((handover.item.committee, handover.item.generation)) {
+                    self.put(&Record::Handover(Box::new(handover)))?;
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+/// A whole file with one record as its subject.
+pub(super) fn small_file(directory: &Directory, certificates: &[&Certificate], subject: &Record) -> Vec<u8> {
+    let write = || {
+        let mut file = FileWriter::new(Vec::new(), directory)?;
+        certificates.iter().try_for_each(|certificate| file.introduce(certificate, directory))?;
+        file.put(subject).map(|()| file.out)
+    };
+    write().expect("memory takes every write")
+}
+
+/// The next record's bytes, or None at the end of the file.
+pub(super) fn read_record(file: &mut impl Read) -> io::Result<Option<Vec<u8>>> {
+    let mut length = Vec::new();
+    if file.take(4).read_to_end(&mut length)? == 0 {
+        return Ok(None);
+    }
+    let length = u32::from_le_bytes(length.try_into().map_err(|_| io::ErrorKind::UnexpectedEof)?) as usize;
+    if length > limits::MESSAGE_BYTES {
+        return Err(io::ErrorKind::InvalidData.into());
+    }
+    let mut record = vec![0; length];
+    file.read_exact(&mut record)?;
+    Ok(Some(record))
+}

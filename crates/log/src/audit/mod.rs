@@ -1,0 +1,15 @@
+//! Files that prove something to whoever knows the network ID, with no node to ask.
+//!
+//! There are three kinds, in one container: an export of a namespace ([`ExportWriter`]), a write's
+//! receipt ([`receipt_file`]) and evidence of a fork ([`Fork`]). [`verify`] checks any of them.
+//! `docs/formats.md` has the layout.
+
+mod export;
+mod file;
+mod fork;
+mod verify;
+
+pub use export::{ExportWriter, receipt_file};
+pub use file::{MAGIC, Record, VERSION};
+pub use fork::{Conflict, Evidence, Fork, History};
+pub use verify::{AuditError, Checked, Chunk, Progress, Report, Summary, verify};

@@ -1,0 +1,301 @@
+//! Checks a file from the network ID alone.
+//!
+//! Decoding, hashing and signatures need no state, so they are handed to the caller as [`Chunk`]s
+//! to run in parallel. Certificates, duplicates and rights are then replayed in order, so the first
+//! fault in the file is the one reported. Memory holds one window of the file, the policy, the
+//! named IDs, and the automatic IDs whose deadlines have not passed.
+
+use super::file::{MAGIC, Record, VERSION, read_record};
+use super::fork::{Conflict, check_receipt};
+use crate::policy::Policy;
+use crate::replay::{BadEntry, Fault, Prepared, Replay, prepare};
+use borsh::BorshDeserialize;
+use keelway_format::{
+    Certified, Directory, Entry, Frontier, Head, NsId, Page, ProofError, Receipt, Seq, Write, decode,
+};
+use std::io::{self, Read};
+
+/// How much of the file is handed out at once.
+const WINDOW_BYTES: usize = 128 << 20;
+const WINDOW_RECORDS: usize = 4096;
+
+#[derive(Debug, thiserror::Error)]
+pub enum AuditError {
+    #[error("the file cannot be read: {0}")]
+    Io(#[from] io::Error),
+    #[error("this is not a Keelway export, receipt or evidence file")]
+    NotKeelway,
+    #[error("the file has format version {0} and this program reads {VERSION}: use a newer one")]
+    Version(u16),
+    #[error("the file is from network {0}, not from the one given")]
+    OtherNetwork(NsId),
+    #[error("the file is damaged or cut short{}", .next.map_or(String::new(), |seq| format!(" at entry {seq}")))]
+    Damaged { next: Option<Seq> },
+    #[error(transparent)]
+    Proof(#[from] ProofError),
+    #[error(transparent)]
+    Entry(#[from] BadEntry),
+    /// Each entry is sound by itself, so the fault is in their order, their times or their proof.
+    #[error("entries {first} to {last} are not proved: {why}")]
+    Entries { first: Seq, last: Seq, why: ProofError },
+    #[error("both pieces of evidence are genuine, but they do not conflict")]
+    NoConflict,
+}
+
+impl AuditError {
+    /// The first entry that the file fails to prove, if the fault is in an export's entries.
+    pub fn first_bad_entry(&self) -> Option<Seq> {
+        match self {
+            Self::Damaged { next } => *next,
+            Self::Entry(BadEntry { seq, .. }) | Self::Entries { first: seq, .. } => Some(*seq),
+            _ => None,
+        }
+    }
+}
+
+/// What a sound file proves.
+#[derive(Clone, Debug)]
+pub enum Report {
+    Export(Summary),
+    Receipt { receipt: Receipt, write: Option<Box<Write>> },
+    Fork(Conflict),
+}
+
+#[derive(Clone, Debug)]
+pub struct Summary {
+    pub head: Head,
+    /// Every entry from here to the head's size was checked. Below it, only policy entries were.
+    pub first: Seq,
+    /// The policy after the head. None if the namespace does not exist.
+    pub policy: Option<Box<Policy>>,
+    /// How many entries say `after` a write that could not be confirmed, because it may lie below
+    /// `first` or its automatic ID had expired.
+    pub unseen_predecessors: u64,
+}
+
+/// Counts an export's entries from its `first`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Progress {
+    pub done: u64,
+    pub total: u64,
+}
+
+/// One record, as it was read.
+#[derive(Debug)]
+pub struct Chunk(Vec<u8>);
+
+/// A record with its stateless checks done.
+#[derive(Debug)]
+pub struct Checked(Part);
+
+#[derive(Debug)]
+enum Part {
+    Unreadable,
+    Policy(Vec<Prepared>),
+    Page(Box<OpenPage>),
+    Other(Record),
+}
+
+#[derive(Debug)]
+struct OpenPage {
+    left: Frontier,
+    /// Up to the first write that does not decode.
+    entries: Vec<Prepared>,
+    is_whole: bool,
+    tree: Frontier,
+    fits_head: bool,
+    head: Certified<Head>,
+}
+
+impl Chunk {
+    /// Nearly all of the work. It can run on any thread.
+    pub fn check(self) -> Checked {
+        Checked(match decode(&self.0) {
+            Ok(Record::Policy(entries)) => Part::Policy(prepare(entries)),
+            Ok(Record::Page(page)) => Part::Page(Box::new(OpenPage::new(&page))),
+            Ok(record) => Part::Other(record),
+            Err(_) => Part::Unreadable,
+        })
+    }
+}
+
+impl OpenPage {
+    fn new(page: &Page) -> Self {
+        let mut entries = Vec::new();
+        let is_whole = page.runs.iter().all(|run| {
+            let mut bytes = &run.writes[..];
+            let mut next = || {
+                let write = Write::deserialize(&mut bytes).ok()?;
+                entries.push(Entry { seq: page.first() + entries.len() as u64, time: run.time, write });
+                Some(())
+            };
+            (0..run.count).all(|_| next().is_some()) && bytes.is_empty()
+        });
+        let (entries, mut tree) = (prepare(entries), page.left.clone());
+        entries.iter().for_each(|entry| tree.push(entry.leaf));
+        let fits_head = tree.root_at(page.head.item.size, &page.right) == Some(page.head.item.root);
+        Self { left: page.left.clone(), entries, is_whole, tree, fits_head, head: page.head.clone() }
+    }
+}
+
+/// Checks an export, a receipt or evidence of a fork.
+///
+/// `check_all` maps [`Chunk::check`] over its chunks and keeps their order. With rayon it is
+/// `|chunks| chunks.into_par_iter().map(Chunk::check).collect()`.
+pub fn verify(
+    network: NsId,
+    mut file: impl Read,
+    mut check_all: impl FnMut(Vec<Chunk>) -> Vec<Checked>,
+    mut progress: impl FnMut(Progress),
+) -> Result<Report, AuditError> {
+    let mut verifier = Verifier { directory: read_start(network, &mut file)?, subject: Subject::Awaited };
+    loop {
+        let (chunks, more) = read_window(&mut file);
+        for Checked(part) in check_all(chunks) {
+            verifier.apply(part)?;
+            if let Subject::Export(export) = &verifier.subject {
+                let (done, total) = (export.next - export.first, export.head.size - (export.first - 1));
+                progress(Progress { done, total });
+            }
+        }
+        if !more.map_err(|error| blame(error, verifier.damaged()))? {
+            return verifier.finish();
+        }
+    }
+}
+
+fn read_start(network: NsId, file: &mut impl Read) -> Result<Directory, AuditError> {
+    match BorshDeserialize::deserialize_reader(file).map_err(|error| blame(error, AuditError::NotKeelway))? {
+        (MAGIC, VERSION) => {}
+        (MAGIC, version) => return Err(AuditError::Version(version)),
+        _ => return Err(AuditError::NotKeelway),
+    }
+    let damaged = || AuditError::Damaged { next: None };
+    match read_record(file).map_err(|error| blame(error, damaged()))?.as_deref().map(decode) {
+        Some(Ok(Record::Founding(first))) if first.id() == network => Ok(Directory::new(first)?),
+        Some(Ok(Record::Founding(first))) => Err(AuditError::OtherNetwork(first.id())),
+        _ => Err(damaged()),
+    }
+}
+
+/// The next records, and whether the file goes on. A failed read counts only after those before it.
+fn read_window(file: &mut impl Read) -> (Vec<Chunk>, io::Result<bool>) {
+    let (mut chunks, mut bytes) = (Vec::new(), 0);
+    while bytes < WINDOW_BYTES && chunks.len() < WINDOW_RECORDS {
+        match read_record(file) {
+            Ok(Some(record)) => {
+                bytes += record.len();
+                chunks.push(Chunk(record));
+            }
+            end => return (chunks, end.map(|_| false)),
+        }
+    }
+    (chunks, Ok(true))
+}
+
+/// Tells a fault in the file's bytes from one in reading them.
+fn blame(error: io::Error, on_the_file: AuditError) -> AuditError {
+    match error.kind() {
+        io::ErrorKind::UnexpectedEof | io::ErrorKind::InvalidData => on_the_file,
+        _ => error.into(),
+    }
+}
+
+struct Verifier {
+    directory: Directory,
+    subject: Subject,
+}
+
+enum Subject {
+    Awaited,
+    Export(Box<Export>),
+    Proved(Report),
+}
+
+struct Export {
+    head: Head,
+    first: Seq,
+    next: Seq,
+    /// After the last page.
+    tree: Option<Frontier>,
+    replay: Replay,
+}
+
+impl Verifier {
+    fn apply(&mut self, part: Part) -> Result<(), AuditError> {
+        let directory = &mut self.directory;
+        match (part, &mut self.subject) {
+            (Part::Other(Record::Handover(handover)), _) => drop(directory.learn(&handover)?),
+            (Part::Other(Record::Export { head, first }), Subject::Awaited)
+                if head.item.size < Seq::MAX && (1..=head.item.size + 1).contains(&first) =>
+            {
+                directory.verify_item(&head)?;
+                let (head, replay) = (head.item, Replay::new(directory.network(), head.item.ns));
+                self.subject =
+                    Subject::Export(Box::new(Export { head, first, next: first, tree: None, replay }));
+            }
+            (Part::Policy(entries), Subject::Export(export)) => {
+                entries.iter().try_for_each(|entry| export.replay.step_policy(entry, export.first - 1))?;
+            }
+            (Part::Page(page), Subject::Export(export)) => export.apply(*page, directory)?,
+            (Part::Other(Record::Receipt { receipt, write }), Subject::Awaited) => {
+                check_receipt(directory, &receipt, write.as_deref())?;
+                self.subject = Subject::Proved(Report::Receipt { receipt: receipt.item, write });
+            }
+            (Part::Other(Record::Fork(fork)), Subject::Awaited) => {
+                let conflict = fork.check(directory)?.ok_or(AuditError::NoConflict)?;
+                self.subject = Subject::Proved(Report::Fork(conflict));
+            }
+            _ => return Err(self.damaged()),
+        }
+        Ok(())
+    }
+
+    fn damaged(&self) -> AuditError {
+        let Subject::Export(export) = &self.subject else { return AuditError::Damaged { next: None } };
+        AuditError::Damaged { next: Some(export.next).filter(|next| *next <= export.head.size) }
+    }
+
+    fn finish(self) -> Result<Report, AuditError> {
+        match self.subject {
+            Subject::Proved(report) => Ok(report),
+            Subject::Export(export) if export.next > export.head.size => export.finish(),
+            _ => Err(self.damaged()),
+        }
+    }
+}
+
+impl Export {
+    fn apply(&mut self, page: OpenPage, directory: &Directory) -> Result<(), AuditError> {
+        let (first, last) = (self.next, page.tree.size());
+        if page.left.size() + 1 != first {
+            return Err(BadEntry { seq: first, fault: Fault::OutOfOrder }.into());
+        }
+        for entry in &page.entries {
+            if entry.write.is_stripped() {
+                return Err(BadEntry { seq: entry.seq, fault: Fault::NoPayload }.into());
+            }
+            self.replay.step(entry)?;
+        }
+        if !page.is_whole {
+            return Err(BadEntry { seq: last + 1, fault: Fault::Unreadable }.into());
+        }
+        let unproved = |why| AuditError::Entries { first, last, why };
+        directory.verify_item(&page.head).map_err(unproved)?;
+        let follows = self.tree.as_ref().is_none_or(|tree| *tree == page.left);
+        if !(follows && page.fits_head && page.head.item.ns == self.head.ns && last <= self.head.size) {
+            return Err(unproved(ProofError::BadEntries));
+        }
+        (self.next, self.tree) = (last + 1, Some(page.tree));
+        Ok(())
+    }
+
+    fn finish(self) -> Result<Report, AuditError> {
+        let Self { head, first, tree, replay, .. } = self;
+        if tree.is_some_and(|tree| tree.root() != head.root) || replay.policy_hash != head.policy_hash {
+            return Err(AuditError::Entries { first: 1, last: head.size, why: ProofError::BadEntries });
+        }
+        let Replay { policy, unseen_predecessors, .. } = replay;
+        Ok(Report::Export(Summary { head, first, policy, unseen_predecessors }))
+    }
+}

@@ -1,0 +1,184 @@
+//! Runs the accept function over entries that somebody else numbered.
+//!
+//! Entries may be skipped, as long as none is a policy entry: the running hash shows that. Automatic
+//! IDs are forgotten once their deadline has passed, since a second copy is then refused as expired.
+
+use crate::accept::{Before, Decision, Known};
+use crate::policy::Policy;
+use keelway_format::{
+    Bucket, Entry, Fingerprint, Hash, Hashed, IdKey, NotYet, NsId, Refusal, Seq, Time, Verdict, WriteId,
+    check_writes, leaf_hash, limits, next_policy_hash,
+};
+use std::collections::BTreeMap;
+
+/// An entry that no honest committee would have numbered, or that was damaged since.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("entry {seq} is bad: {fault}")]
+pub struct BadEntry {
+    pub seq: Seq,
+    pub fault: Fault,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Fault {
+    #[error("{0}")]
+    Refused(Refusal),
+    #[error("{0}")]
+    NotAllowed(NotYet),
+    #[error("it repeats the write ID of entry {of}")]
+    Duplicate { of: Seq },
+    #[error("it belongs to another namespace")]
+    OtherNamespace,
+    #[error("its time stamp is before the previous entry's")]
+    TimeGoesBack,
+    #[error("it is missing or out of order")]
+    OutOfOrder,
+    #[error("it is among the policy entries, and is not one")]
+    NotPolicy,
+    #[error("its payload is missing")]
+    NoPayload,
+    #[error("its bytes are not a write")]
+    Unreadable,
+}
+
+/// An entry with all the work done that needs no other entry.
+#[derive(Clone, Debug)]
+pub(crate) struct Prepared {
+    pub seq: Seq,
+    pub time: Time,
+    pub write: Hashed,
+    pub leaf: Hash,
+    /// Of the write that `after` names.
+    predecessor: Option<IdKey>,
+    form: Result<(), Refusal>,
+}
+
+/// Hashes the entries, and checks their form and signatures as one batch.
+pub(crate) fn prepare(entries: impl IntoIterator<Item = Entry>) -> Vec<Prepared> {
+    let hash = |Entry { seq, time, write }| {
+        let write = Hashed::new(write);
+        let predecessor = write.body.after.map(|id| id.key(write.author()));
+        Prepared { seq, time, leaf: leaf_hash(seq, time, &write.hash), write, predecessor, form: Ok(()) }
+    };
+    let mut prepared: Vec<Prepared> = entries.into_iter().map(hash).collect();
+    let forms = check_writes(prepared.iter().map(|entry| &entry.write));
+    prepared.iter_mut().zip(forms).for_each(|(entry, form)| entry.form = form);
+    prepared
+}
+
+type Ids = foldhash::HashMap<Fingerprint, Seq>;
+
+#[derive(Clone, Debug)]
+pub(crate) struct Replay {
+    network: NsId,
+    pub ns: NsId,
+    /// The number of the last entry seen.
+    pub last: Seq,
+    pub policy: Option<Box<Policy>>,
+    pub policy_hash: Hash,
+    /// How many entries name a predecessor that may have been skipped or forgotten.
+    pub unseen_predecessors: u64,
+    time: Time,
+    /// No skipped entry is stamped later than this.
+    skipped_until: Option<Time>,
+    named: Ids,
+    automatic: BTreeMap<Bucket, Ids>,
+}
+
+impl Replay {
+    pub fn new(network: NsId, ns: NsId) -> Self {
+        Self {
+            network,
+            ns,
+            last: 0,
+            policy: None,
+            policy_hash: Hash::default(),
+            unseen_predecessors: 0,
+            time: Time(0),
+            skipped_until: None,
+            named: Ids::default(),
+            automatic: BTreeMap::new(),
+        }
+    }
+
+    pub fn step(&mut self, entry: &Prepared) -> Result<(), BadEntry> {
+        self.check(entry).map_err(|fault| BadEntry { seq: entry.seq, fault })?;
+        let Prepared { seq, write, leaf, .. } = entry;
+        let IdKey { bucket, fingerprint } = write.id_key();
+        let ids = bucket.map_or(&mut self.named, |bucket| self.automatic.entry(bucket).or_default());
+        ids.insert(fingerprint, *seq);
+        if write.body.action.is_policy() {
+            self.policy_hash = next_policy_hash(&self.policy_hash, leaf);
+            Policy::fold(&mut self.policy, write, *seq);
+        }
+        self.last = *seq;
+        Ok(())
+    }
+
+    /// [`Replay::step`] for an entry that came without the data entries around it.
+    pub fn step_policy(&mut self, entry: &Prepared, last_allowed: Seq) -> Result<(), BadEntry> {
+        let fault = if entry.seq > last_allowed {
+            Fault::OutOfOrder
+        } else if !entry.write.body.action.is_policy() {
+            Fault::NotPolicy
+        } else {
+            return self.step(entry);
+        };
+        Err(BadEntry { seq: entry.seq, fault })
+    }
+
+    fn check(&mut self, entry: &Prepared) -> Result<(), Fault> {
+        let &Prepared { seq, time, ref write, .. } = entry;
+        if seq <= self.last || (self.last == 0 && seq != 1) {
+            return Err(Fault::OutOfOrder);
+        }
+        entry.form.map_err(Fault::Refused)?;
+        if write.body.ns != self.ns {
+            return Err(Fault::OtherNamespace);
+        }
+        if time < self.time {
+            return Err(Fault::TimeGoesBack);
+        }
+        self.advance(time, seq - self.last > 1);
+        if let Some(of) = self.find(write.id_key()) {
+            return Err(Fault::Duplicate { of });
+        }
+        let seen = entry.predecessor.is_none_or(|key| self.find(key).is_some());
+        let unseen = !seen && write.body.after.is_some_and(|id| self.may_have_missed(id));
+        self.unseen_predecessors += u64::from(unseen);
+        let before = Before { network: self.network, size: seq - 1, policy: self.policy.as_deref() };
+        match before.judge(write, time, Known { own: None, predecessor: seen || unseen }) {
+            Decision::Accept => Ok(()),
+            Decision::Final(Verdict::Saved(of)) => Err(Fault::Duplicate { of }),
+            Decision::Final(Verdict::Refused(why)) => Err(Fault::Refused(why)),
+            Decision::NotYet(why) => Err(Fault::NotAllowed(why)),
+        }
+    }
+
+    fn advance(&mut self, time: Time, skipped: bool) {
+        if Bucket::of(time) > Bucket::of(self.time) {
+            self.automatic = self.automatic.split_off(&Bucket::of(time));
+        }
+        self.time = time;
+        if skipped {
+            self.skipped_until = Some(time);
+        }
+    }
+
+    fn find(&self, key: IdKey) -> Option<Seq> {
+        let ids = key.bucket.map_or(Some(&self.named), |bucket| self.automatic.get(&bucket));
+        ids?.get(&key.fingerprint).copied()
+    }
+
+    fn may_have_missed(&self, id: WriteId) -> bool {
+        match id {
+            WriteId::Named { .. } => self.skipped_until.is_some(),
+            WriteId::Auto { deadline, .. } => {
+                Bucket::of(deadline) < Bucket::of(self.time)
+                    || self
+                        .skipped_until
+                        .is_some_and(|time| deadline <= time.plus_ms(limits::DEADLINE_AHEAD_MS))
+            }
+        }
+    }
+}
