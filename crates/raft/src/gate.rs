@@ -2,6 +2,7 @@
 //!
 //! Both ends judge. A member claims to be ungated only once it knows that the rejoin of its start is committed.
 //! Whoever counts the claim believes it only if its own log shows no other start of that member since.
+//! An empty replica knows of no rejoin, so there the counter's own commit index decides.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use keelway_marks::{mark, rule};
@@ -21,6 +22,8 @@ pub enum Gate {
     },
     /// The operator says that this start's disk was never restored.
     Vouched,
+    /// Closed, by a replica that holds no log and so cannot tell whether a rejoin names it.
+    Empty,
 }
 
 /// What every answer says about its sender.
@@ -33,7 +36,7 @@ pub struct Standing {
 impl<M: Member> Raft<M> {
     /// Whether this replica marks its answers gated. If so, it must sign no certificate.
     pub fn gated(&self) -> bool {
-        self.standing().gate == Gate::Closed
+        matches!(self.standing().gate, Gate::Closed | Gate::Empty)
     }
 
     /// The operator vouches for this start, so its answers count as ungated. It is not saved.
@@ -54,6 +57,7 @@ impl<M: Member> Raft<M> {
             _ if self.log.config_at(known).start_of(self.me) == Some(self.start) => {
                 Gate::Lifted { at: known }
             }
+            _ if self.log.last_index() == 0 && rule("raft.empty_founder_counts") => Gate::Empty,
             _ => Gate::Closed,
         };
         Standing { start: self.start, gate }
@@ -61,19 +65,17 @@ impl<M: Member> Raft<M> {
 
     /// Whether an answer of `member` counts as ungated.
     pub(crate) fn believes(&self, member: M, standing: Standing) -> bool {
-        match standing.gate {
-            Gate::Closed => false,
-            Gate::Vouched => true,
-            Gate::Lifted { at } => {
-                // The tip alone is not enough: it names an old copy's start again as soon as that copy answers.
-                let since = if rule("raft.no_other_start_since") { at } else { Index::MAX };
-                !rule("raft.latest_rejoin_only")
-                    || self
-                        .log
-                        .configs_since(since)
-                        .all(|config| config.start_of(member) == Some(standing.start))
-            }
-        }
+        let since = match standing.gate {
+            Gate::Closed => return false,
+            Gate::Vouched => return true,
+            // The tip alone is not enough: it names an old copy's start again as soon as that copy answers.
+            Gate::Lifted { at } if rule("raft.no_other_start_since") => at,
+            Gate::Lifted { .. } => Index::MAX,
+            // A log with the committed rejoin of a start holds all that the member's earlier starts committed.
+            Gate::Empty => self.commit,
+        };
+        !rule("raft.latest_rejoin_only")
+            || self.log.configs_since(since).all(|config| config.start_of(member) == Some(standing.start))
     }
 
     /// Runs `change`, which raises the commit index, and saves the gate if that lifts it.

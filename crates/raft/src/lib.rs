@@ -17,6 +17,7 @@
 //! - **Start IDs.** Draw a new [`StartId`] unless the disk is provably the one last used.
 //! - **Saves in order.** What survives a crash is a prefix of the `Save*` effects.
 //! - **Births and removals.** Never create a replica because of a message, nor over a tombstone (trap 29).
+//!   If a replica was created empty and its birth is replayed later, give the birth to [`Raft::restore`].
 //! - **Catch-up.** The log is a window in memory. State from before it travels out of band.
 //!
 //! Members are trusted to follow the protocol: a lying member can stall or fork its committee.

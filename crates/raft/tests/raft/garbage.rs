@@ -39,7 +39,9 @@ impl Nonsense {
         let ahead = u64::from(self.0.random_ratio(1, 5));
         let (term, other_term) = (self.near(raft.term().saturating_add(ahead)), self.near(last_term));
         let [index, second, commit] = [last, last, raft.commit()].map(|real| self.near(real));
-        let gate = *[Gate::Closed, Gate::Vouched, Gate::Lifted { at: second }].choose(&mut self.0).unwrap();
+        let gate = *[Gate::Closed, Gate::Empty, Gate::Vouched, Gate::Lifted { at: second }]
+            .choose(&mut self.0)
+            .unwrap();
         let standing = Standing { start: self.start(), gate };
         let ballot = Ballot { term, start: self.start(), last_term: other_term, last_index: index };
         match self.0.random_range(0..16) {

@@ -177,8 +177,14 @@ fn run(seed: u64) -> Verdict {
         (0..copies).map(|_| Duration::from_micros(network_rng.random_range(1..longest_us))).collect()
     });
     let mix: Vec<_> = FAULTS.iter().filter(|_| rng.random_ratio(2, 3)).chain(WORK).collect();
+    // One founder hears of the birth before it can replay it.
+    if rng.random_ratio(1, 4) {
+        world.node(A).disk = Disk::default();
+        world.restart(A);
+    }
     let next_name = A + size as Name;
-    let mut run = Run { world, rng, copies: BTreeMap::new(), forgetful: BTreeSet::new(), size, next_name };
+    let copies = founders.iter().map(|name| (*name, vec![(world.backup(*name), None)])).collect();
+    let mut run = Run { world, rng, copies, forgetful: BTreeSet::new(), size, next_name };
     for _ in 0..STEPS {
         let name = **run.world.nodes.keys().collect::<Vec<_>>().choose(&mut run.rng).unwrap();
         mix.choose_weighted(&mut run.rng, |(weight, _)| *weight).unwrap().1(&mut run, name);
@@ -217,8 +223,8 @@ fn random_faults_break_no_promise() {
 #[test]
 fn random_faults_notice_a_missing_rule() {
     for rule in ["raft.restart_gate", "raft.flush_before_ack", "raft.every_member_is_a_quorum"] {
-        let found = without_rule(rule, || (0..DEFAULT_SEEDS).find(|seed| run(*seed).is_err()));
-        println!("without {rule}: first at seed {found:?}");
+        let found = without_rule(rule, || (0..DEFAULT_SEEDS).find_map(|seed| Some((seed, run(seed).err()?))));
+        println!("without {rule}: {found:?}");
         assert!(found.is_some(), "{rule}");
     }
 }

@@ -186,6 +186,24 @@ fn trap_19_a_replica_created_again_from_its_birth_is_gated() {
 }
 
 #[test]
+fn trap_19_an_empty_replica_counts_only_under_the_start_that_its_birth_names() {
+    needs("raft.empty_founder_counts", STUCK, || {
+        let mut world = World::founded(&[A, B, C], 0);
+        world.node(B).disk = Disk::default();
+        world.restart(B);
+        world.crash(C);
+        demand(world.can_commit("x"), STUCK)
+    });
+    needs("raft.latest_rejoin_only", LOST, || {
+        let mut world = World::led_by_a(&[A, B, C]);
+        commit_without_c(&mut world);
+        world.restore(B, &Disk::default());
+        world.only(&[B, C]);
+        try_to_write_then_heal(world)
+    });
+}
+
+#[test]
 fn trap_20_a_member_that_comes_back_with_less_loses_its_mark() {
     const OVERRATED: &str = "the leader counts entries that a member lacks";
     needs("raft.progress_resets", OVERRATED, || {
