@@ -1,0 +1,90 @@
+//! How much may happen in one search, and the rules that a search may remove.
+
+use crate::replica::{Member, Members, Term};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Rule {
+    /// A majority counts ungated members only.
+    Gate,
+    /// Every member together is a quorum, gated or not (trap 24).
+    EveryMemberIsAQuorum,
+    /// "Every member" excuses nobody (trap 22).
+    LostMembersCount,
+    /// A vote is for a member and its start ID (trap 17).
+    VoteNamesStart,
+    /// A gate lifts only on a committed rejoin (trap 17).
+    LiftOnCommit,
+    /// A matching note keeps the gates as they were, and lifts none (trap 18).
+    NoteKeepsGates,
+    /// A note matches only a disk that has reached its flush counter.
+    NoteHasCounter,
+    /// An answer counts only under the start ID of its sender's latest rejoin (trap 25).
+    LatestRejoinOnly,
+    /// And only if no other start has rejoined since its gate lifted.
+    NoOtherStartSince,
+    /// The operator vouches only for a disk with no other history.
+    VouchIsTrue,
+    /// A joint quorum is a quorum of each half (trap 11).
+    BothHalves,
+    /// Learners receive committed entries only (trap 26).
+    LearnersGetCommittedOnly,
+    /// A child takes the parent's rejoins as of the carve-out (trap 19).
+    ChildInheritsGate,
+    /// A child starts when its carve-out commits.
+    ChildStartsOnCommit,
+    /// A birth never replaces a replica (trap 27).
+    NeverOverAReplica,
+    /// An empty replica counts if the counter's committed rejoins name its start.
+    EmptyFounderCounts,
+}
+
+/// One search. Members are numbered from 0.
+#[derive(Clone, Copy, Debug)]
+pub struct Bounds {
+    pub voters: Members,
+    /// The voters that the parent may change to. The newcomers among them are learners from the start.
+    pub new_voters: Option<Members>,
+    /// The last term of the parent and of the child. With none for the child, there is no carve-out.
+    pub terms: [Term; 2],
+    /// Writes, besides each leader's first entry.
+    pub writes: u8,
+    pub lost_answers: bool,
+    /// Process restarts, of any member.
+    pub restarts: u8,
+    /// Host restarts, of any member.
+    pub reboots: u8,
+    /// The members that may be restored, once each, to their founding state.
+    pub restorable: Members,
+    /// They may also be restored to a backup taken at any time.
+    pub backups: bool,
+    /// Their disks may also run elsewhere first.
+    pub moves: bool,
+    pub vouches: u8,
+    pub without: Option<Rule>,
+}
+
+impl Bounds {
+    /// Three members, two terms, and no faults.
+    pub const CALM: Self = Self {
+        voters: Members::of(&[0, 1, 2]),
+        new_voters: None,
+        terms: [2, 0],
+        writes: 0,
+        lost_answers: false,
+        restarts: 0,
+        reboots: 0,
+        restorable: Members::NONE,
+        backups: false,
+        moves: false,
+        vouches: 0,
+        without: None,
+    };
+
+    pub(crate) fn has(&self, rule: Rule) -> bool {
+        self.without != Some(rule)
+    }
+
+    pub(crate) fn members(&self) -> impl Iterator<Item = Member> + use<> {
+        self.voters.with(self.new_voters.unwrap_or(Members::NONE)).iter()
+    }
+}

@@ -1,0 +1,43 @@
+//! The searches that the tests run, and wider ones that take minutes.
+
+use crate::replica::Members;
+use crate::{Bounds, ELECTABLE, NO_LOSS, ONE_LEADER, ONE_OWNER};
+
+pub const PROMISES: &[&str] = &[NO_LOSS, ONE_LEADER, ONE_OWNER, ELECTABLE];
+
+const ONE_RESTORE: Bounds = Bounds { restorable: Members::of(&[1]), ..Bounds::CALM };
+const MOVE: Option<Members> = Some(Members::of(&[1, 2, 3]));
+
+pub const RESTORE: Bounds = Bounds { backups: true, writes: 1, ..ONE_RESTORE };
+pub const NOTE: Bounds = Bounds { restarts: 1, ..ONE_RESTORE };
+pub const VOUCH: Bounds = Bounds { reboots: 1, vouches: 1, ..ONE_RESTORE };
+pub const POWER_CUT: Bounds = Bounds { reboots: 2, terms: [1, 0], ..Bounds::CALM };
+pub const MOVED_DISK: Bounds = Bounds { moves: true, ..ONE_RESTORE };
+pub const MOVED_DISK_AND_RESTART: Bounds = Bounds { terms: [3, 0], restarts: 1, ..MOVED_DISK };
+pub const FIVE: Bounds =
+    Bounds { voters: Members::of(&[0, 1, 2, 3, 4]), terms: [1, 0], writes: 1, ..ONE_RESTORE };
+pub const CHANGE: Bounds = Bounds { new_voters: MOVE, ..Bounds::CALM };
+pub const CHANGE_AND_RESTORE: Bounds = Bounds { new_voters: MOVE, terms: [1, 0], ..ONE_RESTORE };
+pub const CARVE_OUT: Bounds = Bounds { terms: [1, 2], ..ONE_RESTORE };
+
+pub const QUICK: &[(&str, Bounds)] = &[
+    ("restore", RESTORE),
+    ("note", NOTE),
+    ("vouch", VOUCH),
+    ("power cut", POWER_CUT),
+    ("moved disk", MOVED_DISK),
+    ("moved disk and restart", MOVED_DISK_AND_RESTART),
+    ("five", FIVE),
+    ("change", CHANGE),
+    ("change and restore", CHANGE_AND_RESTORE),
+    ("carve-out", CARVE_OUT),
+];
+
+pub const WIDE: &[(&str, Bounds)] = &[
+    ("restore, 3 terms", Bounds { terms: [3, 0], lost_answers: true, ..RESTORE }),
+    ("moved disk, 3 terms", Bounds { terms: [3, 0], lost_answers: true, restarts: 1, ..MOVED_DISK }),
+    ("five, 2 terms", Bounds { terms: [2, 0], writes: 0, ..FIVE }),
+    ("change and restore, 2 terms", Bounds { terms: [2, 0], ..CHANGE_AND_RESTORE }),
+    ("carve-out and moved disk", Bounds { moves: true, ..CARVE_OUT }),
+    ("carve-out and change", Bounds { terms: [1, 1], ..CHANGE_AND_RESTORE }),
+];

@@ -1,0 +1,152 @@
+//! A model of the restart gate, changes of members and carve-outs, checked exhaustively within small [`Bounds`].
+//!
+//! It shares no code with `keelway-raft`. Each [`Rule`] can be removed, and the tests demand a counterexample.
+//!
+//! # What it leaves out
+//! - A request and its answer are one step. An answer may be lost, and stays on record while its sender restarts
+//!   or is restored, which stands in for a late answer. Late requests are left to `keelway-raft`'s random test.
+//! - Every change is flushed at once, an append carries the whole log, and there are no pre-votes.
+//! - Catch-up is an append. The contents of namespaces, and certificates, are not modelled.
+//! - Progress is checked only as "somebody can be elected".
+
+mod bounds;
+pub mod checks;
+mod consensus;
+mod host;
+mod replica;
+mod state;
+
+pub use bounds::{Bounds, Rule};
+use state::{Broken, Committee, State};
+use stateright::{Checker, HasDiscoveries, Model, Property};
+
+use crate::replica::{Kind, Member, Role, Term};
+
+pub const NO_LOSS: &str = "a committed entry is never lost or changed";
+pub const ONE_LEADER: &str = "a term is led once";
+pub const ONE_OWNER: &str = "a child commits only after its carve-out";
+pub const ELECTABLE: &str = "somebody can be elected";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Action {
+    /// The candidate moves to `term`, unless it already stands there, and gets one vote.
+    Vote {
+        committee: Committee,
+        candidate: Member,
+        term: Term,
+        voter: Member,
+    },
+    Append {
+        committee: Committee,
+        leader: Member,
+        kind: Kind,
+    },
+    Replicate {
+        committee: Committee,
+        leader: Member,
+        follower: Member,
+        answered: bool,
+    },
+    /// The member applies the carve-out.
+    Replay(Member),
+    /// The member hears of the certified birth.
+    HearOfBirth(Member),
+    /// The process restarts, and its note survives.
+    Restart(Member),
+    /// The host restarts, and the note is gone.
+    Reboot(Member),
+    BackUp(Member),
+    /// The disk is copied, and the copy runs on another host. The first host keeps its note.
+    MoveDisk(Member),
+    /// The process starts on the old copy, with whatever note its host has.
+    Restore(Member),
+    Vouch(Member),
+}
+
+impl Model for Bounds {
+    type State = State;
+    type Action = Action;
+
+    fn init_states(&self) -> Vec<State> {
+        vec![State::founded(self)]
+    }
+
+    fn actions(&self, state: &State, actions: &mut Vec<Action>) {
+        for member in self.members() {
+            for committee in [Committee::Parent, Committee::Child] {
+                let Some(replica) = state.replica(committee, member) else { continue };
+                let first_term = replica.term + Term::from(replica.role != Role::Candidate);
+                for other in self.members().filter(|other| *other != member) {
+                    let vote = |term| Action::Vote { committee, candidate: member, term, voter: other };
+                    actions.extend((first_term..=self.terms[committee as usize]).map(vote));
+                    if replica.role == Role::Leader {
+                        let send = |answered| Action::Replicate {
+                            committee,
+                            leader: member,
+                            follower: other,
+                            answered,
+                        };
+                        actions.push(send(true));
+                        actions.extend(self.lost_answers.then(|| send(false)));
+                    }
+                }
+                if replica.role == Role::Leader {
+                    let append = |kind| Action::Append { committee, leader: member, kind };
+                    actions.extend([Kind::Write, Kind::Joint, Kind::Leave, Kind::CarveOut].map(append));
+                }
+            }
+            self.host_actions(state, member, actions);
+        }
+    }
+
+    fn next_state(&self, before: &State, action: Action) -> Option<State> {
+        let mut state = *before;
+        match action {
+            Action::Vote { committee, candidate, term, voter } => {
+                self.vote(&mut state, committee, candidate, term, voter)?;
+            }
+            Action::Append { committee, leader, kind } => self.append(&mut state, committee, leader, kind)?,
+            Action::Replicate { committee, leader, follower, answered } => {
+                self.replicate(&mut state, committee, leader, follower, answered)?;
+            }
+            Action::Replay(member) => self.replay(&mut state, member)?,
+            Action::HearOfBirth(member) => self.hear_of_birth(&mut state, member)?,
+            Action::Restart(member) => self.restart(&mut state, member),
+            Action::Reboot(member) => state.reboot(member),
+            Action::BackUp(member) => state.back_up(member, false),
+            Action::MoveDisk(member) => state.back_up(member, true),
+            Action::Restore(member) => self.restore(&mut state, member)?,
+            Action::Vouch(member) => state.vouch(member),
+        }
+        (state != *before).then_some(state)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always(NO_LOSS, |_, state: &State| state.broken != Some(Broken::Loss)),
+            Property::always(ONE_LEADER, |_, state: &State| state.broken != Some(Broken::LedTwice)),
+            Property::always(ONE_OWNER, |_, state: &State| {
+                state.history[Committee::Child as usize].committed.is_empty() || state.is_carved_out()
+            }),
+            Property::always(ELECTABLE, Self::is_electable),
+        ]
+    }
+}
+
+/// The outcome of a search.
+#[derive(Debug)]
+pub struct Search {
+    pub states: usize,
+    /// A broken promise, and the steps that break it.
+    pub counterexample: Option<(&'static str, Vec<Action>)>,
+}
+
+impl Bounds {
+    /// Visits every reachable state, breadth first, until one breaks any of `promises`.
+    pub fn search(self, promises: &[&'static str], threads: usize) -> Search {
+        let finish = HasDiscoveries::AnyOf(promises.iter().copied().collect());
+        let checker = self.checker().threads(threads).finish_when(finish).spawn_bfs().join();
+        let broken = |promise: &&'static str| Some((*promise, checker.discovery(promise)?.into_actions()));
+        Search { states: checker.unique_state_count(), counterexample: promises.iter().find_map(broken) }
+    }
+}

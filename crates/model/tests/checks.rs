@@ -1,0 +1,45 @@
+//! Every promise holds within the quick bounds, and every rule is needed for one of them.
+
+use keelway_model::checks::*;
+use keelway_model::{Bounds, ELECTABLE, NO_LOSS, ONE_LEADER, ONE_OWNER, Rule};
+
+const THREADS: usize = 2;
+
+#[test]
+fn every_promise_holds() {
+    for (name, bounds) in QUICK {
+        let search = bounds.search(PROMISES, THREADS);
+        assert_eq!(search.counterexample, None, "{name}");
+        assert!(search.states > 1000, "{name} explores next to nothing");
+    }
+}
+
+#[test]
+fn every_rule_is_needed() {
+    let needs = [
+        (Rule::Gate, RESTORE, NO_LOSS),
+        (Rule::Gate, FIVE, NO_LOSS),
+        (Rule::EveryMemberIsAQuorum, POWER_CUT, ELECTABLE),
+        (Rule::LostMembersCount, CHANGE_AND_RESTORE, NO_LOSS),
+        (Rule::VoteNamesStart, RESTORE, ONE_LEADER),
+        (Rule::LiftOnCommit, RESTORE, NO_LOSS),
+        (Rule::NoteKeepsGates, NOTE, NO_LOSS),
+        (Rule::NoteHasCounter, NOTE, NO_LOSS),
+        (Rule::LatestRejoinOnly, MOVED_DISK, NO_LOSS),
+        (Rule::NoOtherStartSince, MOVED_DISK_AND_RESTART, NO_LOSS),
+        (Rule::VouchIsTrue, VOUCH, NO_LOSS),
+        (Rule::BothHalves, CHANGE, NO_LOSS),
+        (Rule::LearnersGetCommittedOnly, CHANGE, ELECTABLE),
+        (Rule::ChildInheritsGate, CARVE_OUT, NO_LOSS),
+        (Rule::ChildStartsOnCommit, CARVE_OUT, ONE_OWNER),
+        (Rule::NeverOverAReplica, CARVE_OUT, NO_LOSS),
+        (Rule::EmptyFounderCounts, CARVE_OUT, ELECTABLE),
+    ];
+    let unneeded = needs.into_iter().filter(|(rule, bounds, promise)| {
+        let search = Bounds { without: Some(*rule), ..*bounds }.search(&[promise], THREADS);
+        let steps = search.counterexample.map(|(_, steps)| steps.len());
+        println!("without {rule:?}: {steps:?} steps, {} states", search.states);
+        steps.is_none()
+    });
+    assert_eq!(unneeded.map(|(rule, ..)| rule).collect::<Vec<_>>(), []);
+}
