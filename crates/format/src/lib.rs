@@ -8,6 +8,7 @@ mod certificate;
 mod codec;
 mod directory;
 mod ids;
+pub mod json;
 pub mod limits;
 mod merkle;
 mod network;

@@ -1,0 +1,209 @@
+//! Entries as JSON, the same on the command line and over HTTP. It is for reading: nothing is
+//! signed or hashed in this form.
+
+use crate::ids::{PublicKey, Seq};
+use crate::page::Entry;
+use crate::policy::{Change, Grants, Owners, Role};
+use crate::write::{Action, Signers};
+use base64::{Engine, engine::general_purpose::STANDARD};
+use serde::Serialize;
+use std::{borrow::Cow, fmt};
+
+#[derive(Debug, Serialize)]
+pub struct EntryJson<'a> {
+    pub seq: Seq,
+    /// Milliseconds since the Unix epoch.
+    pub time: u64,
+    /// [`Action::kind`].
+    pub kind: &'static str,
+    /// The first of them, if several owners signed.
+    pub signer: Option<PublicKey>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub signers: Vec<PublicKey>,
+    /// A payload that is UTF-8. For a policy entry, what it does, in words.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub data: Option<Cow<'a, str>>,
+    /// Any other payload, in standard Base64.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub data_b64: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub invited_by: Option<PublicKey>,
+    /// What a grant gives.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub role: Option<&'static str>,
+    /// The keys that are granted, revoked or made owners.
+    #[serde(skip_serializing_if = "<[_]>::is_empty")]
+    pub keys: &'a [PublicKey],
+}
+
+impl<'a> EntryJson<'a> {
+    pub fn new(Entry { seq, time, write }: &'a Entry) -> Self {
+        let action = &write.body.action;
+        let (data, data_b64) = match write.payload().map(|bytes| str::from_utf8(bytes).map_err(|_| bytes)) {
+            Some(Ok(text)) => (Some(text.into()), None),
+            Some(Err(bytes)) => (None, Some(STANDARD.encode(bytes))),
+            None => ((!write.is_stripped()).then(|| action.to_string().into()), None),
+        };
+        let role = match action {
+            Action::Change(change) if let Change::Grant { role, .. } = **change => Some(role.name()),
+            _ => None,
+        };
+        Self {
+            seq: *seq,
+            time: time.0,
+            kind: action.kind(),
+            signer: write.signatures().next().map(|(key, _)| key),
+            signers: match &write.signers {
+                Signers::Key(..) => Vec::new(),
+                Signers::Owners(shares) => shares.iter().map(|(key, _)| *key).collect(),
+            },
+            data,
+            data_b64,
+            invited_by: action.invitation().map(|invitation| invitation.issuer),
+            role,
+            keys: action.keys(),
+        }
+    }
+}
+
+impl Role {
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Reader => "reader",
+            Self::Writer => "writer",
+            Self::Inviter => "inviter",
+            Self::Admin => "admin",
+        }
+    }
+}
+
+impl Action {
+    pub fn kind(&self) -> &'static str {
+        match self {
+            Self::Data { .. } => "data",
+            Self::Create(_) => "create",
+            Self::Change(change) => match **change {
+                Change::Grant { .. } => "grant",
+                Change::Revoke { .. } => "revoke",
+                Change::SetPublic(_) => "set_public",
+                Change::SetOpen(_) => "set_open",
+                Change::SetOwners(_) => "set_owners",
+                Change::SetRecovery(_) => "set_recovery",
+                Change::Recover(_) => "recover",
+                Change::Close => "close",
+                Change::CloseAt(_) => "close_at",
+                Change::Trim { .. } => "trim",
+                Change::Delete => "delete",
+                Change::SetRetention(_) => "set_retention",
+                Change::SetPlacement(_) => "set_placement",
+            },
+        }
+    }
+
+    /// The keys that are granted, revoked or made owners.
+    pub fn keys(&self) -> &[PublicKey] {
+        match self {
+            Self::Data { .. } => &[],
+            Self::Create(first) => &first.owners.keys,
+            Self::Change(change) => match &**change {
+                Change::Grant { keys, .. } | Change::Revoke { keys, .. } => keys,
+                Change::SetOwners(owners) | Change::Recover(owners) => &owners.keys,
+                _ => &[],
+            },
+        }
+    }
+}
+
+/// What the action does, in words. Data is not shown.
+impl fmt::Display for Action {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Data { .. } => f.write_str("write data"),
+            Self::Create(first) => {
+                write!(f, "create {:?}, owned by {}", first.name, first.owners)?;
+                first.changes.iter().try_for_each(|change| write!(f, "; {change}"))
+            }
+            Self::Change(change) => change.fmt(f),
+        }
+    }
+}
+
+/// A list short enough to read.
+struct Keys<'a>(&'a [PublicKey]);
+
+impl fmt::Display for Keys<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        const SHOWN: usize = 5;
+        match self.0 {
+            [first, rest @ ..] if rest.len() < SHOWN => {
+                write!(f, "{first:.8}")?;
+                rest.iter().try_for_each(|key| write!(f, ", {key:.8}"))
+            }
+            many => write!(f, "{} keys", many.len()),
+        }
+    }
+}
+
+impl fmt::Display for Owners {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if self.keys.len() > 1 {
+            write!(f, "any {} of ", self.threshold)?;
+        }
+        Keys(&self.keys).fmt(f)
+    }
+}
+
+impl fmt::Display for Change {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Grant { role, keys } => write!(f, "grant {} to {}", role.name(), Keys(keys)),
+            Self::Revoke { keys, grants } => {
+                write!(f, "revoke {}", Keys(keys))?;
+                match grants {
+                    Grants::Stand => Ok(()),
+                    Grants::Fall => f.write_str(", whose grants fall"),
+                    Grants::FallAfter(seq) => write!(f, ", whose grants after {seq} fall"),
+                }
+            }
+            Self::SetPublic(true) => f.write_str("let anybody read"),
+            Self::SetPublic(false) => f.write_str("let only granted keys read"),
+            Self::SetOpen(true) => f.write_str("let any key that isn't revoked write"),
+            Self::SetOpen(false) => f.write_str("let only granted keys write"),
+            Self::SetOwners(owners) => write!(f, "hand ownership to {owners}"),
+            Self::SetRecovery(Some(commitment)) => write!(f, "allow recovery by commitment {commitment}"),
+            Self::SetRecovery(None) => f.write_str("allow no recovery"),
+            Self::Recover(owners) => write!(f, "recover ownership for {owners}"),
+            Self::Close => f.write_str("close"),
+            Self::CloseAt(Some(time)) => write!(f, "close at {time}"),
+            Self::CloseAt(None) => f.write_str("clear the closing time"),
+            Self::Trim { floor } => write!(f, "drop the data below {floor}"),
+            Self::Delete => f.write_str("delete the namespace and all its data"),
+            Self::SetRetention(retention) => {
+                f.write_str("keep data")?;
+                match (retention.max_age_ms, retention.max_bytes) {
+                    (None, None) => f.write_str(" for ever"),
+                    (age_ms, bytes) => {
+                        let age = age_ms.map(std::time::Duration::from_millis);
+                        age.map_or(Ok(()), |age| write!(f, " for {}", humantime::format_duration(age)))?;
+                        bytes.map_or(Ok(()), |bytes| write!(f, " up to {bytes} bytes"))
+                    }
+                }
+            }
+            Self::SetPlacement(placement) => {
+                let own = if placement.own_committee { "its own" } else { "a shared" };
+                write!(f, "ask for {own} committee")?;
+                placement.members.map_or(Ok(()), |members| write!(f, " of {members}"))?;
+                if placement.sites.is_empty() { Ok(()) } else { write!(f, " at {:?}", placement.sites) }
+            }
+        }
+    }
+}
+
+/// RFC 3339, in UTC.
+impl fmt::Display for crate::ids::Time {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        const END_OF_YEAR_9999_MS: u64 = 253_402_300_799_999;
+        let since_epoch = std::time::Duration::from_millis(self.0.min(END_OF_YEAR_9999_MS));
+        humantime::format_rfc3339_millis(std::time::UNIX_EPOCH + since_epoch).fmt(f)
+    }
+}
