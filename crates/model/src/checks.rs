@@ -1,4 +1,4 @@
-//! The searches that the tests run, and wider ones that take minutes.
+//! The searches that the tests run, and wider ones that are run by hand.
 
 use crate::replica::Members;
 use crate::{Bounds, ELECTABLE, NO_LOSS, ONE_LEADER, ONE_OWNER};

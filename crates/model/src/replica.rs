@@ -158,11 +158,11 @@ impl Replica {
 
     /// The start of `member`'s latest rejoin up to `index`, and where that rejoin is.
     pub fn rejoin_at(&self, member: Member, index: Index) -> Option<(Start, Index)> {
-        let rejoins = self.log.iter().zip(1..=index).filter_map(|(entry, at)| match entry.kind {
+        let mut rejoins = self.log.iter().zip(1..=index).filter_map(|(entry, at)| match entry.kind {
             Kind::Rejoin(who, start) if who == member => Some((start, at)),
             _ => None,
         });
-        rejoins.last().or(Some((self.birth?.rejoins[usize::from(member)], 0)))
+        rejoins.next_back().or(Some((self.birth?.rejoins[usize::from(member)], 0)))
     }
 
     /// The gate of `me`'s `start`, as this replica sees it.

@@ -74,6 +74,9 @@ impl<M: Member> Raft<M> {
     }
 
     /// The entry at `index` failed the host's check. Cuts it and all after it, and distrusts the leader.
+    ///
+    /// An entry that passed once may have been acknowledged, so a second check, as after a restart, must give the
+    /// same verdict. It must not consult a clock.
     pub fn reject(&mut self, now: Duration, index: Index) {
         if self.log.entry(index).is_none() {
             return;

@@ -23,7 +23,7 @@ pub struct Progress {
     pub matched: Index,
     /// Its latest answer counts as ungated.
     pub ungated: bool,
-    /// When it last answered, or else when this leader began to ask.
+    /// When it last answered, or else when this leader began to ask. For the leader itself, when it took office.
     pub heard_at: Duration,
 }
 

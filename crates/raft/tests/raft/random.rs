@@ -37,6 +37,7 @@ const FAULTS: &[(u32, Fault)] = &[
     (4, Run::restore),
     (1, Run::move_disk),
     (2, Run::vouch),
+    (3, Run::reject),
     (6, Run::compact),
     (20, Run::change_members),
 ];
@@ -110,6 +111,13 @@ impl Run {
             self.copies.get(&name).is_some_and(|copies| copies.iter().any(|(_, start)| start.is_some()));
         if !self.forgetful.contains(&name) && !moved {
             self.world.input(name, Raft::vouch);
+        }
+    }
+
+    /// A check that depends on a clock can fail a good entry, but only one that was never acknowledged.
+    fn reject(&mut self, name: Name) {
+        if let Some(&Effect::SaveEntry { index, .. }) = self.world.node(name).unflushed.back() {
+            self.world.input(name, |raft, now| raft.reject(now, index));
         }
     }
 
@@ -208,6 +216,7 @@ fn random_faults_break_no_promise() {
         "raft.gate_lifted",
         "raft.member_restarted",
         "raft.tail_replaced",
+        "raft.entry_rejected",
         "raft.restore_keeps_tail",
         "raft.restore_cuts_tail",
         "raft.member_fell_behind_window",
