@@ -3,7 +3,7 @@
 //! Writes go through the page cache, so that readers who are catching up find them there. Space is
 //! reserved a little ahead, so that most flushes do not change the file's length.
 
-use crate::{Result, at, sync_folder, unless_missing};
+use crate::{Result, at, locked, sync_folder, unless_missing};
 use bytes::Bytes;
 use keelway_store::{Files, SEGMENT_BYTES, Segment};
 use rustix::buffer::spare_capacity;
@@ -14,7 +14,7 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex};
 
 /// A segment reserves as much again as it holds, within these bounds.
 const RESERVE_BYTES: (u64, u64) = (256 << 10, 8 << 20);
@@ -33,10 +33,6 @@ struct Open {
     file: File,
     path: PathBuf,
     len: AtomicU64,
-}
-
-fn locked<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 impl Folder {

@@ -4,7 +4,7 @@
 //! apart from the tree, so compaction never copies them. No filter or block index is pinned, so
 //! memory does not grow with the number of namespaces.
 
-use crate::{Result, at};
+use crate::{Result, at, locked};
 use fjall::config::{PartitioningPolicy, PinningPolicy};
 use fjall::{
     Database, Keyspace, KeyspaceCreateOptions, KvSeparationOptions, PersistMode, Readable, Snapshot,
@@ -13,7 +13,7 @@ use keelway_store::{Changes, Index, StoreError, View, Visit};
 use std::fs::File;
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 /// Both of these fill only with use.
 const CACHE_BYTES: u64 = 16 << 20;
@@ -22,6 +22,9 @@ const LONG_ROW_BYTES: u32 = 4096;
 const OPEN_TABLES: usize = 256;
 
 pub struct Fjall {
+    /// Taken after each write. One taken at any other time could show half a write, because a
+    /// compaction that ends during the write makes its number visible.
+    latest: Mutex<Snapshot>,
     rows: Keyspace,
     database: Database,
     path: PathBuf,
@@ -52,7 +55,14 @@ impl Fjall {
         let open = || {
             let builder = Database::builder(path).cache_size(CACHE_BYTES).max_cached_files(Some(OPEN_TABLES));
             let database = builder.worker_threads(1).open()?;
-            Ok(Self { rows: database.keyspace("rows", options)?, database, path: path.into(), _lock: lock })
+            let rows = database.keyspace("rows", options)?;
+            Ok(Self {
+                latest: Mutex::new(database.snapshot()),
+                rows,
+                database,
+                path: path.into(),
+                _lock: lock,
+            })
         };
         open().map_err(|error| failure(path, error))
     }
@@ -63,8 +73,8 @@ impl Fjall {
 }
 
 impl Index for Fjall {
-    fn view(&self) -> Result<Box<dyn View + '_>> {
-        Ok(Box::new(FjallView { index: self, snapshot: self.database.snapshot() }))
+    fn view(&self) -> Result<Arc<dyn View + '_>> {
+        Ok(Arc::new(FjallView { index: self, snapshot: locked(&self.latest).clone() }))
     }
 
     fn write(&self, changes: Changes, sync: bool) -> Result<()> {
@@ -76,7 +86,9 @@ impl Index for Fjall {
                 None => batch.remove(&self.rows, key),
             }
         }
-        self.check(batch.commit())
+        self.check(batch.commit())?;
+        *locked(&self.latest) = self.database.snapshot();
+        Ok(())
     }
 }
 

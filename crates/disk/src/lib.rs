@@ -14,7 +14,7 @@ use keelway_store::{Disk, StoreError};
 use std::fs::{self, File, TryLockError};
 use std::io;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 type Result<T> = std::result::Result<T, StoreError>;
 
@@ -51,6 +51,10 @@ fn lock(data: &Path) -> Result<File> {
         Err(TryLockError::WouldBlock) => Err(StoreError::Locked(data.display().to_string())),
         Err(TryLockError::Error(error)) => Err(at(&path)(error)),
     }
+}
+
+fn locked<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 fn sync_folder(folder: &Path) -> Result<()> {

@@ -53,7 +53,7 @@ pub type Changes = BTreeMap<Vec<u8>, Option<Vec<u8>>>;
 /// An ordered map of byte strings.
 pub trait Index: Send + Sync {
     /// The rows as they are now. Later writes do not show in it.
-    fn view(&self) -> Result<Box<dyn View + '_>>;
+    fn view(&self) -> Result<Arc<dyn View + '_>>;
 
     /// Atomic. With `sync`, this write and all before it are durable on return. A crash may lose
     /// the latest writes that are not.

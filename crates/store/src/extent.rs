@@ -1,10 +1,11 @@
 //! Where entries are in the journal, and reading them from there.
 
 use crate::rows::{self, Key, Kind, Summary, go_on_if};
-use crate::{Disk, Pos, Result, View};
+use crate::{Disk, Pos, Result, StoreError, View};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use keelway_format::{DecodeError, Run, Seq, Time, Write, decode};
+use keelway_marks::mark;
 use std::ops::ControlFlow::{self, Break};
 
 /// Two extents are read with one call if no more than this lies between them,
@@ -111,6 +112,19 @@ pub(crate) fn visit_from(
         let _: ControlFlow<()> = visit_list(&summary.extents)?;
     }
     Ok(())
+}
+
+/// Runs a read of extents. The cleaner may remove a segment that an older view still points into,
+/// so damage counts only if a second view finds it too.
+pub(crate) fn with_view<T>(disk: &Disk, read: impl Fn(&dyn View) -> Result<T>) -> Result<T> {
+    let attempt = || read(&*disk.index.view()?);
+    match attempt() {
+        Err(StoreError::Damaged(_)) => {
+            mark("store.read_again");
+            attempt()
+        }
+        result => result,
+    }
 }
 
 /// Reads and checks the extents, with one call for those that lie close together.

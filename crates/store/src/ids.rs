@@ -58,6 +58,7 @@ pub(crate) fn recent(view: &dyn View, summary: &Summary, horizon: Bucket) -> Res
         })?;
     }
     ids.extend(summary.ids.iter().filter(|(key, _)| key.bucket >= Some(horizon)));
+    ids.retain(|(_, seen)| seen.seq <= summary.tree.size());
     Ok(ids)
 }
 
@@ -80,7 +81,7 @@ pub fn find_ids(disk: &Disk, ns: NsId, keys: &[IdKey]) -> Result<Vec<Option<Seen
     for (bucket, mut wanted) in by_bucket {
         find_in_bucket(&*view, shelf, bucket, &mut wanted)?;
     }
-    Ok(found)
+    Ok(found.into_iter().map(|seen| seen.filter(|seen| seen.seq <= summary.tree.size())).collect())
 }
 
 fn find_in_bucket(

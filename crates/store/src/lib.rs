@@ -2,7 +2,8 @@
 //!
 //! The [`Journal`] takes records and hands out a [`Flush`]. Once entries are flushed and committed,
 //! an [`Update`] files their places in the index. [`open`] returns what the index knows and the
-//! records that came after it.
+//! records that came after it. The [`Cleaner`] gives back the space of what was removed, and the
+//! [`Scrubber`] looks for damage in what nobody reads.
 //!
 //! All I/O goes through [`Disk`], and every function that takes one blocks. Flushes run one at a
 //! time, and so does everything that changes the index. Reads may run beside both.
@@ -11,6 +12,7 @@
 //! - A torn tail is cut. Damage to bytes that are known to have been flushed is an error.
 //! - Every read of entries is checked against a checksum that is held in the index.
 
+mod cleaner;
 mod disk;
 mod error;
 mod extent;
@@ -22,10 +24,15 @@ mod namespace;
 mod note;
 mod page;
 mod recovery;
+mod remains;
+mod removal;
 mod rows;
+mod scrubber;
 mod segment;
 mod update;
+mod walk;
 
+pub use cleaner::{Cleaner, SegmentUsage, Usage, usage};
 pub use disk::{Changes, Disk, Files, Index, View, Visit};
 pub use error::StoreError;
 pub use extent::Extent;
@@ -34,6 +41,9 @@ pub use journal::{Flush, Journal, RECORD_BYTES, read_record};
 pub use namespace::{Stored, list, load, read_policy, size};
 pub use page::{Slice, TILE_LEVEL, read, read_runs};
 pub use recovery::{Opened, disk_id, init, open};
+pub use remains::{Remains, RemainsCursor, read_remains};
+pub use removal::{Removal, forget_some, retention_floor};
+pub use scrubber::Scrubber;
 pub use segment::{Pos, SEGMENT_BYTES, Segment};
 pub use update::{Growth, Update};
 

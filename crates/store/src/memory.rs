@@ -263,8 +263,8 @@ impl Files for Memory {
 }
 
 impl Index for Memory {
-    fn view(&self) -> Result<Box<dyn View + '_>> {
-        Ok(Box::new(self.host().data.rows.clone()))
+    fn view(&self) -> Result<Arc<dyn View + '_>> {
+        Ok(self.host().data.rows.clone())
     }
 
     fn write(&self, changes: Changes, sync: bool) -> Result<()> {
@@ -280,7 +280,7 @@ impl Index for Memory {
     }
 }
 
-impl View for Arc<Rows> {
+impl View for Rows {
     fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>> {
         Ok(Rows::get(self, key).cloned())
     }

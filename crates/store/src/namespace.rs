@@ -40,7 +40,8 @@ fn policy(
     let (mut entries, mut bytes, mut more) = (Vec::new(), 0, false);
     if let Some(shelf) = summary.shelf.filter(|_| summary.has_shelved_policy) {
         let key = Key::shelf(shelf, Kind::Policy);
-        rows::scan(view, key.clone().number(*seqs.start()), key.number(*seqs.end()), |_, row| {
+        let last = summary.policy.first().map_or(summary.tree.size(), |entry| entry.seq - 1).min(*seqs.end());
+        rows::scan(view, key.clone().number(*seqs.start()), key.number(last), |_, row| {
             more = bytes >= max_bytes;
             if !more {
                 bytes += row.len();
@@ -74,7 +75,7 @@ pub fn list(
     let mut listed = Vec::new();
     let next = scan_summaries(&*disk.index.view()?, ids, scan_limit, |ns, row| {
         let (time, size) = Summary::peek(row)?;
-        listed.extend((time >= changed_since).then_some((ns, size)));
+        listed.extend((size > 0 && time >= changed_since).then_some((ns, size)));
         Ok(())
     })?;
     Ok((listed, next))
@@ -89,7 +90,7 @@ pub(crate) fn scan_summaries(
 ) -> Result<Option<NsId>> {
     let (mut left, mut next) = (limit.max(1), None);
     rows::scan(view, Key::summary(*ids.start()), Key::summary(*ids.end()), |key, row| {
-        let (_table, ns): (u8, NsId) = decode(key)?;
+        let ns = Key::ns_in(key)?;
         if left == 0 {
             next = Some(ns);
         } else {

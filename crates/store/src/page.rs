@@ -8,7 +8,6 @@ use crate::rows::{self, Key, Kind, Summary, go_on_if};
 use crate::{Disk, Result, StoreError, View};
 use keelway_format::limits::PAGE_BYTES;
 use keelway_format::{Frontier, Hash, NsId, Run, Seq, Subtree, decode, leaf_hash, subtrees};
-use keelway_marks::mark;
 use std::collections::BTreeMap;
 use std::ops::ControlFlow::Break;
 
@@ -68,20 +67,8 @@ impl<'a> Reader<'a> {
         reader
     }
 
-    /// The cleaner may remove a segment that an older view still points into. So damage counts
-    /// only if a second view finds it too.
-    pub fn with<T>(disk: &Disk, ns: NsId, read: impl Fn(&mut Reader) -> Result<T>) -> Result<T> {
-        let attempt = || {
-            let view = disk.index.view()?;
-            read(&mut Reader::new(disk, &*view, ns, &Summary::read(&*view, ns)?))
-        };
-        match attempt() {
-            Err(StoreError::Damaged(_)) => {
-                mark("store.read_again");
-                attempt()
-            }
-            result => result,
-        }
+    fn with<T>(disk: &Disk, ns: NsId, read: impl Fn(&mut Reader) -> Result<T>) -> Result<T> {
+        extent::with_view(disk, |view| read(&mut Reader::new(disk, view, ns, &Summary::read(view, ns)?)))
     }
 
     fn check_holds(&self, from: Seq, to: Seq) -> Result<()> {

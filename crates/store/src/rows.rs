@@ -11,12 +11,13 @@ use keelway_format::{Bucket, DiskId, Entry, Frontier, IdKey, NsId, Seen, Seq, Ti
 use keelway_marks::rule;
 use std::collections::BTreeMap;
 use std::ops::ControlFlow::{self, Continue};
+use std::sync::Arc;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Shelf(pub u64);
 
 /// The kinds of row on a shelf, each with the rest of its key and its value.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq, BorshDeserialize)]
 pub(crate) enum Kind {
     /// The last entry's number: a list of extents.
     Extents,
@@ -31,7 +32,7 @@ pub(crate) enum Kind {
 }
 
 /// Numbers in keys are big-endian, so that they sort.
-#[derive(Clone)]
+#[derive(Clone, Debug)]
 pub(crate) struct Key(pub Vec<u8>);
 
 impl Key {
@@ -58,6 +59,16 @@ impl Key {
         Self::table(b'c').number(segment.0)
     }
 
+    /// The floor of a trim that the cleaner has yet to carry out.
+    pub fn trim(ns: NsId) -> Self {
+        Self::table(b'd').bytes(&ns.0)
+    }
+
+    /// A forgotten namespace's shelf, which the cleaner has yet to empty.
+    pub fn junk(shelf: Shelf) -> Self {
+        Self::table(b'e').number(shelf.0)
+    }
+
     pub fn meta(key: &[u8]) -> Self {
         Self::table(b'm').bytes(key)
     }
@@ -72,6 +83,22 @@ impl Key {
 
     pub fn shelf(shelf: Shelf, kind: Kind) -> Self {
         Self::table(b's').number(shelf.0).bytes(&[kind as u8])
+    }
+
+    /// The shelf and the kind of a shelf's row, or None for any other key.
+    pub fn on_shelf(key: &[u8]) -> Option<(Shelf, Kind)> {
+        let (table, shelf, kind): (u8, [u8; 8], Kind) = decode(key.get(..Self::SHELF_BYTES)?).ok()?;
+        (table == b's').then_some((Shelf(u64::from_be_bytes(shelf)), kind))
+    }
+
+    /// The number in the key of a row that has a table's letter and a number.
+    pub fn number_in(key: &[u8]) -> Result<u64> {
+        Ok(u64::from_be_bytes(decode::<(u8, [u8; 8])>(key)?.1))
+    }
+
+    /// The ID in the key of a row that has a table's letter and an ID.
+    pub fn ns_in(key: &[u8]) -> Result<NsId> {
+        Ok(decode::<(u8, NsId)>(key)?.1)
     }
 
     pub fn number(self, number: u64) -> Self {
@@ -114,6 +141,8 @@ pub(crate) struct Summary {
     pub tree: Frontier,
     /// The tree of the entries that have been trimmed.
     pub trimmed: Frontier,
+    /// The bytes in all its extents.
+    pub bytes: u64,
     /// Given with the first row that spills.
     pub shelf: Option<Shelf>,
     pub has_shelved_policy: bool,
@@ -150,6 +179,28 @@ pub(crate) struct State {
     pub moved_end: Option<Pos>,
 }
 
+/// A step of the cleaner or the scrubber does about this much, counted in bytes read.
+pub(crate) struct Budget(usize);
+
+impl Budget {
+    /// What a row or a call costs, beside its bytes.
+    const ITEM_BYTES: usize = 1024;
+
+    /// A sixteenth of a segment, so that tests with small segments take many steps.
+    pub fn new(disk: &Disk) -> Self {
+        Self(disk.files.segment_bytes() as usize / 16 + 1)
+    }
+
+    pub fn spend(&mut self, bytes: usize) -> ControlFlow<()> {
+        self.0 = self.0.saturating_sub(bytes + Self::ITEM_BYTES);
+        go_on_if(self.is_left())
+    }
+
+    pub fn is_left(&self) -> bool {
+        self.0 > 0
+    }
+}
+
 impl State {
     pub const FIRST_STEP: u64 = 1;
 
@@ -161,7 +212,7 @@ impl State {
 /// One atomic change to the index. Reads through `view` do not see it.
 pub(crate) struct Step<'a> {
     pub disk: &'a Disk,
-    pub view: Box<dyn View + 'a>,
+    pub view: Arc<dyn View + 'a>,
     pub state: State,
     pub changes: Changes,
     live_change: BTreeMap<Segment, i64>,
@@ -178,7 +229,7 @@ impl<'a> Step<'a> {
         Ok(Self::new(disk, view, state))
     }
 
-    fn new(disk: &'a Disk, view: Box<dyn View + 'a>, state: State) -> Self {
+    fn new(disk: &'a Disk, view: Arc<dyn View + 'a>, state: State) -> Self {
         Self { disk, view, state, changes: Changes::new(), live_change: BTreeMap::new() }
     }
 
@@ -217,6 +268,18 @@ impl<'a> Step<'a> {
     /// Counts the extent's bytes as in use.
     pub fn hold(&mut self, extent: &Extent) {
         *self.live_change.entry(extent.at.segment()).or_default() += i64::from(extent.len);
+    }
+
+    pub fn release(&mut self, extent: &Extent) {
+        *self.live_change.entry(extent.at.segment()).or_default() -= i64::from(extent.len);
+    }
+
+    /// A row as this step will leave it.
+    pub fn get<T: BorshDeserialize>(&self, key: Key) -> Result<Option<T>> {
+        match self.changes.get(&key.0) {
+            Some(changed) => Ok(changed.as_deref().map(decode).transpose()?),
+            None => get(&*self.view, key),
+        }
     }
 
     pub fn commit(mut self, sync: bool) -> Result<()> {

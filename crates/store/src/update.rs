@@ -5,9 +5,10 @@
 
 use crate::page::{TileKey, tile_key};
 use crate::rows::{Key, Kind, Step, Summary};
-use crate::{Disk, Extent, Pos, Result, StoreError, TILE_LEVEL, ids};
-use keelway_format::{Entry, Frontier, Hash, IdKey, NsId, Seen, Subtree};
+use crate::{Disk, Extent, Pos, Remains, Removal, Result, StoreError, TILE_LEVEL, ids, removal};
+use keelway_format::{Entry, Frontier, Hash, IdKey, NsId, Seen, Seq, Subtree};
 use keelway_marks::mark;
+use std::collections::BTreeMap;
 
 const SUMMARY_EXTENTS: usize = 6;
 const SUMMARY_IDS: usize = 4;
@@ -35,6 +36,11 @@ pub struct Update {
     pub epoch: u64,
     /// In order for each namespace, with no gap. Entries that the index already holds are skipped.
     pub growths: Vec<Growth>,
+    /// Stand-ins for entries that another node has trimmed, in the order in which they were read.
+    /// They fill the gap between a namespace's growths.
+    pub remains: Vec<Remains>,
+    /// These take effect before the growths.
+    pub removals: Vec<Removal>,
     /// The caller's own rows, to put or with None to delete. The last for a key counts.
     pub meta: Vec<(Vec<u8>, Option<Vec<u8>>)>,
     /// The first record that [`crate::open`] must return from now on.
@@ -45,11 +51,20 @@ pub struct Update {
 
 impl Update {
     /// Applies all of the update, or none of it.
-    pub fn run(mut self, disk: &Disk) -> Result<()> {
+    pub fn run(self, disk: &Disk) -> Result<()> {
         let mut step = Step::next(disk)?;
-        self.growths.sort_by_cached_key(|growth| growth.ns);
-        for growths in self.growths.chunk_by_mut(|a, b| a.ns == b.ns) {
-            grow(&mut step, growths)?;
+        for removal in self.removals {
+            removal::apply(&mut step, removal)?;
+        }
+        let mut news: BTreeMap<NsId, (Vec<Growth>, Vec<Remains>)> = BTreeMap::new();
+        for growth in self.growths {
+            news.entry(growth.ns).or_default().0.push(growth);
+        }
+        for remains in self.remains {
+            news.entry(remains.ns).or_default().1.push(remains);
+        }
+        for (ns, (growths, remains)) in news {
+            file(&mut step, ns, growths, remains)?;
         }
         step.changes.extend(self.meta.into_iter().map(|(key, value)| (Key::meta(&key).0, value)));
         (step.state.epoch, step.state.replay_from) = (self.epoch, self.replay_from);
@@ -57,35 +72,60 @@ impl Update {
     }
 }
 
-/// Files one namespace's growths.
-fn grow(step: &mut Step, growths: &mut [Growth]) -> Result<()> {
-    let ns = growths[0].ns;
-    let mut summary = Summary::read(&*step.view, ns)?;
+fn file(step: &mut Step, ns: NsId, growths: Vec<Growth>, mut remains: Vec<Remains>) -> Result<()> {
+    let mut summary: Summary = step.get(Key::summary(ns))?.unwrap_or_default();
     let (mut size, mut tiles) = (summary.tree.size(), Vec::new());
     for growth in growths {
-        let mut extent = growth.extent;
-        if extent.first > size + 1 {
-            return Err(StoreError::Absent(format!("entry {} of namespace {ns}", size + 1)));
-        } else if extent.count == 0 || extent.last() <= size {
-            mark("store.growth_repeated");
-            continue;
-        } else if extent.first <= size {
-            mark("store.growth_overlaps");
-            extent = extent.starting_at(step.disk, size + 1)?;
+        if growth.extent.first > size + 1 {
+            size = remains.drain(..).try_fold(size, |size, part| part.file(step, &mut summary, size))?;
         }
-        step.hold(&extent);
-        step.state.flushed = step.state.flushed.max(extent.end());
-        summary.extents.push(extent);
-        summary.ids.extend(growth.ids.iter().filter(|(_, seen)| seen.seq > size));
-        summary.policy.extend(growth.policy.drain(..).filter(|entry| entry.seq > size));
-        let completed = growth.subtrees.iter().map(|(subtree, hash)| (tile_key(*subtree), *hash));
-        tiles.extend(completed.filter(|((end, level), _)| *end > size && *level >= TILE_LEVEL));
-        (size, summary.time, summary.tree) = (extent.last(), extent.time, std::mem::take(&mut growth.tree));
+        size = grow(step, &mut summary, size, growth, &mut tiles)?;
     }
-    assert_eq!(summary.tree.size(), size, "a growth's tree ends with its extent");
+    size = remains.into_iter().try_fold(size, |size, part| part.file(step, &mut summary, size))?;
+    assert_eq!(summary.tree.size(), size, "a namespace's last growth has the tree after it");
+
     shelve_tiles(step, &mut summary, tiles);
-    save(step, ns, summary);
+    if summary.extents.len() > SUMMARY_EXTENTS {
+        shelve_extents(step, &mut summary);
+    }
+    if summary.ids.len() > SUMMARY_IDS {
+        ids::shelve(step, &mut summary);
+    }
+    if summary.policy.iter().map(|entry| entry.write.encoded_len()).sum::<usize>() > SUMMARY_POLICY_BYTES {
+        shelve_policy(step, &mut summary);
+    }
+    step.put(Key::summary(ns), &summary);
     Ok(())
+}
+
+/// Adds the growth's entries above `size`, and returns the new size.
+fn grow(
+    step: &mut Step,
+    summary: &mut Summary,
+    size: Seq,
+    growth: Growth,
+    tiles: &mut Vec<(TileKey, Hash)>,
+) -> Result<Seq> {
+    let mut extent = growth.extent;
+    if extent.first > size + 1 {
+        return Err(StoreError::Absent(format!("entry {} of namespace {}", size + 1, growth.ns)));
+    } else if extent.count == 0 || extent.last() <= size {
+        mark("store.growth_repeated");
+        return Ok(size);
+    } else if extent.first <= size {
+        mark("store.growth_overlaps");
+        extent = extent.starting_at(step.disk, size + 1)?;
+    }
+    step.hold(&extent);
+    step.state.flushed = step.state.flushed.max(extent.end());
+    summary.bytes += u64::from(extent.len);
+    summary.extents.push(extent);
+    summary.ids.extend(growth.ids.iter().filter(|(_, seen)| seen.seq > size));
+    summary.policy.extend(growth.policy.into_iter().filter(|entry| entry.seq > size));
+    let completed = growth.subtrees.iter().map(|(subtree, hash)| (tile_key(*subtree), *hash));
+    tiles.extend(completed.filter(|((end, level), _)| *end > size && *level >= TILE_LEVEL));
+    (summary.time, summary.tree) = (extent.time, growth.tree);
+    Ok(extent.last())
 }
 
 fn shelve_tiles(step: &mut Step, summary: &mut Summary, mut tiles: Vec<(TileKey, Hash)>) {
@@ -97,23 +137,17 @@ fn shelve_tiles(step: &mut Step, summary: &mut Summary, mut tiles: Vec<(TileKey,
     }
 }
 
-/// Writes the summary, after moving the lists that have outgrown it to its shelf.
-pub(crate) fn save(step: &mut Step, ns: NsId, mut summary: Summary) {
-    if summary.extents.len() > SUMMARY_EXTENTS {
-        for extents in std::mem::take(&mut summary.extents).chunks(EXTENTS_PER_ROW) {
-            let key = step.shelf_key(&mut summary, Kind::Extents).number(extents[extents.len() - 1].last());
-            step.put(key, extents);
-        }
+fn shelve_extents(step: &mut Step, summary: &mut Summary) {
+    for extents in std::mem::take(&mut summary.extents).chunks(EXTENTS_PER_ROW) {
+        let key = step.shelf_key(summary, Kind::Extents).number(extents[extents.len() - 1].last());
+        step.put(key, extents);
     }
-    if summary.ids.len() > SUMMARY_IDS {
-        ids::shelve(step, &mut summary);
-    }
-    if summary.policy.iter().map(|entry| entry.write.encoded_len()).sum::<usize>() > SUMMARY_POLICY_BYTES {
+}
+
+pub(crate) fn shelve_policy(step: &mut Step, summary: &mut Summary) {
+    for entry in std::mem::take(&mut summary.policy) {
         summary.has_shelved_policy = true;
-        for entry in std::mem::take(&mut summary.policy) {
-            let key = step.shelf_key(&mut summary, Kind::Policy).number(entry.seq);
-            step.put(key, &entry);
-        }
+        let key = step.shelf_key(summary, Kind::Policy).number(entry.seq);
+        step.put(key, &entry);
     }
-    step.put(Key::summary(ns), &summary);
 }

@@ -1,0 +1,168 @@
+//! Giving back space.
+//!
+//! The index counts each segment's bytes that are in extents. A segment with none is removed. When
+//! enough can be gained, one walk over the index moves the extents out of all segments that are
+//! less than half used. So writes pay nothing for a map from segments to namespaces.
+//!
+//! Moved bytes are durable before the index points to them, and the index is durable before a
+//! segment is removed. A crash at any point loses only work.
+
+use crate::rows::{self, Budget, Key, Step, go_on_if};
+use crate::walk::{self, OtherRows};
+use crate::{Disk, Pos, Result, SEGMENT_BYTES, Segment, View, removal};
+use keelway_format::decode;
+use keelway_marks::{mark, rule};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// A walk starts when it would free a segment's worth, and one byte for this many in use.
+const LIVE_BYTES_PER_FREED: u64 = 16;
+const REMOVALS_PER_STEP: usize = 4;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Usage {
+    /// In the file system.
+    pub free_bytes: u64,
+    pub segments: Vec<SegmentUsage>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SegmentUsage {
+    pub segment: Segment,
+    pub bytes: u64,
+    /// The bytes of entries that the index points to.
+    pub live_bytes: u64,
+}
+
+pub fn usage(disk: &Disk) -> Result<Usage> {
+    Ok(Usage { free_bytes: disk.files.free_bytes()?, segments: segments(disk, &*disk.index.view()?)? })
+}
+
+fn segments(disk: &Disk, view: &dyn View) -> Result<Vec<SegmentUsage>> {
+    let mut live: BTreeMap<Segment, u64> = BTreeMap::new();
+    rows::scan(view, Key::live(Segment(0)), Key::live(Segment(u64::MAX)), |key, row| {
+        live.insert(Segment(Key::number_in(key)?), decode(row)?);
+        Ok(go_on_if(true))
+    })?;
+    let usage = |(segment, bytes): (Segment, u32)| SegmentUsage {
+        segment,
+        bytes: bytes.into(),
+        live_bytes: live.get(&segment).copied().unwrap_or(0),
+    };
+    Ok(disk.files.list()?.into_iter().map(usage).collect())
+}
+
+/// Holds only a walk's progress, so a new one may take over at any time.
+#[derive(Clone, Debug, Default)]
+pub struct Cleaner {
+    /// The segments being emptied, and where the walk goes on.
+    walk: Option<(BTreeSet<Segment>, Key)>,
+}
+
+impl Cleaner {
+    /// Does a few MB of work, and returns whether to call again. It changes the index, so it runs
+    /// between updates.
+    ///
+    /// It leaves alone all from `pinned` on, and all that [`crate::open`] would replay. Every
+    /// extent of a later update must lie there.
+    pub fn step(&mut self, disk: &Disk, pinned: Pos) -> Result<bool> {
+        let (mut step, mut budget) = (Step::next(disk)?, Budget::new(disk));
+        removal::sweep(&mut step, &mut budget)?;
+        if step.changes.is_empty() {
+            match self.walk.take() {
+                Some((sparse, from)) => {
+                    self.walk = move_out(&mut step, &sparse, from, &mut budget)?.map(|next| (sparse, next));
+                }
+                None => return self.survey(step, pinned),
+            }
+        }
+        if !step.changes.is_empty() {
+            step.commit(false)?;
+        }
+        Ok(true)
+    }
+
+    /// Removes empty segments, or else starts a walk if that is worth it.
+    fn survey(&mut self, mut step: Step, pinned: Pos) -> Result<bool> {
+        let disk = step.disk;
+        let mut segments = segments(disk, &*step.view)?;
+        let live_bytes: u64 = segments.iter().map(|usage| usage.live_bytes).sum();
+        let kept = pinned.min(step.state.replay_from).segment()..Segment::FIRST_MOVED;
+        let moved_end = step.state.moved_end;
+        segments.retain_mut(|usage| {
+            if let Some(end) = moved_end.filter(|end| end.segment() == usage.segment) {
+                usage.bytes = end.offset().into();
+            }
+            !kept.contains(&usage.segment) && 2 * usage.live_bytes <= usage.bytes
+        });
+
+        let empty = segments.iter().filter(|usage| usage.live_bytes == 0).take(REMOVALS_PER_STEP);
+        let empty: Vec<Segment> = empty.map(|usage| usage.segment).collect();
+        let gain_bytes: u64 = segments.iter().map(|usage| usage.bytes - usage.live_bytes).sum();
+        if empty.is_empty() {
+            if gain_bytes < (live_bytes / LIVE_BYTES_PER_FREED).max(disk.files.segment_bytes().into()) {
+                return Ok(false);
+            }
+            mark("store.cleaner_walks");
+            self.walk = Some((segments.iter().map(|usage| usage.segment).collect(), walk::start()));
+        }
+        if let Some(end) = moved_end.filter(|end| end.offset() > 0)
+            && segments.iter().any(|usage| usage.segment == end.segment())
+        {
+            step.state.moved_end = Some(end.segment().next().at(0));
+        }
+        step.commit(!empty.is_empty() && rule("store.index_synced_before_removal"))?;
+        for segment in empty {
+            mark("store.segment_removed");
+            disk.files.remove(segment)?;
+        }
+        Ok(true)
+    }
+}
+
+/// One step of a walk that copies extents out of the `sparse` segments.
+fn move_out(
+    step: &mut Step,
+    sparse: &BTreeSet<Segment>,
+    from: Key,
+    budget: &mut Budget,
+) -> Result<Option<Key>> {
+    let disk = step.disk;
+    let mut at = step.state.moved_end.unwrap_or(Segment::FIRST_MOVED.at(0));
+    if at.offset() >= disk.files.segment_bytes() / 4 * 3 {
+        disk.files.truncate(at.segment(), at.offset())?;
+        at = at.segment().next().at(0);
+    }
+    // A row can point to more than one step should copy. The next step then starts with it again.
+    let room_bytes = disk.files.segment_bytes().min(SEGMENT_BYTES) as usize / 8;
+    let (mut moved, mut unfinished) = (Vec::new(), None);
+    let next = walk::walk(&*step.view.clone(), from, OtherRows::Skip, budget, |key, mut holder| {
+        let before = moved.len();
+        for extent in holder.extents().iter_mut().filter(|extent| sparse.contains(&extent.at.segment())) {
+            if !moved.is_empty() && moved.len() + extent.len as usize > room_bytes {
+                unfinished.get_or_insert_with(|| Key(key.into()));
+                break;
+            }
+            if moved.is_empty() && at.offset() + extent.len >= SEGMENT_BYTES {
+                at = at.segment().next().at(0);
+            }
+            let run = extent.read(disk)?;
+            step.release(extent);
+            extent.at = at.plus(moved.len() as u32);
+            step.hold(extent);
+            moved.extend_from_slice(&run.writes);
+        }
+        if moved.len() > before {
+            step.changes.insert(key.into(), Some(holder.encode()));
+        }
+        Ok(moved.len() - before)
+    })?;
+    if !moved.is_empty() {
+        mark("store.extents_moved");
+        match at.offset() {
+            0 => disk.files.create(at.segment(), &moved)?,
+            offset => disk.files.write(at.segment(), offset, &moved)?,
+        }
+        step.state.moved_end = Some(at.plus(moved.len() as u32));
+    }
+    Ok(unfinished.or(next))
+}

@@ -1,0 +1,171 @@
+//! Forgetting and trimming.
+//!
+//! An update only records a removal, so it costs the same for a namespace of any size. The cleaner
+//! then sweeps up in bounded steps.
+
+use crate::namespace::scan_summaries;
+use crate::page::Reader;
+use crate::rows::{self, Budget, Key, Kind, Shelf, Step, Summary, go_on_if};
+use crate::{Disk, Extent, Result, extent};
+use keelway_format::{NsId, Prefix, Retention, Seq, Time, decode};
+use std::ops::RangeInclusive;
+
+/// The most namespaces that [`forget_some`] looks at.
+const FORGET_NAMESPACES: usize = 4096;
+/// The most extents that [`retention_floor`] looks at.
+const RETENTION_EXTENTS: usize = 1 << 18;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Removal {
+    /// The namespace is absent from now on. Its next growth starts at entry 1.
+    Forget(NsId),
+    /// The entries below `floor` may go. Their policy entries and IDs stay, and so do the hashes
+    /// that prove later entries. They can be read until the cleaner gets to them.
+    Trim { ns: NsId, floor: Seq },
+}
+
+pub(crate) fn apply(step: &mut Step, removal: Removal) -> Result<()> {
+    match removal {
+        Removal::Forget(ns) => {
+            if let Some(summary) = step.get(Key::summary(ns))? {
+                forget(step, ns, &summary)?;
+            }
+        }
+        Removal::Trim { ns, floor } => {
+            let waiting: Option<Seq> = step.get(Key::trim(ns))?;
+            step.put(Key::trim(ns), &floor.max(waiting.unwrap_or(0)));
+        }
+    }
+    Ok(())
+}
+
+fn forget(step: &mut Step, ns: NsId, summary: &Summary) -> Result<()> {
+    summary.extents.iter().for_each(|extent| step.release(extent));
+    if let Some(shelf) = summary.shelf {
+        step.put(Key::junk(shelf), &());
+    }
+    if step.get::<Seq>(Key::trim(ns))?.is_some() {
+        step.delete(Key::trim(ns));
+    }
+    step.delete(Key::summary(ns));
+    Ok(())
+}
+
+/// Forgets the first few thousand namespaces in `ids` that no prefix in `kept` covers, and returns
+/// where to go on. It changes the index, so it runs between updates. It is not synced.
+pub fn forget_some(disk: &Disk, ids: RangeInclusive<NsId>, kept: &[Prefix]) -> Result<Option<NsId>> {
+    let mut step = Step::next(disk)?;
+    let next = scan_summaries(&*step.view.clone(), ids, FORGET_NAMESPACES, |ns, row| {
+        if kept.iter().any(|prefix| prefix.covers(ns)) {
+            Ok(())
+        } else {
+            forget(&mut step, ns, &decode(row)?)
+        }
+    })?;
+    step.commit(false)?;
+    Ok(next)
+}
+
+/// A floor below which every entry is older than `retention` allows, or beyond its bytes. It may be
+/// lower than the highest such floor: runs go whole, and a long backlog takes several trims.
+pub fn retention_floor(disk: &Disk, ns: NsId, retention: Retention, now: Time) -> Result<Seq> {
+    let view = disk.index.view()?;
+    let summary = Summary::read(&*view, ns)?;
+    let (mut floor, mut bytes, mut left) = (summary.trimmed.size() + 1, summary.bytes, RETENTION_EXTENTS);
+    extent::visit_from(&*view, &summary, 1, |extent| {
+        (bytes, left) = (bytes - u64::from(extent.len), left - 1);
+        let may_go = retention.max_age_ms.is_some_and(|age_ms| extent.time.plus_ms(age_ms) < now)
+            || retention.max_bytes.is_some_and(|max_bytes| bytes >= max_bytes)
+            || extent.last() < floor;
+        if may_go {
+            floor = floor.max(extent.last() + 1);
+        }
+        Ok(go_on_if(may_go && left > 0))
+    })?;
+    Ok(floor)
+}
+
+/// Carries out recorded removals, as far as the budget goes.
+pub(crate) fn sweep(step: &mut Step, budget: &mut Budget) -> Result<()> {
+    let view = step.view.clone();
+    rows::scan(&*view, Key::junk(Shelf(0)), Key::junk(Shelf(u64::MAX)), |key, _| {
+        empty_shelf(step, Shelf(Key::number_in(key)?), budget)?;
+        Ok(budget.spend(0))
+    })?;
+    if budget.is_left() {
+        let ids = Prefix::default().ids();
+        rows::scan(&*view, Key::trim(*ids.start()), Key::trim(*ids.end()), |key, floor| {
+            trim(step, Key::ns_in(key)?, decode(floor)?, budget)?;
+            Ok(budget.spend(0))
+        })?;
+    }
+    Ok(())
+}
+
+fn empty_shelf(step: &mut Step, shelf: Shelf, budget: &mut Budget) -> Result<()> {
+    let (first, last) = (Key::shelf(shelf, Kind::Extents), Key::shelf(shelf, Kind::Named).last());
+    rows::scan(&*step.view.clone(), first, last, |key, row| {
+        if Key::on_shelf(key) == Some((shelf, Kind::Extents)) {
+            decode::<Vec<Extent>>(row)?.iter().for_each(|extent| step.release(extent));
+        }
+        step.delete(Key(key.into()));
+        Ok(budget.spend(row.len()))
+    })?;
+    if budget.is_left() {
+        step.delete(Key::junk(shelf));
+    }
+    Ok(())
+}
+
+fn trim(step: &mut Step, ns: NsId, floor: Seq, budget: &mut Budget) -> Result<()> {
+    let view = step.view.clone();
+    let Some(mut summary) = rows::get::<Summary>(&*view, Key::summary(ns))? else {
+        step.delete(Key::trim(ns));
+        return Ok(());
+    };
+    let size = floor.saturating_sub(1).clamp(summary.trimmed.size(), summary.tree.size());
+    summary.trimmed = Reader::new(step.disk, &*view, ns, &summary).tree(size)?;
+    summary.bytes -= trim_list(step, &mut summary.extents, size)?;
+    if let Some(shelf) = summary.shelf {
+        let key = Key::shelf(shelf, Kind::Extents);
+        rows::scan(&*view, key.clone(), key.last(), |key, row| {
+            let mut extents: Vec<Extent> = decode(row)?;
+            let freed = trim_list(step, &mut extents, size)?;
+            summary.bytes -= freed;
+            if extents.is_empty() {
+                step.delete(Key(key.into()));
+                return Ok(budget.spend(row.len()));
+            } else if freed > 0 {
+                step.put(Key(key.into()), &extents);
+            }
+            Ok(go_on_if(false))
+        })?;
+        let key = Key::shelf(shelf, Kind::Tiles);
+        rows::scan(&*view, key.clone(), key.number(size).last(), |key, row| {
+            step.delete(Key(key.into()));
+            Ok(budget.spend(row.len()))
+        })?;
+    }
+    step.put(Key::summary(ns), &summary);
+    if budget.is_left() {
+        step.delete(Key::trim(ns));
+    }
+    Ok(())
+}
+
+/// Drops the entries up to `size` from the list, and returns their bytes.
+fn trim_list(step: &mut Step, extents: &mut Vec<Extent>, size: Seq) -> Result<u64> {
+    let mut freed = 0;
+    for extent in extents.drain(..extents.partition_point(|extent| extent.last() <= size)) {
+        step.release(&extent);
+        freed += u64::from(extent.len);
+    }
+    if let Some(extent) = extents.first_mut().filter(|extent| extent.first <= size) {
+        let rest = extent.starting_at(step.disk, size + 1)?;
+        step.release(extent);
+        step.hold(&rest);
+        freed += u64::from(extent.len - rest.len);
+        *extent = rest;
+    }
+    Ok(freed)
+}

@@ -1,0 +1,26 @@
+//! Finds damage before a reader or a new member needs the bytes.
+
+use crate::rows::{Budget, Key};
+use crate::walk::{self, OtherRows};
+use crate::{Disk, Result, extent};
+
+/// A place in an endless round of every namespace's rows and entries.
+#[derive(Clone, Debug, Default)]
+pub struct Scrubber {
+    next: Option<Key>,
+}
+
+impl Scrubber {
+    /// Reads and checks the next few MB, and returns whether this round has more. It changes
+    /// nothing, so it may run beside updates.
+    pub fn step(&mut self, disk: &Disk) -> Result<bool> {
+        let from = self.next.clone().unwrap_or_else(walk::start);
+        self.next = extent::with_view(disk, |view| {
+            walk::walk(view, from.clone(), OtherRows::Read, &mut Budget::new(disk), |_, mut holder| {
+                // One at a time: a row's extents may hold far more than fits in memory together.
+                holder.extents().iter().map(|extent| Ok(extent.read(disk)?.writes.len())).sum()
+            })
+        })?;
+        Ok(self.next.is_some())
+    }
+}

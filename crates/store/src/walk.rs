@@ -1,0 +1,73 @@
+//! Visiting every extent in the index, a bounded step at a time.
+//!
+//! Summaries come before shelves, and extents move only from summary to shelf. So a walk meets every
+//! extent that is there throughout, whatever updates run between its steps.
+
+use crate::rows::{self, Budget, Key, Kind, Shelf, Summary};
+use crate::{Extent, Result, View};
+use keelway_format::{NsId, decode, encode};
+use std::ops::ControlFlow::{Break, Continue};
+
+/// A row that holds extents.
+pub(crate) enum Holder {
+    Summary(Box<Summary>),
+    List(Vec<Extent>),
+}
+
+impl Holder {
+    pub fn extents(&mut self) -> &mut [Extent] {
+        match self {
+            Self::Summary(summary) => &mut summary.extents,
+            Self::List(extents) => extents,
+        }
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        match self {
+            Self::Summary(summary) => encode(summary),
+            Self::List(extents) => encode(extents),
+        }
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum OtherRows {
+    Read,
+    Skip,
+}
+
+pub(crate) fn start() -> Key {
+    Key::summary(NsId::default())
+}
+
+/// Visits rows from `from` on until the budget is spent, and returns where to go on. `visit`
+/// returns how many bytes it read.
+pub(crate) fn walk(
+    view: &dyn View,
+    from: Key,
+    others: OtherRows,
+    budget: &mut Budget,
+    mut visit: impl FnMut(&[u8], Holder) -> Result<usize>,
+) -> Result<Option<Key>> {
+    let mut next = Some(from);
+    while let Some(from) = next.take_if(|_| budget.is_left()) {
+        rows::scan(view, from, Key::shelf(Shelf(u64::MAX), Kind::Named), |key, row| {
+            if !budget.is_left() {
+                next = Some(Key(key.into()));
+                return Ok(Break(()));
+            }
+            let read_bytes = match Key::on_shelf(key) {
+                None => visit(key, Holder::Summary(Box::new(decode(row)?)))?,
+                Some((_, Kind::Extents)) => visit(key, Holder::List(decode(row)?))?,
+                Some((shelf, _)) if others == OtherRows::Skip => {
+                    next = Some(Key::shelf(Shelf(shelf.0 + 1), Kind::Extents));
+                    0
+                }
+                Some(_) => 0,
+            };
+            _ = budget.spend(row.len() + read_bytes);
+            Ok(if next.is_some() { Break(()) } else { Continue(()) })
+        })?;
+    }
+    Ok(next)
+}

@@ -1,0 +1,6 @@
+//! The store on a disk in memory.
+
+mod crashes;
+mod namespaces;
+mod restarts;
+mod twin;

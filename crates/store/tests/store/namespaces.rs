@@ -1,0 +1,222 @@
+//! Reading, listing, removing and copying namespaces.
+
+use crate::twin::{Twin, clean, file, start};
+use keelway_format::limits::PAGE_BYTES;
+use keelway_format::*;
+use keelway_marks::without_rule;
+use keelway_store::memory::Memory;
+use keelway_store::*;
+
+struct Store {
+    memory: Memory,
+    disk: Disk,
+    journal: Journal,
+}
+
+impl Store {
+    fn new() -> Self {
+        let memory = Memory::with_segment_bytes(16 << 10);
+        Self { journal: start(&memory.disk()), disk: memory.disk(), memory }
+    }
+
+    fn update(&mut self, update: Update) {
+        file(&self.disk, &mut self.journal, update);
+    }
+
+    /// One update of `runs` runs.
+    fn grow(&mut self, twin: &mut Twin, runs: usize, count: u32, payload_bytes: usize) {
+        let growths = (0..runs).map(|_| twin.grow(&mut self.journal, count, payload_bytes)).collect();
+        self.update(Update { growths, ..Update::default() });
+    }
+
+    fn trim(&mut self, twin: &mut Twin, floor: Seq) {
+        twin.floor = floor;
+        self.update(Update { removals: vec![Removal::Trim { ns: twin.ns, floor }], ..Update::default() });
+        clean(&self.disk);
+    }
+}
+
+#[test]
+fn every_page_under_every_head_proves_itself() {
+    let (mut store, mut twin) = (Store::new(), Twin::new(0));
+    for count in [1, 2, 7, 30] {
+        store.grow(&mut twin, 7, count, 5);
+    }
+    for floor in [1, 37, 64, 65, 130] {
+        store.trim(&mut twin, floor);
+        for size in [63, 64, 65, 128, 191, 256, 280].into_iter().filter(|size| *size >= floor) {
+            let head = twin.tree_at(size);
+            for from in floor..=size + 1 {
+                let limit = [0, 1, 3, 70][from as usize % 4];
+                assert_eq!(
+                    twin.check_page(&store.disk, from, limit, &head),
+                    (size + 1 - from).min(limit.into())
+                );
+            }
+        }
+    }
+    assert_eq!(read(&store.disk, twin.ns, 129, 1, &twin.tree), Err(StoreError::Trimmed { floor: 130 }));
+    for (from, to) in [(0, 5), (200, 281), (282, 280)] {
+        assert!(matches!(read_runs(&store.disk, twin.ns, from, to, 1), Err(StoreError::Absent(_))));
+    }
+}
+
+#[test]
+fn a_page_ends_with_the_entry_that_fills_it() {
+    let (mut store, mut twin) = (Store::new(), Twin::new(0));
+    store.grow(&mut twin, 3, 3, PAGE_BYTES / 4);
+    assert_eq!(twin.check_page(&store.disk, 2, u32::MAX, &twin.tree), 4);
+    let runs = read_runs(&store.disk, twin.ns, 5, 9, 0).unwrap();
+    assert_eq!(runs.iter().map(|run| run.count).collect::<Vec<_>>(), [1]);
+}
+
+#[test]
+fn policy_comes_in_pages() {
+    let (mut store, mut twin) = (Store::new(), Twin::new(0));
+    store.grow(&mut twin, 100, 1000, 0);
+    let (mut policy, mut pages, mut more) = (Vec::<Entry>::new(), 0, true);
+    while more {
+        let from = policy.last().map_or(1, |entry| entry.seq + 1);
+        let page = read_policy(&store.disk, twin.ns, from, twin.size()).unwrap();
+        policy.extend(page.0);
+        (pages, more) = (pages + 1, page.1);
+    }
+    assert_eq!((pages, policy), (2, load(&store.disk, twin.ns, Bucket(u64::MAX)).unwrap().policy));
+}
+
+#[test]
+fn a_quiet_namespace_is_one_row() {
+    let mut store = Store::new();
+    store.grow(&mut Twin::new(0), 2, 1, 5);
+    let rows = store.memory.row_count();
+    store.grow(&mut Twin::new(1), 2, 2, 5);
+    assert_eq!(store.memory.row_count(), rows + 1);
+}
+
+#[test]
+fn repeated_entries_are_skipped_and_a_gap_is_refused() {
+    let (mut store, mut twin) = (Store::new(), Twin::new(0));
+    let short = twin.clone().grow(&mut store.journal, 70, 5);
+    let mut long = twin.grow(&mut store.journal, 140, 5);
+    let far = twin.clone().grow(&mut store.journal, 1, 5);
+    let refused = Update { growths: vec![far], ..Update::default() }.run(&store.disk);
+    assert!(matches!(refused, Err(StoreError::Absent(_))));
+    long.tree = twin.tree.clone();
+    store.update(Update { growths: vec![short.clone(), long.clone(), short, long], ..Update::default() });
+    twin.check(&store.disk, 69);
+}
+
+#[test]
+fn listing_and_forgetting_go_by_prefix() {
+    let mut store = Store::new();
+    let mut twins: Vec<Twin> = (0..8).map(Twin::new).collect();
+    twins.sort_by_key(|twin| twin.ns);
+    for (runs, twin) in (1..).zip(&mut twins) {
+        store.grow(twin, runs, 1, 5);
+    }
+    let listed = |at: usize| (twins[at].ns, twins[at].size());
+    let all = Prefix::default().ids();
+    assert_eq!(
+        list(&store.disk, all.clone(), Time(3), 4),
+        Ok((vec![listed(2), listed(3)], Some(twins[4].ns)))
+    );
+    assert_eq!(forget_some(&store.disk, Prefix::nth(1, 1).ids(), &[Prefix::nth(6, 3)]), Ok(None));
+    assert_eq!(list(&store.disk, all, Time(0), 99), Ok(([0, 1, 2, 3, 6].map(listed).to_vec(), None)));
+}
+
+#[test]
+fn the_cleaner_frees_mixed_segments_but_none_that_is_pinned() {
+    let (mut store, mut hot, mut quiet) = (Store::new(), Twin::new(0), Twin::new(1));
+    for _ in 0..100 {
+        store.grow(&mut hot, 3, 5, 200);
+        store.grow(&mut quiet, 1, 1, 10);
+    }
+    let used_bytes = store.memory.used_bytes();
+    store.update(Update { removals: vec![Removal::Forget(hot.ns)], ..Update::default() });
+    let mut cleaner = Cleaner::default();
+    while cleaner.step(&store.disk, Pos(0)).unwrap() {}
+    assert_eq!(store.memory.used_bytes(), used_bytes);
+    clean(&store.disk);
+    assert!(store.memory.used_bytes() < used_bytes / 10);
+    quiet.check(&store.disk, 7);
+    let live_bytes: u64 = usage(&store.disk).unwrap().segments.iter().map(|usage| usage.live_bytes).sum();
+    assert_eq!(live_bytes, quiet.entries.iter().map(|entry| entry.write.encoded_len() as u64).sum::<u64>());
+}
+
+#[test]
+fn retention_keeps_what_is_young_or_fits() {
+    let (mut store, mut twin) = (Store::new(), Twin::new(0));
+    store.grow(&mut twin, 10, 11, 100);
+    let last_two_runs: u64 = twin.entries[88..].iter().map(|entry| entry.write.encoded_len() as u64).sum();
+    store.trim(&mut twin, 15);
+    let floor = |max_age_ms, max_bytes| {
+        retention_floor(&store.disk, twin.ns, Retention { max_age_ms, max_bytes }, Time(100)).unwrap()
+    };
+    assert_eq!(floor(None, None), 15);
+    assert_eq!(floor(Some(55), None), 45);
+    assert_eq!(floor(None, Some(last_two_runs)), 89);
+    assert_eq!(floor(Some(55), Some(last_two_runs + 1)), 78);
+}
+
+#[test]
+fn reads_and_the_scrubber_report_a_flipped_bit_in_any_entry() {
+    let (mut store, mut twin) = (Store::new(), Twin::new(0));
+    store.grow(&mut twin, 20, 5, 100);
+    store.grow(&mut twin, 2, 5, 100);
+    let backup = store.memory.backup();
+    let mut found = 0;
+    for seed in 0..200 {
+        store.memory.restore(&backup);
+        store.memory.flip_bit(seed).unwrap();
+        let mut scrubber = Scrubber::default();
+        let scrubbed = std::iter::repeat_with(|| scrubber.step(&store.disk)).find(|step| *step != Ok(true));
+        let read = read_runs(&store.disk, twin.ns, 1, twin.size(), usize::MAX);
+        assert_eq!(scrubbed.unwrap().err(), read.clone().err());
+        match read {
+            Ok(_) => twin.check(&store.disk, seed),
+            Err(error) => found += u32::from(matches!(error, StoreError::Damaged(_))),
+        }
+    }
+    assert!(found > 180, "nearly all of the journal is entries");
+}
+
+/// Copies a trimmed namespace to a store that has its first entries, after one abandoned try.
+fn copy_trimmed() -> (Store, Twin) {
+    let (mut source, mut target, mut twin) = (Store::new(), Store::new(), Twin::new(0));
+    let mut behind = twin.clone();
+    source.grow(&mut twin, 40, 25, 5);
+    source.trim(&mut twin, 901);
+    let parts = |from| {
+        let part = |cursor| read_remains(&source.disk, twin.ns, from, cursor).unwrap();
+        std::iter::successors(Some(part(None)), |last| last.next.clone().map(Some).map(part))
+            .collect::<Vec<_>>()
+    };
+    let mut abandoned = parts(1);
+    assert!(abandoned.pop().is_some() && abandoned.len() > 1);
+    target.update(Update { remains: abandoned, ..Update::default() });
+    behind.check(&target.disk, 0);
+    target.grow(&mut behind, 1, 25, 5);
+    behind.check(&target.disk, 0);
+
+    let mut growths = vec![behind.grow(&mut target.journal, 25, 5)];
+    let remains = parts(behind.size() + 1);
+    while behind.size() < twin.size() {
+        growths
+            .extend(Some(behind.grow(&mut target.journal, 25, 5)).filter(|growth| growth.extent.first > 900));
+    }
+    target.update(Update { growths, remains, ..Update::default() });
+    (target, twin)
+}
+
+#[test]
+fn a_trimmed_namespace_is_copied_with_its_policy_and_ids() {
+    let (target, twin) = copy_trimmed();
+    twin.check(&target.disk, 12_345_678_901_234);
+    clean(&target.disk);
+    twin.check(&target.disk, 0);
+
+    let (target, twin) = without_rule("store.remains_keep_named_ids", copy_trimmed);
+    let (named, _) =
+        twin.ids.iter().rfind(|(key, seen)| key.bucket.is_none() && seen.seq < twin.floor).unwrap();
+    assert_eq!(find_ids(&target.disk, twin.ns, &[*named]), Ok(vec![None]));
+}

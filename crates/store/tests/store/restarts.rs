@@ -1,0 +1,235 @@
+//! The start ID, torn tails and damage.
+
+use crate::twin::{Twin, file, start};
+use bytes::Bytes;
+use keelway_format::DiskId;
+use keelway_marks::without_rule;
+use keelway_store::memory::{Backup, Memory};
+use keelway_store::*;
+
+const FIRST_START: [u8; 16] = [1; 16];
+
+fn started() -> (Memory, Disk, Journal) {
+    let memory = Memory::with_segment_bytes(1024);
+    let disk = memory.disk();
+    let journal = start(&disk);
+    (memory, disk, journal)
+}
+
+fn flush(disk: &Disk, journal: &mut Journal, byte: u8) -> Result<Pos, StoreError> {
+    let at = journal.append(&[byte], Bytes::from(vec![byte; 200]));
+    journal.take().unwrap().run(disk).map(|_| at)
+}
+
+fn flip(disk: &Disk, at: Pos) {
+    let byte = disk.files.read(at.segment(), at.offset(), 1).unwrap().unwrap()[0];
+    disk.files.write(at.segment(), at.offset(), &[byte ^ 4]).unwrap();
+}
+
+fn is_damaged(disk: &Disk) -> bool {
+    match open(disk, [9; 16]) {
+        Err(error @ StoreError::Damaged(_)) => error.to_string().contains("--new-disk"),
+        other => other.map(|_| false).unwrap(),
+    }
+}
+
+/// The story holds, and fails once the rule is removed.
+fn needs(rule: &'static str, story: fn() -> bool) {
+    assert!(story());
+    assert!(!without_rule(rule, story));
+}
+
+#[test]
+fn a_disk_is_made_once() {
+    let disk = Memory::new().disk();
+    assert_eq!(open(&disk, [2; 16]).err(), Some(StoreError::Empty));
+    start(&disk);
+    assert_eq!(init(&disk, DiskId([3; 16])), Err(StoreError::NotEmpty));
+    assert_eq!(disk_id(&disk), Ok(DiskId([1; 16])));
+}
+
+#[test]
+fn a_crash_while_a_disk_is_made_leaves_it_empty_or_whole() {
+    for changes in 0..5 {
+        let memory = Memory::new();
+        memory.crash_after(changes);
+        let made = init(&memory.disk(), DiskId([1; 16]));
+        memory.power_loss(changes.into());
+        if disk_id(&memory.disk()) == Err(StoreError::Empty) {
+            assert!(made.is_err());
+            init(&memory.disk(), DiskId([1; 16])).unwrap();
+        }
+        assert_eq!(open(&memory.disk(), [2; 16]).unwrap().disk_id, DiskId([1; 16]));
+    }
+}
+
+#[test]
+fn a_plain_restart_keeps_the_start_id() {
+    let (memory, disk, mut journal) = started();
+    for turn in 3..20 {
+        flush(&disk, &mut journal, turn).unwrap();
+        memory.crash_after(u32::from(turn) % 3);
+        _ = flush(&disk, &mut journal, turn);
+        memory.crash();
+        let opened = open(&disk, [turn; 16]).unwrap();
+        assert_eq!(opened.start, FIRST_START);
+        journal = opened.journal;
+    }
+}
+
+#[test]
+fn a_reboot_draws_a_start_id_which_a_plain_restart_then_keeps() {
+    needs("store.new_start_without_note", || {
+        let (memory, disk, _) = started();
+        memory.power_loss(0);
+        [[3; 16], [4; 16]].map(|entropy| open(&disk, entropy).unwrap().start) == [[3; 16]; 2]
+    });
+}
+
+#[test]
+fn a_restored_journal_draws_a_start_id() {
+    needs("store.note_counts_flushes", || {
+        let (memory, disk, mut journal) = started();
+        let backup = memory.backup();
+        flush(&disk, &mut journal, 1).unwrap();
+        memory.restore(&backup);
+        open(&disk, [3; 16]).unwrap().start == [3; 16]
+    });
+}
+
+#[test]
+fn an_index_that_has_lost_a_synced_update_draws_a_start_id() {
+    needs("store.note_counts_flushes", || {
+        let (memory, disk, _) = started();
+        let backup = memory.backup();
+        Update { epoch: 1, sync: true, ..Update::default() }.run(&disk).unwrap();
+        memory.restore(&backup);
+        open(&disk, [3; 16]).unwrap().start == [3; 16]
+    });
+}
+
+/// The copy has the same start ID as the disk that ran last, and is longer, but lacks its flush.
+#[test]
+fn a_longer_copy_from_another_opening_draws_a_start_id() {
+    let (memory, disk, mut journal) = started();
+    let short = memory.backup();
+    let other_host = Memory::new();
+    other_host.restore(&short);
+    for byte in 1..20 {
+        flush(&other_host.disk(), &mut journal, byte).unwrap();
+    }
+    let mut opened = open(&disk, [3; 16]).unwrap();
+    assert_eq!(opened.start, FIRST_START);
+    flush(&disk, &mut opened.journal, 1).unwrap();
+    memory.restore(&other_host.backup());
+    assert_eq!(open(&disk, [4; 16]).unwrap().start, [4; 16]);
+}
+
+#[test]
+fn a_failed_flush_draws_a_start_id() {
+    needs("store.failed_flush_deletes_note", || {
+        let (memory, disk, mut journal) = started();
+        memory.fail_flushes(true);
+        flush(&disk, &mut journal, 1).unwrap_err();
+        memory.fail_flushes(false);
+        open(&disk, [3; 16]).unwrap().start == [3; 16]
+    });
+}
+
+#[test]
+fn a_full_disk_says_so_and_keeps_what_it_had() {
+    let (memory, disk, mut journal) = started();
+    flush(&disk, &mut journal, 1).unwrap();
+    memory.set_capacity(memory.used_bytes() + 100);
+    assert_eq!(flush(&disk, &mut journal, 2), Err(StoreError::Full));
+    assert_eq!(usage(&disk).unwrap().free_bytes, 100);
+    assert_eq!(open(&disk, [3; 16]).unwrap().records.len(), 1);
+}
+
+#[test]
+fn a_whole_record_behind_a_torn_one_never_comes_back() {
+    let (memory, disk, mut journal) = started();
+    let torn = journal.append(b"torn", Bytes::new());
+    journal.append(b"stale", Bytes::new());
+    journal.take().unwrap().run(&disk).unwrap();
+    flip(&disk, torn);
+    memory.power_loss(0);
+    let mut opened = open(&disk, [3; 16]).unwrap();
+    assert!(opened.records.is_empty() && opened.cut_bytes > 0);
+    let at = opened.journal.append(b"next", Bytes::new());
+    opened.journal.take().unwrap().run(&disk).unwrap();
+    assert_eq!(open(&disk, [4; 16]).unwrap().records, [(at, Bytes::from("next"))]);
+}
+
+#[test]
+fn every_flipped_byte_is_reported_except_in_the_last_flush_after_a_reboot() {
+    let (memory, disk, mut journal) = started();
+    let flushes =
+        [1, 2, 3, 4, 5, 6, 7].map(|byte| (flush(&disk, &mut journal, byte).unwrap(), journal.end()));
+    let last_flush_from = flushes[5].1;
+    let backup = memory.backup();
+    for (segment, len) in disk.files.list().unwrap() {
+        for at in (0..len).map(|offset| Pos(segment.0 * u64::from(SEGMENT_BYTES)).plus(offset)) {
+            memory.restore(&backup);
+            flip(&disk, at);
+            assert!(is_damaged(&disk), "{at:?} with the note");
+            let rebooted = Memory::new();
+            rebooted.restore(&memory.backup());
+            assert_eq!(is_damaged(&rebooted.disk()), at < last_flush_from, "{at:?} without the note");
+        }
+    }
+}
+
+#[test]
+fn damage_to_a_last_flush_that_the_index_points_to_is_reported() {
+    needs("store.damage_is_not_cut", || {
+        let (memory, disk, mut journal) = started();
+        let growth = Twin::new(0).grow(&mut journal, 1, 10);
+        let at = growth.extent.at;
+        file(&disk, &mut journal, Update { growths: vec![growth], sync: true, ..Update::default() });
+        flip(&disk, at);
+        memory.power_loss(0);
+        is_damaged(&disk)
+    });
+}
+
+#[test]
+fn a_missing_segment_or_index_is_reported() {
+    let (memory, disk, mut journal) = started();
+    for byte in 1..20 {
+        flush(&disk, &mut journal, byte).unwrap();
+    }
+    let wiped = Memory::new();
+    wiped.restore(&Backup::default());
+    assert!(is_damaged(&Disk { files: disk.files.clone(), index: wiped.disk().index }));
+    assert!(is_damaged(&Disk { files: wiped.disk().files, index: disk.index.clone() }));
+    Files::remove(&memory, Segment(2)).unwrap();
+    assert!(is_damaged(&disk));
+}
+
+/// Passes writes on to two indexes, and reads from the first.
+struct Both(Disk, Disk);
+
+impl Index for Both {
+    fn view(&self) -> Result<std::sync::Arc<dyn View + '_>, StoreError> {
+        self.0.index.view()
+    }
+
+    fn write(&self, changes: Changes, sync: bool) -> Result<(), StoreError> {
+        self.0.index.write(changes.clone(), sync)?;
+        self.1.index.write(changes, sync)
+    }
+}
+
+#[test]
+fn an_index_with_a_hole_is_reported() {
+    needs("store.index_has_no_hole", || {
+        let (memory, disk, _) = started();
+        let holed = Memory::new();
+        holed.restore(&memory.backup());
+        Update { epoch: 1, ..Update::default() }.run(&disk).unwrap();
+        let both = Disk { files: disk.files.clone(), index: std::sync::Arc::new(Both(disk, holed.disk())) };
+        Update { epoch: 2, ..Update::default() }.run(&both).unwrap();
+        is_damaged(&holed.disk())
+    });
+}
