@@ -57,8 +57,20 @@ impl Proof {
             return None;
         }
         let mut siblings = self.siblings.iter().copied();
-        let root = climb(self.items, leaves, |_, _| siblings.next(), |left, right| node_hash(left, right))?;
+        let root = climb(self.items, leaves, |_, _| siblings.next(), node_hash)?;
         siblings.next().is_none().then_some(root)
+    }
+
+    /// The proof of the leaf at `position` alone, cut from this proof of all of `leaves`.
+    pub fn narrow(&self, leaves: impl Iterator<Item = (u32, Hash)>, position: u32) -> Option<Self> {
+        let (mut given, mut siblings) = (self.siblings.iter(), Vec::new());
+        let known = leaves.map(|(at, leaf)| (at, (leaf, at == position))).collect();
+        let join = |&(left, on_left): &(Hash, bool), &(right, on_right): &(Hash, bool)| {
+            siblings.extend(on_left.then_some(right).or(on_right.then_some(left)));
+            (node_hash(&left, &right), on_left || on_right)
+        };
+        let (_, found) = climb(self.items, known, |_, _| Some((*given.next()?, false)), join)?;
+        found.then_some(Self { items: self.items, siblings })
     }
 }
 
@@ -67,7 +79,7 @@ fn climb<T: Copy>(
     mut width: u32,
     mut known: Vec<(u32, T)>,
     mut sibling: impl FnMut(usize, u32) -> Option<T>,
-    join: impl Fn(&T, &T) -> T,
+    mut join: impl FnMut(&T, &T) -> T,
 ) -> Option<T> {
     let mut level = 0;
     while width > 1 {
@@ -110,6 +122,9 @@ mod tests {
                 let proof = tree.prove(positions());
                 let mut shown: Vec<_> = positions().map(|at| (at, leaves[at as usize])).collect();
                 assert_eq!(proof.root(shown.clone()), Some(tree.root()));
+                for at in positions() {
+                    assert_eq!(proof.narrow(shown.iter().copied(), at), Some(tree.prove([at])));
+                }
                 shown[0].1 = Hash::default();
                 assert_ne!(proof.root(shown), Some(tree.root()));
             }

@@ -1,0 +1,218 @@
+//! What goes into a [`crate::Client`] and what comes out.
+
+use crate::cursor::Cursor;
+use crate::job::{Done, Job};
+use crate::link::Fault;
+use crate::outcome::Written;
+use crate::read::{Access, Batch, Read, ReadError};
+use bytes::Bytes;
+use keelway_format::wire::{Location, Reply, Request};
+use keelway_format::{
+    Action, Certified, Head, Invitation, NsId, PolicyPage, PublicKey, SecretKey, Seq, Time, Write, limits,
+};
+use std::{sync::Arc, time::Duration};
+
+#[derive(Clone, Copy, Debug)]
+pub struct Now {
+    /// Monotonic, from any origin.
+    pub elapsed: Duration,
+    /// The local clock, which may be wrong.
+    pub wall: Time,
+}
+
+/// Names a command and the events that answer it. The caller picks it and never reuses one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Id(pub u64);
+
+/// One connection. Input from any but the latest is ignored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Conn(pub u64);
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// The nodes to go through, in order of preference.
+    pub urls: Vec<String>,
+    /// Whether committee members that the client hears of join `urls`.
+    pub discover: bool,
+    pub tuning: Tuning,
+}
+
+impl Config {
+    pub fn new(urls: Vec<String>) -> Self {
+        Self { urls, discover: true, tuning: Tuning::default() }
+    }
+}
+
+/// Times and sizes. None of them bears on what an outcome means.
+#[derive(Clone, Copy, Debug)]
+pub struct Tuning {
+    /// How long a node may be silent, while requests wait, before it is pinged.
+    pub ping_after: Duration,
+    /// The same, when nothing waits.
+    pub idle_ping_after: Duration,
+    /// How long a ping or a dial may take. It doubles with each node in a row that fails it.
+    pub answer_within: Duration,
+    /// How long a request waits on a node that answers pings and nothing else.
+    pub patience: Duration,
+    /// How often one quiet follow is opened afresh, to catch a node that withholds entries.
+    pub audit_every: Duration,
+    /// How often a namespace that does not exist yet is asked for.
+    pub poll_every: Duration,
+    /// The most that open writes may hold. Further ones are `Unknown` at once.
+    pub open_write_bytes: usize,
+    /// The most that one read fetches ahead of its consumer.
+    pub read_ahead_bytes: usize,
+    /// The most entries asked for in one page.
+    pub page_entries: u32,
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        Self {
+            ping_after: Duration::from_millis(250),
+            idle_ping_after: Duration::from_secs(20),
+            answer_within: Duration::from_millis(750),
+            patience: Duration::from_secs(2),
+            audit_every: Duration::from_secs(60),
+            poll_every: Duration::from_millis(500),
+            open_write_bytes: 256 << 20,
+            read_ahead_bytes: 24 << 20,
+            page_entries: 8192,
+        }
+    }
+}
+
+/// A write that the client signs, with a deadline by the network's time.
+#[derive(Clone, Debug)]
+pub struct Draft {
+    pub ns: NsId,
+    pub key: Arc<SecretKey>,
+    pub action: Action,
+    /// A name, or an automatic ID as it was printed. Without one, a new automatic ID is drawn.
+    pub id: Option<String>,
+    pub expect_seq: Option<Seq>,
+    /// How long after signing the write may still land.
+    pub lifetime: Duration,
+}
+
+impl Draft {
+    pub fn new(ns: NsId, key: &SecretKey, action: Action) -> Self {
+        Self::shared(ns, Arc::new(key.clone()), action)
+    }
+
+    /// As [`Draft::new`], without copying the key.
+    pub fn shared(ns: NsId, key: Arc<SecretKey>, action: Action) -> Self {
+        let lifetime = Duration::from_millis(limits::DEFAULT_DEADLINE_MS);
+        Self { ns, key, action, id: None, expect_seq: None, lifetime }
+    }
+
+    pub fn data(ns: NsId, key: &SecretKey, payload: impl Into<Bytes>) -> Self {
+        Self::new(ns, key, Action::data(payload))
+    }
+
+    /// Of all this key's writes with this ID, at most one is ever saved.
+    #[must_use]
+    pub fn id(self, id: impl Into<String>) -> Self {
+        Self { id: Some(id.into()), ..self }
+    }
+
+    /// The write takes this number or none.
+    #[must_use]
+    pub fn expect_seq(self, seq: Seq) -> Self {
+        Self { expect_seq: Some(seq), ..self }
+    }
+
+    #[must_use]
+    pub fn lifetime(self, lifetime: Duration) -> Self {
+        Self { lifetime, ..self }
+    }
+
+    /// Redeems an invitation with this write. Only data can carry one.
+    #[must_use]
+    pub fn invitation(mut self, given: Invitation) -> Self {
+        if let Action::Data { invitation, .. } = &mut self.action {
+            *invitation = Some(Box::new(given));
+        }
+        self
+    }
+}
+
+#[derive(Clone, Debug)]
+pub enum Command {
+    /// Sends these bytes until they have an outcome. Answered by [`Event::Written`].
+    Submit { write: Write, timeout: Duration },
+    /// Signs and submits. The draft is signed again only after a certified refusal which shows that
+    /// the first deadline came from a wrong clock.
+    Write { draft: Draft, timeout: Duration },
+    /// Opens an ordered writer. The log gets a prefix of what is appended to it, in order: once one
+    /// write is not `Saved`, all later ones fail too.
+    OpenWriter { ns: NsId, key: Arc<SecretKey> },
+    /// Answered by [`Event::Written`].
+    Append { writer: Id, action: Action, timeout: Duration },
+    /// Answered by [`Event::Started`], any number of [`Event::Entries`], then [`Event::Ended`].
+    Read(Read),
+    /// Under a read's ID: its consumer is done with batches of this total [`Batch::weight`].
+    Consumed { bytes: usize },
+    /// Answered by [`Event::Answered`].
+    Ask { ns: NsId, access: Access, question: Question, timeout: Duration },
+    /// Under a read's ID, ends it with no event. Under a writer's, closes it; its writes go on.
+    Cancel,
+    /// Moves to this namespace's leader, now and after each lost connection.
+    DialLeader(NsId),
+    /// Moves to the next node.
+    SwitchNode,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Question {
+    Head,
+    Policy,
+    Locate,
+}
+
+#[derive(Clone, Debug)]
+pub enum Answer {
+    /// Its size is 0 if the namespace does not exist.
+    Head(Certified<Head>),
+    /// All the policy entries, as one page. Their running hash is the head's.
+    Policy(PolicyPage),
+    Location(Box<Location>),
+}
+
+#[derive(Debug)]
+pub enum Input {
+    Command(Id, Command),
+    Reply(Conn, Reply),
+    /// The connection, or the attempt to make it, failed for this reason.
+    Closed(Conn, String),
+    Done(Done),
+}
+
+#[derive(Debug)]
+pub enum Output {
+    /// Dial this URL. The node speaks first.
+    Connect(Conn, String),
+    Send(Conn, Request),
+    Close(Conn),
+    /// Run it anywhere, and hand back its [`Done`] in any order.
+    Job(Job),
+    Event(Event),
+}
+
+#[derive(Clone, Debug)]
+pub enum Event {
+    Connected {
+        url: String,
+        node: PublicKey,
+    },
+    Disconnected {
+        url: String,
+        why: Fault,
+    },
+    Written(Id, Written),
+    /// A read's first certified head, and the place from which it reads.
+    Started(Id, Certified<Head>, Cursor),
+    Entries(Id, Batch),
+    Ended(Id, Result<(), ReadError>),
+    Answered(Id, Result<Answer, ReadError>),
+}

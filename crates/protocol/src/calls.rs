@@ -1,0 +1,178 @@
+//! Open requests: which are due to be sent, which have waited longest, and which have run out of time.
+
+use crate::outcome::Doubt;
+use keelway_format::wire::Tag;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+/// A time that never comes.
+pub(crate) const NEVER: Duration = Duration::MAX;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Stage {
+    /// Its owner will say when to send it.
+    Held,
+    Queued,
+    /// To be queued at this time.
+    Resting(Duration),
+    Sent,
+    /// Answered, and still open: a running follow, or a page that is being checked.
+    Answered,
+}
+
+pub(crate) struct Call<T> {
+    pub what: T,
+    pub doubt: Doubt,
+    /// How often it has been turned away.
+    pub tries: u32,
+    stage: Stage,
+    give_up: Duration,
+    /// Since when the present node has owed an answer.
+    since: Option<Duration>,
+}
+
+impl<T> Call<T> {
+    pub fn stage(&self) -> Stage {
+        self.stage
+    }
+
+    pub fn give_up(&self) -> Duration {
+        self.give_up
+    }
+
+    fn timer(&self) -> Duration {
+        if let Stage::Resting(until) = self.stage { until.min(self.give_up) } else { self.give_up }
+    }
+}
+
+pub(crate) struct Calls<T> {
+    open: BTreeMap<Tag, Box<Call<T>>>,
+    timers: BTreeSet<(Duration, Tag)>,
+    queue: VecDeque<Tag>,
+    /// How many have a `since`.
+    owed: usize,
+}
+
+impl<T> Default for Calls<T> {
+    fn default() -> Self {
+        Self { open: BTreeMap::new(), timers: BTreeSet::new(), queue: VecDeque::new(), owed: 0 }
+    }
+}
+
+impl<T> Calls<T> {
+    pub fn insert(&mut self, tag: Tag, what: T, give_up: Duration, stage: Stage) {
+        let call = Call { what, doubt: Doubt::Unreachable, tries: 0, stage, give_up, since: None };
+        self.timers.insert((call.timer(), tag));
+        self.open.insert(tag, Box::new(call));
+        if stage == Stage::Queued {
+            self.queue.push_back(tag);
+        }
+    }
+
+    pub fn remove(&mut self, tag: Tag) -> Option<Box<Call<T>>> {
+        let call = self.open.remove(&tag)?;
+        self.timers.remove(&(call.timer(), tag));
+        self.owed -= usize::from(call.since.is_some());
+        if self.open.is_empty() {
+            self.queue.clear();
+        }
+        Some(call)
+    }
+
+    pub fn get(&self, tag: Tag) -> Option<&Call<T>> {
+        self.open.get(&tag).map(Box::as_ref)
+    }
+
+    pub fn get_mut(&mut self, tag: Tag) -> Option<&mut Call<T>> {
+        self.open.get_mut(&tag).map(Box::as_mut)
+    }
+
+    pub fn tags(&self) -> Vec<Tag> {
+        self.open.keys().copied().collect()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.open.is_empty()
+    }
+
+    pub fn set(&mut self, tag: Tag, stage: Stage) {
+        self.change(tag, |call| {
+            call.stage = stage;
+            if stage == Stage::Answered {
+                call.since = None;
+            }
+        });
+        if stage == Stage::Queued {
+            self.queue.push_back(tag);
+        }
+    }
+
+    /// The call has proved itself: it has no time limit from now on, and its back-off starts afresh.
+    pub fn keep_open(&mut self, tag: Tag) {
+        self.change(tag, |call| (call.give_up, call.tries) = (NEVER, 0));
+    }
+
+    /// Notes that the call is going out now.
+    pub fn send(&mut self, tag: Tag, now: Duration) -> Option<&mut T> {
+        let call = self.change(tag, |call| {
+            call.stage = Stage::Sent;
+            call.since.get_or_insert(now);
+            if call.doubt == Doubt::Unreachable {
+                call.doubt = Doubt::NoAnswer;
+            }
+        });
+        call.map(|call| &mut call.what)
+    }
+
+    pub fn next_queued(&mut self) -> Option<Tag> {
+        let is_queued = |tag: &Tag| self.open.get(tag).is_some_and(|call| call.stage == Stage::Queued);
+        std::iter::from_fn(|| self.queue.pop_front()).find(is_queued)
+    }
+
+    /// Queues the calls that have rested, and names one whose time is up, for the caller to remove.
+    pub fn next_expired(&mut self, now: Duration) -> Option<(Tag, Doubt)> {
+        while let Some(&(_, tag)) = self.timers.first().filter(|(at, _)| *at <= now) {
+            let call = &self.open[&tag];
+            if call.give_up <= now {
+                return Some((tag, call.doubt));
+            }
+            self.set(tag, Stage::Queued);
+        }
+        None
+    }
+
+    /// The connection is gone: all that isn't held is queued for the next one, oldest first.
+    pub fn rewind(&mut self) {
+        self.queue.clear();
+        for tag in self.tags() {
+            if self.change(tag, |call| call.since = None).is_some_and(|call| call.stage != Stage::Held) {
+                self.set(tag, Stage::Queued);
+            }
+        }
+    }
+
+    pub fn is_owed_an_answer(&self) -> bool {
+        self.owed > 0
+    }
+
+    /// Since when the oldest call has waited on the present node.
+    pub fn owed_since(&self) -> Duration {
+        self.open.values().find_map(|call| call.since).unwrap_or(NEVER)
+    }
+
+    pub fn deadline(&self) -> Duration {
+        self.timers.first().map_or(NEVER, |(at, _)| *at)
+    }
+
+    fn change(&mut self, tag: Tag, change: impl FnOnce(&mut Call<T>)) -> Option<&mut Call<T>> {
+        let call = self.open.get_mut(&tag)?;
+        let (timer, owed) = (call.timer(), call.since.is_some());
+        change(call);
+        self.owed = self.owed + usize::from(call.since.is_some()) - usize::from(owed);
+        if call.timer() != timer {
+            self.timers.remove(&(timer, tag));
+            self.timers.insert((call.timer(), tag));
+        }
+        Some(call)
+    }
+}

@@ -1,0 +1,335 @@
+//! The client's state machine: it routes commands and replies, and lets no certificate by unchecked.
+
+use crate::api::{Answer, Command, Config, Event, Id, Input, Now, Output, Question};
+use crate::calls::{NEVER, Stage};
+use crate::job::Finished;
+use crate::link::{Fault, Link, Need};
+use crate::policy::PolicyFetch;
+use crate::queries::{Asker, Open};
+use crate::read::{Access, ReadError};
+use crate::reads::Reads;
+use crate::trust::Trust;
+use crate::writer::Writer;
+use crate::writes::Writes;
+use keelway_format::wire::{Location, Query, Reply, Tag};
+use keelway_format::{Certificate, NsId, PolicyPage, Prefix, ProofError, Time};
+use keelway_marks::{mark, rule};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+/// The most that replies may hold while they wait for a charter.
+const PARKED_BYTES: usize = 64 << 20;
+/// How often a reply may wait for its charter. The first answer can be older than the reply.
+const PARKINGS: u8 = 3;
+
+/// Feed it all waiting input with [`Client::handle`], call [`Client::poll`], and do as it says. Poll
+/// again after more input, or at [`Client::deadline`].
+pub struct Client {
+    link: Link,
+    writes: Writes,
+    reads: Reads,
+    policies: BTreeMap<Tag, PolicyFetch>,
+    /// Replies from committees whose charters are being asked for, each with its count of waits.
+    parked: BTreeMap<Prefix, Vec<(Reply, u8)>>,
+    parked_bytes: usize,
+    /// The namespace whose leader to stay with, and whether to look for it on this connection.
+    leader_of: Option<(NsId, bool)>,
+}
+
+impl Client {
+    /// `entropy` must be fresh: automatic IDs are drawn from it.
+    ///
+    /// # Panics
+    /// If `config.urls` is empty.
+    pub fn new(config: Config, trust: Trust, entropy: [u8; 32]) -> Self {
+        Self {
+            link: Link::new(config, trust, entropy),
+            writes: Writes::default(),
+            reads: Reads::default(),
+            policies: BTreeMap::new(),
+            parked: BTreeMap::new(),
+            parked_bytes: 0,
+            leader_of: None,
+        }
+    }
+
+    /// The network's time for a namespace, once a node has answered.
+    pub fn time(&self, now: Now, ns: NsId) -> Option<Time> {
+        self.writes.clock.time(now, ns)
+    }
+
+    pub fn handle(&mut self, now: Now, input: Input) {
+        self.link.now = now;
+        let result = match input {
+            Input::Command(id, command) => self.command(id, command),
+            Input::Reply(conn, reply) if self.link.is_current(conn) => {
+                self.link.heard();
+                self.reply(reply, 0)
+            }
+            Input::Closed(conn, why) if self.link.is_current(conn) => Err(Fault::Closed(why)),
+            Input::Reply(..) | Input::Closed(..) => Ok(()),
+            Input::Done(done) => match done.0 {
+                Finished::Signed(writes) => {
+                    self.writes.signed(&mut self.link, writes);
+                    Ok(())
+                }
+                Finished::Opened { ticket, opened } => self.reads.opened(&mut self.link, ticket, opened),
+            },
+        };
+        if let Err(fault) = result {
+            self.leave(fault);
+        }
+    }
+
+    pub fn poll(&mut self, now: Now, out: &mut Vec<Output>) {
+        self.link.now = now;
+        while let Some((tag, doubt)) = self.reads.queries.calls.next_expired(now.elapsed) {
+            match self.drop_query(tag) {
+                Some(Asker::Reader(id)) => self.reads.end(&mut self.link, id, Err(ReadError::Timeout(doubt))),
+                Some(Asker::Caller(id)) => {
+                    self.link.emit(Event::Answered(id, Err(ReadError::Timeout(doubt))))
+                }
+                _ => {}
+            }
+        }
+        if let Some((ns, look @ true)) = &mut self.leader_of {
+            *look = false;
+            let (open, give_up) =
+                (locate(Asker::Dialler, *ns), self.link.after(self.link.tuning.patience * 8));
+            self.reads.queries.ask(&mut self.link, open, give_up);
+        }
+        self.writes.poll(&mut self.link);
+        self.reads.audit(&mut self.link);
+        self.reads.queries.send_queued(&mut self.link, &self.reads.view);
+        while let Err(fault) = self.watch_link() {
+            self.leave(fault);
+        }
+        out.append(&mut self.link.out);
+    }
+
+    /// When to poll again, by `elapsed`.
+    pub fn deadline(&self) -> Option<Duration> {
+        let (link, writes, reads) = (self.link.deadline(), self.writes.deadline(), self.reads.deadline());
+        Some(link.min(writes).min(reads).min(self.reads.queries.calls.deadline())).filter(|at| *at < NEVER)
+    }
+
+    fn watch_link(&mut self) -> Result<(), Fault> {
+        let (writes, queries) = (&self.writes.calls, &self.reads.queries.calls);
+        let need = if writes.is_owed_an_answer() || queries.is_owed_an_answer() {
+            Need::Answers
+        } else if queries.is_empty() {
+            Need::Nothing
+        } else {
+            Need::Watching
+        };
+        self.link.poll(need, || writes.owed_since().min(queries.owed_since()))
+    }
+
+    fn leave(&mut self, fault: Fault) {
+        if let Some((_, look)) = &mut self.leader_of {
+            *look |= fault != Fault::Moved;
+        }
+        self.link.leave(fault);
+        self.parked.clear();
+        self.parked_bytes = 0;
+        for tag in self.reads.queries.calls.tags() {
+            let Some(call) = self.reads.queries.calls.get_mut(tag) else { continue };
+            if let Asker::Charters(_) | Asker::Dialler = call.what.asker {
+                self.reads.queries.calls.remove(tag);
+            } else if let Query::Policy { from } = &mut call.what.query {
+                // The pages so far are unproved, and may be why the node was left.
+                *from = 1;
+            }
+        }
+        self.policies.clear();
+        self.writes.rewind();
+        self.reads.rewind();
+    }
+
+    fn command(&mut self, id: Id, command: Command) -> Result<(), Fault> {
+        let link = &mut self.link;
+        match command {
+            Command::Submit { write, timeout } => self.writes.submit(link, id, write, timeout),
+            Command::Write { draft, timeout } => self.writes.draft(link, id, draft, None, timeout),
+            Command::OpenWriter { ns, key } => self.writes.open_writer(id, Writer::new(ns, key)),
+            Command::Append { writer, action, timeout } => {
+                self.writes.append(link, id, writer, action, timeout)
+            }
+            Command::Read(read) => self.reads.open(link, id, read),
+            Command::Consumed { bytes } => self.reads.consumed(link, id, bytes),
+            Command::Ask { ns, access, question, timeout } => {
+                let query = match question {
+                    Question::Head => Query::Read { from: 1, limit: 0 },
+                    Question::Policy => Query::Policy { from: 1 },
+                    Question::Locate => Query::Locate,
+                };
+                let give_up = link.after(timeout);
+                self.reads.queries.ask(link, Open::new(Asker::Caller(id), ns, query, access), give_up);
+            }
+            Command::Cancel => {
+                self.reads.close(link, id);
+                self.writes.close_writer(id);
+            }
+            Command::DialLeader(ns) => self.leader_of = Some((ns, true)),
+            Command::SwitchNode => return Err(Fault::Moved),
+        }
+        Ok(())
+    }
+
+    fn reply(&mut self, reply: Reply, parkings: u8) -> Result<(), Fault> {
+        if self.link.node().is_none() && !matches!(reply, Reply::Hello { .. } | Reply::Founding(_)) {
+            return Err(Fault::lie("it answered before it was asked"));
+        }
+        if let Some((certificate, ns)) = self.claim(&reply) {
+            // A reply that nothing waits for any more.
+            let Some(ns) = ns else { return Ok(()) };
+            match self.link.trust.verify(certificate) {
+                Err(_) if !rule("client-checks-certificates") => {}
+                Err(ProofError::UnknownCharter { committee, .. }) if parkings < PARKINGS => {
+                    return self.park(committee, ns, reply, parkings + 1);
+                }
+                checked => checked.map_err(Fault::lie)?,
+            }
+        }
+        let link = &mut self.link;
+        match reply {
+            Reply::Hello { version, network, node, time } => {
+                link.greeted(version, network, node)?;
+                self.writes.clock.hear(link.now, time);
+                self.reads.queries.clock.hear(link.now, time);
+            }
+            Reply::Founding(founding) => {
+                link.trust.found(founding).map_err(Fault::lie)?;
+                link.come_up();
+            }
+            Reply::Verdicts(verdicts) => self.writes.judged(link, &mut self.reads.view, verdicts)?,
+            Reply::Declined { tag, why } => {
+                self.writes.declined(link, tag, why)?;
+                if let Some(error) = self.reads.queries.declined(link, tag, why)? {
+                    self.fail_query(tag, error)?;
+                }
+            }
+            Reply::Page { tag, page } => self.reads.page(link, tag, page)?,
+            Reply::Live(page) => self.reads.live(link, page)?,
+            Reply::Policy { tag, page } => self.policy_page(tag, &page)?,
+            Reply::Located { tag, location } => self.located(tag, location)?,
+        }
+        Ok(())
+    }
+
+    /// The certificate that a reply rests on, and the namespace for which the client wants it.
+    fn claim<'a>(&self, reply: &'a Reply) -> Option<(&'a Arc<Certificate>, Option<NsId>)> {
+        let asked = |tag: &Tag| self.reads.queries.expecting(*tag).map(|open| open.ns);
+        match reply {
+            Reply::Verdicts(reply) => Some((
+                &reply.certificate,
+                reply.verdicts.iter().find_map(|judged| self.writes.ns(judged.tag)),
+            )),
+            Reply::Page { tag, page } => Some((&page.head.certificate, asked(tag))),
+            Reply::Policy { tag, page } => Some((&page.head.certificate, asked(tag))),
+            Reply::Live(page) => Some((
+                &page.head.certificate,
+                Some(page.head.item.ns).filter(|ns| self.reads.is_following(*ns)),
+            )),
+            Reply::Hello { .. } | Reply::Founding(_) | Reply::Declined { .. } | Reply::Located { .. } => None,
+        }
+    }
+
+    /// Keeps a reply until the node has shown how its signers came to be the committee.
+    fn park(&mut self, committee: Prefix, ns: NsId, reply: Reply, parkings: u8) -> Result<(), Fault> {
+        mark("protocol.unknown-charter");
+        self.parked_bytes += parked_size(&reply);
+        if self.parked_bytes > PARKED_BYTES {
+            return Err(Fault::Stalled);
+        }
+        let parked = self.parked.entry(committee).or_insert_with(|| {
+            self.reads.queries.ask(&mut self.link, locate(Asker::Charters(committee), ns), NEVER);
+            Vec::new()
+        });
+        parked.push((reply, parkings));
+        Ok(())
+    }
+
+    fn located(&mut self, tag: Tag, location: Box<Location>) -> Result<(), Fault> {
+        let Some(open) = self.reads.queries.expecting(tag) else { return Ok(()) };
+        if open.query != Query::Locate {
+            return Err(Fault::lie("it answered another question"));
+        }
+        let asker = open.asker;
+        self.link.trust.learn(&location.chain).map_err(Fault::lie)?;
+        self.link.discover(&location);
+        self.reads.queries.calls.remove(tag);
+        match asker {
+            Asker::Caller(id) => self.link.emit(Event::Answered(id, Ok(Answer::Location(location)))),
+            Asker::Charters(committee) => {
+                for (reply, parkings) in self.parked.remove(&committee).unwrap_or_default() {
+                    self.parked_bytes -= parked_size(&reply);
+                    self.reply(reply, parkings)?;
+                }
+            }
+            Asker::Dialler if self.link.node() != Some(location.leader) => {
+                let leader = location.members.iter().find(|member| member.key == location.leader);
+                if let Some(leader) = leader.filter(|leader| self.link.admit(&leader.url)) {
+                    self.leave(Fault::Moved);
+                    self.link.prefer(&leader.url);
+                }
+            }
+            Asker::Dialler | Asker::Reader(_) => {}
+        }
+        Ok(())
+    }
+
+    fn policy_page(&mut self, tag: Tag, page: &PolicyPage) -> Result<(), Fault> {
+        let Some(open) = self.reads.queries.expecting(tag) else { return Ok(()) };
+        let (Asker::Caller(id), Query::Policy { .. }) = (open.asker, open.query) else {
+            return Err(Fault::lie("it answered another question"));
+        };
+        open.check_head(&page.head.item)?;
+        let fetch = self.policies.entry(tag).or_default();
+        let (whole, calls) = (fetch.add(page)?, &mut self.reads.queries.calls);
+        if let Some(whole) = whole {
+            calls.remove(tag);
+            self.policies.remove(&tag);
+            self.reads.view.raise(whole.head.item.ns, whole.head.item.size);
+            self.link.progressed();
+            let exists = whole.head.item.size > 0;
+            self.link.emit(Event::Answered(
+                id,
+                exists.then_some(Answer::Policy(whole)).ok_or(ReadError::NotFound),
+            ));
+        } else if let Some(call) = calls.get_mut(tag) {
+            call.what.query = Query::Policy { from: fetch.next() };
+            calls.set(tag, Stage::Answered);
+            calls.set(tag, Stage::Queued);
+        }
+        Ok(())
+    }
+
+    fn fail_query(&mut self, tag: Tag, error: ReadError) -> Result<(), Fault> {
+        match self.reads.queries.calls.get(tag).map(|call| call.what.asker) {
+            Some(Asker::Reader(id)) => {
+                // It stays open, so that it is asked again if the connection is lost before its turn.
+                self.reads.queries.calls.set(tag, Stage::Resting(NEVER));
+                self.reads.end_in_turn(&mut self.link, id, error)?;
+            }
+            Some(Asker::Caller(id)) => {
+                self.drop_query(tag);
+                self.link.emit(Event::Answered(id, Err(error)));
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn drop_query(&mut self, tag: Tag) -> Option<Asker> {
+        self.policies.remove(&tag);
+        self.reads.queries.cancel(&mut self.link, tag)
+    }
+}
+
+fn locate(asker: Asker, ns: NsId) -> Open {
+    Open::new(asker, ns, Query::Locate, Access::Public)
+}
+
+fn parked_size(reply: &Reply) -> usize {
+    size_of::<Reply>() + borsh::object_length(reply).unwrap_or_default()
+}

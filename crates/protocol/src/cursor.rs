@@ -1,0 +1,76 @@
+//! Where a reader's consumer has got to.
+
+use keelway_format::{Entry, Frontier, Hash, NsId, Page, Seq};
+use std::{fmt, str::FromStr, sync::Arc};
+
+/// A place in a namespace, to save as text and resume from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Cursor {
+    pub ns: NsId,
+    /// The last entry read, or 0.
+    pub seq: Seq,
+    /// The root of entries 1 to `seq`. With it, a resumed read proves that it goes on with the same
+    /// history.
+    pub root: Option<Hash>,
+}
+
+impl fmt::Display for Cursor {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}:{}", self.ns, self.seq)?;
+        self.root.map_or(Ok(()), |root| write!(f, ":{root}"))
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("a cursor is NAMESPACE:NUMBER or NAMESPACE:NUMBER:ROOT, as a reader printed it")]
+pub struct ParseCursorError;
+
+impl FromStr for Cursor {
+    type Err = ParseCursorError;
+    fn from_str(text: &str) -> Result<Self, ParseCursorError> {
+        let mut parts = text.trim_start_matches('\u{feff}').trim().splitn(3, ':');
+        let mut parse = || {
+            let (ns, seq) = (parts.next()?.parse().ok()?, parts.next()?.parse().ok()?);
+            Some(Self { ns, seq, root: parts.next().map(str::parse).transpose().ok()? })
+        };
+        parse().ok_or(ParseCursorError)
+    }
+}
+
+/// Follows a consumer through its pages, and works out its cursor only when asked. Asking after
+/// every entry costs a few more hashes of each.
+#[derive(Debug)]
+pub struct Place {
+    cursor: Cursor,
+    page: Option<Arc<Page>>,
+    /// The tree so far within `page`, and the page's entries after it.
+    walk: Option<(Frontier, std::vec::IntoIter<Entry>)>,
+}
+
+impl Place {
+    pub fn new(cursor: Cursor) -> Self {
+        Self { cursor, page: None, walk: None }
+    }
+
+    /// The consumer has had entry `seq` of a page that a read delivered.
+    pub fn advance(&mut self, page: &Arc<Page>, seq: Seq) {
+        self.cursor.seq = seq;
+        if !self.page.as_ref().is_some_and(|held| Arc::ptr_eq(held, page)) {
+            (self.page, self.walk) = (Some(page.clone()), None);
+        }
+    }
+
+    pub fn cursor(&mut self) -> Cursor {
+        let Some(page) = &self.page else { return self.cursor };
+        let (tree, entries) = self.walk.get_or_insert_with(|| {
+            let (entries, _) = page.open().expect("a delivered page was verified");
+            (page.left.clone(), entries.into_iter())
+        });
+        while tree.size() < self.cursor.seq
+            && let Some(entry) = entries.next()
+        {
+            tree.push(entry.leaf());
+        }
+        Cursor { root: Some(tree.root()), ..self.cursor }
+    }
+}

@@ -1,0 +1,67 @@
+//! Work that can run on other threads: signing writes and opening pages.
+
+use crate::read::weight;
+use keelway_format::wire::Tag;
+use keelway_format::{Body, Entry, Hash, Page, ProofError, SecretKey, Write};
+use std::sync::Arc;
+
+/// Up to these sizes, a job costs about as much as waking a thread for it.
+const SMALL_SIGNATURES: usize = 4;
+const SMALL_PAGE_BYTES: usize = 128 << 10;
+
+#[derive(Debug)]
+pub struct Job(pub(crate) Work);
+
+#[derive(Debug)]
+pub(crate) enum Work {
+    Sign(Vec<(Tag, Arc<SecretKey>, Body)>),
+    Open { ticket: u64, page: Arc<Page> },
+}
+
+#[derive(Debug)]
+pub struct Done(pub(crate) Finished);
+
+#[derive(Debug)]
+pub(crate) enum Finished {
+    Signed(Vec<(Tag, Write, Hash)>),
+    Opened { ticket: u64, opened: Result<Opened, ProofError> },
+}
+
+/// A page whose entries are under its certificate's root.
+#[derive(Clone, Debug)]
+pub(crate) struct Opened {
+    pub page: Arc<Page>,
+    pub entries: Vec<Entry>,
+    /// The page cut to nothing at its end. It still proves the tree there, which is its `left`.
+    pub end: Arc<Page>,
+}
+
+impl Opened {
+    pub fn new(page: Arc<Page>) -> Result<Self, ProofError> {
+        let (entries, left) = page.open()?;
+        let end = Page { left, runs: Vec::new(), right: page.right.clone(), head: page.head.clone() };
+        Ok(Self { page, entries, end: Arc::new(end) })
+    }
+}
+
+impl Job {
+    /// Whether it is best run in place.
+    pub fn is_small(&self) -> bool {
+        match &self.0 {
+            Work::Sign(bodies) => bodies.len() <= SMALL_SIGNATURES,
+            Work::Open { page, .. } => weight(page) <= SMALL_PAGE_BYTES,
+        }
+    }
+
+    pub fn run(self) -> Done {
+        let sign = |(tag, key, body): (Tag, Arc<SecretKey>, Body)| {
+            let write = body.sign(&key);
+            let hash = write.hash();
+            (tag, write, hash)
+        };
+        Done(match self.0 {
+            Work::Sign(bodies) => Finished::Signed(bodies.into_iter().map(sign).collect()),
+            Work::Open { ticket, page } => Finished::Opened { ticket, opened: Opened::new(page) },
+        })
+    }
+}

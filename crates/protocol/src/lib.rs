@@ -1,0 +1,40 @@
+//! A client as a state machine, with no sockets, clocks or threads.
+//!
+//! [`Client`] talks to one node at a time and trusts none. It guarantees that:
+//!
+//! - `Saved` and `Refused` come only from a certificate over the exact bytes that were sent, or
+//!   from its own check of those bytes;
+//! - a read yields consecutive entries of one certified history, or ends with an error;
+//! - no answer shows a namespace shorter than this client has already seen it.
+//!
+//! A node that is dead, slow or lying costs time: the client moves to the next one and sends its
+//! open requests again, byte for byte.
+
+mod api;
+mod calls;
+mod client;
+mod clock;
+mod cursor;
+mod job;
+mod link;
+mod outcome;
+mod policy;
+mod queries;
+mod read;
+mod reader;
+mod reads;
+mod receipt;
+mod trust;
+mod view;
+mod writer;
+mod writes;
+
+pub use api::{Answer, Command, Config, Conn, Draft, Event, Id, Input, Now, Output, Question, Tuning};
+pub use client::Client;
+pub use cursor::{Cursor, ParseCursorError, Place};
+pub use job::{Done, Job};
+pub use link::Fault;
+pub use outcome::{Doubt, Outcome, Written};
+pub use read::{Access, Batch, Read, ReadError, Start};
+pub use receipt::HeldReceipt;
+pub use trust::{Trust, TrustError};

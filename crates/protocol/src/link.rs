@@ -1,0 +1,311 @@
+//! The one connection: which node to dial, and when to give up on it.
+//!
+//! A node is left when it closes the connection, misses a ping, is caught in a lie, or keeps a
+//! request waiting for too long. Each node in a row that is left for being slow doubles the time
+//! that the next one gets, so an overloaded network is not also hit by a storm of reconnections.
+
+use crate::api::{Config, Conn, Event, Now, Output, Tuning};
+use crate::calls::NEVER;
+use crate::job::{Job, Work};
+use crate::trust::Trust;
+use keelway_format::wire::{self, Location, Request, Tag};
+use keelway_format::{NsId, PublicKey};
+use rand::{Rng, SeedableRng, rngs::ChaCha20Rng};
+use std::time::Duration;
+
+/// Discovery stops once this many URLs are known.
+const URLS: usize = 64;
+const URL_BYTES: usize = 2048;
+/// The most that time limits are doubled.
+const DOUBLINGS: u32 = 4;
+const FIRST_BACKOFF: Duration = Duration::from_millis(10);
+const LONGEST_BACKOFF: Duration = Duration::from_secs(1);
+/// A dial may take this many times `answer_within`: it has up to four round trips.
+const DIAL_FACTOR: u32 = 2;
+/// A request may wait this many times `patience` on a node that is answering others.
+const BUSY_NODE_FACTOR: u32 = 3;
+/// A follow that had entries this recently is watched almost as closely as a waiting request.
+const LIVELY: Duration = Duration::from_secs(10);
+
+/// Why a node was left.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Fault {
+    #[error("{0}")]
+    Closed(String),
+    #[error("the node did not answer in time")]
+    Silent,
+    #[error("the node kept a request waiting too long")]
+    Stalled,
+    #[error("the node belongs to another network, {0}")]
+    WrongNetwork(NsId),
+    #[error("the node speaks version {0} of the protocol and this client {v}: upgrade the older", v = wire::VERSION)]
+    WrongVersion(u16),
+    #[error("the node sent something false: {0}")]
+    Lied(String),
+    #[error("another node was asked for")]
+    Moved,
+}
+
+impl Fault {
+    pub(crate) fn lie(what: impl ToString) -> Self {
+        keelway_marks::mark("protocol.lie");
+        Self::Lied(what.to_string())
+    }
+}
+
+/// What the client needs of its connection.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Need {
+    Nothing,
+    /// Follows are open, or requests will be sent later.
+    Watching,
+    Answers,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum State {
+    Down {
+        until: Duration,
+    },
+    /// Waiting for `Hello`, or with `node` known, for the founding policy.
+    Dialling {
+        since: Duration,
+        node: Option<PublicKey>,
+    },
+    Up {
+        node: PublicKey,
+    },
+}
+
+pub(crate) struct Link {
+    pub now: Now,
+    pub trust: Trust,
+    pub tuning: Tuning,
+    pub out: Vec<Output>,
+    urls: Vec<String>,
+    discover: bool,
+    /// The node in use, or the next to try.
+    at: usize,
+    conn: Conn,
+    state: State,
+    rng: ChaCha20Rng,
+    last_tag: Tag,
+    need: Need,
+    /// Connections lost since the last proved answer, and how many of them for being slow.
+    failures: u32,
+    slow: u32,
+    /// The last reply, or the time at which answers came to be needed.
+    quiet_since: Duration,
+    progress_at: Duration,
+    pinged_at: Option<Duration>,
+    stall_check_at: Duration,
+}
+
+impl Link {
+    pub fn new(config: Config, trust: Trust, entropy: [u8; 32]) -> Self {
+        assert!(!config.urls.is_empty(), "a client needs a node's URL");
+        Self {
+            now: Now { elapsed: Duration::ZERO, wall: Default::default() },
+            trust,
+            tuning: config.tuning,
+            out: Vec::new(),
+            urls: config.urls,
+            discover: config.discover,
+            at: 0,
+            conn: Conn(0),
+            state: State::Down { until: Duration::ZERO },
+            rng: ChaCha20Rng::from_seed(entropy),
+            last_tag: 0,
+            need: Need::Nothing,
+            failures: 0,
+            slow: 0,
+            quiet_since: Duration::ZERO,
+            progress_at: Duration::ZERO,
+            pinged_at: None,
+            stall_check_at: NEVER,
+        }
+    }
+
+    pub fn is_current(&self, conn: Conn) -> bool {
+        conn == self.conn && !matches!(self.state, State::Down { .. })
+    }
+
+    /// The node at the other end, once requests may be sent.
+    pub fn node(&self) -> Option<PublicKey> {
+        if let State::Up { node } = self.state { Some(node) } else { None }
+    }
+
+    pub fn tag(&mut self) -> Tag {
+        self.last_tag += 1;
+        self.last_tag
+    }
+
+    pub fn random(&mut self) -> u64 {
+        self.rng.next_u64()
+    }
+
+    pub fn after(&self, wait: Duration) -> Duration {
+        self.now.elapsed.saturating_add(wait)
+    }
+
+    /// When to try again, after `tries` earlier retries and a node's hint.
+    pub fn backoff(&mut self, tries: u32, hint_ms: u32) -> Duration {
+        let wait = (FIRST_BACKOFF * (1 << tries.min(10))).max(Duration::from_millis(2 * u64::from(hint_ms)));
+        let half = wait.min(LONGEST_BACKOFF) / 2;
+        let jitter = half * (self.random() % 1024) as u32 / 1024;
+        self.after(half + jitter)
+    }
+
+    /// Does nothing unless the connection is up.
+    pub fn send(&mut self, request: Request) {
+        if self.node().is_some() {
+            self.out.push(Output::Send(self.conn, request));
+        }
+    }
+
+    pub fn emit(&mut self, event: Event) {
+        self.out.push(Output::Event(event));
+    }
+
+    pub fn run(&mut self, work: Work) {
+        self.out.push(Output::Job(Job(work)));
+    }
+
+    pub fn heard(&mut self) {
+        (self.quiet_since, self.pinged_at) = (self.now.elapsed, None);
+    }
+
+    /// The node has given an answer that was proved.
+    pub fn progressed(&mut self) {
+        (self.progress_at, self.failures, self.slow) = (self.now.elapsed, 0, 0);
+    }
+
+    pub fn greeted(&mut self, version: u16, network: NsId, node: PublicKey) -> Result<(), Fault> {
+        if version != wire::VERSION {
+            return Err(Fault::WrongVersion(version));
+        } else if network != self.trust.network() {
+            return Err(Fault::WrongNetwork(network));
+        }
+        match self.state {
+            State::Dialling { node: None, .. } => {
+                self.state = State::Dialling { since: self.now.elapsed, node: Some(node) };
+                if !self.trust.is_founded() {
+                    self.out.push(Output::Send(self.conn, Request::Founding));
+                }
+                self.come_up();
+            }
+            State::Up { .. } if self.need != Need::Answers => (self.failures, self.slow) = (0, 0),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Finishes dialling, if the node has said `Hello` and the founding policy is known.
+    pub fn come_up(&mut self) {
+        if let State::Dialling { node: Some(node), .. } = self.state
+            && self.trust.is_founded()
+        {
+            self.state = State::Up { node };
+            self.emit(Event::Connected { url: self.urls[self.at].clone(), node });
+        }
+    }
+
+    /// Drops the connection. The next node is dialled at once, unless all have just failed.
+    pub fn leave(&mut self, why: Fault) {
+        if matches!(self.state, State::Down { .. }) {
+            return;
+        }
+        keelway_marks::mark("protocol.fail-over");
+        self.failures = self.failures.saturating_add(u32::from(why != Fault::Moved));
+        self.slow = DOUBLINGS.min(self.slow + u32::from(matches!(why, Fault::Silent | Fault::Stalled)));
+        let (rounds, within) =
+            (self.failures / self.urls.len() as u32, self.failures % self.urls.len() as u32);
+        let until = if rounds > 0 && within == 0 { self.backoff(rounds - 1, 0) } else { self.now.elapsed };
+        self.out.push(Output::Close(self.conn));
+        self.emit(Event::Disconnected { url: self.urls[self.at].clone(), why });
+        self.at = (self.at + 1) % self.urls.len();
+        (self.state, self.pinged_at, self.stall_check_at) = (State::Down { until }, None, NEVER);
+    }
+
+    /// Makes `url` the next to be dialled. Call it after [`Link::leave`].
+    pub fn prefer(&mut self, url: &str) {
+        self.at = self.urls.iter().position(|known| known == url).unwrap_or(self.at);
+    }
+
+    /// Adds a URL that a node named, and says whether it is now known. A client that was given only
+    /// TLS URLs takes no others.
+    pub fn admit(&mut self, url: &str) -> bool {
+        let is_tls = |url: &str| url.starts_with("https://") || url.starts_with("wss://");
+        let known = self.urls.iter().any(|known| known == url);
+        let fits = self.urls.len() < URLS && url.len() <= URL_BYTES;
+        let new = !known && fits && (is_tls(url) || !self.urls.iter().all(|known| is_tls(known)));
+        if new {
+            self.urls.push(url.into());
+        }
+        known || new
+    }
+
+    pub fn discover(&mut self, location: &Location) {
+        if self.discover {
+            for member in &location.members {
+                self.admit(&member.url);
+            }
+        }
+    }
+
+    /// Dials, pings, and finds a node at fault. `owed_since` gives the oldest request's wait.
+    pub fn poll(&mut self, need: Need, owed_since: impl FnOnce() -> Duration) -> Result<(), Fault> {
+        let now = self.now.elapsed;
+        if need != Need::Answers {
+            self.stall_check_at = NEVER;
+        } else if self.stall_check_at == NEVER {
+            (self.quiet_since, self.stall_check_at) = (now, self.after(self.tuning.patience));
+        }
+        self.need = need;
+        if now < self.deadline() {
+            return Ok(());
+        }
+        match self.state {
+            State::Down { .. } => {
+                self.conn.0 += 1;
+                self.state = State::Dialling { since: now, node: None };
+                self.out.push(Output::Connect(self.conn, self.urls[self.at].clone()));
+            }
+            State::Dialling { .. } => return Err(Fault::Silent),
+            State::Up { .. } if self.stall_check_at <= now => {
+                let patience = self.tuning.patience * (1 << self.slow);
+                let serves_others = now < self.progress_at + patience && self.failures == 0;
+                let allowed = if serves_others { patience * BUSY_NODE_FACTOR } else { patience };
+                if owed_since().saturating_add(allowed) <= now {
+                    return Err(Fault::Stalled);
+                }
+                self.stall_check_at = self.after(self.tuning.patience / 4);
+            }
+            State::Up { .. } if self.pinged_at.is_some() => return Err(Fault::Silent),
+            State::Up { .. } => {
+                self.pinged_at = Some(now);
+                self.send(Request::Ping);
+            }
+        }
+        Ok(())
+    }
+
+    pub fn deadline(&self) -> Duration {
+        let Tuning { ping_after, idle_ping_after, answer_within, .. } = self.tuning;
+        let answer_within = answer_within * (1 << self.slow);
+        match self.state {
+            State::Down { until } => until,
+            State::Dialling { since, .. } => since + answer_within * DIAL_FACTOR,
+            State::Up { .. } => {
+                let quiet = match self.need {
+                    Need::Answers => ping_after,
+                    Need::Watching if self.quiet_since < self.progress_at + LIVELY => 2 * ping_after,
+                    Need::Watching => idle_ping_after / 4,
+                    Need::Nothing => idle_ping_after,
+                };
+                let ping = self.pinged_at.map_or(self.quiet_since + quiet, |at| at + answer_within);
+                ping.min(self.stall_check_at)
+            }
+        }
+    }
+}

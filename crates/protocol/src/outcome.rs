@@ -1,0 +1,75 @@
+//! What became of a write.
+
+use crate::receipt::HeldReceipt;
+use keelway_format::{NotYet, Refusal, Seq, Verdict, Write, WriteId};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Outcome {
+    /// In the log at this number.
+    #[error("saved at {0}")]
+    Saved(Seq),
+    /// Not in the log, and these bytes never will be.
+    #[error("refused: {0}")]
+    Refused(Refusal),
+    /// Turned away now, on a node's word. A copy could still land before the deadline.
+    #[error("not yet: {0}")]
+    NotYet(NotYet),
+    /// No answer that can be trusted. Submit the same write again to find out.
+    #[error("unknown: {0}")]
+    Unknown(Doubt),
+}
+
+impl From<Verdict> for Outcome {
+    fn from(verdict: Verdict) -> Self {
+        match verdict {
+            Verdict::Saved(seq) => Self::Saved(seq),
+            Verdict::Refused(why) => Self::Refused(why),
+        }
+    }
+}
+
+/// The last thing that stood between a request and its answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Doubt {
+    #[error("no node could be reached")]
+    Unreachable,
+    #[error("no answer came in time")]
+    NoAnswer,
+    #[error("the node is busy")]
+    Busy,
+    #[error("the namespace's committee has no leader that can reach a majority")]
+    Unavailable,
+    #[error("the client has too many open writes")]
+    Overloaded,
+    #[error("the client was shut down")]
+    Stopped,
+}
+
+#[derive(Clone, Debug)]
+#[must_use = "a write may not have been saved"]
+pub struct Written {
+    pub outcome: Outcome,
+    /// The bytes that the outcome is about. None if the write was never signed, and so never sent.
+    pub write: Option<Write>,
+    /// The proof, if a committee judged this write.
+    pub receipt: Option<HeldReceipt>,
+}
+
+impl Written {
+    /// An outcome with no write and no receipt.
+    pub fn bare(outcome: Outcome) -> Self {
+        Self { outcome, write: None, receipt: None }
+    }
+
+    pub fn id(&self) -> Option<WriteId> {
+        self.write.as_ref().map(|write| write.body.id)
+    }
+
+    /// The write's number, or else its outcome as an error.
+    pub fn saved(&self) -> Result<Seq, Outcome> {
+        match self.outcome {
+            Outcome::Saved(seq) => Ok(seq),
+            other => Err(other),
+        }
+    }
+}

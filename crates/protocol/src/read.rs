@@ -1,0 +1,161 @@
+//! What a reader asks for and gets.
+
+use crate::cursor::Cursor;
+use crate::outcome::Doubt;
+use keelway_format::{Entry, Frontier, NsId, Page, SecretKey, Seq, Token};
+use keelway_log::{
+    TrailError,
+    audit::{Evidence, Fork},
+};
+use std::{sync::Arc, time::Duration};
+
+/// How a reader shows its right to read.
+#[derive(Clone, Debug, Default)]
+pub enum Access {
+    #[default]
+    Public,
+    /// The client signs short-lived tokens with it, for as long as the read lasts.
+    Key(Arc<SecretKey>),
+    Token(Token),
+}
+
+impl From<&SecretKey> for Access {
+    fn from(key: &SecretKey) -> Self {
+        Self::Key(Arc::new(key.clone()))
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Start {
+    At(Seq),
+    /// The last entry that exists when the read starts.
+    Last,
+    /// The entry after that.
+    Next,
+    After(Cursor),
+}
+
+#[derive(Clone, Debug)]
+pub struct Read {
+    pub ns: NsId,
+    pub access: Access,
+    pub from: Start,
+    /// The last entry wanted.
+    pub to: Option<Seq>,
+    /// Whether to go on past the entries that exist when the read starts.
+    pub follow: bool,
+    /// Whether to wait, without a time limit, for the namespace to be created.
+    pub wait: bool,
+    /// How long one page may take. A follow that has started never times out.
+    pub timeout: Option<Duration>,
+}
+
+impl Read {
+    /// All entries that exist now, of a public namespace.
+    pub fn new(ns: NsId) -> Self {
+        let (access, from) = (Access::Public, Start::At(1));
+        Self { ns, access, from, to: None, follow: false, wait: false, timeout: None }
+    }
+
+    #[must_use]
+    pub fn key(self, key: &SecretKey) -> Self {
+        Self { access: key.into(), ..self }
+    }
+
+    #[must_use]
+    pub fn token(self, token: Token) -> Self {
+        Self { access: Access::Token(token), ..self }
+    }
+
+    #[must_use]
+    pub fn from(self, seq: Seq) -> Self {
+        self.start(Start::At(seq))
+    }
+
+    #[must_use]
+    pub fn start(self, from: Start) -> Self {
+        Self { from, ..self }
+    }
+
+    #[must_use]
+    pub fn to(self, seq: Seq) -> Self {
+        Self { to: Some(seq), ..self }
+    }
+
+    #[must_use]
+    pub fn follow(self) -> Self {
+        Self { follow: true, ..self }
+    }
+
+    #[must_use]
+    pub fn wait(self) -> Self {
+        Self { wait: true, ..self }
+    }
+
+    #[must_use]
+    pub fn timeout(self, timeout: Duration) -> Self {
+        Self { timeout: Some(timeout), ..self }
+    }
+}
+
+/// Consecutive verified entries, at least one.
+#[derive(Clone, Debug)]
+pub struct Batch {
+    pub entries: Vec<Entry>,
+    /// The page that proves them. In a follow it may hold more entries, on either side.
+    pub page: Arc<Page>,
+}
+
+impl Batch {
+    /// What this batch counts against its read's `read_ahead_bytes`.
+    pub fn weight(&self) -> usize {
+        weight(&self.page)
+    }
+}
+
+/// About the memory that a page takes once it is opened.
+pub(crate) fn weight(page: &Page) -> usize {
+    const PROOF_BYTES: usize = 2048;
+    2 * page.payload_bytes() + PROOF_BYTES
+}
+
+/// The tree after entry `seq`, which is in the page or just before it. `entries` are the page's.
+pub(crate) fn tree_after(page: &Page, entries: &[Entry], seq: Seq) -> Frontier {
+    let mut tree = page.left.clone();
+    entries.iter().take_while(|entry| entry.seq <= seq).for_each(|entry| tree.push(entry.leaf()));
+    tree
+}
+
+/// Why a read ended early. `NotFound`, `Fork` and `BadPolicy` are certified; the rest are a node's word.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ReadError {
+    #[error("there is no such namespace: create it, or ask to wait for it")]
+    NotFound,
+    #[error("the namespace is private: read it with a key that its owner has granted")]
+    NotReader,
+    #[error("the token has expired or lasts over an hour: get a new one")]
+    TokenExpired,
+    #[error("entries below {floor} were trimmed: read from {floor}")]
+    Trimmed { floor: Seq },
+    #[error("the namespace was deleted at {at}")]
+    Deleted { at: Seq },
+    #[error("{0}: try again")]
+    Timeout(Doubt),
+    #[error("the committee certified two different histories of the namespace: keep the evidence")]
+    Fork(Box<Fork>),
+    #[error("entries 1 to {at} are not the ones that the cursor was saved after")]
+    Diverged { at: Seq },
+    #[error("the committee certified a policy that breaks the rules: {0}")]
+    BadPolicy(TrailError),
+    #[error("the client was shut down")]
+    Stopped,
+}
+
+impl ReadError {
+    /// Both pages have been opened before.
+    pub(crate) fn fork(ours: &Page, theirs: &Page) -> Self {
+        keelway_marks::mark("protocol.fork");
+        let evidence = |page| Evidence::page(page).expect("the page was verified");
+        Self::Fork(Box::new(Fork(evidence(ours), evidence(theirs))))
+    }
+}

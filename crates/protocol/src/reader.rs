@@ -1,0 +1,201 @@
+//! One read's progress: pages come in any order, with gaps and overlaps, and leave as one sequence.
+//!
+//! Each page proves its entries and the tree before them. The reader keeps the tree after the last
+//! entry that it delivered, and takes a page only if the two trees are the same. So what it delivers
+//! is one history, whichever nodes and certificates it came from.
+
+use crate::api::Tuning;
+use crate::cursor::Cursor;
+use crate::job::Opened;
+use crate::read::{Batch, Read, ReadError, Start, tree_after, weight};
+use keelway_format::wire::Tag;
+use keelway_format::{Frontier, Page, Seq, limits};
+use keelway_marks::rule;
+use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
+
+/// The most pages that one read asks for at once.
+const PAGES_ASKED: usize = 8;
+/// The most live pages that wait behind a gap.
+const PAGES_EARLY: usize = 1024;
+/// What a page that has been asked for is expected to weigh.
+const PAGE_WEIGHT: usize = 2 * limits::PAGE_BYTES;
+
+pub(crate) struct Reader {
+    pub read: Read,
+    /// The request that starts the read, and that a follow keeps open.
+    pub opener: Option<Tag>,
+    pub asked: BTreeMap<Tag, RangeInclusive<Seq>>,
+    /// Whether a live page has come since the last audit.
+    pub lively: bool,
+    /// The last entry delivered. None until the first head has come.
+    position: Option<Seq>,
+    /// An empty page that proves the tree at `position`.
+    witness: Option<Arc<Page>>,
+    /// The largest certified size.
+    size: Seq,
+    /// Pages ahead of `position`, by their first numbers.
+    early: BTreeMap<Seq, Opened>,
+    early_bytes: usize,
+    unconsumed_bytes: usize,
+    /// How many entries fit in a page, once a page has shown it.
+    page_entries: Option<u64>,
+}
+
+impl Reader {
+    pub fn new(read: Read) -> Self {
+        Self {
+            read,
+            opener: None,
+            asked: BTreeMap::new(),
+            lively: true,
+            position: None,
+            witness: None,
+            size: 0,
+            early: BTreeMap::new(),
+            early_bytes: 0,
+            unconsumed_bytes: 0,
+            page_entries: None,
+        }
+    }
+
+    /// The first entry, if it does not depend on the head.
+    pub fn fixed_start(&self) -> Option<Seq> {
+        match self.read.from {
+            Start::At(seq) => Some(seq.max(1)),
+            Start::After(cursor) => Some(cursor.seq.saturating_add(1)),
+            Start::Last | Start::Next => None,
+        }
+    }
+
+    /// Fixes the range by the first head, and returns where it starts.
+    pub fn start(&mut self, size: Seq) -> Cursor {
+        let seq = match self.read.from {
+            Start::After(cursor) => cursor.seq,
+            Start::At(seq) => seq.saturating_sub(1),
+            Start::Last => size - 1,
+            Start::Next => size,
+        };
+        let root = if let Start::After(cursor) = self.read.from { cursor.root } else { None };
+        if !self.read.follow {
+            self.read.to = Some(self.last().min(size));
+        }
+        self.position = Some(seq);
+        Cursor { ns: self.read.ns, seq, root }
+    }
+
+    pub fn has_started(&self) -> bool {
+        self.position.is_some()
+    }
+
+    pub fn is_done(&self) -> bool {
+        self.has_started() && self.delivered() >= self.last()
+    }
+
+    pub fn size(&self) -> Seq {
+        self.size
+    }
+
+    pub fn grow(&mut self, size: Seq) {
+        self.size = self.size.max(size);
+    }
+
+    pub fn consumed(&mut self, bytes: usize) {
+        self.unconsumed_bytes = self.unconsumed_bytes.saturating_sub(bytes);
+    }
+
+    /// Whether there is room for a live page. One that is passed over is read later.
+    pub fn has_room(&self, tuning: &Tuning) -> bool {
+        self.unconsumed_bytes < tuning.read_ahead_bytes
+            && self.early_bytes < tuning.read_ahead_bytes / 2
+            && self.early.len() < PAGES_EARLY
+    }
+
+    /// Learns from a page that was asked for how many entries to ask for next.
+    pub fn measure(&mut self, opened: &Opened) {
+        let entry_bytes = opened.page.payload_bytes().checked_div(opened.entries.len());
+        if let Some(entry_bytes) = entry_bytes {
+            // A little under a full page, so that few answers fall short and leave a sliver to fetch.
+            self.page_entries = Some((limits::PAGE_BYTES * 7 / 8 / entry_bytes.max(1)).max(1) as u64);
+        }
+    }
+
+    pub fn hold(&mut self, opened: Opened) {
+        self.grow(opened.page.head.item.size);
+        let first = opened.page.first();
+        // An empty page ahead of the reader proves nothing that the pages before it won't.
+        let useful = !opened.entries.is_empty() || first <= self.delivered().saturating_add(1);
+        if useful && self.early.get(&first).is_none_or(|held| held.entries.len() < opened.entries.len()) {
+            self.early_bytes += weight(&opened.page);
+            self.early_bytes -= self.early.insert(first, opened).map_or(0, |old| weight(&old.page));
+        }
+    }
+
+    /// The entries that come next, if they are here.
+    pub fn next_batch(&mut self) -> Result<Option<Batch>, ReadError> {
+        let Some(position) = self.position else { return Ok(None) };
+        while let Some(held) = self.early.first_entry().filter(|held| *held.key() - 1 <= position) {
+            let Opened { page, mut entries, end } = held.remove();
+            self.early_bytes -= weight(&page);
+            if end.left.size() < position {
+                continue;
+            }
+            self.check_history(&page, &tree_after(&page, &entries, position))?;
+            entries.retain(|entry| position < entry.seq && entry.seq <= self.last());
+            self.position = Some(end.left.size());
+            self.witness = Some(end);
+            if !entries.is_empty() {
+                self.unconsumed_bytes += weight(&page);
+                return Ok(Some(Batch { entries, page }));
+            } else if self.is_done() {
+                break;
+            }
+        }
+        Ok(None)
+    }
+
+    /// Checks that a page, whose tree at the reader's position is `theirs`, goes on from there.
+    fn check_history(&self, page: &Page, theirs: &Frontier) -> Result<(), ReadError> {
+        match (&self.witness, self.read.from) {
+            (Some(ours), _) if ours.left != *theirs && rule("reader-compares-trees") => {
+                Err(ReadError::fork(ours, page))
+            }
+            (None, Start::After(Cursor { root: Some(root), .. })) if root != theirs.root() => {
+                Err(ReadError::Diverged { at: theirs.size() })
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn delivered(&self) -> Seq {
+        self.position.unwrap_or(0)
+    }
+
+    fn last(&self) -> Seq {
+        self.read.to.unwrap_or(Seq::MAX)
+    }
+
+    /// The next range to ask for: the start of the first gap, if there is room for it.
+    pub fn next_gap(&self, tuning: &Tuning) -> Option<RangeInclusive<Seq>> {
+        let (next, end) = (self.position?.checked_add(1)?, self.size.min(self.last()));
+        let at_once = if self.page_entries.is_some() { PAGES_ASKED } else { 1 };
+        if next > end || self.unconsumed_bytes >= tuning.read_ahead_bytes {
+            return None;
+        }
+        let held = self.early.iter().map(|(first, opened)| (*first, opened.end.left.size()));
+        let mut covered: Vec<_> = held.chain(self.asked.values().map(|r| (*r.start(), *r.end()))).collect();
+        covered.sort_unstable();
+        let (mut from, mut to) = (next, end);
+        for (first, last) in covered {
+            if first > from {
+                to = to.min(first - 1);
+                break;
+            }
+            from = from.max(last + 1);
+        }
+        let expected = self.unconsumed_bytes + self.early_bytes + self.asked.len() * PAGE_WEIGHT;
+        let has_room = self.asked.len() < at_once && expected < tuning.read_ahead_bytes;
+        let entries = self.page_entries.unwrap_or(u64::MAX).min(tuning.page_entries.into());
+        // The very next entry is always asked for, or pages that wait for it could fill all the room.
+        (from <= to && (has_room || from == next)).then(|| from..=to.min(from + entries - 1))
+    }
+}

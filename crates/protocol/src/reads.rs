@@ -1,0 +1,302 @@
+//! All of a connection's reads: from pages and declines to each reader's events.
+//!
+//! Pages are opened by jobs, many at once, and taken up in the order in which they came. Otherwise a
+//! small live page would overtake a large one, and the reader would see a gap that isn't there.
+
+use crate::api::{Answer, Event, Id};
+use crate::calls::{NEVER, Stage};
+use crate::job::{Opened, Work};
+use crate::link::{Fault, Link};
+use crate::queries::{Asker, Open, Queries};
+use crate::read::{Read, ReadError, weight};
+use crate::reader::Reader;
+use crate::view::View;
+use keelway_format::wire::{Query, Tag};
+use keelway_format::{NsId, Page, ProofError};
+use keelway_marks::mark;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::{sync::Arc, time::Duration};
+
+/// Past this, pages that nobody asked for are not opened. Only their heads count.
+const OPENING_BYTES: usize = 64 << 20;
+
+enum Arrival {
+    /// With no tag, a live page.
+    Page { tag: Option<Tag>, weight: usize, opened: Option<Result<Opened, ProofError>> },
+    /// A reader's end, which must not overtake the pages before it.
+    End(Id, ReadError),
+}
+
+#[derive(Default)]
+pub(crate) struct Reads {
+    pub queries: Queries,
+    pub view: View,
+    readers: BTreeMap<Id, Reader>,
+    followers: BTreeSet<(NsId, Id)>,
+    arrivals: VecDeque<Arrival>,
+    /// The ticket of the first arrival. The rest count up from it.
+    first_ticket: u64,
+    opening_bytes: usize,
+    audit_at: Option<Duration>,
+    /// The follow that was audited last, and whether its answer is still to come.
+    audited: Option<(Id, bool)>,
+}
+
+impl Reads {
+    pub fn open(&mut self, link: &mut Link, id: Id, read: Read) {
+        if read.follow {
+            self.followers.insert((read.ns, id));
+            self.audit_at.get_or_insert(link.after(link.tuning.audit_every));
+        }
+        let mut reader = Reader::new(read);
+        let Read { ns, ref access, to, follow, wait, timeout, .. } = reader.read;
+        let query = match reader.fixed_start() {
+            _ if follow => Query::Follow,
+            Some(from) => {
+                let wanted = to.map_or(u64::MAX, |to| to.saturating_sub(from - 1));
+                Query::Read { from, limit: wanted.min(link.tuning.page_entries.into()) as u32 }
+            }
+            None => Query::Read { from: 1, limit: 0 },
+        };
+        let give_up = timeout.filter(|_| !wait).map_or(NEVER, |timeout| link.after(timeout));
+        let open = Open::new(Asker::Reader(id), ns, query, access.clone());
+        reader.opener = Some(self.queries.ask(link, open, give_up));
+        self.readers.insert(id, reader);
+    }
+
+    pub fn consumed(&mut self, link: &mut Link, id: Id, bytes: usize) {
+        if let Some(reader) = self.readers.get_mut(&id) {
+            reader.consumed(bytes);
+            self.advance(link, id);
+        }
+    }
+
+    /// Returns whether the read was open.
+    pub fn close(&mut self, link: &mut Link, id: Id) -> bool {
+        let Some(reader) = self.readers.remove(&id) else { return false };
+        self.followers.remove(&(reader.read.ns, id));
+        if self.followers.is_empty() {
+            self.audit_at = None;
+        }
+        for tag in reader.opener.into_iter().chain(reader.asked.into_keys()) {
+            self.queries.cancel(link, tag);
+        }
+        true
+    }
+
+    pub fn end(&mut self, link: &mut Link, id: Id, result: Result<(), ReadError>) {
+        if self.close(link, id) {
+            link.emit(Event::Ended(id, result));
+        }
+    }
+
+    /// Ends a read once the pages that have already come are delivered.
+    pub fn end_in_turn(&mut self, link: &mut Link, id: Id, error: ReadError) -> Result<(), Fault> {
+        self.arrivals.push_back(Arrival::End(id, error));
+        self.take_arrivals(link)
+    }
+
+    pub fn is_following(&self, ns: NsId) -> bool {
+        self.followers_of(ns).next().is_some()
+    }
+
+    /// Takes an answer whose certificate's signatures are checked.
+    pub fn page(&mut self, link: &mut Link, tag: Tag, page: Arc<Page>) -> Result<(), Fault> {
+        let Some(open) = self.queries.expecting(tag) else { return Ok(()) };
+        open.check_page(&page)?;
+        self.queries.calls.set(tag, Stage::Answered);
+        self.arrive(link, Some(tag), page)
+    }
+
+    /// Takes a live page whose certificate's signatures are checked.
+    pub fn live(&mut self, link: &mut Link, page: Arc<Page>) -> Result<(), Fault> {
+        let ns = page.head.item.ns;
+        let has_room = |id| self.readers.get(&id).is_some_and(|reader| reader.has_room(&link.tuning));
+        if self.opening_bytes < OPENING_BYTES && self.followers_of(ns).any(has_room) {
+            return self.arrive(link, None, page);
+        }
+        mark("protocol.live-page-passed-over");
+        page.head.check_inclusion().map_err(Fault::lie)?;
+        self.view.raise(ns, page.head.item.size);
+        for id in self.followers_of(ns).collect::<Vec<_>>() {
+            if let Some(reader) = self.readers.get_mut(&id) {
+                reader.lively = true;
+                reader.grow(page.head.item.size);
+                self.advance(link, id);
+            }
+        }
+        Ok(())
+    }
+
+    pub fn opened(
+        &mut self,
+        link: &mut Link,
+        ticket: u64,
+        result: Result<Opened, ProofError>,
+    ) -> Result<(), Fault> {
+        let at = ticket.checked_sub(self.first_ticket).and_then(|at| self.arrivals.get_mut(at as usize));
+        if let Some(Arrival::Page { opened, .. }) = at {
+            *opened = Some(result);
+        }
+        self.take_arrivals(link)
+    }
+
+    /// The connection is gone. What it had brought and was not yet taken up is asked for again.
+    pub fn rewind(&mut self) {
+        self.first_ticket += self.arrivals.len() as u64;
+        self.arrivals.clear();
+        self.opening_bytes = 0;
+        self.audited = self.audited.map(|(id, _)| (id, false));
+        self.queries.calls.rewind();
+    }
+
+    /// Now and then, opens one quiet follow afresh. A node cannot forge entries, but it could keep
+    /// them back and answer pings.
+    pub fn audit(&mut self, link: &mut Link) {
+        if link.now.elapsed < self.deadline() {
+            return;
+        }
+        self.audit_at = Some(link.after(link.tuning.audit_every));
+        let last = self.audited.map(|(id, _)| id);
+        let mut chosen: Option<(Id, Tag)> = None;
+        for (id, reader) in &mut self.readers {
+            let is_running =
+                |tag: &Tag| self.queries.calls.get(*tag).is_some_and(|call| call.stage() == Stage::Answered);
+            let quiet = reader.read.follow && !std::mem::take(&mut reader.lively);
+            // The first after the last one audited, or else the first of all.
+            let better = chosen.is_none_or(|(chosen, _)| Some(chosen) <= last && last < Some(*id));
+            if let Some(tag) = reader.opener.filter(|tag| quiet && better && is_running(tag)) {
+                chosen = Some((*id, tag));
+            }
+        }
+        if let Some((id, tag)) = chosen {
+            self.audited = Some((id, true));
+            self.queries.calls.set(tag, Stage::Queued);
+        }
+    }
+
+    pub fn deadline(&self) -> Duration {
+        self.audit_at.unwrap_or(NEVER)
+    }
+
+    fn followers_of(&self, ns: NsId) -> impl Iterator<Item = Id> {
+        self.followers.range((ns, Id(0))..=(ns, Id(u64::MAX))).map(|(_, id)| *id)
+    }
+
+    fn arrive(&mut self, link: &mut Link, tag: Option<Tag>, page: Arc<Page>) -> Result<(), Fault> {
+        if page.runs.is_empty() && self.opening_bytes >= OPENING_BYTES {
+            return self.take(link, tag, Opened::new(page).map_err(Fault::lie)?);
+        }
+        let (ticket, weight) = (self.first_ticket + self.arrivals.len() as u64, weight(&page));
+        self.opening_bytes += weight;
+        self.arrivals.push_back(Arrival::Page { tag, weight, opened: None });
+        link.run(Work::Open { ticket, page });
+        Ok(())
+    }
+
+    fn take_arrivals(&mut self, link: &mut Link) -> Result<(), Fault> {
+        while let Some(arrival) =
+            self.arrivals.pop_front_if(|next| !matches!(next, Arrival::Page { opened: None, .. }))
+        {
+            self.first_ticket += 1;
+            match arrival {
+                Arrival::End(id, error) => self.end(link, id, Err(error)),
+                Arrival::Page { tag, weight, opened } => {
+                    self.opening_bytes -= weight;
+                    let opened = opened.expect("it was taken because it is opened");
+                    self.take(link, tag, opened.map_err(Fault::lie)?)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn take(&mut self, link: &mut Link, tag: Option<Tag>, opened: Opened) -> Result<(), Fault> {
+        link.progressed();
+        let head = opened.page.head.item;
+        let fork = self.view.witness(&opened.end);
+        let Some(tag) = tag else {
+            let followers: Vec<Id> = self.followers_of(head.ns).collect();
+            for (opened, id) in std::iter::repeat_n(opened, followers.len()).zip(followers) {
+                self.take_live(link, id, fork.clone().map(|()| opened));
+            }
+            return Ok(());
+        };
+        match (self.queries.calls.get(tag).map(|call| call.what.asker), fork) {
+            (Some(Asker::Reader(id)), Ok(())) => return self.take_answer(link, id, tag, opened),
+            (Some(Asker::Reader(id)), Err(fork)) => self.end(link, id, Err(fork)),
+            (Some(Asker::Caller(id)), fork) => {
+                self.queries.calls.remove(tag);
+                link.emit(Event::Answered(id, fork.map(|()| Answer::Head(opened.page.head.clone()))));
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn take_live(&mut self, link: &mut Link, id: Id, opened: Result<Opened, ReadError>) {
+        let Some(reader) = self.readers.get_mut(&id) else { return };
+        reader.lively = true;
+        match opened {
+            Err(fork) => return self.end(link, id, Err(fork)),
+            Ok(opened) if reader.has_started() && reader.has_room(&link.tuning) => reader.hold(opened),
+            Ok(opened) => reader.grow(opened.page.head.item.size),
+        }
+        self.advance(link, id);
+    }
+
+    fn take_answer(&mut self, link: &mut Link, id: Id, tag: Tag, opened: Opened) -> Result<(), Fault> {
+        let Some(reader) = self.readers.get_mut(&id) else { return Ok(()) };
+        let size = opened.page.head.item.size;
+        if !reader.has_started() {
+            if size == 0 && reader.read.wait {
+                self.queries.calls.set(tag, Stage::Resting(link.after(link.tuning.poll_every)));
+                return Ok(());
+            } else if size == 0 {
+                self.end(link, id, Err(ReadError::NotFound));
+                return Ok(());
+            }
+            link.emit(Event::Started(id, opened.page.head.clone(), reader.start(size)));
+        }
+        let mut withheld = false;
+        if reader.read.follow && reader.opener == Some(tag) {
+            self.queries.calls.keep_open(tag);
+            if self.audited == Some((id, true)) {
+                self.audited = Some((id, false));
+                withheld = size > reader.size() && !reader.lively;
+            }
+        } else {
+            self.queries.calls.remove(tag);
+            reader.asked.remove(&tag);
+            reader.measure(&opened);
+        }
+        reader.hold(opened);
+        self.advance(link, id);
+        if withheld {
+            mark("protocol.entries-withheld");
+            return Err(Fault::Stalled);
+        }
+        Ok(())
+    }
+
+    /// Delivers what can be delivered, and asks for what is missing.
+    fn advance(&mut self, link: &mut Link, id: Id) {
+        let Some(reader) = self.readers.get_mut(&id) else { return };
+        loop {
+            match reader.next_batch() {
+                Ok(Some(batch)) => link.emit(Event::Entries(id, batch)),
+                Ok(None) if reader.is_done() => return self.end(link, id, Ok(())),
+                Ok(None) => break,
+                Err(error) => return self.end(link, id, Err(error)),
+            }
+        }
+        while let Some(range) = reader.next_gap(&link.tuning) {
+            let Read { ns, ref access, follow, timeout, .. } = reader.read;
+            let query = Query::Read { from: *range.start(), limit: (range.end() - range.start() + 1) as u32 };
+            let give_up = timeout.filter(|_| !follow).map_or(NEVER, |timeout| link.after(timeout));
+            let tag =
+                self.queries.ask(link, Open::new(Asker::Reader(id), ns, query, access.clone()), give_up);
+            reader.asked.insert(tag, range);
+        }
+    }
+}

@@ -1,0 +1,121 @@
+//! What clients in one process know of a network: who may sign, and what they have signed lately.
+
+use keelway_format::{
+    Certificate, DecodeError, Directory, FirstPolicy, Handover, NsId, Prefix, ProofError, decode, encode,
+};
+use std::fmt;
+use std::sync::{Arc, Mutex, OnceLock, RwLock, RwLockReadGuard};
+
+/// How many verified certificates are remembered.
+const CACHE_SLOTS: usize = 256;
+const POISONED: &str = "no holder of this lock panics";
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum TrustError {
+    #[error(transparent)]
+    Malformed(#[from] DecodeError),
+    #[error(transparent)]
+    Proof(#[from] ProofError),
+    #[error("the founding policy is that of another network, {0}")]
+    WrongNetwork(NsId),
+}
+
+/// Starts from the network ID alone and takes in only what is proved from it. Clones share
+/// everything, so a founding policy is fetched once and a certificate is verified once, however many
+/// connections meet it.
+#[derive(Clone)]
+pub struct Trust(Arc<Shared>);
+
+struct Shared {
+    network: NsId,
+    directory: OnceLock<RwLock<Directory>>,
+    verified: [Mutex<Option<Arc<Certificate>>>; CACHE_SLOTS],
+}
+
+impl Trust {
+    pub fn new(network: NsId) -> Self {
+        let verified = std::array::from_fn(|_| Mutex::new(None));
+        Self(Arc::new(Shared { network, directory: OnceLock::new(), verified }))
+    }
+
+    /// Trusts the network that this policy founds.
+    pub fn founded(founding: Arc<FirstPolicy>) -> Result<Self, ProofError> {
+        let directory = Directory::new(founding)?;
+        let trust = Self::new(directory.network());
+        trust.0.directory.get_or_init(|| RwLock::new(directory));
+        Ok(trust)
+    }
+
+    pub fn network(&self) -> NsId {
+        self.0.network
+    }
+
+    /// A copy of what is known, once the founding policy is.
+    pub fn directory(&self) -> Option<Directory> {
+        self.read().map(|directory| directory.clone())
+    }
+
+    /// Checks a certificate's signatures. A thread that finds another checking the same one waits
+    /// for that result.
+    pub fn verify(&self, certificate: &Arc<Certificate>) -> Result<(), ProofError> {
+        let slot = usize::from(certificate.statement.root.0[0]) % CACHE_SLOTS;
+        let mut verified = self.0.verified[slot].lock().expect(POISONED);
+        if verified.as_ref() != Some(certificate) {
+            self.read().ok_or(ProofError::BadGenesis)?.verify(certificate)?;
+            *verified = Some(certificate.clone());
+        }
+        Ok(())
+    }
+
+    /// Checks handovers, oldest first, and adds them.
+    pub fn learn(&self, chain: &[Handover]) -> Result<(), ProofError> {
+        let mut directory = self.0.directory.get().ok_or(ProofError::BadGenesis)?.write().expect(POISONED);
+        chain.iter().try_for_each(|handover| directory.learn(handover).map(drop))
+    }
+
+    /// The founding policy and every handover, for [`Trust::load`].
+    pub fn to_bytes(&self) -> Option<Vec<u8>> {
+        let directory = self.read()?;
+        // A parent's prefix sorts before its children's, so each handover follows its signers'.
+        let handovers: Vec<&Handover> = (directory.charters())
+            .flat_map(|latest| (0..=latest.generation).map(|generation| (latest.committee, generation)))
+            .filter_map(|(committee, generation)| directory.handover(&committee, generation))
+            .collect();
+        Some(encode(&(directory.founding(), handovers)))
+    }
+
+    /// Takes in what [`Trust::to_bytes`] gave, checking it as if a node had sent it.
+    pub fn load(&self, bytes: &[u8]) -> Result<(), TrustError> {
+        let (founding, handovers): (Arc<FirstPolicy>, Vec<Handover>) = decode(bytes)?;
+        self.found(founding)?;
+        Ok(self.learn(&handovers)?)
+    }
+
+    pub(crate) fn found(&self, founding: Arc<FirstPolicy>) -> Result<(), TrustError> {
+        let directory = Directory::new(founding)?;
+        if directory.network() != self.network() {
+            return Err(TrustError::WrongNetwork(directory.network()));
+        }
+        self.0.directory.get_or_init(|| RwLock::new(directory));
+        Ok(())
+    }
+
+    pub(crate) fn is_founded(&self) -> bool {
+        self.0.directory.get().is_some()
+    }
+
+    /// The committee that orders `ns`, as far as is known.
+    pub(crate) fn committee(&self, ns: NsId) -> Prefix {
+        self.read().map(|directory| directory.owner(ns).committee).unwrap_or_default()
+    }
+
+    fn read(&self) -> Option<RwLockReadGuard<'_, Directory>> {
+        Some(self.0.directory.get()?.read().expect(POISONED))
+    }
+}
+
+impl fmt::Debug for Trust {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "trust in {:?}", self.network())
+    }
+}

@@ -1,0 +1,76 @@
+//! The order of one ordered writer's open writes.
+//!
+//! Each names the one before it as `after`, so the committee keeps the order whatever the network
+//! does. Sending in order only saves time: once one write is turned away, so are all those behind
+//! it, and the writer lets those answers drain before it goes back and sends them again.
+
+use crate::calls::NEVER;
+use crate::link::Link;
+use crate::outcome::Outcome;
+use keelway_format::wire::Tag;
+use keelway_format::{NotYet, NsId, Refusal, SecretKey};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+/// How much longer than its back-off a writer waits for the answers still under way.
+const DRAIN: Duration = Duration::from_millis(250);
+
+pub(crate) struct Writer {
+    pub ns: NsId,
+    pub key: Arc<SecretKey>,
+    /// Tags ascend in the order of appending.
+    pub open: BTreeSet<Tag>,
+    pub unsent: BTreeSet<Tag>,
+    /// What becomes of every write from now on, since one has failed.
+    pub broken: Option<Outcome>,
+    pub closed: bool,
+    /// Pauses since the last saved write.
+    pub tries: u32,
+    paused_until: Option<Duration>,
+}
+
+impl Writer {
+    pub fn new(ns: NsId, key: Arc<SecretKey>) -> Self {
+        let (open, unsent) = Default::default();
+        Self { ns, key, open, unsent, broken: None, closed: false, tries: 0, paused_until: None }
+    }
+
+    pub fn turned_away(&mut self, link: &mut Link, tag: Tag, hint_ms: u32) {
+        self.unsent.insert(tag);
+        if self.paused_until.is_none() {
+            keelway_marks::mark("protocol.writer-paused");
+            self.paused_until = Some(link.backoff(self.tries, hint_ms));
+            self.tries += 1;
+        }
+    }
+
+    pub fn rewind(&mut self) {
+        (self.unsent, self.paused_until) = (self.open.clone(), None);
+    }
+
+    /// When a pause ends.
+    pub fn deadline(&self) -> Duration {
+        let drained = self.unsent.len() == self.open.len();
+        self.paused_until.map_or(NEVER, |until| if drained { until } else { until + DRAIN })
+    }
+
+    pub fn may_send(&mut self, now: Duration) -> bool {
+        if self.deadline() <= now {
+            self.paused_until = None;
+        }
+        self.paused_until.is_none()
+    }
+}
+
+/// What the writes behind a failed one come to.
+pub(crate) fn successors_outcome(failed: Outcome) -> Option<Outcome> {
+    match failed {
+        Outcome::Saved(_) => None,
+        // The ID is in the log, on another write, so a successor is free to land.
+        Outcome::Refused(Refusal::Conflict { .. }) | Outcome::NotYet(_) => {
+            Some(Outcome::NotYet(NotYet::PredecessorMissing))
+        }
+        // Only the refused bytes bear the ID that the next write waits for.
+        Outcome::Refused(_) => Some(Outcome::Refused(Refusal::PredecessorLost)),
+        Outcome::Unknown(_) => Some(failed),
+    }
+}

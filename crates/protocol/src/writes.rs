@@ -1,0 +1,387 @@
+//! Open writes, from draft to outcome.
+//!
+//! A write is only ever sent again as the same bytes, so it lands at most once. The one exception
+//! is a draft whose bytes a committee has certified dead.
+
+use crate::api::{Draft, Event, Id};
+use crate::calls::{Calls, NEVER, Stage};
+use crate::clock::Clock;
+use crate::job::Work;
+use crate::link::{Fault, Link};
+use crate::outcome::{Doubt, Outcome, Written};
+use crate::receipt::{HeldReceipt, Receipts};
+use crate::view::View;
+use crate::writer::{Writer, successors_outcome};
+use keelway_format::wire::{Request, Tag, Verdicts};
+use keelway_format::{
+    Action, Body, Decline, Hash, Hashed, Network, NotYet, NsId, Receipt, Refusal, Time, Verdict, Write,
+    WriteId, check_writes,
+};
+use keelway_marks::{mark, rule};
+use std::collections::{BTreeMap, BTreeSet};
+use std::{sync::Arc, time::Duration};
+
+/// Drafts in one signing job.
+const SIGN_TOGETHER: usize = 64;
+/// About what an open write takes beside its action.
+const OVERHEAD_BYTES: usize = 768;
+/// How often a draft is signed again for a wrong clock.
+const RESIGNINGS: u8 = 3;
+
+pub(crate) struct Open {
+    id: Id,
+    writer: Option<Id>,
+    bytes: usize,
+    draft: Option<Box<Drafted>>,
+    signed: Option<(Write, Hash)>,
+}
+
+struct Drafted {
+    draft: Draft,
+    /// The ID that it was last given, and until when the client expects that to be good.
+    given: Option<(WriteId, Duration)>,
+    resignings: u8,
+}
+
+#[derive(Default)]
+pub(crate) struct Writes {
+    pub calls: Calls<Open>,
+    pub clock: Clock,
+    writers: BTreeMap<Id, Writer>,
+    /// The writers that may have something to send.
+    stirred: BTreeSet<Id>,
+    unsigned: Vec<Tag>,
+    bytes: usize,
+}
+
+impl Writes {
+    pub fn submit(&mut self, link: &mut Link, id: Id, write: Write, timeout: Duration) {
+        let bytes = write.encoded_len() + OVERHEAD_BYTES;
+        let outcome = match check_form(link, &write) {
+            Err(why) => Outcome::Refused(why),
+            Ok(()) if self.bytes + bytes > link.tuning.open_write_bytes => {
+                Outcome::Unknown(Doubt::Overloaded)
+            }
+            Ok(()) => {
+                let hash = write.hash();
+                let open = Open { id, writer: None, bytes, draft: None, signed: Some((write, hash)) };
+                self.bytes += bytes;
+                return self.calls.insert(link.tag(), open, link.after(timeout), Stage::Queued);
+            }
+        };
+        link.emit(Event::Written(id, Written { outcome, write: Some(write), receipt: None }));
+    }
+
+    pub fn draft(&mut self, link: &mut Link, id: Id, draft: Draft, writer: Option<Id>, timeout: Duration) {
+        let bytes = borsh::object_length(&draft.action).unwrap_or_default() + OVERHEAD_BYTES;
+        let draft = Some(Box::new(Drafted { draft, given: None, resignings: 0 }));
+        let give_up = link.after(timeout);
+        self.bytes += bytes;
+        let tag = self.enlist(link, Open { id, writer, bytes, draft, signed: None }, give_up);
+        if self.bytes > link.tuning.open_write_bytes {
+            self.finish(link, tag, Outcome::Unknown(Doubt::Overloaded), None);
+        }
+    }
+
+    pub fn open_writer(&mut self, id: Id, writer: Writer) {
+        self.writers.insert(id, writer);
+    }
+
+    pub fn close_writer(&mut self, id: Id) {
+        if let Some(writer) = self.writers.get_mut(&id) {
+            writer.closed = true;
+            self.stirred.insert(id);
+        }
+    }
+
+    pub fn append(&mut self, link: &mut Link, id: Id, writer: Id, action: Action, timeout: Duration) {
+        let outcome = match self.writers.get(&writer) {
+            Some(Writer { broken: None, closed: false, ns, key, .. }) => {
+                return self.draft(link, id, Draft::shared(*ns, key.clone(), action), Some(writer), timeout);
+            }
+            Some(Writer { broken: Some(outcome), .. }) => *outcome,
+            _ => Outcome::Unknown(Doubt::Stopped),
+        };
+        link.emit(Event::Written(id, Written::bare(outcome)));
+    }
+
+    pub fn signed(&mut self, link: &mut Link, writes: Vec<(Tag, Write, Hash)>) {
+        for (tag, write, hash) in writes {
+            let Some(call) = self.calls.get_mut(tag) else { continue };
+            let form = check_form(link, &write);
+            call.what.signed = Some((write, hash));
+            match (form, call.what.writer) {
+                (Err(why), _) => self.finish(link, tag, Outcome::Refused(why), None),
+                (Ok(()), Some(writer)) => drop(self.stirred.insert(writer)),
+                (Ok(()), None) => self.calls.set(tag, Stage::Queued),
+            }
+        }
+    }
+
+    /// The namespace of an open write.
+    pub fn ns(&self, tag: Tag) -> Option<NsId> {
+        Some(self.calls.get(tag)?.what.signed.as_ref()?.0.body.ns)
+    }
+
+    /// Takes verdicts whose certificate's signatures are checked.
+    pub fn judged(&mut self, link: &mut Link, view: &mut View, reply: Verdicts) -> Result<(), Fault> {
+        let Verdicts { verdicts, proof, certificate } = reply;
+        let receipts = verdicts.iter().map(|judged| {
+            let (write, hash) = self.calls.get(judged.tag)?.what.signed.as_ref()?;
+            Some((judged.position, Receipt { ns: write.body.ns, write: *hash, verdict: judged.verdict }))
+        });
+        let Some(receipts) = receipts.collect::<Option<Vec<_>>>() else {
+            // The proof takes in a write that is no longer open, so it cannot be checked. Asking
+            // again gets the others one of their own.
+            mark("protocol.verdict-for-closed-write");
+            verdicts.iter().for_each(|judged| self.retry(link, judged.tag, Doubt::NoAnswer, 0));
+            return Ok(());
+        };
+        if rule("client-checks-receipts") {
+            let items = receipts.iter().map(|(position, receipt)| (*position, receipt));
+            certificate.covers(items, &proof).map_err(Fault::lie)?;
+        }
+        link.progressed();
+        let batch = Arc::new(Receipts { receipts, proof, certificate });
+        for (at, judged) in verdicts.iter().enumerate() {
+            match judged.verdict {
+                Verdict::Saved(seq) => view.raise(batch.receipts[at].1.ns, seq),
+                Verdict::Refused(Refusal::Expired { now }) => {
+                    self.clock.correct(link.now, batch.certificate.statement.committee, now);
+                    if self.sign_again(link, judged.tag) {
+                        continue;
+                    }
+                }
+                Verdict::Refused(_) => {}
+            }
+            self.finish(
+                link,
+                judged.tag,
+                judged.verdict.into(),
+                Some(HeldReceipt { batch: batch.clone(), at }),
+            );
+        }
+        Ok(())
+    }
+
+    pub fn declined(&mut self, link: &mut Link, tag: Tag, why: Decline) -> Result<(), Fault> {
+        let sent = self.calls.get(tag).filter(|call| call.stage() == Stage::Sent);
+        let Some((write, _)) = sent.and_then(|call| call.what.signed.as_ref()) else { return Ok(()) };
+        match why {
+            Decline::Invalid(claimed) if !rule("client-checks-invalid") => {
+                self.finish(link, tag, Outcome::Refused(claimed), None);
+            }
+            Decline::Invalid(_) => match check_writes([Hashed::new(write.clone())].iter())[..] {
+                [Err(why)] => self.finish(link, tag, Outcome::Refused(why), None),
+                _ => return Err(Fault::lie("it called a valid write invalid")),
+            },
+            Decline::NotYet(NotYet::PredecessorMissing) => self.retry(link, tag, Doubt::NoAnswer, 0),
+            Decline::NotYet(why) => {
+                if let NotYet::DeadlineTooFar { now } = why {
+                    self.slow_clock(link, write.body.ns, now);
+                }
+                self.finish(link, tag, Outcome::NotYet(why), None);
+            }
+            Decline::Busy { retry_ms } => self.retry(link, tag, Doubt::Busy, retry_ms),
+            Decline::Unavailable => self.retry(link, tag, Doubt::Unavailable, 0),
+            _ => return Err(Fault::lie("it answered a write as if it were a read")),
+        }
+        Ok(())
+    }
+
+    /// The connection is gone.
+    pub fn rewind(&mut self) {
+        for (id, writer) in &mut self.writers {
+            writer.rewind();
+            writer.open.iter().for_each(|tag| self.calls.set(*tag, Stage::Held));
+            self.stirred.insert(*id);
+        }
+        self.calls.rewind();
+    }
+
+    pub fn poll(&mut self, link: &mut Link) {
+        let now = link.now.elapsed;
+        while let Some((tag, doubt)) = self.calls.next_expired(now) {
+            self.finish(link, tag, Outcome::Unknown(doubt), None);
+        }
+        if link.node().is_none() {
+            return self.unsigned.retain(|tag| self.calls.get(*tag).is_some());
+        }
+        self.sign(link);
+        while let Some(tag) = self.calls.next_queued() {
+            send(&mut self.calls, link, tag);
+        }
+        self.stirred.retain(|id| {
+            let Some(writer) = self.writers.get_mut(id) else { return false };
+            if !writer.may_send(now) {
+                return true;
+            }
+            while writer.unsent.first().is_some_and(|tag| send(&mut self.calls, link, *tag)) {
+                writer.unsent.pop_first();
+            }
+            if writer.closed && writer.open.is_empty() {
+                self.writers.remove(id);
+            }
+            false
+        });
+    }
+
+    pub fn deadline(&self) -> Duration {
+        let pauses = self.stirred.iter().filter_map(|id| self.writers.get(id)).map(Writer::deadline);
+        pauses.min().unwrap_or(NEVER).min(self.calls.deadline())
+    }
+
+    /// Gives a draft a tag, at the end of its writer's order.
+    fn enlist(&mut self, link: &mut Link, open: Open, give_up: Duration) -> Tag {
+        let tag = link.tag();
+        if let Some(writer) = open.writer.and_then(|id| self.writers.get_mut(&id)) {
+            writer.open.insert(tag);
+            writer.unsent.insert(tag);
+        }
+        self.calls.insert(tag, open, give_up, Stage::Held);
+        self.unsigned.push(tag);
+        tag
+    }
+
+    fn sign(&mut self, link: &mut Link) {
+        for tags in std::mem::take(&mut self.unsigned).chunks(SIGN_TOGETHER) {
+            let mut bodies = Vec::with_capacity(tags.len());
+            for &tag in tags {
+                let after = self.predecessor(tag);
+                let Some(drafted) = self.calls.get_mut(tag).and_then(|call| call.what.draft.as_mut()) else {
+                    continue;
+                };
+                let Draft { ns, ref key, ref action, ref id, expect_seq, lifetime } = drafted.draft;
+                let lifetime_ms = u64::try_from(lifetime.as_millis()).unwrap_or(u64::MAX);
+                let deadline = self.clock.early_time(link.now, ns).plus_ms(lifetime_ms);
+                let id = match id {
+                    Some(text) => WriteId::from_text(text, deadline),
+                    None => WriteId::Auto { deadline, nonce: link.random() },
+                };
+                bodies.push((tag, key.clone(), Body { ns, id, after, expect_seq, action: action.clone() }));
+                // A printed automatic ID brings its own deadline, which signing again cannot move.
+                let good_until =
+                    if id.deadline() == deadline { link.after(lifetime) } else { Duration::ZERO };
+                drafted.given = Some((id, good_until));
+            }
+            link.run(Work::Sign(bodies));
+        }
+    }
+
+    /// The ID of the open write before this one. A saved one needs no mention.
+    fn predecessor(&self, tag: Tag) -> Option<WriteId> {
+        let writer = self.writers.get(&self.calls.get(tag)?.what.writer?)?;
+        let before = self.calls.get(*writer.open.range(..tag).next_back()?)?;
+        Some(before.what.draft.as_ref()?.given?.0)
+    }
+
+    /// Starts afresh with a draft that expired before its time, and with all that waited for it.
+    fn sign_again(&mut self, link: &mut Link, tag: Tag) -> bool {
+        let Some(open) = self.calls.get_mut(tag).map(|call| &mut call.what) else { return false };
+        let Some(drafted) = open.draft.as_mut() else { return false };
+        let early = drafted.given.is_some_and(|(_, good_until)| link.now.elapsed < good_until);
+        if !early || drafted.resignings >= RESIGNINGS {
+            return false;
+        }
+        mark("protocol.signed-again");
+        drafted.resignings += 1;
+        let writer = open.writer;
+        for tag in std::iter::once(tag).chain(self.cut(writer, tag)) {
+            let Some(call) = self.calls.remove(tag) else { continue };
+            link.send(Request::Cancel { tag });
+            let give_up = call.give_up();
+            self.enlist(link, Open { signed: None, ..call.what }, give_up);
+        }
+        true
+    }
+
+    /// Takes a write and those behind it out of their writer, and returns those behind it.
+    fn cut(&mut self, writer: Option<Id>, tag: Tag) -> BTreeSet<Tag> {
+        let Some(writer) = writer.and_then(|id| self.writers.get_mut(&id)) else { return BTreeSet::new() };
+        writer.unsent.split_off(&tag);
+        let mut behind = writer.open.split_off(&tag);
+        behind.remove(&tag);
+        behind
+    }
+
+    /// A node's word may set the clock back, which is harmless, and never forward.
+    fn slow_clock(&mut self, link: &Link, ns: NsId, time: Time) {
+        if time < self.clock.early_time(link.now, ns) {
+            self.clock.correct(link.now, link.trust.committee(ns), time);
+        }
+    }
+
+    fn retry(&mut self, link: &mut Link, tag: Tag, doubt: Doubt, hint_ms: u32) {
+        let Some(call) = self.calls.get_mut(tag).filter(|call| call.stage() == Stage::Sent) else { return };
+        call.doubt = doubt;
+        let stage = match call.what.writer.and_then(|id| Some((id, self.writers.get_mut(&id)?))) {
+            Some((id, writer)) => {
+                writer.turned_away(link, tag, hint_ms);
+                self.stirred.insert(id);
+                Stage::Held
+            }
+            None => Stage::Resting(link.backoff(call.tries, hint_ms)),
+        };
+        call.tries += 1;
+        self.calls.set(tag, stage);
+    }
+
+    fn finish(&mut self, link: &mut Link, tag: Tag, outcome: Outcome, receipt: Option<HeldReceipt>) {
+        let Some(id) = self.report(link, tag, outcome, receipt) else { return };
+        let Some(writer) = self.writers.get_mut(&id) else { return };
+        self.stirred.insert(id);
+        match successors_outcome(outcome) {
+            None => {
+                writer.open.remove(&tag);
+                writer.unsent.remove(&tag);
+                writer.tries = 0;
+            }
+            Some(outcome) => {
+                mark("protocol.writer-broken");
+                writer.broken = Some(outcome);
+                for tag in self.cut(Some(id), tag) {
+                    self.report(link, tag, outcome, None);
+                }
+            }
+        }
+    }
+
+    /// Closes one write, and returns its writer.
+    fn report(
+        &mut self,
+        link: &mut Link,
+        tag: Tag,
+        outcome: Outcome,
+        receipt: Option<HeldReceipt>,
+    ) -> Option<Id> {
+        let call = self.calls.remove(tag)?;
+        if call.stage() == Stage::Sent && receipt.is_none() {
+            link.send(Request::Cancel { tag });
+        }
+        let Open { id, writer, bytes, signed, .. } = call.what;
+        self.bytes -= bytes;
+        link.emit(Event::Written(id, Written { outcome, write: signed.map(|(write, _)| write), receipt }));
+        writer
+    }
+}
+
+/// Sends a write, unless it is still being signed.
+fn send(calls: &mut Calls<Open>, link: &mut Link, tag: Tag) -> bool {
+    let Some((write, _)) = calls.get(tag).and_then(|call| call.what.signed.as_ref()) else { return false };
+    link.send(Request::Write { tag, write: write.clone() });
+    calls.send(tag, link.now.elapsed);
+    true
+}
+
+/// All that the bytes show without checking a signature.
+fn check_form(link: &Link, write: &Write) -> Result<(), Refusal> {
+    write.check_form()?;
+    let network = link.trust.network();
+    match &write.body.action {
+        Action::Create(first) if first.network != Network::Id(network) && write.body.ns != network => {
+            Err(Refusal::WrongNetwork)
+        }
+        _ if write.is_stripped() => Err(Refusal::Malformed),
+        _ => Ok(()),
+    }
+}
