@@ -1,0 +1,312 @@
+//! The handle that applications hold.
+
+use crate::driver::{Callback, Driver, Listener, Message, Status};
+use crate::options::{ConnectError, Options};
+use crate::reader::Reader;
+use crate::socket::socket_uri;
+use crate::writer::Writer;
+use bytes::Bytes;
+use futures::FutureExt;
+use keelway_format::wire::Location;
+use keelway_format::{
+    Action, Certified, Change, FirstPolicy, Grants, Head, NodeInfo, NsId, PolicyPage, PublicKey, Role,
+    SecretKey, Time, Write, limits,
+};
+use keelway_log::{PolicyTrail, audit};
+use keelway_protocol::{
+    Access, Answer, Command, Doubt, Draft, Id, Outcome, Question, Read, ReadError, Trust, Tuning, Written,
+};
+use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::task::{Context, Poll};
+use std::time::Duration;
+use tokio::sync::{mpsc, oneshot, watch};
+
+/// One connection to a network. Clones share it, and share one view that never goes backward.
+///
+/// A write starts when its method is called, not when it is awaited, and goes on if the [`Pending`]
+/// is dropped. The connection closes once the last handle is gone and the last write has its outcome.
+#[derive(Clone, Debug)]
+pub struct Client {
+    shared: Arc<Shared>,
+    pub(crate) timeout: Duration,
+}
+
+#[derive(Debug)]
+struct Shared {
+    messages: mpsc::UnboundedSender<Message>,
+    status: watch::Receiver<Status>,
+    trust: Trust,
+    tuning: Tuning,
+    last_id: AtomicU64,
+}
+
+/// A write that is under way.
+#[derive(Debug)]
+#[must_use = "the write goes on, but only its outcome says whether it was saved"]
+pub struct Pending(oneshot::Receiver<Written>);
+
+impl Pending {
+    pub(crate) fn new() -> (Self, impl FnOnce(Written) + Send + 'static) {
+        let (sender, receiver) = oneshot::channel();
+        (Self(receiver), move |written| drop(sender.send(written)))
+    }
+}
+
+impl Future for Pending {
+    type Output = Written;
+
+    fn poll(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<Written> {
+        let stopped = |_| Written::bare(Outcome::Unknown(Doubt::Stopped));
+        self.0.poll_unpin(cx).map(|written| written.unwrap_or_else(stopped))
+    }
+}
+
+/// Connecting.
+impl Client {
+    /// Connects to the first of `urls` that answers for `network`.
+    pub async fn connect(
+        urls: impl IntoIterator<Item = impl Into<String>>,
+        network: NsId,
+    ) -> Result<Self, ConnectError> {
+        Self::connect_with(Options::new(urls, network)).await
+    }
+
+    pub async fn connect_with(options: Options) -> Result<Self, ConnectError> {
+        let client = Self::start(options)?;
+        client.ready().await?;
+        Ok(client)
+    }
+
+    /// Connects in the background. Requests wait for the connection, each within its own time-out.
+    ///
+    /// # Panics
+    /// Outside a Tokio runtime.
+    pub fn start(options: Options) -> Result<Self, ConnectError> {
+        options.urls.first().ok_or(ConnectError::NoUrls)?;
+        options.urls.iter().try_for_each(|url| socket_uri(url).map(drop))?;
+        let (trust, tuning, timeout) = (options.trust.clone(), options.tuning, options.timeout);
+        let (messages, status) = Driver::spawn(options);
+        Ok(Self {
+            shared: Arc::new(Shared { messages, status, trust, tuning, last_id: AtomicU64::new(0) }),
+            timeout,
+        })
+    }
+
+    /// Waits, within the time-out, until a node is connected.
+    pub async fn ready(&self) -> Result<(), ConnectError> {
+        let mut status = self.shared.status.clone();
+        let settled = status.wait_for(|status| !matches!(status, Status::Down(_, false)));
+        if let Ok(Err(_)) = tokio::time::timeout(self.timeout, settled).await {
+            return Err(ConnectError::Stopped);
+        }
+        match &*status.borrow() {
+            Status::Up(_) => Ok(()),
+            Status::Down(error, _) => Err(error.clone()),
+        }
+    }
+
+    /// A handle on the same connection with another time-out.
+    #[must_use]
+    pub fn with_timeout(&self, timeout: Duration) -> Self {
+        Self { shared: self.shared.clone(), timeout }
+    }
+
+    pub fn network(&self) -> NsId {
+        self.shared.trust.network()
+    }
+
+    pub fn trust(&self) -> &Trust {
+        &self.shared.trust
+    }
+
+    /// The node in use, if one is connected.
+    pub fn url(&self) -> Option<String> {
+        if let Status::Up(url) = &*self.shared.status.borrow() { Some(url.clone()) } else { None }
+    }
+
+    /// The network's time for a namespace, for deadlines and expiries that the caller signs itself.
+    pub async fn time(&self, ns: NsId) -> Result<Time, ConnectError> {
+        self.ready().await?;
+        let (answer, time) = oneshot::channel();
+        drop(self.shared.messages.send(Message::Time(ns, answer)));
+        time.await.ok().flatten().ok_or(ConnectError::Stopped)
+    }
+
+    /// Moves to the node that leads `ns`, which saves a hop, and goes back to the leader after each
+    /// lost connection. It returns once the move is made, or is found to be needless or impossible.
+    pub async fn dial_leader(&self, ns: NsId) -> Result<(), ReadError> {
+        self.command(self.id(), Command::DialLeader(ns), None);
+        // The machine asks first, so this answer comes after its own, and if it moves, from there.
+        self.locate(ns).await?;
+        self.locate(ns).await.map(drop)
+    }
+
+    /// Learns more nodes to fail over to: the members of the roster's committee.
+    pub async fn discover(&self) -> Result<Vec<NodeInfo>, ReadError> {
+        Ok(self.locate(self.network()).await?.members)
+    }
+
+    /// Moves to the next node, for a second opinion on an answer that is not certified.
+    pub fn switch_node(&self) {
+        self.command(self.id(), Command::SwitchNode, None);
+    }
+
+    pub(crate) fn tuning(&self) -> &Tuning {
+        &self.shared.tuning
+    }
+
+    pub(crate) fn id(&self) -> Id {
+        Id(self.shared.last_id.fetch_add(1, Ordering::Relaxed))
+    }
+
+    /// If the task is gone the listener is dropped, which tells its caller so.
+    pub(crate) fn command(&self, id: Id, command: Command, listener: Option<Listener>) {
+        drop(self.shared.messages.send(Message::Command(id, command.into(), listener)));
+    }
+}
+
+/// Writing.
+impl Client {
+    /// The ID that [`Client::create`] gives this owner's namespace of this name.
+    pub fn namespace(&self, owner: PublicKey, name: &str) -> NsId {
+        FirstPolicy::plain(self.network(), owner, name).id()
+    }
+
+    /// Creates a private namespace with one owner. It is safe to repeat.
+    pub fn create(&self, owner: &SecretKey, name: &str) -> (NsId, Pending) {
+        self.create_with(owner, FirstPolicy::plain(self.network(), owner.public(), name))
+    }
+
+    pub fn create_with(&self, owner: &SecretKey, first: FirstPolicy) -> (NsId, Pending) {
+        let ns = first.id();
+        (ns, self.send(Draft::new(ns, owner, Action::Create(Box::new(first)))))
+    }
+
+    /// Writes that are open at the same time may be saved in any order. [`Client::writer`] keeps one.
+    pub fn write(&self, ns: NsId, key: &SecretKey, payload: impl Into<Bytes>) -> Pending {
+        self.send(Draft::data(ns, key, payload))
+    }
+
+    pub fn change(&self, ns: NsId, key: &SecretKey, change: Change) -> Pending {
+        self.send(Draft::new(ns, key, Action::change(change)))
+    }
+
+    /// Signs and writes a draft, which may have an ID, an expected number or an invitation.
+    pub fn send(&self, draft: Draft) -> Pending {
+        let (pending, done) = Pending::new();
+        self.send_with(draft, done);
+        pending
+    }
+
+    /// Sends a write that is already signed. Submitting one again gives its first outcome.
+    pub fn submit(&self, write: Write) -> Pending {
+        let (pending, done) = Pending::new();
+        self.submit_with(write, done);
+        pending
+    }
+
+    /// As [`Client::send`]. `done` runs once, on the connection's task, and must not block.
+    pub fn send_with(&self, draft: Draft, done: impl FnOnce(Written) + Send + 'static) {
+        self.start_write(Command::Write { draft, timeout: self.timeout }, done);
+    }
+
+    /// As [`Client::submit`]. `done` runs once, on the connection's task, and must not block.
+    pub fn submit_with(&self, write: Write, done: impl FnOnce(Written) + Send + 'static) {
+        self.start_write(Command::Submit { write, timeout: self.timeout }, done);
+    }
+
+    /// An ordered, pipelined writer.
+    pub fn writer(&self, ns: NsId, key: &SecretKey) -> Writer {
+        Writer::open(self.clone(), ns, key)
+    }
+
+    /// Grants any number of keys, in as many entries as that takes. The outcome is that of the first
+    /// entry that fails, or else of the last. It is safe to repeat.
+    pub async fn grant(&self, ns: NsId, key: &SecretKey, role: Role, keys: &[PublicKey]) -> Written {
+        self.change_in_parts(ns, key, keys, |keys| Change::Grant { role, keys }).await
+    }
+
+    /// Revokes keys for ever. Long lists are split as in [`Client::grant`].
+    pub async fn revoke(&self, ns: NsId, key: &SecretKey, keys: &[PublicKey], grants: Grants) -> Written {
+        self.change_in_parts(ns, key, keys, |keys| Change::Revoke { keys, grants }).await
+    }
+
+    /// A file that proves a write's outcome to anybody who knows the network ID. [`audit::verify`]
+    /// checks it. None if no committee judged the write.
+    pub fn receipt_file(&self, written: &Written) -> Option<Vec<u8>> {
+        let receipt = written.receipt.as_ref()?.certified();
+        Some(audit::receipt_file(&self.trust().directory()?, &receipt, written.write.as_ref()))
+    }
+
+    pub(crate) fn start_write(&self, command: Command, done: impl FnOnce(Written) + Send + 'static) {
+        self.command(self.id(), command, Some(Listener::Write(Callback::new(done))));
+    }
+
+    async fn change_in_parts(
+        &self,
+        ns: NsId,
+        key: &SecretKey,
+        keys: &[PublicKey],
+        change: impl Fn(Vec<PublicKey>) -> Change,
+    ) -> Written {
+        let mut parts = keys.chunks(limits::KEYS_PER_CHANGE);
+        let mut written = self.change(ns, key, change(parts.next().unwrap_or_default().to_vec())).await;
+        while written.saved().is_ok()
+            && let Some(part) = parts.next()
+        {
+            written = self.change(ns, key, change(part.to_vec())).await;
+        }
+        written
+    }
+}
+
+/// Reading.
+impl Client {
+    /// Starts a read. It returns with the first certified head, so a follow sees all later writes.
+    pub async fn read(&self, read: Read) -> Result<Reader, ReadError> {
+        Reader::open(self.clone(), Read { timeout: read.timeout.or(Some(self.timeout)), ..read }).await
+    }
+
+    /// The namespace's present state, certified. Its size is 0 if it does not exist.
+    pub async fn head(&self, ns: NsId, access: Access) -> Result<Certified<Head>, ReadError> {
+        let Answer::Head(head) = self.ask(ns, access, Question::Head).await? else {
+            unreachable!("a head was asked for")
+        };
+        Ok(head)
+    }
+
+    /// All the policy entries, as one page whose running hash is its certified head's.
+    pub async fn policy(&self, ns: NsId, access: Access) -> Result<PolicyPage, ReadError> {
+        let Answer::Policy(page) = self.ask(ns, access, Question::Policy).await? else {
+            unreachable!("policy was asked for")
+        };
+        Ok(page)
+    }
+
+    /// The policy at every number, replayed from the policy entries with all their signatures checked.
+    pub async fn policy_trail(&self, ns: NsId, access: Access) -> Result<PolicyTrail, ReadError> {
+        let page = self.policy(ns, access).await?;
+        let directory = self.trust().directory().expect("it has just verified a page");
+        let replay = move || {
+            let mut trail = PolicyTrail::new(directory.network(), ns);
+            trail.add(&page, &directory).map(|_| trail).map_err(ReadError::BadPolicy)
+        };
+        tokio::task::spawn_blocking(replay).await.unwrap_or(Err(ReadError::Stopped))
+    }
+
+    /// Who orders a namespace. Only the handovers in the answer are proved.
+    pub async fn locate(&self, ns: NsId) -> Result<Location, ReadError> {
+        let answer = self.ask(ns, Access::Public, Question::Locate).await?;
+        let Answer::Location(location) = answer else { unreachable!("a location was asked for") };
+        Ok(*location)
+    }
+
+    async fn ask(&self, ns: NsId, access: Access, question: Question) -> Result<Answer, ReadError> {
+        let (caller, answer) = oneshot::channel();
+        let command = Command::Ask { ns, access, question, timeout: self.timeout };
+        self.command(self.id(), command, Some(Listener::Answer(caller)));
+        answer.await.unwrap_or(Err(ReadError::Stopped))
+    }
+}

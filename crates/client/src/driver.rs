@@ -1,0 +1,280 @@
+//! The task that runs one protocol machine on one socket.
+//!
+//! Each turn takes in all that is waiting, polls the machine once, and sends what results as one
+//! message. So nothing is delayed to make a batch, and a burst still makes one.
+
+use crate::options::{ConnectError, Options};
+use crate::socket::Socket;
+use keelway_format::{Certified, Head, NsId, Time};
+use keelway_protocol::{
+    Answer, Batch, Command, Config, Conn, Cursor, Done, Doubt, Event, Fault, Id, Input, Now, Outcome, Output,
+    ReadError, Written,
+};
+use std::collections::BTreeMap;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::{Duration, SystemTime};
+use tokio::sync::{mpsc, oneshot, watch};
+use tokio::time::{Instant, Sleep};
+
+/// The most messages taken from the socket, and from callers, before the machine is polled.
+const SOCKET_MESSAGES: usize = 16;
+const CALLER_MESSAGES: usize = 1024;
+
+pub(crate) enum Message {
+    Command(Id, Box<Command>, Option<Listener>),
+    Time(NsId, oneshot::Sender<Option<Time>>),
+}
+
+pub(crate) enum Listener {
+    Write(Callback),
+    Answer(oneshot::Sender<Result<Answer, ReadError>>),
+    Read(mpsc::UnboundedSender<ReadEvent>),
+}
+
+/// The machine bounds how many of these are under way.
+pub(crate) enum ReadEvent {
+    Started(Box<Certified<Head>>, Cursor),
+    Entries(Batch),
+    Ended(Result<(), ReadError>),
+}
+
+/// Called exactly once, even if the runtime goes away first.
+pub(crate) struct Callback(Option<Box<dyn FnOnce(Written) + Send>>);
+
+impl Callback {
+    pub fn new(done: impl FnOnce(Written) + Send + 'static) -> Self {
+        Self(Some(Box::new(done)))
+    }
+
+    fn call(&mut self, written: Written) {
+        if let Some(done) = self.0.take() {
+            done(written);
+        }
+    }
+}
+
+impl Drop for Callback {
+    fn drop(&mut self) {
+        self.call(Written::bare(Outcome::Unknown(Doubt::Stopped)));
+    }
+}
+
+#[derive(Clone, Debug)]
+pub(crate) enum Status {
+    Up(String),
+    /// The last failure, and whether every node has turned out to be the wrong one.
+    Down(ConnectError, bool),
+}
+
+pub(crate) struct Driver {
+    machine: keelway_protocol::Client,
+    origin: Instant,
+    tls: Option<Arc<rustls::ClientConfig>>,
+    socket: Option<(Conn, Socket)>,
+    /// None once every handle is gone. The task then ends with its last open write.
+    messages: Option<mpsc::UnboundedReceiver<Message>>,
+    jobs: Option<(mpsc::UnboundedSender<Done>, mpsc::UnboundedReceiver<Done>)>,
+    listeners: BTreeMap<Id, Listener>,
+    status: watch::Sender<Status>,
+    /// The URLs not yet found to be of another network or version.
+    hopes: Vec<String>,
+    timer: Pin<Box<Sleep>>,
+    outputs: Vec<Output>,
+}
+
+impl Driver {
+    pub fn spawn(options: Options) -> (mpsc::UnboundedSender<Message>, watch::Receiver<Status>) {
+        let Options { urls, trust, discover, tuning, tls, .. } = options;
+        let (sender, messages) = mpsc::unbounded_channel();
+        let silent = ConnectError::Failed { url: urls[0].clone(), why: Fault::Silent };
+        let (status, watcher) = watch::channel(Status::Down(silent, false));
+        tokio::spawn(Self {
+            hopes: urls.clone(),
+            machine: keelway_protocol::Client::new(
+                Config { urls, discover, tuning },
+                trust,
+                crate::entropy(),
+            ),
+            origin: Instant::now(),
+            tls,
+            socket: None,
+            messages: Some(messages),
+            jobs: None,
+            listeners: BTreeMap::new(),
+            status,
+            timer: Box::pin(tokio::time::sleep(Duration::ZERO)),
+            outputs: Vec::new(),
+        });
+        (sender, watcher)
+    }
+
+    fn now(&self) -> Now {
+        let wall = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        Now { elapsed: self.origin.elapsed(), wall: Time(wall.as_millis() as u64) }
+    }
+
+    /// Feeds the machine, and returns whether more may be waiting.
+    fn take_input(&mut self, cx: &mut Context, now: Now) -> bool {
+        let mut taken = 0;
+        while taken < SOCKET_MESSAGES
+            && let Some((conn, socket)) = &mut self.socket
+            && let Poll::Ready(replies) = socket.poll_replies(cx)
+        {
+            taken += 1;
+            match replies {
+                Ok(replies) => {
+                    replies.into_iter().for_each(|reply| self.machine.handle(now, Input::Reply(*conn, reply)))
+                }
+                Err(why) => self.closed(now, why),
+            }
+        }
+        let more = taken == SOCKET_MESSAGES;
+        while let Some((_, jobs)) = &mut self.jobs
+            && let Poll::Ready(Some(done)) = jobs.poll_recv(cx)
+        {
+            self.machine.handle(now, Input::Done(done));
+        }
+        let mut messages = Vec::new();
+        while messages.len() < CALLER_MESSAGES
+            && let Some(receiver) = &mut self.messages
+            && let Poll::Ready(count) = receiver.poll_recv_many(cx, &mut messages, CALLER_MESSAGES)
+        {
+            if count == 0 {
+                self.messages = None;
+            }
+        }
+        let more = more || messages.len() >= CALLER_MESSAGES;
+        messages.into_iter().for_each(|message| self.take_message(now, message));
+        more
+    }
+
+    fn take_message(&mut self, now: Now, message: Message) {
+        match message {
+            Message::Command(id, command, listener) => {
+                if let Some(listener) = listener {
+                    self.listeners.insert(id, listener);
+                } else if matches!(*command, Command::Cancel) {
+                    self.listeners.remove(&id);
+                }
+                self.machine.handle(now, Input::Command(id, *command));
+            }
+            Message::Time(ns, answer) => drop(answer.send(self.machine.time(now, ns))),
+        }
+    }
+
+    fn closed(&mut self, now: Now, why: String) {
+        if let Some((conn, _)) = self.socket.take() {
+            self.machine.handle(now, Input::Closed(conn, why));
+        }
+    }
+
+    /// Does what the machine says, and returns whether that calls for another turn.
+    fn run_machine(&mut self, cx: &mut Context, now: Now) -> bool {
+        let (mut outputs, mut fed, mut again) = (std::mem::take(&mut self.outputs), true, false);
+        while std::mem::take(&mut fed) {
+            self.machine.poll(now, &mut outputs);
+            for output in outputs.drain(..) {
+                match output {
+                    Output::Connect(conn, url) => {
+                        self.socket = Some((conn, Socket::dial(url, self.tls.clone())));
+                        again = true;
+                    }
+                    Output::Send(_, request) => {
+                        self.socket.iter_mut().for_each(|(_, socket)| socket.queue(&request))
+                    }
+                    Output::Close(_) => self.socket = None,
+                    Output::Job(job) if job.is_small() => {
+                        self.machine.handle(now, Input::Done(job.run()));
+                        fed = true;
+                    }
+                    Output::Job(job) => {
+                        // A new channel has no waker yet, so it needs one more turn.
+                        again |= self.jobs.is_none();
+                        let done = self.jobs.get_or_insert_with(mpsc::unbounded_channel).0.clone();
+                        rayon::spawn_fifo(move || drop(done.send(job.run())));
+                    }
+                    Output::Event(event) => self.deliver(event),
+                }
+            }
+        }
+        self.outputs = outputs;
+        if let Some(Poll::Ready(Err(why))) = self.socket.as_mut().map(|(_, socket)| socket.poll_send(cx)) {
+            self.closed(now, why);
+            again = true;
+        }
+        again
+    }
+
+    fn deliver(&mut self, event: Event) {
+        match event {
+            Event::Connected { url, .. } => {
+                tracing::debug!(url, "connected");
+                self.status.send_replace(Status::Up(url));
+            }
+            Event::Disconnected { url, why } => {
+                match why {
+                    Fault::Lied(_) => tracing::warn!(url, %why, "left a node"),
+                    _ => tracing::debug!(url, %why, "left a node"),
+                }
+                if matches!(why, Fault::WrongNetwork(_) | Fault::WrongVersion(_)) {
+                    self.hopes.retain(|hope| *hope != url);
+                }
+                self.status
+                    .send_replace(Status::Down(ConnectError::Failed { url, why }, self.hopes.is_empty()));
+            }
+            Event::Written(id, written) => {
+                if let Some(Listener::Write(mut done)) = self.listeners.remove(&id) {
+                    done.call(written);
+                }
+            }
+            Event::Answered(id, answer) => {
+                if let Some(Listener::Answer(caller)) = self.listeners.remove(&id) {
+                    drop(caller.send(answer));
+                }
+            }
+            Event::Started(id, head, cursor) => {
+                self.tell_reader(id, ReadEvent::Started(Box::new(head), cursor))
+            }
+            Event::Entries(id, batch) => self.tell_reader(id, ReadEvent::Entries(batch)),
+            Event::Ended(id, result) => {
+                self.tell_reader(id, ReadEvent::Ended(result));
+                self.listeners.remove(&id);
+            }
+        }
+    }
+
+    fn tell_reader(&self, id: Id, event: ReadEvent) {
+        if let Some(Listener::Read(reader)) = self.listeners.get(&id) {
+            drop(reader.send(event));
+        }
+    }
+
+    /// Sets the timer, and returns whether it is already due.
+    fn set_timer(&mut self, cx: &mut Context) -> bool {
+        let Some(at) = self.machine.deadline().and_then(|at| self.origin.checked_add(at)) else {
+            return false;
+        };
+        if at != self.timer.deadline() {
+            self.timer.as_mut().reset(at);
+        }
+        self.timer.as_mut().poll(cx).is_ready()
+    }
+}
+
+impl Future for Driver {
+    type Output = ();
+
+    fn poll(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<()> {
+        // Input comes before timers: a task that was held up must not blame the node for it.
+        let now = self.now();
+        let again = self.take_input(cx, now) | self.run_machine(cx, now) | self.set_timer(cx);
+        if self.messages.is_none() && self.listeners.is_empty() {
+            return Poll::Ready(());
+        } else if again {
+            cx.waker().wake_by_ref();
+        }
+        Poll::Pending
+    }
+}

@@ -1,0 +1,55 @@
+//! The async Keelway client.
+//!
+//! ```no_run
+//! use futures::TryStreamExt;
+//! use keelway_client::{Client, Read, format::NsId, new_key};
+//!
+//! # async fn example(network: NsId) -> Result<(), Box<dyn std::error::Error>> {
+//! let client = Client::connect(["https://node.example.org"], network).await?;
+//! let key = new_key();
+//! let (auction, created) = client.create(&key, "auction");
+//! created.await.saved()?;
+//! let seq = client.write(auction, &key, r#"{"bid": 100}"#).await.saved()?;
+//!
+//! let mut reader = client.read(Read::new(auction).key(&key).from(seq).follow()).await?;
+//! while let Some(entry) = reader.try_next().await? {
+//!     println!("{} {:?}", entry.seq, entry.write.payload());
+//! }
+//! # Ok(()) }
+//! ```
+//!
+//! A [`Client`] is one connection and one task. It checks every receipt and page against the network
+//! ID, retries, and moves to another node by itself. All those decisions are `keelway-protocol`'s;
+//! this crate gives it sockets, timers and threads.
+
+mod client;
+mod driver;
+mod options;
+mod reader;
+mod socket;
+mod writer;
+
+pub use client::{Client, Pending};
+pub use keelway_format as format;
+pub use keelway_log::{PolicyTrail, audit};
+pub use keelway_protocol::{
+    Access, Batch, Cursor, Doubt, Draft, Fault, HeldReceipt, Outcome, ParseCursorError, Read, ReadError,
+    Start, Trust, TrustError, Tuning, Written,
+};
+pub use options::{ConnectError, Options};
+pub use reader::Reader;
+pub use socket::network_of;
+pub use writer::Writer;
+
+/// A new random signing key.
+pub fn new_key() -> format::SecretKey {
+    format::SecretKey::from_seed(entropy())
+}
+
+/// Straight from the operating system, so that a forked process shares none with its parent.
+fn entropy() -> [u8; 32] {
+    use rand::TryRng;
+    let mut bytes = [0; 32];
+    rand::rngs::SysRng.try_fill_bytes(&mut bytes).expect("the operating system gives random bytes");
+    bytes
+}

@@ -1,0 +1,50 @@
+//! How to connect, and why that can fail.
+
+use keelway_format::{NsId, limits};
+use keelway_protocol::{Fault, Trust, Tuning};
+use std::{sync::Arc, time::Duration};
+
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// The nodes to go through, in order of preference: `http://`, `https://`, `ws://` or `wss://`.
+    pub urls: Vec<String>,
+    /// The network. Clients with clones of one [`Trust`] share the work of checking its proofs.
+    pub trust: Trust,
+    /// How long connecting, a write, or one page of a read may take.
+    pub timeout: Duration,
+    /// Whether committee members that the client hears of become nodes to fail over to.
+    pub discover: bool,
+    pub tuning: Tuning,
+    /// In place of the system's root certificates.
+    pub tls: Option<Arc<rustls::ClientConfig>>,
+}
+
+impl Options {
+    pub fn new(urls: impl IntoIterator<Item = impl Into<String>>, network: NsId) -> Self {
+        Self::with_trust(urls, Trust::new(network))
+    }
+
+    pub fn with_trust(urls: impl IntoIterator<Item = impl Into<String>>, trust: Trust) -> Self {
+        Self {
+            urls: urls.into_iter().map(Into::into).collect(),
+            trust,
+            timeout: Duration::from_millis(limits::DEFAULT_DEADLINE_MS),
+            discover: true,
+            tuning: Tuning::default(),
+            tls: None,
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ConnectError {
+    #[error("no node to connect to: give at least one URL")]
+    NoUrls,
+    #[error("{0:?} is not a node's URL: write it as http://HOST:PORT or https://HOST")]
+    BadUrl(String),
+    /// No node could be used. This is the last one tried.
+    #[error("cannot use {url}: {why}")]
+    Failed { url: String, why: Fault },
+    #[error("the client was shut down")]
+    Stopped,
+}

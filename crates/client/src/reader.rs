@@ -1,0 +1,125 @@
+//! A read, as a stream of entries.
+
+use crate::client::Client;
+use crate::driver::{Listener, ReadEvent};
+use futures::Stream;
+use keelway_format::{Certified, Entry, Head, Page};
+use keelway_protocol::{Batch, Command, Cursor, Id, Place, Read, ReadError};
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+use tokio::sync::mpsc;
+
+/// Consumption is reported in steps of this fraction of the read-ahead, so a live page costs no message.
+const REPORT_STEPS: usize = 32;
+
+/// Yields consecutive verified entries, with no gap and no repeat, across any number of nodes. It
+/// fetches a bounded amount ahead, so it may be left unread for any time. An error ends it.
+#[derive(Debug)]
+pub struct Reader {
+    feed: Feed,
+    head: Certified<Head>,
+    place: Place,
+    /// What is left of the batch that is being yielded entry by entry.
+    rest: Option<(std::vec::IntoIter<Entry>, Arc<Page>)>,
+}
+
+/// Ends the read when dropped, also while it is being opened.
+#[derive(Debug)]
+struct Feed {
+    client: Client,
+    id: Id,
+    events: mpsc::UnboundedReceiver<ReadEvent>,
+    unreported_bytes: usize,
+    ended: bool,
+}
+
+impl Reader {
+    pub(crate) async fn open(client: Client, read: Read) -> Result<Self, ReadError> {
+        let (id, (sender, events)) = (client.id(), mpsc::unbounded_channel());
+        client.command(id, Command::Read(read), Some(Listener::Read(sender)));
+        let mut feed = Feed { client, id, events, unreported_bytes: 0, ended: false };
+        match feed.events.recv().await {
+            Some(ReadEvent::Started(head, cursor)) => {
+                Ok(Self { feed, head: *head, place: Place::new(cursor), rest: None })
+            }
+            Some(ReadEvent::Ended(Err(error))) => Err(error),
+            _ => Err(ReadError::Stopped),
+        }
+    }
+
+    /// The namespace's head when the read started.
+    pub fn head(&self) -> &Certified<Head> {
+        &self.head
+    }
+
+    /// The place after the last entry yielded. [`crate::Start::After`] resumes from it.
+    pub fn cursor(&mut self) -> Cursor {
+        self.place.cursor()
+    }
+
+    /// All the entries that have come together, with the page that proves them. This is cheaper than
+    /// taking them one by one. No entry is lost if the future is dropped.
+    pub async fn next_batch(&mut self) -> Option<Result<Batch, ReadError>> {
+        std::future::poll_fn(|cx| self.poll_batch(cx)).await
+    }
+
+    pub fn poll_batch(&mut self, cx: &mut Context) -> Poll<Option<Result<Batch, ReadError>>> {
+        let next = match self.rest.take().filter(|(entries, _)| entries.len() > 0) {
+            Some((entries, page)) => Some(Ok(Batch { entries: entries.collect(), page })),
+            None => ready!(self.feed.poll_batch(cx)),
+        };
+        if let Some(Ok(Batch { entries, page })) = &next
+            && let Some(last) = entries.last()
+        {
+            self.place.advance(page, last.seq);
+        }
+        Poll::Ready(next)
+    }
+}
+
+impl Stream for Reader {
+    type Item = Result<Entry, ReadError>;
+
+    fn poll_next(self: Pin<&mut Self>, cx: &mut Context) -> Poll<Option<Self::Item>> {
+        let Self { feed, place, rest, .. } = self.get_mut();
+        loop {
+            if let Some((entries, page)) = rest
+                && let Some(entry) = entries.next()
+            {
+                place.advance(page, entry.seq);
+                return Poll::Ready(Some(Ok(entry)));
+            }
+            let Some(batch) = ready!(feed.poll_batch(cx)?) else { return Poll::Ready(None) };
+            *rest = Some((batch.entries.into_iter(), batch.page));
+        }
+    }
+}
+
+impl Feed {
+    fn poll_batch(&mut self, cx: &mut Context) -> Poll<Option<Result<Batch, ReadError>>> {
+        if self.ended {
+            return Poll::Ready(None);
+        }
+        let end = match ready!(self.events.poll_recv(cx)) {
+            Some(ReadEvent::Entries(batch)) => {
+                self.unreported_bytes += batch.weight();
+                if self.unreported_bytes >= self.client.tuning().read_ahead_bytes / REPORT_STEPS {
+                    let bytes = std::mem::take(&mut self.unreported_bytes);
+                    self.client.command(self.id, Command::Consumed { bytes }, None);
+                }
+                return Poll::Ready(Some(Ok(batch)));
+            }
+            Some(ReadEvent::Ended(result)) => result,
+            Some(ReadEvent::Started(..)) | None => Err(ReadError::Stopped),
+        };
+        self.ended = true;
+        Poll::Ready(end.err().map(Err))
+    }
+}
+
+impl Drop for Feed {
+    fn drop(&mut self) {
+        self.client.command(self.id, Command::Cancel, None);
+    }
+}
