@@ -1,0 +1,105 @@
+//! What goes into a node and what comes out.
+
+use crate::{Done, Job, PeerMessage, Tuning};
+use borsh::{BorshDeserialize, BorshSerialize};
+use keelway_format::wire::{Reply, Request};
+use keelway_format::{FirstPolicy, NodeInfo, Prefix, PublicKey, SecretKey, Time};
+use std::{sync::Arc, time::Duration};
+
+#[derive(Clone, Copy, Debug)]
+pub struct Now {
+    /// Monotonic, from any origin.
+    pub elapsed: Duration,
+    /// May be wrong, and may jump.
+    pub wall: Time,
+}
+
+/// A client's connection. The driver never uses a number twice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Session(pub u64);
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    pub key: SecretKey,
+    pub founding: Arc<FirstPolicy>,
+    pub tuning: Tuning,
+}
+
+pub enum Input {
+    Request(Session, Request),
+    Closed(Session),
+    Peer(PublicKey, PeerMessage),
+    /// Messages to or from this peer may have been lost.
+    PeerDown(PublicKey),
+    Done(Done),
+}
+
+pub enum Output {
+    Reply(Session, Reply),
+    Peer(PublicKey, PeerMessage),
+    Job(Job),
+    /// The whole address book: the nodes that may talk to this one as peers.
+    Nodes(Vec<NodeInfo>),
+    Event(Event),
+    /// The node cannot go on, and has gone silent. Exit.
+    Stop(String),
+}
+
+/// What an operator can ask of a node.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Command {
+    /// Hand over all leadership, and any that comes later.
+    Drain,
+    /// The operator's word that this disk was never restored from a copy.
+    Vouch,
+    /// Make these nodes the committee's members.
+    Move {
+        committee: Prefix,
+        nodes: Vec<PublicKey>,
+    },
+    /// Give the IDs under this prefix a committee of their own.
+    Carve {
+        prefix: Prefix,
+    },
+    Transfer {
+        committee: Prefix,
+        to: Option<PublicKey>,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CommandError {
+    #[error("this node does not lead that committee: send the command to its leader")]
+    NotLeader,
+    #[error("node {0} is not in the roster")]
+    UnknownNode(PublicKey),
+    #[error("a committee has 1 to 7 members, on different nodes")]
+    BadMembers,
+    #[error("that prefix has a committee already")]
+    AlreadyCarved,
+    #[error("the committee is changing its members: try again shortly")]
+    Busy,
+}
+
+/// Worth a line in the operator's log.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Event {
+    #[error("leading committee {committee} in term {term}")]
+    Leading { committee: Prefix, term: u64 },
+    #[error("no longer leading committee {0}")]
+    SteppedDown(Prefix),
+    #[error("joined committee {0}")]
+    Joined(Prefix),
+    #[error("left committee {0}")]
+    Left(Prefix),
+    #[error("catching up with committee {0}")]
+    CatchingUp(Prefix),
+    #[error("caught up with committee {0}")]
+    CaughtUp(Prefix),
+    #[error("rejected a batch of committee {committee}: {why}")]
+    Rejected { committee: Prefix, why: &'static str },
+    #[error("the clock of node {0} is well ahead of this node's: check both")]
+    ClockAhead(PublicKey),
+    #[error("node {0} has gone silent")]
+    Silent(PublicKey),
+}

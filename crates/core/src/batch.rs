@@ -1,0 +1,142 @@
+//! A batch: the data of one Raft entry, or of one step of catch-up.
+//!
+//! It is a header followed by encoded writes, back to back. A section's accepted writes are one
+//! contiguous run of bytes, which the journal stores and readers get unchanged.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use keelway_format::{
+    Charter, DecodeError, Handover, Member, NsId, Prefix, Run, Seq, Time, Write, encode, encode_into,
+};
+
+/// No encoded write is shorter.
+const MIN_WRITE_BYTES: u64 = 128;
+
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Header {
+    /// Comes first, so that [`Batch::time_of`] need not decode the rest.
+    pub time: Time,
+    pub sections: Vec<Section>,
+    /// They take effect after the sections.
+    pub ops: Vec<Op>,
+}
+
+/// One namespace's part of a batch. With no writes, it only restates the head.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Section {
+    pub ns: NsId,
+    pub first: Seq,
+    /// The batch's own time, except in catch-up.
+    pub time: Time,
+    pub accepted: Stretch,
+    /// Duplicates and refused writes, without payloads, judged after the accepted ones.
+    pub judged: Stretch,
+}
+
+#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Stretch {
+    pub count: u32,
+    pub len: u32,
+}
+
+impl Stretch {
+    pub fn push(&mut self, write: &Write, writes: &mut Vec<u8>) {
+        let before = writes.len();
+        encode_into(write, writes);
+        self.count += 1;
+        self.len += (writes.len() - before) as u32;
+    }
+}
+
+impl Section {
+    pub fn new(ns: NsId, first: Seq, time: Time) -> Self {
+        Self { ns, first, time, accepted: Stretch::default(), judged: Stretch::default() }
+    }
+
+    pub fn writes(&self) -> usize {
+        self.accepted.count as usize + self.judged.count as usize
+    }
+
+    /// The number after its last entry.
+    pub fn end(&self) -> Seq {
+        self.first.saturating_add(self.accepted.count.into())
+    }
+}
+
+/// A change to the committee itself.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Op {
+    /// The IDs under this prefix pass to a new committee on the same members.
+    Carve(Prefix),
+    /// The members that the committee works toward, whoever leads.
+    Aim(Vec<Member>),
+    /// States a charter, so that the batch's certificate makes it a handover.
+    Certify(Charter),
+    /// Gives every member these handovers to keep.
+    Record(Vec<Handover>),
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Batch {
+    pub(crate) header: Header,
+    /// The whole encoding.
+    pub(crate) data: Bytes,
+    /// Where in `data` the writes start.
+    pub(crate) writes_at: usize,
+}
+
+impl Batch {
+    pub(crate) fn new(header: Header, writes: &[u8]) -> Self {
+        let head = encode(&header);
+        Self { header, writes_at: head.len(), data: [&head, writes].concat().into() }
+    }
+
+    /// Decodes the header and checks that its lengths fit. Raft's own entries are empty batches.
+    pub fn parse(data: Bytes) -> Result<Self, DecodeError> {
+        if data.is_empty() {
+            return Ok(Self::default());
+        }
+        let mut rest = &data[..];
+        let header = Header::deserialize(&mut rest)?;
+        let stretches = || header.sections.iter().flat_map(|section| [section.accepted, section.judged]);
+        let fits = stretches().map(|stretch| u64::from(stretch.len)).sum::<u64>() == rest.len() as u64
+            && stretches().all(|stretch| u64::from(stretch.count) * MIN_WRITE_BYTES <= stretch.len.into())
+            && header.sections.iter().all(|section| section.first > 0);
+        if !fits {
+            return Err(DecodeError("a batch's sections do not fit its writes".into()));
+        }
+        Ok(Self { header, writes_at: data.len() - rest.len(), data })
+    }
+
+    pub(crate) fn time_of(data: &[u8]) -> Option<Time> {
+        Time::deserialize(&mut &data[..]).ok()
+    }
+
+    /// Each section, with the place in `data` where its accepted writes start.
+    pub(crate) fn sections(&self) -> impl Iterator<Item = (&Section, usize)> {
+        self.header.sections.iter().scan(self.writes_at, |at, section| {
+            let start = *at;
+            *at += section.accepted.len as usize + section.judged.len as usize;
+            Some((section, start))
+        })
+    }
+
+    pub(crate) fn run(&self, time: Time, at: usize, stretch: Stretch) -> Run {
+        Run { time, count: stretch.count, writes: self.data.slice(at..at + stretch.len as usize) }
+    }
+
+    pub(crate) fn write_count(&self) -> usize {
+        self.header.sections.iter().map(Section::writes).sum()
+    }
+
+    /// Every write, in order.
+    pub fn decode_writes(&self) -> Result<Vec<Write>, DecodeError> {
+        let mut writes = Vec::with_capacity(self.write_count());
+        for (section, at) in self.sections() {
+            writes.extend(self.run(section.time, at, section.accepted).decode()?);
+            writes
+                .extend(self.run(section.time, at + section.accepted.len as usize, section.judged).decode()?);
+        }
+        Ok(writes)
+    }
+}

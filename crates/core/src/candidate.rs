@@ -1,0 +1,208 @@
+//! A batch from another node, on its way to being believed.
+//!
+//! Workers check its signatures. Then every write is judged against this node's own tips, by the
+//! same function that the leader used, and the batch's items are worked out afresh. Nothing that
+//! the leader concluded is taken over.
+
+use crate::batch::{Batch, Section};
+use crate::host::Host;
+use crate::job::Work;
+use crate::spaces::Tip;
+use keelway_format::{Hash, Hashed, Item, Prefix, Receipt, Verdict, check_writes};
+use keelway_log::Decision;
+use keelway_marks::{mark, rule};
+use keelway_store::Growth;
+
+/// One worker's share of a batch's writes.
+#[derive(Clone, Copy)]
+pub(crate) struct Part {
+    pub token: u64,
+    pub number: usize,
+    pub of: usize,
+}
+
+/// The worker's part. None if any of it is invalid.
+pub(crate) fn verify(batch: &Batch, part: Part) -> Option<Vec<Hashed>> {
+    let writes = batch.decode_writes().ok()?;
+    let share = writes.len().div_ceil(part.of);
+    let writes: Vec<Hashed> =
+        writes.into_iter().skip(part.number * share).take(share).map(Hashed::new).collect();
+    check_writes(writes.iter()).iter().all(Result::is_ok).then_some(writes)
+}
+
+pub(crate) struct Candidate {
+    pub batch: Batch,
+    stage: Stage,
+}
+
+enum Stage {
+    Fresh,
+    Verifying { token: u64, parts: Vec<Option<Vec<Hashed>>> },
+    Verified(Vec<Hashed>),
+    Invalid(&'static str),
+}
+
+/// What a valid batch does.
+#[derive(Default)]
+pub(crate) struct Effects {
+    pub growths: Vec<Growth>,
+    /// The leaves of its items. None if this node had some of its entries already, from catch-up,
+    /// and so cannot know what the heads were then.
+    pub leaves: Option<Vec<Hash>>,
+}
+
+pub(crate) enum Check {
+    /// For a job, which will wake the committee.
+    Waiting,
+    /// For another committee on this node to let go of a namespace.
+    Contended,
+    /// The tips may be half changed: rewind them.
+    Invalid(&'static str),
+    Valid(Effects),
+}
+
+impl Candidate {
+    pub fn new(data: bytes::Bytes) -> Self {
+        match Batch::parse(data) {
+            Ok(batch) => Self { batch, stage: Stage::Fresh },
+            Err(_) => Self { batch: Batch::default(), stage: Stage::Invalid("it is malformed") },
+        }
+    }
+
+    /// Starts the signature checks and the loads, unless they have started. Returns the jobs that are out.
+    pub fn start(&mut self, committee: Prefix, host: &mut Host) -> usize {
+        if matches!(self.stage, Stage::Fresh) {
+            let of =
+                self.batch.write_count().div_ceil(host.tuning.signatures_per_job).min(host.tuning.workers);
+            let token = host.out.token();
+            for number in 0..of {
+                host.out.job(Work::CheckBatch {
+                    committee,
+                    batch: self.batch.clone(),
+                    part: Part { token, number, of },
+                });
+            }
+            self.stage = match of {
+                0 if self.batch.data.len() > self.batch.writes_at => Stage::Invalid("it has stray bytes"),
+                0 => Stage::Verified(Vec::new()),
+                _ => Stage::Verifying { token, parts: vec![None; of] },
+            };
+            for section in &self.batch.header.sections {
+                host.spaces.want(section.ns, committee, section.time, host.now.elapsed, &mut host.storage);
+            }
+        }
+        match &self.stage {
+            Stage::Verifying { parts, .. } => parts.iter().filter(|part| part.is_none()).count(),
+            _ => 0,
+        }
+    }
+
+    pub fn awaits(&self, part: Part) -> bool {
+        matches!(self.stage, Stage::Verifying { token, .. } if token == part.token)
+    }
+
+    pub fn verified(&mut self, part: Part, writes: Option<Vec<Hashed>>) {
+        let Stage::Verifying { parts, .. } = &mut self.stage else { return };
+        if writes.is_none() {
+            return self.stage = Stage::Invalid("a write's form or signature is bad");
+        }
+        parts[part.number] = writes;
+        if parts.iter().all(Option::is_some) {
+            let whole = parts.drain(..).flatten().reduce(|mut whole, part| {
+                whole.extend(part);
+                whole
+            });
+            self.stage = Stage::Verified(whole.unwrap_or_default());
+        }
+    }
+
+    /// Judges the writes, and appends the accepted ones to their tips. After that it is fresh again.
+    pub fn check(&mut self, committee: Prefix, host: &mut Host) -> Check {
+        let writes = match &self.stage {
+            Stage::Fresh | Stage::Verifying { .. } => return Check::Waiting,
+            Stage::Invalid(why) => return Check::Invalid(why),
+            Stage::Verified(writes) => writes,
+        };
+        let sections = || {
+            self.batch.sections().scan(&writes[..], |rest, (section, at)| {
+                Some((section, at, rest.split_off(..section.writes())?))
+            })
+        };
+        let mut ready = true;
+        for (section, _, writes) in sections() {
+            match host.spaces.want(section.ns, committee, section.time, host.now.elapsed, &mut host.storage) {
+                None => ready = false,
+                Some(tip) if is_behind(section, tip) => {}
+                Some(tip) if !tip.is_free_for(committee) => return Check::Contended,
+                Some(_) => ready &= host.spaces.prepare(section.ns, committee, writes.iter()),
+            }
+        }
+        if !ready {
+            return Check::Waiting;
+        }
+        let mut effects = Effects { growths: Vec::new(), leaves: Some(Vec::with_capacity(writes.len() + 1)) };
+        for (section, at, writes) in sections() {
+            let tip = host.spaces.tip(section.ns).expect("it was awake a moment ago");
+            if let Err(why) = repeat(section, at, writes, committee, tip, &mut effects) {
+                return Check::Invalid(why);
+            }
+        }
+        self.stage = Stage::Fresh;
+        Check::Valid(effects)
+    }
+}
+
+/// Whether the namespace's committed entries have gone past all of this section.
+fn is_behind(section: &Section, tip: &Tip) -> bool {
+    tip.applied >= section.first && tip.applied + 1 >= section.end()
+}
+
+/// Does over what the leader did for one section, whose writes start at `at` in the batch.
+fn repeat(
+    section: &Section,
+    at: usize,
+    writes: &[Hashed],
+    committee: Prefix,
+    tip: &mut Tip,
+    effects: &mut Effects,
+) -> Result<(), &'static str> {
+    let Section { ns, time, .. } = *section;
+    if is_behind(section, tip) {
+        mark("core.section_already_held");
+        effects.leaves = None;
+        return Ok(());
+    }
+    let (accepted, judged) = writes.split_at(section.accepted.count as usize);
+    let (held, accepted) = accepted.split_at((tip.applied + 1).saturating_sub(section.first) as usize);
+    if !held.is_empty() {
+        mark("core.section_partly_held");
+        effects.leaves = None;
+    }
+    if section.first + held.len() as u64 != tip.log.size() + 1 {
+        return Err("it skips or reuses a number");
+    }
+    if writes.iter().any(|write| write.body.ns != ns) || accepted.iter().any(|write| write.is_stripped()) {
+        return Err("a write is in the wrong section, or lacks its payload");
+    }
+
+    let mut leaves = effects.leaves.as_mut();
+    let mut state = |leaf: Hash| leaves.as_mut().map(|leaves| leaves.push(leaf));
+    let mut growing = tip.grow(committee, ns, time);
+    for write in accepted {
+        if !matches!(growing.tip.judge(write, time), Decision::Accept) && rule("core.followers_repeat_checks")
+        {
+            return Err("it accepts a write that the namespace does not");
+        }
+        state(Receipt { ns, write: write.hash, verdict: Verdict::Saved(growing.append(write)) }.leaf());
+    }
+    let skipped: usize = held.iter().map(|write| write.encoded_len()).sum();
+    effects.growths.extend(growing.finish(at + skipped, section.accepted.len as usize - skipped));
+    for write in judged {
+        let Decision::Final(verdict) = tip.judge(write, time) else {
+            return Err("it settles a write that is open");
+        };
+        state(Receipt { ns, write: write.hash, verdict }.leaf());
+    }
+    state(tip.log.head(time).leaf());
+    Ok(())
+}

@@ -1,0 +1,311 @@
+//! The replicas that a node holds: their births, admissions and removals, and whose turn it is to run.
+//!
+//! A replica comes only from the founding policy, a carve-out that this node has applied, or an
+//! admission by a member of a verified charter. It never comes from a vote or an append, and never
+//! takes the place of one that is here or that this node has left under that member number.
+
+use crate::Event;
+use crate::host::{Host, Notice};
+use crate::message::{Envelope, MemberMessage};
+use crate::record::{Origin, Record, Row, Seat, Step};
+use crate::replica::{Replica, Saved};
+use bytes::Bytes;
+use keelway_format::{DiskId, Handover, Member, Prefix, PrefixMap};
+use keelway_marks::{mark, rule};
+use keelway_raft::Vote;
+use rand::Rng;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+pub(crate) struct Committees {
+    pub disk: DiskId,
+    replicas: PrefixMap<Box<Replica>>,
+    tombstones: BTreeMap<Prefix, u32>,
+    /// To be driven in this poll.
+    dirty: BTreeSet<Prefix>,
+    /// To be driven when the disk has done something.
+    awaiting_disk: BTreeSet<Prefix>,
+    /// Changed since the last checkpoint.
+    unsaved: BTreeSet<Prefix>,
+    timers: BTreeSet<(Duration, Prefix)>,
+    /// Children that start once the index has this epoch on disk, and with it their namespaces.
+    unborn: BTreeMap<Prefix, (u64, Seat, Origin)>,
+}
+
+impl Committees {
+    pub fn new(
+        disk: DiskId,
+        saved: BTreeMap<Prefix, Saved>,
+        tombstones: BTreeMap<Prefix, u32>,
+        host: &mut Host,
+    ) -> Self {
+        let dirty: BTreeSet<Prefix> = saved.keys().copied().collect();
+        let replica = |(committee, saved)| (committee, Box::new(Replica::new(committee, saved, host)));
+        Self {
+            disk,
+            replicas: saved.into_iter().map(replica).collect(),
+            // Some may be known from the journal alone, and need their rows at the next checkpoint.
+            unsaved: dirty.iter().chain(tombstones.keys()).copied().collect(),
+            tombstones,
+            dirty,
+            awaiting_disk: BTreeSet::new(),
+            timers: BTreeSet::new(),
+            unborn: BTreeMap::new(),
+        }
+    }
+
+    pub fn get(&self, committee: &Prefix) -> Option<&Replica> {
+        self.replicas.get(committee).map(|replica| &**replica)
+    }
+
+    /// The replica, which is driven in the next poll.
+    pub fn touch(&mut self, committee: &Prefix) -> Option<&mut Replica> {
+        let replica = self.replicas.get_mut(committee)?;
+        self.dirty.insert(*committee);
+        Some(replica)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Replica> {
+        self.replicas.values().map(|replica| &**replica)
+    }
+
+    /// Shows `visit` every replica, and drives those for which it returns true.
+    pub fn visit(&mut self, mut visit: impl FnMut(&mut Replica) -> bool) {
+        for committee in self.replicas.keys().copied().collect::<Vec<_>>() {
+            if self.replicas.get_mut(&committee).is_some_and(|replica| visit(replica)) {
+                self.dirty.insert(committee);
+            }
+        }
+    }
+
+    /// This node's committees above `committee`, nearest first.
+    pub fn ancestors(&self, committee: Prefix) -> Vec<Prefix> {
+        let covering = self.replicas.covering(*committee.ids().start());
+        covering.map(|(prefix, _)| *prefix).filter(|prefix| prefix.is_above(&committee)).collect()
+    }
+
+    fn has_left(&self, committee: &Prefix, member: Member) -> bool {
+        rule("core.tombstones") && self.tombstones.get(committee).is_some_and(|left| *left >= member.number)
+    }
+
+    /// Makes a replica, unless there is one or there has been. Returns it if it is new.
+    pub fn create(
+        &mut self,
+        committee: Prefix,
+        seat: Seat,
+        origin: Origin,
+        host: &mut Host,
+    ) -> Option<&mut Replica> {
+        if self.replicas.contains_key(&committee) || self.has_left(&committee, seat.member) {
+            return None;
+        }
+        host.storage
+            .append(&Record::Replica(committee, Step::Create(seat, Box::new(origin.clone()))), Bytes::new());
+        host.storage.touch();
+        host.out.event(Event::Joined(committee));
+        let saved = Saved { seat, vote: Vote::default(), origin, tail: Vec::new() };
+        self.replicas.insert(committee, Box::new(Replica::new(committee, saved, host)));
+        self.touch(&committee)
+    }
+
+    fn retire(&mut self, committee: Prefix, host: &mut Host) {
+        let Some(replica) = self.replicas.remove(&committee) else { return };
+        mark("core.retired");
+        self.tombstones.insert(committee, replica.seat.member.number);
+        if let Some(at) = replica.timer {
+            self.timers.remove(&(at, committee));
+        }
+        replica.retire(host);
+        host.storage.append(&Record::Replica(committee, Step::Retire), Bytes::new());
+        host.storage.touch();
+        host.out.event(Event::Left(committee));
+        self.unsaved.insert(committee);
+        for ancestor in self.ancestors(committee) {
+            self.replicas.get_mut(&ancestor).expect("it was listed").stamp = host.random.next_u64();
+        }
+    }
+
+    pub fn receive(&mut self, envelope: Envelope, message: MemberMessage, host: &mut Host) {
+        let Envelope { committee, from, to } = envelope;
+        if (to.node, to.disk) != (host.out.me, self.disk) {
+            return mark("core.message_for_another_disk");
+        }
+        let seated = self.get(&committee).is_some_and(|replica| replica.seat.member == to);
+        match message {
+            MemberMessage::Admit { generation, chain } if !seated => {
+                self.admit(envelope, generation, &chain, host)
+            }
+            MemberMessage::Dismiss if seated => {
+                let voter = self.replicas[&committee].raft.config().is_voter(to);
+                let charter = host.directory.latest(&committee);
+                let has =
+                    |member| charter.is_some_and(|charter| charter.everyone().any(|one| *one == member));
+                if has(from) && !has(to) && !voter {
+                    self.retire(committee, host);
+                }
+            }
+            message if seated => self.touch(&committee).expect("it is seated").receive(from, message, host),
+            MemberMessage::Raft(_) | MemberMessage::Offer(_) => {
+                if let Some(parent) = self.bearer(committee) {
+                    let parent = self.replicas.get_mut(&parent).expect("it was listed");
+                    if parent.carved.is_pending(&committee) || self.unborn.contains_key(&committee) {
+                        parent.early.insert(committee, (envelope, message));
+                    }
+                } else if self.has_left(&committee, to) {
+                    host.out.notify(from.node, Notice::Chain(committee));
+                } else {
+                    host.out.post(envelope.back(), MemberMessage::Missing);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// The committee here that will yet make this child from its own state. An empty replica must not
+    /// forestall that, since this node may be part of the only majority that holds the child's entries.
+    fn bearer(&self, child: Prefix) -> Option<Prefix> {
+        self.ancestors(child).into_iter().find(|ancestor| {
+            let ancestor = &self.replicas[ancestor];
+            let has_state = ancestor.applied > 0 && !self.tombstones.contains_key(&child);
+            let to_come = !ancestor.carved.has(&child) || ancestor.carved.is_pending(&child);
+            has_state && to_come
+                || self.unborn.keys().any(|unborn| *unborn == child || unborn.is_above(&child))
+        })
+    }
+
+    fn admit(&mut self, envelope: Envelope, generation: u64, chain: &[Handover], host: &mut Host) {
+        let Envelope { committee, from, to } = envelope;
+        host.learn(chain);
+        let Some(charter) = host.directory.latest(&committee) else { return };
+        let has = |member| charter.everyone().any(|one| *one == member);
+        let seat = Seat { member: to, generation: generation.min(charter.generation + 1) };
+        if !has(from) || (!has(to) && charter.generation > generation) || self.bearer(committee).is_some() {
+            return;
+        }
+        // A learner's seat is given up for a later one. A voter's is not, whatever another node says.
+        let is_spent = |old: &Replica| {
+            old.seat.member.number < to.number
+                && !has(old.seat.member)
+                && !old.raft.config().is_voter(old.seat.member)
+        };
+        if self.get(&committee).is_some_and(is_spent) {
+            self.retire(committee, host);
+        }
+        if self.create(committee, seat, Origin::default(), host).is_some() {
+            mark("core.admitted");
+            host.out.post(envelope.back(), MemberMessage::Raft(keelway_raft::Message::Seek));
+        }
+    }
+
+    /// The directory has a new charter for `committee`.
+    pub fn learned(&mut self, committee: Prefix, host: &mut Host) {
+        self.dirty.extend(self.ancestors(committee));
+        if let Some(birth) = host.directory.handover(&committee, 0).map(|birth| birth.certificate.statement)
+            && let Some(parent) = self.replicas.get_mut(&birth.committee)
+        {
+            parent.raft.learn_commit(birth.index, birth.term);
+        }
+        let Some(seat) = self.touch(&committee).map(|replica| replica.seat) else { return };
+        let leaves_out = |charter: &keelway_format::Charter| {
+            charter.generation > seat.generation && !charter.everyone().any(|member| *member == seat.member)
+        };
+        if host.directory.latest(&committee).is_some_and(leaves_out) {
+            self.retire(committee, host);
+        }
+    }
+
+    pub fn disk_done(&mut self) {
+        self.dirty.append(&mut self.awaiting_disk);
+    }
+
+    pub fn is_dirty(&self) -> bool {
+        !self.dirty.is_empty()
+    }
+
+    pub fn fire_timers(&mut self, now: Duration) {
+        while let Some(&(at, committee)) = self.timers.first().filter(|(at, _)| *at <= now) {
+            self.timers.remove(&(at, committee));
+            self.touch(&committee).into_iter().for_each(|replica| replica.timer = None);
+        }
+    }
+
+    pub fn drive(&mut self, host: &mut Host) {
+        self.bear(host);
+        while let Some(committee) = self.dirty.pop_first() {
+            let Some(replica) = self.replicas.get_mut(&committee) else { continue };
+            replica.drive(host);
+            self.unsaved.insert(committee);
+            if replica.awaits_disk() {
+                self.awaiting_disk.insert(committee);
+            }
+            // A timer that is too early only costs a drive, so it is not moved each time.
+            if let Some(at) = replica.deadline().filter(|at| replica.timer.is_none_or(|set| *at < set)) {
+                if let Some(old) = replica.timer.replace(at) {
+                    self.timers.remove(&(old, committee));
+                }
+                self.timers.insert((at, committee));
+            }
+            let newborn = host.directory.latest(&committee).is_none();
+            if newborn && replica.raft.commit() > 1 && host.viable.insert(committee) {
+                self.dirty.extend(self.ancestors(committee));
+            }
+            self.conceive(committee, host);
+        }
+    }
+
+    /// Plans the children that this committee has carved out and that are not here yet.
+    fn conceive(&mut self, committee: Prefix, host: &mut Host) {
+        let parent = &self.replicas[&committee];
+        let seat = Seat { member: parent.seat.member, generation: 0 };
+        for (child, birth) in &parent.ledger.births {
+            let is_new = !(self.replicas.contains_key(child) || self.unborn.contains_key(child));
+            if is_new && birth.config.is_voter(seat.member) && !self.has_left(child, seat.member) {
+                let mut origin = birth.clone().origin();
+                if !rule("core.child_inherits_gate") {
+                    origin.base.config.rejoins.retain(|(member, _)| *member != seat.member);
+                    origin.base.config.rejoins.push((seat.member, host.start));
+                }
+                self.unborn.insert(*child, (host.storage.sync(), seat, origin));
+            }
+        }
+    }
+
+    fn bear(&mut self, host: &mut Host) {
+        let synced = host.storage.synced;
+        let due: Vec<_> = self.unborn.extract_if(.., |_, (epoch, ..)| *epoch <= synced).collect();
+        for (child, (_, seat, origin)) in due {
+            mark("core.child_born");
+            let parent = self.ancestors(child).first().and_then(|parent| self.replicas.get_mut(parent));
+            let (leads, early) =
+                parent.map_or((false, None), |parent| (parent.lead.is_some(), parent.early.remove(&child)));
+            let Some(replica) = self.create(child, seat, origin, host) else { continue };
+            if leads {
+                replica.raft.campaign(host.now.elapsed);
+            }
+            if let Some((envelope, message)) = early {
+                self.receive(envelope, message, host);
+            }
+            // It may have moved on while this node was behind.
+            host.learned.extend(host.directory.latest(&child).map(|_| child));
+        }
+    }
+
+    /// Puts the rows of the replicas that have changed. All of them have been driven.
+    pub fn checkpoint(&mut self, host: &mut Host) {
+        for committee in std::mem::take(&mut self.unsaved) {
+            if let Some(number) = self.tombstones.get(&committee) {
+                host.storage.put(Row::Tombstone(committee), number);
+            }
+            match self.replicas.get_mut(&committee) {
+                Some(replica) => replica.checkpoint(host),
+                None => [Row::Replica(committee), Row::Carved(committee)]
+                    .into_iter()
+                    .for_each(|row| host.storage.delete(row)),
+            }
+        }
+    }
+
+    pub fn deadline(&self) -> Option<Duration> {
+        self.timers.first().map(|(at, _)| *at)
+    }
+}

@@ -1,0 +1,149 @@
+//! What every part of a node shares.
+
+use crate::job::Work;
+use crate::liveness::Liveness;
+use crate::message::{Envelope, MemberMessage, Message};
+use crate::reads::Reads;
+use crate::record::Row;
+use crate::spaces::Spaces;
+use crate::storage::Storage;
+use crate::{Counters, Event, Job, Now, Output, PeerMessage, Session, Tuning};
+use keelway_format::wire::{Reply, Tag};
+use keelway_format::{Decline, Directory, Handover, NodeInfo, Prefix, PublicKey, SecretKey};
+use keelway_marks::mark;
+use keelway_raft::StartId;
+use rand::rngs::ChaCha8Rng;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+pub(crate) struct Host {
+    pub key: SecretKey,
+    pub start: StartId,
+    pub tuning: Tuning,
+    pub now: Now,
+    pub random: ChaCha8Rng,
+    pub directory: Directory,
+    /// The committees whose charters have changed since the node last looked.
+    pub learned: BTreeSet<Prefix>,
+    /// Newborn committees that have committed an entry, and whose births can now be certified.
+    pub viable: BTreeSet<Prefix>,
+    pub nodes: BTreeMap<PublicKey, NodeInfo>,
+    pub draining: bool,
+    pub vouched: bool,
+    pub out: Outbox,
+    pub storage: Storage,
+    pub spaces: Spaces,
+    pub reads: Reads,
+    pub liveness: Liveness,
+    pub counters: Counters,
+}
+
+impl Host {
+    /// Adds to the directory the handovers that check, up to the first that does not.
+    pub fn learn(&mut self, handovers: &[Handover]) {
+        for handover in handovers {
+            match self.directory.learn(handover) {
+                Ok(true) => {
+                    let charter = &handover.item;
+                    self.storage.put(Row::handover(charter), handover);
+                    self.viable.remove(&charter.committee);
+                    self.learned.insert(charter.committee);
+                }
+                Ok(false) => {}
+                Err(_) => return mark("core.handover_refused"),
+            }
+        }
+    }
+
+    /// Sends the notices that this poll has gathered, each once.
+    pub fn send_notices(&mut self) {
+        for (node, notice) in std::mem::take(&mut self.out.notices) {
+            let message = match notice {
+                Notice::Reask(committee) => Message::Reask(committee),
+                Notice::Chain(committee) => Message::Chain(self.directory.chain(&committee)),
+            };
+            if !matches!(&message, Message::Chain(chain) if chain.is_empty()) {
+                self.out.send(node, message);
+            }
+        }
+    }
+}
+
+/// A client, as a leader knows it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Asker {
+    pub session: Session,
+    pub gateway: PublicKey,
+}
+
+/// News for another node that many requests may call for at once. Chains go first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Notice {
+    Chain(Prefix),
+    Reask(Prefix),
+}
+
+pub(crate) struct Outbox {
+    pub me: PublicKey,
+    pub outputs: Vec<Output>,
+    /// What this node has sent to itself, as a gateway does that also leads.
+    pub loopback: VecDeque<Message>,
+    notices: BTreeSet<(PublicKey, Notice)>,
+    tokens: u64,
+}
+
+impl Outbox {
+    /// `first_token` is random, so that an answer meant for an earlier start matches nothing.
+    pub fn new(me: PublicKey, first_token: u64) -> Self {
+        Self {
+            me,
+            outputs: Vec::new(),
+            loopback: VecDeque::new(),
+            notices: BTreeSet::new(),
+            tokens: first_token,
+        }
+    }
+
+    pub fn send(&mut self, to: PublicKey, message: Message) {
+        if to == self.me {
+            self.loopback.push_back(message);
+        } else {
+            self.outputs.push(Output::Peer(to, PeerMessage(message)));
+        }
+    }
+
+    pub fn post(&mut self, envelope: Envelope, message: MemberMessage) {
+        self.send(envelope.to.node, Message::Member(envelope, message));
+    }
+
+    pub fn notify(&mut self, node: PublicKey, notice: Notice) {
+        self.notices.insert((node, notice));
+    }
+
+    /// Answers a request through the gateway that it came by.
+    pub fn answer(&mut self, asker: Asker, reply: Reply) {
+        self.send(asker.gateway, Message::Answer { session: asker.session, reply });
+    }
+
+    pub fn decline(&mut self, asker: Asker, tag: Tag, why: Decline) {
+        self.answer(asker, Reply::Declined { tag, why });
+    }
+
+    /// Answers a client of this node.
+    pub fn reply(&mut self, session: Session, reply: Reply) {
+        self.outputs.push(Output::Reply(session, reply));
+    }
+
+    pub fn job(&mut self, work: Work) {
+        self.outputs.push(Output::Job(Job(work)));
+    }
+
+    pub fn event(&mut self, event: Event) {
+        self.outputs.push(Output::Event(event));
+    }
+
+    /// A number that pairs a result with what asked for it.
+    pub fn token(&mut self) -> u64 {
+        self.tokens = self.tokens.wrapping_add(1);
+        self.tokens
+    }
+}

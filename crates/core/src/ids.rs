@@ -1,0 +1,93 @@
+//! The write IDs of one namespace that are in memory.
+//!
+//! Every automatic ID from the horizon on is here, so an ordinary write costs no disk read. Any
+//! other must be looked up first. An ID leaves memory only once the index holds it.
+
+use foldhash::HashMap;
+use keelway_format::{Bucket, Fingerprint, IdKey, Seen, Seq};
+use keelway_marks::mark;
+use std::collections::BTreeMap;
+
+pub(crate) struct Ids {
+    horizon: Bucket,
+    /// A table for each bucket, so that none grows large and old ones go at a stroke.
+    recent: BTreeMap<Bucket, HashMap<Fingerprint, Seen>>,
+    others: HashMap<IdKey, Other>,
+}
+
+enum Other {
+    /// The lookup with this token is out.
+    Asked(u64),
+    Known(Option<Seen>),
+}
+
+impl Ids {
+    pub fn new(horizon: Bucket, recent: Vec<(IdKey, Seen)>) -> Self {
+        let mut ids = Self { horizon, recent: BTreeMap::new(), others: HashMap::default() };
+        recent.into_iter().for_each(|(key, seen)| ids.insert(key, seen));
+        ids
+    }
+
+    fn recent_bucket(&self, key: &IdKey) -> Option<Bucket> {
+        key.bucket.filter(|bucket| *bucket >= self.horizon)
+    }
+
+    pub fn knows(&self, key: &IdKey) -> bool {
+        self.recent_bucket(key).is_some() || matches!(self.others.get(key), Some(Other::Known(_)))
+    }
+
+    /// Meaningful if [`Ids::knows`].
+    pub fn get(&self, key: &IdKey) -> Option<Seen> {
+        match self.recent_bucket(key) {
+            Some(bucket) => self.recent.get(&bucket)?.get(&key.fingerprint).copied(),
+            None => match self.others.get(key)? {
+                Other::Known(seen) => *seen,
+                Other::Asked(_) => None,
+            },
+        }
+    }
+
+    pub fn insert(&mut self, key: IdKey, seen: Seen) {
+        match self.recent_bucket(&key) {
+            Some(bucket) => drop(self.recent.entry(bucket).or_default().insert(key.fingerprint, seen)),
+            None => drop(self.others.insert(key, Other::Known(Some(seen)))),
+        }
+    }
+
+    /// Notes that the lookup `token` will find an unknown `key`. False if one is out already.
+    pub fn ask(&mut self, key: IdKey, token: u64) -> bool {
+        let is_new = !self.others.contains_key(&key);
+        self.others.entry(key).or_insert(Other::Asked(token));
+        is_new
+    }
+
+    pub fn found(&mut self, key: IdKey, token: u64, seen: Option<Seen>) {
+        match self.others.get_mut(&key) {
+            Some(other) if matches!(*other, Other::Asked(asked) if asked == token) => {
+                *other = Other::Known(seen)
+            }
+            _ => mark("core.late_lookup"),
+        }
+    }
+
+    /// Forgets the automatic IDs before `horizon`, the bucket of an indexed entry's time. Each was
+    /// accepted before its deadline, so before that entry, so the index holds it.
+    pub fn advance(&mut self, horizon: Bucket) {
+        self.horizon = self.horizon.max(horizon);
+        while let Some(oldest) = self.recent.first_entry().filter(|oldest| *oldest.key() < self.horizon) {
+            oldest.remove();
+        }
+    }
+
+    /// Forgets what was looked up, and the named IDs of the first `indexed` entries.
+    pub fn forget_others(&mut self, indexed: Seq) {
+        self.others.retain(|_, other| match other {
+            Other::Asked(_) => true,
+            Other::Known(seen) => seen.is_some_and(|seen| seen.seq > indexed),
+        });
+    }
+
+    pub fn len(&self) -> usize {
+        self.recent.values().map(HashMap::len).sum()
+    }
+}

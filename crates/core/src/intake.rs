@@ -1,0 +1,167 @@
+//! Checks the signatures of requests on workers, and hands the requests on in their order of arrival.
+//!
+//! A request that finds a worker free is checked at once, alone. Those that arrive while all are busy
+//! share a batch, so the cost of each falls as the load rises.
+
+use crate::Tuning;
+use crate::host::{Asker, Outbox};
+use crate::job::Work;
+use keelway_format::wire::{Query, Request, Tag};
+use keelway_format::{Hashed, NsId, Prefix, Refusal, Token, check_writes, verify_each};
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+/// What a request costs in memory beyond its payload.
+const OVERHEAD_BYTES: usize = 512;
+const JOB_BYTES: usize = 1 << 20;
+
+/// A request whose signatures hold.
+#[derive(Clone)]
+pub(crate) struct Ask {
+    pub asker: Asker,
+    pub tag: Tag,
+    /// What it counts for in a bounded queue.
+    pub bytes: usize,
+    pub what: What,
+}
+
+#[derive(Clone)]
+pub(crate) enum What {
+    Write(Arc<Hashed>),
+    Query(Arc<Question>),
+}
+
+pub(crate) struct Question {
+    pub ns: NsId,
+    pub token: Option<Token>,
+    pub query: Query,
+}
+
+impl Ask {
+    pub fn ns(&self) -> NsId {
+        match &self.what {
+            What::Write(write) => write.body.ns,
+            What::Query(question) => question.ns,
+        }
+    }
+
+    pub fn request(&self) -> Request {
+        let tag = self.tag;
+        match &self.what {
+            What::Write(write) => Request::Write { tag, write: write.write.clone() },
+            What::Query(asked) => {
+                Request::Query { tag, ns: asked.ns, token: asked.token, query: asked.query }
+            }
+        }
+    }
+}
+
+pub(crate) struct Unchecked {
+    pub asker: Asker,
+    /// The committee that a gateway sent it to. None if it comes straight from a client.
+    pub committee: Option<Prefix>,
+    pub request: Request,
+    pub bytes: usize,
+}
+
+impl Unchecked {
+    pub fn new(asker: Asker, committee: Option<Prefix>, request: Request) -> Self {
+        let bytes = match &request {
+            Request::Write { write, .. } => {
+                write.payload().map_or_else(|| write.encoded_len(), |bytes| bytes.len())
+            }
+            _ => 0,
+        };
+        Self { asker, committee, request, bytes: bytes + OVERHEAD_BYTES }
+    }
+}
+
+pub(crate) enum Checked {
+    Ask {
+        ask: Ask,
+        committee: Option<Prefix>,
+        validity: Result<(), Refusal>,
+    },
+    /// It has no signature, and passes through here so as not to overtake its request.
+    Cancel(Asker, Tag),
+}
+
+#[derive(Default)]
+pub(crate) struct Intake {
+    waiting: VecDeque<Unchecked>,
+    bytes: usize,
+    /// The jobs from `first_ticket` on: the bytes of each, and its result once it is back.
+    jobs: VecDeque<(usize, Option<Vec<Checked>>)>,
+    first_ticket: u64,
+}
+
+impl Intake {
+    pub fn has_room(&self, tuning: &Tuning) -> bool {
+        self.bytes < tuning.intake_bytes
+    }
+
+    pub fn push(&mut self, request: Unchecked) {
+        self.bytes += request.bytes;
+        self.waiting.push_back(request);
+    }
+
+    pub fn dispatch(&mut self, tuning: &Tuning, out: &mut Outbox) {
+        while !self.waiting.is_empty() && self.jobs.len() < tuning.workers {
+            let share =
+                (self.waiting.len() / (tuning.workers - self.jobs.len())).max(tuning.signatures_per_job);
+            let (mut requests, mut bytes) = (Vec::with_capacity(share.min(self.waiting.len())), 0);
+            while requests.len() < share && bytes < JOB_BYTES {
+                let Some(request) = self.waiting.pop_front() else { break };
+                bytes += request.bytes;
+                requests.push(request);
+            }
+            out.job(Work::CheckRequests { ticket: self.first_ticket + self.jobs.len() as u64, requests });
+            self.jobs.push_back((bytes, None));
+        }
+    }
+
+    pub fn done(&mut self, ticket: u64, requests: Vec<Checked>) {
+        self.jobs[(ticket - self.first_ticket) as usize].1 = Some(requests);
+    }
+
+    /// The oldest job's requests, if it is back.
+    pub fn pop(&mut self) -> Option<Vec<Checked>> {
+        let (bytes, requests) = self.jobs.pop_front_if(|(_, requests)| requests.is_some())?;
+        self.bytes -= bytes;
+        self.first_ticket += 1;
+        requests
+    }
+}
+
+/// The worker's part.
+pub(crate) fn check(requests: Vec<Unchecked>) -> Vec<Checked> {
+    let hash = |Unchecked { asker, committee, request, bytes }| {
+        let (tag, what) = match request {
+            Request::Write { tag, write } => (tag, What::Write(Arc::new(Hashed::new(write)))),
+            Request::Query { tag, ns, token, query } => {
+                (tag, What::Query(Arc::new(Question { ns, token, query })))
+            }
+            Request::Cancel { tag } => return Some(Checked::Cancel(asker, tag)),
+            Request::Founding | Request::Ping => return None,
+        };
+        Some(Checked::Ask { ask: Ask { asker, tag, bytes, what }, committee, validity: Ok(()) })
+    };
+    let mut checked: Vec<Checked> = requests.into_iter().filter_map(hash).collect();
+
+    let (mut writes, mut tokens) = (Vec::new(), Vec::new());
+    for request in &mut checked {
+        let Checked::Ask { ask, validity, .. } = request else { continue };
+        match &ask.what {
+            What::Write(write) if write.is_stripped() => *validity = Err(Refusal::Malformed),
+            What::Write(write) => writes.push((&**write, validity)),
+            What::Query(asked) => tokens.extend(asked.token.map(|token| (token.claim(asked.ns), validity))),
+        }
+    }
+    let results = check_writes(writes.iter().map(|(write, _)| *write));
+    writes.into_iter().zip(results).for_each(|((_, validity), result)| *validity = result);
+    let (claims, validities): (Vec<_>, Vec<_>) = tokens.into_iter().unzip();
+    for (validity, _) in validities.into_iter().zip(verify_each(&claims)).filter(|(_, holds)| !holds) {
+        *validity = Err(Refusal::BadSignature);
+    }
+    checked
+}

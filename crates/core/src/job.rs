@@ -1,0 +1,113 @@
+//! Slow work, as values that the driver runs wherever it likes.
+
+use crate::batch::Batch;
+use crate::candidate::{self, Part};
+use crate::intake::{self, Checked, Unchecked};
+use crate::message::Span;
+use crate::reads::{Reading, Served};
+use crate::spaces::{Loaded, Lookup};
+use keelway_format::{Hashed, NsId, Prefix, Seq};
+use keelway_store::{Disk, Flush, Pos, StoreError, Update};
+
+/// The kind of thread that a job wants.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Lane {
+    Journal,
+    Index,
+    Read,
+    Cpu,
+}
+
+pub struct Job(pub(crate) Work);
+
+pub(crate) enum Work {
+    Flush(Flush),
+    Update(Update),
+    CheckRequests {
+        ticket: u64,
+        requests: Vec<Unchecked>,
+    },
+    CheckBatch {
+        committee: Prefix,
+        batch: Batch,
+        part: Part,
+    },
+    Load {
+        network: NsId,
+        lookups: Vec<Lookup>,
+    },
+    Read(Box<Reading>),
+    /// Finds which of these sizes the index falls short of.
+    Compare {
+        committee: Prefix,
+        token: u64,
+        sizes: Vec<(NsId, Seq)>,
+    },
+}
+
+pub struct Done(pub(crate) Result<Outcome, StoreError>);
+
+pub(crate) enum Outcome {
+    Flushed(Pos),
+    Updated,
+    CheckedRequests { ticket: u64, requests: Vec<Checked> },
+    CheckedBatch { committee: Prefix, part: Part, writes: Option<Vec<Hashed>> },
+    Loaded(Vec<Loaded>),
+    Served(Box<Served>),
+    Compared { committee: Prefix, token: u64, lacking: Vec<Span> },
+}
+
+impl Job {
+    pub fn lane(&self) -> Lane {
+        match self.0 {
+            Work::Flush(_) => Lane::Journal,
+            Work::Update(_) => Lane::Index,
+            Work::CheckRequests { .. } | Work::CheckBatch { .. } => Lane::Cpu,
+            Work::Load { .. } | Work::Read(_) | Work::Compare { .. } => Lane::Read,
+        }
+    }
+
+    /// About how much a [`Lane::Cpu`] job costs, counted in signatures.
+    pub fn signatures(&self) -> usize {
+        /// Hashing this much takes as long as checking one signature.
+        const BYTES_PER_SIGNATURE: usize = 32 << 10;
+        let (count, bytes) = match &self.0 {
+            Work::CheckRequests { requests, .. } => (requests.len(), requests.iter().map(|r| r.bytes).sum()),
+            Work::CheckBatch { batch, part, .. } => (batch.write_count().div_ceil(part.of), batch.data.len()),
+            _ => (0, 0),
+        };
+        count + bytes / BYTES_PER_SIGNATURE
+    }
+
+    /// Does the work, blocking as long as that takes.
+    pub fn run(self, disk: &Disk) -> Done {
+        Done(self.0.run(disk))
+    }
+}
+
+impl Work {
+    fn run(self, disk: &Disk) -> Result<Outcome, StoreError> {
+        Ok(match self {
+            Self::Flush(flush) => Outcome::Flushed(flush.run(disk)?),
+            Self::Update(update) => update.run(disk).map(|()| Outcome::Updated)?,
+            Self::CheckRequests { ticket, requests } => {
+                Outcome::CheckedRequests { ticket, requests: intake::check(requests) }
+            }
+            Self::CheckBatch { committee, batch, part } => {
+                Outcome::CheckedBatch { committee, part, writes: candidate::verify(&batch, part) }
+            }
+            Self::Load { network, lookups } => Outcome::Loaded(
+                lookups.into_iter().map(|one| one.run(disk, network)).collect::<Result<_, _>>()?,
+            ),
+            Self::Read(reading) => Outcome::Served(Box::new(reading.run(disk)?)),
+            Self::Compare { committee, token, sizes } => {
+                let mut lacking = Vec::new();
+                for (ns, to) in sizes {
+                    let held = keelway_store::size(disk, ns)?;
+                    lacking.extend((held < to).then_some(Span { ns, from: held + 1, to }));
+                }
+                Outcome::Compared { committee, token, lacking }
+            }
+        })
+    }
+}

@@ -1,0 +1,240 @@
+//! Makes a batch: the one place where writes get numbers.
+
+use super::Lead;
+use super::flight::{Answers, Flight, Stated};
+use super::queue::{Queue, is_revocation};
+use crate::batch::{Batch, Header, Op, Section};
+use crate::host::Host;
+use crate::intake::{Ask, Question, What};
+use crate::replica::{Replica, charter};
+use crate::spaces::Tip;
+use keelway_format::wire::{Judged, Query};
+use keelway_format::{
+    Action, Decline, Hash, Hashed, Item, ItemTree, NotYet, NsId, Prefix, Receipt, Time, Verdict, limits,
+};
+use keelway_log::Decision;
+use keelway_marks::mark;
+use keelway_store::Growth;
+use std::sync::Arc;
+
+const MAX_SECTIONS: usize = 1024;
+const MAX_OPS: usize = 256;
+/// How many of a namespace's writes have their IDs looked up together.
+const LOOKUP_AHEAD: usize = 4096;
+
+#[derive(Default)]
+struct Draft {
+    header: Header,
+    writes: Vec<u8>,
+    /// What its requests counted for in their queues.
+    bytes: usize,
+    leaves: Vec<Hash>,
+    growths: Vec<Growth>,
+    answers: Answers,
+}
+
+impl Draft {
+    fn state(&mut self, item: &impl Item) -> u32 {
+        self.leaves.push(item.leaf());
+        self.leaves.len() as u32 - 1
+    }
+
+    fn settle(&mut self, ask: &Ask, write: &Hashed, verdict: Verdict) {
+        let position = self.state(&Receipt { ns: write.body.ns, write: write.hash, verdict });
+        self.answers.verdicts.push((ask.asker, Judged { tag: ask.tag, position, verdict }));
+    }
+
+    fn decline(&mut self, ask: &Ask, why: Decline) {
+        self.answers.declines.push((ask.asker, ask.tag, why));
+    }
+}
+
+impl Lead {
+    /// Gives each ready namespace a turn, and proposes what comes of it, if anything does.
+    pub(super) fn cut(&mut self, replica: &mut Replica, host: &mut Host) {
+        let (now, committee) = (host.now.elapsed, replica.committee);
+        let mut draft = Draft::default();
+        draft.header.time = replica.clock.read(host.now);
+        let turns = self.queues.ready_count().min(MAX_SECTIONS);
+        for turn in 0..turns {
+            let Some(room) = host.tuning.batch_bytes.checked_sub(draft.bytes) else { break };
+            let (ns, mut queue) = self.queues.take_turn().expect("it was counted");
+            if !replica.owns(ns) {
+                mark("core.parked_for_child");
+                self.park(queue.asks().map(|ask| (ask.asker.gateway, ns)));
+                continue;
+            }
+            let tip = host.spaces.want(ns, committee, draft.header.time, now, &mut host.storage);
+            if tip.as_ref().is_some_and(|tip| !tip.is_free_for(committee)) {
+                self.warming.push_back((now + super::WARMING, ns));
+            }
+            let ready = tip.is_some_and(|tip| tip.is_free_for(committee))
+                && (host.spaces.prepare(ns, committee, queue.writes().take(LOOKUP_AHEAD))
+                    || host.spaces.prepare(ns, committee, queue.writes().take(1)));
+            if let Some(tip) = host.spaces.tip(ns).filter(|_| ready) {
+                self.section(&mut draft, ns, &mut queue, room / (turns - turn), committee, tip);
+                let own = |policy: &keelway_log::Policy| policy.placement().own_committee;
+                let everyone = host.directory.genesis().settings.own_committees;
+                if tip.log.policy().is_some_and(|policy| everyone || own(policy)) {
+                    self.carve_if_possible(Prefix::whole(ns), replica);
+                }
+            }
+            self.queues.put_back(ns, queue, !ready);
+        }
+
+        let index = replica.raft.last_index() + 1;
+        for op in self.ops.drain(..self.ops.len().min(MAX_OPS)).collect::<Vec<_>>() {
+            let Ok(leaf) = replica.check_op(&op, index) else {
+                mark("core.op_overtaken");
+                continue;
+            };
+            match &op {
+                Op::Certify(charter) => {
+                    draft.answers.charters.push((draft.leaves.len() as u32, charter.clone()))
+                }
+                Op::Carve(prefix) => {
+                    let followers = self.audience.take(prefix.ids());
+                    self.park(followers.into_iter());
+                }
+                Op::Aim(_) | Op::Record(_) => {}
+            }
+            draft.leaves.extend(leaf);
+            draft.header.ops.push(op);
+        }
+        if !(draft.header.sections.is_empty() && draft.header.ops.is_empty()) {
+            self.propose(draft, replica, host);
+        }
+    }
+
+    fn propose(&mut self, mut draft: Draft, replica: &mut Replica, host: &mut Host) {
+        let batch = Batch::new(draft.header, &draft.writes);
+        for growth in &mut draft.growths {
+            growth.extent.at.0 += batch.writes_at as u64;
+            host.counters.writes_accepted += u64::from(growth.extent.count);
+        }
+        host.counters.batches += 1;
+        replica.raft.propose(host.now.elapsed, batch.data.clone()).expect("the caller asked can_propose");
+        replica.perform_effects(host);
+        let tree = ItemTree::new(draft.leaves);
+        let statement =
+            replica.accept_next(draft.growths, Some(tree.root()), host).expect("a batch has a time");
+        let signers = charter(replica.committee, replica.raft.config_at(statement.index));
+        self.last_cut_at = host.now.elapsed;
+        self.flights.push_back(Flight::new(statement, signers, batch, tree, draft.answers, host));
+    }
+
+    /// Takes about `share` bytes of one namespace's requests. It must state the same items, in the
+    /// same order, as a follower's `candidate::repeat`.
+    fn section(
+        &mut self,
+        draft: &mut Draft,
+        ns: NsId,
+        queue: &mut Queue,
+        share: usize,
+        committee: Prefix,
+        tip: &mut Tip,
+    ) {
+        let (time, start, until) = (draft.header.time, draft.writes.len(), draft.bytes + share);
+        let mut section = Section::new(ns, tip.log.size() + 1, time);
+        let left = tip.log.tree().clone();
+        let (mut judged, mut has_change, mut has_other): (Vec<(Ask, Arc<Hashed>)>, _, _) =
+            (Vec::new(), false, false);
+        let mut growing = tip.grow(committee, ns, time);
+        // A revocation opens a section, so a reader that it cuts off has had every entry before it.
+        let may_go = |write: &Hashed, tip: &Tip, has_other: bool| {
+            tip.can_judge(write) && !(has_other && is_revocation(write))
+        };
+        while draft.bytes <= until
+            && queue.writes().next().is_some_and(|write| may_go(write, growing.tip, has_other))
+        {
+            let ask = queue.pop_write().expect("there is a next write");
+            let What::Write(write) = &ask.what else { unreachable!("queries have their own list") };
+            draft.bytes += ask.bytes;
+            match growing.tip.judge(write, time) {
+                Decision::Accept => {
+                    section.accepted.push(write, &mut draft.writes);
+                    has_change |= matches!(write.body.action, Action::Change(_));
+                    has_other |= !is_revocation(write);
+                    let seq = growing.append(write);
+                    draft.settle(&ask, write, Verdict::Saved(seq));
+                }
+                Decision::Final(_) => judged.push((ask.clone(), write.clone())),
+                Decision::NotYet(why) => draft.decline(&ask, Decline::NotYet(why)),
+            }
+        }
+        draft.growths.extend(growing.finish(start, section.accepted.len as usize));
+        for (ask, write) in judged {
+            if let Decision::Final(verdict) = tip.judge(&write, time) {
+                section.judged.push(&write.stripped(), &mut draft.writes);
+                draft.settle(&ask, &write, verdict);
+            } else {
+                draft.decline(&ask, Decline::Unavailable);
+            }
+        }
+
+        let may_read = |reader: &Option<_>| {
+            tip.log
+                .policy()
+                .is_some_and(|policy| policy.deleted_at().is_none() && policy.may_read(reader.as_ref()))
+        };
+        let expelled = if has_change { self.audience.expel(ns, may_read) } else { Vec::new() };
+        let audience = if section.accepted.count > 0 { self.audience.of(ns) } else { Vec::new() };
+        let mut queries = Vec::new();
+        for ask in queue.take_queries() {
+            let What::Query(question) = &ask.what else { unreachable!("writes have their own list") };
+            match permit(question, tip, time) {
+                Ok(()) => {
+                    if question.query == Query::Follow {
+                        self.audience.add(ask.asker.gateway, ns, question.token.map(|token| token.key));
+                    }
+                    queries.push((ask.asker, ask.tag, question.query));
+                }
+                Err(why) => draft.decline(&ask, why),
+            }
+        }
+        let head = tip.log.head(time);
+        let position = draft.state(&head);
+        if !(expelled.is_empty() && audience.is_empty() && queries.is_empty()) {
+            let (section, tree) = (draft.header.sections.len(), tip.log.tree().clone());
+            draft.answers.heads.push(Stated {
+                section,
+                head,
+                position,
+                left,
+                tree,
+                expelled,
+                audience,
+                queries,
+            });
+        }
+        draft.header.sections.push(section);
+    }
+}
+
+/// Whether a query may be answered.
+fn permit(question: &Question, tip: &Tip, now: Time) -> Result<(), Decline> {
+    let Some(policy) = tip.log.policy() else {
+        return if question.query == Query::Follow {
+            Err(Decline::NotYet(NotYet::NoNamespace))
+        } else {
+            Ok(())
+        };
+    };
+    if question.query == Query::Locate {
+        return Ok(());
+    }
+    let is_current = |expires: Time| now <= expires && expires <= now.plus_ms(limits::TOKEN_AHEAD_MS);
+    if question.token.is_some_and(|token| !is_current(token.expires)) {
+        return Err(Decline::TokenTime { now });
+    }
+    if !policy.may_read(question.token.as_ref().map(|token| &token.key)) {
+        return Err(Decline::NotReader);
+    }
+    match (question.query, policy.deleted_at()) {
+        (Query::Read { limit: 1.., .. } | Query::Follow, Some(at)) => Err(Decline::Deleted { at }),
+        (Query::Read { from, limit: 1.. }, _) if from.max(1) < policy.floor() => {
+            Err(Decline::Trimmed { floor: policy.floor() })
+        }
+        _ => Ok(()),
+    }
+}

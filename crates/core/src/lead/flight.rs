@@ -1,0 +1,220 @@
+//! A batch from its proposal to its certificate, and the answers that wait for it.
+
+use super::Lead;
+use super::audience::Reader;
+use crate::batch::{Batch, Op};
+use crate::host::{Asker, Host, Notice};
+use crate::message::Message;
+use crate::reads::Reading;
+use crate::replica::Replica;
+use keelway_format::wire::{Judged, Location, Query, Reply, Tag, Verdicts};
+use keelway_format::{
+    Certificate, Certified, Charter, Claim, Decline, Frontier, Hash, Head, ItemTree, Member, Page, PublicKey,
+    Purpose, Signature, Statement,
+};
+use keelway_marks::mark;
+use keelway_raft::{Index, Term};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+/// Signatures are sent once. If too few come, the requests are asked again and found to be duplicates.
+const PATIENCE: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub(super) struct Answers {
+    pub verdicts: Vec<(Asker, Judged)>,
+    pub declines: Vec<(Asker, Tag, Decline)>,
+    pub heads: Vec<Stated>,
+    pub charters: Vec<(u32, Charter)>,
+}
+
+/// A head that somebody is waiting for.
+pub(super) struct Stated {
+    pub section: usize,
+    pub head: Head,
+    pub position: u32,
+    /// The tree before the section, and after it.
+    pub left: Frontier,
+    pub tree: Frontier,
+    pub expelled: Vec<(PublicKey, Vec<Reader>)>,
+    pub audience: Vec<PublicKey>,
+    pub queries: Vec<(Asker, Tag, Query)>,
+}
+
+pub(super) struct Flight {
+    statement: Statement,
+    digest: Hash,
+    signers: Charter,
+    /// Each has been checked.
+    signatures: BTreeMap<Member, Signature>,
+    batch: Batch,
+    tree: ItemTree,
+    answers: Answers,
+    pub expires_at: Duration,
+}
+
+impl Flight {
+    pub fn new(
+        statement: Statement,
+        signers: Charter,
+        batch: Batch,
+        tree: ItemTree,
+        answers: Answers,
+        host: &Host,
+    ) -> Self {
+        let (digest, expires_at) = (statement.digest(host.directory.network()), host.now.elapsed + PATIENCE);
+        Self { statement, digest, signers, signatures: BTreeMap::new(), batch, tree, answers, expires_at }
+    }
+
+    pub fn gateways(&self) -> impl Iterator<Item = PublicKey> {
+        let Answers { verdicts, declines, heads, .. } = &self.answers;
+        let queries = heads.iter().flat_map(|stated| &stated.queries).map(|query| query.0);
+        let askers = verdicts.iter().map(|one| one.0).chain(declines.iter().map(|one| one.0)).chain(queries);
+        let expelled = heads.iter().flat_map(|stated| &stated.expelled).map(|one| one.0);
+        let audience = heads.iter().flat_map(|stated| &stated.audience).copied();
+        askers.map(|asker| asker.gateway).chain(expelled).chain(audience)
+    }
+
+    /// A majority's signatures, from members that Raft counts as ungated, over a committed batch.
+    fn certificate(&self, replica: &Replica) -> Option<Certificate> {
+        let counts = |member: &Member| self.signatures.contains_key(member) && replica.raft.counts(*member);
+        (self.statement.index <= replica.raft.commit() && self.signers.is_majority(counts)).then(|| {
+            let signatures = self.signatures.iter().filter(|(member, _)| counts(member));
+            let signatures = signatures.map(|(member, signature)| (member.number, *signature)).collect();
+            Certificate { statement: self.statement, signatures }
+        })
+    }
+}
+
+impl Lead {
+    pub fn signed(&mut self, from: Member, term: Term, index: Index, signature: Signature, host: &Host) {
+        let is_for = |flight: &&mut Flight| (flight.statement.term, flight.statement.index) == (term, index);
+        let Some(flight) = self.flights.iter_mut().find(is_for) else { return };
+        let claim = Claim { key: from.node, purpose: Purpose::Batch, digest: flight.digest, signature };
+        let is_signer = flight.signers.everyone().any(|member| *member == from);
+        if is_signer && !flight.signatures.contains_key(&from) && (from.node == host.out.me || claim.holds())
+        {
+            flight.signatures.insert(from, signature);
+        }
+    }
+
+    /// Answers for the batches that have their certificates, in order.
+    pub(super) fn land(&mut self, replica: &Replica, host: &mut Host) {
+        loop {
+            let mut flights = self.flights.iter().enumerate();
+            let certified = flights.find_map(|(at, flight)| Some((at, flight.certificate(replica)?)));
+            let expired =
+                self.flights.iter().take_while(|flight| flight.expires_at <= host.now.elapsed).count();
+            // Members sign in order, so a batch before a certified one will never be certified.
+            for flight in self.flights.drain(..certified.as_ref().map_or(expired, |(at, _)| *at)) {
+                mark("core.batch_never_certified");
+                flight
+                    .gateways()
+                    .for_each(|gateway| host.out.notify(gateway, Notice::Reask(replica.committee)));
+                for (_, charter) in &flight.answers.charters {
+                    self.certifying.remove(&charter.committee);
+                }
+            }
+            let Some((_, certificate)) = certified else { return };
+            let flight = self.flights.pop_front().expect("the certified one");
+            self.deliver(flight, Arc::new(certificate), replica, host);
+        }
+    }
+
+    fn deliver(&mut self, flight: Flight, certificate: Arc<Certificate>, replica: &Replica, host: &mut Host) {
+        let Flight { batch, tree, answers: Answers { mut verdicts, declines, heads, charters }, .. } = flight;
+        let sections: Vec<_> = if heads.is_empty() { Vec::new() } else { batch.sections().collect() };
+        for stated in heads {
+            let Stated { head, position, .. } = stated;
+            let head = Certified {
+                item: head,
+                position,
+                proof: tree.prove([position]),
+                certificate: certificate.clone(),
+            };
+            for (gateway, readers) in stated.expelled {
+                host.out.send(gateway, Message::Ended { ns: head.item.ns, readers });
+            }
+            if !stated.audience.is_empty() {
+                let (section, at) = sections[stated.section];
+                let runs = vec![batch.run(section.time, at, section.accepted)];
+                let page = Arc::new(Page { left: stated.left, runs, right: Vec::new(), head: head.clone() });
+                stated
+                    .audience
+                    .into_iter()
+                    .for_each(|gateway| host.out.send(gateway, Message::Live(page.clone())));
+            }
+            for (asker, tag, query) in stated.queries {
+                answer(asker, tag, query, head.clone(), &stated.tree, replica, host);
+            }
+        }
+
+        verdicts.sort_by_key(|(asker, _)| *asker);
+        for group in verdicts.chunk_by(|a, b| a.0 == b.0) {
+            let verdicts: Vec<Judged> = group.iter().map(|(_, judged)| *judged).collect();
+            let proof = tree.prove(verdicts.iter().map(|judged| judged.position));
+            host.out.answer(
+                group[0].0,
+                Reply::Verdicts(Verdicts { verdicts, proof, certificate: certificate.clone() }),
+            );
+        }
+        for (asker, tag, why) in declines {
+            host.out.decline(asker, tag, why);
+        }
+
+        for (position, item) in charters {
+            // A member that has just been born may not have the chain that its own charters hang on.
+            let mut chain = if item.committee == replica.committee {
+                host.directory.chain(&item.committee)
+            } else {
+                Vec::new()
+            };
+            chain.push(Certified {
+                item,
+                position,
+                proof: tree.prove([position]),
+                certificate: certificate.clone(),
+            });
+            self.ops.push(Op::Record(chain));
+        }
+    }
+}
+
+fn answer(
+    asker: Asker,
+    tag: Tag,
+    query: Query,
+    head: Certified<Head>,
+    tree: &Frontier,
+    replica: &Replica,
+    host: &mut Host,
+) {
+    let Head { ns, size, .. } = head.item;
+    let reading = match query {
+        Query::Read { from, limit: limit @ 1.. } if from.max(1) <= size => {
+            Reading::Page { asker, tag, head, tree: tree.clone(), from: from.max(1), limit }
+        }
+        Query::Policy { from } => Reading::Policy { asker, tag, head, from },
+        Query::Read { .. } | Query::Follow => {
+            let page = Arc::new(Page { left: tree.clone(), runs: Vec::new(), right: Vec::new(), head });
+            return host.out.answer(asker, Reply::Page { tag, page });
+        }
+        Query::Locate => {
+            let voters = replica.raft.config().all_voters();
+            let members = voters.filter_map(|member| host.nodes.get(&member.node)).cloned().collect();
+            let location = Location {
+                chain: host.directory.chain(&replica.committee),
+                leader: host.out.me,
+                members,
+                size,
+            };
+            return host.out.answer(asker, Reply::Located { tag, location: Box::new(location) });
+        }
+    };
+    if !host.reads.has_room() {
+        return host.out.decline(asker, tag, Decline::Busy { retry_ms: super::BUSY_RETRY_MS });
+    }
+    let epoch = if host.spaces.is_indexed(ns, size) { 0 } else { host.storage.hurry() };
+    host.reads.push(epoch, reading);
+}

@@ -1,0 +1,145 @@
+//! What a replica does while it leads, for one term.
+//!
+//! Requests wait in a queue for each namespace. `cut` takes a fair share of each and makes a batch,
+//! which is in `flight` until a majority has signed it. Every answer, even "no such namespace",
+//! waits for its batch's certificate, so a leader that has been cut off answers nothing.
+
+mod audience;
+mod cut;
+mod flight;
+mod queue;
+mod steer;
+
+use crate::Event;
+use crate::batch::Op;
+use crate::host::{Host, Notice};
+use crate::intake::Ask;
+use crate::message::MemberMessage;
+use crate::replica::Replica;
+use crate::spaces::Woken;
+use audience::Audience;
+use flight::Flight;
+use keelway_format::{Decline, NsId, Prefix, PublicKey};
+use keelway_marks::mark;
+use keelway_raft::Term;
+use queue::Queues;
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+
+/// A leader whose own flush takes this long lets another lead.
+const HUNG_FLUSH: Duration = Duration::from_millis(500);
+/// The head start that followers get on loading a large namespace.
+const WARMING: Duration = Duration::from_millis(100);
+const BUSY_RETRY_MS: u32 = 50;
+
+pub(crate) struct Lead {
+    pub term: Term,
+    queues: Queues,
+    /// For the next batch.
+    ops: Vec<Op>,
+    flights: VecDeque<Flight>,
+    last_cut_at: Duration,
+    audience: Audience,
+    /// Large namespaces that the followers are loading, and when each may go on.
+    warming: VecDeque<(Duration, NsId)>,
+    /// Requests for children whose births are not recorded yet.
+    parked: Vec<(PublicKey, NsId)>,
+    /// The committees whose charters are on their way to being recorded.
+    certifying: BTreeSet<Prefix>,
+}
+
+impl Lead {
+    pub fn new(term: Term) -> Self {
+        Self {
+            term,
+            queues: Queues::default(),
+            ops: Vec::new(),
+            flights: VecDeque::new(),
+            last_cut_at: Duration::ZERO,
+            audience: Audience::default(),
+            warming: VecDeque::new(),
+            parked: Vec::new(),
+            certifying: BTreeSet::new(),
+        }
+    }
+
+    /// Queues a request for a namespace that the committee covers.
+    pub fn ask(&mut self, ask: Ask, host: &mut Host) {
+        if let Err(ask) = self.queues.push(ask, &host.tuning) {
+            mark("core.leader_busy");
+            host.counters.busy_answers += 1;
+            host.out.decline(ask.asker, ask.tag, Decline::Busy { retry_ms: BUSY_RETRY_MS });
+        }
+    }
+
+    pub fn woken(&mut self, woken: &Woken, replica: &Replica, host: &mut Host) {
+        if !woken.large {
+            return self.queues.unblock(woken.ns);
+        }
+        mark("core.large_namespace_warms");
+        for member in replica.raft.config().members().filter(|member| *member != replica.seat.member) {
+            host.out.post(replica.envelope(member), MemberMessage::Warm(woken.ns));
+        }
+        self.warming.push_back((host.now.elapsed + WARMING, woken.ns));
+    }
+
+    pub fn unfollow(&mut self, gateway: PublicKey, ns: NsId) {
+        self.audience.remove(gateway, ns);
+    }
+
+    pub fn gateway_down(&mut self, gateway: PublicKey) {
+        self.audience.remove_gateway(gateway);
+    }
+
+    pub fn drive(&mut self, replica: &mut Replica, host: &mut Host) {
+        let now = host.now.elapsed;
+        self.land(replica, host);
+        if host.draining || host.storage.flush_age(now) > HUNG_FLUSH {
+            replica.raft.transfer(now, None);
+        }
+        while let Some((_, ns)) = self.warming.pop_front_if(|(at, _)| *at <= now) {
+            self.queues.unblock(ns);
+        }
+
+        self.propose_all(replica, host);
+        let warmed_at = self.warming.front().map(|(at, _)| *at);
+        warmed_at
+            .into_iter()
+            .chain(self.flights.front().map(|flight| flight.expires_at))
+            .for_each(|at| replica.wake_by(at));
+    }
+
+    fn propose_all(&mut self, replica: &mut Replica, host: &mut Host) {
+        let now = host.now.elapsed;
+        // Nobody could check a certificate of a committee whose birth is not on record.
+        let is_born = host.directory.latest(&replica.committee).is_some();
+        if !(is_born && replica.is_checked() && replica.raft.can_propose()) {
+            return;
+        }
+        self.steer(replica, host);
+        while replica.is_checked() && (self.queues.has_ready() || !self.ops.is_empty()) {
+            let due = if self.flights.is_empty() { now } else { self.last_cut_at + host.tuning.pace };
+            if self.flights.len() >= host.tuning.batches_in_flight || host.storage.is_backlogged(&host.tuning)
+            {
+                replica.wake_by(now + 4 * host.tuning.pace.max(Duration::from_millis(1)));
+                break;
+            }
+            if now < due {
+                replica.wake_by(due);
+                break;
+            }
+            self.cut(replica, host);
+        }
+        self.release_parked(replica.committee, host);
+    }
+
+    /// The gateways of all that is unanswered are told to ask again.
+    pub fn end(self, committee: Prefix, host: &mut Host) {
+        host.out.event(Event::SteppedDown(committee));
+        let flying = self.flights.iter().flat_map(Flight::gateways);
+        let parked = self.parked.iter().map(|(gateway, _)| *gateway);
+        for gateway in self.queues.gateways().chain(flying).chain(self.audience.gateways()).chain(parked) {
+            host.out.notify(gateway, Notice::Reask(committee));
+        }
+    }
+}

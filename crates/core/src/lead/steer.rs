@@ -1,0 +1,141 @@
+//! Changes to the committee itself: carve-outs and moves.
+//!
+//! Each step follows from replicated state alone, so a new leader carries on where the last stopped.
+//! A move goes: aim, learners, joint charter, new charter. Each charter is certified and then recorded
+//! in the log before the next step, so the chain of handovers has no gap.
+
+use super::Lead;
+use crate::CommandError;
+use crate::batch::Op;
+use crate::host::{Host, Notice};
+use crate::message::MemberMessage;
+use crate::replica::{Replica, charter};
+use keelway_format::{Charter, Member, NsId, Prefix, PublicKey, limits};
+use keelway_marks::{mark, rule};
+
+/// Past this, a gateway's requests wait for its own time-out.
+const MAX_PARKED: usize = 65_536;
+
+impl Lead {
+    pub fn carve(&mut self, prefix: Prefix, replica: &Replica) -> Result<(), CommandError> {
+        if replica.committee == prefix || replica.carved.has(&prefix) {
+            return Err(CommandError::AlreadyCarved);
+        }
+        if self.carve_if_possible(prefix, replica) { Ok(()) } else { Err(CommandError::Busy) }
+    }
+
+    pub(super) fn carve_if_possible(&mut self, prefix: Prefix, replica: &Replica) -> bool {
+        let possible = replica.can_carve(&prefix, replica.raft.last_index());
+        self.ops.extend(possible.then_some(Op::Carve(prefix)));
+        possible
+    }
+
+    pub fn aim(&mut self, nodes: &[PublicKey], replica: &Replica, host: &Host) -> Result<(), CommandError> {
+        let distinct = nodes.iter().enumerate().all(|(at, node)| !nodes[..at].contains(node));
+        if !distinct || !(1..=limits::MEMBERS).contains(&nodes.len()) {
+            return Err(CommandError::BadMembers);
+        }
+        // Numbers come from the applied state, so no other aim may be on its way.
+        let is_aim = |op: &Op| matches!(op, Op::Aim(_));
+        if !replica.is_checked() || replica.unapplied_ops().chain(&self.ops).any(is_aim) {
+            return Err(CommandError::Busy);
+        }
+        let config = replica.raft.config();
+        let mut numbers = replica.ledger.next_number..;
+        let seat = |node: &PublicKey| {
+            let disk = host.nodes.get(node).ok_or(CommandError::UnknownNode(*node))?.disk;
+            let mut staying = config.voters.iter().chain(&config.learners).copied();
+            let seated = staying.find(|member| (member.node, member.disk) == (*node, disk));
+            Ok(seated.unwrap_or_else(|| Member {
+                number: numbers.next().unwrap_or(u32::MAX),
+                node: *node,
+                disk,
+            }))
+        };
+        let members = nodes.iter().map(seat).collect::<Result<_, _>>()?;
+        self.ops.push(Op::Aim(members));
+        Ok(())
+    }
+
+    /// Remembers to send these gateways on once the committees that now own these namespaces are on record.
+    pub(super) fn park(&mut self, waiting: impl Iterator<Item = (PublicKey, NsId)>) {
+        for one in waiting {
+            if self.parked.len() < MAX_PARKED && self.parked.last() != Some(&one) {
+                self.parked.push(one);
+            }
+        }
+    }
+
+    pub(super) fn steer(&mut self, replica: &mut Replica, host: &mut Host) {
+        let committee = replica.committee;
+        let config = replica.raft.config();
+        if host.directory.charter(&committee, config.generation).is_none() {
+            return self.certify(charter(committee, config));
+        }
+        self.certifying.retain(|one| *one != committee && replica.ledger.births.contains_key(one));
+        for child in replica.ledger.births.keys() {
+            match host.directory.handover(child, 0) {
+                Some(birth) if self.certifying.insert(*child) => {
+                    self.ops.push(Op::Record(vec![birth.clone()]))
+                }
+                None if host.viable.contains(child) || !rule("core.child_commits_first") => {
+                    self.certify(Charter { committee: *child, generation: 0, ..charter(committee, config) });
+                }
+                _ => {}
+            }
+        }
+        let carving = replica.carved.has_pending() || self.ops.iter().any(|op| matches!(op, Op::Carve(_)));
+        if replica.ledger.births.is_empty() && !carving && move_on(replica, host) {
+            replica.wake_by(host.now.elapsed);
+        }
+    }
+
+    pub(super) fn release_parked(&mut self, committee: Prefix, host: &mut Host) {
+        self.parked.retain(|(gateway, ns)| {
+            let owner = host.directory.owner(*ns).committee;
+            if owner != committee {
+                host.out.notify(*gateway, Notice::Chain(owner));
+            }
+            owner == committee
+        });
+    }
+
+    fn certify(&mut self, charter: Charter) {
+        if self.certifying.insert(charter.committee) {
+            self.ops.push(Op::Certify(charter));
+        }
+    }
+}
+
+/// Takes the next step toward the aim, if it can be taken now.
+fn move_on(replica: &mut Replica, host: &mut Host) -> bool {
+    let (now, config, aim) = (host.now.elapsed, replica.raft.config(), &replica.ledger.aim);
+    let arrived = aim.len() == config.voters.len() && aim.iter().all(|member| config.voters.contains(member));
+    if !config.is_joint() && (aim.is_empty() || arrived) && config.learners.is_empty() {
+        return false;
+    }
+    // The applied aim may be stale while another is on its way, and name members that have left.
+    if replica.unapplied_ops().any(|op| matches!(op, Op::Aim(_))) {
+        return false;
+    }
+    let newcomers: Vec<Member> =
+        aim.iter().copied().filter(|member| !config.voters.contains(member)).collect();
+    let dropped: Vec<Member> =
+        config.learners.iter().copied().filter(|one| !newcomers.contains(one)).collect();
+    let stepped = if config.is_joint() {
+        replica.raft.leave_joint(now)
+    } else if newcomers != config.learners {
+        let stepped = replica.raft.set_learners(now, newcomers);
+        for learner in dropped.into_iter().filter(|_| stepped.is_ok()) {
+            host.out.post(replica.envelope(learner), MemberMessage::Dismiss);
+        }
+        stepped
+    } else {
+        replica.raft.enter_joint(now, aim.clone())
+    };
+    if stepped.is_ok() {
+        mark("core.members_changed");
+        replica.perform_effects(host);
+    }
+    stepped.is_ok()
+}

@@ -1,0 +1,47 @@
+//! A whole node as one state machine, with no I/O, clock, threads or ambient randomness.
+//!
+//! The driver feeds [`Input`]s to a [`Node`], polls it, and carries out the [`Output`]s. Anything
+//! slow is a [`Job`], whose result comes back as an input, late and in any order.
+//!
+//! A write passes through these modules in turn:
+//!
+//! 1. `intake` checks its signature, on the gateway and again on the leader;
+//! 2. `gateway` sends it to the leader, and again to the next leader if need be;
+//! 3. `lead` queues it, numbers it against the tip in `spaces`, and puts it in a `batch`;
+//! 4. `replica` replicates the batch, which followers check in `candidate` and `storage` flushes;
+//! 5. `lead` gathers the members' signatures, and sends out receipts and pages.
+//!
+//! # What the driver owes
+//! Messages to a peer arrive in order, or else both ends get [`Input::PeerDown`], before any message
+//! of a later connection. Silence is noticed here.
+
+mod api;
+mod batch;
+mod candidate;
+mod committees;
+mod gateway;
+mod host;
+mod ids;
+mod intake;
+mod job;
+mod lead;
+mod liveness;
+mod message;
+mod node;
+mod reads;
+mod record;
+mod recovery;
+mod replica;
+mod spaces;
+mod status;
+mod storage;
+mod tuning;
+
+pub use api::{Command, CommandError, Config, Event, Input, Now, Output, Session};
+pub use batch::Batch;
+pub use job::{Done, Job, Lane};
+pub use keelway_store::{Disk, StoreError};
+pub use message::PeerMessage;
+pub use node::Node;
+pub use status::{Counters, ReplicaStatus, Status};
+pub use tuning::Tuning;

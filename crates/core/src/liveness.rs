@@ -1,0 +1,118 @@
+//! Notices that a leader has gone silent, at the cost of one exchange for each pair of nodes however
+//! many committees they share.
+//!
+//! Any message shows life, so a busy pair sends no pings. After recent traffic a short silence earns
+//! a ping, and otherwise a long one does. A ping that goes unanswered makes the peer a suspect.
+
+use crate::Tuning;
+use crate::host::Outbox;
+use crate::message::Message;
+use foldhash::HashMap;
+use keelway_format::PublicKey;
+use std::time::Duration;
+
+/// How long after traffic a peer counts as busy.
+const BUSY_FOR: Duration = Duration::from_secs(2);
+const MAX_ROUND_TRIP: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+struct Peer {
+    watchers: usize,
+    heard_at: Duration,
+    busy_until: Duration,
+    pinged_at: Option<Duration>,
+    round_trip: Option<Duration>,
+}
+
+impl Peer {
+    fn deadline(&self, tuning: &Tuning) -> Option<Duration> {
+        (self.watchers > 0).then(|| match self.pinged_at {
+            Some(pinged_at) => {
+                pinged_at.max(self.heard_at) + tuning.ping_timeout + 4 * self.round_trip.unwrap_or_default()
+            }
+            None if self.heard_at < self.busy_until => self.heard_at + tuning.ping_busy,
+            None => self.heard_at + tuning.ping_idle,
+        })
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Liveness {
+    peers: HashMap<PublicKey, Peer>,
+    /// No later than any peer's deadline.
+    due: Option<Duration>,
+}
+
+impl Liveness {
+    /// Moves one watcher's attention from the peer in `watched` to `peer`.
+    pub fn watch(
+        &mut self,
+        watched: &mut Option<PublicKey>,
+        peer: Option<PublicKey>,
+        now: Duration,
+        tuning: &Tuning,
+    ) {
+        if *watched == peer {
+            return;
+        }
+        if let Some(old) = std::mem::replace(watched, peer).and_then(|old| self.peers.get_mut(&old)) {
+            old.watchers -= 1;
+        }
+        if let Some(peer) = peer {
+            self.change(peer, tuning, |peer| {
+                if peer.watchers == 0 {
+                    (peer.heard_at, peer.pinged_at) = (now, None);
+                }
+                peer.watchers += 1;
+            });
+        }
+    }
+
+    /// Somebody is counting on `peer` now, so even a short silence matters.
+    pub fn expect(&mut self, peer: PublicKey, now: Duration, tuning: &Tuning) {
+        self.change(peer, tuning, |peer| peer.busy_until = now + BUSY_FOR);
+    }
+
+    pub fn heard(&mut self, peer: PublicKey, now: Duration) {
+        if let Some(peer) = self.peers.get_mut(&peer) {
+            peer.heard_at = now;
+        }
+    }
+
+    pub fn pong(&mut self, peer: PublicKey, now: Duration, tuning: &Tuning) {
+        self.change(peer, tuning, |peer| {
+            if let Some(sample) = peer.pinged_at.take().map(|at| now.saturating_sub(at).min(MAX_ROUND_TRIP)) {
+                peer.round_trip = Some(peer.round_trip.map_or(sample, |mean| (3 * mean + sample) / 4));
+            }
+        });
+    }
+
+    /// Sends the pings that are due, and returns the peers that have failed to answer.
+    pub fn tick(&mut self, now: Duration, tuning: &Tuning, out: &mut Outbox) -> Vec<PublicKey> {
+        if self.due.is_none_or(|due| now < due) {
+            return Vec::new();
+        }
+        let is_due =
+            |(_, peer): &(&PublicKey, &mut Peer)| peer.deadline(tuning).is_some_and(|due| due <= now);
+        let mut due: Vec<_> = self.peers.iter_mut().filter(is_due).collect();
+        due.sort_unstable_by_key(|(key, _)| **key);
+        let mut silent = Vec::new();
+        for (key, peer) in due {
+            silent.extend(peer.pinged_at.filter(|pinged_at| peer.heard_at <= *pinged_at).map(|_| *key));
+            peer.pinged_at = Some(now);
+            out.send(*key, Message::Ping);
+        }
+        self.due = self.peers.values().filter_map(|peer| peer.deadline(tuning)).min();
+        silent
+    }
+
+    pub fn deadline(&self) -> Option<Duration> {
+        self.due
+    }
+
+    fn change(&mut self, peer: PublicKey, tuning: &Tuning, change: impl FnOnce(&mut Peer)) {
+        let peer = self.peers.entry(peer).or_default();
+        change(peer);
+        self.due = self.due.into_iter().chain(peer.deadline(tuning)).min();
+    }
+}

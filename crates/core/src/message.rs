@@ -1,0 +1,168 @@
+//! What nodes say to each other. The driver authenticates the sender, and nothing else is trusted.
+
+use crate::Session;
+use crate::replica::Ledger;
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use keelway_format::wire::{Reply, Request};
+use keelway_format::{Handover, Member, NsId, Page, Prefix, PublicKey, Seq, Signature, Time};
+use keelway_raft::{Base, Index, Term};
+use std::sync::Arc;
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct PeerMessage(pub(crate) Message);
+
+impl PeerMessage {
+    /// Whether it is large and unhurried, and needs no order with other messages.
+    pub fn is_bulk(&self) -> bool {
+        match &self.0 {
+            Message::Member(_, MemberMessage::Fetched { .. }) => true,
+            Message::Answer { reply: Reply::Page { page, .. }, .. } => !page.runs.is_empty(),
+            _ => false,
+        }
+    }
+
+    /// The namespace of a live page, which a later one for that namespace makes dispensable.
+    pub fn live_ns(&self) -> Option<NsId> {
+        match &self.0 {
+            Message::Live(page) => Some(page.head.item.ns),
+            _ => None,
+        }
+    }
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Message {
+    Member(Envelope, MemberMessage),
+    /// Handovers that the receiver seems to lack, oldest first.
+    Chain(Vec<Handover>),
+    Ping,
+    Pong,
+
+    // From a gateway to a committee.
+    Ask {
+        committee: Prefix,
+        session: Session,
+        request: Request,
+    },
+    /// Answered by the leader alone: now, or once there is a new one.
+    Who(Prefix),
+    Unfollow {
+        committee: Prefix,
+        ns: NsId,
+    },
+
+    // From a committee to a gateway.
+    Answer {
+        session: Session,
+        reply: Reply,
+    },
+    Leads {
+        committee: Prefix,
+        term: Term,
+    },
+    /// Some of the receiver's requests were dropped: it should find the leader and ask again.
+    Reask(Prefix),
+    Live(Arc<Page>),
+    /// These readers may read no further. None stands for those without a key.
+    Ended {
+        ns: NsId,
+        readers: Vec<Option<PublicKey>>,
+    },
+}
+
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Envelope {
+    pub committee: Prefix,
+    pub from: Member,
+    pub to: Member,
+}
+
+impl Envelope {
+    pub fn back(self) -> Self {
+        Self { from: self.to, to: self.from, ..self }
+    }
+}
+
+/// Between the members of one committee.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) enum MemberMessage {
+    Raft(keelway_raft::Message<Member>),
+    /// The sender holds this batch, has checked it, and signs its items.
+    Signed {
+        term: Term,
+        index: Index,
+        signature: Signature,
+    },
+    /// A batch for this large namespace is coming.
+    Warm(NsId),
+    /// The sender's node has no such replica, or does not know the receiver as a member.
+    Missing,
+    /// Is this one a voter? The sender's log does not show it.
+    WhoIs(Member),
+    /// This one is a voter in the sender's log.
+    Introduce(Member),
+    /// The receiver is a member or learner in this generation, and should make an empty replica.
+    Admit {
+        generation: u64,
+        chain: Vec<Handover>,
+    },
+    /// The receiver was a learner and is not wanted any more.
+    Dismiss,
+    Offer(Box<Offer>),
+    Fetch {
+        stamp: u64,
+        token: u64,
+        want: Want,
+    },
+    Fetched {
+        token: u64,
+        got: Got,
+    },
+}
+
+/// A leader's invitation to catch up to `base` by fetching namespaces.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Offer {
+    pub term: Term,
+    /// Good for as long as the source holds every namespace that it held at `base`.
+    pub stamp: u64,
+    pub base: Base<Member>,
+    pub ledger: Ledger,
+    pub carved: Vec<Prefix>,
+    pub chain: Vec<Handover>,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Want {
+    /// The births of the committees carved out, from this prefix on.
+    Births(Prefix),
+    List {
+        from: NsId,
+        changed_since: Time,
+    },
+    Entries(Vec<Span>),
+}
+
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Span {
+    pub ns: NsId,
+    pub from: Seq,
+    pub to: Seq,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Got {
+    Births {
+        births: Vec<Handover>,
+        next: Option<Prefix>,
+    },
+    List {
+        sizes: Vec<(NsId, Seq)>,
+        next: Option<NsId>,
+    },
+    /// The start of the spans, in order, as an encoded [`crate::Batch`].
+    Entries(Bytes),
+    /// The offer does not stand any more.
+    Withdrawn,
+}

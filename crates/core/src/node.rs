@@ -1,0 +1,399 @@
+//! The node: hands each input to the part that it concerns, and runs the parts in order.
+
+use crate::committees::Committees;
+use crate::gateway::Gateway;
+use crate::host::{Asker, Host, Notice, Outbox};
+use crate::intake::{Ask, Checked, Intake, Unchecked};
+use crate::job::Outcome;
+use crate::message::{Got, MemberMessage, Message};
+use crate::reads::Served;
+use crate::record::Seat;
+use crate::recovery::recover;
+use crate::replica::{Birth, Replica};
+use crate::storage::Storage;
+use crate::{Command, CommandError, Config, Counters, Event, Input, Now, Output, Session, Status};
+use keelway_format::wire::{Reply, Request, VERSION};
+use keelway_format::{Decline, Directory, Prefix, PublicKey, Time};
+use keelway_raft::StartId;
+use keelway_store::{Disk, StoreError};
+use rand::{Rng, RngExt, SeedableRng, rngs::ChaCha8Rng};
+use std::time::Duration;
+
+const BUSY_RETRY_MS: u32 = 100;
+
+pub struct Node {
+    host: Host,
+    intake: Intake,
+    gateway: Gateway,
+    committees: Committees,
+    stopped: bool,
+}
+
+impl Node {
+    /// Recovers from `disk`, blocking while it reads.
+    pub fn open(config: Config, disk: &Disk, entropy: [u8; 32], now: Now) -> Result<Self, StoreError> {
+        let mut random = ChaCha8Rng::from_seed(entropy);
+        let mut directory =
+            Directory::new(config.founding).map_err(|error| StoreError::Damaged(error.to_string()))?;
+        let opened = keelway_store::open(disk, random.random())?;
+        let recovered = recover(disk, opened.epoch, &opened.meta, opened.records, &mut directory)?;
+        let mut host = Host {
+            out: Outbox::new(config.key.public(), random.next_u64()),
+            key: config.key,
+            start: StartId(opened.start),
+            tuning: config.tuning,
+            now,
+            random,
+            nodes: directory.genesis().nodes.iter().map(|node| (node.key, node.clone())).collect(),
+            learned: recovered.replicas.keys().copied().collect(),
+            directory,
+            viable: Default::default(),
+            draining: false,
+            vouched: false,
+            storage: Storage::new(opened.journal, opened.epoch),
+            spaces: Default::default(),
+            reads: Default::default(),
+            liveness: Default::default(),
+            counters: Counters::default(),
+        };
+        host.out.outputs.push(Output::Nodes(host.nodes.values().cloned().collect()));
+        let committees = Committees::new(opened.disk_id, recovered.replicas, recovered.tombstones, &mut host);
+        let mut node =
+            Self { host, intake: Intake::default(), gateway: Gateway::default(), committees, stopped: false };
+        node.take_founding_seats();
+        Ok(node)
+    }
+
+    /// A founder's first start ID is its disk identity, so a first start is ungated and no other is.
+    fn take_founding_seats(&mut self) {
+        let Self { host, committees, .. } = self;
+        let founded = host.directory.genesis().committees.iter();
+        let charters: Vec<_> =
+            founded.filter_map(|(prefix, _)| host.directory.charter(prefix, 0)).cloned().collect();
+        for charter in charters {
+            let is_me = |member: &&keelway_format::Member| {
+                (member.node, member.disk) == (host.out.me, committees.disk)
+            };
+            let Some(&member) = charter.members.iter().find(is_me) else { continue };
+            let rejoins = charter.members.iter().map(|member| (*member, StartId(member.disk.0))).collect();
+            let next_number = charter.members.len() as u32;
+            let config = keelway_raft::Config { voters: charter.members, rejoins, ..Default::default() };
+            let origin = Birth { config, time: Time(0), next_number, carved: Vec::new() }.origin();
+            let replica = committees.create(charter.committee, Seat { member, generation: 0 }, origin, host);
+            if let Some(replica) = replica.filter(|replica| member.number == 0 && !replica.raft.gated()) {
+                replica.raft.campaign(host.now.elapsed);
+            }
+        }
+    }
+
+    /// Takes one input. It is cheap: feed all that are waiting, then [`Node::poll`] once.
+    pub fn handle(&mut self, now: Now, input: Input) {
+        self.host.now = now;
+        match input {
+            _ if self.stopped => {}
+            Input::Request(session, request) => self.on_request(session, request),
+            Input::Closed(session) => self.gateway.close(session, &mut self.host),
+            Input::Peer(from, message) => {
+                self.host.liveness.heard(from, now.elapsed);
+                self.on_message(from, message.0);
+            }
+            Input::PeerDown(node) => self.distrust(node, true),
+            Input::Done(done) => match done.0 {
+                Ok(outcome) => self.on_outcome(outcome),
+                Err(error) => {
+                    self.stopped = true;
+                    self.host.out.outputs = vec![Output::Stop(error.to_string())];
+                }
+            },
+        }
+    }
+
+    fn on_request(&mut self, session: Session, request: Request) {
+        let host = &mut self.host;
+        self.gateway.greet(session);
+        match request {
+            Request::Ping => {
+                let (network, node, time) = (host.directory.network(), host.out.me, host.now.wall);
+                host.out.reply(session, Reply::Hello { version: VERSION, network, node, time });
+            }
+            Request::Founding => host.out.reply(session, Reply::Founding(host.directory.founding().clone())),
+            request => {
+                host.counters.requests += 1;
+                self.take_in(Asker { gateway: self.host.out.me, session }, None, request);
+            }
+        }
+    }
+
+    fn take_in(&mut self, asker: Asker, committee: Option<Prefix>, request: Request) {
+        match request {
+            Request::Write { tag, .. } | Request::Query { tag, .. }
+                if !self.intake.has_room(&self.host.tuning) =>
+            {
+                self.host.counters.busy_answers += 1;
+                self.decline(asker, committee, tag, Decline::Busy { retry_ms: BUSY_RETRY_MS });
+            }
+            Request::Cancel { tag } if !self.intake.has_room(&self.host.tuning) => {
+                self.on_checked(Checked::Cancel(asker, tag))
+            }
+            request => self.intake.push(Unchecked::new(asker, committee, request)),
+        }
+    }
+
+    /// Turns away a request that no gateway or leader here has taken on.
+    fn decline(&mut self, asker: Asker, committee: Option<Prefix>, tag: u64, why: Decline) {
+        match committee {
+            Some(_) => self.host.out.decline(asker, tag, why),
+            None => self.host.out.reply(asker.session, Reply::Declined { tag, why }),
+        }
+    }
+
+    fn on_checked(&mut self, checked: Checked) {
+        match checked {
+            Checked::Cancel(asker, tag) if asker.gateway == self.host.out.me => {
+                self.gateway.cancel(asker.session, tag, &mut self.host);
+            }
+            Checked::Cancel(..) => {}
+            Checked::Ask { ask, committee, validity: Err(why) } => {
+                self.host.counters.invalid_requests += 1;
+                self.decline(ask.asker, committee, ask.tag, Decline::Invalid(why));
+            }
+            Checked::Ask { ask, committee: None, .. } => self.gateway.ask(ask, &mut self.host),
+            Checked::Ask { ask, committee: Some(committee), .. } => self.lead(committee, ask),
+        }
+    }
+
+    /// Gives a request to the leader here, or sends its gateway on.
+    fn lead(&mut self, committee: Prefix, ask: Ask) {
+        let host = &mut self.host;
+        match self.committees.touch(&committee).and_then(|replica| replica.lead.as_mut()) {
+            Some(_) if !committee.covers(ask.ns()) => {
+                host.out.decline(ask.asker, ask.tag, Decline::Unavailable)
+            }
+            Some(lead) => lead.ask(ask, host),
+            None => {
+                host.out.notify(ask.asker.gateway, Notice::Chain(host.directory.owner(ask.ns()).committee));
+                host.out.notify(ask.asker.gateway, Notice::Reask(committee));
+            }
+        }
+    }
+
+    fn on_message(&mut self, from: PublicKey, message: Message) {
+        let Self { host, gateway, committees, .. } = self;
+        match message {
+            Message::Member(envelope, message) if envelope.from.node == from => {
+                committees.receive(envelope, message, host)
+            }
+            Message::Member(..) => {}
+            Message::Chain(handovers) => host.learn(&handovers),
+            Message::Ping => host.out.send(from, Message::Pong),
+            Message::Pong => host.liveness.pong(from, host.now.elapsed, &host.tuning),
+            Message::Ask { committee, session, request } => {
+                self.take_in(Asker { gateway: from, session }, Some(committee), request);
+            }
+            Message::Who(committee) => {
+                host.out.notify(from, Notice::Chain(committee));
+                if let Some(replica) = committees.touch(&committee) {
+                    replica.askers.insert(from);
+                    // The gateway may have noticed a silence that an idle follower has not.
+                    if let Some(leader) = replica.raft.leader() {
+                        host.liveness.expect(leader.node, host.now.elapsed, &host.tuning);
+                    }
+                }
+            }
+            Message::Unfollow { committee, ns } => {
+                let lead = committees.touch(&committee).and_then(|replica| replica.lead.as_mut());
+                lead.into_iter().for_each(|lead| lead.unfollow(from, ns));
+            }
+            Message::Answer { session, reply } => gateway.answer(from, session, reply, host),
+            Message::Leads { committee, term } => gateway.leads(from, committee, term, host),
+            Message::Reask(committee) => gateway.distrust(from, Some(committee), host),
+            Message::Live(page) => gateway.live(from, &page, host),
+            Message::Ended { ns, readers } => gateway.ended(from, ns, &readers, host),
+        }
+    }
+
+    /// The link to `node` broke (`reset`), or the node has gone silent.
+    fn distrust(&mut self, node: PublicKey, reset: bool) {
+        let now = self.host.now.elapsed;
+        self.committees
+            .visit(|replica| replica.distrust(node, reset, now) | replica.abandon_import_from(node));
+        self.gateway.distrust(node, None, &mut self.host);
+    }
+
+    fn on_outcome(&mut self, outcome: Outcome) {
+        let Self { host, committees, .. } = self;
+        match outcome {
+            Outcome::Flushed(to) => {
+                host.counters.flushes += 1;
+                host.storage.on_flushed(to);
+                committees.disk_done();
+            }
+            Outcome::Updated => {
+                host.storage
+                    .on_updated()
+                    .into_iter()
+                    .for_each(|(ns, size, time)| host.spaces.indexed(ns, size, time));
+                committees.disk_done();
+            }
+            Outcome::CheckedRequests { ticket, requests } => self.intake.done(ticket, requests),
+            Outcome::CheckedBatch { committee, part, writes } => {
+                if let Some(replica) = committees.touch(&committee) {
+                    replica.verified(part, writes);
+                }
+            }
+            Outcome::Loaded(results) => host.spaces.loaded(results, host.now.elapsed),
+            Outcome::Compared { committee, token, lacking } => {
+                if let Some(replica) = committees.touch(&committee) {
+                    replica.compared(token, lacking);
+                }
+            }
+            Outcome::Served(served) => {
+                host.reads.done();
+                match *served {
+                    Served::Reader(asker, reply) => host.out.answer(asker, reply),
+                    Served::Member(fetch, got) => {
+                        let stands = committees
+                            .get(&fetch.envelope.committee)
+                            .is_some_and(|one| one.stamp == fetch.stamp);
+                        let got = if stands { got } else { Got::Withdrawn };
+                        host.out.post(fetch.envelope, MemberMessage::Fetched { token: fetch.token, got });
+                    }
+                }
+            }
+        }
+    }
+
+    /// Does the work that the inputs and the time call for, and appends what the driver must do.
+    pub fn poll(&mut self, now: Now, outputs: &mut Vec<Output>) {
+        self.host.now = now;
+        if !self.stopped {
+            for node in self.host.liveness.tick(now.elapsed, &self.host.tuning, &mut self.host.out) {
+                self.host.out.event(Event::Silent(node));
+                self.distrust(node, false);
+            }
+            self.committees.fire_timers(now.elapsed);
+            while let Some(requests) = self.intake.pop() {
+                requests.into_iter().for_each(|checked| self.on_checked(checked));
+            }
+            while self.settle() {}
+            self.dispatch();
+        }
+        outputs.append(&mut self.host.out.outputs);
+    }
+
+    /// Lets each part act once on what the others have left it. Returns whether there is more.
+    fn settle(&mut self) -> bool {
+        while let Some(message) = self.host.out.loopback.pop_front() {
+            self.on_message(self.host.out.me, message);
+        }
+        let Self { host, gateway, committees, .. } = self;
+        let learned = std::mem::take(&mut host.learned);
+        if !learned.is_empty() {
+            learned.iter().for_each(|committee| committees.learned(*committee, host));
+            gateway.learned(&learned, host);
+        }
+        gateway.poll(host);
+        for woken in std::mem::take(&mut host.spaces.woken) {
+            if let Some(replica) = committees.touch(&woken.committee)
+                && let Some(mut lead) = replica.lead.take()
+            {
+                lead.woken(&woken, replica, host);
+                replica.lead = Some(lead);
+            }
+        }
+        for (committee, ask) in std::mem::take(&mut gateway.local) {
+            self.lead(committee, ask);
+        }
+        let Self { host, committees, .. } = self;
+        committees.drive(host);
+        host.send_notices();
+        !host.out.loopback.is_empty() || !host.learned.is_empty() || committees.is_dirty()
+    }
+
+    fn dispatch(&mut self) {
+        let Self { host, intake, committees, .. } = self;
+        let now = host.now.elapsed;
+        if host.storage.is_update_due(now, &host.tuning) {
+            committees.checkpoint(host);
+            host.storage.seal();
+        }
+        host.storage.dispatch(now, &mut host.out);
+        intake.dispatch(&host.tuning, &mut host.out);
+        host.spaces.dispatch(host.directory.network(), &mut host.out);
+        host.reads.dispatch(host.storage.indexed, &mut host.out);
+        host.spaces.sweep(now, &host.tuning);
+    }
+
+    /// When to poll again, as [`Now::elapsed`], if no input comes first.
+    pub fn deadline(&self) -> Option<Duration> {
+        let Host { liveness, storage, spaces, tuning, .. } = &self.host;
+        let own = [self.committees.deadline(), self.gateway.deadline(), liveness.deadline()];
+        let all = own.into_iter().chain([storage.deadline(tuning), spaces.deadline(tuning)]);
+        all.flatten().min().filter(|_| !self.stopped)
+    }
+
+    pub fn status(&self, now: Now) -> Status {
+        let host = &self.host;
+        let serves = |replica: &Replica| replica.raft.leader().is_some() && !replica.raft.gated();
+        let votes = |replica: &&Replica| replica.raft.config().is_voter(replica.seat.member);
+        Status {
+            node: host.out.me,
+            ready: !self.stopped && !host.draining && self.committees.iter().filter(votes).all(serves),
+            draining: host.draining,
+            namespaces_awake: host.spaces.len(),
+            sessions: self.gateway.sessions(),
+            journal_bytes: host.storage.end().0,
+            flush_age_ms: host.storage.flush_age(now.elapsed).as_millis() as u64,
+            counters: host.counters,
+            replicas: self.committees.iter().map(Replica::status).collect(),
+        }
+    }
+
+    /// Starts on an operator's command. Poll afterward.
+    pub fn command(&mut self, now: Now, command: Command) -> Result<(), CommandError> {
+        self.host.now = now;
+        let Self { host, committees, .. } = self;
+        let committee = match &command {
+            Command::Drain => {
+                host.draining = true;
+                committees.visit(|replica| replica.lead.is_some());
+                return Ok(());
+            }
+            Command::Vouch => {
+                host.vouched = true;
+                committees.visit(|replica| {
+                    replica.raft.vouch(now.elapsed);
+                    true
+                });
+                return Ok(());
+            }
+            Command::Move { committee, .. } | Command::Transfer { committee, .. } => *committee,
+            Command::Carve { prefix } if committees.get(prefix).is_some() => {
+                return Err(CommandError::AlreadyCarved);
+            }
+            Command::Carve { prefix } => {
+                *committees.ancestors(*prefix).first().ok_or(CommandError::NotLeader)?
+            }
+        };
+        let replica = committees.touch(&committee).ok_or(CommandError::NotLeader)?;
+        let mut lead = replica.lead.take().ok_or(CommandError::NotLeader)?;
+        let result = match command {
+            Command::Move { nodes, .. } => lead.aim(&nodes, replica, host),
+            Command::Carve { prefix } => lead.carve(prefix, replica),
+            Command::Transfer { to, .. } => {
+                let member =
+                    to.map(|node| replica.raft.config().voters.iter().copied().find(|one| one.node == node));
+                match member {
+                    Some(None) => Err(CommandError::BadMembers),
+                    _ => {
+                        replica.raft.transfer(now.elapsed, member.flatten());
+                        Ok(())
+                    }
+                }
+            }
+            Command::Drain | Command::Vouch => Ok(()),
+        };
+        replica.lead = Some(lead);
+        result
+    }
+}

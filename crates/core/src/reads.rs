@@ -1,0 +1,110 @@
+//! Reads from disk on others' behalf: pages for readers, and namespaces for members that catch up.
+//! Only a few run at once, so that they never crowd out the loads that writes wait for.
+
+use crate::batch::{Batch, Header, Section, Stretch};
+use crate::host::{Asker, Outbox};
+use crate::job::Work;
+use crate::message::{Envelope, Got, Span};
+use keelway_format::wire::{Reply, Tag};
+use keelway_format::{Certified, Frontier, Head, NsId, Page, PolicyPage, Seq, Time};
+use keelway_store::{self as store, Disk, StoreError};
+use std::collections::VecDeque;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+const RUNNING: usize = 4;
+const WAITING: usize = 4096;
+
+pub(crate) enum Reading {
+    Page { asker: Asker, tag: Tag, head: Certified<Head>, tree: Frontier, from: Seq, limit: u32 },
+    Policy { asker: Asker, tag: Tag, head: Certified<Head>, from: Seq },
+    List { fetch: Fetcher, ids: RangeInclusive<NsId>, changed_since: Time, limit: usize },
+    Entries { fetch: Fetcher, spans: Vec<Span>, max_bytes: usize },
+}
+
+/// A member that is catching up, and the offer that it holds.
+#[derive(Clone, Copy)]
+pub(crate) struct Fetcher {
+    pub envelope: Envelope,
+    pub stamp: u64,
+    pub token: u64,
+}
+
+pub(crate) enum Served {
+    Reader(Asker, Reply),
+    Member(Fetcher, Got),
+}
+
+#[derive(Default)]
+pub(crate) struct Reads {
+    /// Each with the epoch that the index must have reached.
+    waiting: VecDeque<(u64, Reading)>,
+    running: usize,
+}
+
+impl Reads {
+    pub fn has_room(&self) -> bool {
+        self.waiting.len() < WAITING
+    }
+
+    pub fn push(&mut self, epoch: u64, reading: Reading) {
+        self.waiting.push_back((epoch, reading));
+    }
+
+    pub fn dispatch(&mut self, indexed: u64, out: &mut Outbox) {
+        while self.running < RUNNING {
+            let Some((_, reading)) = self.waiting.pop_front_if(|(epoch, _)| *epoch <= indexed) else { break };
+            self.running += 1;
+            out.job(Work::Read(Box::new(reading)));
+        }
+    }
+
+    pub fn done(&mut self) {
+        self.running -= 1;
+    }
+}
+
+impl Reading {
+    pub fn run(self, disk: &Disk) -> Result<Served, StoreError> {
+        Ok(match self {
+            Self::Page { asker, tag, head, tree, from, limit } => {
+                let store::Slice { left, runs, right } = store::read(disk, head.item.ns, from, limit, &tree)?;
+                Served::Reader(asker, Reply::Page { tag, page: Arc::new(Page { left, runs, right, head }) })
+            }
+            Self::Policy { asker, tag, head, from } => {
+                let (entries, more) = store::read_policy(disk, head.item.ns, from, head.item.size)?;
+                Served::Reader(
+                    asker,
+                    Reply::Policy { tag, page: Arc::new(PolicyPage { entries, more, head }) },
+                )
+            }
+            Self::List { fetch, ids, changed_since, limit } => {
+                let (sizes, next) = store::list(disk, ids, changed_since, limit)?;
+                Served::Member(fetch, Got::List { sizes, next })
+            }
+            Self::Entries { fetch, spans, max_bytes } => {
+                Served::Member(fetch, entries(disk, spans, max_bytes)?)
+            }
+        })
+    }
+}
+
+/// The start of `spans` as one batch, with a section for each run.
+fn entries(disk: &Disk, spans: Vec<Span>, max_bytes: usize) -> Result<Got, StoreError> {
+    let (mut header, mut writes) = (Header::default(), Vec::new());
+    for Span { ns, mut from, to } in spans {
+        if from == 0 || from > to || to > store::size(disk, ns)? {
+            return Ok(Got::Withdrawn);
+        }
+        for run in store::read_runs(disk, ns, from, to, max_bytes - writes.len())? {
+            let accepted = Stretch { count: run.count, len: run.writes.len() as u32 };
+            header.sections.push(Section { accepted, ..Section::new(ns, from, run.time) });
+            writes.extend_from_slice(&run.writes);
+            from += Seq::from(run.count);
+        }
+        if from <= to || writes.len() >= max_bytes {
+            break;
+        }
+    }
+    Ok(Got::Entries(Batch::new(header, &writes).data))
+}

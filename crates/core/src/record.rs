@@ -1,0 +1,85 @@
+//! What the node itself keeps on disk: records in the journal, and rows in the index.
+//!
+//! The rows are a checkpoint of the replicas at one place in the journal. Recovery reads them, then
+//! replays the records after that place.
+
+use crate::replica::Ledger;
+use borsh::{BorshDeserialize, BorshSerialize};
+use keelway_format::{Charter, Member, Prefix};
+use keelway_raft::{Base, Config, Index, Term, Vote};
+use keelway_store::Pos;
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Record {
+    Replica(Prefix, Step),
+    /// A batch of committed entries from catch-up follows. Only the index refers to it.
+    Import,
+    /// What follows relies on the index up to this update, which was synced.
+    Needs {
+        epoch: u64,
+    },
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Step {
+    Create(Seat, Box<Origin>),
+    Vote(Vote<Member>),
+    /// The batch follows. It replaces any entries from `index` on.
+    Entry {
+        index: Index,
+        term: Term,
+        config: Option<Box<Config<Member>>>,
+    },
+    Cut {
+        from: Index,
+    },
+    /// Catch-up has reached this position.
+    Restore(Box<Origin>),
+    Retire,
+}
+
+/// A node's place on a committee.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Seat {
+    pub member: Member,
+    /// The generation in which it was admitted. A later charter that leaves it out removes it.
+    pub generation: u64,
+}
+
+/// A committed position, and the committee's own state there.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Origin {
+    pub base: Base<Member>,
+    pub ledger: Ledger,
+    pub carved: Vec<Prefix>,
+}
+
+/// The key of a row.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Row {
+    /// A [`Checkpoint`].
+    Replica(Prefix),
+    /// The prefixes carved out of a committee. They change seldom and can be many.
+    Carved(Prefix),
+    /// The highest member number under which this node has left the committee.
+    Tombstone(Prefix),
+    /// The generation is big-endian, so that handovers are read in order.
+    Handover(Prefix, [u8; 8]),
+}
+
+impl Row {
+    pub fn handover(charter: &Charter) -> Self {
+        Self::Handover(charter.committee, charter.generation.to_be_bytes())
+    }
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Checkpoint {
+    pub seat: Seat,
+    pub vote: Vote<Member>,
+    /// The last applied entry.
+    pub base: Base<Member>,
+    pub ledger: Ledger,
+    /// The records of the entries after it.
+    pub tail: Vec<Pos>,
+}

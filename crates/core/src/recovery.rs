@@ -1,0 +1,114 @@
+//! Rebuilds the replicas from the last checkpoint and the journal after it.
+//!
+//! Nothing is applied here. Each replica comes back with an unchecked tail, and takes it through the
+//! same pipeline as entries from a leader.
+
+use crate::record::{Checkpoint, Origin, Record, Row, Step};
+use crate::replica::Saved;
+use crate::storage::Placed;
+use borsh::BorshDeserialize;
+use bytes::Bytes;
+use keelway_format::{Directory, Prefix, decode};
+use keelway_raft::{Entry, Index, Vote};
+use keelway_store::{Disk, Pos, StoreError};
+use std::collections::BTreeMap;
+
+#[derive(Default)]
+pub(crate) struct Recovered {
+    pub replicas: BTreeMap<Prefix, Saved>,
+    pub tombstones: BTreeMap<Prefix, u32>,
+}
+
+fn damaged(why: impl std::fmt::Display) -> StoreError {
+    StoreError::Damaged(format!("the node's records do not fit together ({why})"))
+}
+
+pub(crate) fn recover(
+    disk: &Disk,
+    epoch: u64,
+    rows: &[(Vec<u8>, Vec<u8>)],
+    records: Vec<(Pos, Bytes)>,
+    directory: &mut Directory,
+) -> Result<Recovered, StoreError> {
+    let mut recovered = Recovered::default();
+    // Keys sort by kind, so each replica's row comes before its other rows.
+    for (key, value) in rows {
+        match decode(key).map_err(damaged)? {
+            Row::Replica(committee) => {
+                let Checkpoint { seat, vote, base, ledger, tail } = decode(value).map_err(damaged)?;
+                let origin = Origin { base, ledger, carved: Vec::new() };
+                recovered.replicas.insert(committee, Saved { seat, vote, origin, tail: Vec::new() });
+                for at in tail {
+                    recovered.replay(at, keelway_store::read_record(disk, at)?, epoch)?;
+                }
+            }
+            Row::Carved(committee) => {
+                recovered.replica(&committee)?.origin.carved = decode(value).map_err(damaged)?
+            }
+            Row::Tombstone(committee) => {
+                recovered.tombstones.insert(committee, decode(value).map_err(damaged)?);
+            }
+            Row::Handover(..) => directory.restore(decode(value).map_err(damaged)?),
+        }
+    }
+    for (at, bytes) in records {
+        recovered.replay(at, bytes, epoch)?;
+    }
+    Ok(recovered)
+}
+
+impl Recovered {
+    fn replica(&mut self, committee: &Prefix) -> Result<&mut Saved, StoreError> {
+        self.replicas.get_mut(committee).ok_or_else(|| damaged("a record has no replica"))
+    }
+
+    fn replay(&mut self, at: Pos, bytes: Bytes, epoch: u64) -> Result<(), StoreError> {
+        let mut rest = &bytes[..];
+        let (committee, step) = match Record::deserialize(&mut rest).map_err(damaged)? {
+            Record::Replica(committee, step) => (committee, step),
+            Record::Needs { epoch: needed } if needed > epoch => {
+                return Err(damaged("the index has lost updates"));
+            }
+            Record::Needs { .. } | Record::Import => return Ok(()),
+        };
+        match step {
+            Step::Create(seat, origin) => {
+                self.replicas.insert(
+                    committee,
+                    Saved { seat, vote: Vote::default(), origin: *origin, tail: Vec::new() },
+                );
+            }
+            Step::Retire => {
+                let number = self.replica(&committee)?.seat.member.number;
+                self.tombstones.insert(committee, number);
+                self.replicas.remove(&committee);
+            }
+            Step::Vote(vote) => self.replica(&committee)?.vote = vote,
+            Step::Cut { from } => drop(cut(self.replica(&committee)?, from)?),
+            Step::Entry { index, term, config } => {
+                let saved = self.replica(&committee)?;
+                if !cut(saved, index)? {
+                    return Err(damaged("entries are missing"));
+                }
+                let head = bytes.len() - rest.len();
+                let placed = Placed { record: at, body: Pos(at.0 + head as u64) };
+                saved.tail.push((Entry { term, config, data: bytes.slice(head..) }, placed));
+            }
+            Step::Restore(origin) => {
+                let saved = self.replica(&committee)?;
+                let passed = origin.base.index.saturating_sub(saved.origin.base.index) as usize;
+                saved.tail.drain(..passed.min(saved.tail.len()));
+                saved.origin = *origin;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Drops the entries from `from` on. Returns whether `from` is then the next index.
+fn cut(saved: &mut Saved, from: Index) -> Result<bool, StoreError> {
+    let keep =
+        from.checked_sub(saved.origin.base.index + 1).ok_or_else(|| damaged("an applied entry was cut"))?;
+    saved.tail.truncate(keep as usize);
+    Ok(saved.tail.len() as Index == keep)
+}

@@ -1,0 +1,57 @@
+//! The source's side of catch-up. It keeps no state for the member that it serves.
+//!
+//! An offer names a committed position. What the member then fetches is at least that new, and often
+//! newer, which does no harm: replaying a batch skips the entries that a namespace already has.
+
+use super::Replica;
+use crate::host::Host;
+use crate::message::{Got, MemberMessage, Offer, Want};
+use crate::reads::{Fetcher, Reading};
+use keelway_format::Member;
+
+const BIRTHS_PER_STEP: usize = 1024;
+
+impl Replica {
+    pub(super) fn offer(&self, to: Member, host: &mut Host) {
+        // A birth that the directory holds is recorded, so its child no longer depends on the parent,
+        // and this node may have left the child.
+        let mut ledger = self.ledger.clone();
+        ledger.births.retain(|child, _| host.directory.latest(child).is_none());
+        let offer = Offer {
+            term: self.raft.term(),
+            stamp: self.stamp,
+            base: self.raft.base_at(self.applied),
+            ledger,
+            carved: self.carved.committed(),
+            chain: host.directory.chain(&self.committee),
+        };
+        host.out.post(self.envelope(to), MemberMessage::Offer(Box::new(offer)));
+    }
+
+    pub(super) fn on_fetch(&mut self, from: Member, stamp: u64, token: u64, want: Want, host: &mut Host) {
+        let fetch = Fetcher { envelope: self.envelope(from), stamp, token };
+        let mut answer = |got| host.out.post(fetch.envelope, MemberMessage::Fetched { token, got });
+        if stamp != self.stamp || !self.raft.config().is_member(from) || !host.reads.has_room() {
+            return answer(Got::Withdrawn);
+        }
+        let reading = match want {
+            Want::Births(start) => {
+                let mut children = self.carved.from(start);
+                let some = children.by_ref().take(BIRTHS_PER_STEP);
+                let births = some.filter_map(|child| host.directory.handover(&child, 0)).cloned().collect();
+                return answer(Got::Births { births, next: children.next() });
+            }
+            Want::List { from, changed_since } if self.committee.covers(from) => {
+                let (ids, limit) = (from..=*self.committee.ids().end(), host.tuning.catch_up_namespaces);
+                Reading::List { fetch, ids, changed_since, limit }
+            }
+            Want::Entries(spans) if spans.iter().all(|span| self.committee.covers(span.ns)) => {
+                Reading::Entries { fetch, spans, max_bytes: host.tuning.catch_up_bytes }
+            }
+            _ => return answer(Got::Withdrawn),
+        };
+        // What is listed is in the index already, and the list must hold all that the offer covers.
+        let epoch = if matches!(reading, Reading::List { .. }) { host.storage.hurry() } else { 0 };
+        host.reads.push(epoch, reading);
+    }
+}

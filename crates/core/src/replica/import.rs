@@ -1,0 +1,243 @@
+//! The lagging member's side of catch-up.
+//!
+//! It lists the namespaces that have changed since its own log time, fetches the entries that it
+//! lacks, and checks them as it would a leader's batch. They are committed, so they go straight to
+//! the index, and a catch-up that breaks off loses nothing. Only when they are all on disk does Raft
+//! jump to the offer's position.
+
+use super::Replica;
+use super::ledger::Carved;
+use crate::Event;
+use crate::batch::Batch;
+use crate::candidate::{Candidate, Check};
+use crate::host::Host;
+use crate::job::Work;
+use crate::message::{Got, MemberMessage, Offer, Span, Want};
+use crate::record::{Origin, Record, Step};
+use keelway_format::{Member, NsId, Prefix, PrefixMap};
+use keelway_marks::{mark, rule};
+use keelway_raft::Base;
+use std::collections::VecDeque;
+use std::time::Duration;
+
+/// A source that takes longer than this to answer is given up.
+const PATIENCE: Duration = Duration::from_secs(5);
+const BATCHES_AHEAD: usize = 4;
+const CONTENTION_WAIT: Duration = Duration::from_millis(10);
+
+pub(super) struct Import {
+    source: Member,
+    offer: Offer,
+    /// The children that look after their own namespaces.
+    settled: PrefixMap<()>,
+    /// Where to go on, in the order of asking.
+    next_birth: Option<Prefix>,
+    next_listed: Option<NsId>,
+    lacking: VecDeque<Span>,
+    /// The question that is out, and when to give it up.
+    asked: Option<(u64, Duration)>,
+    /// The throttle.
+    not_before: Duration,
+    pub batches: VecDeque<Candidate>,
+    /// The update after which all is on disk.
+    sync: Option<u64>,
+}
+
+impl Replica {
+    pub(super) fn on_offer(&mut self, from: Member, offer: Offer, host: &mut Host) {
+        let now = host.now.elapsed;
+        host.learn(&offer.chain);
+        if !self.raft.follow(now, from, offer.term) {
+            return;
+        }
+        self.perform_effects(host);
+        if offer.base.index <= self.raft.commit() {
+            return self.raft.restore(now, offer.base);
+        }
+        let within = |child: &Prefix| self.committee.is_above(child);
+        if self.import.as_ref().is_some_and(|import| import.source == from)
+            || !(offer.base.config.is_well_formed()
+                && offer.carved.iter().chain(offer.ledger.births.keys()).all(within))
+        {
+            return;
+        }
+        mark("core.import_started");
+        host.out.event(Event::CatchingUp(self.committee));
+        self.rewind(host);
+        let is_settled = |child: &&Prefix| {
+            !(offer.ledger.births.contains_key(child) && rule("core.catch_up_carries_births"))
+        };
+        self.import = Some(Box::new(Import {
+            source: from,
+            settled: offer.carved.iter().filter(is_settled).map(|child| (*child, ())).collect(),
+            next_birth: offer.carved.first().copied(),
+            next_listed: Some(*self.committee.ids().start()),
+            offer,
+            lacking: VecDeque::new(),
+            asked: None,
+            not_before: now,
+            batches: VecDeque::new(),
+            sync: None,
+        }));
+    }
+
+    pub(super) fn on_fetched(&mut self, from: Member, token: u64, got: Got, host: &mut Host) {
+        let Some(import) =
+            self.import.as_mut().filter(|import| import.source == from && import.awaits(token))
+        else {
+            return;
+        };
+        import.asked = None;
+        match got {
+            Got::Births { births, next } => {
+                births.chunks(1).for_each(|birth| host.learn(birth));
+                import.next_birth = next;
+            }
+            Got::List { mut sizes, next } => {
+                sizes.retain(|(ns, _)| self.committee.covers(*ns) && import.settled.longest(*ns).is_none());
+                import.next_listed = next.and_then(|next| import.skip_settled(next, self.committee));
+                let token = host.out.token();
+                import.asked = Some((token, Duration::MAX));
+                host.out.job(Work::Compare { committee: self.committee, token, sizes });
+            }
+            Got::Entries(data) => {
+                host.counters.catch_up_bytes += data.len() as u64;
+                let cost = Duration::from_nanos(
+                    data.len() as u64 * 1_000_000_000 / host.tuning.catch_up_bytes_per_s,
+                );
+                import.not_before = import.not_before.max(host.now.elapsed.saturating_sub(4 * cost)) + cost;
+                let candidate = Candidate::new(data);
+                if import.tick_off(&candidate.batch) {
+                    import.batches.push_back(candidate);
+                } else {
+                    self.import = None;
+                }
+            }
+            Got::Withdrawn => {
+                mark("core.offer_withdrawn");
+                self.import = None;
+            }
+        }
+    }
+
+    pub fn compared(&mut self, token: u64, lacking: Vec<Span>) {
+        if let Some(import) = self.import.as_mut().filter(|import| import.awaits(token)) {
+            import.asked = None;
+            import.lacking.extend(lacking);
+        }
+    }
+
+    /// A question to `node` may have been lost.
+    pub fn abandon_import_from(&mut self, node: keelway_format::PublicKey) -> bool {
+        self.import.take_if(|import| import.source.node == node && import.sync.is_none()).is_some()
+    }
+
+    pub(super) fn drive_import(&mut self, host: &mut Host) {
+        let Some(mut import) = self.import.take() else { return };
+        let now = host.now.elapsed;
+        if let Err(why) = self.take_batches(&mut import, host) {
+            return host.out.event(Event::Rejected { committee: self.committee, why });
+        }
+        if import.asked.is_none() && import.batches.len() < BATCHES_AHEAD {
+            if now < import.not_before {
+                self.wake_by(import.not_before);
+            } else if let Some(want) = import.next_want(self) {
+                let (stamp, token) = (import.offer.stamp, host.out.token());
+                import.asked = Some((token, now + PATIENCE));
+                host.out.post(self.envelope(import.source), MemberMessage::Fetch { stamp, token, want });
+            } else if import.batches.is_empty() {
+                import.sync.get_or_insert_with(|| host.storage.sync());
+            }
+        }
+        match import.asked {
+            Some((_, until)) if until <= now => return mark("core.import_timed_out"),
+            Some((_, until)) if until < Duration::MAX => self.wake_by(until),
+            _ => {}
+        }
+        let base =
+            import.sync.filter(|epoch| *epoch <= host.storage.synced).map(|_| import.offer.base.clone());
+        self.import = Some(import);
+        if let Some(base) = base {
+            self.raft.restore(now, base);
+            self.perform_effects(host);
+            self.import = None;
+        }
+    }
+
+    fn take_batches(&mut self, import: &mut Import, host: &mut Host) -> Result<(), &'static str> {
+        for candidate in &mut import.batches {
+            candidate.start(self.committee, host);
+        }
+        while let Some(candidate) =
+            import.batches.front_mut().filter(|_| !host.storage.is_backlogged(&host.tuning))
+        {
+            match candidate.check(self.committee, host) {
+                Check::Valid(effects) => {
+                    let data = &candidate.batch.data;
+                    let placed = host.storage.append(&Record::Import, data.clone());
+                    for growth in effects.growths {
+                        host.spaces.apply(&growth);
+                        host.storage.grow(growth, data, placed.body);
+                    }
+                    import.batches.pop_front();
+                }
+                Check::Waiting => break,
+                Check::Contended => {
+                    self.wake_by(host.now.elapsed + CONTENTION_WAIT);
+                    break;
+                }
+                Check::Invalid(why) => {
+                    let sections = &candidate.batch.header.sections;
+                    sections.iter().for_each(|section| host.spaces.rewind(section.ns, self.committee));
+                    return Err(why);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Raft has jumped to the offer's position.
+    pub(super) fn rebase(&mut self, base: Base<Member>, host: &mut Host) -> Step {
+        mark("core.import_finished");
+        host.out.event(Event::CaughtUp(self.committee));
+        let Offer { ledger, carved, .. } = self.import.take().expect("only an import restores").offer;
+        self.drop_slots_through(base.index);
+        self.clock.set(ledger.time, host.now.elapsed);
+        (self.ledger, self.carved) = (ledger.clone(), Carved::new(carved.clone()));
+        host.storage.touch();
+        Step::Restore(Box::new(Origin { base, ledger, carved }))
+    }
+}
+
+impl Import {
+    fn awaits(&self, token: u64) -> bool {
+        self.asked.is_some_and(|(asked, _)| asked == token)
+    }
+
+    fn next_want(&self, replica: &Replica) -> Option<Want> {
+        if !self.lacking.is_empty() {
+            return Some(Want::Entries(self.lacking.iter().copied().collect()));
+        }
+        let list = |from| Want::List { from, changed_since: replica.ledger.time };
+        self.next_birth.map(Want::Births).or(self.next_listed.map(list))
+    }
+
+    /// `next`, or the last ID of the settled child that it lies in.
+    fn skip_settled(&self, next: NsId, committee: Prefix) -> Option<NsId> {
+        let next = self.settled.covering(next).last().map_or(next, |(child, ())| *child.ids().end());
+        committee.covers(next).then_some(next)
+    }
+
+    /// Takes the batch's entries off `lacking`. False if it is not the start of what was asked for.
+    fn tick_off(&mut self, batch: &Batch) -> bool {
+        let sections = &batch.header.sections;
+        !sections.is_empty()
+            && sections.iter().all(|section| {
+                let Some(span) = self.lacking.front_mut() else { return false };
+                let fits = (span.ns, span.from) == (section.ns, section.first) && section.accepted.count > 0;
+                span.from = section.end();
+                self.lacking.pop_front_if(|span| span.from > span.to);
+                fits
+            })
+    }
+}

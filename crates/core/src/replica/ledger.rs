@@ -1,0 +1,236 @@
+//! A committee's own replicated state: its log time, the IDs that it owns and the members that it aims at.
+
+use super::Replica;
+use crate::Now;
+use crate::batch::Op;
+use crate::host::{Host, Notice};
+use crate::message::MemberMessage;
+use crate::record::Origin;
+use borsh::{BorshDeserialize, BorshSerialize};
+use keelway_format::{Charter, Hash, Item, Member, NsId, Prefix, PrefixMap, Time, limits};
+use keelway_marks::{mark, rule};
+use keelway_raft::{Base, Config, Index};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Ledger {
+    pub time: Time,
+    /// The members that it works toward. Empty if it has never been asked to move.
+    pub aim: Vec<Member>,
+    /// Higher than any member's number so far.
+    pub next_number: u32,
+    /// The children whose births are not recorded yet. Until then the parent changes no members, and
+    /// its catch-up carries their namespaces, since a majority of them may not have started.
+    pub births: BTreeMap<Prefix, Birth>,
+}
+
+/// What a child starts from.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Birth {
+    /// The parent's at the carve-out. Its rejoins carry each member's gate over.
+    pub config: Config<Member>,
+    pub time: Time,
+    pub next_number: u32,
+    pub carved: Vec<Prefix>,
+}
+
+impl Birth {
+    /// Logs start after index 1, so that an empty replica, at 0, always has to catch up.
+    pub fn origin(self) -> Origin {
+        let config = Config { generation: 0, learners: Vec::new(), ..self.config };
+        let ledger = Ledger { time: self.time, next_number: self.next_number, ..Ledger::default() };
+        Origin { base: Base { index: 1, term: 0, config }, ledger, carved: self.carved }
+    }
+}
+
+pub(crate) fn charter(committee: Prefix, config: &Config<Member>) -> Charter {
+    Charter {
+        committee,
+        generation: config.generation,
+        members: config.voters.clone(),
+        outgoing: config.outgoing.clone(),
+    }
+}
+
+/// The prefixes carved out of a committee, at the tip.
+pub(crate) struct Carved {
+    all: PrefixMap<()>,
+    /// Those that are checked but not applied.
+    pending: Vec<Prefix>,
+    /// Whether the committed ones differ from their row.
+    pub changed: bool,
+}
+
+impl Carved {
+    pub fn new(committed: Vec<Prefix>) -> Self {
+        Self {
+            changed: true,
+            all: committed.into_iter().map(|prefix| (prefix, ())).collect(),
+            pending: Vec::new(),
+        }
+    }
+
+    pub fn covers(&self, ns: NsId) -> bool {
+        self.all.longest(ns).is_some()
+    }
+
+    /// Whether `prefix` is carved out, or lies under one that is.
+    pub fn has(&self, prefix: &Prefix) -> bool {
+        self.all.covering(*prefix.ids().start()).any(|(carved, ())| carved.bit_len() <= prefix.bit_len())
+    }
+
+    pub fn is_pending(&self, prefix: &Prefix) -> bool {
+        self.pending.iter().any(|pending| pending == prefix || pending.is_above(prefix))
+    }
+
+    pub fn has_pending(&self) -> bool {
+        !self.pending.is_empty()
+    }
+
+    pub fn from(&self, start: Prefix) -> impl Iterator<Item = Prefix> {
+        self.all.range(start..).map(|(prefix, ())| *prefix)
+    }
+
+    pub fn committed(&self) -> Vec<Prefix> {
+        self.all.keys().copied().filter(|prefix| !self.pending.contains(prefix)).collect()
+    }
+
+    pub fn rewind(&mut self) {
+        for prefix in std::mem::take(&mut self.pending) {
+            self.all.remove(&prefix);
+        }
+    }
+}
+
+/// Log time at the tip. It never goes back. While it is ahead of the leader's clock, it advances by
+/// elapsed time, so deadlines still pass.
+pub(crate) struct Clock {
+    pub tip: Time,
+    /// A log time, and when it was that time.
+    anchor: (Time, Duration),
+}
+
+impl Clock {
+    /// The most that one batch adds to a log time that is ahead. Followers allow more.
+    const MAX_STEP_MS: u64 = 2_000;
+
+    pub fn new(tip: Time, now: Duration) -> Self {
+        Self { tip, anchor: (tip, now) }
+    }
+
+    /// The time that a batch made now would carry.
+    pub fn read(&self, now: Now) -> Time {
+        if !rule("core.log_time_never_falls") {
+            return now.wall;
+        }
+        let elapsed = if rule("core.log_time_runs_on") {
+            now.elapsed.saturating_sub(self.anchor.1)
+        } else {
+            Duration::ZERO
+        };
+        let run_on =
+            self.anchor.0.plus_ms(elapsed.as_millis() as u64).min(self.tip.plus_ms(Self::MAX_STEP_MS));
+        now.wall.max(run_on).max(self.tip)
+    }
+
+    pub fn set(&mut self, time: Time, now: Duration) {
+        let run_on = self.anchor.0.plus_ms(now.saturating_sub(self.anchor.1).as_millis() as u64);
+        // Keeping the anchor keeps the fractions of a millisecond between batches.
+        if time != run_on {
+            self.anchor = (time, now);
+        }
+        self.tip = time;
+    }
+}
+
+impl Replica {
+    /// Whether this committee orders `ns`, at the tip.
+    pub fn owns(&self, ns: NsId) -> bool {
+        self.committee.covers(ns) && !(self.carved.covers(ns) && rule("core.carve_at_tip"))
+    }
+
+    pub fn can_carve(&self, prefix: &Prefix, index: Index) -> bool {
+        self.committee.is_above(prefix) && !self.carved.has(prefix) && !self.raft.config_at(index).is_joint()
+    }
+
+    /// Checks an op of the entry at `index`, and brings it into the tip. Returns its item, if it has one.
+    pub fn check_op(&mut self, op: &Op, index: Index) -> Result<Option<Hash>, &'static str> {
+        let own = || charter(self.committee, self.raft.config_at(index));
+        match op {
+            Op::Carve(prefix) if self.can_carve(prefix, index) => {
+                self.carved.all.insert(*prefix, ());
+                self.carved.pending.push(*prefix);
+                Ok(None)
+            }
+            Op::Aim(members) if (1..=limits::MEMBERS).contains(&members.len()) => Ok(None),
+            Op::Certify(stated) if *stated == own() => Ok(Some(stated.leaf())),
+            Op::Certify(stated)
+                if self.carved.all.contains_key(&stated.committee)
+                    && *stated == (Charter { committee: stated.committee, generation: 0, ..own() }) =>
+            {
+                Ok(Some(stated.leaf()))
+            }
+            Op::Record(_) => Ok(None),
+            _ => Err("it makes a change that the committee cannot make"),
+        }
+    }
+
+    /// Applies an op of the entry at `self.applied`.
+    pub(super) fn apply_op(&mut self, op: &Op, host: &mut Host) {
+        match op {
+            Op::Carve(prefix) => {
+                mark("core.carved");
+                self.carved.pending.retain(|pending| pending != prefix);
+                self.carved.changed = true;
+                let under = self.carved.from(*prefix).skip(1).take_while(|longer| prefix.is_above(longer));
+                let birth = Birth {
+                    config: self.raft.config_at(self.applied).clone(),
+                    time: self.ledger.time,
+                    next_number: self.ledger.next_number,
+                    carved: under.collect(),
+                };
+                self.ledger.births.insert(*prefix, birth);
+            }
+            Op::Aim(members) => {
+                let after = members.iter().map(|member| member.number.saturating_add(1));
+                self.ledger.next_number = after.fold(self.ledger.next_number, u32::max);
+                self.ledger.aim = members.clone();
+            }
+            Op::Certify(_) => {}
+            Op::Record(handovers) => {
+                host.learn(handovers);
+                for handover in handovers {
+                    self.ledger.births.remove(&handover.item.committee);
+                }
+                self.tell_the_removed(host);
+            }
+        }
+    }
+
+    /// The members of the charter before the latest learn from the leader whether they are still wanted.
+    fn tell_the_removed(&self, host: &mut Host) {
+        let Some(latest) = host.directory.latest(&self.committee).filter(|_| self.raft.is_leader()) else {
+            return;
+        };
+        let before =
+            latest.generation.checked_sub(1).and_then(|at| host.directory.charter(&self.committee, at));
+        for member in
+            before.iter().flat_map(|before| &before.outgoing).filter(|old| !latest.members.contains(old))
+        {
+            host.out.notify(member.node, Notice::Chain(self.committee));
+        }
+    }
+
+    /// Tells a replica that has written to this one that it is no longer wanted, if that is so.
+    pub(super) fn dismiss_if_stray(&self, from: Member, host: &mut Host) {
+        if self.raft.config().is_member(from) || self.raft.config_at(self.applied).is_member(from) {
+            return;
+        }
+        host.out.notify(from.node, Notice::Chain(self.committee));
+        if self.raft.is_leader() && from.number < self.ledger.next_number && !self.ledger.aim.contains(&from)
+        {
+            host.out.post(self.envelope(from), MemberMessage::Dismiss);
+        }
+    }
+}

@@ -1,0 +1,373 @@
+//! This node's part in one committee.
+//!
+//! Raft orders opaque batches. Around it, each batch goes through three stages here, in order:
+//! *checked* against the tips, *signed* once it is also flushed, and *applied* once it is committed.
+
+mod catch_up;
+mod import;
+mod ledger;
+mod pipeline;
+
+pub(crate) use ledger::{Birth, Ledger, charter};
+
+use crate::Event;
+use crate::batch::Batch;
+use crate::host::Host;
+use crate::lead::Lead;
+use crate::message::{Envelope, MemberMessage, Message};
+use crate::record::{Checkpoint, Origin, Record, Row, Seat, Step};
+use crate::status::ReplicaStatus;
+use crate::storage::Placed;
+use bytes::Bytes;
+use import::Import;
+use keelway_format::{Member, Prefix, PublicKey, Statement, Time, limits};
+use keelway_marks::{mark, rule};
+use keelway_raft::{Effect, Entry, Index, Raft, Vote};
+use keelway_store::Pos;
+use ledger::{Carved, Clock};
+use pipeline::Slot;
+use rand::Rng;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+/// How far a batch's time may be past both this node's clock and the batch before it.
+const CLOCK_SKEW_MS: u64 = 5_000;
+/// How long a leader whose clock is past that goes unheard, so that another can take over.
+const SHUN_FOR: Duration = Duration::from_secs(3);
+
+pub(crate) struct Replica {
+    pub committee: Prefix,
+    pub seat: Seat,
+    pub raft: Raft<Member>,
+    /// The committee's own state after `applied`.
+    pub ledger: Ledger,
+    pub carved: Carved,
+    pub clock: Clock,
+    pub applied: Index,
+    /// The entries after `applied`. The first `checked` are in the tips.
+    slots: VecDeque<Slot>,
+    checked: usize,
+    /// What to sign for each checked batch of this term, once it is flushed.
+    unsigned: VecDeque<Statement>,
+    /// Raft's latest ticket at each place in the journal that is not flushed yet.
+    tickets: VecDeque<(Pos, u64)>,
+    pub lead: Option<Box<Lead>>,
+    import: Option<Box<Import>>,
+    /// Names the state that offers are made from. See [`crate::message::Offer::stamp`].
+    pub stamp: u64,
+    /// Gateways to tell if this replica comes to lead.
+    pub askers: BTreeSet<PublicKey>,
+    /// The latest message for each child that is carved out but not born here yet.
+    pub early: BTreeMap<Prefix, (Envelope, MemberMessage)>,
+    /// Voters that this replica's log does not show yet, on the word of a member that it knows.
+    introduced: VecDeque<Member>,
+    shunned: Option<(Member, Duration)>,
+    watched: Option<PublicKey>,
+    /// When to be driven again, for reasons other than Raft's.
+    wake_at: Option<Duration>,
+    /// The node's timer for this replica.
+    pub timer: Option<Duration>,
+}
+
+/// A replica as it stands on disk.
+pub(crate) struct Saved {
+    pub seat: Seat,
+    pub vote: Vote<Member>,
+    pub origin: Origin,
+    pub tail: Vec<(Entry<Member>, Placed)>,
+}
+
+impl Replica {
+    pub fn new(committee: Prefix, saved: Saved, host: &mut Host) -> Self {
+        let Saved { seat, vote, origin: Origin { base, ledger, carved }, tail } = saved;
+        let (applied, now) = (base.index, host.now.elapsed);
+        let slots = tail.iter().map(|(entry, placed)| Slot::new(entry, *placed)).collect();
+        let entries = tail.into_iter().map(|(entry, _)| entry).collect();
+        let seed = host.random.next_u64();
+        let mut raft = Raft::new(seat.member, host.start, vote, base, entries, host.tuning.raft, seed, now);
+        if host.vouched {
+            raft.vouch(now);
+        }
+        Self {
+            committee,
+            seat,
+            raft,
+            clock: Clock::new(ledger.time, now),
+            ledger,
+            carved: Carved::new(carved),
+            applied,
+            slots,
+            checked: 0,
+            unsigned: VecDeque::new(),
+            tickets: VecDeque::new(),
+            lead: None,
+            import: None,
+            stamp: host.random.next_u64(),
+            askers: BTreeSet::new(),
+            early: BTreeMap::new(),
+            introduced: VecDeque::new(),
+            shunned: None,
+            watched: None,
+            wake_at: None,
+            timer: None,
+        }
+    }
+
+    pub fn envelope(&self, to: Member) -> Envelope {
+        Envelope { committee: self.committee, from: self.seat.member, to }
+    }
+
+    pub fn receive(&mut self, from: Member, message: MemberMessage, host: &mut Host) {
+        let now = host.now.elapsed;
+        if !self.knows(from, host) {
+            return self.on_stranger(from, message, host);
+        }
+        match message {
+            MemberMessage::Raft(message) => self.step(from, message, host),
+            MemberMessage::WhoIs(member) if self.raft.config().is_voter(member) => {
+                host.out.post(self.envelope(from), MemberMessage::Introduce(member));
+            }
+            MemberMessage::Introduce(member) if !self.introduced.contains(&member) => {
+                mark("core.member_introduced");
+                self.introduced.push_front(member);
+                self.introduced.truncate(2 * limits::MEMBERS);
+            }
+            MemberMessage::Admit { chain, .. } => host.learn(&chain),
+            MemberMessage::Signed { term, index, signature } => {
+                if let Some(lead) = &mut self.lead {
+                    lead.signed(from, term, index, signature, host);
+                }
+            }
+            MemberMessage::Warm(ns) if self.raft.leader() == Some(from) && self.owns(ns) => {
+                host.spaces.want(ns, self.committee, self.clock.tip, now, &mut host.storage);
+            }
+            MemberMessage::Missing if self.raft.config().is_member(from) => {
+                let (generation, chain) =
+                    (self.raft.config().generation, host.directory.chain(&self.committee));
+                host.out.post(self.envelope(from), MemberMessage::Admit { generation, chain });
+            }
+            MemberMessage::Offer(offer) => self.on_offer(from, *offer, host),
+            MemberMessage::Fetch { stamp, token, want } => self.on_fetch(from, stamp, token, want, host),
+            MemberMessage::Fetched { token, got } => self.on_fetched(from, token, got, host),
+            _ => {}
+        }
+    }
+
+    fn knows(&self, member: Member, host: &Host) -> bool {
+        let charter = host.directory.latest(&self.committee);
+        self.raft.config().is_member(member)
+            || self.raft.config_at(self.applied).is_member(member)
+            || charter.is_some_and(|charter| charter.everyone().any(|one| *one == member))
+            || self.introduced.contains(&member)
+    }
+
+    /// Any node in the roster can claim to be a member. It is heard only once a handover or a known
+    /// member says that it is one.
+    fn on_stranger(&mut self, from: Member, message: MemberMessage, host: &mut Host) {
+        match message {
+            MemberMessage::Admit { chain, .. } => host.learn(&chain),
+            MemberMessage::Offer(offer) => host.learn(&offer.chain),
+            MemberMessage::Raft(_) => {
+                mark("core.stranger");
+                self.dismiss_if_stray(from, host);
+                host.out.post(self.envelope(from), MemberMessage::Missing);
+                let charter = host.directory.latest(&self.committee);
+                let listed = charter.into_iter().flat_map(|charter| charter.everyone().copied());
+                let known: BTreeSet<Member> = self.raft.config().all_voters().chain(listed).collect();
+                for member in known.into_iter().filter(|member| *member != self.seat.member) {
+                    host.out.post(self.envelope(member), MemberMessage::WhoIs(from));
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn step(&mut self, from: Member, mut message: keelway_raft::Message<Member>, host: &mut Host) {
+        let now = host.now.elapsed;
+        if self.shunned.is_some_and(|(member, until)| member == from && now < until) {
+            return;
+        }
+        let mut too_early = false;
+        if let keelway_raft::Message::Append { term, prev_index, entries, commit, .. } = &mut message
+            && !entries.is_empty()
+        {
+            host.liveness.expect(from.node, now, &host.tuning);
+            if *term >= self.raft.term() && *prev_index <= self.raft.last_index() {
+                let settled = usize::try_from(commit.saturating_sub(*prev_index)).unwrap_or(usize::MAX);
+                too_early = self.has_future_batch(entries, *term, settled, host.now.wall);
+            }
+        }
+        if too_early {
+            mark("core.leader_clock_ahead");
+            host.out.event(Event::ClockAhead(from.node));
+            self.shunned = Some((from, now + SHUN_FOR));
+            return self.raft.suspect(now);
+        }
+        self.raft.step(now, from, message);
+        self.dismiss_if_stray(from, host);
+    }
+
+    /// Whether a new batch would take log time far past this node's clock. One that is committed or
+    /// of an earlier term is taken as it is: refusing it could stop the committee for good.
+    fn has_future_batch(&self, entries: &[Entry<Member>], term: u64, settled: usize, wall: Time) -> bool {
+        let held = self.slots.iter().rev().find_map(Slot::time).unwrap_or(self.ledger.time);
+        let mut latest = wall.max(held);
+        entries.iter().enumerate().any(|(at, entry)| {
+            let (before, time) = (latest, Batch::time_of(&entry.data).unwrap_or_default());
+            latest = latest.max(time);
+            time > before.plus_ms(CLOCK_SKEW_MS) && entry.term == term && at >= settled
+        })
+    }
+
+    /// Does all that can be done now.
+    pub fn drive(&mut self, host: &mut Host) {
+        let now = host.now.elapsed;
+        self.wake_at = None;
+        while let Some((_, ticket)) = self.tickets.pop_front_if(|(end, _)| *end <= host.storage.flushed) {
+            self.raft.flushed(now, ticket);
+        }
+        self.raft.tick(now);
+        self.perform_effects(host);
+        self.drive_import(host);
+        if self.check(host) {
+            self.perform_effects(host);
+        }
+        self.sign(host);
+        self.apply(host);
+        self.drive_lead(host);
+
+        let leader = self.raft.leader().map(|leader| leader.node).filter(|node| *node != host.out.me);
+        host.liveness.watch(&mut self.watched, leader, now, &host.tuning);
+    }
+
+    fn drive_lead(&mut self, host: &mut Host) {
+        let term = self.raft.is_leader().then(|| self.raft.term());
+        if let Some(lead) = self.lead.take_if(|lead| Some(lead.term) != term) {
+            lead.end(self.committee, host);
+        }
+        let Some(term) = term else { return };
+        let mut lead = self.lead.take().unwrap_or_else(|| {
+            host.counters.terms_led += 1;
+            host.out.event(Event::Leading { committee: self.committee, term });
+            Box::new(Lead::new(term))
+        });
+        for gateway in std::mem::take(&mut self.askers) {
+            host.out.send(gateway, Message::Leads { committee: self.committee, term });
+        }
+        lead.drive(self, host);
+        self.lead = Some(lead);
+        self.perform_effects(host);
+    }
+
+    pub fn perform_effects(&mut self, host: &mut Host) {
+        let mut last_ticket = None;
+        for effect in self.raft.drain(host.now.elapsed) {
+            let (step, body, ticket) = match effect {
+                Effect::Send { to, message } => {
+                    host.out.post(self.envelope(to), MemberMessage::Raft(message));
+                    continue;
+                }
+                Effect::CatchUp { member } => {
+                    self.offer(member, host);
+                    continue;
+                }
+                Effect::Cut { from } => {
+                    self.cut(from, host);
+                    continue;
+                }
+                Effect::SaveEntry { index, entry, ticket } => {
+                    let step = Step::Entry { index, term: entry.term, config: entry.config.clone() };
+                    let placed =
+                        host.storage.append(&Record::Replica(self.committee, step), entry.data.clone());
+                    self.push(index, Slot::new(&entry, placed), host);
+                    last_ticket = Some(ticket);
+                    continue;
+                }
+                Effect::SaveVote { vote, ticket } => (Step::Vote(vote), Bytes::new(), ticket),
+                Effect::SaveCut { from, ticket } => (Step::Cut { from }, Bytes::new(), ticket),
+                Effect::SaveBase { base, ticket } => (self.rebase(base, host), Bytes::new(), ticket),
+            };
+            host.storage.append(&Record::Replica(self.committee, step), body);
+            last_ticket = Some(ticket);
+        }
+        if let Some(ticket) = last_ticket {
+            let end = if rule("core.flush_before_answer") { host.storage.end() } else { Pos(0) };
+            self.tickets.push_back((end, ticket));
+        }
+    }
+
+    /// Whether the next flush, or a synced update, lets it go on.
+    pub fn awaits_disk(&self) -> bool {
+        !self.tickets.is_empty() || self.import.is_some() || self.checked < self.slots.len()
+    }
+
+    pub fn wake_by(&mut self, at: Duration) {
+        self.wake_at = Some(self.wake_at.map_or(at, |known| known.min(at)));
+    }
+
+    pub fn deadline(&self) -> Option<Duration> {
+        self.raft.deadline().into_iter().chain(self.wake_at).min()
+    }
+
+    /// The link to `node` broke (`reset`), or the node has gone silent.
+    pub fn distrust(&mut self, node: PublicKey, reset: bool, now: Duration) -> bool {
+        let members: Vec<Member> =
+            self.raft.config().members().filter(|member| member.node == node).collect();
+        let led = self.raft.leader().is_some_and(|leader| leader.node == node);
+        if led {
+            self.raft.suspect(now);
+        }
+        if reset {
+            members.iter().for_each(|member| self.raft.link_reset(now, *member));
+            self.lead.iter_mut().for_each(|lead| lead.gateway_down(node));
+        }
+        led || (reset && !members.is_empty())
+    }
+
+    pub fn checkpoint(&mut self, host: &mut Host) {
+        let checkpoint = Checkpoint {
+            seat: self.seat,
+            vote: self.raft.vote().clone(),
+            base: self.raft.base_at(self.applied),
+            ledger: self.ledger.clone(),
+            tail: self.slots.iter().map(|slot| slot.placed.record).collect(),
+        };
+        host.storage.put(Row::Replica(self.committee), &checkpoint);
+        if std::mem::take(&mut self.carved.changed) {
+            host.storage.put(Row::Carved(self.committee), &self.carved.committed());
+        }
+    }
+
+    /// Lets go of everything outside itself, as it is about to be dropped.
+    pub fn retire(mut self, host: &mut Host) {
+        self.rewind(host);
+        host.liveness.watch(&mut self.watched, None, host.now.elapsed, &host.tuning);
+        if let Some(lead) = self.lead.take() {
+            self.raft.resign(host.now.elapsed);
+            self.perform_effects(host);
+            lead.end(self.committee, host);
+        }
+    }
+
+    pub fn status(&self) -> ReplicaStatus {
+        let config = self.raft.config();
+        let nodes = |members: &[Member]| members.iter().map(|member| member.node).collect();
+        ReplicaStatus {
+            committee: self.committee.to_string(),
+            generation: config.generation,
+            term: self.raft.term(),
+            leader: self.raft.leader().map(|leader| leader.node),
+            leads: self.raft.is_leader(),
+            gated: self.raft.gated(),
+            catching_up: self.import.is_some() || self.applied == 0,
+            members: nodes(&config.voters),
+            outgoing: nodes(&config.outgoing),
+            learners: nodes(&config.learners),
+            waits_for: nodes(&self.raft.waits_for()),
+            last_index: self.raft.last_index(),
+            commit: self.raft.commit(),
+            applied: self.applied,
+            log_time_ms: self.ledger.time.0,
+        }
+    }
+}

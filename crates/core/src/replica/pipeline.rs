@@ -1,0 +1,216 @@
+//! The entries between Raft's log and the index: checking, signing and applying them.
+
+use super::Replica;
+use crate::Event;
+use crate::batch::{Batch, Op};
+use crate::candidate::{Candidate, Check, Effects, Part};
+use crate::host::Host;
+use crate::message::MemberMessage;
+use crate::storage::Placed;
+use keelway_format::{Hash, Hashed, ItemTree, Member, Purpose, Statement, Time};
+use keelway_marks::{mark, rule};
+use keelway_raft::{Entry, Index, Term};
+use keelway_store::Growth;
+use std::time::Duration;
+
+/// How many batches may be worked on ahead of the first unchecked one.
+const LOOK_AHEAD: usize = 32;
+/// A member that cannot sign yet keeps this many batches to sign later.
+const MAX_UNSIGNED: usize = 64;
+const CONTENTION_WAIT: Duration = Duration::from_millis(10);
+
+pub(super) struct Slot {
+    term: Term,
+    pub placed: Placed,
+    candidate: Candidate,
+    /// Filled when it is checked.
+    growths: Vec<Growth>,
+}
+
+impl Slot {
+    pub fn new(entry: &Entry<Member>, placed: Placed) -> Self {
+        Self { term: entry.term, placed, candidate: Candidate::new(entry.data.clone()), growths: Vec::new() }
+    }
+
+    /// None for Raft's own entries.
+    pub fn time(&self) -> Option<Time> {
+        Batch::time_of(&self.candidate.batch.data)
+    }
+}
+
+impl Replica {
+    /// Whether the tips reflect the whole log, as they must before a leader adds to it.
+    pub fn is_checked(&self) -> bool {
+        self.checked == self.slots.len() && self.import.is_none()
+    }
+
+    pub fn unapplied_ops(&self) -> impl Iterator<Item = &Op> {
+        self.slots.iter().flat_map(|slot| &slot.candidate.batch.header.ops)
+    }
+
+    pub(super) fn push(&mut self, index: Index, slot: Slot, host: &mut Host) {
+        self.cut(index, host);
+        assert_eq!(index, self.applied + self.slots.len() as Index + 1, "Raft's log has no gaps");
+        self.slots.push_back(slot);
+        if self.import.take().is_some() {
+            mark("core.log_overtakes_import");
+        }
+    }
+
+    pub(super) fn cut(&mut self, from: Index, host: &mut Host) {
+        let keep = (from - 1 - self.applied) as usize;
+        if keep < self.checked && rule("core.rewind_on_cut") {
+            self.rewind(host);
+        }
+        self.checked = self.checked.min(keep);
+        self.slots.truncate(keep);
+        self.unsigned.retain(|statement| statement.index < from);
+    }
+
+    /// Takes every unapplied batch out of the tips, to be checked again.
+    pub(super) fn rewind(&mut self, host: &mut Host) {
+        for slot in self.slots.iter_mut().take(self.checked + 1) {
+            slot.growths.clear();
+            for section in &slot.candidate.batch.header.sections {
+                host.spaces.rewind(section.ns, self.committee);
+            }
+        }
+        self.checked = 0;
+        self.carved.rewind();
+        self.clock.set(self.ledger.time, host.now.elapsed);
+    }
+
+    pub(super) fn drop_slots_through(&mut self, index: Index) {
+        self.slots.drain(..self.slots.len().min((index - self.applied) as usize));
+        self.applied = index;
+    }
+
+    pub fn verified(&mut self, part: Part, writes: Option<Vec<Hashed>>) {
+        let slots = self.slots.iter_mut().map(|slot| &mut slot.candidate);
+        let imports = self.import.iter_mut().flat_map(|import| &mut import.batches);
+        if let Some(candidate) = slots.chain(imports).find(|candidate| candidate.awaits(part)) {
+            candidate.verified(part, writes);
+        }
+    }
+
+    /// Checks as many batches as are ready. Returns whether Raft has news.
+    pub(super) fn check(&mut self, host: &mut Host) -> bool {
+        let mut news = false;
+        while self.checked < self.slots.len()
+            && self.import.is_none()
+            && !host.storage.is_backlogged(&host.tuning)
+        {
+            let mut jobs = 0;
+            for slot in self.slots.range_mut(self.checked..).take(LOOK_AHEAD) {
+                if jobs < host.tuning.workers {
+                    jobs += slot.candidate.start(self.committee, host);
+                }
+            }
+            let index = self.applied + self.checked as Index + 1;
+            match self.check_next(index, host) {
+                Check::Valid(Effects { growths, leaves }) => {
+                    self.accept_next(growths, leaves.map(|leaves| ItemTree::new(leaves).root()), host);
+                    news = true;
+                }
+                Check::Waiting => break,
+                Check::Contended => {
+                    mark("core.namespace_contended");
+                    self.wake_by(host.now.elapsed + CONTENTION_WAIT);
+                    break;
+                }
+                Check::Invalid(why) => {
+                    host.counters.batches_rejected += 1;
+                    host.out.event(Event::Rejected { committee: self.committee, why });
+                    self.rewind(host);
+                    self.raft.reject(host.now.elapsed, index);
+                    self.wake_by(host.now.elapsed);
+                    return true;
+                }
+            }
+        }
+        news
+    }
+
+    fn check_next(&mut self, index: Index, host: &mut Host) -> Check {
+        let batch = &self.slots[self.checked].candidate.batch;
+        let header = &batch.header;
+        if !batch.data.is_empty() && header.time < self.clock.tip && rule("core.log_time_never_falls") {
+            return Check::Invalid("it turns log time back");
+        }
+        if !header.sections.iter().all(|section| section.time == header.time && self.owns(section.ns)) {
+            return Check::Invalid("a section has another time, or a namespace of another committee");
+        }
+        let candidate = &mut self.slots[self.checked].candidate;
+        let mut effects = match candidate.check(self.committee, host) {
+            Check::Valid(effects) => effects,
+            other => return other,
+        };
+        for op in candidate.batch.header.ops.clone() {
+            match self.check_op(&op, index) {
+                Ok(leaf) => effects.leaves.iter_mut().for_each(|leaves| leaves.extend(leaf)),
+                Err(why) => return Check::Invalid(why),
+            }
+        }
+        Check::Valid(effects)
+    }
+
+    /// The next batch is now in the tips, whether this replica made it or checked it.
+    pub fn accept_next(
+        &mut self,
+        growths: Vec<Growth>,
+        root: Option<Hash>,
+        host: &Host,
+    ) -> Option<Statement> {
+        let slot = &mut self.slots[self.checked];
+        slot.growths = growths;
+        self.checked += 1;
+        let (term, index) = (slot.term, self.applied + self.checked as Index);
+        self.raft.checked(host.now.elapsed, index);
+        self.clock.set(slot.time()?, host.now.elapsed);
+        let generation = self.raft.config_at(index).generation;
+        let statement = Statement { committee: self.committee, generation, term, index, root: root? };
+        if self.unsigned.back().is_none_or(|last| last.index < index) {
+            self.unsigned.push_back(statement);
+        }
+        if self.unsigned.len() > MAX_UNSIGNED {
+            self.unsigned.pop_front();
+        }
+        Some(statement)
+    }
+
+    /// Signs this term's batches that this replica has acknowledged.
+    pub(super) fn sign(&mut self, host: &mut Host) {
+        let term = self.raft.term();
+        self.unsigned.retain(|statement| statement.term == term);
+        let Some(leader) = self.raft.leader().filter(|_| !self.raft.gated()) else { return };
+        while let Some(statement) =
+            self.unsigned.pop_front_if(|statement| statement.index <= self.raft.acked())
+        {
+            if self.raft.config_at(statement.index).is_voter(self.seat.member) {
+                let signature = host.key.sign(Purpose::Batch, &statement.digest(host.directory.network()));
+                host.out.post(
+                    self.envelope(leader),
+                    MemberMessage::Signed { term, index: statement.index, signature },
+                );
+            }
+        }
+    }
+
+    /// Hands committed batches to the index. They need not be flushed here yet: an update waits for that.
+    pub(super) fn apply(&mut self, host: &mut Host) {
+        while self.checked > 0 && self.applied < self.raft.commit() {
+            let slot = self.slots.pop_front().expect("a checked slot");
+            (self.applied, self.checked) = (self.applied + 1, self.checked - 1);
+            self.ledger.time = slot.time().unwrap_or(self.ledger.time);
+            let batch = slot.candidate.batch;
+            for growth in slot.growths {
+                host.counters.entries_applied += u64::from(growth.extent.count);
+                host.spaces.apply(&growth);
+                host.storage.grow(growth, &batch.data, slot.placed.body);
+            }
+            batch.header.ops.iter().for_each(|op| self.apply_op(op, host));
+            host.storage.touch();
+        }
+        self.raft.compact(self.applied, host.tuning.log_window_bytes);
+    }
+}

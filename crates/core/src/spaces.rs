@@ -1,0 +1,363 @@
+//! The namespaces that are awake.
+//!
+//! A namespace in memory is its tip: batches change it as they are checked. It is loaded from the
+//! index on first use, loaded again if a batch in it is cut, and dropped once it is indexed and has
+//! gone unused. A sleeping namespace costs no memory at all.
+
+use crate::Tuning;
+use crate::host::Outbox;
+use crate::ids::Ids;
+use crate::job::Work;
+use crate::storage::Storage;
+use foldhash::HashMap;
+use keelway_format::{Bucket, Entry, Hashed, IdKey, NsId, Prefix, Seen, Seq, Time};
+use keelway_log::{Decision, Known, Log};
+use keelway_marks::{mark, rule};
+use keelway_store::{Disk, Extent, Growth, Pos, StoreError, TILE_LEVEL};
+use std::collections::VecDeque;
+use std::time::Duration;
+
+const LOAD_JOBS: usize = 4;
+const LOOKUPS_PER_JOB: usize = 256;
+/// A namespace stays awake one more `sleep_after` for each so many keys and IDs that it must load.
+const WEIGHT_PER_STAY: usize = 1000;
+const MAX_STAYS: usize = 300;
+/// From this many keys and IDs on, loading takes long enough to hold up a batch.
+const LARGE_WEIGHT: usize = 8192;
+
+/// A namespace after every batch that has been checked.
+pub(crate) struct Tip {
+    pub log: Log,
+    ids: Ids,
+    /// The size that committed batches have reached.
+    pub applied: Seq,
+    /// The committee whose batches account for the entries past `applied`.
+    writer: Prefix,
+}
+
+impl Tip {
+    fn keys(write: &Hashed) -> impl Iterator<Item = IdKey> + use<> {
+        std::iter::once(write.id_key()).chain(write.body.after.map(|id| id.key(write.author())))
+    }
+
+    /// Whether [`Tip::judge`] has all that it needs in memory.
+    pub fn can_judge(&self, write: &Hashed) -> bool {
+        !rule("core.old_ids_are_looked_up") || Self::keys(write).all(|key| self.ids.knows(&key))
+    }
+
+    pub fn judge(&self, write: &Hashed, time: Time) -> Decision {
+        let mut seen = Self::keys(write).map(|key| self.ids.get(&key));
+        let known = Known { own: seen.next().flatten(), predecessor: seen.all(|seen| seen.is_some()) };
+        self.log.judge(write, time, known)
+    }
+
+    /// One replica at a time may take a namespace past its committed size.
+    pub fn is_free_for(&self, committee: Prefix) -> bool {
+        self.writer == committee || self.log.size() == self.applied
+    }
+
+    /// Starts on the next entries. The extent's place and checksum are filled in when it is applied.
+    pub fn grow(&mut self, committee: Prefix, ns: NsId, time: Time) -> Growing<'_> {
+        self.writer = committee;
+        let extent = Extent { first: self.log.size() + 1, count: 0, time, at: Pos(0), len: 0, crc: 0 };
+        let (subtrees, ids, policy) = Default::default();
+        Growing { tip: self, growth: Growth { ns, tree: Default::default(), extent, subtrees, ids, policy } }
+    }
+
+    fn weight(&self) -> usize {
+        self.log.policy().map_or(0, |policy| policy.key_count()) + self.ids.len()
+    }
+}
+
+/// A tip that is taking entries, and what the index must learn of them.
+pub(crate) struct Growing<'a> {
+    pub tip: &'a mut Tip,
+    growth: Growth,
+}
+
+impl Growing<'_> {
+    /// Appends a write that [`Tip::judge`] has accepted.
+    pub fn append(&mut self, write: &Hashed) -> Seq {
+        let (time, growth) = (self.growth.extent.time, &mut self.growth);
+        let seq = self.tip.log.append(write, time, |subtree, hash| {
+            if subtree.level >= TILE_LEVEL {
+                growth.subtrees.push((subtree, *hash));
+            }
+        });
+        self.tip.ids.insert(write.id_key(), write.seen_at(seq));
+        growth.ids.push((write.id_key(), write.seen_at(seq)));
+        growth.extent.count += 1;
+        if write.body.action.is_policy() {
+            growth.policy.push(Entry { seq, time, write: write.stripped() });
+        }
+        seq
+    }
+
+    /// `at` and `len` place the appended writes in their batch. None if there were none.
+    pub fn finish(mut self, at: usize, len: usize) -> Option<Growth> {
+        (self.growth.extent.at, self.growth.extent.len) = (Pos(at as u64), len as u32);
+        (self.growth.extent.count > 0).then(|| Growth { tree: self.tip.log.tree().clone(), ..self.growth })
+    }
+}
+
+struct Space {
+    state: State,
+    /// The size that the index holds.
+    indexed: Seq,
+    used_at: Duration,
+    /// The committees to wake when a load or a lookup is back.
+    waiting: Vec<Prefix>,
+}
+
+enum State {
+    /// Not loaded, and not to be until the index holds `applied` entries.
+    Dropped {
+        applied: Seq,
+    },
+    Loading {
+        token: u64,
+    },
+    Awake(Box<Tip>),
+}
+
+/// A question for the index.
+pub(crate) struct Lookup {
+    ns: NsId,
+    token: u64,
+    what: Sought,
+}
+
+enum Sought {
+    Namespace(Bucket),
+    Ids(Vec<IdKey>),
+}
+
+pub(crate) struct Loaded {
+    ns: NsId,
+    token: u64,
+    what: Found,
+}
+
+enum Found {
+    Namespace(Box<Tip>),
+    Ids(Vec<(IdKey, Option<Seen>)>),
+}
+
+impl Lookup {
+    pub fn run(self, disk: &Disk, network: NsId) -> Result<Loaded, StoreError> {
+        let Self { ns, token, what } = self;
+        let what = match what {
+            Sought::Namespace(horizon) => {
+                let stored = keelway_store::load(disk, ns, horizon)?;
+                let log = Log::restore(network, ns, stored.tree, stored.policy);
+                let ids = Ids::new(horizon, stored.recent);
+                Found::Namespace(Box::new(Tip { applied: log.size(), log, ids, writer: Prefix::default() }))
+            }
+            Sought::Ids(keys) => {
+                let seen = keelway_store::find_ids(disk, ns, &keys)?;
+                Found::Ids(keys.into_iter().zip(seen).collect())
+            }
+        };
+        Ok(Loaded { ns, token, what })
+    }
+}
+
+/// A namespace that a committee was waiting for.
+pub(crate) struct Woken {
+    pub committee: Prefix,
+    pub ns: NsId,
+    /// Whether a large namespace has just been loaded, which the other members may yet have to do.
+    pub large: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct Spaces {
+    spaces: HashMap<NsId, Space>,
+    lookups: VecDeque<Lookup>,
+    jobs: usize,
+    tokens: u64,
+    /// Every space once, with the time when it was last looked at.
+    rota: VecDeque<(Duration, NsId)>,
+    pub woken: Vec<Woken>,
+}
+
+impl Spaces {
+    pub fn len(&self) -> usize {
+        self.spaces.len()
+    }
+
+    /// The namespace's tip, for writes stamped `time` or later. If it is asleep, this starts to wake
+    /// it, and `committee` is woken in turn.
+    pub fn want(
+        &mut self,
+        ns: NsId,
+        committee: Prefix,
+        time: Time,
+        now: Duration,
+        storage: &mut Storage,
+    ) -> Option<&mut Tip> {
+        let space = self.spaces.entry(ns).or_insert_with(|| {
+            self.rota.push_back((now, ns));
+            Space { state: State::Dropped { applied: 0 }, indexed: 0, used_at: now, waiting: Vec::new() }
+        });
+        space.used_at = now;
+        match space.state {
+            State::Awake(ref mut tip) => return Some(tip),
+            State::Loading { .. } => {}
+            State::Dropped { applied } if applied > space.indexed && rule("core.load_after_index") => {
+                mark("core.load_waits_for_index");
+                storage.hurry();
+            }
+            State::Dropped { .. } => {
+                self.tokens += 1;
+                space.state = State::Loading { token: self.tokens };
+                self.lookups.push_back(Lookup {
+                    ns,
+                    token: self.tokens,
+                    what: Sought::Namespace(Bucket::of(time)),
+                });
+            }
+        }
+        if !space.waiting.contains(&committee) {
+            space.waiting.push(committee);
+        }
+        None
+    }
+
+    pub fn tip(&mut self, ns: NsId) -> Option<&mut Tip> {
+        match &mut self.spaces.get_mut(&ns)?.state {
+            State::Awake(tip) => Some(tip),
+            _ => None,
+        }
+    }
+
+    /// Whether the namespace can judge all of `writes`. If not, this looks up the IDs that it lacks,
+    /// and `committee` is woken in turn.
+    pub fn prepare<'a>(
+        &mut self,
+        ns: NsId,
+        committee: Prefix,
+        writes: impl Iterator<Item = &'a Hashed>,
+    ) -> bool {
+        let Some(Space { state: State::Awake(tip), waiting, .. }) = self.spaces.get_mut(&ns) else {
+            return false;
+        };
+        let lacking = writes.filter(|write| !tip.can_judge(write)).flat_map(Tip::keys);
+        let mut keys: Vec<IdKey> = lacking.filter(|key| !tip.ids.knows(key)).collect();
+        if keys.is_empty() {
+            return true;
+        }
+        self.tokens += 1;
+        keys.retain(|key| tip.ids.ask(*key, self.tokens));
+        if !keys.is_empty() {
+            self.lookups.push_back(Lookup { ns, token: self.tokens, what: Sought::Ids(keys) });
+        }
+        if !waiting.contains(&committee) {
+            waiting.push(committee);
+        }
+        false
+    }
+
+    pub fn dispatch(&mut self, network: NsId, out: &mut Outbox) {
+        while !self.lookups.is_empty() && self.jobs < LOAD_JOBS {
+            let lookups = self.lookups.drain(..self.lookups.len().min(LOOKUPS_PER_JOB)).collect();
+            self.jobs += 1;
+            out.job(Work::Load { network, lookups });
+        }
+    }
+
+    pub fn loaded(&mut self, results: Vec<Loaded>, now: Duration) {
+        self.jobs -= 1;
+        for Loaded { ns, token, what } in results {
+            let Some(space) = self.spaces.get_mut(&ns) else { continue };
+            let mut large = false;
+            match (what, &mut space.state) {
+                (Found::Namespace(tip), State::Loading { token: awaited }) if token == *awaited => {
+                    large = tip.weight() >= LARGE_WEIGHT;
+                    space.indexed = tip.applied;
+                    space.state = State::Awake(tip);
+                }
+                (Found::Ids(found), State::Awake(tip)) => {
+                    found.into_iter().for_each(|(key, seen)| tip.ids.found(key, token, seen));
+                }
+                _ => mark("core.late_load"),
+            }
+            space.used_at = now;
+            self.woken.extend(space.waiting.drain(..).map(|committee| Woken { committee, ns, large }));
+        }
+    }
+
+    /// A batch that grew this namespace has committed.
+    pub fn apply(&mut self, growth: &Growth) {
+        self.tip(growth.ns).expect("a namespace stays awake while it has batches to apply").applied =
+            growth.tree.size();
+    }
+
+    /// Takes back what `committee`'s uncommitted batches did to the namespace.
+    pub fn rewind(&mut self, ns: NsId, committee: Prefix) {
+        let Some(space) = self.spaces.get_mut(&ns) else { return };
+        if let State::Awake(tip) = &space.state
+            && tip.writer == committee
+            && tip.log.size() > tip.applied
+        {
+            mark("core.tip_rewound");
+            space.state = State::Dropped { applied: tip.applied };
+        }
+    }
+
+    /// The index now holds the namespace's first `size` entries, the last of them stamped `time`.
+    pub fn indexed(&mut self, ns: NsId, size: Seq, time: Time) {
+        let Some(space) = self.spaces.get_mut(&ns) else { return };
+        space.indexed = size;
+        if let State::Awake(tip) = &mut space.state {
+            tip.ids.advance(Bucket::of(time));
+            tip.ids.forget_others(size);
+        } else {
+            self.woken.extend(space.waiting.drain(..).map(|committee| Woken { committee, ns, large: false }));
+        }
+    }
+
+    /// Whether the index holds the first `size` entries, all of which are applied.
+    pub fn is_indexed(&self, ns: NsId, size: Seq) -> bool {
+        self.spaces
+            .get(&ns)
+            .is_none_or(|space| space.indexed >= size || matches!(space.state, State::Loading { .. }))
+    }
+
+    /// Puts to sleep the namespaces that have gone unused.
+    pub fn sweep(&mut self, now: Duration, tuning: &Tuning) {
+        /// Keeps one sweep from holding up a write.
+        const STEPS: usize = 256;
+        for _ in 0..STEPS {
+            let Some((_, ns)) = self.rota.pop_front_if(|(at, _)| *at + tuning.sleep_after <= now) else {
+                break;
+            };
+            let space = self.spaces.get_mut(&ns).expect("the rota lists the spaces");
+            let unused = now.saturating_sub(space.used_at);
+            let may_sleep = match &mut space.state {
+                State::Dropped { applied } => *applied <= space.indexed,
+                State::Loading { .. } => false,
+                State::Awake(tip) => {
+                    tip.ids.forget_others(space.indexed);
+                    let stays = 1 + (tip.weight() / WEIGHT_PER_STAY).min(MAX_STAYS);
+                    tip.log.size() == space.indexed && unused >= tuning.sleep_after * stays as u32
+                }
+            };
+            if may_sleep && space.waiting.is_empty() {
+                mark("core.namespace_sleeps");
+                self.spaces.remove(&ns);
+            } else {
+                self.rota.push_back((now, ns));
+            }
+        }
+        if self.spaces.capacity() > 1024 + 16 * self.spaces.len() {
+            self.spaces.shrink_to(2 * self.spaces.len());
+            self.rota.shrink_to(2 * self.rota.len());
+        }
+    }
+
+    /// Late enough that one sweep serves many.
+    pub fn deadline(&self, tuning: &Tuning) -> Option<Duration> {
+        self.rota.front().map(|(at, _)| *at + tuning.sleep_after + tuning.sleep_after / 4)
+    }
+}

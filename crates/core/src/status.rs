@@ -1,0 +1,60 @@
+//! A node's state, for its operator.
+
+use keelway_format::PublicKey;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Status {
+    pub node: PublicKey,
+    /// Whether every committee on which this node votes has a leader, and has let it rejoin.
+    pub ready: bool,
+    pub draining: bool,
+    pub namespaces_awake: usize,
+    pub sessions: usize,
+    pub journal_bytes: u64,
+    /// How long the flush that is out has taken so far.
+    pub flush_age_ms: u64,
+    pub counters: Counters,
+    pub replicas: Vec<ReplicaStatus>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReplicaStatus {
+    /// The prefix, as it is printed.
+    pub committee: String,
+    pub generation: u64,
+    pub term: u64,
+    pub leader: Option<PublicKey>,
+    pub leads: bool,
+    pub gated: bool,
+    pub catching_up: bool,
+    pub members: Vec<PublicKey>,
+    /// The former members, while they are being changed.
+    pub outgoing: Vec<PublicKey>,
+    pub learners: Vec<PublicKey>,
+    /// The members whose answers it lacks for a quorum.
+    pub waits_for: Vec<PublicKey>,
+    pub last_index: u64,
+    pub commit: u64,
+    pub applied: u64,
+    pub log_time_ms: u64,
+}
+
+/// Totals since the node started.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Counters {
+    /// From this node's own clients.
+    pub requests: u64,
+    pub invalid_requests: u64,
+    pub busy_answers: u64,
+    /// Made while leading.
+    pub batches: u64,
+    /// Numbered while leading.
+    pub writes_accepted: u64,
+    /// Committed here, leading or not.
+    pub entries_applied: u64,
+    pub flushes: u64,
+    pub terms_led: u64,
+    pub batches_rejected: u64,
+    pub catch_up_bytes: u64,
+}

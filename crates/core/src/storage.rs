@@ -1,0 +1,187 @@
+//! Schedules the node's disk writes: one flush at a time for all its committees, and one index
+//! update at a time, which never runs ahead of the journal.
+
+use crate::Tuning;
+use crate::host::Outbox;
+use crate::job::Work;
+use crate::record::{Record, Row};
+use borsh::BorshSerialize;
+use bytes::Bytes;
+use keelway_format::{NsId, Seq, Time, encode};
+use keelway_store::{Growth, Journal, Pos, Update};
+use std::time::Duration;
+
+/// An update this large goes out at once, so that none takes long.
+const UPDATE_ENTRIES: usize = 16_384;
+const UNFLUSHED_BYTES: u64 = 64 << 20;
+
+/// Where a record stands in the journal.
+#[derive(Clone, Copy)]
+pub(crate) struct Placed {
+    pub record: Pos,
+    pub body: Pos,
+}
+
+/// A namespace's size and time, as an update leaves them.
+pub(crate) type Grown = (NsId, Seq, Time);
+
+struct Updating {
+    /// Held until the journal is flushed as far as it refers to.
+    held: Option<Update>,
+    grown: Vec<Grown>,
+    sync: bool,
+}
+
+pub(crate) struct Storage {
+    journal: Journal,
+    pub flushed: Pos,
+    flushing_since: Option<Duration>,
+    /// The next update, which gathers until it is due.
+    next: Update,
+    next_entries: usize,
+    dirty_since: Option<Duration>,
+    dirty: bool,
+    hurried: bool,
+    updating: Option<Updating>,
+    /// The epoch of the last update that the index holds.
+    pub indexed: u64,
+    /// The epoch of the last one that would outlast a power cut.
+    pub synced: u64,
+}
+
+impl Storage {
+    pub fn new(journal: Journal, epoch: u64) -> Self {
+        Self {
+            flushed: journal.end(),
+            journal,
+            flushing_since: None,
+            next: empty_update(epoch + 1),
+            next_entries: 0,
+            dirty_since: None,
+            dirty: false,
+            hurried: false,
+            updating: None,
+            indexed: epoch,
+            synced: 0,
+        }
+    }
+
+    pub fn append(&mut self, record: &Record, body: Bytes) -> Placed {
+        let head = encode(record);
+        let record = self.journal.append(&head, body);
+        Placed { record, body: Pos(record.0 + head.len() as u64) }
+    }
+
+    pub fn end(&self) -> Pos {
+        self.journal.end()
+    }
+
+    /// Indexes committed entries. Their extent is relative to `batch`, which stands at `at`.
+    pub fn grow(&mut self, mut growth: Growth, batch: &[u8], at: Pos) {
+        let extent = &mut growth.extent;
+        extent.crc = crc32fast::hash(&batch[extent.at.0 as usize..][..extent.len as usize]);
+        extent.at.0 += at.0;
+        self.next_entries += extent.count as usize;
+        self.next.growths.push(growth);
+        self.touch();
+    }
+
+    pub fn put(&mut self, row: Row, value: &impl BorshSerialize) {
+        self.next.meta.push((encode(&row), Some(encode(value))));
+        self.touch();
+    }
+
+    pub fn delete(&mut self, row: Row) {
+        self.next.meta.push((encode(&row), None));
+        self.touch();
+    }
+
+    /// Something has changed that the next update's checkpoint should hold.
+    pub fn touch(&mut self) {
+        self.dirty = true;
+    }
+
+    /// Returns the epoch at which the index holds all that is applied now, and gets there soon.
+    pub fn hurry(&mut self) -> u64 {
+        if self.next.growths.is_empty() {
+            return self.next.epoch - 1;
+        }
+        self.hurried = true;
+        self.next.epoch
+    }
+
+    /// Returns the epoch at which all that is applied now would outlast a power cut.
+    pub fn sync(&mut self) -> u64 {
+        (self.next.sync, self.hurried, self.dirty) = (true, true, true);
+        self.next.epoch
+    }
+
+    /// Whether the disk has fallen so far behind that no more should be taken on.
+    pub fn is_backlogged(&self, tuning: &Tuning) -> bool {
+        self.next_entries > tuning.index_backlog_entries
+            || self.end().0.saturating_sub(self.flushed.0) > UNFLUSHED_BYTES
+    }
+
+    /// How long the flush that is out has taken so far.
+    pub fn flush_age(&self, now: Duration) -> Duration {
+        self.flushing_since.map_or(Duration::ZERO, |since| now.saturating_sub(since))
+    }
+
+    /// Whether the caller should put its checkpoint's rows and call [`Storage::seal`].
+    pub fn is_update_due(&mut self, now: Duration, tuning: &Tuning) -> bool {
+        if self.dirty {
+            self.dirty_since.get_or_insert(now);
+        }
+        let large = self.next_entries >= UPDATE_ENTRIES.min(tuning.index_backlog_entries);
+        self.deadline(tuning).is_some_and(|due| self.hurried || large || due <= now)
+    }
+
+    pub fn seal(&mut self) {
+        let epoch = self.next.epoch;
+        let mut update = std::mem::replace(&mut self.next, empty_update(epoch + 1));
+        update.replay_from = self.end();
+        let mut grown: Vec<Grown> = Vec::new();
+        for growth in &update.growths {
+            grown.pop_if(|last| last.0 == growth.ns);
+            grown.push((growth.ns, growth.tree.size(), growth.extent.time));
+        }
+        self.updating = Some(Updating { sync: update.sync, held: Some(update), grown });
+        (self.next_entries, self.dirty, self.dirty_since, self.hurried) = (0, false, None, false);
+    }
+
+    pub fn dispatch(&mut self, now: Duration, out: &mut Outbox) {
+        if self.flushing_since.is_none()
+            && let Some(flush) = self.journal.take()
+        {
+            self.flushing_since = Some(now);
+            out.job(Work::Flush(flush));
+        }
+        if let Some(updating) = &mut self.updating
+            && let Some(update) = updating.held.take_if(|update| update.replay_from <= self.flushed)
+        {
+            out.job(Work::Update(update));
+        }
+    }
+
+    pub fn on_flushed(&mut self, to: Pos) {
+        (self.flushed, self.flushing_since) = (to, None);
+    }
+
+    pub fn on_updated(&mut self) -> Vec<Grown> {
+        let updating = self.updating.take().expect("an update was out");
+        self.indexed += 1;
+        if updating.sync {
+            self.synced = self.indexed;
+            self.append(&Record::Needs { epoch: self.synced }, Bytes::new());
+        }
+        updating.grown
+    }
+
+    pub fn deadline(&self, tuning: &Tuning) -> Option<Duration> {
+        self.dirty_since.filter(|_| self.updating.is_none()).map(|since| since + tuning.index_every)
+    }
+}
+
+fn empty_update(epoch: u64) -> Update {
+    Update { epoch, ..Update::default() }
+}

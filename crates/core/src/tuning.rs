@@ -1,0 +1,78 @@
+//! Limits and waits. None of them bears on safety, and the simulator shrinks them to prove it.
+
+use keelway_raft::Timing;
+use std::time::Duration;
+
+#[derive(Clone, Debug)]
+pub struct Tuning {
+    pub raft: Timing,
+    /// Signature jobs that may run at once, for requests and again for each committee's batches.
+    pub workers: usize,
+    /// A batch with more signatures than this is shared among workers.
+    pub signatures_per_job: usize,
+    /// Requests that wait for a signature check.
+    pub intake_bytes: usize,
+    /// One client connection's open requests.
+    pub session_bytes: usize,
+    /// All client connections' open requests.
+    pub gateway_bytes: usize,
+    /// Requests that wait for a batch, in one committee.
+    pub committee_queue_bytes: usize,
+    /// Requests that wait for a batch, in one namespace.
+    pub namespace_queue_bytes: usize,
+    pub batch_bytes: usize,
+    /// Batches that wait for their certificates, in one committee.
+    pub batches_in_flight: usize,
+    /// The least gap between batches while one is in flight.
+    pub pace: Duration,
+    /// How much of its Raft log a replica holds for members that lag. Past it they catch up by namespace.
+    pub log_window_bytes: usize,
+    /// How long applied batches may wait to be indexed.
+    pub index_every: Duration,
+    /// Entries that may wait to be indexed before the node takes no more.
+    pub index_backlog_entries: usize,
+    /// How long a small namespace stays in memory unused.
+    pub sleep_after: Duration,
+    /// Namespaces that one step of catch-up lists.
+    pub catch_up_namespaces: usize,
+    /// Entries that one step of catch-up carries.
+    pub catch_up_bytes: usize,
+    pub catch_up_bytes_per_s: u64,
+    /// How long a leader may be silent before it is pinged, after recent traffic.
+    pub ping_busy: Duration,
+    /// The same, when there has been none.
+    pub ping_idle: Duration,
+    /// How long a ping may go unanswered, on top of four round trips.
+    pub ping_timeout: Duration,
+    /// How long a gateway waits for any answer from a committee before it declines its requests.
+    pub give_up: Duration,
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        Self {
+            raft: Timing::default(),
+            workers: 4,
+            signatures_per_job: 128,
+            intake_bytes: 32 << 20,
+            session_bytes: 32 << 20,
+            gateway_bytes: 256 << 20,
+            committee_queue_bytes: 64 << 20,
+            namespace_queue_bytes: 16 << 20,
+            batch_bytes: 1 << 20,
+            batches_in_flight: 16,
+            pace: Duration::from_micros(500),
+            log_window_bytes: 64 << 20,
+            index_every: Duration::from_millis(250),
+            index_backlog_entries: 1 << 20,
+            sleep_after: Duration::from_secs(1),
+            catch_up_namespaces: 1024,
+            catch_up_bytes: 512 << 10,
+            catch_up_bytes_per_s: 150 << 20,
+            ping_busy: Duration::from_millis(75),
+            ping_idle: Duration::from_secs(5),
+            ping_timeout: Duration::from_millis(250),
+            give_up: Duration::from_secs(3),
+        }
+    }
+}
