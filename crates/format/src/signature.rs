@@ -102,7 +102,9 @@ pub struct Claim {
 
 impl Claim {
     pub fn holds(&self) -> bool {
-        self.key.is_usable() && if has_ifma() { ifma::one(self) } else { reference::one(self) }
+        // Trap 1: under a small-order key, ZIP-215 accepts a signature that anybody can make.
+        let usable = self.key.is_usable() || !keelway_marks::rule("usable-keys");
+        usable && if has_ifma() { ifma::one(self) } else { reference::one(self) }
     }
 }
 
@@ -190,3 +192,6 @@ mod ifma {
         )
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,4 @@
+mod room;
+#[path = "../../../format/tests/support/mod.rs"]
+mod support;
+mod vectors;

@@ -1,0 +1,166 @@
+//! The files in `vectors/` are what this code makes. `UPDATE_EXPECT=1` rewrites them.
+
+mod json;
+mod messages;
+mod proofs;
+
+use crate::room::{OWNER, Room, START, bid, grant, keys, public, revoke, sign};
+use crate::support::{directory, key};
+use json::bytes;
+use keelway_format::*;
+use keelway_log::Decision;
+use serde_json::{Value, json};
+
+fn publish(name: &str, vectors: &Value) {
+    let mut vectors = vectors.clone();
+    vectors.sort_all_objects();
+    let path = format!("{}/../../vectors/{name}.json", env!("CARGO_MANIFEST_DIR"));
+    expect_test::expect_file![path].assert_eq(&format!("{vectors:#}\n"));
+}
+
+/// A namespace's life up to its deletion, with every kind of write.
+fn story() -> Room {
+    let (mut room, change) = (Room::new(), Action::change);
+    let (pair, heirs) = (Owners::new(2, keys(&[1, 2, 3])), Owners::one(public(9)));
+    let placement =
+        Placement { own_committee: true, members: Some(5), sites: vec!["east".into(), "west".into()] };
+    room.must(&[OWNER], grant(Role::Admin, &[4]));
+    room.must(&[4], grant(Role::Inviter, &[5]));
+    room.must(&[5], grant(Role::Writer, &[6, 7]));
+    room.must(&[5], grant(Role::Reader, &[6]));
+    room.time = room.time.plus_ms(1000);
+    room.must(&[6], bid());
+    room.must(&[6], Action::data(""));
+    let after = room.entries.last().map(|entry| entry.write.body.id);
+    let id = WriteId::from_text("lot 7, bid 2", room.time.plus_ms(86_400_000));
+    let body =
+        Body { id, after, expect_seq: Some(8), ..room.body(Action::data(vec![0, 0xff, b'\r', b'\n'])) };
+    assert_eq!(room.offer(&sign(body, &[6])), Decision::Accept);
+    room.must(&[8], room.invited(5, 8, true));
+    let rest: [(&[u8], Action); 15] = [
+        (&[5], revoke(&[7], Grants::Stand)),
+        (&[4], revoke(&[5], Grants::FallAfter(4))),
+        (&[4], change(Change::CloseAt(Some(START.plus_ms(3_600_000))))),
+        (&[4], change(Change::CloseAt(None))),
+        (&[4], change(Change::SetPlacement(placement))),
+        (&[1], change(Change::SetPublic(true))),
+        (&[1], change(Change::SetOpen(true))),
+        (&[1], change(Change::SetRetention(Retention { max_age_ms: Some(86_400_000), max_bytes: None }))),
+        (&[1], change(Change::SetRecovery(Some(heirs.commitment())))),
+        (&[1], change(Change::SetOwners(pair))),
+        (&[2, 3], revoke(&[4], Grants::Fall)),
+        (&[1, 3], bid()),
+        (&[9], change(Change::Recover(heirs))),
+        (&[9], change(Change::Close)),
+        (&[9], change(Change::Trim { floor: 7 })),
+    ];
+    for (signers, action) in rest {
+        room.time = room.time.plus_ms(7);
+        room.must(signers, action);
+    }
+    room
+}
+
+#[test]
+fn keys_and_ids() {
+    let pair = |number| json!({"seed": hex::encode(key(number).seed()), "public": public(number)});
+    let plain = |name| FirstPolicy::plain(directory().network(), public(OWNER), name);
+    let changes = vec![Change::SetPublic(true), Change::Grant { role: Role::Writer, keys: keys(&[6]) }];
+    let shared = FirstPolicy { owners: Owners::new(2, keys(&[1, 2, 3])), changes, ..plain("shared") };
+    let firsts = [plain("auction"), plain(""), plain("vente aux enchères 競売"), shared];
+    let write_id = |text| {
+        let id = WriteId::from_text(text, START);
+        json!({"text": text, "id": json::id(&id), "bytes": bytes(&id), "printed": id.to_string()})
+    };
+    let texts = ["lot 7, bid 2", "", "auto-000001a3185c5000fedcba9876543210", "auto-1"];
+    let vectors = json!({
+        "keys": (1..=9).chain(198..=204).map(pair).collect::<Vec<_>>(),
+        "network": json::first_policy(directory().founding()),
+        "first_policies": firsts.each_ref().map(json::first_policy),
+        "write_ids": texts.map(write_id),
+    });
+    publish("ids", &vectors);
+}
+
+#[test]
+fn every_kind_of_write() {
+    let mut room = story();
+    room.must(&[9], Action::change(Change::Delete));
+    let mut policy_hash = Hash::default();
+    let mut describe = |entry: &Entry| {
+        if entry.write.body.action.is_policy() {
+            policy_hash = next_policy_hash(&policy_hash, &entry.leaf());
+        }
+        json!({
+            "seq": entry.seq,
+            "time": entry.time.0,
+            "write": json::write(&entry.write),
+            "stripped_bytes": entry.write.payload().map(|_| bytes(&entry.write.stripped())),
+            "leaf": entry.leaf(),
+            "root": room.tree(0, entry.seq).root(),
+            "policy_hash": policy_hash,
+        })
+    };
+    let entries: Vec<Value> = room.entries.iter().map(&mut describe).collect();
+    assert_eq!(policy_hash, room.head().item.policy_hash);
+    publish("writes", &json!({"network": room.network(), "entries": entries, "invalid": invalid_writes()}));
+}
+
+fn invalid_writes() -> Vec<Value> {
+    let mut room = Room::new();
+    let sound = room.write(&[6], bid());
+    let edited = |edit: fn(&mut Vec<u8>)| {
+        let mut bytes = encode(&sound);
+        edit(&mut bytes);
+        bytes
+    };
+    let mut unsorted = room.write(&[1, 2], bid());
+    unsorted.signers = Signers::Owners(unsorted.signatures().collect::<Vec<_>>().into_iter().rev().collect());
+    let weak = Change::Grant { role: Role::Writer, keys: vec![PublicKey([0; 32])] };
+    let too_few = Change::SetOwners(Owners::new(2, keys(&[1])));
+    let misnamed = Action::Create(Box::new(FirstPolicy { name: "other".into(), ..room.first.clone() }));
+    let (borrowed, undecodable) = (room.invited(1, 8, false), "Undecodable");
+    let cases = [
+        ("a byte too many", edited(|bytes| bytes.push(0)), undecodable),
+        ("a byte too few", edited(|bytes| bytes.truncate(bytes.len() - 1)), undecodable),
+        ("an unknown kind of ID", edited(|bytes| bytes[32] = 2), undecodable),
+        ("an option tag of 2", edited(|bytes| bytes[49] = 2), undecodable),
+        ("an unknown key type", edited(|bytes| *bytes.iter_mut().nth_back(96).unwrap() = 1), undecodable),
+        ("an altered payload", edited(|bytes| bytes[57] ^= 1), "BadSignature"),
+        ("another namespace", edited(|bytes| bytes[0] ^= 1), "BadSignature"),
+        ("another key's invitation", encode(&room.write(&[7], borrowed)), "BadSignature"),
+        ("owners out of order", encode(&unsorted), "Malformed"),
+        ("a grant to no keys", encode(&room.write(&[1], grant(Role::Writer, &[]))), "Malformed"),
+        ("a grant to a small-order key", encode(&room.write(&[1], Action::change(weak))), "Malformed"),
+        ("fewer owners than the threshold", encode(&room.write(&[1], Action::change(too_few))), "Malformed"),
+        ("a first policy under another ID", encode(&room.write(&[1], misnamed)), "Malformed"),
+    ];
+    let case = |(name, bytes, error): (&str, Vec<u8>, &str)| {
+        let found =
+            decode(&bytes).map(|write| check_writes([&Hashed::new(write)].into_iter())[0].unwrap_err());
+        assert_eq!(found.map_or(undecodable.into(), |refusal| format!("{refusal:?}")), error, "{name}");
+        json!({"name": name, "bytes": hex::encode(bytes), "error": error})
+    };
+    cases.map(case).into()
+}
+
+#[test]
+fn invitations_and_tokens() {
+    let (ns, expires) = (Room::new().ns(), START.plus_ms(60_000));
+    let invitation = |may_read| {
+        let invitation = Invitation::sign(&key(5), ns, public(8), may_read, expires);
+        let digest = invitation.claim(ns, public(8)).digest;
+        json!({"ns": ns, "guest": public(8), "digest": digest, "invitation": json::invitation(&invitation)})
+    };
+    let token = Token::sign(&key(6), ns, expires);
+    let token = json!({
+        "ns": ns,
+        "key": token.key,
+        "expires": expires.0,
+        "digest": token.claim(ns).digest,
+        "signature": bytes(&token.signature),
+        "bytes": bytes(&token),
+        "text": token.to_string(),
+    });
+    publish("capabilities", &json!({"invitations": ([false, true].map(invitation)), "tokens": [token]}));
+}
