@@ -295,7 +295,12 @@ impl Hashed {
         let (author, content) = (write.author(), write.body.action.content());
         let digest = write.body.digest_of(author, content);
         let hash = Hash::of(Domain::Write, &(digest, &write.signers));
-        Self { fingerprint: write.body.id.fingerprint(author), write, content, digest, hash }
+        // Trap 8: whichever owners sign, the write has one identity.
+        let identity = match write.signatures().next() {
+            Some((first, _)) if !keelway_marks::rule("owners-are-one-author") => Author::Key(first),
+            _ => author,
+        };
+        Self { fingerprint: write.body.id.fingerprint(identity), write, content, digest, hash }
     }
 
     /// Every signature that the write carries, an invitation's included.

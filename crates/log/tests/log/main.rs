@@ -1,4 +1,10 @@
+mod audit;
+mod forks;
+mod histories;
+mod outcomes;
+mod rights;
 mod room;
 #[path = "../../../format/tests/support/mod.rs"]
 mod support;
+mod trail;
 mod vectors;

@@ -2,7 +2,7 @@
 
 use crate::support::{Quorum, directory, key};
 use keelway_format::*;
-use keelway_log::audit::ExportWriter;
+use keelway_log::audit::{self, AuditError, Chunk, ExportWriter, Report};
 use keelway_log::{Decision, Known, Log, Policy};
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -182,6 +182,12 @@ impl Room {
         policy.map(|entry| Entry { write: entry.write.stripped(), ..*entry }).collect()
     }
 
+    /// At most `limit` entries for a policy query.
+    pub fn answer(&self, query: wire::Query, limit: usize) -> PolicyPage {
+        let wire::Query::Policy { from } = query else { panic!("not a policy query") };
+        self.policy_page(from, limit)
+    }
+
     pub fn policy_page(&self, from: Seq, limit: usize) -> PolicyPage {
         let mut entries = self.policy_entries().into_iter().filter(|entry| entry.seq >= from);
         PolicyPage {
@@ -202,4 +208,20 @@ impl Room {
         }
         writer.finish().unwrap()
     }
+}
+
+pub fn saved(seq: Seq) -> Decision {
+    Decision::Final(Verdict::Saved(seq))
+}
+
+pub fn refused(why: Refusal) -> Decision {
+    Decision::Final(Verdict::Refused(why))
+}
+
+pub fn verify(network: NsId, file: &[u8]) -> Result<Report, AuditError> {
+    audit::verify(network, file, |chunks| chunks.into_iter().map(Chunk::check).collect(), drop)
+}
+
+pub fn variant(value: impl std::fmt::Debug) -> String {
+    format!("{value:?}").chars().take_while(char::is_ascii_alphabetic).collect()
 }

@@ -2,16 +2,17 @@
 
 use super::json::{self, bytes};
 use super::{publish, story};
+use crate::room::{variant, verify};
 use crate::support::{Quorum, charter, directory, move_away};
 use keelway_format::*;
 use keelway_log::PolicyTrail;
-use keelway_log::audit::{self, Chunk, Evidence, Fork};
+use keelway_log::audit::{self, Evidence, Fork};
 use serde_json::{Value, json};
 use std::sync::Arc;
 
 /// Null for success, or the error's variant.
 fn error<T>(result: Result<T, ProofError>) -> Option<String> {
-    result.err().map(|error| format!("{error:?}").chars().take_while(char::is_ascii_alphabetic).collect())
+    result.err().map(variant)
 }
 
 #[test]
@@ -152,8 +153,7 @@ fn files() {
         ("two receipts for one number", fork.to_file(&room.directory)),
     ]
     .map(|(name, file)| {
-        audit::verify(room.network(), &file[..], |all| all.into_iter().map(Chunk::check).collect(), drop)
-            .unwrap();
+        verify(room.network(), &file).unwrap();
         json!({"name": name, "bytes": hex::encode(file)})
     });
     publish("files", &json!({"network": room.network(), "files": files}));

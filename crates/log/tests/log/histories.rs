@@ -1,0 +1,282 @@
+//! Random histories of grants, invitations, revocations, rotations and replays, each judged by the
+//! accept function and by `keelway-check`'s naive policy.
+
+use crate::room::*;
+use keelway_format::*;
+use keelway_log::audit::Report;
+use keelway_log::{Decision, Log, MayWrite, PolicyTrail};
+use proptest::prelude::*;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng, rngs::ChaCha8Rng};
+use std::collections::BTreeSet;
+use std::sync::LazyLock;
+
+const STEPS: usize = 200;
+const KEYS: u8 = 16;
+const ROLES: [Role; 4] = [Role::Reader, Role::Writer, Role::Inviter, Role::Admin];
+static PUBLIC: LazyLock<Vec<PublicKey>> = LazyLock::new(|| (0..KEYS).map(public).collect());
+
+struct Story {
+    rng: ChaCha8Rng,
+    room: Room,
+    naive: keelway_check::Policy,
+    heirs: Owners,
+    sent: Vec<Write>,
+    refused: Vec<Hashed>,
+    /// Whether the naive policy let a key write at a number.
+    could_write: Vec<(PublicKey, Seq, bool)>,
+    outcomes: BTreeSet<String>,
+}
+
+fn some_keys(rng: &mut ChaCha8Rng, most: usize) -> Vec<PublicKey> {
+    (0..rng.random_range(1..=most)).map(|_| *PUBLIC.choose(rng).unwrap()).collect()
+}
+
+fn some_owners(rng: &mut ChaCha8Rng) -> Owners {
+    let keys = Owners::new(1, some_keys(rng, 3)).keys;
+    Owners::new(rng.random_range(1..=keys.len() as u8), keys)
+}
+
+impl Story {
+    fn new(seed: u64) -> Self {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let admins = Change::Grant { role: Role::Admin, keys: some_keys(&mut rng, 2) };
+        let room =
+            Room::unborn(some_owners(&mut rng), rng.random_bool(0.5).then_some(admins).into_iter().collect());
+        let (naive, heirs) = (keelway_check::Policy::new(room.network(), room.ns()), some_owners(&mut rng));
+        Self {
+            rng,
+            room,
+            naive,
+            heirs,
+            sent: vec![],
+            refused: vec![],
+            could_write: vec![],
+            outcomes: BTreeSet::new(),
+        }
+    }
+
+    fn anybody(&mut self) -> u8 {
+        self.rng.random_range(0..KEYS)
+    }
+
+    /// Mostly a key with a rank, so that chains grow deep.
+    fn delegate(&mut self) -> u8 {
+        let ranked =
+            |key: &u8| ROLES[2..].iter().any(|role| self.naive.has_role(&PUBLIC[*key as usize], *role));
+        let ranked: Vec<u8> = (0..KEYS).filter(ranked).collect();
+        ranked
+            .choose(&mut self.rng)
+            .copied()
+            .filter(|_| self.rng.random_bool(0.8))
+            .unwrap_or_else(|| self.anybody())
+    }
+
+    /// Mostly enough of `owners`, and now and then too few, or a stranger among them.
+    fn among(&mut self, owners: &Owners) -> Vec<u8> {
+        let count = usize::from(owners.threshold) + usize::from(self.rng.random_bool(0.2));
+        let number = |key| PUBLIC.iter().position(|known| known == key).unwrap() as u8;
+        let mut signers: Vec<u8> = owners.keys.sample(&mut self.rng, count).map(number).collect();
+        match self.rng.random_range(0..12) {
+            0 => signers.truncate(1),
+            1 => signers.push(self.anybody()),
+            _ => {}
+        }
+        signers
+    }
+
+    fn change(&mut self) -> Change {
+        let (rng, size) = (&mut self.rng, self.room.log.size());
+        match rng.random_range(0..400) {
+            ..230 => Change::Grant { role: *ROLES.choose(rng).unwrap(), keys: some_keys(rng, 2) },
+            230..300 => {
+                let after = Grants::FallAfter(rng.random_range(0..=size + 1));
+                let grants = *[Grants::Stand, Grants::Fall, after].choose(rng).unwrap();
+                Change::Revoke { keys: some_keys(rng, 1 + usize::from(size % 5 == 0)), grants }
+            }
+            300..325 => Change::SetOwners(some_owners(rng)),
+            325..340 => Change::SetRecovery(rng.random_bool(0.8).then(|| self.heirs.commitment())),
+            340..355 => Change::Recover(self.heirs.clone()),
+            355..365 => Change::SetOpen(rng.random_bool(0.4)),
+            365..375 => Change::SetPublic(rng.random_bool(0.4)),
+            375..383 => Change::CloseAt(
+                rng.random_bool(0.7).then(|| self.room.time.plus_ms(rng.random_range(0..90_000))),
+            ),
+            383..392 => Change::Trim { floor: rng.random_range(0..size + 3) },
+            392..395 => Change::SetRetention(Retention::default()),
+            395..398 => Change::SetPlacement(Placement::default()),
+            398 => Change::Close,
+            _ => Change::Delete,
+        }
+    }
+
+    fn write(&mut self) -> Write {
+        let owners = self.room.log.policy().map_or(&self.room.first.owners, |policy| policy.owners()).clone();
+        let (action, mut signers) = match self.rng.random_range(0..100) {
+            roll if roll == 0 || (roll < 50 && self.room.log.size() == 0) => {
+                (self.room.create(), self.among(&owners))
+            }
+            ..10 if !self.sent.is_empty() => return self.sent.choose(&mut self.rng).unwrap().clone(),
+            ..25 => (Action::data(vec![self.rng.random_range(0..2)]), vec![self.anybody()]),
+            25..28 => (bid(), self.among(&owners)),
+            28..43 => {
+                let (issuer, guest) = (self.delegate(), self.anybody());
+                (self.room.invited(issuer, guest, self.rng.random()), vec![guest])
+            }
+            roll => match self.change() {
+                Change::Recover(heirs) => {
+                    (Action::change(Change::Recover(heirs.clone())), self.among(&heirs))
+                }
+                change if roll < 60 => (Action::change(change), self.among(&owners)),
+                change => (Action::change(change), vec![self.delegate()]),
+            },
+        };
+        if action.invitation().is_none() && self.rng.random_bool(0.05) {
+            signers.push(signers[0]);
+        }
+        let mut body = self.room.body(action);
+        let (rng, time) = (&mut self.rng, self.room.time);
+        match rng.random_range(0..40) {
+            0..4 => body.id = WriteId::from_text(&rng.random_range(0..3).to_string(), time.plus_ms(9000)),
+            4..7 => body.after = self.sent.choose(rng).map(|earlier| earlier.body.id),
+            7..9 => body.expect_seq = Some(self.room.log.size() + rng.random_range(0..4)),
+            9 => {
+                body.id =
+                    WriteId::Auto { deadline: time.plus_ms(rng.random_range(290_000..310_000)), nonce: 0 }
+            }
+            _ => {}
+        }
+        sign(body, &signers)
+    }
+
+    /// What the naive policy and a plain search of the entries say: accepted, or else the number of a saved copy.
+    fn expected(&self, write: &Write) -> (bool, Option<Seq>) {
+        let (body, time, next) = (&write.body, self.room.time, self.room.log.size() + 1);
+        let find = |id: WriteId| {
+            let same_id = |other: WriteId| match (id, other) {
+                (WriteId::Named { name, .. }, WriteId::Named { name: other, .. }) => name == other,
+                _ => id == other,
+            };
+            self.room
+                .entries
+                .iter()
+                .find(|entry| entry.write.author() == write.author() && same_id(entry.write.body.id))
+        };
+        if let Some(copy) = find(body.id) {
+            return (false, (copy.write.body.action.content() == body.action.content()).then_some(copy.seq));
+        }
+        let created =
+            matches!(body.action, Action::Create(_)) && next > 1 && self.naive.deleted_at().is_none();
+        let accepted = self.naive.allows(next, time, write).is_ok()
+            && time <= body.id.deadline()
+            && (matches!(body.id, WriteId::Named { .. }) || body.id.deadline().0 - time.0 <= 300_000)
+            && body.expect_seq.is_none_or(|seq| seq == next)
+            && body.after.is_none_or(|id| find(id).is_some());
+        (accepted, created.then_some(1))
+    }
+
+    fn step(&mut self) {
+        let write = self.write();
+        let pause = if self.rng.random_bool(0.01) { 70_000 } else { 400 };
+        self.room.time = self.room.time.plus_ms(self.rng.random_range(0..pause));
+        let hashed = Hashed::new(write.clone());
+        let decision = self.room.judge(&hashed);
+        assert_eq!(self.room.judge(&Hashed::new(write.stripped())), decision);
+        let saved = if let Decision::Final(Verdict::Saved(seq)) = decision { Some(seq) } else { None };
+        assert_eq!(
+            (decision == Decision::Accept, saved),
+            self.expected(&write),
+            "{decision:?} for {write:?}"
+        );
+        match decision {
+            Decision::Accept => self.accept(&write),
+            Decision::Final(Verdict::Refused(_)) => self.refused.push(hashed),
+            _ => {}
+        }
+        for earlier in &self.refused {
+            let now = self.room.judge(earlier);
+            assert!(matches!(now, Decision::Final(_)), "{earlier:?} was refused, and is now {now:?}");
+        }
+        self.outcomes.insert(match decision {
+            Decision::Accept => variant(decision),
+            Decision::Final(Verdict::Refused(why)) => variant(why),
+            Decision::Final(verdict) => variant(verdict),
+            Decision::NotYet(why) => variant(why),
+        });
+        self.sent.push(write);
+    }
+
+    fn accept(&mut self, write: &Write) {
+        if write.body.action.invitation().is_none() && self.room.log.size() > 0 {
+            let key = *PUBLIC.choose(&mut self.rng).unwrap();
+            self.could_write.push((
+                key,
+                self.room.log.size() + 1,
+                self.naive.may_write(&key, self.room.time),
+            ));
+        }
+        let seq = self.room.force(write);
+        self.naive.apply(seq, write);
+        self.assert_same_policy(&self.room.log);
+    }
+
+    fn assert_same_policy(&self, log: &Log) {
+        let (policy, naive, time) = (log.policy().unwrap(), &self.naive, self.room.time);
+        assert_eq!((policy.floor(), policy.deleted_at()), (naive.floor(), naive.deleted_at()));
+        assert_eq!(policy.may_read(None), naive.may_read(None));
+        for key in &*PUBLIC {
+            assert_eq!(policy.may_write(key, time), naive.may_write(key, time));
+            assert_eq!(policy.may_read(Some(key)), naive.may_read(Some(key)));
+            assert_eq!(policy.revoked_at(key), naive.revoked_at(key));
+            assert_eq!(
+                ROLES.map(|role| policy.has_role(key, role)),
+                ROLES.map(|role| naive.has_role(key, role))
+            );
+        }
+    }
+
+    /// A node that restarts, a reader of policy entries and an auditor all reach the same state.
+    fn assert_replays_agree(&mut self) {
+        let room = &self.room;
+        let restored =
+            Log::restore(room.network(), room.ns(), room.log.tree().clone(), room.policy_entries());
+        assert_eq!(restored.head(room.time), room.log.head(room.time));
+        self.assert_same_policy(&restored);
+
+        let mut trail = PolicyTrail::new(room.network(), room.ns());
+        while !trail.add(&room.answer(trail.query(), 16), &room.directory).unwrap() {}
+        for &(key, seq, could) in &self.could_write {
+            let may = match trail.may_write_at(&key, seq).unwrap() {
+                MayWrite::Before(closing) => room.entries[seq as usize - 1].time < closing,
+                answer => answer == MayWrite::Yes,
+            };
+            assert_eq!(may, could, "{key:?} at {seq}");
+        }
+        for first in [1, self.rng.random_range(1..=room.log.size() + 1)] {
+            let report = verify(room.network(), &room.export(first, 20)).unwrap();
+            assert!(matches!(report, Report::Export(summary) if summary.head == room.head().item));
+        }
+    }
+
+    fn run(seed: u64) -> Self {
+        let mut story = Self::new(seed);
+        (0..STEPS).for_each(|_| story.step());
+        story.assert_replays_agree();
+        story
+    }
+}
+
+proptest! {
+    #[test]
+    fn the_accept_function_agrees_with_the_naive_policy_and_never_takes_a_refusal_back(seed: u64) {
+        Story::run(seed);
+    }
+}
+
+#[test]
+fn the_histories_reach_every_outcome_that_a_sound_namespace_can_give() {
+    let reached: BTreeSet<String> = (0..40).flat_map(|seed| Story::run(seed).outcomes).collect();
+    let all = "Accept Closed Conflict DeadlineTooFar Deleted Expired InvitationExpired IssuerRevoked NamesRevokedKey \
+               NoNamespace NotEntitled NotWriter PredecessorLost PredecessorMissing Revoked Saved SeqAhead SeqPassed";
+    assert_eq!(reached, all.split(' ').map(String::from).collect());
+}
