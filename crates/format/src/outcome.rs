@@ -91,3 +91,43 @@ pub enum Decline {
     #[error("the namespace was deleted at {at}")]
     Deleted { at: Seq },
 }
+
+impl Refusal {
+    /// The word by which programs know it, on the command line and over HTTP.
+    pub fn code(self) -> &'static str {
+        match self {
+            Self::Malformed => "malformed",
+            Self::TooLarge => "too_large",
+            Self::BadSignature => "bad_signature",
+            Self::WrongNetwork => "wrong_network",
+            Self::Revoked { .. } => "revoked",
+            Self::IssuerRevoked { .. } => "issuer_revoked",
+            Self::NamesRevokedKey { .. } => "names_revoked_key",
+            Self::InvitationExpired => "invitation_expired",
+            Self::Closed => "closed",
+            Self::Deleted { .. } => "deleted",
+            Self::Conflict { .. } => "conflict",
+            Self::SeqPassed { .. } => "seq_passed",
+            Self::Expired { .. } => "expired",
+            Self::PredecessorLost => "predecessor_lost",
+        }
+    }
+}
+
+impl NotYet {
+    /// The word by which programs know it, on the command line and over HTTP.
+    pub fn code(self) -> &'static str {
+        match self {
+            Self::NoNamespace => "no_namespace",
+            Self::NotWriter => "not_writer",
+            Self::NotEntitled => "not_entitled",
+            Self::SeqAhead { .. } => "seq_ahead",
+            Self::PredecessorMissing => "predecessor_missing",
+            Self::DeadlineTooFar { .. } => "deadline_too_far",
+            Self::NoTicket => "no_ticket",
+            Self::OverQuota => "over_quota",
+            Self::Blocked => "blocked",
+            Self::DiskFull => "disk_full",
+        }
+    }
+}

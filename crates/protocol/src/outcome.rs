@@ -45,6 +45,17 @@ pub enum Doubt {
     Stopped,
 }
 
+impl Doubt {
+    /// The word by which programs know it, on the command line and over HTTP.
+    pub fn code(self) -> &'static str {
+        match self {
+            Self::Busy | Self::Overloaded => "busy",
+            Self::Unavailable => "unavailable",
+            Self::Unreachable | Self::NoAnswer | Self::Stopped => "timeout",
+        }
+    }
+}
+
 #[derive(Clone, Debug)]
 #[must_use = "a write may not have been saved"]
 pub struct Written {
