@@ -1,0 +1,301 @@
+//! What goes wrong during a storm.
+//!
+//! Any number of nodes may crash, lose power or be cut off at once. Only the victims, who are a
+//! minority of every committee, ever lose what they had flushed: the promises allow no more.
+
+use crate::dice::{Dice, ms};
+use crate::net::Party;
+use crate::script::App;
+use crate::trace::say;
+use crate::world::World;
+use keelway_core::{Command, Lane};
+use keelway_format::Prefix;
+use keelway_store::memory::Backup;
+use std::time::Duration;
+
+const YEAR_MS: i64 = 365 * 86_400_000;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Fault {
+    Kill,
+    CutPower,
+    Blackout,
+    Freeze,
+    Partition,
+    OneWay,
+    OneLink,
+    SlowLink,
+    CutUser,
+    Sever,
+    HangJobs,
+    SlowDisk,
+    FailFlushes,
+    FillDisk,
+    StepClock,
+    StepClocks,
+    Restore,
+    Wipe,
+    FlipBit,
+    Drain,
+    Transfer,
+    Vouch,
+    Move,
+    Carve,
+    RoguePeer,
+    RogueUser,
+}
+
+const MIX: [(Fault, u32); 26] = [
+    (Fault::Kill, 6),
+    (Fault::CutPower, 6),
+    (Fault::Blackout, 2),
+    (Fault::Freeze, 3),
+    (Fault::Partition, 6),
+    (Fault::OneWay, 3),
+    (Fault::OneLink, 3),
+    (Fault::SlowLink, 2),
+    (Fault::CutUser, 1),
+    (Fault::Sever, 5),
+    (Fault::HangJobs, 5),
+    (Fault::SlowDisk, 1),
+    (Fault::FailFlushes, 2),
+    (Fault::FillDisk, 1),
+    (Fault::StepClock, 2),
+    (Fault::StepClocks, 1),
+    (Fault::Restore, 6),
+    (Fault::Wipe, 1),
+    (Fault::FlipBit, 1),
+    (Fault::Drain, 1),
+    (Fault::Transfer, 3),
+    (Fault::Vouch, 1),
+    (Fault::Move, 8),
+    (Fault::Carve, 6),
+    (Fault::RoguePeer, 2),
+    (Fault::RogueUser, 2),
+];
+
+/// What ends a fault.
+#[derive(Clone, Copy, Debug)]
+pub enum Cure {
+    Start(usize),
+    Restart(usize),
+    Thaw(usize),
+    Mend,
+    Repair(usize),
+    SetClocks,
+}
+
+impl Cure {
+    pub fn apply(self, world: &mut World) {
+        match self {
+            Self::Start(node) => world.start(node),
+            Self::Restart(node) => {
+                world.kill(node);
+                world.start(node);
+            }
+            Self::Thaw(node) => world.thaw(node),
+            Self::Mend => world.mend(),
+            Self::Repair(node) => {
+                let host = &mut world.hosts[node];
+                host.memory.fail_flushes(false);
+                host.memory.set_capacity(u64::MAX);
+                host.flush = world.plan.flush;
+                world.release(node);
+            }
+            Self::SetClocks => {
+                world.tell("the clocks are set right");
+                world.hosts.iter_mut().for_each(|host| host.clock_ms = host.clock_ms.clamp(-20, 20));
+            }
+        }
+    }
+}
+
+pub struct Faults {
+    dice: Dice,
+    mix: Vec<(Fault, u32)>,
+    /// Each with the copies that have been made of its disk.
+    victims: Vec<(usize, Vec<Backup>)>,
+    apps: Vec<App>,
+    /// The longest that a fault lasts.
+    span: Duration,
+}
+
+impl Faults {
+    pub fn new(world: &mut World, apps: Vec<App>, mut dice: Dice) -> Self {
+        let (mut mix, left_out) = (MIX.to_vec(), dice.pick(&[0.2, 0.5, 0.8]));
+        let kept = dice.below(mix.len());
+        for (_, (_, weight)) in mix.iter_mut().enumerate().filter(|(at, _)| *at != kept) {
+            *weight *= u32::from(!dice.chance(left_out));
+        }
+        let victims = dice.shuffled(world.nodes()).into_iter().take((world.plan.members() - 1) / 2);
+        let victims = victims.map(|node| (node, vec![world.hosts[node].memory.backup()])).collect();
+        world.hosts.iter_mut().for_each(|host| host.clock_ms = dice.within(0..=40) as i64 - 20);
+        Self { span: dice.pick(&[ms(100), ms(1_000), ms(1_000), ms(6_000)]), dice, mix, victims, apps }
+    }
+
+    pub fn back_up(&mut self, world: &World) {
+        self.victims.iter_mut().for_each(|(node, copies)| copies.push(world.hosts[*node].memory.backup()));
+    }
+
+    /// Injects one fault, and returns its cures, each with the time until it is due.
+    pub fn inject(&mut self, world: &mut World) -> Vec<(Duration, Cure)> {
+        let fault = self.dice.weighted(&self.mix);
+        let seats = world.nodes().filter_map(|node| Some((node, world.status(node)?.replicas)));
+        let led = |(node, replicas): (usize, Vec<keelway_core::ReplicaStatus>)| {
+            let led = replicas.into_iter().filter(|replica| replica.leads);
+            led.map(move |replica| {
+                (node, replica.committee.parse::<Prefix>().expect("a status names a prefix"))
+            })
+        };
+        let leaders: Vec<_> = seats.flat_map(led).collect();
+        let led = (!leaders.is_empty()).then(|| self.dice.pick(&leaders));
+        let anyone = self.dice.below(world.hosts.len());
+        let node = led.filter(|_| self.dice.chance(0.5)).map_or(anyone, |(leader, _)| leader);
+        let cures = match fault {
+            Fault::Restore | Fault::Wipe | Fault::FlipBit if !self.victims.is_empty() => {
+                self.damage(world, fault)
+            }
+            Fault::Transfer | Fault::Move | Fault::Carve if led.is_some() => {
+                led.into_iter().for_each(|(leader, committee)| self.reshape(world, fault, leader, committee));
+                vec![]
+            }
+            Fault::Partition | Fault::OneWay | Fault::OneLink | Fault::SlowLink | Fault::CutUser => {
+                self.cut(world, fault, node);
+                vec![Cure::Mend]
+            }
+            _ => self.strike(world, fault, node),
+        };
+        cures.into_iter().map(|cure| (self.dice.scale(ms(3), self.span), cure)).collect()
+    }
+
+    fn strike(&mut self, world: &mut World, fault: Fault, node: usize) -> Vec<Cure> {
+        say!(world, Story, "{fault:?} at n{node}");
+        let host = &mut world.hosts[node];
+        match fault {
+            Fault::CutPower => world.cut_power(node),
+            Fault::Blackout => {
+                world.nodes().for_each(|node| world.cut_power(node));
+                return world.nodes().map(Cure::Start).collect();
+            }
+            Fault::Freeze => {
+                world.freeze(node);
+                return vec![Cure::Thaw(node)];
+            }
+            Fault::Sever => {
+                for socket in world.sockets_of(Party::Node(node)) {
+                    if self.dice.chance(0.4) {
+                        world.sever(socket, self.dice.scale(ms(1), ms(100)));
+                    }
+                }
+                return vec![];
+            }
+            Fault::HangJobs | Fault::SlowDisk | Fault::FailFlushes | Fault::FillDisk => {
+                host.may_stop |= matches!(fault, Fault::FailFlushes | Fault::FillDisk);
+                match fault {
+                    Fault::SlowDisk => host.flush = self.dice.scale(ms(20), ms(500)),
+                    Fault::FailFlushes => host.memory.fail_flushes(true),
+                    Fault::FillDisk => host.memory.set_capacity(host.memory.used_bytes() + 1_000),
+                    _ => world.hold(
+                        node,
+                        self.dice.pick(&[Lane::Journal, Lane::Journal, Lane::Index, Lane::Read, Lane::Cpu]),
+                    ),
+                }
+                return vec![Cure::Repair(node)];
+            }
+            Fault::StepClock | Fault::StepClocks => {
+                let step_ms = self.dice.pick(&[300, 5_000, 600_000, YEAR_MS]) * self.dice.pick(&[1, 1, -1]);
+                let is_hit =
+                    |other: &usize| *other == node || (fault == Fault::StepClocks && self.dice.chance(0.8));
+                for node in world.nodes().filter(is_hit) {
+                    say!(world, Story, "n{node}'s clock is off by {step_ms} ms");
+                    world.hosts[node].clock_ms = step_ms;
+                }
+                return vec![Cure::SetClocks];
+            }
+            Fault::Drain => {
+                world.command(node, Command::Drain);
+                return vec![Cure::Restart(node)];
+            }
+            Fault::Vouch if !host.is_damaged => {
+                world.command(node, Command::Vouch);
+                return vec![];
+            }
+            Fault::RoguePeer | Fault::RogueUser => {
+                let send = if fault == Fault::RoguePeer { World::rogue_peer } else { World::rogue_user };
+                (0..8).for_each(|_| send(world, self.dice.pick(&[node, node, 0])));
+                return vec![];
+            }
+            _ => world.kill(node),
+        }
+        vec![Cure::Start(node)]
+    }
+
+    fn cut(&mut self, world: &mut World, fault: Fault, node: usize) {
+        let others = self.dice.shuffled(world.nodes().filter(|other| *other != node));
+        let (party, other) = (Party::Node(node), Party::Node(others.first().copied().unwrap_or(node)));
+        let (from, to) = self.dice.pick(&[(party, other), (other, party)]);
+        say!(world, Story, "{fault:?} at n{node}, perhaps from {from:?} to {to:?}");
+        match fault {
+            Fault::Partition => {
+                world.isolate(&[&[node], &others[..self.dice.below(others.len() / 2 + 1)]].concat())
+            }
+            Fault::OneWay => {
+                for other in others.into_iter().map(Party::Node) {
+                    if from == party {
+                        world.cut_one_way(party, other)
+                    } else {
+                        world.cut_one_way(other, party)
+                    }
+                }
+            }
+            Fault::OneLink => world.cut(&[node], &others[..others.len().min(1)]),
+            Fault::SlowLink => drop(world.net.slow.insert((from, to), self.dice.scale(ms(20), ms(500)))),
+            _ => {
+                let user = Party::User(self.dice.below(world.users.len()));
+                let (from, to) = self.dice.pick(&[(party, user), (user, party)]);
+                world.cut_one_way(from, to);
+            }
+        }
+    }
+
+    fn damage(&mut self, world: &mut World, fault: Fault) -> Vec<Cure> {
+        let at = self.dice.below(self.victims.len());
+        let (node, copies) = (self.victims[at].0, &self.victims[at].1);
+        match fault {
+            Fault::Restore => {
+                if self.dice.chance(0.3) {
+                    world.cut_power(node);
+                }
+                world.restore(node, &copies[self.dice.below(copies.len())]);
+            }
+            Fault::Wipe => world.wipe(node),
+            _ => {
+                let host = &mut world.hosts[node];
+                let at = host.memory.flip_bit(self.dice.seed());
+                (host.may_stop, host.is_damaged) = (true, true);
+                say!(world, Story, "n{node} has a bit flipped at {at:?}");
+            }
+        }
+        vec![Cure::Start(node)]
+    }
+
+    fn reshape(&mut self, world: &mut World, fault: Fault, leader: usize, committee: Prefix) {
+        let keys = self.dice.shuffled(world.nodes().map(|node| world.key_of(node)));
+        let command = match fault {
+            Fault::Transfer => Command::Transfer { committee, to: self.dice.chance(0.7).then_some(keys[0]) },
+            Fault::Move => {
+                let size = world.plan.members() + self.dice.pick(&[0, 0, 0, 1, 2]);
+                Command::Move { committee, nodes: keys.into_iter().take(size.min(7)).collect() }
+            }
+            _ => {
+                let ids: Vec<_> =
+                    self.apps.iter().map(|app| app.ns).filter(|ns| committee.covers(*ns)).collect();
+                let id = if ids.is_empty() { *committee.ids().end() } else { self.dice.pick(&ids) };
+                Command::Carve {
+                    prefix: Prefix::of(id, committee.bit_len() + self.dice.pick(&[1, 1, 3, 256])),
+                }
+            }
+        };
+        world.command(leader, command);
+    }
+}

@@ -1,0 +1,150 @@
+//! The end of every run: heal, demand progress, read every log, and check the whole record.
+
+use crate::dice::ms;
+use crate::faults::Cure;
+use crate::script::App;
+use crate::world::{Failure, PATIENCE, World};
+use keelway_check::{Checker, Report};
+use keelway_core::Command;
+use keelway_format::{Action, Bucket, Change, Entry, Head, PolicyPage, Prefix, Refusal, Retention};
+use keelway_protocol::{self as protocol, Answer, Draft, Outcome, Question, Read, ReadError};
+
+/// How often a write may be refused for a deadline from a wrong clock, or turned away, after healing.
+const TRIES: usize = 5;
+
+impl World {
+    /// Ends every fault. An operator vouches only if a disk was lost, and only for disks that
+    /// were never damaged.
+    pub fn heal(&mut self) {
+        self.tell("everything heals");
+        self.rogue_hangs_up();
+        [Cure::Mend, Cure::SetClocks].into_iter().for_each(|cure| cure.apply(self));
+        for node in self.nodes() {
+            [Cure::Repair(node), Cure::Thaw(node), Cure::Start(node)]
+                .into_iter()
+                .for_each(|cure| cure.apply(self));
+        }
+        self.is_healed = true;
+        self.vouch_if_needed();
+    }
+
+    pub(crate) fn vouch_if_needed(&mut self) {
+        for node in self.nodes() {
+            if self.hosts.iter().any(|host| host.has_new_disk) && !self.hosts[node].is_damaged {
+                self.command(node, Command::Vouch);
+            }
+        }
+    }
+
+    /// Heals the world, and holds it to every promise. `apps` must include all that were written to.
+    pub fn judge(&mut self, apps: &[App]) -> Result<Report, Failure> {
+        self.heal();
+        let user = self.user(&Vec::from_iter(self.nodes()), true);
+        for (at, app) in apps.iter().enumerate() {
+            self.prove_progress(at % self.users.len(), app)?;
+        }
+        self.demand("every call ends", |world| world.calls.open.is_empty())?;
+        let mut heads = Vec::new();
+        for app in apps {
+            heads.push(self.final_policy(user, app)?.head.item);
+        }
+        let followers = self.await_followers(&heads);
+
+        // A stray copy of a write may yet land, so the record ends before the logs are read.
+        let checker = Checker::new(self.network, self.record.clone());
+        for app in apps {
+            checker.whole_log(app.ns, self.final_log(user, app)?);
+        }
+        for ns in checker.record().namespaces().filter(|ns| apps.iter().all(|app| app.ns != *ns)) {
+            checker.whole_log(ns, []);
+        }
+        let report = checker.finish();
+        if !report.is_clean() {
+            return Err(Failure::Broken(report));
+        }
+        followers?;
+        heads.iter().try_for_each(|head| self.await_members(head))?;
+        Ok(report)
+    }
+
+    /// Creates the namespace if need be, and saves a change that even a closed one takes.
+    fn prove_progress(&mut self, user: usize, app: &App) -> Result<(), Failure> {
+        let mut action = Action::change(Change::SetRetention(Retention::default()));
+        let mut outcomes = Vec::new();
+        while outcomes.len() < TRIES {
+            let write = self.send(user, Draft::new(app.ns, &app.owner, action.clone()), PATIENCE);
+            outcomes.push(self.await_outcome(write)?);
+            match outcomes[outcomes.len() - 1] {
+                Outcome::Saved(_) | Outcome::Refused(Refusal::Deleted { .. }) => return Ok(()),
+                Outcome::NotYet(keelway_format::NotYet::NoNamespace) => action = app.creation(),
+                Outcome::Unknown(protocol::Doubt::Overloaded) => self.run_for(ms(20_000))?,
+                Outcome::Unknown(_) => break,
+                _ => {}
+            }
+        }
+        Err(self.stuck(&format!("u{user}'s writes to {:?} after healing came to {outcomes:?}", app.ns)))
+    }
+
+    fn final_policy(&mut self, user: usize, app: &App) -> Result<PolicyPage, Failure> {
+        match self.ask(user, app, Question::Policy, PATIENCE)? {
+            Ok(Answer::Policy(policy)) => Ok(policy),
+            other => Err(self.stuck(&format!("the policy of {:?} is {other:?}", app.ns))),
+        }
+    }
+
+    /// Every entry that can still be read, after the policy entries of what was trimmed.
+    fn final_log(&mut self, user: usize, app: &App) -> Result<Vec<Entry>, Failure> {
+        let mut from = 1;
+        let mut entries = loop {
+            let id = self.call(user, protocol::Command::Read(Read::new(app.ns).key(&app.owner).from(from)));
+            self.demand("a log is read", |world| world.reading(id).end.is_some())?;
+            match self.reading(id).end.clone() {
+                Some(Ok(())) => break self.reading(id).entries.clone(),
+                Some(Err(ReadError::Trimmed { floor })) if floor > from => from = floor,
+                Some(Err(ReadError::Deleted { at })) => {
+                    from = at + 1;
+                    break Vec::new();
+                }
+                other => return Err(self.stuck(&format!("reading {:?} came to {other:?}", app.ns))),
+            }
+        };
+        if from > 1 {
+            let trimmed = self.final_policy(user, app)?.entries.into_iter().filter(|entry| entry.seq < from);
+            entries.splice(..0, trimmed);
+        }
+        Ok(entries)
+    }
+
+    /// Every read ends, and every follow that is still open gets the last entry.
+    fn await_followers(&mut self, heads: &[Head]) -> Result<(), Failure> {
+        let lagging = |world: &Self| {
+            let mut open = world.calls.readings.iter().filter(|(_, reading)| reading.end.is_none());
+            let size = |ns| heads.iter().find(|head| head.ns == ns).map_or(0, |head| head.size);
+            open.find(|(_, reading)| !reading.follows || reading.at < size(reading.ns)).map(|(id, _)| *id)
+        };
+        self.run_until(PATIENCE, |world| lagging(world).is_none())?;
+        lagging(self).map_or(Ok(()), |id| {
+            Err(self.stuck(&format!("reader #{} stays at {}", id.0, self.reading(id).at)))
+        })
+    }
+
+    /// Every member that kept its disk comes to hold the whole log, in its index.
+    fn await_members(&mut self, head: &Head) -> Result<(), Failure> {
+        self.insist(&format!("every member holds {:?}", head.ns), |world| {
+            let replicas =
+                world.nodes().filter_map(|node| world.status(node)).flat_map(|status| status.replicas);
+            let owners = replicas.filter(|replica| replica.leads).filter_map(|replica| {
+                let committee =
+                    replica.committee.parse::<Prefix>().ok().filter(|prefix| prefix.covers(head.ns))?;
+                Some(((committee, replica.term), replica.members))
+            });
+            let Some((_, members)) = owners.max() else { return false };
+            let hosts =
+                members.into_iter().filter_map(|key| world.node_with(key)).map(|node| &world.hosts[node]);
+            hosts.filter(|host| !host.has_new_disk).all(|host| {
+                keelway_store::load(&host.disk, head.ns, Bucket(u64::MAX >> 8))
+                    .is_ok_and(|stored| stored.tree.size() > head.size || stored.tree.root() == head.root)
+            })
+        })
+    }
+}

@@ -1,0 +1,34 @@
+//! Runs real nodes and real clients on one thread, over a simulated network, disks and clocks.
+//!
+//! One seed decides everything: the cluster's shape, its limits, the workload, the faults, and the
+//! order of every message and job. So a failing seed fails the same way each time.
+//!
+//! [`run`] plays one seed: a storm of writes and faults, then healing, a demand for progress, and
+//! the checker. A test that needs one exact sequence of events scripts a [`World`] itself.
+
+mod dice;
+mod faults;
+mod host;
+mod judge;
+mod net;
+mod plan;
+mod rogue;
+mod script;
+mod storm;
+#[cfg(feature = "marks")]
+mod sweep;
+mod trace;
+mod user;
+mod witness;
+mod workload;
+mod world;
+
+pub use dice::{ms, us};
+pub use net::Party;
+pub use plan::Plan;
+pub use script::App;
+pub use storm::{Summary, run};
+#[cfg(feature = "marks")]
+pub use sweep::Sweep;
+pub use trace::Detail;
+pub use world::{Failure, World};

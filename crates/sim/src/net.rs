@@ -1,0 +1,249 @@
+//! Connections that behave as TCP does.
+//!
+//! Bytes arrive in order or the connection ends, and each end learns of that in its own time. A
+//! cut link is silent: packets wait until it is mended, or until the connection times out.
+
+use crate::dice::ms;
+use crate::trace::say;
+use crate::world::{Event, World};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::fmt;
+use std::time::Duration;
+
+const LEAST_TIME_OUT: Duration = ms(200);
+const MOST_TIME_OUT: Duration = ms(10_000);
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Party {
+    Node(usize),
+    User(usize),
+}
+
+impl fmt::Debug for Party {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Node(node) => write!(f, "n{node}"),
+            Self::User(user) => write!(f, "u{user}"),
+        }
+    }
+}
+
+/// One end of a connection. Later connections have higher numbers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Socket {
+    pub connection: u64,
+    pub is_dialler: bool,
+}
+
+impl Socket {
+    fn other(self) -> Self {
+        Self { is_dialler: !self.is_dialler, ..self }
+    }
+}
+
+#[derive(Debug)]
+enum Packet {
+    Open { is_bulk: bool },
+    Bytes(Vec<u8>),
+    Close,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum State {
+    Dialled,
+    Open,
+    Closed,
+}
+
+#[derive(Debug)]
+struct End {
+    party: Party,
+    remote: Party,
+    state: State,
+    /// Packets on their way to this end, each with its earliest arrival.
+    incoming: VecDeque<(Duration, Packet)>,
+    is_stalled: bool,
+    /// Nothing more will arrive, and this end is about to find out.
+    is_severed: bool,
+}
+
+#[derive(Debug, Default)]
+pub struct Net {
+    ends: BTreeMap<Socket, End>,
+    connections: u64,
+    /// Who cannot be heard by whom.
+    cuts: BTreeSet<(Party, Party)>,
+    /// Links with a delay of their own.
+    pub(crate) slow: BTreeMap<(Party, Party), Duration>,
+}
+
+impl World {
+    pub(crate) fn dial(&mut self, from: Party, to: Party, is_bulk: bool) -> Socket {
+        self.net.connections += 1;
+        let socket = Socket { connection: self.net.connections, is_dialler: true };
+        let end = |party, remote, state| End {
+            party,
+            remote,
+            state,
+            incoming: VecDeque::new(),
+            is_stalled: false,
+            is_severed: false,
+        };
+        self.net.ends.insert(socket, end(from, to, State::Open));
+        self.net.ends.insert(socket.other(), end(to, from, State::Dialled));
+        self.post(socket, Packet::Open { is_bulk });
+        socket
+    }
+
+    pub(crate) fn transmit(&mut self, socket: Socket, bytes: Vec<u8>) {
+        self.trace.absorb((self.now, socket, &bytes));
+        self.post(socket, Packet::Bytes(bytes));
+    }
+
+    /// Closes one end. What it has sent still arrives.
+    pub(crate) fn hang_up(&mut self, socket: Socket) {
+        self.post(socket, Packet::Close);
+        self.forget(socket);
+    }
+
+    /// Loses what is under way. Each end finds out within `within`.
+    pub(crate) fn sever(&mut self, socket: Socket, within: Duration) {
+        for socket in [socket, socket.other()] {
+            let Some(end) = self.net.ends.get_mut(&socket) else { continue };
+            end.incoming.clear();
+            end.is_severed = true;
+            let wait = self.dice.up_to(within);
+            self.after(wait, Event::Ended(socket));
+        }
+    }
+
+    pub(crate) fn sockets_of(&self, party: Party) -> Vec<Socket> {
+        let is_its = |end: &End| end.party == party && end.state == State::Open;
+        self.net.ends.iter().filter(|(_, end)| is_its(end)).map(|(socket, _)| *socket).collect()
+    }
+
+    /// Ends a party's connections: at once if its kernel lives on, or else by time-outs.
+    pub(crate) fn unplug(&mut self, party: Party, is_silent: bool) {
+        for socket in self.sockets_of(party) {
+            if is_silent {
+                let time_out = self.dice.scale(LEAST_TIME_OUT, MOST_TIME_OUT);
+                self.sever(socket, time_out);
+            } else if self.dice.chance(self.plan.stray) {
+                self.sever(socket, self.plan.link_delay);
+            }
+            self.hang_up(socket);
+        }
+    }
+
+    /// `to` hears nothing more from `from`.
+    pub fn cut_one_way(&mut self, from: Party, to: Party) {
+        self.net.cuts.insert((from, to));
+    }
+
+    /// Cuts every link between a node of `these` and a node of `those`, both ways.
+    pub fn cut(&mut self, these: &[usize], those: &[usize]) {
+        say!(self, Story, "cut {these:?} from {those:?}");
+        for (this, that) in these.iter().flat_map(|this| those.iter().map(move |that| (*this, *that))) {
+            self.cut_one_way(Party::Node(this), Party::Node(that));
+            self.cut_one_way(Party::Node(that), Party::Node(this));
+        }
+    }
+
+    /// Cuts `nodes` from all other nodes. Users still reach both sides.
+    pub fn isolate(&mut self, nodes: &[usize]) {
+        let others: Vec<usize> = self.nodes().filter(|node| !nodes.contains(node)).collect();
+        self.cut(nodes, &others);
+    }
+
+    /// Mends every link. What was waiting on them arrives.
+    pub fn mend(&mut self) {
+        say!(self, Story, "mend all links");
+        self.net.cuts.clear();
+        self.net.slow.clear();
+        let stalled =
+            |(socket, end): (&Socket, &mut End)| std::mem::take(&mut end.is_stalled).then_some(*socket);
+        for socket in self.net.ends.iter_mut().filter_map(stalled).collect::<Vec<_>>() {
+            let wait = self.dice.around(self.plan.link_delay, self.plan.stray);
+            self.after(wait, Event::Arrive(socket));
+        }
+    }
+
+    /// Ends every connection that waits on a cut link, so that what it holds is lost.
+    pub fn lose_waiting(&mut self) {
+        let is_cut = |end: &End| self.net.cuts.contains(&(end.remote, end.party));
+        let waiting = self.net.ends.iter().filter(|(_, end)| is_cut(end) && !end.incoming.is_empty());
+        for socket in waiting.map(|(socket, _)| *socket).collect::<Vec<_>>() {
+            self.sever(socket, Duration::ZERO);
+        }
+    }
+
+    fn post(&mut self, from: Socket, packet: Packet) {
+        let to = from.other();
+        let Some(end) = self.net.ends.get_mut(&to).filter(|end| !end.is_severed) else { return };
+        let usual = self.net.slow.get(&(end.remote, end.party)).unwrap_or(&self.plan.link_delay);
+        let wait = self.dice.around(*usual, self.plan.stray);
+        end.incoming.push_back((self.now + wait, packet));
+        if end.incoming.len() == 1 {
+            self.after(wait, Event::Arrive(to));
+        }
+    }
+
+    fn forget(&mut self, socket: Socket) {
+        if let Some(end) = self.net.ends.get_mut(&socket) {
+            end.state = State::Closed;
+        }
+        if self.net.ends.get(&socket.other()).is_none_or(|other| other.state == State::Closed) {
+            self.net.ends.remove(&socket);
+            self.net.ends.remove(&socket.other());
+        }
+    }
+
+    /// Delivers the packets that are due at one end.
+    pub(crate) fn arrive(&mut self, socket: Socket) {
+        while let Some(end) = self.net.ends.get_mut(&socket) {
+            let (party, remote, state) = (end.party, end.remote, end.state);
+            let Some(&(due, _)) = end.incoming.front() else { return };
+            if due > self.now {
+                return self.after(due - self.now, Event::Arrive(socket));
+            }
+            if self.net.cuts.contains(&(remote, party)) {
+                if !std::mem::replace(&mut end.is_stalled, true) && self.plan.has_time_outs {
+                    let wait = self.dice.scale(LEAST_TIME_OUT, MOST_TIME_OUT);
+                    self.after(wait, Event::TimeOut(socket));
+                }
+                return;
+            }
+            match (end.incoming.pop_front().map(|packet| packet.1), state) {
+                (Some(Packet::Open { is_bulk }), State::Dialled) => {
+                    end.state = State::Open;
+                    if !matches!(party, Party::Node(node) if self.accept(node, remote, socket, is_bulk)) {
+                        self.hang_up(socket);
+                    }
+                }
+                (Some(Packet::Bytes(bytes)), State::Open) => match party {
+                    Party::Node(node) => self.node_receives(node, remote, socket, &bytes),
+                    Party::User(user) => self.user_receives(user, socket, &bytes),
+                },
+                (Some(Packet::Close), _) => self.ended(socket),
+                _ => {}
+            }
+        }
+    }
+
+    pub(crate) fn time_out(&mut self, socket: Socket) {
+        if self.net.ends.get(&socket).is_some_and(|end| end.is_stalled) {
+            self.sever(socket, LEAST_TIME_OUT);
+        }
+    }
+
+    /// One end learns that its connection is over.
+    pub(crate) fn ended(&mut self, socket: Socket) {
+        let Some(&End { party, remote, state, .. }) = self.net.ends.get(&socket) else { return };
+        self.forget(socket);
+        match (party, state) {
+            (Party::Node(node), State::Open) => self.node_loses(node, remote, socket),
+            (Party::User(user), State::Open) => self.user_loses(user, socket),
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,129 @@
+//! The shape of a cluster, the speed of its parts and its limits.
+
+use crate::dice::{Dice, ms, us};
+use keelway_core::Tuning;
+use std::time::Duration;
+
+#[derive(Clone, Debug)]
+pub struct Plan {
+    pub nodes: usize,
+    /// The nodes of each founding committee. There are 1, 2 or 4, which share the IDs equally.
+    pub committees: Vec<Vec<usize>>,
+    pub own_committees: bool,
+    pub tuning: Tuning,
+    pub client: keelway_protocol::Tuning,
+    pub segment_bytes: u32,
+    pub link_delay: Duration,
+    /// Whether a connection over a cut link ends by itself.
+    pub has_time_outs: bool,
+    /// The usual times of jobs, by lane.
+    pub flush: Duration,
+    pub index: Duration,
+    pub read: Duration,
+    pub cpu: Duration,
+    /// How long inputs may gather before a poll.
+    pub busy: Duration,
+    /// The chance that a packet or a job takes far longer than usual.
+    pub stray: f64,
+}
+
+impl Plan {
+    /// A healthy network with the default limits, for scripts.
+    pub fn calm(nodes: usize, committees: &[&[usize]]) -> Self {
+        Self {
+            nodes,
+            committees: committees.iter().map(|seats| seats.to_vec()).collect(),
+            own_committees: false,
+            tuning: Tuning::default(),
+            client: keelway_protocol::Tuning::default(),
+            segment_bytes: 64 << 10,
+            link_delay: us(500),
+            has_time_outs: false,
+            flush: ms(1),
+            index: ms(1),
+            read: us(100),
+            cpu: us(50),
+            busy: Duration::ZERO,
+            stray: 0.0,
+        }
+    }
+
+    pub(crate) fn random(dice: &mut Dice) -> Self {
+        let members = dice.weighted(&[(1, 1), (3, 28), (5, 10), (7, 1)]);
+        let nodes = members + dice.below(4);
+        let committees = 0..dice.weighted(&[(1, 3), (2, 2), (4, 1)]);
+        Self {
+            nodes,
+            committees: committees.map(|_| dice.shuffled(0..nodes)[..members].to_vec()).collect(),
+            own_committees: dice.chance(0.1),
+            tuning: node_limits(dice),
+            client: client_limits(dice),
+            segment_bytes: dice.pick(&[2 << 10, 16 << 10, 1 << 20]),
+            link_delay: dice.scale(us(50), ms(10)),
+            has_time_outs: dice.chance(0.7),
+            flush: dice.scale(us(100), ms(10)),
+            index: dice.scale(us(100), ms(30)),
+            read: dice.scale(us(20), ms(5)),
+            cpu: dice.scale(us(10), ms(1)),
+            busy: dice.pick(&[us(0), us(50), ms(1)]),
+            stray: dice.pick(&[0.0, 0.002, 0.02]),
+        }
+    }
+
+    pub fn members(&self) -> usize {
+        self.committees[0].len()
+    }
+}
+
+/// Each limit keeps its default or, with this chance, takes one of the small values.
+macro_rules! shrink {
+    ($dice:ident, $limits:ident: $($field:ident: $values:expr,)*) => {
+        let chance = $dice.pick(&[0.1, 0.4, 0.8]);
+        $(if $dice.chance(chance) {
+            $limits.$field = $dice.pick(&$values);
+        })*
+    };
+}
+
+fn node_limits(dice: &mut Dice) -> Tuning {
+    let mut limits = Tuning::default();
+    shrink! { dice, limits:
+        workers: [1, 2],
+        signatures_per_job: [1, 3],
+        intake_bytes: [4 << 10, 16 << 10],
+        session_bytes: [4 << 10, 16 << 10],
+        gateway_bytes: [8 << 10, 32 << 10],
+        committee_queue_bytes: [4 << 10, 16 << 10],
+        namespace_queue_bytes: [2 << 10, 8 << 10],
+        batch_bytes: [1, 2 << 10, 8 << 10],
+        batches_in_flight: [1, 2, 4],
+        pace: [us(0), ms(5)],
+        index_every: [ms(1), ms(20), ms(2000)],
+        index_backlog_entries: [4, 32],
+        sleep_after: [ms(2), ms(50)],
+        catch_up_namespaces: [1, 2],
+        catch_up_bytes: [1, 2 << 10],
+        catch_up_bytes_per_s: [100 << 10, 1 << 20],
+        ping_busy: [ms(20)],
+        ping_idle: [ms(300)],
+        ping_timeout: [ms(100)],
+        give_up: [ms(500)],
+    }
+    limits.log_window_bytes = dice.pick(&[0, 1 << 10, 8 << 10, limits.log_window_bytes]);
+    limits
+}
+
+fn client_limits(dice: &mut Dice) -> keelway_protocol::Tuning {
+    let mut limits = keelway_protocol::Tuning::default();
+    shrink! { dice, limits:
+        ping_after: [ms(50)],
+        answer_within: [ms(150)],
+        patience: [ms(500)],
+        audit_every: [ms(1000)],
+        poll_every: [ms(100)],
+        open_write_bytes: [32 << 10],
+        read_ahead_bytes: [1, 16 << 10],
+        page_entries: [3, 16],
+    }
+    limits
+}

@@ -1,0 +1,114 @@
+//! One seed's run: bursts of work, with faults aimed into them, and then the judgment.
+
+use crate::dice::{Dice, ms, us};
+use crate::faults::{Cure, Faults};
+use crate::plan::Plan;
+use crate::trace::{Detail, say};
+use crate::workload::Workload;
+use crate::world::{Failure, World};
+use std::fmt;
+use std::time::Duration;
+
+/// About how many requests a storm makes.
+const REQUESTS: usize = 90;
+
+/// What a run did. Sums of these describe a sweep.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Summary {
+    /// Of every byte sent, and its time.
+    pub trace_hash: u64,
+    pub faults: u64,
+    /// Writes that got a number before the healing.
+    pub saved_in_storm: u64,
+    pub entries: u64,
+    pub entries_read: u64,
+    pub events: u64,
+    pub simulated: Duration,
+}
+
+impl Summary {
+    pub fn add(&mut self, other: &Self) {
+        self.trace_hash ^= other.trace_hash;
+        self.faults += other.faults;
+        self.saved_in_storm += other.saved_in_storm;
+        self.entries += other.entries;
+        self.entries_read += other.entries_read;
+        self.events += other.events;
+        self.simulated += other.simulated;
+    }
+}
+
+impl fmt::Display for Summary {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { trace_hash, faults, saved_in_storm, entries, entries_read, events, simulated } = self;
+        write!(
+            f,
+            "{faults} faults, {saved_in_storm} receipts before healing, {entries} entries, {entries_read} entries \
+             read, {events} events in {simulated:.0?} of simulated time, trace {trace_hash:016x}"
+        )
+    }
+}
+
+/// Plays one seed. It passes only if it injected faults, saved writes after healing, and kept every promise.
+pub fn run(seed: u64, detail: Detail) -> Result<Summary, Failure> {
+    let mut dice = Dice::new(seed);
+    let mut world = World::new(Plan::random(&mut dice), dice.seed(), detail);
+    say!(world, Story, "seed {seed}: {:?}", Plan { client: Default::default(), ..world.plan.clone() });
+    let mut workload = Workload::new(&mut world, dice.fork());
+    let mut faults = Faults::new(&mut world, workload.apps(), dice.fork());
+    let mut storm = Storm { world, cures: Vec::new() };
+
+    let (lull, fault_chance) =
+        (dice.pick(&[ms(20), ms(200), ms(200), ms(2_000)]), dice.pick(&[0.2, 0.4, 0.6]));
+    let (mut requests, mut injected) = (0, 0);
+    storm.pass(dice.pick(&[ms(0), ms(300), ms(300)]))?;
+    while requests < REQUESTS || injected == 0 {
+        for _ in 0..dice.pick(&[1, 2, 4, 10]) {
+            requests += workload.step(&mut storm.world).max(1);
+        }
+        // A fault does most harm while a batch, an election or a move is half done.
+        while dice.chance(fault_chance) {
+            storm.pass(dice.scale(us(50), ms(50)))?;
+            let (cures, now) = (faults.inject(&mut storm.world), storm.world.now);
+            storm.cures.extend(cures.into_iter().map(|(wait, cure)| (now + wait, cure)));
+            injected += 1;
+        }
+        if dice.chance(0.15) {
+            faults.back_up(&storm.world);
+        }
+        storm.pass(dice.scale(lull / 64, lull))?;
+    }
+
+    let Storm { mut world, cures } = storm;
+    let saved_in_storm =
+        world.calls.written.values().filter(|written| written.saved().is_ok()).count() as u64;
+    cures.into_iter().for_each(|(_, cure)| cure.apply(&mut world));
+    let report = world.judge(&workload.apps())?;
+    Ok(Summary {
+        trace_hash: world.trace.hash(),
+        faults: injected,
+        saved_in_storm,
+        entries: report.entries,
+        entries_read: report.entries_read,
+        events: world.events,
+        simulated: world.now,
+    })
+}
+
+struct Storm {
+    world: World,
+    cures: Vec<(Duration, Cure)>,
+}
+
+impl Storm {
+    /// Lets time pass, and ends the faults that are due.
+    fn pass(&mut self, span: Duration) -> Result<(), Failure> {
+        let end = self.world.now + span;
+        self.cures.sort_by_key(|(due, _)| std::cmp::Reverse(*due));
+        while let Some((due, cure)) = self.cures.pop_if(|(due, _)| *due <= end) {
+            self.world.run_for(due - self.world.now)?;
+            cure.apply(&mut self.world);
+        }
+        self.world.run_for(end - self.world.now)
+    }
+}

@@ -1,0 +1,52 @@
+//! What happened in a run: always as a hash, and as lines of text when asked.
+
+use std::fmt;
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::time::Duration;
+
+/// A line is cut after this many letters.
+const LINE_LETTERS: usize = 600;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum)]
+pub enum Detail {
+    #[default]
+    Nothing,
+    /// Faults, the nodes' events and what applications are told.
+    Story,
+    /// Every message and job as well.
+    Messages,
+}
+
+#[derive(Debug)]
+pub struct Trace {
+    pub detail: Detail,
+    hasher: DefaultHasher,
+}
+
+impl Trace {
+    pub fn new(detail: Detail) -> Self {
+        Self { detail, hasher: DefaultHasher::new() }
+    }
+
+    pub fn absorb(&mut self, what: impl Hash) {
+        what.hash(&mut self.hasher);
+    }
+
+    pub fn hash(&self) -> u64 {
+        self.hasher.finish()
+    }
+
+    pub fn print(&self, now: Duration, line: fmt::Arguments) {
+        println!("{:10.6} {:.LINE_LETTERS$}", now.as_secs_f64(), line.to_string());
+    }
+}
+
+/// Prints a line if the trace is that detailed. Otherwise the arguments cost nothing.
+macro_rules! say {
+    ($world:expr, $detail:ident, $($line:tt)*) => {
+        if $world.trace.detail >= $crate::trace::Detail::$detail {
+            $world.trace.print($world.now, format_args!($($line)*));
+        }
+    };
+}
+pub(crate) use say;

@@ -1,0 +1,263 @@
+//! Applications: real clients, whose every send, answer and read goes into the checker's record.
+
+use crate::dice::us;
+use crate::net::{Party, Socket};
+use crate::trace::say;
+use crate::world::{Event, Failure, World, url_of};
+use keelway_check::{Ask, ClientId, ReaderId};
+use keelway_format::wire::Request;
+use keelway_format::{Certified, Entry, Head, NsId, Seq, Time, decode, encode};
+use keelway_protocol::{
+    self as protocol, Access, Answer, Client, Command, Config, Conn, Fault, Id, Input, Now, Outcome, Output,
+    Question, ReadError, Start, Trust, Written,
+};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+/// The checker sees all users as one client. So no answer may be older than what any user had been
+/// told before it was asked for, which is more than each user's own view never going backward.
+pub(crate) const EVERYONE: ClientId = ClientId(0);
+
+const LEAST_SLEEP: Duration = us(20);
+
+pub struct User {
+    client: Client,
+    link: Option<(Conn, Socket)>,
+    poll_at: Option<Duration>,
+    pub clock_ms: i64,
+}
+
+/// A read or follow, as its application sees it.
+pub struct Reading {
+    pub user: usize,
+    pub ns: NsId,
+    pub follows: bool,
+    pub head: Option<Certified<Head>>,
+    /// The last entry read, or the one before the first that is wanted.
+    pub at: Seq,
+    pub entries: Vec<Entry>,
+    pub end: Option<Result<(), ReadError>>,
+    reader: ReaderId,
+}
+
+/// What users have asked for, and what has come of it.
+#[derive(Default)]
+pub struct Calls {
+    issued: u64,
+    asks: BTreeMap<Id, Ask>,
+    /// The writes and questions that have no answer yet.
+    pub open: BTreeSet<Id>,
+    pub written: BTreeMap<Id, Written>,
+    pub answers: BTreeMap<Id, Result<Answer, ReadError>>,
+    pub readings: BTreeMap<Id, Reading>,
+}
+
+impl World {
+    /// A new user, who goes through these nodes and, if it `roams`, any that it hears of.
+    pub fn user(&mut self, nodes: &[usize], roams: bool) -> usize {
+        let urls = nodes.iter().copied().map(url_of).collect();
+        let config = Config { discover: roams, tuning: self.plan.client, ..Config::new(urls) };
+        let client = Client::new(config, Trust::new(self.network), self.dice.bytes());
+        self.users.push(User { client, link: None, poll_at: None, clock_ms: 0 });
+        self.wake_user(self.users.len() - 1, Duration::ZERO);
+        self.users.len() - 1
+    }
+
+    /// Gives a user's client a command.
+    pub fn call(&mut self, user: usize, command: Command) -> Id {
+        self.calls.issued += 1;
+        let id = Id(self.calls.issued);
+        say!(self, Messages, "u{user} #{} {command:?}", id.0);
+        match &command {
+            Command::Read(read) => {
+                let key = match &read.access {
+                    Access::Public => None,
+                    Access::Key(key) => Some(key.public()),
+                    Access::Token(token) => Some(token.key),
+                };
+                let from = match read.from {
+                    Start::At(seq) => Some(seq),
+                    Start::After(cursor) => Some(cursor.seq + 1),
+                    Start::Last | Start::Next => None,
+                };
+                let (ns, follows) = (read.ns, read.follow && read.to.is_none());
+                let reader = self.record.reader(EVERYONE, ns, key, from);
+                let reading =
+                    Reading { user, ns, follows, head: None, at: 0, entries: Vec::new(), end: None, reader };
+                self.calls.readings.insert(id, reading);
+                self.calls.asks.insert(id, self.record.ask(EVERYONE, ns));
+            }
+            Command::Ask { ns, question, .. } => {
+                self.calls.open.insert(id);
+                self.calls
+                    .asks
+                    .extend((*question != Question::Locate).then(|| (id, self.record.ask(EVERYONE, *ns))));
+            }
+            Command::Submit { .. } | Command::Write { .. } | Command::Append { .. } => {
+                self.calls.open.insert(id);
+            }
+            _ => {}
+        }
+        self.feed_user(user, Input::Command(id, command));
+        id
+    }
+
+    pub fn cancel(&mut self, read: Id) {
+        let reading = self.calls.readings.get_mut(&read).expect("it is a read");
+        reading.end.get_or_insert(Ok(()));
+        let user = reading.user;
+        self.feed_user(user, Input::Command(read, Command::Cancel));
+    }
+
+    pub fn outcome(&self, write: Id) -> Option<Outcome> {
+        self.calls.written.get(&write).map(|written| written.outcome)
+    }
+
+    pub fn reading(&self, read: Id) -> &Reading {
+        &self.calls.readings[&read]
+    }
+
+    fn user_clock(&self, user: usize) -> Now {
+        Now { elapsed: self.now, wall: Time(self.time().0.saturating_add_signed(self.users[user].clock_ms)) }
+    }
+
+    /// The time as this user's client knows it.
+    pub(crate) fn time_for(&self, user: usize, ns: NsId) -> Time {
+        self.users[user].client.time(self.user_clock(user), ns).unwrap_or(self.time())
+    }
+
+    pub(crate) fn feed_user(&mut self, user: usize, input: Input) {
+        let now = self.user_clock(user);
+        self.users[user].client.handle(now, input);
+        self.wake_user(user, Duration::ZERO);
+    }
+
+    fn wake_user(&mut self, user: usize, wait: Duration) {
+        if self.users[user].poll_at.is_none_or(|at| self.now + wait < at) {
+            self.users[user].poll_at = Some(self.now + wait);
+            self.after(wait, Event::PollUser(user));
+        }
+    }
+
+    pub(crate) fn poll_user(&mut self, user: usize) {
+        let (now, mut outputs) = (self.user_clock(user), Vec::new());
+        if self.users[user].poll_at.take_if(|at| *at <= self.now).is_none() {
+            return;
+        }
+        self.users[user].client.poll(now, &mut outputs);
+        if let Some(deadline) = self.users[user].client.deadline() {
+            self.wake_user(user, deadline.saturating_sub(self.now).max(LEAST_SLEEP));
+        }
+        outputs.into_iter().for_each(|output| self.serve_user(user, output));
+    }
+
+    fn serve_user(&mut self, user: usize, output: Output) {
+        match output {
+            Output::Connect(conn, url) => {
+                let node = self.nodes().find(|node| url_of(*node) == url).unwrap_or(0);
+                let socket = self.dial(Party::User(user), Party::Node(node), false);
+                if let Some((_, replaced)) = self.users[user].link.replace((conn, socket)) {
+                    self.hang_up(replaced);
+                }
+            }
+            Output::Send(conn, request) => {
+                let Some((_, socket)) = self.users[user].link.filter(|link| link.0 == conn) else { return };
+                say!(self, Messages, "u{user} > s{} {request:?}", socket.connection);
+                if let Request::Write { write, .. } = &request {
+                    self.record.sent(write);
+                }
+                self.transmit(socket, encode(&request));
+                self.rogue.overhear_user(request);
+            }
+            Output::Close(conn) => {
+                if let Some((_, socket)) = self.users[user].link.take_if(|link| link.0 == conn) {
+                    self.hang_up(socket);
+                }
+            }
+            Output::Job(job) => {
+                let wait = self.dice.around(self.plan.cpu, self.plan.stray);
+                self.after(wait, Event::UserInput(user, Box::new(Input::Done(job.run()))));
+            }
+            Output::Event(event) => self.tell_user(user, event),
+        }
+    }
+
+    fn tell_user(&mut self, user: usize, event: protocol::Event) {
+        match event {
+            protocol::Event::Connected { url, .. } => say!(self, Story, "u{user} is at {url}"),
+            protocol::Event::Disconnected { why: Fault::Lied(why), .. } => {
+                self.fail(Failure::Lied { user, why });
+            }
+            protocol::Event::Disconnected { url, why } => say!(self, Story, "u{user} leaves {url}: {why}"),
+            protocol::Event::Written(id, written) => {
+                let ns = written.write.as_ref().map(|write| write.body.ns).unwrap_or_default();
+                say!(self, Story, "u{user} #{} in {ns:?} {}", id.0, written.outcome);
+                let outcome = match written.outcome {
+                    Outcome::Saved(seq) => keelway_check::Outcome::Saved(seq),
+                    Outcome::Refused(why) => keelway_check::Outcome::Refused(why),
+                    Outcome::NotYet(_) => keelway_check::Outcome::NotYet,
+                    Outcome::Unknown(_) => keelway_check::Outcome::Unknown,
+                };
+                written.write.iter().for_each(|write| self.record.answered(EVERYONE, write, outcome));
+                self.calls.open.remove(&id);
+                self.calls.written.insert(id, written);
+            }
+            protocol::Event::Started(id, head, cursor) => {
+                self.told(id, head.item.size);
+                let reading = self.calls.readings.get_mut(&id).expect("it is a read");
+                (reading.head, reading.at) = (Some(head), cursor.seq);
+            }
+            protocol::Event::Entries(id, batch) => {
+                let consumed = Input::Command(id, Command::Consumed { bytes: batch.weight() });
+                let reading = self.calls.readings.get_mut(&id).expect("it is a read");
+                self.record.read(reading.reader, &batch.entries);
+                reading.at = batch.entries.last().map_or(reading.at, |entry| entry.seq);
+                reading.entries.extend(batch.entries);
+                let wait = self.dice.around(self.plan.read, self.plan.stray);
+                self.after(wait, Event::UserInput(user, Box::new(consumed)));
+            }
+            protocol::Event::Ended(id, end) => {
+                say!(self, Story, "u{user} #{} has read to {}: {end:?}", id.0, self.reading(id).at);
+                end.as_ref().err().into_iter().for_each(|error| self.read_failed(user, id, error));
+                self.calls.readings.get_mut(&id).expect("it is a read").end = Some(end);
+            }
+            protocol::Event::Answered(id, answer) => {
+                match &answer {
+                    Ok(Answer::Head(head)) => self.told(id, head.item.size),
+                    Ok(Answer::Policy(policy)) => self.told(id, policy.head.item.size),
+                    Ok(Answer::Location(_)) => {}
+                    Err(error) => self.read_failed(user, id, error),
+                }
+                self.calls.open.remove(&id);
+                self.calls.answers.insert(id, answer);
+            }
+        }
+    }
+
+    fn told(&mut self, id: Id, size: Seq) {
+        say!(self, Story, "#{} is told that the last is {size}", id.0);
+        self.calls.asks.remove(&id).into_iter().for_each(|ask| self.record.told(ask, size));
+    }
+
+    fn read_failed(&mut self, user: usize, id: Id, error: &ReadError) {
+        match error {
+            ReadError::NotFound => self.told(id, 0),
+            ReadError::Fork(_) | ReadError::Diverged { .. } => {
+                self.fail(Failure::Forked { user, why: error.to_string() });
+            }
+            _ => {}
+        }
+    }
+
+    pub(crate) fn user_receives(&mut self, user: usize, socket: Socket, bytes: &[u8]) {
+        if let Some((conn, _)) = self.users[user].link.filter(|link| link.1 == socket) {
+            self.feed_user(user, Input::Reply(conn, decode(bytes).expect("what was encoded decodes")));
+        }
+    }
+
+    pub(crate) fn user_loses(&mut self, user: usize, socket: Socket) {
+        if let Some((conn, _)) = self.users[user].link.take_if(|link| link.1 == socket) {
+            self.feed_user(user, Input::Closed(conn, "the connection ended".into()));
+        }
+    }
+}

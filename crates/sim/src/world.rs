@@ -1,0 +1,266 @@
+//! Everything that exists, and the agenda of what happens next.
+
+use crate::dice::{Dice, ms};
+use crate::host::{Host, Life};
+use crate::net::{Net, Socket};
+use crate::plan::Plan;
+use crate::rogue::Rogue;
+use crate::trace::{Detail, Trace, say};
+use crate::user::{Calls, EVERYONE, User};
+use keelway_check::{Record, Report};
+use keelway_core::{Done, Input, Session};
+use keelway_format::wire::{Reply, Request, Tag};
+use keelway_format::{
+    Change, DiskId, FirstPolicy, Genesis, Network, NetworkSettings, NodeInfo, NsId, Operator, Owners, Prefix,
+    PublicKey, SecretKey, Time, Verdict, Write,
+};
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+/// The true time at which every world begins.
+const BEGINNING: Time = Time(1_800_000_000_000);
+/// Far more than any run needs. A world that gets here is spinning.
+const MAX_EVENTS: u64 = 3_000_000;
+/// How long anything may take in a healthy world.
+pub(crate) const PATIENCE: Duration = ms(60_000);
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum Failure {
+    #[error("a promise is broken: {0}")]
+    Broken(Report),
+    #[error("n{node} acknowledged a write under {signers} signatures, when it was on {disks} disks")]
+    AckBeforeDisk { node: usize, signers: usize, disks: usize },
+    #[error("u{user} has seen two histories: {why}")]
+    Forked { user: usize, why: String },
+    #[error("u{user} caught an honest node lying: {why}")]
+    Lied { user: usize, why: String },
+    #[error("no progress: {0}")]
+    Stuck(String),
+    #[error("n{node} stopped, with a sound disk: {why}")]
+    Stopped { node: usize, why: String },
+    #[error("a panic: {0}")]
+    Panicked(String),
+}
+
+pub(crate) enum Event {
+    Arrive(Socket),
+    TimeOut(Socket),
+    Ended(Socket),
+    Start(usize),
+    Poll(Life),
+    RunJobs(Life),
+    Done(Life, Box<Done>),
+    /// A message was for a key with no machine, or no address.
+    Unknown(Life, PublicKey),
+    PollUser(usize),
+    UserInput(usize, Box<keelway_protocol::Input>),
+}
+
+pub struct World {
+    pub plan: Plan,
+    pub hosts: Vec<Host>,
+    pub(crate) now: Duration,
+    pub(crate) dice: Dice,
+    pub(crate) trace: Trace,
+    pub(crate) founding: Arc<FirstPolicy>,
+    pub(crate) network: NsId,
+    pub(crate) net: Net,
+    pub(crate) users: Vec<User>,
+    pub(crate) calls: Calls,
+    pub(crate) rogue: Rogue,
+    pub(crate) record: Record,
+    pub(crate) is_healed: bool,
+    pub(crate) events: u64,
+    keys: Vec<PublicKey>,
+    agenda: BTreeMap<(Duration, u64), Event>,
+    /// The writes that nodes have been handed, under each tag.
+    asked: BTreeMap<(Session, Tag), Vec<Write>>,
+    failure: Option<Failure>,
+}
+
+impl World {
+    /// Founds a network and starts its nodes. Its roster has one more node, the rogue, with no seat.
+    pub fn new(plan: Plan, seed: u64, detail: Detail) -> Self {
+        let mut dice = Dice::new(seed);
+        let steward = SecretKey::from_seed(dice.bytes()).public();
+        let (mut hosts, mut nodes, mut operators) = (Vec::new(), Vec::new(), Vec::new());
+        for node in 0..=plan.nodes {
+            let (key, disk, name) = (SecretKey::from_seed(dice.bytes()), DiskId(dice.bytes()), url_of(node));
+            let operator = SecretKey::from_seed(dice.bytes()).public();
+            operators.push(Operator { key: operator, name: name.clone() });
+            let (site, address, url) = (name.clone(), name.clone(), name.clone());
+            nodes.push(NodeInfo { key: key.public(), disk, name, operator, site, address, url });
+            hosts.push(Host::new(key, disk, plan.segment_bytes, plan.flush));
+        }
+        let rogue = Rogue::new(hosts.pop().expect("the rogue is last").key.public(), dice.fork());
+        let bits = plan.committees.len().ilog2() as u16;
+        let committee = |(at, seats): (u32, &Vec<usize>)| {
+            (Prefix::nth(at, bits), seats.iter().map(|seat| *seat as u32).collect())
+        };
+        let settings = NetworkSettings {
+            members: plan.members() as u8,
+            own_committees: plan.own_committees,
+            tickets: false,
+        };
+        let committees = (0..).zip(&plan.committees).map(committee).collect();
+        let founding = FirstPolicy {
+            network: Network::Founding(Box::new(Genesis { settings, operators, nodes, committees })),
+            name: "simulation".into(),
+            owners: Owners::one(steward),
+            changes: vec![Change::SetPublic(true)],
+        };
+        let mut world = Self {
+            plan,
+            keys: hosts.iter().map(|host| host.key.public()).collect(),
+            hosts,
+            now: Duration::ZERO,
+            dice,
+            trace: Trace::new(detail),
+            network: founding.id(),
+            founding: Arc::new(founding),
+            net: Net::default(),
+            users: Vec::new(),
+            calls: Calls::default(),
+            rogue,
+            record: Record::default(),
+            is_healed: false,
+            events: 0,
+            agenda: BTreeMap::new(),
+            asked: BTreeMap::new(),
+            failure: None,
+        };
+        for node in world.nodes() {
+            say!(world, Story, "n{node} is {:?}", world.key_of(node));
+            world.start(node);
+        }
+        world
+    }
+
+    pub fn nodes(&self) -> Range<usize> {
+        0..self.hosts.len()
+    }
+
+    pub fn network(&self) -> NsId {
+        self.network
+    }
+
+    pub fn key_of(&self, node: usize) -> PublicKey {
+        self.keys[node]
+    }
+
+    pub fn node_with(&self, key: PublicKey) -> Option<usize> {
+        self.keys.iter().position(|known| *known == key)
+    }
+
+    /// The true time.
+    pub fn time(&self) -> Time {
+        BEGINNING.plus_ms(self.now.as_millis() as u64)
+    }
+
+    /// Adds a line to the story.
+    pub fn tell(&self, line: &str) {
+        say!(self, Story, "-- {line}");
+    }
+
+    pub fn run_for(&mut self, span: Duration) -> Result<(), Failure> {
+        self.run_until(span, |_| false).map(drop)
+    }
+
+    /// Runs until `is_done`, which is asked after every event, and returns whether that came in time.
+    pub fn run_until(
+        &mut self,
+        span: Duration,
+        mut is_done: impl FnMut(&Self) -> bool,
+    ) -> Result<bool, Failure> {
+        let end = self.now + span;
+        loop {
+            if let Some(failure) = &self.failure {
+                return Err(failure.clone());
+            }
+            if is_done(self) {
+                return Ok(true);
+            }
+            let Some(next) = self.agenda.first_entry().filter(|next| next.key().0 <= end) else {
+                self.now = end;
+                return Ok(false);
+            };
+            let event;
+            ((self.now, _), event) = next.remove_entry();
+            self.happen(event);
+        }
+    }
+
+    /// Runs until `is_done`, which must come within a minute.
+    pub fn demand(&mut self, what: &str, is_done: impl FnMut(&Self) -> bool) -> Result<(), Failure> {
+        if self.run_until(PATIENCE, is_done)? { Ok(()) } else { Err(self.stuck(what)) }
+    }
+
+    pub(crate) fn stuck(&self, what: &str) -> Failure {
+        for node in self.nodes() {
+            for replica in self.status(node).into_iter().flat_map(|status| status.replicas) {
+                say!(self, Story, "n{node}: {replica:?}");
+            }
+        }
+        Failure::Stuck(what.into())
+    }
+
+    pub(crate) fn fail(&mut self, failure: Failure) {
+        say!(self, Story, "FAILURE: {failure}");
+        self.failure.get_or_insert(failure);
+    }
+
+    pub(crate) fn after(&mut self, wait: Duration, event: Event) {
+        self.events += 1;
+        self.agenda.insert((self.now + wait, self.events), event);
+        if self.events == MAX_EVENTS {
+            self.fail(self.stuck("something spins"));
+        }
+    }
+
+    fn happen(&mut self, event: Event) {
+        match event {
+            Event::Arrive(socket) => self.arrive(socket),
+            Event::TimeOut(socket) => self.time_out(socket),
+            Event::Ended(socket) => self.ended(socket),
+            Event::Start(node) => self.start(node),
+            Event::Poll(life) if self.is_alive(life) => self.poll_if_due(life.node),
+            Event::RunJobs(life) if self.is_alive(life) => self.run_jobs(life.node),
+            Event::Done(life, done) if self.is_alive(life) => self.feed(life.node, Input::Done(*done)),
+            Event::Unknown(life, key) if self.is_alive(life) => self.feed(life.node, Input::PeerDown(key)),
+            Event::Poll(_) | Event::RunJobs(_) | Event::Done(..) | Event::Unknown(..) => {}
+            Event::PollUser(user) => self.poll_user(user),
+            Event::UserInput(user, input) => self.feed_user(user, *input),
+        }
+    }
+
+    pub(crate) fn watch_request(&mut self, session: Session, request: Request) -> Input {
+        if let Request::Write { tag, write } = &request {
+            let writes = self.asked.entry((session, *tag)).or_default();
+            writes.extend((!writes.contains(write)).then(|| write.clone()));
+        }
+        Input::Request(session, request)
+    }
+
+    /// Holds a node to each verdict at the moment when it gives it, whether or not a client hears.
+    pub(crate) fn watch_reply(&mut self, node: usize, session: Session, reply: Reply) {
+        let Reply::Verdicts(reply) = reply else { return };
+        for judged in &reply.verdicts {
+            let Some([write]) = self.asked.get(&(session, judged.tag)).map(Vec::as_slice) else { continue };
+            self.record.answered(EVERYONE, write, judged.verdict.into());
+            if let (Verdict::Saved(_), Some((_, signature))) = (judged.verdict, write.signatures().next()) {
+                // Every client checks that the signers are a majority.
+                let signers = reply.certificate.signatures.len();
+                let disks = self.hosts.iter().filter(|host| host.witness.has_seen(&signature.0)).count();
+                if disks < signers {
+                    self.failure.get_or_insert(Failure::AckBeforeDisk { node, signers, disks });
+                }
+            }
+        }
+    }
+}
+
+pub(crate) fn url_of(node: usize) -> String {
+    format!("n{node}")
+}
