@@ -8,7 +8,7 @@ use crate::calls::{NEVER, Stage};
 use crate::job::{Opened, Work};
 use crate::link::{Fault, Link};
 use crate::queries::{Asker, Open, Queries};
-use crate::read::{Read, ReadError, weight};
+use crate::read::{Read, ReadError, Start, weight};
 use crate::reader::Reader;
 use crate::view::View;
 use keelway_format::wire::{Query, Tag};
@@ -44,6 +44,11 @@ pub(crate) struct Reads {
 
 impl Reads {
     pub fn open(&mut self, link: &mut Link, id: Id, read: Read) {
+        if let Start::After(cursor) = read.from
+            && cursor.ns != read.ns
+        {
+            return link.emit(Event::Ended(id, Err(ReadError::Diverged { at: cursor.seq })));
+        }
         if read.follow {
             self.followers.insert((read.ns, id));
             self.audit_at.get_or_insert(link.after(link.tuning.audit_every));

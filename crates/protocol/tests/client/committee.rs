@@ -1,0 +1,183 @@
+//! One committee that orders every namespace, with no replication and no disk.
+
+use keelway_format::wire::{Judged, Location, Query, Reply, Tag, Verdicts};
+use keelway_format::*;
+use keelway_log::{Decision, Known, Log};
+use std::{collections::BTreeMap, sync::Arc};
+
+pub fn key(seed: u8) -> SecretKey {
+    SecretKey::from_seed([seed; 32])
+}
+
+fn node(number: u32) -> NodeInfo {
+    NodeInfo {
+        key: key(100 + number as u8).public(),
+        disk: DiskId::default(),
+        name: String::new(),
+        operator: PublicKey::default(),
+        site: String::new(),
+        address: String::new(),
+        url: format!("member{number}"),
+    }
+}
+
+#[derive(Clone)]
+pub struct Committee {
+    pub founding: Arc<FirstPolicy>,
+    pub time: Time,
+    pub chain: Vec<Handover>,
+    pub leader: u32,
+    charter: Charter,
+    logs: BTreeMap<NsId, (Log, Vec<Entry>)>,
+    ids: BTreeMap<(NsId, IdKey), Seen>,
+}
+
+impl Committee {
+    pub fn new(time: Time) -> Self {
+        let genesis = Genesis {
+            settings: NetworkSettings { members: 3, own_committees: false, tickets: false },
+            operators: Vec::new(),
+            nodes: (0..3).map(node).collect(),
+            committees: vec![(Prefix::default(), vec![0, 1, 2])],
+        };
+        let plain = FirstPolicy::plain(NsId::default(), key(0).public(), "roster");
+        let founding = Arc::new(FirstPolicy { network: Network::Founding(Box::new(genesis)), ..plain });
+        let charter = Directory::new(founding.clone()).unwrap().owner(NsId::default()).clone();
+        Self {
+            founding,
+            time,
+            chain: Vec::new(),
+            leader: 0,
+            charter,
+            logs: BTreeMap::new(),
+            ids: BTreeMap::new(),
+        }
+    }
+
+    pub fn entries(&self, ns: NsId) -> &[Entry] {
+        self.logs.get(&ns).map_or(&[], |(_, entries)| entries)
+    }
+
+    /// Hands the committee over to three new members.
+    pub fn replace_members(&mut self) {
+        let seat = |old: &Member| Member { number: old.number + 3, node: node(old.number + 3).key, ..*old };
+        let members: Vec<Member> = self.charter.members.iter().map(seat).collect();
+        for outgoing in [self.charter.members.clone(), Vec::new()] {
+            let generation = self.charter.generation + 1;
+            self.charter = Charter { generation, members: members.clone(), outgoing, ..self.charter };
+            self.chain.push(self.certified(self.charter.clone()));
+        }
+        self.leader += 3;
+    }
+
+    /// One batch: the replies to the writes, and a live page for each namespace that grew.
+    pub fn judge(&mut self, writes: Vec<(Tag, Write)>) -> (Vec<Reply>, Vec<Arc<Page>>) {
+        let (mut replies, mut verdicts, mut leaves) = (Vec::new(), Vec::new(), Vec::new());
+        let mut grown = BTreeMap::new();
+        for (tag, write) in writes {
+            let (ns, write) = (write.body.ns, Hashed::new(write));
+            if let [Err(why)] = check_writes([&write].into_iter())[..] {
+                replies.push(Reply::Declined { tag, why: Decline::Invalid(why) });
+                continue;
+            }
+            let network = self.founding.id();
+            let (log, entries) = self.logs.entry(ns).or_insert_with(|| (Log::new(network, ns), Vec::new()));
+            let predecessor =
+                write.body.after.is_none_or(|id| self.ids.contains_key(&(ns, id.key(write.author()))));
+            let known = Known { own: self.ids.get(&(ns, write.id_key())).copied(), predecessor };
+            let verdict = match log.judge(&write, self.time, known) {
+                Decision::Accept => {
+                    let seq = log.append(&write, self.time, |_, _| {});
+                    self.ids.insert((ns, write.id_key()), write.seen_at(seq));
+                    entries.push(Entry { seq, time: self.time, write: write.write.clone() });
+                    grown.entry(ns).or_insert(seq);
+                    Verdict::Saved(seq)
+                }
+                Decision::Final(verdict) => verdict,
+                Decision::NotYet(why) => {
+                    replies.push(Reply::Declined { tag, why: Decline::NotYet(why) });
+                    continue;
+                }
+            };
+            verdicts.push(Judged { tag, position: leaves.len() as u32, verdict });
+            leaves.push(Receipt { ns, write: write.hash, verdict }.leaf());
+        }
+        if !verdicts.is_empty() {
+            let tree = ItemTree::new(leaves);
+            let proof = tree.prove(0..verdicts.len() as u32);
+            replies.push(Reply::Verdicts(Verdicts { verdicts, proof, certificate: self.certificate(&tree) }));
+        }
+        (replies, grown.into_iter().map(|(ns, from)| self.page(ns, from, u32::MAX)).collect())
+    }
+
+    pub fn answer(&self, tag: Tag, ns: NsId, token: Option<Token>, query: Query) -> Reply {
+        let policy = self.logs.get(&ns).and_then(|(log, _)| log.policy());
+        let in_time = self.time..=self.time.plus_ms(limits::TOKEN_AHEAD_MS);
+        let reader = token.filter(|token| token.claim(ns).holds()).map(|token| token.key);
+        match query {
+            Query::Locate => {
+                let members = self.charter.members.iter().map(|member| node(member.number)).collect();
+                let (chain, leader, size) =
+                    (self.chain.clone(), node(self.leader).key, self.head(ns).item.size);
+                Reply::Located { tag, location: Box::new(Location { chain, leader, members, size }) }
+            }
+            _ if token.is_some_and(|token| !in_time.contains(&token.expires)) => {
+                Reply::Declined { tag, why: Decline::TokenTime { now: self.time } }
+            }
+            _ if policy.is_some_and(|policy| !policy.may_read(reader.as_ref())) => {
+                Reply::Declined { tag, why: Decline::NotReader }
+            }
+            Query::Read { from, limit } => Reply::Page { tag, page: self.page(ns, from, limit) },
+            Query::Follow => Reply::Page { tag, page: self.page(ns, 1, 0) },
+            Query::Policy { from } => {
+                let mut rest =
+                    self.entries(ns).iter().filter(|e| e.seq >= from && e.write.body.action.is_policy());
+                let entries = rest.by_ref().take(2).cloned().collect();
+                Reply::Policy {
+                    tag,
+                    page: Arc::new(PolicyPage { entries, more: rest.next().is_some(), head: self.head(ns) }),
+                }
+            }
+        }
+    }
+
+    pub fn page(&self, ns: NsId, from: Seq, limit: u32) -> Arc<Page> {
+        let all = self.entries(ns);
+        let start = if limit == 0 { all.len() } else { all.len().min(from as usize - 1) };
+        let end = all.len().min(start + limit as usize);
+        let tree = |entries: &[Entry]| {
+            let mut tree = Frontier::default();
+            entries.iter().for_each(|entry| tree.push(entry.leaf()));
+            tree
+        };
+        let root = |s: Subtree| tree(&all[(s.index << s.level) as usize..][..1 << s.level]).root();
+        let run = |entry: &Entry| Run { time: entry.time, count: 1, writes: encode(&entry.write).into() };
+        Arc::new(Page {
+            left: tree(&all[..start]),
+            runs: all[start..end].iter().map(run).collect(),
+            right: subtrees(end as u64, all.len() as u64).map(root).collect(),
+            head: self.head(ns),
+        })
+    }
+
+    fn head(&self, ns: NsId) -> Certified<Head> {
+        let absent = Log::new(self.founding.id(), ns);
+        self.certified(self.logs.get(&ns).map_or(&absent, |(log, _)| log).head(self.time))
+    }
+
+    fn certified<T: Item>(&self, item: T) -> Certified<T> {
+        let tree = ItemTree::new(vec![Hash::default(), item.leaf()]);
+        Certified { item, position: 1, proof: tree.prove([1]), certificate: self.certificate(&tree) }
+    }
+
+    fn certificate(&self, tree: &ItemTree) -> Arc<Certificate> {
+        let Charter { committee, generation, .. } = self.charter;
+        let index = u64::from_le_bytes(tree.root().short());
+        let statement = Statement { committee, generation, term: 1, index, root: tree.root() };
+        let digest = statement.digest(self.founding.id());
+        let majorities = self.charter.outgoing.iter().take(2).chain(self.charter.members.iter().take(2));
+        let sign =
+            |member: &Member| (member.number, key(100 + member.number as u8).sign(Purpose::Batch, &digest));
+        Arc::new(Certificate { statement, signatures: majorities.map(sign).collect() })
+    }
+}

@@ -1,0 +1,278 @@
+//! A client, its nodes and their committee, on a clock that jumps to the next deadline.
+//!
+//! Every URL leads to an honest node, except that a script sees, and may change, what passes through
+//! the nodes whose URLs start with "bad".
+
+use crate::committee::{Committee, key};
+use keelway_format::wire::{self, Query, Reply, Request, Tag};
+use keelway_format::*;
+use keelway_protocol::*;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+pub const YEAR_MS: u64 = 365 * 86_400_000;
+pub const TIMEOUT: Duration = Duration::from_secs(20);
+const EPOCH: Time = Time(50 * YEAR_MS);
+const HOP: Duration = Duration::from_millis(1);
+
+pub struct World {
+    pub committee: Committee,
+    pub trust: Trust,
+    /// A private namespace of `owner`, with entry 1 only.
+    pub ns: NsId,
+    pub owner: SecretKey,
+    pub elapsed: Duration,
+    /// What the client's clock, the nodes' clocks and log time showed at the start.
+    pub wall: Time,
+    pub node_time: Time,
+    pub log_time: Time,
+    /// What a bad node sends in place of a reply.
+    pub tamper: Box<dyn FnMut(Reply) -> Vec<Reply>>,
+    /// What a bad node answers in place of passing a request on.
+    pub intercept: Box<dyn FnMut(&Request) -> Option<Vec<Reply>>>,
+    /// Whether batches are consumed as they come.
+    pub consuming: bool,
+    pub events: Vec<Event>,
+    pub requests: Vec<Request>,
+    pub url: String,
+    client: Client,
+    conn: Option<Conn>,
+    follows: BTreeMap<Tag, NsId>,
+    inputs: Vec<Input>,
+    last_id: u64,
+}
+
+impl World {
+    pub fn new(urls: &[&str]) -> Self {
+        Self::tuned(urls, Tuning { page_entries: 7, ..Tuning::default() })
+    }
+
+    pub fn tuned(urls: &[&str], tuning: Tuning) -> Self {
+        let (committee, owner) = (Committee::new(EPOCH), key(1));
+        let trust = Trust::new(committee.founding.id());
+        let first = FirstPolicy::plain(trust.network(), owner.public(), "auction");
+        let config =
+            Config { urls: urls.iter().map(|url| url.to_string()).collect(), discover: false, tuning };
+        let mut world = Self {
+            client: Client::new(config, trust.clone(), [7; 32]),
+            ns: first.id(),
+            committee,
+            trust,
+            owner,
+            elapsed: Duration::ZERO,
+            wall: EPOCH,
+            node_time: EPOCH,
+            log_time: EPOCH,
+            tamper: Box::new(|reply| vec![reply]),
+            intercept: Box::new(|_| None),
+            consuming: true,
+            events: Vec::new(),
+            requests: Vec::new(),
+            url: String::new(),
+            conn: None,
+            follows: BTreeMap::new(),
+            inputs: Vec::new(),
+            last_id: 0,
+        };
+        world.others_do(Action::Create(Box::new(first)));
+        world
+    }
+
+    /// The owner's signed write.
+    pub fn signed(&mut self, action: Action) -> Write {
+        self.last_id += 1;
+        let id = WriteId::Auto { deadline: self.committee.time.plus_ms(30_000), nonce: self.last_id };
+        Body::new(self.ns, id, action).sign(&self.owner)
+    }
+
+    /// Saves an entry that does not come from the client.
+    pub fn others_do(&mut self, action: Action) {
+        let write = self.signed(action);
+        self.commit(vec![(0, write)], false);
+    }
+
+    pub fn others_write(&mut self, count: usize) {
+        (0..count).for_each(|n| self.others_do(Action::data(n.to_string())));
+    }
+
+    pub fn command(&mut self, command: Command) -> Id {
+        self.last_id += 1;
+        self.command_under(Id(self.last_id), command);
+        Id(self.last_id)
+    }
+
+    pub fn command_under(&mut self, id: Id, command: Command) {
+        self.inputs.push(Input::Command(id, command));
+    }
+
+    pub fn cut_connection(&mut self) {
+        self.inputs.extend(self.conn.take().map(|conn| Input::Closed(conn, "reset".into())));
+    }
+
+    pub fn run_for(&mut self, time: Duration) {
+        let end = self.elapsed + time;
+        while self.elapsed < end {
+            self.step();
+            let idle_until = self.client.deadline().filter(|_| self.inputs.is_empty()).unwrap_or_default();
+            self.elapsed = idle_until.min(end).max(self.elapsed + HOP);
+        }
+    }
+
+    pub fn run(&mut self) {
+        self.run_for(TIMEOUT + Duration::from_secs(1));
+    }
+
+    pub fn written(&self, id: Id) -> &Written {
+        let mut found = self.events.iter().filter_map(|event| match event {
+            Event::Written(of, written) if *of == id => Some(written),
+            _ => None,
+        });
+        let written = found.next().expect("the write has an outcome");
+        assert!(found.next().is_none(), "a write has one outcome");
+        written
+    }
+
+    pub fn entries(&self, id: Id) -> Vec<Entry> {
+        let batches = self.events.iter().filter_map(|event| match event {
+            Event::Entries(of, batch) if *of == id => Some(batch.entries.clone()),
+            _ => None,
+        });
+        batches.flatten().collect()
+    }
+
+    pub fn ended(&self, id: Id) -> Option<Result<(), ReadError>> {
+        self.events.iter().find_map(|event| match event {
+            Event::Ended(of, result) if *of == id => Some(result.clone()),
+            _ => None,
+        })
+    }
+
+    pub fn ask(&mut self, question: Question) -> Result<Answer, ReadError> {
+        let id = self.command(Command::Ask {
+            ns: self.ns,
+            access: (&self.owner).into(),
+            question,
+            timeout: TIMEOUT,
+        });
+        self.run();
+        let answer = self.events.iter().find_map(|event| match event {
+            Event::Answered(of, answer) if *of == id => Some(answer.clone()),
+            _ => None,
+        });
+        answer.expect("the question has an answer")
+    }
+
+    pub fn faults(&self) -> Vec<Fault> {
+        let fault = |event: &Event| {
+            if let Event::Disconnected { why, .. } = event { Some(why.clone()) } else { None }
+        };
+        self.events.iter().filter_map(fault).collect()
+    }
+
+    pub fn caught_one_lie(&self) -> bool {
+        matches!(self.faults()[..], [Fault::Lied(_)])
+    }
+
+    pub fn log(&self) -> &[Entry] {
+        self.committee.entries(self.ns)
+    }
+
+    fn step(&mut self) {
+        let ms = self.elapsed.as_millis() as u64;
+        let (now, mut outputs) = (Now { elapsed: self.elapsed, wall: self.wall.plus_ms(ms) }, Vec::new());
+        self.committee.time = self.log_time.plus_ms(ms);
+        std::mem::take(&mut self.inputs).into_iter().for_each(|input| self.client.handle(now, input));
+        self.client.poll(now, &mut outputs);
+        assert!(self.client.deadline() > Some(self.elapsed), "a poll leaves nothing due");
+        let (mut writes, mut jobs) = (Vec::new(), Vec::new());
+        for output in outputs {
+            match output {
+                Output::Connect(conn, url) => {
+                    (self.conn, self.url) = (Some(conn), url);
+                    self.follows.clear();
+                    self.serve(Request::Ping, &mut writes);
+                }
+                Output::Send(conn, request) if self.conn == Some(conn) => {
+                    self.requests.push(request.clone());
+                    match self.url.starts_with("bad").then(|| (self.intercept)(&request)).flatten() {
+                        Some(replies) => {
+                            self.inputs.extend(replies.into_iter().map(|reply| Input::Reply(conn, reply)))
+                        }
+                        None => self.serve(request, &mut writes),
+                    }
+                }
+                Output::Send(..) => {}
+                Output::Close(_) => self.conn = None,
+                Output::Job(job) => jobs.push(job),
+                Output::Event(event) => {
+                    if let (Event::Entries(id, batch), true) = (&event, self.consuming) {
+                        self.command_under(*id, Command::Consumed { bytes: batch.weight() });
+                    }
+                    self.events.push(event);
+                }
+            }
+        }
+        self.commit(writes, true);
+        // Last first, since jobs may finish in any order.
+        self.inputs.extend(jobs.into_iter().rev().map(|job| Input::Done(job.run())));
+    }
+
+    fn serve(&mut self, request: Request, writes: &mut Vec<(Tag, Write)>) {
+        match request {
+            Request::Write { tag, write } => writes.push((tag, write)),
+            Request::Query { tag, ns, token, query } => {
+                let reply = self.committee.answer(tag, ns, token, query);
+                if query == Query::Follow
+                    && matches!(&reply, Reply::Page { page, .. } if page.head.item.size > 0)
+                {
+                    self.follows.insert(tag, ns);
+                }
+                self.reply(reply);
+            }
+            Request::Cancel { tag } => drop(self.follows.remove(&tag)),
+            Request::Founding => self.reply(Reply::Founding(self.committee.founding.clone())),
+            Request::Ping => {
+                let seat = self.url.strip_prefix("member").map_or(99, |number| number.parse().unwrap());
+                let (node, time) =
+                    (key(100 + seat).public(), self.node_time.plus_ms(self.elapsed.as_millis() as u64));
+                self.reply(Reply::Hello {
+                    version: wire::VERSION,
+                    network: self.trust.network(),
+                    node,
+                    time,
+                });
+            }
+        }
+    }
+
+    fn commit(&mut self, writes: Vec<(Tag, Write)>, from_client: bool) {
+        let (replies, pages) = self.committee.judge(writes);
+        replies.into_iter().filter(|_| from_client).for_each(|reply| self.reply(reply));
+        for page in pages {
+            if self.follows.values().any(|ns| *ns == page.head.item.ns) {
+                self.reply(Reply::Live(page));
+            }
+        }
+    }
+
+    /// Sends a reply through the present node.
+    pub fn reply(&mut self, reply: Reply) {
+        let Some(conn) = self.conn else { return };
+        let replies = if self.url.starts_with("bad") { (self.tamper)(reply) } else { vec![reply] };
+        self.inputs.extend(replies.into_iter().map(|reply| Input::Reply(conn, reply)));
+    }
+
+    pub fn end_follows(&mut self, why: Decline) {
+        std::mem::take(&mut self.follows)
+            .into_keys()
+            .for_each(|tag| self.reply(Reply::Declined { tag, why }));
+    }
+}
+
+/// A script that edits each reply in place.
+pub fn editing(mut edit: impl FnMut(&mut Reply) + 'static) -> Box<dyn FnMut(Reply) -> Vec<Reply>> {
+    Box::new(move |mut reply| {
+        edit(&mut reply);
+        vec![reply]
+    })
+}
