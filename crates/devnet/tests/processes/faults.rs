@@ -1,0 +1,62 @@
+//! Saved writes outlive what the library can do to a node.
+
+use crate::support::{Net, eventually};
+use keelway_format::Action;
+
+#[test]
+fn writes_go_on_when_the_leader_is_killed_frozen_or_stopped() {
+    let net = Net::start(3);
+    let (ns, devnet) = (net.create("auction", true), &net.devnet);
+    for fault in ["kill", "freeze", "terminate"] {
+        let leader = net.leader(0, ns);
+        match fault {
+            "kill" => devnet.kill(leader),
+            "freeze" => devnet.freeze(leader),
+            _ => devnet.terminate(leader),
+        }
+        .unwrap();
+        net.save((leader + 1) % 3, ns, Action::data(fault));
+        if fault == "freeze" { devnet.thaw(leader) } else { devnet.start_node(leader, false) }.unwrap();
+        if fault == "terminate" {
+            let log = std::fs::read_to_string(&devnet.nodes()[leader].log).unwrap();
+            assert!(log.contains("handing over") && !log.contains("stopped while leading"), "{log}");
+        }
+        devnet.wait_ready(leader).unwrap();
+    }
+    (0..3).for_each(|at| assert_eq!(net.payloads(at, ns), ["kill", "freeze", "terminate"]));
+}
+
+#[test]
+fn a_power_cut_and_a_restored_backup_lose_nothing() {
+    let net = Net::start(3);
+    let (ns, devnet, backup) = (net.create("auction", true), &net.devnet, net.folder.path().join("backup"));
+    devnet.kill(1).unwrap();
+    devnet.copy_data(1, &backup).unwrap();
+    devnet.start_node(1, false).unwrap();
+    net.save(1, ns, Action::data("after the backup"));
+    devnet.stop().unwrap();
+    devnet.restore_data(1, &backup).unwrap();
+    devnet.start_all().unwrap();
+    assert_eq!(net.save(1, ns, Action::data("after the cut")), 3);
+    assert_eq!(net.payloads(1, ns), ["after the backup", "after the cut"]);
+}
+
+#[test]
+fn an_empty_data_folder_starts_only_as_a_new_disk() {
+    let net = Net::start(3);
+    let (ns, devnet) = (net.create("auction", true), &net.devnet);
+    net.save(0, ns, Action::data("first"));
+    devnet.kill(2).unwrap();
+    devnet.wipe(2).unwrap();
+    assert!(devnet.start_node(2, false).unwrap_err().to_string().contains("--new-disk"));
+    devnet.start_node(2, true).unwrap();
+    let key = serde_json::json!(devnet.nodes()[2].key);
+    eventually("the new disk votes", || {
+        let replica = &devnet.status(2).unwrap()["replicas"][0];
+        let votes = replica["members"].as_array().is_some_and(|members| members.contains(&key));
+        votes && replica["generation"] == 2 && replica["gated"] == false
+    });
+    devnet.kill(0).unwrap();
+    net.save(2, ns, Action::data("second"));
+    assert_eq!(net.payloads(2, ns), ["first", "second"]);
+}

@@ -1,0 +1,7 @@
+//! Real node processes, driven from outside as a user or an operator would.
+
+mod command;
+mod faults;
+mod http;
+mod ports;
+mod support;

@@ -1,0 +1,124 @@
+//! What each of a node's three ports does with good and bad callers.
+
+use crate::support::{Net, PATIENCE, agent, eventually, parse};
+use keelway_format::wire::{self, Reply, Request};
+use keelway_format::{Action, decode_all, encode};
+use keelway_node::config::Tls;
+use rustls::pki_types::CertificateDer;
+use serde_json::json;
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::sync::Arc;
+use tungstenite::{Message, WebSocket};
+
+fn dial(net: &Net) -> TcpStream {
+    let stream = TcpStream::connect(net.url(0, "").trim_start_matches("http://")).unwrap();
+    stream.set_read_timeout(Some(PATIENCE)).unwrap();
+    stream
+}
+
+fn socket(net: &Net) -> Option<WebSocket<TcpStream>> {
+    let (mut socket, _) =
+        tungstenite::client(net.url(0, wire::PATH).replace("http", "ws"), dial(net)).ok()?;
+    let first = decode_all(&socket.read().unwrap().into_data()).unwrap();
+    assert!(matches!(first[..], [Reply::Hello { network, .. }] if network == net.devnet.network()));
+    Some(socket)
+}
+
+#[test]
+fn bad_bytes_end_their_own_connection_and_no_other() {
+    let net = Net::start(3);
+    let mut bystander = socket(&net).unwrap();
+    for bad in [Message::text("hello"), Message::binary(vec![0xff; 9])] {
+        let mut socket = socket(&net).unwrap();
+        socket.send(bad).unwrap();
+        assert!(
+            matches!(socket.read().unwrap(), Message::Close(Some(why)) if why.reason.contains("requests"))
+        );
+    }
+    let mut stranger = TcpStream::connect(net.devnet.nodes()[0].peer_listen).unwrap();
+    stranger.write_all(b"GET / HTTP/1.1\r\n\r\n").unwrap();
+    _ = stranger.read_to_end(&mut Vec::new());
+
+    bystander.send(Message::binary(encode(&Request::Founding))).unwrap();
+    assert_eq!(
+        bystander.read().unwrap().into_data(),
+        encode(&Reply::Founding(net.devnet.founding().clone()))
+    );
+    assert_eq!(net.save(0, net.create("still", true), Action::data("works")), 2);
+}
+
+#[test]
+fn a_client_that_asks_and_never_reads_is_dropped() {
+    let net = Net::start(1);
+    let mut deaf = socket(&net).unwrap();
+    let questions = Message::binary(encode(&Request::Founding).repeat(100_000));
+    eventually("the client is dropped", || deaf.send(questions.clone()).is_err());
+    let mut metrics = agent().get(format!("http://{}/metrics", net.devnet.nodes()[0].admin)).call().unwrap();
+    assert!(metrics.body_mut().read_to_string().unwrap().contains("\nkeelway_slow_clients_total 1\n"));
+}
+
+#[test]
+fn a_connection_over_the_limit_is_told_so_until_another_closes() {
+    let net = Net::start(1);
+    net.reconfigure(0, |config| config.clients.max_connections = 2);
+    let (first, _second) = (socket(&net).unwrap(), socket(&net).unwrap());
+    let mut answer = String::new();
+    dial(&net).read_to_string(&mut answer).unwrap();
+    assert!(answer.starts_with("HTTP/1.1 429") && answer.contains("too_many_connections"), "{answer}");
+    drop(first);
+    eventually("there is room", || socket(&net).is_some());
+}
+
+#[test]
+fn a_renewed_certificate_is_served_without_a_restart() {
+    let net = Net::start(1);
+    let files =
+        Tls { certificate: net.folder.path().join("cert.pem"), key: net.folder.path().join("key.pem") };
+    let issue = || {
+        let issued = rcgen::generate_simple_self_signed(["localhost".into()]).unwrap();
+        std::fs::write(&files.certificate, issued.cert.pem()).unwrap();
+        std::fs::write(&files.key, issued.signing_key.serialize_pem()).unwrap();
+        issued.cert.der().clone()
+    };
+    let serves = |certificate: &CertificateDer<'static>| {
+        let mut roots = rustls::RootCertStore::empty();
+        roots.add(certificate.clone()).unwrap();
+        let config =
+            rustls::ClientConfig::builder_with_provider(rustls::crypto::aws_lc_rs::default_provider().into());
+        let config = config
+            .with_safe_default_protocol_versions()
+            .unwrap()
+            .with_root_certificates(roots)
+            .with_no_client_auth();
+        let client =
+            rustls::ClientConnection::new(Arc::new(config), "localhost".try_into().unwrap()).unwrap();
+        let (mut stream, mut answer) = (rustls::StreamOwned::new(client, dial(&net)), String::new());
+        _ = stream
+            .write_all(b"GET /livez HTTP/1.0\r\n\r\n")
+            .and_then(|()| stream.read_to_string(&mut answer));
+        answer.ends_with("live\n")
+    };
+    let old = issue();
+    net.reconfigure(0, |config| config.clients.tls = Some(files.clone()));
+    assert!(serves(&old));
+    let new = issue();
+    eventually("the new certificate is served", || serves(&new));
+    assert!(!serves(&old));
+}
+
+#[test]
+fn the_admin_port_obeys_an_operator_and_no_web_page() {
+    let net = Net::start(3);
+    let ns = net.create("auction", true);
+    let leader = net.leader(0, ns);
+    let heir = (leader + 1) % 3;
+    let url = format!("http://{}/drain", net.devnet.nodes()[leader].admin);
+    assert_eq!(parse(agent().post(url).header("origin", "https://any.example").send_empty()).0, 403);
+    assert_eq!(net.devnet.status(leader).unwrap()["draining"], false);
+
+    let transfer = json!({ "committee": "00/0", "to": net.devnet.nodes()[heir].key });
+    assert!(net.devnet.command(heir, "transfer", transfer.clone()).unwrap_err().to_string().contains("lead"));
+    net.devnet.command(leader, "transfer", transfer).unwrap();
+    eventually("the heir leads", || net.leader(0, ns) == heir);
+}

@@ -1,0 +1,256 @@
+//! A node's settings: a TOML file, which flags override.
+
+use anyhow::{Context, Result, anyhow, ensure};
+use keelway_format::PublicKey;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::num::NonZeroUsize;
+use std::path::{Path, PathBuf};
+
+/// Enough for a leader at full load. They sleep while there is nothing to do.
+const IO_THREADS: NonZeroUsize = NonZeroUsize::new(4).unwrap();
+
+#[derive(Clone, Debug, Deserialize, Serialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Config {
+    pub key_file: PathBuf,
+    pub network_file: PathBuf,
+    pub data: PathBuf,
+    /// A folder that a reboot empties and that no backup holds.
+    pub notes: PathBuf,
+    pub io_threads: NonZeroUsize,
+    pub peers: Peers,
+    pub clients: Clients,
+    pub admin: Admin,
+    pub log: Log,
+}
+
+#[derive(Clone, Debug, Deserialize, Serialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Peers {
+    pub listen: SocketAddr,
+    /// `host:port`.
+    pub advertise: Option<String>,
+    /// The source of this node's own dials, on a host with several addresses.
+    pub dial_from: Option<IpAddr>,
+}
+
+#[derive(Clone, Debug, Deserialize, Serialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Clients {
+    pub listen: SocketAddr,
+    /// A URL.
+    pub advertise: Option<String>,
+    pub max_connections: usize,
+    /// Loopback is exempt, since a proxy on this host speaks for many.
+    pub max_connections_per_address: usize,
+    /// The web origins whose pages may call the HTTP API. Empty means all.
+    pub origins: Vec<String>,
+    pub tls: Option<Tls>,
+}
+
+/// PEM files.
+#[derive(Clone, Debug, Deserialize, Serialize)]
+#[serde(deny_unknown_fields)]
+pub struct Tls {
+    pub certificate: PathBuf,
+    pub key: PathBuf,
+}
+
+#[derive(Clone, Debug, Deserialize, Serialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Admin {
+    pub listen: SocketAddr,
+}
+
+#[derive(Clone, Debug, Deserialize, Serialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Log {
+    /// A level, or levels by module as in `info,keelway_node::peers=debug`.
+    pub level: String,
+    pub json: bool,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self {
+            key_file: "node.key".into(),
+            network_file: "network.bin".into(),
+            data: "data".into(),
+            notes: "/dev/shm".into(),
+            io_threads: IO_THREADS,
+            peers: Peers::default(),
+            clients: Clients::default(),
+            admin: Admin::default(),
+            log: Log::default(),
+        }
+    }
+}
+
+impl Default for Peers {
+    fn default() -> Self {
+        Self { listen: (Ipv4Addr::UNSPECIFIED, 7401).into(), advertise: None, dial_from: None }
+    }
+}
+
+impl Default for Clients {
+    fn default() -> Self {
+        Self {
+            listen: (Ipv4Addr::UNSPECIFIED, 7400).into(),
+            advertise: None,
+            max_connections: 16_000,
+            max_connections_per_address: 256,
+            origins: Vec::new(),
+            tls: None,
+        }
+    }
+}
+
+impl Default for Admin {
+    fn default() -> Self {
+        Self { listen: (Ipv4Addr::LOCALHOST, 7402).into() }
+    }
+}
+
+impl Default for Log {
+    fn default() -> Self {
+        Self { level: "info".into(), json: false }
+    }
+}
+
+impl Config {
+    /// Paths in the file start from the file's folder.
+    pub fn read(path: &Path) -> Result<Self> {
+        let mut config: Self = read_toml(path)?;
+        let Self { key_file, network_file, data, notes, clients, .. } = &mut config;
+        let tls = clients.tls.iter_mut().flat_map(|tls| [&mut tls.certificate, &mut tls.key]);
+        for named in [key_file, network_file, data, notes].into_iter().chain(tls) {
+            *named = path.with_file_name("").join(&named);
+        }
+        Ok(config)
+    }
+
+    /// Where this node's restart note is kept.
+    pub fn note_folder(&self, node: PublicKey) -> PathBuf {
+        self.notes.join(format!("keelway-{node}"))
+    }
+
+    /// The address that other nodes dial.
+    pub fn address(&self) -> Result<String> {
+        let address = advertised(&self.peers.advertise, "", self.peers.listen, "peers")?;
+        let has_port = address.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok());
+        ensure!(has_port, "peers.advertise is {address}: write it as host:port");
+        Ok(address)
+    }
+
+    /// The URL that clients dial.
+    pub fn url(&self) -> Result<String> {
+        let scheme = if self.clients.tls.is_some() { "https://" } else { "http://" };
+        let url = advertised(&self.clients.advertise, scheme, self.clients.listen, "clients")?;
+        let has_scheme = url.starts_with("http://") || url.starts_with("https://");
+        ensure!(has_scheme, "clients.advertise is {url}: start it with http:// or https://");
+        Ok(url)
+    }
+}
+
+fn advertised(given: &Option<String>, scheme: &str, listen: SocketAddr, section: &str) -> Result<String> {
+    let reachable = (!listen.ip().is_unspecified()).then(|| format!("{scheme}{listen}"));
+    given.clone().or(reachable).with_context(|| format!("nobody can dial {listen}: set {section}.advertise"))
+}
+
+/// Reads a TOML file that a person wrote. An error names the file and the line.
+pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
+    let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+    toml::from_str(&text).map_err(|error| {
+        let before = text.bytes().take(error.span().map_or(0, |span| span.start));
+        let line = 1 + before.filter(|byte| *byte == b'\n').count();
+        anyhow!("{}, line {line}: {}", path.display(), error.message())
+    })
+}
+
+/// The flags that override the file.
+#[derive(Debug, clap::Args)]
+pub struct Flags {
+    /// The node's settings, in TOML
+    #[arg(long, value_name = "FILE", env = "KEELWAY_NODE_CONFIG")]
+    config: Option<PathBuf>,
+    /// The node's secret key [default: node.key]
+    #[arg(long, value_name = "FILE")]
+    key_file: Option<PathBuf>,
+    /// The network's founding policy [default: network.bin]
+    #[arg(long, value_name = "FILE")]
+    network_file: Option<PathBuf>,
+    /// The data folder [default: data]
+    #[arg(long, value_name = "FOLDER")]
+    data: Option<PathBuf>,
+    /// A memory file system for the restart note [default: /dev/shm]
+    #[arg(long, value_name = "FOLDER")]
+    notes: Option<PathBuf>,
+    /// Where to listen for other nodes [default: 0.0.0.0:7401]
+    #[arg(long, value_name = "IP:PORT")]
+    peers_listen: Option<SocketAddr>,
+    /// The address that other nodes dial
+    #[arg(long, value_name = "HOST:PORT")]
+    peers_advertise: Option<String>,
+    /// Where to listen for clients [default: 0.0.0.0:7400]
+    #[arg(long, value_name = "IP:PORT")]
+    clients_listen: Option<SocketAddr>,
+    /// The URL that clients dial
+    #[arg(long, value_name = "URL")]
+    clients_advertise: Option<String>,
+    /// Where to serve status, metrics and admin calls [default: 127.0.0.1:7402]
+    #[arg(long, value_name = "IP:PORT")]
+    admin_listen: Option<SocketAddr>,
+    /// What to log [default: info]
+    #[arg(long, value_name = "LEVEL", env = "KEELWAY_LOG")]
+    log_level: Option<String>,
+}
+
+impl Flags {
+    pub fn load(self) -> Result<Config> {
+        let mut config = self.config.as_deref().map(Config::read).transpose()?.unwrap_or_default();
+        config.key_file = self.key_file.unwrap_or(config.key_file);
+        config.network_file = self.network_file.unwrap_or(config.network_file);
+        config.data = self.data.unwrap_or(config.data);
+        config.notes = self.notes.unwrap_or(config.notes);
+        config.peers.listen = self.peers_listen.unwrap_or(config.peers.listen);
+        config.peers.advertise = self.peers_advertise.or(config.peers.advertise);
+        config.clients.listen = self.clients_listen.unwrap_or(config.clients.listen);
+        config.clients.advertise = self.clients_advertise.or(config.clients.advertise);
+        config.admin.listen = self.admin_listen.unwrap_or(config.admin.listen);
+        config.log.level = self.log_level.unwrap_or(config.log.level);
+        Ok(config)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn read(text: &str) -> (PathBuf, Result<Config>) {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("node.toml");
+        std::fs::write(&path, text).unwrap();
+        (folder.path().into(), Config::read(&path))
+    }
+
+    #[test]
+    fn a_file_saved_on_windows_is_read_and_its_paths_start_beside_it() {
+        let (folder, config) = read("\u{feff}data = 'disk'\r\n\r\n[peers]\r\nlisten = '10.0.0.1:9'\r\n");
+        let config = config.unwrap();
+        assert_eq!(config.data, folder.join("disk"));
+        assert_eq!(config.address().unwrap(), "10.0.0.1:9");
+        assert_eq!(
+            config.url().unwrap_err().to_string(),
+            "nobody can dial 0.0.0.0:7400: set clients.advertise"
+        );
+    }
+
+    #[test]
+    fn a_typo_is_named_with_its_file_its_line_and_the_cure() {
+        let error = read("[peers]\n\nlistn = '10.0.0.1:9'\n").1.unwrap_err().to_string();
+        let expected =
+            "node.toml, line 3: unknown field `listn`, expected one of `listen`, `advertise`, `dial_from`";
+        assert!(error.ends_with(expected), "{error}");
+    }
+}

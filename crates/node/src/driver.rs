@@ -1,0 +1,219 @@
+//! Runs the core, on whichever thread has its input.
+//!
+//! A thread that reads a request or finishes a job adds it to the [`Inbox`] and takes a turn at
+//! the core if nobody else has one. So a lone write is read, checked and forwarded without waking a
+//! second thread, and under load one turn serves all that arrived during the last. A thread with
+//! other duties takes only a few turns in a row and leaves the rest to the standby thread, which
+//! also keeps the core's deadline.
+
+use crate::inbox::Inbox;
+use crate::metrics::Metrics;
+use crate::peers::Peers;
+use crate::sessions::Sessions;
+use keelway_core::{Command, CommandError, Input, Job, Lane, Node, Now, Output, Status};
+use keelway_format::Time;
+use keelway_store::Disk;
+use parking_lot::Mutex;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, mpsc};
+use std::task::Waker;
+use std::time::Instant;
+use tokio::runtime::Handle;
+
+/// Checking this many signatures takes about as long as waking a worker and being woken by it.
+const IN_PLACE_SIGNATURES: usize = 2;
+
+/// What kind of thread offers to run the core.
+#[derive(Clone, Copy)]
+enum Caller {
+    Socket,
+    Journal,
+    Worker,
+    Standby,
+}
+
+impl Caller {
+    fn max_turns(self) -> usize {
+        match self {
+            Self::Journal => 1,
+            Self::Socket => 3,
+            Self::Worker | Self::Standby => usize::MAX,
+        }
+    }
+}
+
+pub struct Driver {
+    pub inbox: Inbox,
+    pub sessions: Sessions,
+    pub peers: Peers,
+    pub metrics: Metrics,
+    pub runtime: Handle,
+    pub clock: Clock,
+    core: Mutex<Node>,
+    disk: Disk,
+    journal: mpsc::Sender<Job>,
+    cpu_jobs: AtomicUsize,
+}
+
+/// What a turn leaves to do once the core is free again: all that takes a system call.
+#[derive(Default)]
+struct Errands {
+    writers: Vec<Waker>,
+    jobs: Vec<Job>,
+}
+
+pub struct Clock {
+    pub origin: Instant,
+    pub wall: Box<dyn Fn() -> Time + Send + Sync>,
+}
+
+impl Clock {
+    pub fn now(&self) -> Now {
+        Now { elapsed: self.origin.elapsed(), wall: (self.wall)() }
+    }
+}
+
+impl Driver {
+    /// Takes the first turn, so that the address book is known before any peer is heard.
+    pub fn start(
+        core: Node,
+        clock: Clock,
+        disk: Disk,
+        peers: Peers,
+        runtime: Handle,
+    ) -> std::io::Result<Arc<Self>> {
+        let (journal, flushes) = mpsc::channel();
+        let driver = Arc::new(Self {
+            inbox: Inbox::new(clock.origin),
+            sessions: Sessions::default(),
+            peers,
+            metrics: Metrics::default(),
+            runtime,
+            clock,
+            core: Mutex::new(core),
+            disk,
+            journal,
+            cpu_jobs: AtomicUsize::new(0),
+        });
+        let this = driver.clone();
+        std::thread::Builder::new().name("journal".into()).spawn(move || {
+            for flush in flushes {
+                this.run_job(flush);
+                this.take_turns(Caller::Journal);
+            }
+        })?;
+        driver.drive();
+        Ok(driver)
+    }
+
+    /// Sees to what the calling task has added to the inbox. The caller holds no lock.
+    pub fn drive(self: &Arc<Self>) {
+        self.take_turns(Caller::Socket);
+    }
+
+    /// Makes the calling thread the standby.
+    pub fn stand_by(self: &Arc<Self>) -> ! {
+        loop {
+            self.inbox.stand_by();
+            self.take_turns(Caller::Standby);
+        }
+    }
+
+    pub fn status(&self) -> Status {
+        let core = self.core.lock();
+        core.status(self.clock.now())
+    }
+
+    pub fn command(self: &Arc<Self>, command: Command) -> Result<(), CommandError> {
+        let mut core = self.core.lock();
+        let result = core.command(self.clock.now(), command);
+        drop(core);
+        self.inbox.ask_for_poll();
+        self.drive();
+        result
+    }
+
+    fn take_turns(self: &Arc<Self>, caller: Caller) {
+        for turns_left in (0..caller.max_turns()).rev() {
+            let Some((Errands { writers, mut jobs }, more)) = self.take_turn() else { return };
+            let is_free = !more && turns_left > 0;
+            let kept =
+                jobs.iter().position(|job| is_free && self.suits(job, caller)).map(|at| jobs.remove(at));
+            writers.into_iter().for_each(Waker::wake);
+            jobs.into_iter().for_each(|job| self.start_job(job));
+            match kept {
+                Some(job) => {
+                    self.cpu_jobs.fetch_add(1, Relaxed);
+                    self.run_job(job);
+                }
+                None if more => {}
+                None => return,
+            }
+        }
+        self.inbox.hand_over();
+    }
+
+    /// Runs the core once, if the turn can be had. Also returns whether more inputs wait.
+    fn take_turn(self: &Arc<Self>) -> Option<(Errands, bool)> {
+        let mut turn = self.inbox.take_turn()?;
+        let mut core = self.core.lock();
+        let (began, mut outputs) = (self.clock.now(), Vec::new());
+        turn.inputs.drain(..).for_each(|input| core.handle(began, input));
+        core.poll(began, &mut outputs);
+        let deadline = core.deadline();
+        drop(core);
+        let mut errands = Errands::default();
+        outputs.into_iter().for_each(|output| self.route(output, &mut errands));
+        self.metrics.turn_seconds.observe((self.clock.origin.elapsed() - began.elapsed).as_secs_f64());
+        Some((errands, self.inbox.end_turn(turn, deadline)))
+    }
+
+    /// Messages are queued within the turn, which keeps them in the core's order.
+    fn route(self: &Arc<Self>, output: Output, errands: &mut Errands) {
+        match output {
+            Output::Reply(session, reply) => errands.writers.extend(self.sessions.send(session, reply)),
+            Output::Peer(peer, message) => errands.writers.extend(self.peers.send(self, peer, message)),
+            Output::Job(job) => errands.jobs.push(job),
+            Output::Nodes(nodes) => self.peers.set_book(&self.inbox, nodes),
+            Output::Event(event) => tracing::info!(target: "keelway_core", "{event}"),
+            Output::Stop(why) => {
+                tracing::error!("stopping: {why}");
+                std::process::exit(1);
+            }
+        }
+    }
+
+    /// Whether `caller` should run this job itself, when nothing else waits for it.
+    fn suits(&self, job: &Job, caller: Caller) -> bool {
+        matches!(job.lane(), Lane::Cpu)
+            && match caller {
+                Caller::Worker => true,
+                Caller::Socket => job.signatures() <= IN_PLACE_SIGNATURES && self.cpu_jobs.load(Relaxed) == 0,
+                Caller::Journal | Caller::Standby => false,
+            }
+    }
+
+    /// Tokio's blocking pool grows on demand, and the core bounds how many jobs are out.
+    fn start_job(self: &Arc<Self>, job: Job) {
+        match job.lane() {
+            Lane::Journal => return self.journal.send(job).expect("the journal's thread never ends"),
+            Lane::Cpu => _ = self.cpu_jobs.fetch_add(1, Relaxed),
+            Lane::Index | Lane::Read => {}
+        }
+        let this = self.clone();
+        self.runtime.spawn_blocking(move || {
+            this.run_job(job);
+            this.take_turns(Caller::Worker);
+        });
+    }
+
+    fn run_job(&self, job: Job) {
+        let (lane, began) = (job.lane(), Instant::now());
+        let done = job.run(&self.disk);
+        if matches!(lane, Lane::Cpu) {
+            self.cpu_jobs.fetch_sub(1, Relaxed);
+        }
+        self.metrics.job_seconds(lane).observe(began.elapsed().as_secs_f64());
+        self.inbox.push(Input::Done(done));
+    }
+}

@@ -1,0 +1,195 @@
+//! `GET /v1/ns/{id}/entries`: a range, a long poll, or server-sent events.
+
+use super::extract::{Namespace, Params, Span, access};
+use super::local::{Local, compute};
+use super::{Api, Problem};
+use axum::body::Body;
+use axum::extract::State;
+use axum::http::{HeaderMap, StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use futures::{StreamExt, stream};
+use keelway_format::{Entry, Seq, json::EntryJson};
+use keelway_protocol::{Command, Event, Read, ReadError, Start};
+use serde::{Deserialize, Serialize};
+use std::convert::Infallible;
+use std::io::Write;
+use std::num::NonZeroU64;
+use std::{sync::Arc, time::Duration};
+use tokio::time::timeout;
+
+const DEFAULT_LIMIT: u64 = 1000;
+const MAX_LIMIT: u64 = 10_000;
+/// An answer ends with the first page that takes its entries past this size.
+const ANSWER_BYTES: usize = 4 << 20;
+/// Entries of up to this size in all are turned into JSON in place.
+const SMALL_BYTES: usize = 32 << 10;
+/// Proxies close a stream that is silent for long.
+const KEEP_ALIVE: Duration = Duration::from_secs(15);
+const EVENTS: &str = "text/event-stream";
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Reading {
+    from: Option<String>,
+    to: Option<Seq>,
+    limit: Option<NonZeroU64>,
+    wait: Option<Span>,
+    token: Option<String>,
+    #[serde(default)]
+    timeout: Span,
+}
+
+#[derive(Serialize)]
+struct Range<'a> {
+    entries: Vec<EntryJson<'a>>,
+    next: Seq,
+    last_seq: Seq,
+}
+
+pub async fn get(
+    State(api): State<Arc<Api>>,
+    Namespace(ns): Namespace,
+    Params(reading): Params<Reading>,
+    headers: HeaderMap,
+) -> Result<Response, Problem> {
+    let (from, access) =
+        (start(reading.from.as_deref(), &headers)?, access(reading.token.as_deref(), &headers)?);
+    let mut read = Read { access, from, to: reading.to, timeout: Some(reading.timeout.0), ..Read::new(ns) };
+    if headers
+        .get(header::ACCEPT)
+        .and_then(|accept| accept.to_str().ok())
+        .is_some_and(|accept| accept.contains(EVENTS))
+    {
+        return events(&api, read.follow()).await;
+    }
+    let limit = reading.limit.map_or(DEFAULT_LIMIT, |limit| limit.get().min(MAX_LIMIT));
+    if let Start::At(first) = from {
+        read.to = Some(first.max(1).saturating_add(limit - 1).min(reading.to.unwrap_or(Seq::MAX)));
+    }
+    read.follow = reading.wait.is_some();
+    range(Feed::open(&api, read).await?, limit as usize, reading.wait.map_or(Duration::ZERO, |wait| wait.0))
+        .await
+}
+
+/// A browser that reconnects repeats its first URL, so `Last-Event-ID` beats `from`.
+fn start(from: Option<&str>, headers: &HeaderMap) -> Result<Start, Problem> {
+    if let Some(id) = headers.get("last-event-id").filter(|id| !id.is_empty()) {
+        let next = id.to_str().ok().and_then(|id| id.parse::<Seq>().ok()?.checked_add(1));
+        return next.map(Start::At).ok_or_else(|| Problem::bad_request("Last-Event-ID is an entry's number"));
+    }
+    match from.unwrap_or("1") {
+        "last" => Ok(Start::Last),
+        "next" => Ok(Start::Next),
+        number => number
+            .parse()
+            .map(Start::At)
+            .map_err(|_| Problem::bad_request("from is an entry's number, last or next")),
+    }
+}
+
+/// Answers with the entries that exist. If there are none, waits up to `wait` for the first.
+async fn range(mut feed: Feed, limit: usize, wait: Duration) -> Result<Response, Problem> {
+    let (first, mut entries, mut bytes) = (feed.next, Vec::new(), 0);
+    while entries.len() < limit && bytes < ANSWER_BYTES {
+        let more = match (feed.next <= feed.last_seq, entries.is_empty()) {
+            (true, _) => {
+                timeout(feed.timeout, feed.more()).await.map_err(|_| keelway_protocol::Doubt::NoAnswer)?
+            }
+            (false, true) => timeout(wait, feed.more()).await.unwrap_or(Ok(None)),
+            (false, false) => break,
+        };
+        let Some((batch, batch_bytes)) = more? else { break };
+        entries.extend(batch);
+        bytes += batch_bytes;
+    }
+    entries.truncate(limit);
+    let (next, last_seq) = (first + entries.len() as Seq, feed.last_seq);
+    let encode = move || {
+        serde_json::to_vec(&Range { entries: entries.iter().map(EntryJson::new).collect(), next, last_seq })
+    };
+    let body = compute(bytes <= SMALL_BYTES, encode).await.expect("entries are JSON");
+    Ok(([(header::CONTENT_TYPE, "application/json"), (header::CACHE_CONTROL, "no-store")], body)
+        .into_response())
+}
+
+async fn events(api: &Api, read: Read) -> Result<Response, Problem> {
+    let (to, from_head) = (read.to, !matches!(read.from, Start::At(_)));
+    let feed = Feed::open(api, read).await?;
+    if to.is_some_and(|to| to < feed.next) {
+        // The one answer that stops a browser from reconnecting.
+        return Ok(StatusCode::NO_CONTENT.into_response());
+    }
+    // A stream that starts from the head says where, so that it can resume before its first entry.
+    let opening = if from_head { format!("id: {}\n\n", feed.next - 1) } else { ": open\n\n".into() };
+    let chunks = stream::unfold(Some(feed), async |feed| {
+        let mut feed = feed?;
+        match feed.more().await {
+            Ok(Some((entries, bytes))) => {
+                Some((compute(bytes <= SMALL_BYTES, move || as_events(&entries)).await, Some(feed)))
+            }
+            Ok(None) => None,
+            Err(error) => {
+                Some((format!("event: problem\ndata: {}\n\n", Problem::from(error).body).into(), None))
+            }
+        }
+    });
+    let kept_alive = stream::unfold(Box::pin(chunks), async |mut chunks| {
+        let chunk = timeout(KEEP_ALIVE, chunks.next()).await.unwrap_or_else(|_| Some(":\n\n".into()));
+        chunk.map(|chunk| (chunk, chunks))
+    });
+    let body =
+        Body::from_stream(stream::iter([opening.into_bytes()]).chain(kept_alive).map(Ok::<_, Infallible>));
+    Ok(([("content-type", EVENTS), ("cache-control", "no-store"), ("x-accel-buffering", "no")], body)
+        .into_response())
+}
+
+/// JSON holds no raw line break, so no payload can end its event or forge another.
+fn as_events(entries: &[Entry]) -> Vec<u8> {
+    let mut text = Vec::new();
+    for entry in entries {
+        write!(text, "id: {}\ndata: ", entry.seq).expect("memory takes any text");
+        serde_json::to_writer(&mut text, &EntryJson::new(entry)).expect("an entry is JSON");
+        text.extend_from_slice(b"\n\n");
+    }
+    text
+}
+
+/// A read that has its first head.
+struct Feed {
+    local: Local,
+    next: Seq,
+    last_seq: Seq,
+    timeout: Duration,
+}
+
+impl Feed {
+    async fn open(api: &Api, read: Read) -> Result<Self, ReadError> {
+        let timeout = read.timeout.unwrap_or(Duration::MAX);
+        let mut local = Local::start(api, Command::Read(read));
+        loop {
+            match local.next_event().await {
+                Event::Started(_, head, cursor) => {
+                    return Ok(Self { local, next: cursor.seq + 1, last_seq: head.item.size, timeout });
+                }
+                Event::Ended(_, ended) => return Err(ended.err().unwrap_or(ReadError::Stopped)),
+                _ => {}
+            }
+        }
+    }
+
+    /// The next entries and about how large they are, or `None` at the end of the read.
+    async fn more(&mut self) -> Result<Option<(Vec<Entry>, usize)>, ReadError> {
+        loop {
+            match self.local.next_event().await {
+                Event::Entries(_, batch) => {
+                    self.local.command(Command::Consumed { bytes: batch.weight() });
+                    self.next += batch.entries.len() as Seq;
+                    self.last_seq = self.last_seq.max(batch.page.head.item.size);
+                    return Ok(Some((batch.entries, batch.page.payload_bytes())));
+                }
+                Event::Ended(_, ended) => return ended.map(|()| None),
+                _ => {}
+            }
+        }
+    }
+}

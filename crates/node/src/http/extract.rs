@@ -1,0 +1,64 @@
+//! The parts of a request, with a [`Problem`] for each that is wrong.
+
+use super::Problem;
+use axum::extract::{FromRequestParts, Path, Query};
+use axum::http::{HeaderMap, header, request::Parts};
+use keelway_format::NsId;
+use keelway_protocol::Access;
+use serde::de::{DeserializeOwned, Error};
+use serde::{Deserialize, Deserializer};
+use std::time::Duration;
+
+const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
+const LONGEST_SPAN: Duration = Duration::from_secs(300);
+
+/// The ID in the path.
+pub struct Namespace(pub NsId);
+
+impl<S: Send + Sync> FromRequestParts<S> for Namespace {
+    type Rejection = Problem;
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, Problem> {
+        let why = "a namespace's ID is 64 hexadecimal digits, which `keelway ns show NAME` prints";
+        Path::from_request_parts(parts, state)
+            .await
+            .map(|Path(id)| Self(id))
+            .map_err(|_| Problem::bad_request(why))
+    }
+}
+
+/// The query string.
+pub struct Params<T>(pub T);
+
+impl<S: Send + Sync, T: DeserializeOwned> FromRequestParts<S> for Params<T> {
+    type Rejection = Problem;
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Problem> {
+        Query::try_from_uri(&parts.uri).map(|Query(params)| Self(params)).map_err(Problem::bad_request)
+    }
+}
+
+/// A length of time, as in `30s` or `500ms`. A bare number is seconds. The default is a time-out's.
+#[derive(Clone, Copy)]
+pub struct Span(pub Duration);
+
+impl Default for Span {
+    fn default() -> Self {
+        Self(DEFAULT_TIMEOUT)
+    }
+}
+
+impl<'de> Deserialize<'de> for Span {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let text = String::deserialize(deserializer)?;
+        let span = text.parse().map(Duration::from_secs).or_else(|_| humantime::parse_duration(&text));
+        let span = span.ok().filter(|span| *span <= LONGEST_SPAN);
+        span.map(Self).ok_or_else(|| D::Error::custom("write a time like 30s or 500ms, of at most 5m"))
+    }
+}
+
+/// A token comes as `token=`, since a browser's `EventSource` sets no headers, or as a bearer's.
+pub fn access(token: Option<&str>, headers: &HeaderMap) -> Result<Access, Problem> {
+    let bearer = || headers.get(header::AUTHORIZATION)?.to_str().ok()?.strip_prefix("Bearer ");
+    let Some(text) = token.or_else(bearer) else { return Ok(Access::Public) };
+    let why = "that is not a reader's token: pass it whole, as it was printed";
+    text.trim().parse().map(Access::Token).map_err(|_| Problem::bad_request(why))
+}

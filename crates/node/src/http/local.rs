@@ -1,0 +1,122 @@
+//! A client inside the node, for one HTTP request.
+//!
+//! It has a session of its own, so no request sees another's pages or uses up another's limits. It
+//! runs only while it is asked for an event, so a slow HTTP reader is simply a slow session.
+
+use super::Api;
+use crate::driver::Driver;
+use crate::sessions::OpenSession;
+use keelway_format::NsId;
+use keelway_protocol::{
+    Access, Answer, Client, Command, Config, Conn, Event, Id, Input, Now, Output, Question, ReadError, Tuning,
+};
+use std::collections::VecDeque;
+use std::{sync::Arc, time::Duration};
+
+const ONLY_COMMAND: Id = Id(1);
+const READ_AHEAD_BYTES: usize = 4 << 20;
+/// A session within the process cannot be lost in silence, and there is no other node to turn to.
+const SELDOM: Duration = Duration::from_secs(3600);
+const ASK_AGAIN_AFTER: Duration = Duration::from_secs(5);
+
+pub struct Local {
+    driver: Arc<Driver>,
+    client: Client,
+    session: Option<(Conn, OpenSession)>,
+    outputs: VecDeque<Output>,
+}
+
+impl Local {
+    pub fn start(api: &Api, command: Command) -> Self {
+        let tuning = Tuning {
+            ping_after: SELDOM,
+            idle_ping_after: SELDOM,
+            audit_every: SELDOM,
+            patience: ASK_AGAIN_AFTER,
+            read_ahead_bytes: READ_AHEAD_BYTES,
+            ..Tuning::default()
+        };
+        let config = Config { urls: vec!["this node".into()], discover: false, tuning };
+        let client = Client::new(config, api.trust.clone(), rand::random());
+        let mut local = Self { driver: api.driver.clone(), client, session: None, outputs: VecDeque::new() };
+        local.command(command);
+        local
+    }
+
+    pub async fn ask(
+        api: &Api,
+        ns: NsId,
+        access: Access,
+        question: Question,
+        timeout: Duration,
+    ) -> Result<Answer, ReadError> {
+        let mut local = Self::start(api, Command::Ask { ns, access, question, timeout });
+        loop {
+            if let Event::Answered(_, answer) = local.next_event().await {
+                return answer;
+            }
+        }
+    }
+
+    pub fn command(&mut self, command: Command) {
+        self.handle(Input::Command(ONLY_COMMAND, command));
+    }
+
+    /// Not to be called again after it was cancelled.
+    pub async fn next_event(&mut self) -> Event {
+        loop {
+            let Some(output) = self.outputs.pop_front() else {
+                let mut outputs = Vec::new();
+                self.client.poll(self.now(), &mut outputs);
+                self.outputs = outputs.into();
+                if self.outputs.is_empty() {
+                    self.wait().await;
+                }
+                continue;
+            };
+            match output {
+                Output::Event(event) => return event,
+                Output::Connect(conn, _) => {
+                    self.session = Some((conn, OpenSession::new(self.driver.clone())))
+                }
+                Output::Close(_) => self.session = None,
+                Output::Send(_, request) => {
+                    if let Some((_, session)) = &self.session {
+                        session.request(request).await;
+                    }
+                }
+                Output::Job(job) => {
+                    let done = compute(job.is_small(), || job.run()).await;
+                    self.handle(Input::Done(done));
+                }
+            }
+        }
+    }
+
+    /// Waits for replies or for the client's deadline.
+    async fn wait(&mut self) {
+        let pause = self.client.deadline().map_or(SELDOM, |at| at.saturating_sub(self.now().elapsed));
+        let Some((conn, session)) = &self.session else { return tokio::time::sleep(pause).await };
+        let inputs: Vec<_> = tokio::select! {
+            biased;
+            replies = session.next_replies() => replies.map(|reply| Input::Reply(*conn, reply)).collect(),
+            () = session.overflowed() => vec![Input::Closed(*conn, "too many replies are unread".into())],
+            () = tokio::time::sleep(pause) => Vec::new(),
+        };
+        inputs.into_iter().for_each(|input| self.handle(input));
+    }
+
+    fn handle(&mut self, input: Input) {
+        self.client.handle(self.now(), input);
+    }
+
+    fn now(&self) -> Now {
+        let keelway_core::Now { elapsed, wall } = self.driver.clock.now();
+        Now { elapsed, wall }
+    }
+}
+
+/// Keeps long work off the threads that serve sockets.
+pub async fn compute<T: Send + 'static>(is_small: bool, work: impl FnOnce() -> T + Send + 'static) -> T {
+    if is_small { work() } else { tokio::task::spawn_blocking(work).await.expect("a panic ends the process") }
+}

@@ -1,0 +1,84 @@
+//! The calls that ask one question.
+
+use super::extract::{Namespace, Params, Span, access};
+use super::local::Local;
+use super::{Api, Problem};
+use axum::{Json, extract::State, http::HeaderMap};
+use keelway_format::{Head, NodeInfo, wire};
+use keelway_protocol::{Access, Answer, Question, ReadError};
+use rand::seq::SliceRandom;
+use serde::Deserialize;
+use serde_json::{Value, json};
+use std::sync::Arc;
+
+const DEFAULT_NODES: usize = 20;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Asking {
+    token: Option<String>,
+    #[serde(default)]
+    timeout: Span,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Sample {
+    limit: Option<usize>,
+    site: Option<String>,
+}
+
+pub async fn network(State(api): State<Arc<Api>>) -> Json<Value> {
+    let (network, time) = (api.trust.network(), api.driver.clock.now().wall);
+    Json(json!({ "network": network, "node": api.node, "time": time.0, "version": wire::VERSION }))
+}
+
+/// A random sample, so that clients who take the first spread themselves out.
+pub async fn nodes(
+    State(api): State<Arc<Api>>,
+    Params(Sample { limit, site }): Params<Sample>,
+) -> Json<Value> {
+    let mut nodes = api.driver.peers.nodes();
+    nodes.retain(|node| site.as_ref().is_none_or(|site| node.site == *site));
+    nodes.shuffle(&mut rand::rng());
+    let describe = |node: &Arc<NodeInfo>| json!({ "name": node.name, "key": node.key, "operator": node.operator, "site": node.site, "url": node.url });
+    let sample: Value = nodes.iter().take(limit.unwrap_or(DEFAULT_NODES)).map(describe).collect();
+    Json(json!({ "nodes": sample, "total": nodes.len() }))
+}
+
+pub async fn namespace(
+    State(api): State<Arc<Api>>,
+    Namespace(ns): Namespace,
+    Params(asking): Params<Asking>,
+) -> Result<Json<Value>, Problem> {
+    let location = match Local::ask(&api, ns, Access::Public, Question::Locate, asking.timeout.0).await? {
+        Answer::Location(location) if location.size > 0 => location,
+        _ => return Err(ReadError::NotFound.into()),
+    };
+    let leader = location.members.iter().find(|member| member.key == location.leader);
+    Ok(Json(json!({
+        "ns": ns,
+        "last_seq": location.size,
+        "members": location.members.iter().map(|member| &member.name).collect::<Vec<_>>(),
+        "leader": leader.map(|leader| &leader.name),
+        "leader_url": leader.map(|leader| &leader.url),
+    })))
+}
+
+pub async fn head(
+    State(api): State<Arc<Api>>,
+    Namespace(ns): Namespace,
+    Params(Asking { token, timeout }): Params<Asking>,
+    headers: HeaderMap,
+) -> Result<Json<Value>, Problem> {
+    match Local::ask(&api, ns, access(token.as_deref(), &headers)?, Question::Head, timeout.0).await? {
+        Answer::Head(head) if head.item.size > 0 => {
+            let (Head { size, root, policy_hash, time, .. }, committee) =
+                (head.item, head.certificate.statement.committee);
+            Ok(Json(json!({
+                "ns": ns, "last_seq": size, "root": root, "policy_hash": policy_hash, "time": time.0, "committee": committee,
+            })))
+        }
+        _ => Err(ReadError::NotFound.into()),
+    }
+}

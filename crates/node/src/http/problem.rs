@@ -1,0 +1,158 @@
+//! Errors as HTTP answers: a stable code, the cause, the cure, and the values needed for it.
+
+use axum::Json;
+use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
+use keelway_format::{NotYet, Refusal};
+use keelway_protocol::{Doubt, ReadError};
+use serde::Serialize;
+use serde_json::{Value, json};
+use std::fmt::Display;
+
+#[derive(Debug)]
+pub struct Problem {
+    pub(super) status: StatusCode,
+    pub(super) body: Value,
+}
+
+impl Problem {
+    pub fn new(status: StatusCode, code: &str, message: impl Display, hint: &str) -> Self {
+        Self { status, body: json!({ "code": code, "message": message.to_string(), "hint": hint }) }
+    }
+
+    pub fn bad_request(message: impl Display) -> Self {
+        Self::new(
+            StatusCode::BAD_REQUEST,
+            "bad_request",
+            message,
+            "GET /v1/openapi.json describes every parameter",
+        )
+    }
+
+    pub fn no_route(status: StatusCode, code: &str) -> Self {
+        Self::new(status, code, "the API has no such call", "GET /v1/openapi.json lists the calls")
+    }
+
+    #[must_use]
+    pub fn with(mut self, name: &str, value: impl Serialize) -> Self {
+        self.body[name] = json!(value);
+        self
+    }
+}
+
+impl IntoResponse for Problem {
+    fn into_response(self) -> Response {
+        (self.status, Json(self.body)).into_response()
+    }
+}
+
+impl From<ReadError> for Problem {
+    fn from(error: ReadError) -> Self {
+        let new = |status, code, hint| Self::new(status, code, &error, hint);
+        match error {
+            ReadError::NotFound => {
+                new(StatusCode::NOT_FOUND, "no_namespace", "check the ID, and that this is its network")
+            }
+            ReadError::NotReader => {
+                new(StatusCode::FORBIDDEN, "not_reader", "pass token=, signed by a key that may read")
+            }
+            ReadError::TokenExpired => new(
+                StatusCode::UNAUTHORIZED,
+                "token_expired",
+                "sign a new token, by the time in GET /v1/network",
+            ),
+            ReadError::Trimmed { floor } => {
+                new(StatusCode::GONE, "trimmed", "ask again with from set to `floor`").with("floor", floor)
+            }
+            ReadError::Deleted { at } => {
+                new(StatusCode::GONE, "deleted", "its data is gone for good").with("at", at)
+            }
+            ReadError::Timeout(doubt) => doubt.into(),
+            ReadError::Stopped => Doubt::Stopped.into(),
+            ReadError::Fork(_) | ReadError::Diverged { .. } | ReadError::BadPolicy(_) => new(
+                StatusCode::BAD_GATEWAY,
+                "broken_promise",
+                "read with the command line, which keeps the evidence",
+            ),
+        }
+    }
+}
+
+impl From<Doubt> for Problem {
+    fn from(doubt: Doubt) -> Self {
+        let code = match doubt {
+            Doubt::Busy | Doubt::Overloaded => "busy",
+            Doubt::Unavailable => "unavailable",
+            Doubt::Unreachable | Doubt::NoAnswer | Doubt::Stopped => "timeout",
+        };
+        Self::new(
+            StatusCode::SERVICE_UNAVAILABLE,
+            code,
+            doubt,
+            "send the same request again, to this node or any other",
+        )
+    }
+}
+
+impl From<Refusal> for Problem {
+    fn from(why: Refusal) -> Self {
+        let new = |status, code, hint| Self::new(status, code, why, hint);
+        let invalid = |code, hint| new(StatusCode::UNPROCESSABLE_ENTITY, code, hint);
+        let conflict = |code, hint| new(StatusCode::CONFLICT, code, hint);
+        match why {
+            Refusal::Malformed => invalid("malformed", "build the write with an SDK"),
+            Refusal::TooLarge => new(StatusCode::PAYLOAD_TOO_LARGE, "too_large", "split the payload"),
+            Refusal::BadSignature => invalid("bad_signature", "sign the write after its last change"),
+            Refusal::WrongNetwork => invalid("wrong_network", "use the network ID in GET /v1/network"),
+            Refusal::Revoked { at } => conflict("revoked", "ask for a new key to be granted").with("at", at),
+            Refusal::IssuerRevoked { at } => {
+                conflict("issuer_revoked", "ask for a new invitation").with("at", at)
+            }
+            Refusal::NamesRevokedKey { at } => {
+                conflict("names_revoked_key", "grant a new key").with("at", at)
+            }
+            Refusal::InvitationExpired => conflict("invitation_expired", "ask for a new invitation"),
+            Refusal::Closed => conflict("closed", "write to another namespace"),
+            Refusal::Deleted { at } => conflict("deleted", "write to another namespace").with("at", at),
+            Refusal::Conflict { at } => conflict("conflict", "give new content a new ID").with("at", at),
+            Refusal::SeqPassed { last } => {
+                conflict("seq_passed", "read up to `last_seq`, then sign again").with("last_seq", last)
+            }
+            Refusal::Expired { now } => {
+                conflict("expired", "sign again, with a deadline after `now`").with("now", now.0)
+            }
+            Refusal::PredecessorLost => conflict("predecessor_lost", "sign both writes again"),
+        }
+    }
+}
+
+impl From<NotYet> for Problem {
+    fn from(why: NotYet) -> Self {
+        let new = |status, code, hint| Self::new(status, code, why, hint);
+        let forbidden = |code, hint| new(StatusCode::FORBIDDEN, code, hint);
+        let early = |code, hint| new(StatusCode::CONFLICT, code, hint);
+        match why {
+            NotYet::NoNamespace => {
+                new(StatusCode::NOT_FOUND, "no_namespace", "create it, then send the same write")
+            }
+            NotYet::NotWriter => forbidden("not_writer", "have the key granted, then send the same write"),
+            NotYet::NotEntitled => forbidden("not_entitled", "sign with a key of a higher rank"),
+            NotYet::SeqAhead { last } => {
+                early("seq_ahead", "send the writes before it first").with("last_seq", last)
+            }
+            NotYet::PredecessorMissing => early("predecessor_missing", "send the write before it first"),
+            NotYet::DeadlineTooFar { now } => {
+                early("deadline_too_far", "set deadlines from `now`, at most five minutes ahead")
+                    .with("now", now.0)
+            }
+            NotYet::NoTicket => forbidden("no_ticket", "ask an operator for a ticket"),
+            NotYet::OverQuota => {
+                new(StatusCode::TOO_MANY_REQUESTS, "over_quota", "send the same write later")
+            }
+            NotYet::Blocked => forbidden("blocked", "ask the operator"),
+            NotYet::DiskFull => {
+                new(StatusCode::INSUFFICIENT_STORAGE, "disk_full", "send the same write later")
+            }
+        }
+    }
+}

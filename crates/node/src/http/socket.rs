@@ -1,0 +1,78 @@
+//! The binary protocol, over WebSocket.
+
+use super::Problem;
+use crate::driver::Driver;
+use crate::sessions::OpenSession;
+use axum::extract::{Request, State};
+use axum::http::{StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use base64::{Engine, engine::general_purpose::STANDARD};
+use futures::{SinkExt, StreamExt};
+use hyper::upgrade::Upgraded;
+use hyper_util::rt::TokioIo;
+use keelway_format::limits::MESSAGE_BYTES;
+use sha1::{Digest, Sha1};
+use std::{sync::Arc, time::Duration};
+use tokio_websockets::{CloseCode, Limits, Message, ServerBuilder};
+
+/// From RFC 6455.
+const HANDSHAKE_SUFFIX: &[u8] = b"258EAFA5-E914-47DA-95CA-C5AB0DC85B11";
+/// How long a client gets to take the reason why it is being dropped.
+const FAREWELL: Duration = Duration::from_secs(1);
+
+pub async fn upgrade(State(driver): State<Arc<Driver>>, mut request: Request) -> Result<Response, Problem> {
+    let headers = request.headers();
+    let key = headers.get(header::SEC_WEBSOCKET_KEY).filter(|_| headers.contains_key(header::UPGRADE));
+    let key = key.ok_or_else(|| {
+        let hint = "connect with a Keelway SDK, or use the HTTP API that /v1/openapi.json describes";
+        Problem::new(StatusCode::UPGRADE_REQUIRED, "not_websocket", "this path takes only WebSocket", hint)
+    })?;
+    let accept = STANDARD.encode(Sha1::new_with_prefix(key).chain_update(HANDSHAKE_SUFFIX).finalize());
+    let upgraded = hyper::upgrade::on(&mut request);
+    tokio::spawn(async move {
+        if let Ok(stream) = upgraded.await {
+            converse(OpenSession::new(driver), stream).await;
+        }
+    });
+    let headers = [
+        (header::CONNECTION, "upgrade"),
+        (header::UPGRADE, "websocket"),
+        (header::SEC_WEBSOCKET_ACCEPT, &accept),
+    ];
+    Ok((StatusCode::SWITCHING_PROTOCOLS, headers).into_response())
+}
+
+async fn converse(session: OpenSession, stream: Upgraded) {
+    let limits = Limits::default().max_payload_len(Some(MESSAGE_BYTES));
+    let (mut sink, mut messages) = ServerBuilder::new().limits(limits).serve(TokioIo::new(stream)).split();
+    let send = async { while sink.send(Message::binary(session.next_message().await)).await.is_ok() {} };
+    let receive = async {
+        while let Some(message) = messages.next().await {
+            let message = message.ok()?;
+            if message.is_text() {
+                return Some((CloseCode::UNSUPPORTED_DATA, "requests are binary messages"));
+            }
+            if message.is_binary() && session.feed(message.as_payload()).await.is_err() {
+                return Some((
+                    CloseCode::INVALID_FRAME_PAYLOAD_DATA,
+                    "a message must hold whole requests of protocol version 1",
+                ));
+            }
+        }
+        None
+    };
+    let complaint = tokio::select! {
+        biased;
+        () = send => None,
+        complaint = receive => complaint,
+        () = session.overflowed() => Some((CloseCode::POLICY_VIOLATION, "too many replies are unread")),
+    };
+    drop(session);
+    let farewell = async {
+        if let Some((code, reason)) = complaint {
+            sink.send(Message::close(Some(code), reason)).await?;
+        }
+        sink.close().await
+    };
+    _ = tokio::time::timeout(FAREWELL, farewell).await;
+}

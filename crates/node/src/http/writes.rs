@@ -1,0 +1,100 @@
+//! `POST /v1/ns/{id}/writes`: one signed write, and its outcome.
+
+use super::extract::{Namespace, Params, Span};
+use super::local::Local;
+use super::{Api, Problem};
+use axum::body::{Body, to_bytes};
+use axum::http::{HeaderMap, StatusCode, header};
+use axum::{Json, extract::State};
+use base64::{Engine, engine::general_purpose::STANDARD};
+use keelway_format::{Write, decode, limits};
+use keelway_protocol::{Command, Event, Outcome};
+use serde::Deserialize;
+use serde_json::{Value, json};
+use std::{sync::Arc, time::Duration};
+
+/// Room for the largest write in Base64.
+const BODY_BYTES: usize = limits::WRITE_BYTES * 3 / 2;
+const BODY_PATIENCE: Duration = Duration::from_secs(30);
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Writing {
+    #[serde(default)]
+    timeout: Span,
+    #[serde(default)]
+    receipt: bool,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Wrapped {
+    write_b64: String,
+}
+
+pub async fn post(
+    State(api): State<Arc<Api>>,
+    Namespace(ns): Namespace,
+    Params(writing): Params<Writing>,
+    headers: HeaderMap,
+    body: Body,
+) -> Result<(StatusCode, Json<Value>), Problem> {
+    let write = receive(&headers, body).await?;
+    if write.body.ns != ns {
+        return Err(Problem::bad_request(format!(
+            "the write is signed for namespace {}: post it there",
+            write.body.ns
+        )));
+    }
+    let id = write.body.id;
+    let mut local = Local::start(&api, Command::Submit { write, timeout: writing.timeout.0 });
+    let written = loop {
+        if let Event::Written(_, written) = local.next_event().await {
+            break written;
+        }
+    };
+    let failed = |outcome, Problem { status, body }| (outcome, status, body);
+    let (outcome, status, mut answer) = match written.outcome {
+        Outcome::Saved(_) => ("saved", StatusCode::OK, json!({})),
+        Outcome::Refused(why) => failed("refused", why.into()),
+        Outcome::NotYet(why) => failed("not_yet", why.into()),
+        Outcome::Unknown(why) => failed("unknown", why.into()),
+    };
+    answer["outcome"] = outcome.into();
+    answer["seq"] = written.saved().ok().into();
+    answer["reason"] = answer["code"].clone();
+    answer["id"] = id.to_string().into();
+    if writing.receipt
+        && let Some((receipt, directory)) = written.receipt.zip(api.trust.directory())
+    {
+        let file = keelway_log::audit::receipt_file(&directory, &receipt.certified(), written.write.as_ref());
+        answer["receipt_b64"] = STANDARD.encode(file).into();
+    }
+    Ok((status, Json(answer)))
+}
+
+async fn receive(headers: &HeaderMap, body: Body) -> Result<Write, Problem> {
+    let slow =
+        |_| Problem::new(StatusCode::REQUEST_TIMEOUT, "timeout", "the body took too long", "send it again");
+    let large =
+        |why| Problem::new(StatusCode::PAYLOAD_TOO_LARGE, "too_large", why, "keep a payload within 1 MiB");
+    let mut bytes = tokio::time::timeout(BODY_PATIENCE, to_bytes(body, BODY_BYTES))
+        .await
+        .map_err(slow)?
+        .map_err(large)?;
+    let not_a_write = |why: &dyn std::fmt::Display| {
+        let hint = "post an encoded, signed write. `keelway proxy` signs plain payloads for you";
+        Problem::new(
+            StatusCode::BAD_REQUEST,
+            "not_a_write",
+            format!("the body is not a signed write: {why}"),
+            hint,
+        )
+    };
+    if headers.get(header::CONTENT_TYPE).is_some_and(|kind| kind.as_bytes().starts_with(b"application/json"))
+    {
+        let Wrapped { write_b64 } = serde_json::from_slice(&bytes).map_err(|why| not_a_write(&why))?;
+        bytes = STANDARD.decode(write_b64).map_err(|why| not_a_write(&why))?.into();
+    }
+    decode(&bytes).map_err(|why| not_a_write(&why))
+}

@@ -1,0 +1,30 @@
+//! A secret key on disk: its seed as 64 hexadecimal digits, readable by its owner alone.
+
+use anyhow::{Context, Result};
+use keelway_format::SecretKey;
+use std::{fs, io::Write, os::unix::fs::OpenOptionsExt, path::Path};
+
+pub fn read(path: &Path) -> Result<SecretKey> {
+    let text =
+        fs::read_to_string(path).with_context(|| format!("cannot read the key file {}", path.display()))?;
+    let seed =
+        hex::FromHex::from_hex(text.trim_start_matches('\u{feff}').trim()).ok().with_context(|| {
+            format!(
+                "{} is not a key file, which holds 64 hexadecimal digits and nothing else",
+                path.display()
+            )
+        })?;
+    Ok(SecretKey::from_seed(seed))
+}
+
+/// Draws a key and saves it. Never replaces a file.
+pub fn create(path: &Path) -> Result<SecretKey> {
+    let key = SecretKey::from_seed(rand::random());
+    let save = || {
+        let mut file = fs::OpenOptions::new().write(true).create_new(true).mode(0o600).open(path)?;
+        file.write_all(format!("{}\n", hex::encode(key.seed())).as_bytes())?;
+        file.sync_all()
+    };
+    save().with_context(|| format!("cannot create the key file {}", path.display()))?;
+    Ok(key)
+}

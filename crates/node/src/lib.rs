@@ -1,0 +1,23 @@
+//! Runs `keelway-core` on real sockets, threads, clocks and disks.
+//!
+//! Nothing here can change a write's outcome. This crate moves bytes, bounds every queue, and tries
+//! to wake as few threads as it can on the way: `driver.rs` says how.
+
+mod admin;
+mod command;
+pub mod config;
+mod driver;
+pub mod founding;
+mod http;
+mod inbox;
+pub mod keyfile;
+mod metrics;
+mod outbox;
+mod peers;
+mod process;
+mod sessions;
+mod tcp;
+
+pub use command::{Command, RunArgs, run};
+pub use config::Config;
+pub use process::{Host, init_disk, run_with};

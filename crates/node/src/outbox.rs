@@ -1,0 +1,167 @@
+//! The messages that wait for one connection.
+//!
+//! The core's turn only appends here. Encoding, TLS and system calls belong to the connection's
+//! task, which takes all that waits and writes it at once. A reader that falls behind loses live
+//! pages first, though never a namespace's latest, and then its connection.
+
+use borsh::BorshSerialize;
+use foldhash::HashSet;
+use keelway_core::PeerMessage;
+use keelway_format::{NsId, wire::Reply};
+use parking_lot::Mutex;
+use std::collections::VecDeque;
+use std::task::{Poll, Waker};
+
+/// Past this, live pages that a later one supersedes are dropped.
+const LIVE_BYTES: usize = 4 << 20;
+/// Past this with nothing left to drop, the connection is given up. Up to twice as much can wait.
+const QUEUE_BYTES: usize = 32 << 20;
+/// What a message costs beyond its encoding.
+const OVERHEAD_BYTES: usize = 128;
+/// How much one write gathers, unless a single message is larger.
+const WRITE_BYTES: usize = 256 << 10;
+
+pub trait Message: BorshSerialize {
+    /// The namespace, if this is a live page.
+    fn live_ns(&self) -> Option<NsId>;
+}
+
+impl Message for Reply {
+    fn live_ns(&self) -> Option<NsId> {
+        if let Self::Live(page) = self { Some(page.head.item.ns) } else { None }
+    }
+}
+
+impl Message for PeerMessage {
+    fn live_ns(&self) -> Option<NsId> {
+        PeerMessage::live_ns(self)
+    }
+}
+
+pub struct Outbox<T> {
+    queue: Mutex<Queue<T>>,
+    overflow: tokio::sync::Notify,
+}
+
+struct Queue<T> {
+    /// Each with its encoded length.
+    messages: VecDeque<(T, usize)>,
+    bytes: usize,
+    /// Doubles after each sweep, so that sweeping costs a constant for each message.
+    sweep_at_bytes: usize,
+    overflowed: bool,
+    writer: Option<Waker>,
+}
+
+impl<T> Default for Outbox<T> {
+    fn default() -> Self {
+        let messages = VecDeque::new();
+        let queue = Queue { messages, bytes: 0, sweep_at_bytes: LIVE_BYTES, overflowed: false, writer: None };
+        Self { queue: Mutex::new(queue), overflow: Default::default() }
+    }
+}
+
+impl<T: Message> Outbox<T> {
+    /// Returns the writer if it sleeps, for the caller to wake once it holds no lock.
+    #[must_use]
+    pub fn push(&self, message: T) -> Option<Waker> {
+        let len = borsh::object_length(&message).expect("a message has a length");
+        let mut queue = self.queue.lock();
+        if queue.overflowed {
+            return None;
+        }
+        queue.messages.push_back((message, len));
+        queue.bytes += len + OVERHEAD_BYTES;
+        if queue.bytes > queue.sweep_at_bytes {
+            queue.sweep();
+            if queue.bytes > QUEUE_BYTES {
+                (queue.messages, queue.bytes, queue.overflowed) = (VecDeque::new(), 0, true);
+                self.overflow.notify_one();
+            }
+        }
+        queue.writer.take()
+    }
+
+    /// Waits for messages, and takes one write's worth with their encoded lengths.
+    pub async fn take(&self) -> Vec<(T, usize)> {
+        std::future::poll_fn(|context| {
+            let mut queue = self.queue.lock();
+            if queue.messages.is_empty() {
+                queue.sweep_at_bytes = LIVE_BYTES;
+                queue.writer = Some(context.waker().clone());
+                return Poll::Pending;
+            }
+            let (mut taken, mut bytes) = (Vec::new(), 0);
+            while let Some(next) =
+                queue.messages.pop_front_if(|next| bytes == 0 || bytes + next.1 <= WRITE_BYTES)
+            {
+                bytes += next.1 + OVERHEAD_BYTES;
+                taken.push(next);
+            }
+            queue.bytes -= bytes;
+            Poll::Ready(taken)
+        })
+        .await
+    }
+
+    /// Resolves once a message has been lost. Nothing is taken after that.
+    pub async fn overflowed(&self) {
+        self.overflow.notified().await;
+    }
+}
+
+impl<T: Message> Queue<T> {
+    fn sweep(&mut self) {
+        let mut later = HashSet::default();
+        for (message, len) in std::mem::take(&mut self.messages).into_iter().rev() {
+            if message.live_ns().is_none_or(|ns| later.insert(ns)) {
+                self.messages.push_front((message, len));
+            } else {
+                self.bytes -= len + OVERHEAD_BYTES;
+            }
+        }
+        self.sweep_at_bytes = LIVE_BYTES.max(2 * self.bytes);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use futures::FutureExt;
+
+    #[derive(BorshSerialize)]
+    struct Numbered(u32, Option<NsId>, Vec<u8>);
+
+    impl Message for Numbered {
+        fn live_ns(&self) -> Option<NsId> {
+            self.1
+        }
+    }
+
+    fn push(outbox: &Outbox<Numbered>, number: u32, live: Option<u8>) {
+        drop(outbox.push(Numbered(number, live.map(|ns| NsId([ns; 32])), vec![0; 100_000])));
+    }
+
+    fn drain(outbox: &Outbox<Numbered>) -> Vec<u32> {
+        std::iter::from_fn(|| outbox.take().now_or_never()).flatten().map(|taken| taken.0.0).collect()
+    }
+
+    #[test]
+    fn a_slow_reader_keeps_its_answers_and_each_namespaces_latest_page_in_order() {
+        let outbox = Outbox::default();
+        push(&outbox, 0, Some(1));
+        push(&outbox, 1, None);
+        (2..1000).for_each(|number| push(&outbox, number, Some(2)));
+        let left = drain(&outbox);
+        assert!(left.starts_with(&[0, 1]) && left.ends_with(&[999]) && left.is_sorted() && left.len() < 50);
+        assert_eq!(outbox.overflowed().now_or_never(), None);
+    }
+
+    #[test]
+    fn nothing_follows_a_lost_answer() {
+        let outbox = Outbox::default();
+        (0..1000).for_each(|number| push(&outbox, number, None));
+        assert_eq!(outbox.overflowed().now_or_never(), Some(()));
+        assert_eq!(drain(&outbox), [0; 0]);
+    }
+}

@@ -1,0 +1,232 @@
+//! One connection between two nodes. After the TLS handshake the dialler sends a [`Greeting`] and
+//! the acceptor answers with its own. Then each message is a little-endian `u32` length and its bytes.
+
+use super::tls::Stream;
+use super::{Channel, Link, LinkId};
+use crate::driver::Driver;
+use crate::inbox::Source;
+use crate::tcp::{self, Admission};
+use anyhow::{Context, Result, anyhow, ensure};
+use borsh::{BorshDeserialize, BorshSerialize};
+use keelway_core::Input;
+use keelway_format::limits::MESSAGE_BYTES;
+use keelway_format::{PublicKey, decode, encode, encode_into};
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::time::timeout;
+
+const HANDSHAKE: Duration = Duration::from_secs(10);
+/// How many connections may be waiting to prove a key: in all, and from one address.
+const HANDSHAKES: usize = 2048;
+const HANDSHAKES_PER_ADDRESS: usize = 256;
+/// The least that one read asks for, and the most buffer that is kept between messages.
+const READ_BYTES: usize = 4 << 10;
+const KEPT_BYTES: usize = 256 << 10;
+const LENGTH_BYTES: usize = 4;
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Greeting {
+    link: LinkId,
+    channel: Channel,
+}
+
+impl Greeting {
+    async fn read(stream: &mut (impl AsyncRead + Unpin)) -> Result<Self> {
+        let mut bytes = [0; 9];
+        stream.read_exact(&mut bytes).await.context("it hung up, so it may not know this node yet")?;
+        Ok(decode(&bytes)?)
+    }
+
+    async fn write(self, stream: &mut (impl AsyncWrite + Unpin)) -> Result<()> {
+        stream.write_all(&encode(&self)).await?;
+        Ok(stream.flush().await?)
+    }
+}
+
+/// Accepts other nodes' connections for ever.
+pub async fn serve(driver: Arc<Driver>, listener: TcpListener) {
+    let admission = Admission::new(HANDSHAKES, HANDSHAKES_PER_ADDRESS);
+    loop {
+        let (stream, from) = tcp::accept(&listener).await;
+        let (driver, pass) = (driver.clone(), admission.admit(from.ip()));
+        tokio::spawn(async move {
+            let greeted = async {
+                let _pass = pass.context("too many handshakes are under way")?;
+                timeout(HANDSHAKE, greet(&driver, stream)).await?
+            };
+            match greeted.await {
+                Ok(Some((stream, link, channel))) => {
+                    driver.drive();
+                    let sends = !link.way(channel).claimed.swap(true, Relaxed);
+                    let connection = Connection { driver: &driver, link: &link, channel };
+                    connection.until_ended(connection.carry(stream, sends, false)).await;
+                }
+                Ok(None) => {}
+                Err(error) => {
+                    driver.metrics.refused_peers.inc();
+                    tracing::debug!(%from, "refused a connection to the peer port: {error:#}");
+                }
+            }
+        });
+    }
+}
+
+/// `None` if the dialler hung up without a word, as it does when this node's own dial got there first.
+async fn greet(driver: &Driver, stream: TcpStream) -> Result<Option<(Stream, Arc<Link>, Channel)>> {
+    let (mut stream, peer) = driver.peers.tls.accept(stream).await?;
+    let Ok(Greeting { link, channel }) = Greeting::read(&mut stream).await else { return Ok(None) };
+    let link = driver.peers.join(&driver.inbox, peer, link, channel).with_context(|| stranger(peer))?;
+    Ok(Some((stream, link, channel)))
+}
+
+/// Connects one channel of a link, unless the peer does so first.
+pub(super) async fn dial(
+    driver: Arc<Driver>,
+    link: Arc<Link>,
+    channel: Channel,
+    not_before: Option<Instant>,
+) {
+    let (connection, claimed) =
+        (Connection { driver: &driver, link: &link, channel }, &link.way(channel).claimed);
+    let connect = async {
+        let node = driver.peers.node(link.peer).with_context(|| stranger(link.peer))?;
+        let stream = tcp::connect(&node.address, driver.peers.dial_from)
+            .await
+            .with_context(|| node.address.clone())?;
+        driver.peers.tls.connect(stream, link.peer).await.with_context(|| node.address.clone())
+    };
+    let run = async {
+        if let Some(at) = not_before {
+            tokio::time::sleep_until(at.into()).await;
+        }
+        if claimed.load(Relaxed) {
+            return Ok(());
+        }
+        let connected = timeout(HANDSHAKE, connect).await;
+        if claimed.swap(true, Relaxed) {
+            return Ok(());
+        }
+        connection.carry(connected.context("it does not answer")??, true, true).await
+    };
+    connection.until_ended(run).await;
+}
+
+fn stranger(key: PublicKey) -> String {
+    format!("the key {key} is not in the roster")
+}
+
+struct Connection<'a> {
+    driver: &'a Arc<Driver>,
+    link: &'a Link,
+    channel: Channel,
+}
+
+impl Connection<'_> {
+    /// Runs `work` while the link lasts, and ends the link if it fails.
+    async fn until_ended(&self, work: impl Future<Output = Result<()>>) {
+        let Self { driver, link, .. } = self;
+        let Some(Err(error)) = link.ended.run_until_cancelled(work).await else { return };
+        let ended_now = driver.peers.table.lock().end(&driver.inbox, link);
+        driver.drive();
+        if ended_now {
+            driver.metrics.links_lost.inc();
+            let peer = driver.peers.node(link.peer).map_or(link.peer.to_string(), |node| node.name.clone());
+            match link.peers_id.get() {
+                Some(_) => tracing::info!(peer, "link lost: {error:#}"),
+                None => tracing::debug!(peer, "dial failed: {error:#}"),
+            }
+        }
+    }
+
+    /// Returns only with an error.
+    async fn carry(&self, mut stream: Stream, sends: bool, dialled: bool) -> Result<()> {
+        Greeting { link: self.link.id, channel: self.channel }.write(&mut stream).await?;
+        let (mut reader, writer) = tokio::io::split(stream);
+        let receive = async {
+            if dialled {
+                ensure!(self.link.meets(Greeting::read(&mut reader).await?.link), "it has started afresh");
+            }
+            self.receive(reader).await
+        };
+        tokio::select! {
+            biased;
+            Err(error) = self.send(writer), if sends => Err(error),
+            Err(error) = receive => Err(error),
+            () = self.link.way(self.channel).outbox.overflowed(), if sends => Err(anyhow!("it is too far behind")),
+        }
+    }
+
+    async fn send(&self, mut writer: impl AsyncWrite + Unpin) -> Result<Infallible> {
+        loop {
+            let messages = self.link.way(self.channel).outbox.take().await;
+            let mut frames = Vec::with_capacity(messages.iter().map(|(_, len)| LENGTH_BYTES + len).sum());
+            for (message, len) in messages {
+                ensure!(len <= MESSAGE_BYTES, "a message to it has {len} bytes, which is over the limit");
+                frames.extend_from_slice(&(len as u32).to_le_bytes());
+                encode_into(&message, &mut frames);
+            }
+            writer.write_all(&frames).await?;
+            writer.flush().await?;
+            self.driver.metrics.peer_sent_bytes.inc_by(frames.len() as u64);
+        }
+    }
+
+    async fn receive(&self, mut reader: impl AsyncRead + Unpin) -> Result<Infallible> {
+        let Self { driver, link, .. } = self;
+        let mut buffer = Vec::new();
+        loop {
+            buffer.reserve(READ_BYTES);
+            match reader.read_buf(&mut buffer).await {
+                Ok(1..) => {}
+                Err(error) if error.kind() != std::io::ErrorKind::UnexpectedEof => return Err(error.into()),
+                _ => return Err(anyhow!("it closed the connection")),
+            }
+            let (mut rest, mut inputs) = (&buffer[..], Vec::new());
+            while let Some(frame) = next_frame(&mut rest)? {
+                inputs.push(Input::Peer(link.peer, decode(frame)?));
+            }
+            let used = buffer.len() - rest.len();
+            if used == 0 {
+                continue;
+            }
+            buffer.drain(..used);
+            buffer.shrink_to(KEPT_BYTES);
+            driver.metrics.peer_received_bytes.inc_by(used as u64);
+            let room = driver.inbox.room(Source::Peer, used + size_of_val(&inputs[..])).await;
+            {
+                let _delivering = link.delivering.lock();
+                ensure!(!link.ended.is_cancelled(), "the link has ended");
+                driver.inbox.push_all(room, &mut inputs);
+            }
+            driver.drive();
+        }
+    }
+}
+
+/// Takes the first frame off `bytes`, if all of it is there.
+fn next_frame<'a>(bytes: &mut &'a [u8]) -> Result<Option<&'a [u8]>> {
+    let Some((length, rest)) = bytes.split_first_chunk::<LENGTH_BYTES>() else { return Ok(None) };
+    let len = u32::from_le_bytes(*length) as usize;
+    ensure!(len <= MESSAGE_BYTES, "it sent a frame of {len} bytes, which is over the limit");
+    let Some((frame, rest)) = rest.split_at_checked(len) else { return Ok(None) };
+    *bytes = rest;
+    Ok(Some(frame))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_frame_is_taken_only_when_whole_and_refused_by_its_length_alone() {
+        let mut bytes = &b"\x02\0\0\0hi\x03\0\0\0no"[..];
+        assert_eq!(next_frame(&mut bytes).unwrap(), Some(&b"hi"[..]));
+        assert_eq!(next_frame(&mut bytes).unwrap(), None);
+        assert_eq!(bytes, b"\x03\0\0\0no");
+        assert!(next_frame(&mut &[0xff; 4][..]).is_err());
+    }
+}

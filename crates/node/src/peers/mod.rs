@@ -1,0 +1,185 @@
+//! Links to other nodes.
+//!
+//! A link is everything that joins this node to one peer for a while: a connection for each
+//! [`Channel`], used both ways, and a second only if two dials crossed. It ends as a whole, when any
+//! of its connections fails, and the core then gets one `PeerDown`, after the link's last message
+//! and before the next link's first. Until then each channel delivers in order.
+//!
+//! Each end draws a random ID for its link and opens every connection with it. That tells a crossed
+//! dial, which joins the link, from a peer that has started afresh, which replaces it.
+
+mod connection;
+mod tls;
+
+pub use connection::serve;
+
+use crate::driver::Driver;
+use crate::inbox::Inbox;
+use crate::outbox::Outbox;
+use anyhow::Result;
+use borsh::{BorshDeserialize, BorshSerialize};
+use foldhash::HashMap;
+use keelway_core::{Input, PeerMessage};
+use keelway_format::{NodeInfo, NsId, PublicKey, SecretKey};
+use parking_lot::{Mutex, RwLock};
+use std::net::IpAddr;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
+use std::task::Waker;
+use std::time::{Duration, Instant};
+use tokio_util::sync::CancellationToken;
+
+/// The wait before a dial doubles, between these, with each link in a row that ends early.
+const MIN_BACKOFF: Duration = Duration::from_millis(5);
+const MAX_BACKOFF: Duration = Duration::from_millis(500);
+/// A link that lasts this long resets the back-off.
+const STEADY: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+enum Channel {
+    Main,
+    /// Catch-up, which must not stand in front of votes and batches.
+    Bulk,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct LinkId(u64);
+
+pub struct Peers {
+    tls: tls::Tls,
+    dial_from: Option<IpAddr>,
+    /// Who may talk as a peer, and where to dial them.
+    book: RwLock<HashMap<PublicKey, Arc<NodeInfo>>>,
+    table: Mutex<Table>,
+}
+
+#[derive(Default)]
+struct Table {
+    links: HashMap<PublicKey, Arc<Link>>,
+    /// The last wait, and when it is over.
+    backoffs: HashMap<PublicKey, (Duration, Instant)>,
+}
+
+struct Link {
+    peer: PublicKey,
+    id: LinkId,
+    peers_id: OnceLock<LinkId>,
+    began: Instant,
+    /// By [`Channel`].
+    ways: [Way; 2],
+    /// Held to hand the core this link's messages, and to end the link.
+    delivering: Mutex<()>,
+    ended: CancellationToken,
+}
+
+#[derive(Default)]
+struct Way {
+    outbox: Outbox<PeerMessage>,
+    dialled: AtomicBool,
+    accepted: AtomicBool,
+    /// Set by the one connection that sends for this channel.
+    claimed: AtomicBool,
+}
+
+impl Link {
+    fn way(&self, channel: Channel) -> &Way {
+        &self.ways[channel as usize]
+    }
+
+    /// Whether the peer's end is the one that this link has known.
+    fn meets(&self, peers_id: LinkId) -> bool {
+        *self.peers_id.get_or_init(|| peers_id) == peers_id
+    }
+}
+
+impl Peers {
+    pub fn new(key: &SecretKey, network: NsId, dial_from: Option<IpAddr>) -> Result<Self> {
+        Ok(Self {
+            tls: tls::Tls::new(key, network)?,
+            dial_from,
+            book: RwLock::default(),
+            table: Mutex::default(),
+        })
+    }
+
+    /// Queues a message and dials if need be. Returns the writer to wake.
+    pub fn send(&self, driver: &Arc<Driver>, peer: PublicKey, message: PeerMessage) -> Option<Waker> {
+        let channel = if message.is_bulk() { Channel::Bulk } else { Channel::Main };
+        let link = self.table.lock().link(peer);
+        let way = link.way(channel);
+        let writer = way.outbox.push(message);
+        if !way.claimed.load(Relaxed) && !way.dialled.swap(true, Relaxed) {
+            let not_before = self.table.lock().backoffs.get(&peer).map(|backoff| backoff.1);
+            driver.runtime.spawn(connection::dial(driver.clone(), link, channel, not_before));
+        }
+        writer
+    }
+
+    /// Replaces the address book, and ends the links of those who have left it.
+    pub fn set_book(&self, inbox: &Inbox, nodes: Vec<NodeInfo>) {
+        let book: HashMap<_, _> = nodes.into_iter().map(|node| (node.key, Arc::new(node))).collect();
+        let mut table = self.table.lock();
+        let gone: Vec<_> =
+            table.links.values().filter(|link| !book.contains_key(&link.peer)).cloned().collect();
+        gone.iter().for_each(|link| _ = table.end(inbox, link));
+        table.backoffs.retain(|peer, _| book.contains_key(peer));
+        *self.book.write() = book;
+    }
+
+    pub fn node(&self, key: PublicKey) -> Option<Arc<NodeInfo>> {
+        self.book.read().get(&key).cloned()
+    }
+
+    pub fn nodes(&self) -> Vec<Arc<NodeInfo>> {
+        self.book.read().values().cloned().collect()
+    }
+
+    pub fn link_count(&self) -> usize {
+        self.table.lock().links.len()
+    }
+
+    /// The link that an accepted connection belongs to, if its peer is in the address book.
+    fn join(&self, inbox: &Inbox, peer: PublicKey, peers_id: LinkId, channel: Channel) -> Option<Arc<Link>> {
+        let mut table = self.table.lock();
+        self.node(peer)?;
+        loop {
+            let link = table.link(peer);
+            if link.meets(peers_id) && !link.way(channel).accepted.swap(true, Relaxed) {
+                return Some(link);
+            }
+            table.end(inbox, &link);
+        }
+    }
+}
+
+impl Table {
+    fn link(&mut self, peer: PublicKey) -> Arc<Link> {
+        let begin = || Link {
+            peer,
+            id: LinkId(rand::random()),
+            peers_id: OnceLock::new(),
+            began: Instant::now(),
+            ways: Default::default(),
+            delivering: Mutex::new(()),
+            ended: CancellationToken::new(),
+        };
+        self.links.entry(peer).or_insert_with(|| Arc::new(begin())).clone()
+    }
+
+    /// Returns whether the link had not ended before. The caller sees that the core is run.
+    fn end(&mut self, inbox: &Inbox, link: &Link) -> bool {
+        let _delivering = link.delivering.lock();
+        if link.ended.is_cancelled() {
+            return false;
+        }
+        link.ended.cancel();
+        inbox.push(Input::PeerDown(link.peer));
+        self.links.remove(&link.peer);
+        let last = self.backoffs.remove(&link.peer);
+        if link.began.elapsed() < STEADY {
+            let wait = last.map_or(MIN_BACKOFF, |(wait, _)| MAX_BACKOFF.min(2 * wait));
+            self.backoffs.insert(link.peer, (wait, Instant::now() + wait));
+        }
+        true
+    }
+}

@@ -1,0 +1,134 @@
+//! A node's process, from start to exit.
+
+use crate::config::{self, Config};
+use crate::driver::{Clock, Driver};
+use crate::{admin, founding, http, keyfile, peers, tcp};
+use anyhow::{Context, Result, bail};
+use keelway_core::{Command, Node};
+use keelway_format::{DiskId, PublicKey, Time};
+use keelway_store::{Disk, StoreError};
+use std::io::IsTerminal;
+use std::sync::Arc;
+use std::time::{Duration, Instant, SystemTime};
+use tokio::signal::unix::{Signal, SignalKind, signal};
+use tracing_subscriber::{Layer, filter::Targets, layer::SubscriberExt, util::SubscriberInitExt};
+
+/// How long a stopping node waits for others to take over its committees.
+const DRAIN: Duration = Duration::from_secs(2);
+const DRAIN_CHECK: Duration = Duration::from_millis(10);
+
+/// The disk and the wall clock that a node gets. A benchmark supplies faulty ones.
+pub struct Host {
+    pub wrap_disk: Box<dyn Fn(Disk) -> Disk>,
+    pub wall: Box<dyn Fn() -> Time + Send + Sync>,
+}
+
+impl Default for Host {
+    fn default() -> Self {
+        let wall = || Time(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64);
+        Self { wrap_disk: Box::new(|disk| disk), wall: Box::new(wall) }
+    }
+}
+
+/// Makes an empty data folder a node's, under the identity `id`.
+pub fn init_disk(config: &Config, node: PublicKey, id: DiskId) -> Result<()> {
+    let init = || keelway_store::init(&keelway_disk::open(&config.data, &config.note_folder(node))?, id);
+    init().with_context(|| config.data.display().to_string())
+}
+
+/// Runs a node on this thread. Returns only if it cannot start; otherwise it ends the process.
+pub fn run_with(config: Config, new_disk: bool, host: Host) -> Result<()> {
+    start_logs(&config.log)?;
+    // A thread that died in the middle of a turn would leave a node that looks alive and is not.
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        std::process::abort();
+    }));
+    rlimit::increase_nofile_limit(u64::MAX).context("cannot raise the limit on open files")?;
+    let (key, directory) = (keyfile::read(&config.key_file)?, founding::read(&config.network_file)?);
+    let (node, network, founding) = (key.public(), directory.network(), directory.founding().clone());
+    drop(directory);
+
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(config.io_threads.get())
+        .enable_all()
+        .build()?;
+    let _entered = runtime.enter();
+    let peers = peers::Peers::new(&key, network, config.peers.dial_from)?;
+    let clock = Clock { origin: Instant::now(), wall: host.wall };
+    let open = || {
+        let disk = (host.wrap_disk)(keelway_disk::open(&config.data, &config.note_folder(node))?);
+        let (key, founding) = (key.clone(), founding.clone());
+        let config = keelway_core::Config { key, founding, tuning: Default::default() };
+        Ok((Node::open(config, &disk, rand::random(), clock.now())?, disk))
+    };
+    if new_disk {
+        replace_disk(&config, node, open().map(drop))?;
+    }
+    let (core, disk) = open().with_context(|| config.data.display().to_string())?;
+
+    // Bound only now, so that during recovery others are refused at once and turn elsewhere.
+    let for_peers = tcp::bind(config.peers.listen, "peers.listen")?;
+    let for_clients = tcp::bind(config.clients.listen, "clients.listen")?;
+    let for_admin = tcp::bind(config.admin.listen, "admin.listen")?;
+    let signals = [signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?];
+    let driver = Driver::start(core, clock, disk, peers, runtime.handle().clone())?;
+    let clients = http::server(driver.clone(), &config.clients, founding, node)?;
+    runtime.spawn(peers::serve(driver.clone(), for_peers));
+    runtime.spawn(clients.serve(for_clients));
+    runtime.spawn(admin::server(driver.clone()).serve(for_admin));
+    runtime.spawn(stop_on(signals, driver.clone()));
+    let (peers, clients, admin) = (config.peers.listen, config.clients.listen, config.admin.listen);
+    tracing::info!(%node, %network, %peers, %clients, %admin, "started");
+    driver.stand_by()
+}
+
+/// Never erases data that opens, so a flag left in a service file cannot wipe a healthy node.
+fn replace_disk(config: &Config, node: PublicKey, opened: Result<(), StoreError>) -> Result<()> {
+    let data = config.data.display();
+    match opened {
+        Err(StoreError::Empty | StoreError::Damaged(_)) => {
+            keelway_disk::erase(&config.data)?;
+            init_disk(config, node, DiskId(rand::random()))
+        }
+        Err(error) => Err(error).context(data.to_string()),
+        Ok(()) => bail!("{data} holds this node's data. Leave out --new-disk, or delete the folder first"),
+    }
+}
+
+/// Every acknowledged write is on disk already, so there is nothing to save: a node stops gently
+/// only to spare its committees an election.
+async fn stop_on([mut terminate, mut interrupt]: [Signal; 2], driver: Arc<Driver>) {
+    tokio::select! {
+        _ = terminate.recv() => {}
+        _ = interrupt.recv() => {}
+    }
+    tracing::info!("handing over leadership");
+    let drained = async {
+        driver.command(Command::Drain)?;
+        while driver.status().replicas.iter().any(|replica| replica.leads) {
+            tokio::time::sleep(DRAIN_CHECK).await;
+        }
+        anyhow::Ok(())
+    };
+    match tokio::time::timeout(DRAIN, drained).await {
+        Ok(Ok(())) => tracing::info!("stopped"),
+        Ok(Err(error)) => tracing::warn!(%error, "stopped while leading"),
+        Err(_) => tracing::warn!("stopped while leading: no other member took over"),
+    }
+    std::process::exit(0);
+}
+
+fn start_logs(log: &config::Log) -> Result<()> {
+    let levels: Targets = log.level.parse().with_context(|| format!("log.level is {:?}", log.level))?;
+    let lines = tracing_subscriber::fmt::layer().with_writer(std::io::stderr);
+    let lines = if log.json {
+        lines.json().boxed()
+    } else {
+        lines.with_ansi(std::io::stderr().is_terminal()).boxed()
+    };
+    let quiet_index =
+        levels.with_targets([("fjall", tracing::Level::WARN), ("lsm_tree", tracing::Level::WARN)]);
+    Ok(tracing_subscriber::registry().with(lines).with(quiet_index).try_init()?)
+}

@@ -1,0 +1,98 @@
+//! Clients' sessions with the core, whatever carries them.
+
+use crate::driver::Driver;
+use crate::inbox::Source;
+use crate::outbox::Outbox;
+use borsh::BorshDeserialize;
+use foldhash::HashMap;
+use keelway_core::{Input, Session};
+use keelway_format::wire::{Reply, Request};
+use keelway_format::{DecodeError, encode_into};
+use parking_lot::Mutex;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::task::Waker;
+
+/// A message is fed in parts, since 8 MiB of one-byte requests would take gigabytes once decoded.
+const PART_REQUESTS: usize = 512;
+
+#[derive(Default)]
+pub struct Sessions {
+    opened: AtomicU64,
+    outboxes: Mutex<HashMap<u64, Arc<Outbox<Reply>>>>,
+}
+
+impl Sessions {
+    /// Returns the writer to wake. A reply to a session that has closed is dropped.
+    pub fn send(&self, session: Session, reply: Reply) -> Option<Waker> {
+        self.outboxes.lock().get(&session.0)?.push(reply)
+    }
+}
+
+/// One session. Dropping it tells the core that it has closed.
+pub struct OpenSession {
+    driver: Arc<Driver>,
+    number: u64,
+    outbox: Arc<Outbox<Reply>>,
+}
+
+impl OpenSession {
+    /// The first reply is the node's `Hello`.
+    pub fn new(driver: Arc<Driver>) -> Self {
+        let (number, outbox) = (driver.sessions.opened.fetch_add(1, Relaxed), Arc::<Outbox<_>>::default());
+        driver.sessions.outboxes.lock().insert(number, outbox.clone());
+        driver.inbox.push(Input::Request(Session(number), Request::Ping));
+        driver.drive();
+        Self { driver, number, outbox }
+    }
+
+    /// Feeds the core the requests in one message, waiting while it is behind.
+    pub async fn feed(&self, mut message: &[u8]) -> Result<(), DecodeError> {
+        while !message.is_empty() {
+            let (mut inputs, before) = (Vec::new(), message.len());
+            while !message.is_empty() && inputs.len() < PART_REQUESTS {
+                inputs.push(Input::Request(Session(self.number), Request::deserialize(&mut message)?));
+            }
+            self.submit(inputs, before - message.len()).await;
+        }
+        Ok(())
+    }
+
+    /// Feeds the core a request from within this process.
+    pub async fn request(&self, request: Request) {
+        let bytes = borsh::object_length(&request).expect("a request has a length");
+        self.submit(vec![Input::Request(Session(self.number), request)], bytes).await;
+    }
+
+    async fn submit(&self, mut inputs: Vec<Input>, encoded_bytes: usize) {
+        let room = self.driver.inbox.room(Source::Client, encoded_bytes + size_of_val(&inputs[..])).await;
+        self.driver.inbox.push_all(room, &mut inputs);
+        self.driver.drive();
+    }
+
+    pub async fn next_replies(&self) -> impl Iterator<Item = Reply> + use<> {
+        self.outbox.take().await.into_iter().map(|(reply, _)| reply)
+    }
+
+    /// Waits for replies, and encodes those that wait as one message.
+    pub async fn next_message(&self) -> Vec<u8> {
+        let replies = self.outbox.take().await;
+        let mut message = Vec::with_capacity(replies.iter().map(|(_, len)| len).sum());
+        replies.iter().for_each(|(reply, _)| encode_into(reply, &mut message));
+        message
+    }
+
+    /// Resolves once the client is too far behind to be served.
+    pub async fn overflowed(&self) {
+        self.outbox.overflowed().await;
+        self.driver.metrics.slow_clients.inc();
+    }
+}
+
+impl Drop for OpenSession {
+    fn drop(&mut self) {
+        self.driver.sessions.outboxes.lock().remove(&self.number);
+        self.driver.inbox.push(Input::Closed(Session(self.number)));
+        self.driver.drive();
+    }
+}
