@@ -1,0 +1,139 @@
+//! `keelway app`. An app's catalog is an ordinary namespace whose data entries name the app's others.
+
+use super::change;
+use super::rights::{Granting, Revoking};
+use crate::context::{Context, Signer};
+use crate::{exit::Exit, print, print::Out, report::Report};
+use anyhow::{Result, bail};
+use futures::{Stream, StreamExt, TryStreamExt, future, stream};
+use keelway_client::{Draft, Outcome, Read, ReadError};
+use keelway_format::{Action, Change, Entry, Grants, NsId, Refusal, Seq, encode};
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+
+/// Bounds the changes in flight, each of which holds its own copy of the keys.
+const BYTES_IN_FLIGHT: usize = 32 << 20;
+const NAMESPACES_IN_FLIGHT: usize = 1024;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Print the namespaces that were created with `--app`
+    List {
+        /// The catalog's name or ID
+        app: String,
+        /// Start at this entry of the catalog
+        #[arg(long, value_name = "N", default_value_t = 1)]
+        from: Seq,
+        /// Wait for new ones
+        #[arg(long, short)]
+        follow: bool,
+    },
+    /// Give keys a role in each of an app's namespaces. Repeat it to resume
+    Grant {
+        /// The catalog's name or ID
+        app: String,
+        #[command(flatten)]
+        what: Granting,
+    },
+    /// Bar keys from the catalog and each namespace that it lists. Repeat it to resume
+    Revoke {
+        /// The catalog's name or ID
+        app: String,
+        #[command(flatten)]
+        what: Revoking,
+    },
+}
+
+/// The payload of a catalog's entry.
+#[derive(Serialize, Deserialize)]
+struct Listing {
+    ns: NsId,
+    name: String,
+    #[serde(skip_deserializing, skip_serializing_if = "Option::is_none")]
+    seq: Option<Seq>,
+}
+
+/// The write that lists a namespace, once however often it is sent.
+pub fn listing(catalog: NsId, signer: &Signer, ns: NsId, name: &str) -> Draft {
+    let payload =
+        serde_json::to_vec(&Listing { ns, name: name.into(), seq: None }).expect("a listing is JSON");
+    Draft::shared(catalog, signer.key.clone(), Action::data(payload)).id(format!("catalog/{ns}"))
+}
+
+async fn listings(context: &Context, read: Read) -> Result<impl Stream<Item = Result<Listing, ReadError>>> {
+    let parse = |entry: Entry| {
+        let listing = serde_json::from_slice(entry.write.payload()?);
+        let skip =
+            |why| print::note(format_args!("skipped entry {}, which lists no namespace: {why}", entry.seq));
+        Some(Listing { seq: Some(entry.seq), ..listing.map_err(skip).ok()? })
+    };
+    let reader = context.client()?.read(Read { access: context.access()?, ..read }).await?;
+    Ok(reader.try_filter_map(move |entry| future::ok(parse(entry))))
+}
+
+impl Command {
+    pub async fn run(self, context: &Context, out: &mut Out) -> Result<Exit> {
+        match self {
+            Self::List { app, from, follow } => {
+                let read = Read { follow, ..Read::new(context.ns(&app)?).from(from.max(1)) };
+                let mut listings =
+                    std::pin::pin!(listings(context, read).await?.ready_chunks(NAMESPACES_IN_FLIGHT));
+                while let Some(ready) = listings.next().await {
+                    for listing in ready {
+                        let listing = listing?;
+                        out.result(&listing, format_args!("{}  {}", listing.ns, listing.name))?;
+                    }
+                    out.flush()?;
+                }
+                Ok(Exit::Done)
+            }
+            Self::Grant { app, what } => change_all(context, out, app, &what.changes(&context.home)?).await,
+            Self::Revoke { app, what } => {
+                if matches!(what.grants()?, Grants::FallAfter(_)) {
+                    bail!(
+                        Exit::Usage
+                            .because("each namespace has its own numbers: use `--grants stand` or `fall`")
+                    );
+                }
+                change_all(context, out, app, &what.changes(&context.home)?).await
+            }
+        }
+    }
+}
+
+/// The changes' ID is their hash, so a second run finds the first run's entries and adds none.
+async fn change_all(context: &Context, out: &mut Out, app: String, changes: &[Change]) -> Result<Exit> {
+    let (client, signer, catalog) = (context.client()?, &context.signer()?, context.ns(&app)?);
+    let encoded = encode(changes);
+    let id = &format!("app/{}", hex::encode(Sha256::digest(&encoded)));
+    // A revoked key must lose the catalog too, but a writer of lots has no business listing them.
+    let itself = matches!(changes, [Change::Revoke { .. }, ..]).then_some(Listing {
+        ns: catalog,
+        name: app,
+        seq: None,
+    });
+    let results = (stream::iter(itself.map(Ok)).chain(listings(context, Read::new(catalog)).await?))
+        .map_ok(|listing| async move {
+            Ok((change::send(client, signer, listing.ns, changes, Some(id), None).await, listing))
+        })
+        .try_buffered((BYTES_IN_FLIGHT / encoded.len()).clamp(1, NAMESPACES_IN_FLIGHT));
+    let mut results = std::pin::pin!(results);
+    let (mut exit, mut failures) = (Exit::Done, 0u64);
+    while let Some((written, Listing { ns, name, .. })) = results.try_next().await? {
+        if let Outcome::Refused(Refusal::Deleted { .. }) = written.outcome {
+            print::note(format_args!("{name}: skipped, as it is deleted"));
+            continue;
+        }
+        let report = Report::new(&written, None, Some(&signer.name)).about(ns, &name);
+        exit = exit.max(report.show(out)?);
+        failures += u64::from(report.exit != Exit::Done);
+    }
+    if failures > 0 {
+        bail!(
+            exit.because(format!(
+                "{failures} of the namespaces are not changed. Repeat the command to resume"
+            ))
+        );
+    }
+    Ok(exit)
+}

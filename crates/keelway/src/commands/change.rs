@@ -1,0 +1,96 @@
+//! The one way in which commands change a policy: send the change, or propose it to a file.
+
+use super::{proof, proposal};
+use crate::context::{Context, Signer};
+use crate::values::{self, When};
+use crate::{exit::Exit, files, print::Out, report::Report};
+use anyhow::Result;
+use keelway_client::{Client, Draft, Written};
+use keelway_format::{Action, Change, NsId, Seq, Time};
+use std::path::PathBuf;
+
+#[derive(clap::Args)]
+pub struct Proposing {
+    /// Send nothing: save the change here for several owners to `keelway sign`
+    #[arg(long, value_name = "FILE")]
+    pub propose: Option<PathBuf>,
+    /// When the proposal lapses
+    #[arg(long, value_name = "WHEN", default_value = "7d", requires = "propose")]
+    pub expires: When,
+}
+
+#[derive(clap::Args)]
+pub struct Delivery {
+    /// A name under which at most one change is ever saved, or the ID of an earlier one to retry
+    #[arg(long, conflicts_with = "propose", value_parser = clap::builder::NonEmptyStringValueParser::new())]
+    id: Option<String>,
+    /// Take this number or none
+    #[arg(long, value_name = "N")]
+    expect_seq: Option<Seq>,
+    /// Save the proof of the outcome here, for `keelway verify`
+    #[arg(long, value_name = "FILE", conflicts_with = "propose")]
+    receipt: Option<PathBuf>,
+    #[command(flatten)]
+    proposing: Proposing,
+}
+
+impl Proposing {
+    /// The time from which a wait counts: the network's, unless the change stays on this machine.
+    pub async fn now(&self, context: &Context, ns: NsId) -> Result<Time> {
+        Ok(if self.propose.is_some() { values::local_time() } else { context.client()?.time(ns).await? })
+    }
+}
+
+impl Delivery {
+    pub async fn now(&self, context: &Context, ns: NsId) -> Result<Time> {
+        self.proposing.now(context, ns).await
+    }
+
+    /// Prints one result: that of the first change that is not saved, or else of the last.
+    pub async fn send(
+        self,
+        context: &Context,
+        out: &mut Out,
+        ns: NsId,
+        changes: Vec<Change>,
+    ) -> Result<Exit> {
+        if let Some(path) = &self.proposing.propose {
+            let actions = changes.into_iter().map(Action::change);
+            return proposal::propose(out, path, ns, actions, self.expect_seq, self.proposing.expires);
+        }
+        let signer = context.signer()?;
+        let receipt_file = self.receipt.as_deref().map(files::draft).transpose()?;
+        // One automatic ID could not name several entries for a retry.
+        let drawn =
+            || (changes.len() > 1).then(|| format!("change-{}", hex::encode(rand::random::<[u8; 12]>())));
+        let id = self.id.or_else(drawn);
+        let written = send(context.client()?, &signer, ns, &changes, id.as_deref(), self.expect_seq).await;
+        let exit = Report::new(&written, id.as_deref(), Some(&signer.name)).show(out)?;
+        if let Some((file, path)) = receipt_file.zip(self.receipt) {
+            proof::save_receipt(context, &written, file, &path)?;
+        }
+        Ok(exit)
+    }
+}
+
+/// Sends at least one change, in order, until one is not saved. The second's ID is `id/2`, and so on.
+pub async fn send(
+    client: &Client,
+    signer: &Signer,
+    ns: NsId,
+    changes: &[Change],
+    id: Option<&str>,
+    expect_seq: Option<Seq>,
+) -> Written {
+    let mut done = 0;
+    loop {
+        let id = id.map(|id| if done == 0 { id.to_owned() } else { format!("{id}/{}", done + 1) });
+        let expect_seq = expect_seq.map(|seq| seq.saturating_add(done as u64));
+        let draft = Draft::shared(ns, signer.key.clone(), Action::change(changes[done].clone()));
+        let written = client.send(Draft { id, expect_seq, ..draft }).await;
+        done += 1;
+        if done == changes.len() || written.saved().is_err() {
+            return written;
+        }
+    }
+}

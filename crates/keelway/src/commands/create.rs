@@ -1,0 +1,222 @@
+//! `keelway ns create`.
+//!
+//! Entry 1 holds only the network, the owner and the name, so those give the ID offline. Each later
+//! step has a named ID, so repeating the command finishes what was begun and changes nothing else.
+
+use super::change::{self, Proposing};
+use super::ns::{self, Settings};
+use super::{app, lines, proposal};
+use crate::context::{Context, Signer};
+use crate::{exit::Exit, print, print::Out, report::Report};
+use anyhow::{Context as _, Result, bail, ensure};
+use futures::{StreamExt, TryStreamExt, future};
+use keelway_client::{Client, Outcome};
+use keelway_format::{Action, Change, FirstPolicy, Network, NsId, Prefix, Refusal, Time, limits};
+use std::time::Duration;
+
+const NAMES_IN_FLIGHT: usize = 8192;
+const POLL_EVERY: Duration = Duration::from_millis(20);
+
+#[derive(clap::Args)]
+#[group(id = "create")]
+pub struct Args {
+    /// Any text of up to 255 bytes, or - for one name on each line of standard input
+    name: String,
+    /// List it in this app's catalog, which is created if need be
+    #[arg(long, conflicts_with = "propose")]
+    app: Option<String>,
+    #[command(flatten)]
+    settings: Settings,
+    /// The owners, with commas, who must then `keelway sign` the proposal [default: the key that signs]
+    #[arg(long, value_name = "KEY", value_delimiter = ',', requires = "propose")]
+    owners: Vec<String>,
+    /// How many of them must sign a change
+    #[arg(long, value_name = "M", requires = "owners")]
+    threshold: Option<u8>,
+    #[command(flatten)]
+    proposing: Proposing,
+}
+
+/// Refuses a name that could not be typed back.
+pub fn checked_name(name: &str) -> Result<&str> {
+    let fault = if name.is_empty() || name.len() > limits::NAME_BYTES {
+        format!("has {} bytes: use 1 to {}", name.len(), limits::NAME_BYTES)
+    } else if name.contains(char::is_control) || name.trim() != name {
+        "has a control character, or a space at one end: remove it".into()
+    } else if name.parse::<NsId>().is_ok() {
+        "looks like an ID: pick another".into()
+    } else {
+        return Ok(name);
+    };
+    Err(Exit::Usage.because(format!("the name {name:.80?} {fault}")))
+}
+
+struct Creator<'a> {
+    client: &'a Client,
+    signer: Signer,
+    settings: Vec<Change>,
+    catalog: Option<NsId>,
+}
+
+impl Args {
+    pub async fn run(self, context: &Context, out: &mut Out) -> Result<Exit> {
+        let network = context.network()?;
+        let now =
+            if self.settings.needs_time() { self.proposing.now(context, network).await? } else { Time(0) };
+        let settings = self.settings.changes(&context.home, now, Default::default())?;
+        if let Some(path) = &self.proposing.propose {
+            ensure!(self.name != "-", Exit::Usage.because("a proposal creates one namespace: give its name"));
+            let keys =
+                if self.owners.is_empty() { vec![context.signer()?.name.to_string()] } else { self.owners };
+            let owners = ns::owners(&context.home, &keys, self.threshold, "--threshold")?;
+            let name = checked_name(&self.name)?.into();
+            let first = FirstPolicy { network: Network::Id(network), name, owners, changes: settings };
+            return proposal::propose(
+                out,
+                path,
+                first.id(),
+                [Action::Create(first.into())],
+                None,
+                self.proposing.expires,
+            );
+        }
+        checked_name(&self.name)?;
+        let mut creator =
+            Creator { client: context.client()?, signer: context.signer()?, settings, catalog: None };
+        if let Some(app) = &self.app {
+            let catalog = *creator.catalog.insert(context.ns(app)?);
+            if catalog == creator.client.namespace(creator.signer.key.public(), app) {
+                let written = creator.client.create(&creator.signer.key, checked_name(app)?).1.await;
+                if written.saved().is_err() {
+                    return Report::new(&written, None, None).about(catalog, app).show(out);
+                }
+            }
+        }
+        if self.name == "-" {
+            return creator.create_all(context, out).await;
+        }
+        let (ns, report) = creator.create(&self.name).await;
+        if report.exit != Exit::Done {
+            return report.show(out);
+        }
+        out.result(&report, ns)?;
+        adopt_name(context, &self.name, ns).await?;
+        if self.settings.own_committee == Some(true) {
+            await_own_committee(context, ns).await;
+        }
+        Ok(Exit::Done)
+    }
+}
+
+impl Creator<'_> {
+    /// Reports the first step that is not saved, or else the namespace's last.
+    async fn create(&self, name: &str) -> (NsId, Report) {
+        let Self { client, signer, .. } = self;
+        let (ns, pending) = client.create(&signer.key, name);
+        let (mut written, mut step) = (pending.await, None);
+        for setting in &self.settings {
+            if written.saved().is_ok() {
+                let id = format!("create/{}", Action::change(setting.clone()).kind());
+                written =
+                    change::send(client, signer, ns, std::slice::from_ref(setting), Some(&id), None).await;
+                step = Some("it exists, but a setting is not saved");
+            }
+        }
+        if let (Some(catalog), Ok(_)) = (self.catalog, written.saved()) {
+            let listed = client.send(app::listing(catalog, signer, ns, name)).await;
+            if listed.saved().is_err() {
+                (written, step) = (listed, Some("it exists, but is not in the app's catalog"));
+            }
+        }
+        let mut report = Report::new(&written, None, Some(&signer.name)).about(ns, name);
+        report.id = None;
+        report.message = match (written.outcome, report.message, step) {
+            (Outcome::Refused(Refusal::Conflict { at }), ..) => {
+                Some(format!("it exists, and entry {at} gave it another setting: use `keelway ns set`"))
+            }
+            (_, Some(why), Some(step)) => Some(format!("{step}: {why}")),
+            (_, message, _) => message,
+        };
+        (ns, report)
+    }
+
+    /// Each name gets a result, in order. One that fails does not hold up the rest.
+    async fn create_all(&self, context: &Context, out: &mut Out) -> Result<Exit> {
+        if context.ns("-")? != self.client.namespace(self.signer.key.public(), "-") {
+            print::note("These names belong to another key than the profile's, so use the IDs that follow.");
+        }
+        let name = |(index, line): (usize, Result<bytes::Bytes>)| {
+            let parse = || match str::from_utf8(&line?)
+                .ok()
+                .context("it is not UTF-8: save the list as UTF-8")?
+                .trim()
+            {
+                "" => Ok(None),
+                name => checked_name(name).map(|name| Some(name.to_owned())),
+            };
+            future::ready(parse().with_context(|| format!("standard input, line {}", index + 1)).transpose())
+        };
+        let results = (lines::stdin(false, Default::default()).enumerate().filter_map(name))
+            .map_ok(|name| async move { self.create(&name).await })
+            .map(|step| async { anyhow::Ok(step?.await) })
+            .buffered(NAMES_IN_FLIGHT)
+            .ready_chunks(NAMES_IN_FLIGHT);
+        let mut results = std::pin::pin!(results);
+        let (mut exit, mut failures) = (Exit::Done, 0u64);
+        while let Some(ready) = results.next().await {
+            for result in ready {
+                let failure = match result {
+                    Ok((ns, report)) if report.exit == Exit::Done => {
+                        out.result(
+                            &report,
+                            format_args!("{ns}  {}", report.name.as_deref().unwrap_or_default()),
+                        )?;
+                        continue;
+                    }
+                    Ok((_, report)) => report.show(out)?,
+                    Err(error) => {
+                        print::note(format_args!("error: {error:#}"));
+                        Exit::Local
+                    }
+                };
+                (exit, failures) = (exit.max(failure), failures + 1);
+            }
+            out.flush()?;
+        }
+        if failures > 0 {
+            bail!(
+                exit.because(format!("{failures} of the names failed. It is safe to repeat the whole list"))
+            );
+        }
+        Ok(exit)
+    }
+}
+
+/// Lets `name` stand for a new namespace, unless it already stands for one that exists.
+pub async fn adopt_name(context: &Context, name: &str, ns: NsId) -> Result<()> {
+    match context.ns(name) {
+        Ok(known) if known == ns => {}
+        Ok(known) if context.client()?.locate(known).await?.size > 0 => print::note(format_args!(
+            "{name} still stands for {known}. Use the new one's ID, or `keelway ns alias NAME {ns}`."
+        )),
+        _ if context.profile.is_some() => context.remember(name, ns)?,
+        _ => {}
+    }
+    Ok(())
+}
+
+/// Writes work meanwhile, but whoever asks for a committee expects `ns show` to name it next.
+async fn await_own_committee(context: &Context, ns: NsId) {
+    let formed = async {
+        loop {
+            context.client()?.locate(ns).await?;
+            if context.directory()?.owner(ns).committee == Prefix::whole(ns) {
+                return anyhow::Ok(());
+            }
+            tokio::time::sleep(POLL_EVERY).await;
+        }
+    };
+    if !matches!(tokio::time::timeout(context.global.timeout, formed).await, Ok(Ok(()))) {
+        print::note("The namespace works, but does not have its own committee yet: see `keelway ns show`.");
+    }
+}

@@ -1,0 +1,40 @@
+//! Standard input as lines of bytes, as they come.
+
+use anyhow::Result;
+use bytes::Bytes;
+use futures::{Stream, stream};
+use keelway_format::limits;
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, BufReader};
+use tokio_util::sync::CancellationToken;
+
+const BUFFER_BYTES: usize = 256 << 10;
+const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
+/// Long enough that a line cut here is still over the limit of a payload.
+const LINE_BYTES: usize = BYTE_ORDER_MARK.len() + limits::PAYLOAD_BYTES + b"\r\n".len();
+
+/// A line ends at `\n` or at the end of the input. Unless `exact`, a `\r` before the `\n` and a
+/// byte order mark before the first line are no part of it. A line that is too long for a payload
+/// is cut short and is the last. After `stop`, the stream ends with the lines already in memory.
+pub fn stdin(exact: bool, stop: CancellationToken) -> impl Stream<Item = Result<Bytes>> {
+    let input = BufReader::with_capacity(BUFFER_BYTES, tokio::io::stdin());
+    stream::try_unfold((Some((input, stop)), true), move |(open, first)| async move {
+        let Some((mut input, stop)) = open else { return Ok(None) };
+        let (mut line, mut limited) = (Vec::new(), (&mut input).take(LINE_BYTES as u64));
+        let read = tokio::select! {
+            biased;
+            read = limited.read_until(b'\n', &mut line) => read?,
+            () = stop.cancelled() => 0,
+        };
+        if read == 0 {
+            return Ok(None);
+        }
+        let ended = line.pop_if(|last| *last == b'\n').is_some();
+        if !exact {
+            line.pop_if(|last| ended && *last == b'\r');
+            if first && line.starts_with(BYTE_ORDER_MARK) {
+                line.drain(..BYTE_ORDER_MARK.len());
+            }
+        }
+        Ok(Some((line.into(), (ended.then_some((input, stop)), false))))
+    })
+}

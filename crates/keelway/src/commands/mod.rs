@@ -1,0 +1,95 @@
+//! The commands of those who use a network, as against those who run one.
+
+mod app;
+mod change;
+mod create;
+mod fate;
+mod key;
+mod lines;
+mod ns;
+mod profile;
+mod proof;
+mod proposal;
+mod proxy;
+mod read;
+mod rights;
+mod write;
+
+pub use profile::dev;
+
+use crate::{args::Cli, context::Context, exit::Exit, print::Out};
+use anyhow::Result;
+use clap::CommandFactory;
+
+#[derive(clap::Subcommand)]
+pub enum UserCommand {
+    /// Make and list local keys
+    #[command(subcommand)]
+    Key(key::Command),
+    /// Create, inspect and change namespaces
+    #[command(subcommand)]
+    Ns(ns::Command),
+    /// Write data, and wait until a majority has it on disk
+    Write(write::Args),
+    /// Print a namespace's entries in order
+    Read(read::Args),
+    /// Give keys a role in a namespace
+    Grant(rights::Grant),
+    /// Bar keys from a namespace, for ever
+    Revoke(rights::Revoke),
+    /// Sign, offline, invitations that let keys write
+    Invite(rights::Invite),
+    /// Sign, offline, a short-lived token that lets its bearer read
+    Token(rights::Token),
+    /// Work on all of an app's namespaces, which its catalog lists
+    #[command(subcommand)]
+    App(app::Command),
+    /// Add an owner's signature to a proposed change, offline
+    Sign(proposal::Sign),
+    /// Send a proposed change that enough owners have signed
+    Submit(proposal::Submit),
+    /// Save a namespace with its proofs
+    Export(proof::Export),
+    /// Check an export, a receipt or evidence of a fork, offline
+    Verify(proof::Verify),
+    /// Say whether a key may write at a number, from the policy entries alone
+    MayWrite(proof::MayWrite),
+    /// Say what became of a write, from its ID
+    Fate(fate::Args),
+    /// Serve plain HTTP on loopback, signing for curl and the like
+    Proxy(proxy::Args),
+    /// Choose which network, nodes and key to use
+    #[command(subcommand)]
+    Profile(profile::Command),
+    /// Print a shell's completion script
+    Completions { shell: clap_complete::Shell },
+}
+
+impl UserCommand {
+    pub async fn run(self, context: &std::sync::Arc<Context>, out: &mut Out) -> Result<Exit> {
+        match self {
+            Self::Key(command) => command.run(context, out),
+            Self::Ns(command) => command.run(context, out).await,
+            Self::Write(args) => args.run(context, out).await,
+            Self::Read(args) => args.run(context, out).await,
+            Self::Grant(args) => args.run(context, out).await,
+            Self::Revoke(args) => args.run(context, out).await,
+            Self::Invite(args) => args.run(context, out),
+            Self::Token(args) => args.run(context, out),
+            Self::App(command) => command.run(context, out).await,
+            Self::Sign(args) => args.run(context, out),
+            Self::Submit(args) => args.run(context, out).await,
+            Self::Export(args) => args.run(context, out).await,
+            Self::Verify(args) => args.run(context, out),
+            Self::MayWrite(args) => args.run(context, out).await,
+            Self::Fate(args) => args.run(context, out).await,
+            Self::Proxy(args) => args.run(context, out).await,
+            Self::Profile(command) => command.run(context, out),
+            Self::Completions { shell } => {
+                let mut script = Vec::new();
+                clap_complete::generate(shell, &mut Cli::command(), "keelway", &mut script);
+                out.raw(&script).map(|()| Exit::Done)
+            }
+        }
+    }
+}

@@ -1,0 +1,281 @@
+//! `keelway ns`.
+
+use super::change::Delivery;
+use super::create;
+use crate::values::{self, OrNone, When};
+use crate::{context::Context, exit::Exit, home::Home, print::Out};
+use anyhow::{Result, bail, ensure};
+use bytesize::ByteSize;
+use clap::builder::{BoolishValueParser, PossibleValuesParser, TypedValueParser};
+use keelway_client::ReadError;
+use keelway_format::{Change, NsId, Owners, Placement, Prefix, PublicKey, Retention, Seq, Time, limits};
+use serde_json::json;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Create a namespace. Safe to repeat
+    Create(create::Args),
+    /// Print a namespace's size and the nodes that order it
+    Show { ns: String },
+    /// Print a namespace's owners and settings
+    Policy {
+        ns: String,
+        /// Print every key's roles instead
+        #[arg(long)]
+        keys: bool,
+    },
+    /// Change a namespace's settings
+    Set {
+        ns: String,
+        #[command(flatten)]
+        settings: Settings,
+        #[command(flatten)]
+        delivery: Delivery,
+    },
+    /// Refuse all data from now on, for ever
+    Close(Target),
+    /// Drop old data, for ever. Policy entries stay
+    Trim {
+        #[command(flatten)]
+        target: Target,
+        /// The lowest number to keep
+        #[arg(long, value_name = "N")]
+        below: Seq,
+    },
+    /// Drop all data and refuse every later write, for ever. The name stays taken
+    Delete(Target),
+    /// Hand a namespace to other owners. Its ID stays
+    Rotate(Handing),
+    /// Take over a namespace, as the keys that `ns set --recovery` named
+    Recover(Handing),
+    /// Make a name stand for somebody else's namespace, in this profile
+    Alias { name: String, ns: NsId },
+}
+
+#[derive(clap::Args)]
+pub struct Target {
+    /// A namespace's name or ID
+    ns: String,
+    #[command(flatten)]
+    delivery: Delivery,
+}
+
+#[derive(clap::Args)]
+pub struct Handing {
+    #[command(flatten)]
+    target: Target,
+    /// The new owners
+    #[arg(value_name = "KEY", required = true, value_delimiter = ',')]
+    owners: Vec<String>,
+    /// How many of them must sign a change. Needed if there are several
+    #[arg(long, value_name = "M")]
+    threshold: Option<u8>,
+}
+
+/// `flag` is the one that gives the threshold.
+pub fn owners(home: &Home, keys: &[String], threshold: Option<u8>, flag: &str) -> Result<Owners> {
+    let keys = keys.iter().map(|key| home.public_key(key)).collect::<Result<Vec<_>>>()?;
+    let owners = Owners::new(threshold.unwrap_or(u8::from(keys.len() == 1)), keys);
+    let count = owners.keys.len();
+    ensure!(count <= limits::OWNERS, Exit::Usage.because(format!("give at most {} keys", limits::OWNERS)));
+    if !(1..=count).contains(&owners.threshold.into()) {
+        bail!(Exit::Usage.because(format!("say how many of the keys must sign: {flag} 1 to {count}")));
+    }
+    Ok(owners)
+}
+
+#[derive(clap::Args)]
+pub struct Settings {
+    /// Let anybody read
+    #[arg(long, num_args = 0..=1, require_equals = true, default_missing_value = "true", value_name = "BOOL",
+          value_parser = BoolishValueParser::new())]
+    public: Option<bool>,
+    /// Let any key that isn't revoked write
+    #[arg(long, num_args = 0..=1, require_equals = true, default_missing_value = "true", value_name = "BOOL",
+          value_parser = BoolishValueParser::new())]
+    open: Option<bool>,
+    /// Refuse data from this time: a wait such as 90s, a time such as 2030-01-05T18:00:00Z, or none
+    #[arg(long, value_name = "WHEN")]
+    close_at: Option<OrNone<When>>,
+    /// Drop data older than this, such as 30d, or none
+    #[arg(long, value_name = "AGE")]
+    max_age: Option<OrNone<humantime::Duration>>,
+    /// Drop the oldest data beyond this size, such as 10GB, or none
+    #[arg(long, value_name = "SIZE")]
+    max_size: Option<OrNone<ByteSize>>,
+    /// Ask for a committee that orders no other namespace
+    #[arg(long, num_args = 0..=1, require_equals = true, default_missing_value = "true", value_name = "BOOL",
+          value_parser = BoolishValueParser::new())]
+    pub own_committee: Option<bool>,
+    /// Ask for a committee of this size
+    #[arg(long, value_name = "N",
+          value_parser = PossibleValuesParser::new(["3", "5", "7", "none"]).try_map(|n| n.parse::<OrNone<u8>>()))]
+    members: Option<OrNone<u8>>,
+    /// Ask for members at these sites, with commas, or none
+    #[arg(long, value_name = "SITE", value_delimiter = ',')]
+    sites: Option<Vec<String>>,
+    /// Let these keys take over with `ns recover`, or none. Only their hash is published
+    #[arg(long, value_name = "KEY", value_delimiter = ',')]
+    recovery: Option<Vec<String>>,
+    /// How many of the recovery keys must sign. Needed if there are several
+    #[arg(long, value_name = "M", requires = "recovery")]
+    recovery_threshold: Option<u8>,
+}
+
+fn is_none(list: &[String]) -> bool {
+    matches!(list, [only] if only.eq_ignore_ascii_case("none"))
+}
+
+impl Settings {
+    pub fn needs_time(&self) -> bool {
+        matches!(self.close_at, Some(OrNone(Some(When::In(_)))))
+    }
+
+    fn sets_retention(&self) -> bool {
+        self.max_age.is_some() || self.max_size.is_some()
+    }
+
+    fn sets_placement(&self) -> bool {
+        self.own_committee.is_some() || self.members.is_some() || self.sites.is_some()
+    }
+
+    /// A change replaces a whole retention or placement, so the parts not given come from `old`.
+    pub fn changes(&self, home: &Home, now: Time, old: (Retention, Placement)) -> Result<Vec<Change>> {
+        let (retention, placement) = old;
+        let retention = Retention {
+            max_age_ms: self
+                .max_age
+                .map_or(retention.max_age_ms, |age| age.0.map(|age| values::millis(*age))),
+            max_bytes: self.max_size.map_or(retention.max_bytes, |size| size.0.map(|size| size.as_u64())),
+        };
+        let placement = Placement {
+            own_committee: self.own_committee.unwrap_or(placement.own_committee),
+            members: self.members.map_or(placement.members, |members| members.0),
+            sites: self
+                .sites
+                .clone()
+                .map_or(placement.sites, |sites| if is_none(&sites) { Vec::new() } else { sites }),
+        };
+        let recovery = match self.recovery.as_deref() {
+            Some(keys) if is_none(keys) => Some(None),
+            Some(keys) => {
+                Some(Some(owners(home, keys, self.recovery_threshold, "--recovery-threshold")?.commitment()))
+            }
+            None => None,
+        };
+        let changes = [
+            self.public.map(Change::SetPublic),
+            self.open.map(Change::SetOpen),
+            self.close_at.map(|when| Change::CloseAt(when.0.map(|when| when.time(now)))),
+            self.sets_retention().then_some(Change::SetRetention(retention)),
+            recovery.map(Change::SetRecovery),
+            self.sets_placement().then_some(Change::SetPlacement(placement)),
+        ];
+        Ok(changes.into_iter().flatten().collect())
+    }
+}
+
+impl Command {
+    pub async fn run(self, context: &Context, out: &mut Out) -> Result<Exit> {
+        let new_owners = |keys: &[String], threshold| owners(&context.home, keys, threshold, "--threshold");
+        let (target, change) = match self {
+            Self::Create(args) => return args.run(context, out).await,
+            Self::Show { ns } => return show(context, out, context.ns(&ns)?).await,
+            Self::Policy { ns, keys } => return policy(context, out, context.ns(&ns)?, keys).await,
+            Self::Set { ns, settings, delivery } => {
+                return set(context, out, context.ns(&ns)?, settings, delivery).await;
+            }
+            Self::Alias { name, ns } => {
+                context.remember(create::checked_name(&name)?, ns)?;
+                return out.result(&json!({"ns": ns, "name": name}), ns).map(|()| Exit::Done);
+            }
+            Self::Close(target) => (target, Change::Close),
+            Self::Trim { target, below } => (target, Change::Trim { floor: below }),
+            Self::Delete(target) => (target, Change::Delete),
+            Self::Rotate(to) => (to.target, Change::SetOwners(new_owners(&to.owners, to.threshold)?)),
+            Self::Recover(to) => (to.target, Change::Recover(new_owners(&to.owners, to.threshold)?)),
+        };
+        target.delivery.send(context, out, context.ns(&target.ns)?, vec![change]).await
+    }
+}
+
+async fn set(
+    context: &Context,
+    out: &mut Out,
+    ns: NsId,
+    settings: Settings,
+    delivery: Delivery,
+) -> Result<Exit> {
+    let now = if settings.needs_time() { delivery.now(context, ns).await? } else { Time(0) };
+    let mut old = None;
+    if settings.sets_retention() || settings.sets_placement() {
+        old =
+            context.trail(ns).await?.policy().map(|policy| (policy.retention(), policy.placement().clone()));
+    }
+    let changes = settings.changes(&context.home, now, old.unwrap_or_default())?;
+    ensure!(!changes.is_empty(), Exit::Usage.because("give a setting: see `keelway ns set --help`"));
+    delivery.send(context, out, ns, changes).await
+}
+
+async fn show(context: &Context, out: &mut Out, ns: NsId) -> Result<Exit> {
+    let location = context.client()?.locate(ns).await?;
+    ensure!(location.size > 0, ReadError::NotFound);
+    let directory = context.directory()?;
+    let charter = directory.owner(ns);
+    let name = |key: PublicKey| {
+        let node = location.members.iter().find(|node| node.key == key);
+        node.map_or_else(|| key.to_string(), |node| node.name.clone())
+    };
+    out.fields(&json!({
+        "ns": ns,
+        "last_seq": location.size,
+        "committee": charter.committee.to_string(),
+        "own_committee": charter.committee == Prefix::whole(ns),
+        "members": charter.members.iter().map(|member| name(member.node)).collect::<Vec<_>>(),
+        "leader": name(location.leader),
+    }))?;
+    Ok(Exit::Done)
+}
+
+async fn policy(context: &Context, out: &mut Out, ns: NsId, list_keys: bool) -> Result<Exit> {
+    let trail = context.trail(ns).await?;
+    let (policy, head) = trail.policy().zip(trail.head()).ok_or(ReadError::NotFound)?;
+    if list_keys {
+        let others = policy.keys().filter(|key| !policy.is_owner(key));
+        for key in policy.owners().keys.iter().chain(others) {
+            let mut roles: Vec<_> = policy.rights(key).map(|right| right.role.name()).collect();
+            roles.extend(policy.is_owner(key).then_some("owner"));
+            roles.sort_unstable();
+            roles.dedup();
+            let revoked_at = policy.revoked_at(key);
+            let text = revoked_at.map_or_else(|| roles.join(" "), |at| format!("revoked at {at}"));
+            let json = json!({"key": key, "roles": roles, "revoked_at": revoked_at});
+            out.result(
+                &json,
+                format_args!("{key}  # {}", if text.is_empty() { "no rights" } else { &text }),
+            )?;
+        }
+        return Ok(Exit::Done);
+    }
+    let (retention, placement) = (policy.retention(), policy.placement());
+    out.fields(&json!({
+        "ns": ns,
+        "name": policy.name(),
+        "last_seq": head.size,
+        "first_seq": policy.floor(),
+        "owners": policy.owners().keys,
+        "threshold": policy.owners().threshold,
+        "recovery": policy.recovery(),
+        "public": policy.is_public(),
+        "open": policy.is_open(),
+        "closed": policy.is_closed(head.time),
+        "close_at": policy.closing_time().map(|time| time.to_string()),
+        "deleted_at": policy.deleted_at(),
+        "max_age_ms": retention.max_age_ms,
+        "max_bytes": retention.max_bytes,
+        "own_committee": placement.own_committee,
+        "members": placement.members,
+        "sites": (!placement.sites.is_empty()).then_some(&placement.sites),
+    }))?;
+    Ok(Exit::Done)
+}

@@ -1,0 +1,198 @@
+//! Receipts, `keelway export`, `verify` and `may-write`.
+
+use crate::{context::Context, exit::Exit, files, print, print::Escaped, print::Out};
+use anyhow::{Context as _, Result};
+use keelway_client::{Read, ReadError, Written};
+use keelway_format::{Receipt, Seq, Verdict, Write, json::EntryJson};
+use keelway_log::audit::{self, AuditError, Chunk, ExportWriter, Report, Summary};
+use rayon::prelude::*;
+use serde_json::json;
+use std::fs::File;
+use std::io::{BufReader, BufWriter, Write as _};
+use std::path::{Path, PathBuf};
+use tempfile::NamedTempFile;
+
+const BAR: &str = "{wide_bar} {human_pos} of {human_len} entries, {eta} left";
+
+pub fn save_receipt(
+    context: &Context,
+    written: &Written,
+    mut file: NamedTempFile,
+    path: &Path,
+) -> Result<()> {
+    let Some(receipt) = context.client()?.receipt_file(written) else {
+        print::note(format_args!(
+            "No committee has certified this outcome, so {} is not written.",
+            path.display()
+        ));
+        return Ok(());
+    };
+    file.write_all(&receipt)?;
+    files::finish(file, path)
+}
+
+#[derive(clap::Args)]
+pub struct Export {
+    /// A namespace's name or ID
+    ns: String,
+    #[arg(long, value_name = "FILE")]
+    out: PathBuf,
+}
+
+impl Export {
+    pub async fn run(self, context: &Context, out: &mut Out) -> Result<Exit> {
+        let (ns, client, access) = (context.ns(&self.ns)?, context.client()?, context.access()?);
+        let file = BufWriter::new(files::draft(&self.out)?);
+        let fetched = client.policy(ns, access.clone()).await?;
+        let (head, last) = (&fetched.head, fetched.head.item.size);
+        let log =
+            keelway_log::Log::restore(client.network(), ns, Default::default(), fetched.entries.clone());
+        let policy = log.policy().ok_or(ReadError::NotFound)?;
+        let mut first = if policy.deleted_at().is_some() { last + 1 } else { policy.floor() };
+        // Retention raises the floor with no entry to show for it.
+        let mut reader = None;
+        while reader.is_none() && first <= last {
+            match client.read(Read { access: access.clone(), ..Read::new(ns).from(first).to(last) }).await {
+                Err(ReadError::Trimmed { floor }) if floor > first => first = floor.min(last + 1),
+                started => reader = Some(started?),
+            }
+        }
+        let mut directory = context.directory()?;
+        let mut export = ExportWriter::new(file, &directory, head, first, &fetched.entries)?;
+        let bar = print::progress(last + 1 - first, BAR)?;
+        while let Some(reader) = &mut reader
+            && let Some(batch) = reader.next_batch().await.transpose()?
+        {
+            let signers = batch.page.head.certificate.statement;
+            if directory.charter(&signers.committee, signers.generation).is_none() {
+                directory = context.directory()?;
+            }
+            export.page(&batch.page, &directory)?;
+            bar.inc(batch.entries.len() as u64);
+        }
+        bar.finish_and_clear();
+        files::finish(export.finish()?.into_inner().map_err(|error| error.into_error())?, &self.out)?;
+        let text = format!("saved {} in {}", span(first, last), self.out.display());
+        out.result(
+            &json!({"ns": ns, "network": client.network(), "first_seq": first, "last_seq": last}),
+            text,
+        )?;
+        Ok(Exit::Done)
+    }
+}
+
+fn span(first: Seq, last: Seq) -> String {
+    match first {
+        ..=1 => format!("entries 1 to {last}"),
+        _ if first > last => format!("the policy entries up to {last}"),
+        _ => format!("entries {first} to {last}, and the policy entries before them"),
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Verify {
+    /// An export, a receipt or evidence of a fork. Nothing but --network is trusted
+    file: PathBuf,
+}
+
+impl Verify {
+    pub fn run(self, context: &Context, out: &mut Out) -> Result<Exit> {
+        let network =
+            context.network().or(Err(Exit::Usage.because("say which network you trust: --network ID")))?;
+        let file = File::open(&self.file).with_context(|| format!("cannot read {}", self.file.display()))?;
+        let bar = print::progress(0, BAR)?;
+        let check_all = |chunks: Vec<Chunk>| chunks.into_par_iter().map(Chunk::check).collect();
+        let checked = audit::verify(network, BufReader::new(file), check_all, |progress| {
+            bar.set_length(progress.total);
+            bar.set_position(progress.done);
+        });
+        bar.finish_and_clear();
+        match checked {
+            Ok(Report::Export(summary)) => show_export(out, &summary)?,
+            Ok(Report::Receipt { receipt, write }) => show_receipt(out, receipt, write)?,
+            Ok(Report::Fork(conflict)) => {
+                let json = json!({"valid": true, "kind": "fork", "conflict": conflict.to_string()});
+                out.result(&json, format_args!("verified evidence of a fork: {conflict}"))?;
+            }
+            Err(error @ AuditError::Io(_)) => return Err(error.into()),
+            Err(error) => {
+                if out.json {
+                    out.json(&json!({"valid": false, "first_bad_entry": error.first_bad_entry(), "message": error.to_string()}))?;
+                }
+                return Err(Exit::Broken.because(format!("{}: {error}", self.file.display())));
+            }
+        }
+        Ok(Exit::Done)
+    }
+}
+
+fn show_export(out: &mut Out, Summary { head, first, .. }: &Summary) -> Result<()> {
+    let json = json!({"valid": true, "kind": "export", "ns": head.ns, "first_seq": first, "last_seq": head.size,
+                      "root": head.root, "time": head.time.0});
+    out.result(
+        &json,
+        format_args!("verified {} of {}, as of {}", span(*first, head.size), head.ns, head.time),
+    )
+}
+
+fn show_receipt(out: &mut Out, receipt: Receipt, write: Option<Box<Write>>) -> Result<()> {
+    let outcome = keelway_client::Outcome::from(receipt.verdict);
+    let (word, seq, reason) = match receipt.verdict {
+        Verdict::Saved(seq) => ("saved", Some(seq), None),
+        Verdict::Refused(why) => ("refused", None, Some(why.code())),
+    };
+    let mut json = json!({"valid": true, "kind": "receipt", "ns": receipt.ns, "outcome": word, "seq": seq, "reason": reason});
+    let mut text = format!("verified a receipt from {}: {outcome}", receipt.ns);
+    if let Some(write) = write {
+        let entry = keelway_format::Entry { seq: 0, time: Default::default(), write: *write };
+        let EntryJson { signer, data, data_b64, kind, .. } = EntryJson::new(&entry);
+        let what = entry
+            .write
+            .payload()
+            .map_or(entry.write.body.action.to_string(), |bytes| Escaped(bytes).to_string());
+        text = format!("{text}; signed by {}: {what}", signer.unwrap_or_default());
+        json["write"] = json!({"kind": kind, "signer": signer, "data": data, "data_b64": data_b64});
+    }
+    out.result(&json, text)
+}
+
+#[derive(clap::Args)]
+pub struct MayWrite {
+    /// A namespace's name or ID
+    ns: String,
+    /// A public key, or a local key's name
+    key: String,
+    /// An entry's number [default: the next]
+    #[arg(long, value_name = "N")]
+    at: Option<Seq>,
+}
+
+impl MayWrite {
+    pub async fn run(self, context: &Context, out: &mut Out) -> Result<Exit> {
+        use keelway_log::MayWrite::*;
+        let key = context.home.public_key(&self.key)?;
+        let trail = context.trail(context.ns(&self.ns)?).await?;
+        let next = trail.head().ok_or(ReadError::NotFound)?.size + 1;
+        let at = self.at.unwrap_or(next);
+        let unruled = || {
+            Exit::NotYet
+                .because(format!("the policy so far governs entries 2 to {next}: pick --at among them"))
+        };
+        let (exit, reason, text) = match trail.may_write_at(&key, at).ok_or_else(unruled)? {
+            Yes => (Exit::Done, None, "yes".into()),
+            Before(time) => (Exit::Done, Some("before_closing"), format!("yes, if stamped before {time}")),
+            NotWriter => {
+                (Exit::NotYet, Some("not_writer"), format!("no: {} is not a writer at {at}", self.key))
+            }
+            Revoked { at } => {
+                (Exit::Refused, Some("revoked"), format!("no: {} was revoked at {at}", self.key))
+            }
+            Closed => (Exit::Refused, Some("closed"), "no: the namespace is closed".into()),
+            Deleted { at } => {
+                (Exit::Refused, Some("deleted"), format!("no: the namespace was deleted at {at}"))
+            }
+        };
+        out.result(&json!({"may_write": exit == Exit::Done, "key": key, "at": at, "reason": reason, "message": text}), &text)?;
+        Ok(exit)
+    }
+}

@@ -1,0 +1,189 @@
+//! Changes that several owners sign offline: `--propose`, `keelway sign` and `keelway submit`.
+//!
+//! The file holds the exact bytes to be signed and nothing that describes them, so what an owner is
+//! shown is what the owner signs.
+
+use super::create;
+use crate::values::{self, When};
+use crate::{context::Context, exit::Exit, files, print, print::Out, report::Report};
+use anyhow::{Context as _, Result, bail, ensure};
+use base64::{Engine, engine::general_purpose::STANDARD};
+use keelway_format::{
+    Action, Body, Change, Hashed, NsId, Owners, PublicKey, Seq, Write, WriteId, decode, encode,
+};
+use serde_json::json;
+use std::path::{Path, PathBuf};
+
+const HEADER: &str = "keelway proposal 1";
+
+/// At least one change to one namespace, each with the same signers.
+struct Proposal(Vec<Write>);
+
+impl Proposal {
+    fn load(path: &Path) -> Result<Self> {
+        let text = files::read_text(path)?;
+        let parse = || {
+            let digits: String = text.trim_start().strip_prefix(HEADER)?.split_whitespace().collect();
+            let writes: Vec<Write> = decode(&STANDARD.decode(digits).ok()?).ok()?;
+            let first = writes.first()?;
+            let sound = |write: &Write| {
+                write.body.ns == first.body.ns
+                    && !matches!(write.body.action, Action::Data { .. })
+                    && write.author() == keelway_format::Author::Owners
+                    && signers(write).eq(signers(first))
+                    && Hashed::new(write.clone()).claims().all(|claim| claim.holds())
+            };
+            writes.iter().all(sound).then_some(Self(writes))
+        };
+        parse()
+            .with_context(|| format!("{} is not a proposal, or is damaged: get a fresh copy", path.display()))
+    }
+
+    fn save(&self, path: &Path) -> Result<()> {
+        files::replace(path, format!("{HEADER}\n{}\n", STANDARD.encode(encode(&self.0))))
+    }
+
+    fn show(&self, out: &mut Out) -> Result<Exit> {
+        let first = &self.0[0];
+        let (ns, expires, signed_by) =
+            (first.body.ns, first.body.id.deadline(), signers(first).collect::<Vec<_>>());
+        let actions = || self.0.iter().map(|write| &write.body.action);
+        if out.json {
+            let changes = actions().map(
+                |action| json!({"kind": action.kind(), "data": action.to_string(), "keys": action.keys()}),
+            );
+            let changes: Vec<_> = changes.collect();
+            out.json(&json!({"ns": ns, "changes": changes, "expect_seq": first.body.expect_seq,
+                             "expires": expires.0, "signed_by": signed_by}))?;
+            return Ok(Exit::Done);
+        }
+        out.text(format_args!("In namespace {ns}, until {expires}:"))?;
+        for action in actions() {
+            out.text(format_args!("  {action}"))?;
+            let granted = match action {
+                Action::Create(first) => first.changes.iter().cloned().map(Action::change).collect(),
+                _ => Vec::new(),
+            };
+            for key in action.keys().iter().chain(granted.iter().flat_map(Action::keys)) {
+                out.text(format_args!("    {key}"))?;
+            }
+        }
+        signed_by.iter().try_for_each(|key| out.text(format_args!("Signed by {key}")))?;
+        Ok(Exit::Done)
+    }
+}
+
+fn signers(write: &Write) -> impl Iterator<Item = PublicKey> {
+    write.signatures().map(|(key, _)| key)
+}
+
+pub fn propose(
+    out: &mut Out,
+    path: &Path,
+    ns: NsId,
+    actions: impl IntoIterator<Item = Action>,
+    expect_seq: Option<Seq>,
+    expires: When,
+) -> Result<Exit> {
+    ensure!(!path.exists(), "{} exists and may hold signatures: pick another file", path.display());
+    let deadline = expires.time(values::local_time());
+    let unsigned = |(step, action): (u64, Action)| {
+        let body = Body::new(ns, WriteId::Named { deadline, name: rand::random() }, action);
+        Body { expect_seq: expect_seq.map(|seq| seq.saturating_add(step)), ..body }.with_shares(Vec::new())
+    };
+    let proposal = Proposal((0..).zip(actions).map(unsigned).collect());
+    proposal.save(path)?;
+    let path = path.display();
+    print::note(format_args!(
+        "Nothing is sent yet. Owners run `keelway sign {path}`, then anybody `keelway submit {path}`."
+    ));
+    proposal.show(out)
+}
+
+#[derive(clap::Args)]
+pub struct Sign {
+    /// What --propose saved
+    file: PathBuf,
+    /// Only print what would be signed
+    #[arg(long)]
+    show: bool,
+}
+
+impl Sign {
+    pub fn run(self, context: &Context, out: &mut Out) -> Result<Exit> {
+        let mut proposal = Proposal::load(&self.file)?;
+        if !self.show {
+            let signer = context.signer()?;
+            for write in &mut proposal.0 {
+                let shares = write.signatures().chain([write.body.share(&signer.key)]).collect();
+                *write = write.body.clone().with_shares(shares);
+            }
+            proposal.save(&self.file)?;
+        }
+        proposal.show(out)
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Submit {
+    /// A signed proposal, or several copies of one that owners signed apart
+    #[arg(value_name = "FILE", required = true)]
+    files: Vec<PathBuf>,
+}
+
+impl Submit {
+    pub async fn run(self, context: &Context, out: &mut Out) -> Result<Exit> {
+        let copies = self.files.iter().map(|path| Proposal::load(path)).collect::<Result<Vec<_>>>()?;
+        let bodies = |copy: &Proposal| copy.0.iter().map(|write| write.body.clone()).collect::<Vec<_>>();
+        if let Some(other) = copies.iter().position(|copy| bodies(copy) != bodies(&copies[0])) {
+            bail!(
+                "{} is another proposal than {}: submit them apart",
+                self.files[other].display(),
+                self.files[0].display()
+            );
+        }
+        let (client, last) = (context.client()?, copies[0].0.len() - 1);
+        for (step, body) in bodies(&copies[0]).into_iter().enumerate() {
+            let mut shares: Vec<_> = copies.iter().flat_map(|copy| copy.0[step].signatures()).collect();
+            ensure!(
+                !shares.is_empty(),
+                Exit::NotYet.because("nobody has signed it: owners run `keelway sign FILE`")
+            );
+            // One stranger's signature would spoil the rest. If none is an owner's, this may be the
+            // retry of a rotation, which the committee knows by its ID.
+            let owners = owners_of(context, &body).await;
+            if let Some(owners) =
+                owners.as_ref().filter(|owners| shares.iter().any(|(key, _)| owners.keys.contains(key)))
+            {
+                shares.retain(|(key, _)| owners.keys.contains(key));
+            }
+            let write = body.with_shares(shares);
+            let written = client.submit(write.clone()).await;
+            let mut report = Report::new(&written, None, None);
+            report.ns = Some(write.body.ns);
+            if let Some(Owners { threshold, keys }) = owners {
+                let signed = signers(&write).filter(|key| keys.contains(key)).count();
+                if report.exit == Exit::NotYet && signed < threshold.into() {
+                    report.message =
+                        Some(format!("{threshold} of the owners must sign, and it has {signed}"));
+                }
+            }
+            if let (Action::Create(first), Exit::Done) = (&write.body.action, report.exit) {
+                create::adopt_name(context, &first.name, write.body.ns).await?;
+            }
+            if step == last || report.exit != Exit::Done {
+                return report.show(out);
+            }
+        }
+        Ok(Exit::Done)
+    }
+}
+
+/// Whose signatures count. None if this key cannot see the policy, which leaves it to the committee.
+async fn owners_of(context: &Context, body: &Body) -> Option<Owners> {
+    match &body.action {
+        Action::Create(first) => Some(first.owners.clone()),
+        Action::Change(change) if let Change::Recover(owners) = &**change => Some(owners.clone()),
+        _ => Some(context.trail(body.ns).await.ok()?.policy()?.owners().clone()),
+    }
+}

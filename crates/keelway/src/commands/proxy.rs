@@ -1,0 +1,158 @@
+//! `keelway proxy`: plain HTTP in, signed writes and checked reads out.
+//!
+//! Whoever can call it can sign as its key. So it listens on loopback only, and asks for a bearer
+//! token, which neither another local user nor a web page in a local browser has.
+
+use super::read;
+use crate::context::{Context, Signer};
+use crate::{exit::Exit, print, print::Out, report::Report};
+use anyhow::{Context as _, Result, ensure};
+use axum::body::{Body, Bytes};
+use axum::extract::{DefaultBodyLimit, Path, Query, Request, State};
+use axum::http::{HeaderMap, StatusCode, header};
+use axum::middleware::{self, Next};
+use axum::response::{IntoResponse, Response};
+use axum::{Json, Router, routing};
+use futures::stream;
+use keelway_client::{Draft, Read, Reader, Start};
+use keelway_format::{Action, Seq, json::EntryJson, limits};
+use serde::Deserialize;
+use serde_json::json;
+use std::net::Ipv4Addr;
+use std::sync::Arc;
+use subtle::ConstantTimeEq;
+
+const MIN_TOKEN_BYTES: usize = 16;
+
+#[derive(clap::Args)]
+#[group(id = "proxy")]
+pub struct Args {
+    /// On 127.0.0.1 [default: any free one]
+    #[arg(long, default_value_t = 0, hide_default_value = true)]
+    port: u16,
+    /// What callers must send as `Authorization: Bearer TOKEN` [default: a random one]
+    #[arg(long, env = "KEELWAY_PROXY_TOKEN", hide_env_values = true)]
+    token: Option<String>,
+}
+
+struct Proxy {
+    context: Arc<Context>,
+    signer: Signer,
+    token: String,
+}
+
+impl Args {
+    pub async fn run(self, context: &Arc<Context>, out: &mut Out) -> Result<Exit> {
+        let token = self.token.unwrap_or_else(|| hex::encode(rand::random::<[u8; 16]>()));
+        let too_short =
+            format!("the token must have at least {MIN_TOKEN_BYTES} characters: leave it out to get one");
+        ensure!(token.len() >= MIN_TOKEN_BYTES, Exit::Usage.because(too_short));
+        let proxy = Arc::new(Proxy { context: context.clone(), signer: context.signer()?, token });
+        context.client()?.ready().await?;
+        let listener = (tokio::net::TcpListener::bind((Ipv4Addr::LOCALHOST, self.port)).await)
+            .with_context(|| format!("cannot listen on port {}: pick another with --port", self.port))?;
+        let url = format!("http://{}", listener.local_addr()?);
+        out.fields(&json!({"url": url, "token": proxy.token}))?;
+        out.flush()?;
+        print::note(format_args!(
+            "Signing as {}. Try: curl -H 'Authorization: Bearer TOKEN' -d hello {url}/v1/ns/NAME/entries",
+            proxy.signer.name
+        ));
+        let routes = Router::new()
+            .route("/v1/ns/{ns}/entries", routing::get(entries).post(write))
+            .layer(DefaultBodyLimit::max(limits::PAYLOAD_BYTES))
+            .layer(middleware::from_fn_with_state(proxy.clone(), guard))
+            .with_state(proxy);
+        axum::serve(listener, routes).await?;
+        Ok(Exit::Done)
+    }
+}
+
+async fn guard(State(proxy): State<Arc<Proxy>>, request: Request, next: Next) -> Response {
+    let given =
+        request.headers().get(header::AUTHORIZATION).and_then(|value| value.as_bytes().split_at_checked(7));
+    if given.is_some_and(|(scheme, token)| {
+        scheme.eq_ignore_ascii_case(b"Bearer ") && token.ct_eq(proxy.token.as_bytes()).into()
+    }) {
+        return next.run(request).await;
+    }
+    let why =
+        json!({"error": "send the token that `keelway proxy` printed, as `Authorization: Bearer TOKEN`"});
+    (StatusCode::UNAUTHORIZED, [(header::WWW_AUTHENTICATE, "Bearer")], Json(why)).into_response()
+}
+
+fn status(exit: Exit) -> StatusCode {
+    match exit {
+        Exit::Done => StatusCode::OK,
+        Exit::Refused => StatusCode::CONFLICT,
+        Exit::NotYet => StatusCode::FORBIDDEN,
+        Exit::Unknown => StatusCode::GATEWAY_TIMEOUT,
+        Exit::Usage => StatusCode::BAD_REQUEST,
+        Exit::Local => StatusCode::INTERNAL_SERVER_ERROR,
+        Exit::Broken => StatusCode::BAD_GATEWAY,
+    }
+}
+
+struct Failure(anyhow::Error);
+
+impl<E: Into<anyhow::Error>> From<E> for Failure {
+    fn from(error: E) -> Self {
+        Self(error.into())
+    }
+}
+
+impl IntoResponse for Failure {
+    fn into_response(self) -> Response {
+        (status(Exit::of(&self.0)), Json(json!({"error": format!("{:#}", self.0)}))).into_response()
+    }
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Writing {
+    id: Option<String>,
+    expect_seq: Option<Seq>,
+}
+
+async fn write(
+    State(proxy): State<Arc<Proxy>>,
+    Path(ns): Path<String>,
+    Query(Writing { id, expect_seq }): Query<Writing>,
+    headers: HeaderMap,
+    payload: Bytes,
+) -> Result<Response, Failure> {
+    let Proxy { context, signer, .. } = &*proxy;
+    let header = headers.get("idempotency-key").map(|key| str::from_utf8(key.as_bytes()).map(String::from));
+    let id = id.or(header.transpose().map_err(|_| Exit::Usage.because("Idempotency-Key must be UTF-8"))?);
+    let draft = Draft::shared(context.ns(&ns)?, signer.key.clone(), Action::data(payload));
+    let written = context.client()?.send(Draft { id: id.clone(), expect_seq, ..draft }).await;
+    let report = Report::new(&written, id.as_deref(), Some(&signer.name));
+    Ok((status(report.exit), Json(report)).into_response())
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Reading {
+    from: Option<String>,
+    to: Option<Seq>,
+    #[serde(default)]
+    follow: bool,
+}
+
+/// An error after the first line cuts the response short, so that the caller's HTTP client sees it.
+async fn entries(
+    State(proxy): State<Arc<Proxy>>,
+    Path(ns): Path<String>,
+    Query(Reading { from, to, follow }): Query<Reading>,
+) -> Result<Response, Failure> {
+    let from =
+        from.map_or(Ok(Start::At(1)), |from| read::start(&from)).map_err(|why| Exit::Usage.because(why))?;
+    let read = Read { from, to, follow, ..Read::new(proxy.context.ns(&ns)?).key(&proxy.signer.key) };
+    let pages = stream::try_unfold(proxy.context.client()?.read(read).await?, |mut reader: Reader| async {
+        let Some(batch) = reader.next_batch().await else { return anyhow::Ok(None) };
+        let mut lines = Vec::new();
+        batch?.entries.iter().try_for_each(|entry| print::json_line(&mut lines, &EntryJson::new(entry)))?;
+        Ok(Some((lines, reader)))
+    });
+    Ok(([(header::CONTENT_TYPE, "application/x-ndjson")], Body::from_stream(pages)).into_response())
+}

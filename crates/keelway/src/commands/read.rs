@@ -1,0 +1,99 @@
+//! `keelway read`.
+
+use crate::print::{Escaped, Out};
+use crate::{context::Context, exit::Exit, files, values};
+use anyhow::{Context as _, Result, ensure};
+use keelway_client::{Access, Cursor, Read, Start};
+use keelway_format::{Entry, Seq, json::EntryJson};
+use std::io::IsTerminal;
+use std::path::PathBuf;
+
+#[derive(clap::Args)]
+#[group(id = "read")]
+pub struct Args {
+    /// A namespace's name or ID
+    ns: String,
+    /// The first entry: a number, `last`, or `next` for new entries only
+    #[arg(long, value_name = "N", default_value = "1", value_parser = start)]
+    from: Start,
+    /// The last entry
+    #[arg(long, value_name = "N")]
+    to: Option<Seq>,
+    /// Wait for new entries
+    #[arg(long, short)]
+    follow: bool,
+    /// Go on from the place saved in this file, and save it after printing
+    #[arg(long, value_name = "FILE")]
+    cursor: Option<PathBuf>,
+    /// Read with what `keelway token` printed, or a file that holds it, in place of a key
+    #[arg(long, env = "KEELWAY_TOKEN", hide_env_values = true)]
+    token: Option<String>,
+    /// Print only payloads, each followed by a line feed. Byte for byte, except to a terminal
+    #[arg(long)]
+    raw: bool,
+}
+
+pub fn start(text: &str) -> Result<Start, &'static str> {
+    match text.to_ascii_lowercase().as_str() {
+        "last" => Ok(Start::Last),
+        "next" => Ok(Start::Next),
+        number => {
+            number.parse().map(|seq: Seq| Start::At(seq.max(1))).or(Err("give a number, `last` or `next`"))
+        }
+    }
+}
+
+impl Args {
+    pub async fn run(self, context: &Context, out: &mut Out) -> Result<Exit> {
+        let ns = context.ns(&self.ns)?;
+        let access = match &self.token {
+            Some(text) => Access::Token(
+                (values::text_or_file(text)?.parse().ok())
+                    .context("--token is neither what `keelway token` printed nor a file that holds it")?,
+            ),
+            None => context.access()?,
+        };
+        let mut read = Read { access, from: self.from, to: self.to, follow: self.follow, ..Read::new(ns) };
+        if let Some(path) = &self.cursor
+            && let Some(text) = files::read_text_if_there(path)?.filter(|text| !text.trim().is_empty())
+        {
+            let cursor: Cursor = text.parse().with_context(|| format!("in {}", path.display()))?;
+            ensure!(
+                cursor.ns == ns,
+                "{} is a place in namespace {}: use another file",
+                path.display(),
+                cursor.ns
+            );
+            read.from = Start::After(cursor);
+        }
+        let mut reader = context.client()?.read(read).await?;
+        let to_terminal = std::io::stdout().is_terminal();
+        loop {
+            if let Some(path) = &self.cursor {
+                files::replace(path, format!("{}\n", reader.cursor()))?;
+            }
+            let Some(batch) = reader.next_batch().await else { return Ok(Exit::Done) };
+            for entry in &batch?.entries {
+                match (self.raw, entry.write.payload()) {
+                    (false, _) => print_entry(out, entry)?,
+                    (true, Some(payload)) if to_terminal => out.text(Escaped(payload))?,
+                    (true, Some(payload)) => out.raw(payload).and_then(|()| out.raw(b"\n"))?,
+                    (true, None) => {}
+                }
+            }
+            out.flush()?;
+        }
+    }
+}
+
+fn print_entry(out: &mut Out, entry: &Entry) -> Result<()> {
+    if out.json {
+        return out.json(&EntryJson::new(entry));
+    }
+    let Entry { seq, time, write } = entry;
+    let signer = write.signatures().next().map(|(key, _)| key).unwrap_or_default();
+    match write.payload() {
+        Some(payload) => out.text(format_args!("{seq}  {time}  {signer:.8}  data    {}", Escaped(payload))),
+        None => out.text(format_args!("{seq}  {time}  {signer:.8}  policy  {}", write.body.action)),
+    }
+}

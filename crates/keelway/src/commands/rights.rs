@@ -1,0 +1,157 @@
+//! `keelway grant`, `revoke`, `invite` and `token`.
+
+use super::change::Delivery;
+use crate::context::{Context, Signer};
+use crate::values::{self, KeyList, RoleName, When};
+use crate::{exit::Exit, home::Home, print::Out};
+use anyhow::{Context as _, Result, bail, ensure};
+use base64::{Engine, engine::general_purpose::URL_SAFE_NO_PAD};
+use keelway_format::{Change, Grants, Invitation, NsId, decode, encode, limits};
+use serde_json::json;
+
+#[derive(clap::Args)]
+pub struct Grant {
+    /// A namespace's name or ID
+    ns: String,
+    #[command(flatten)]
+    what: Granting,
+    #[command(flatten)]
+    delivery: Delivery,
+}
+
+#[derive(clap::Args)]
+pub struct Granting {
+    #[command(flatten)]
+    keys: KeyList,
+    /// One role, or several with commas
+    #[arg(long, default_value = "writer", value_delimiter = ',', ignore_case = true)]
+    role: Vec<RoleName>,
+}
+
+impl Granting {
+    pub fn changes(&self, home: &Home) -> Result<Vec<Change>> {
+        let keys = self.keys.read(home)?;
+        let grants = self.role.iter().flat_map(|&role| {
+            keys.chunks(limits::KEYS_PER_CHANGE)
+                .map(move |keys| Change::Grant { role: role.into(), keys: keys.into() })
+        });
+        Ok(grants.collect())
+    }
+}
+
+impl Grant {
+    pub async fn run(self, context: &Context, out: &mut Out) -> Result<Exit> {
+        self.delivery.send(context, out, context.ns(&self.ns)?, self.what.changes(&context.home)?).await
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Revoke {
+    /// A namespace's name or ID
+    ns: String,
+    #[command(flatten)]
+    what: Revoking,
+    #[command(flatten)]
+    delivery: Delivery,
+}
+
+#[derive(clap::Args)]
+pub struct Revoking {
+    #[command(flatten)]
+    keys: KeyList,
+    /// What becomes of the rights that these keys gave: `stand`, `fall`, or `after N` for those given
+    /// after entry N to fall
+    #[arg(long, value_name = "HOW", num_args = 1..=2, default_value = "stand", action = clap::ArgAction::Set)]
+    grants: Vec<String>,
+}
+
+impl Revoking {
+    pub fn grants(&self) -> Result<Grants> {
+        let words = self.grants.join(" ").to_ascii_lowercase();
+        Ok(match (words.as_str(), words.strip_prefix("after").map(|seq| seq.trim().parse())) {
+            ("stand", _) => Grants::Stand,
+            ("fall", _) => Grants::Fall,
+            (_, Some(Ok(seq))) => Grants::FallAfter(seq),
+            _ => bail!(Exit::Usage.because(format!(
+                "--grants takes `stand`, `fall` or `after N`, not `{words}`: put it after the keys"
+            ))),
+        })
+    }
+
+    pub fn changes(&self, home: &Home) -> Result<Vec<Change>> {
+        let (grants, keys) = (self.grants()?, self.keys.read(home)?);
+        Ok(keys
+            .chunks(limits::KEYS_PER_CHANGE)
+            .map(|keys| Change::Revoke { keys: keys.into(), grants })
+            .collect())
+    }
+}
+
+impl Revoke {
+    pub async fn run(self, context: &Context, out: &mut Out) -> Result<Exit> {
+        self.delivery.send(context, out, context.ns(&self.ns)?, self.what.changes(&context.home)?).await
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Invite {
+    /// A namespace's name or ID
+    ns: String,
+    #[command(flatten)]
+    keys: KeyList,
+    /// Let the keys read too
+    #[arg(long)]
+    read: bool,
+    /// A wait such as 2h, or a time such as 2030-01-05T18:00:00Z
+    #[arg(long, value_name = "WHEN", default_value = "24h")]
+    expires: When,
+}
+
+impl Invite {
+    pub fn run(self, context: &Context, out: &mut Out) -> Result<Exit> {
+        let (ns, issuer) = (context.ns(&self.ns)?, context.signer()?);
+        let expires = self.expires.time(values::local_time());
+        for guest in self.keys.read(&context.home)? {
+            let text =
+                URL_SAFE_NO_PAD.encode(encode(&Invitation::sign(&issuer.key, ns, guest, self.read, expires)));
+            out.result(&json!({"ns": ns, "key": guest, "invitation": text, "expires": expires.0}), &text)?;
+        }
+        Ok(Exit::Done)
+    }
+}
+
+/// Tells a mix-up from a forgery before sending, where the network could say only "bad signature".
+pub fn read_invitation(text: &str, ns: NsId, guest: &Signer) -> Result<Invitation> {
+    let invitation: Invitation = (URL_SAFE_NO_PAD.decode(text).ok().and_then(|bytes| decode(&bytes).ok()))
+        .context("--invitation is neither what `keelway invite` printed nor a file that holds it")?;
+    let mix_up = format!(
+        "refused: the invitation is not for {} in this namespace; check --key and the name",
+        guest.name
+    );
+    ensure!(invitation.claim(ns, guest.key.public()).holds(), Exit::Refused.because(mix_up));
+    Ok(invitation)
+}
+
+#[derive(clap::Args)]
+pub struct Token {
+    /// A namespace's name or ID
+    ns: String,
+    /// At most 1h away
+    #[arg(long, value_name = "WHEN", default_value = "10m")]
+    expires: When,
+}
+
+impl Token {
+    pub fn run(self, context: &Context, out: &mut Out) -> Result<Exit> {
+        let (ns, reader, now) = (context.ns(&self.ns)?, context.signer()?, values::local_time());
+        let expires = self.expires.time(now);
+        if expires > now.plus_ms(limits::TOKEN_AHEAD_MS) {
+            return Err(
+                Exit::Usage.because("a token lasts at most 1h: for longer, grant the bearer's own key")
+            );
+        }
+        let token = keelway_format::Token::sign(&reader.key, ns, expires).to_string();
+        out.result(&json!({"ns": ns, "token": token, "expires": expires.0}), &token)?;
+        Ok(Exit::Done)
+    }
+}

@@ -1,0 +1,130 @@
+//! `keelway write`.
+
+use super::{lines, proof, rights};
+use crate::context::Context;
+use crate::{exit::Exit, files, print, print::Out, report::Report, values};
+use anyhow::Result;
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt};
+use keelway_client::Draft;
+use keelway_format::{Action, Invitation, NsId, Payload, Seq, limits};
+use std::ffi::OsString;
+use std::io::{IsTerminal, Read};
+use std::os::unix::ffi::OsStringExt;
+use std::path::PathBuf;
+use tokio_util::sync::CancellationToken;
+
+/// The most lines whose results are awaited. The client's own window is the tighter bound in bytes.
+const LINES_IN_FLIGHT: usize = 32_768;
+
+#[derive(clap::Args)]
+#[group(id = "write")]
+pub struct Args {
+    /// A namespace's name or ID
+    ns: String,
+    /// Up to 1 MiB [default: all of standard input]
+    #[arg(allow_negative_numbers = true)]
+    data: Option<OsString>,
+    /// A name under which at most one write is ever saved, or the ID of an earlier write to retry
+    #[arg(long, value_parser = clap::builder::NonEmptyStringValueParser::new())]
+    id: Option<String>,
+    /// Take this number or none
+    #[arg(long, value_name = "N")]
+    expect_seq: Option<Seq>,
+    /// What `keelway invite` printed for this key, or a file that holds it
+    #[arg(long)]
+    invitation: Option<String>,
+    /// Save the proof of the outcome here, for `keelway verify`
+    #[arg(long, value_name = "FILE")]
+    receipt: Option<PathBuf>,
+    /// One write for each line of standard input, pipelined and in order. Stops at the first failure
+    #[arg(long, conflicts_with_all = ["data", "id", "expect_seq", "receipt"])]
+    lines: bool,
+    /// Keep a carriage return at a line's end, and a byte order mark at the input's start
+    #[arg(long, requires = "lines")]
+    exact: bool,
+}
+
+impl Args {
+    pub async fn run(self, context: &Context, out: &mut Out) -> Result<Exit> {
+        let (ns, signer) = (context.ns(&self.ns)?, context.signer()?);
+        let invitation = match &self.invitation {
+            Some(text) => Some(rights::read_invitation(&values::text_or_file(text)?, ns, &signer)?),
+            None => None,
+        };
+        if self.lines {
+            return write_lines(context, out, ns, invitation, self.exact).await;
+        }
+        let payload = self.data.map_or_else(standard_input, |data| Ok(data.into_vec()))?;
+        // Opened first, so that a bad path fails before anything is sent.
+        let receipt_file = self.receipt.as_deref().map(files::draft).transpose()?;
+        let draft = Draft::shared(ns, signer.key, data(payload.into(), invitation));
+        let written =
+            context.client()?.send(Draft { id: self.id.clone(), expect_seq: self.expect_seq, ..draft }).await;
+        let exit = Report::new(&written, self.id.as_deref(), Some(&signer.name)).show(out)?;
+        if let Some((file, path)) = receipt_file.zip(self.receipt) {
+            proof::save_receipt(context, &written, file, &path)?;
+        }
+        Ok(exit)
+    }
+}
+
+fn data(payload: Bytes, invitation: Option<Invitation>) -> Action {
+    Action::Data { payload: Payload::Bytes(payload), invitation: invitation.map(Box::new) }
+}
+
+/// Stops one byte past the limit, which is enough for the write to be refused.
+fn standard_input() -> Result<Vec<u8>> {
+    if std::io::stdin().is_terminal() {
+        print::note("type the data, then Ctrl-D");
+    }
+    let mut payload = Vec::new();
+    std::io::stdin().take(limits::PAYLOAD_BYTES as u64 + 1).read_to_end(&mut payload)?;
+    Ok(payload)
+}
+
+/// The log gets the first so many lines, in order. Every line that was read gets a result.
+async fn write_lines(
+    context: &Context,
+    out: &mut Out,
+    ns: NsId,
+    mut invitation: Option<Invitation>,
+    exact: bool,
+) -> Result<Exit> {
+    let signer = context.signer()?;
+    let (writer, stop) = (context.client()?.writer(ns, &signer.key), CancellationToken::new());
+    let writer = &writer;
+    let results = lines::stdin(exact, stop.clone())
+        .and_then(|line| {
+            let action = data(line, invitation.take());
+            async move { Ok(futures::FutureExt::map(writer.append(action).await, Ok)) }
+        })
+        .try_buffered(LINES_IN_FLIGHT)
+        .ready_chunks(LINES_IN_FLIGHT);
+    let mut results = std::pin::pin!(results);
+    let (mut count, mut failure) = (0u64, None);
+    while let Some(ready) = results.next().await {
+        let print = || {
+            for written in ready {
+                let report = Report::new(&written?, None, Some(&signer.name));
+                out.result(&report, &report)?;
+                count += 1;
+                if report.exit != Exit::Done && failure.is_none() {
+                    failure = Some((count, report));
+                    stop.cancel();
+                }
+            }
+            out.flush()
+        };
+        match print() {
+            // Nobody is listening for the results, so what became of the lines in flight is unknown.
+            Err(error) if Exit::of(&error) == Exit::Done => return Ok(Exit::Unknown),
+            printed => printed?,
+        }
+    }
+    let Some((line, report)) = failure else { return Ok(Exit::Done) };
+    print::note(format_args!(
+        "line {line}: {report}\nThe lines before it are saved. None after line {count} was sent."
+    ));
+    Ok(report.exit)
+}

@@ -1,0 +1,148 @@
+//! What the flags, the environment and the profile add up to, in that order of precedence.
+
+use crate::args::Global;
+use crate::exit::Exit;
+use crate::files;
+use crate::home::{Home, Label, Profile};
+use anyhow::{Context as _, Result, bail};
+use keelway_client::{Access, Client, Options, ReadError, Trust};
+use keelway_format::{Directory, FirstPolicy, NsId, SecretKey};
+use keelway_log::PolicyTrail;
+use std::sync::{Arc, OnceLock};
+
+const NO_NETWORK: &str = "there is no network to use: start one with `keelway dev --detach`, or name one \
+                          with `keelway profile add NAME --network ID --node URL`";
+
+pub struct Context {
+    pub home: Home,
+    pub global: Global,
+    /// None if there is no profile, or `--network` names another network.
+    pub profile: Option<(Label, Profile)>,
+    client: OnceLock<Client>,
+    /// Whether the network's first policy was on disk when the client started.
+    founding_was_cached: OnceLock<bool>,
+}
+
+/// A key that signs, with its local name for messages.
+#[derive(Clone)]
+pub struct Signer {
+    pub name: Label,
+    pub key: Arc<SecretKey>,
+}
+
+impl Context {
+    pub fn new(global: Global) -> Result<Self> {
+        let home = Home::new(global.home.clone())?;
+        let profile = match &global.profile {
+            Some(name) => Some((name.clone(), home.profile(name)?)),
+            None => match home.current()? {
+                Some(name) => home.profile_if_there(&name)?.map(|profile| (name, profile)),
+                None => None,
+            },
+        };
+        let profile = profile.filter(|(_, profile)| global.network.is_none_or(|id| id == profile.network));
+        Ok(Self { home, global, profile, client: OnceLock::new(), founding_was_cached: OnceLock::new() })
+    }
+
+    fn profile(&self) -> Option<&Profile> {
+        self.profile.as_ref().map(|(_, profile)| profile)
+    }
+
+    pub fn network(&self) -> Result<NsId> {
+        self.global.network.or(self.profile().map(|profile| profile.network)).context(NO_NETWORK)
+    }
+
+    pub fn key_name(&self) -> Option<&Label> {
+        self.global.key.as_ref().or(self.profile()?.key.as_ref())
+    }
+
+    pub fn signer(&self) -> Result<Signer> {
+        let name = self.key_name().context("there is no key to sign with: pass --key NAME")?;
+        Ok(Signer { name: name.clone(), key: Arc::new(self.home.key(name)?) })
+    }
+
+    pub fn access(&self) -> Result<Access> {
+        Ok(if self.key_name().is_some() { Access::Key(self.signer()?.key) } else { Access::Public })
+    }
+
+    /// The namespace that an ID or a name stands for. Which key signs makes no difference, unless
+    /// the profile has no key to derive names from.
+    pub fn ns(&self, text: &str) -> Result<NsId> {
+        if let Some(ns) = text.parse().ok().or_else(|| self.profile()?.names.get(text).copied()) {
+            return Ok(ns);
+        }
+        let network = self.network()?;
+        let Some(owner) = self.profile().and_then(|profile| profile.key.as_ref()).or(self.key_name()) else {
+            bail!(
+                "the name {text:?} is not known: give the namespace's ID, or use `keelway ns alias NAME ID`"
+            );
+        };
+        Ok(FirstPolicy::plain(network, self.home.key(owner)?.public(), text).id())
+    }
+
+    /// Makes `name` stand for `ns` in the profile.
+    pub fn remember(&self, name: &str, ns: NsId) -> Result<()> {
+        let (label, _) =
+            self.profile.as_ref().context("names are kept in a profile: see `keelway profile add`")?;
+        self.home.edit_profile(label, |profile| {
+            let mut profile = profile.context("the profile has been removed")?;
+            profile.names.insert(name.into(), ns);
+            Ok(profile)
+        })
+    }
+
+    /// Connects in the background. Requests wait for that, up to their time-out.
+    pub fn client(&self) -> Result<&Client> {
+        if let Some(client) = self.client.get() {
+            return Ok(client);
+        }
+        let network = self.network()?;
+        let others = self.profile().into_iter().flat_map(|profile| &profile.nodes);
+        let first = self.global.node.as_ref();
+        let urls: Vec<_> =
+            first.into_iter().chain(others.filter(|url| Some(*url) != first)).cloned().collect();
+        if urls.is_empty() {
+            bail!("no node of network {network} is known: pass --node URL");
+        }
+        let founding = self.home.founding(network);
+        self.founding_was_cached.get_or_init(|| founding.is_some());
+        let trust = founding.map_or(Ok(Trust::new(network)), |founding| Trust::founded(founding.into()))?;
+        let client =
+            Client::start(Options { timeout: self.global.timeout, ..Options::with_trust(urls, trust) })?;
+        Ok(self.client.get_or_init(|| client))
+    }
+
+    /// Who may sign for what, as far as the client has been shown.
+    pub fn directory(&self) -> Result<Directory> {
+        self.client()?.trust().directory().context("no node has been reached")
+    }
+
+    /// A namespace's policy entries, with every signature and right checked here.
+    pub async fn trail(&self, ns: NsId) -> Result<PolicyTrail> {
+        let trail = self.client()?.policy_trail(ns, self.access()?).await?;
+        if trail.policy().is_none() {
+            bail!(ReadError::NotFound);
+        }
+        Ok(trail)
+    }
+
+    /// Keeps what a command has learnt: the network's first policy, and evidence of a fork.
+    pub fn finish(&self, result: Result<Exit>) -> Result<Exit> {
+        if self.founding_was_cached.get() == Some(&false)
+            && let Ok(directory) = self.directory()
+        {
+            // Without the cache the next command costs one more round trip, and no more.
+            let _ = self.home.keep_founding(directory.founding());
+        }
+        let Some(ReadError::Fork(fork)) = result.as_ref().err().and_then(|error| error.downcast_ref()) else {
+            return result;
+        };
+        let keep = || -> Result<_> {
+            let path = self.home.folder("evidence")?.join(format!("fork-{}", crate::values::local_time().0));
+            files::replace(&path, fork.to_file(&self.directory()?))?;
+            Ok(format!("`keelway verify {}` proves this to anybody", path.display()))
+        };
+        let kept = keep().unwrap_or_else(|error| format!("the evidence could not be saved ({error:#})"));
+        result.context(kept)
+    }
+}

@@ -1,0 +1,90 @@
+//! Exit codes. Scripts decide by them whether to retry, so each means one thing in every command.
+
+use keelway_client::{ConnectError, Outcome, ReadError};
+use std::{fmt, io};
+
+/// Ordered so that the greatest of several is the one that most needs attention.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Exit {
+    Done,
+    Refused,
+    /// Also: not found, or not allowed to read.
+    NotYet,
+    Unknown,
+    Local,
+    Usage,
+    /// A proof or a promise failed.
+    Broken,
+}
+
+/// An error that has its own exit code.
+#[derive(Debug, thiserror::Error)]
+#[error("{message}")]
+struct Failure {
+    exit: Exit,
+    message: String,
+}
+
+impl Exit {
+    pub fn code(self) -> u8 {
+        match self {
+            Self::Done => 0,
+            Self::Local => 1,
+            Self::Usage => 2,
+            Self::Refused => 3,
+            Self::Unknown => 4,
+            Self::NotYet => 5,
+            Self::Broken => 6,
+        }
+    }
+
+    pub fn because(self, message: impl fmt::Display) -> anyhow::Error {
+        Failure { exit: self, message: message.to_string() }.into()
+    }
+
+    pub fn of(error: &anyhow::Error) -> Self {
+        if let Some(failure) = error.downcast_ref::<Failure>() {
+            failure.exit
+        } else if let Some(error) = error.downcast_ref::<ReadError>() {
+            error.into()
+        } else if let Some(error) = error.downcast_ref::<ConnectError>() {
+            error.into()
+        } else if error.downcast_ref::<io::Error>().is_some_and(|e| e.kind() == io::ErrorKind::BrokenPipe) {
+            Self::Done
+        } else {
+            Self::Local
+        }
+    }
+}
+
+impl From<Outcome> for Exit {
+    fn from(outcome: Outcome) -> Self {
+        match outcome {
+            Outcome::Saved(_) => Self::Done,
+            Outcome::Refused(_) => Self::Refused,
+            Outcome::NotYet(_) => Self::NotYet,
+            Outcome::Unknown(_) => Self::Unknown,
+        }
+    }
+}
+
+impl From<&ReadError> for Exit {
+    fn from(error: &ReadError) -> Self {
+        use ReadError::*;
+        match error {
+            NotFound | NotReader | TokenExpired | Trimmed { .. } | Deleted { .. } => Self::NotYet,
+            Timeout(_) | Stopped => Self::Unknown,
+            Fork(_) | BadPolicy(_) | Diverged { .. } => Self::Broken,
+        }
+    }
+}
+
+impl From<&ConnectError> for Exit {
+    fn from(error: &ConnectError) -> Self {
+        match error {
+            ConnectError::Failed { .. } | ConnectError::Stopped => Self::Unknown,
+            ConnectError::BadUrl(_) => Self::Usage,
+            ConnectError::NoUrls => Self::Local,
+        }
+    }
+}

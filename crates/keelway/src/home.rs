@@ -1,0 +1,181 @@
+//! `KEELWAY_HOME`: keys, profiles, the dev network, and what is cached about networks.
+
+use crate::files;
+use anyhow::{Context, Result, anyhow, bail};
+use keelway_format::{FirstPolicy, NsId, PublicKey, SecretKey, decode, encode};
+use keelway_node::keyfile;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::fs::{self, DirBuilder, File};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::PathBuf;
+use std::{fmt, str::FromStr};
+
+const LABEL_BYTES: usize = 48;
+
+/// The name of a key or profile. It is safe as a file name, and too short to be a public key.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(try_from = "String")]
+pub struct Label(String);
+
+impl TryFrom<String> for Label {
+    type Error = String;
+    fn try_from(text: String) -> Result<Self, String> {
+        let fits = text.len() <= LABEL_BYTES
+            && text.starts_with(char::is_alphanumeric)
+            && text.chars().all(|c| c.is_alphanumeric() || "._-@".contains(c));
+        let rule =
+            || format!("a name is a letter or digit, then more or any of ._-@, up to {LABEL_BYTES} bytes");
+        fits.then_some(Self(text)).ok_or_else(rule)
+    }
+}
+
+impl FromStr for Label {
+    type Err = String;
+    fn from_str(text: &str) -> Result<Self, String> {
+        text.to_owned().try_into()
+    }
+}
+
+impl fmt::Display for Label {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(&self.0)
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Profile {
+    pub network: NsId,
+    pub nodes: Vec<String>,
+    /// Signs unless `--key` says otherwise. A name stands for this key's namespace of that name.
+    pub key: Option<Label>,
+    /// Names that stand for other namespaces.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub names: BTreeMap<String, NsId>,
+}
+
+pub struct Home(PathBuf);
+
+impl Home {
+    pub fn new(path: Option<PathBuf>) -> Result<Self> {
+        let path = path.or_else(|| Some(std::env::home_dir()?.join(".keelway")));
+        Ok(Self(std::path::absolute(path.context("there is no home folder: set KEELWAY_HOME")?)?))
+    }
+
+    /// Makes a folder of the home, for its owner alone.
+    pub fn folder(&self, name: &str) -> Result<PathBuf> {
+        let path = self.0.join(name);
+        let made = DirBuilder::new().recursive(true).mode(0o700).create(&path);
+        made.with_context(|| {
+            format!("cannot make {}: set KEELWAY_HOME to a folder of yours", path.display())
+        })?;
+        Ok(path)
+    }
+
+    fn list(&self, folder: &str, extension: &str) -> Result<Vec<Label>> {
+        let mut labels = Vec::new();
+        for file in fs::read_dir(self.folder(folder)?)? {
+            let name = file?.file_name();
+            labels.extend(name.to_str().and_then(|name| name.strip_suffix(extension)?.parse::<Label>().ok()));
+        }
+        labels.sort();
+        Ok(labels)
+    }
+
+    pub fn key_path(&self, name: &Label) -> PathBuf {
+        self.0.join(format!("keys/{name}.key"))
+    }
+
+    pub fn keys(&self) -> Result<Vec<Label>> {
+        self.list("keys", ".key")
+    }
+
+    pub fn key(&self, name: &Label) -> Result<SecretKey> {
+        let path = self.key_path(name);
+        if !path.exists() {
+            bail!("there is no key named {name}: make one with `keelway key new {name}`");
+        }
+        keyfile::read(&path)
+    }
+
+    /// Never replaces a key.
+    pub fn new_key(&self, name: &Label) -> Result<SecretKey> {
+        self.folder("keys")?;
+        let path = self.key_path(name);
+        if path.exists() {
+            bail!("a key named {name} exists: see it with `keelway key show {name}`, or pick another name");
+        }
+        keyfile::create(&path)
+    }
+
+    /// A public key in hexadecimal, or a local key's name.
+    pub fn public_key(&self, text: &str) -> Result<PublicKey> {
+        if let Ok(name) = text.parse::<Label>()
+            && self.key_path(&name).exists()
+        {
+            return Ok(self.key(&name)?.public());
+        }
+        match text.parse::<PublicKey>() {
+            Ok(key) if key.is_usable() => Ok(key),
+            Ok(key) => Err(anyhow!("{key} is a weak key, for which anybody could sign: make a new one")),
+            Err(_) => Err(anyhow!(
+                "{text:?} is neither a public key (64 hexadecimal digits; it has {} characters) nor the name of \
+                 a local key: copy it again from `keelway key show NAME`",
+                text.chars().count()
+            )),
+        }
+    }
+
+    fn profile_path(&self, name: &Label) -> PathBuf {
+        self.0.join(format!("profiles/{name}.toml"))
+    }
+
+    pub fn profiles(&self) -> Result<Vec<Label>> {
+        self.list("profiles", ".toml")
+    }
+
+    pub fn profile_if_there(&self, name: &Label) -> Result<Option<Profile>> {
+        let path = self.profile_path(name);
+        let parse = |text: String| toml::from_str(&text).with_context(|| format!("in {}", path.display()));
+        files::read_text_if_there(&path)?.map(parse).transpose()
+    }
+
+    pub fn profile(&self, name: &Label) -> Result<Profile> {
+        self.profile_if_there(name)?
+            .with_context(|| format!("there is no profile {name}: see `keelway profile list`"))
+    }
+
+    /// Changes or makes a profile, one process at a time. The first profile becomes the current one.
+    pub fn edit_profile(
+        &self,
+        name: &Label,
+        edit: impl FnOnce(Option<Profile>) -> Result<Profile>,
+    ) -> Result<()> {
+        let lock = File::open(self.folder("profiles")?)?;
+        lock.lock()?;
+        files::replace(&self.profile_path(name), toml::to_string(&edit(self.profile_if_there(name)?)?)?)?;
+        if self.current()?.is_none() { self.set_current(name) } else { Ok(()) }
+    }
+
+    /// The profile that is used when none is named.
+    pub fn current(&self) -> Result<Option<Label>> {
+        let path = self.0.join("profile");
+        let parse = |text: String| text.trim().parse().map_err(|why| anyhow!("in {}: {why}", path.display()));
+        files::read_text_if_there(&path)?.map(parse).transpose()
+    }
+
+    pub fn set_current(&self, name: &Label) -> Result<()> {
+        files::replace(&self.0.join("profile"), format!("{name}\n"))
+    }
+
+    /// The network's first policy, if it is cached. Its hash is the network's ID, so it is never stale.
+    pub fn founding(&self, network: NsId) -> Option<FirstPolicy> {
+        let bytes = fs::read(self.0.join(format!("networks/{network}"))).ok()?;
+        decode(&bytes).ok().filter(|founding: &FirstPolicy| founding.id() == network)
+    }
+
+    pub fn keep_founding(&self, founding: &FirstPolicy) -> Result<()> {
+        files::replace(&self.folder("networks")?.join(founding.id().to_string()), encode(founding))
+    }
+}

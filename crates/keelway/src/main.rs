@@ -1,0 +1,60 @@
+//! The `keelway` command. `docs/cli.md` is its manual.
+//!
+//! Results go to standard output and everything else to standard error. No outcome is decided
+//! here: a command hands its work to `keelway-client` and reports what came back.
+
+mod args;
+mod commands;
+mod context;
+mod exit;
+mod files;
+mod home;
+mod print;
+mod report;
+mod values;
+
+use args::{Cli, Command};
+use clap::Parser;
+use context::Context;
+use exit::Exit;
+use print::Out;
+use std::process::ExitCode;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Enough to sign or check a few hundred thousand entries a second.
+const MAX_THREADS: usize = 8;
+
+fn main() -> ExitCode {
+    let exit = run(Cli::parse()).unwrap_or_else(|error| {
+        let exit = Exit::of(&error);
+        if exit != Exit::Done {
+            print::note(format_args!("error: {error:#}"));
+        }
+        exit
+    });
+    exit.code().into()
+}
+
+fn run(Cli { global, command }: Cli) -> anyhow::Result<Exit> {
+    match command {
+        Command::Node(command) => keelway_node::run(command).map(|()| Exit::Done),
+        Command::Dev(args) => commands::dev(args, &global),
+        Command::User(command) => {
+            let mut out = Out::new(global.json);
+            let context = std::sync::Arc::new(Context::new(global)?);
+            let threads = std::thread::available_parallelism()?.get().min(MAX_THREADS);
+            let runtime =
+                tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
+            let result = runtime.block_on(command.run(&context, &mut out));
+            // A read of standard input may still be waiting, and cannot be cancelled.
+            runtime.shutdown_background();
+            let result = context.finish(result);
+            match out.flush() {
+                Err(error) if Exit::of(&error) != Exit::Done => Err(error),
+                _ => result,
+            }
+        }
+    }
+}

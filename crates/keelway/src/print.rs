@@ -1,0 +1,146 @@
+//! Standard output and error.
+//!
+//! Payloads and names come from strangers. Nothing printed through here can move a terminal's
+//! cursor, start a line or reorder one, even at the far end of a pipe.
+
+use anyhow::Result;
+use indicatif::{ProgressBar, ProgressStyle};
+use serde::Serialize;
+use std::fmt::{self, Display, Write as _};
+use std::io::{self, BufWriter, Stdout, Write};
+
+const BUFFER_BYTES: usize = 64 << 10;
+
+/// Control characters, line separators, and the marks that change the direction of text.
+fn steers_a_terminal(c: char) -> bool {
+    c.is_control()
+        || matches!(c, '\u{61c}' | '\u{200e}' | '\u{200f}' | '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
+}
+
+/// Shows any bytes as one harmless line.
+pub struct Escaped<'a>(pub &'a [u8]);
+
+impl Display for Escaped<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        for chunk in self.0.utf8_chunks() {
+            let mut rest = chunk.valid();
+            while let Some((at, c)) = rest.char_indices().find(|(_, c)| steers_a_terminal(*c)) {
+                write!(f, "{}{}", &rest[..at], c.escape_default())?;
+                rest = &rest[at + c.len_utf8()..];
+            }
+            write!(f, "{rest}{}", chunk.invalid().escape_ascii())?;
+        }
+        Ok(())
+    }
+}
+
+/// JSON that also escapes what the standard allows to stand bare. It decodes to the same strings.
+struct HarmlessJson;
+
+impl serde_json::ser::Formatter for HarmlessJson {
+    fn write_string_fragment<W: Write + ?Sized>(&mut self, to: &mut W, mut rest: &str) -> io::Result<()> {
+        if rest.bytes().fold(0, u8::max) >= 0x7f {
+            while let Some((at, c)) = rest.char_indices().find(|(_, c)| steers_a_terminal(*c)) {
+                write!(to, "{}\\u{:04x}", &rest[..at], u32::from(c))?;
+                rest = &rest[at + c.len_utf8()..];
+            }
+        }
+        to.write_all(rest.as_bytes())
+    }
+}
+
+pub fn json_line(mut to: impl Write, value: &impl Serialize) -> io::Result<()> {
+    value.serialize(&mut serde_json::Serializer::with_formatter(&mut to, HarmlessJson))?;
+    to.write_all(b"\n")
+}
+
+/// Results, a line each. They are buffered: flush before waiting for more.
+pub struct Out {
+    pub json: bool,
+    to: BufWriter<Stdout>,
+    line: String,
+}
+
+impl Out {
+    pub fn new(json: bool) -> Self {
+        Self { json, to: BufWriter::with_capacity(BUFFER_BYTES, io::stdout()), line: String::new() }
+    }
+
+    /// One result, as JSON or as text.
+    pub fn result(&mut self, json: &impl Serialize, text: impl Display) -> Result<()> {
+        if self.json { self.json(json) } else { self.text(text) }
+    }
+
+    pub fn json(&mut self, value: &impl Serialize) -> Result<()> {
+        Ok(json_line(&mut self.to, value)?)
+    }
+
+    pub fn text(&mut self, text: impl Display) -> Result<()> {
+        self.line.clear();
+        write!(self.line, "{text}")?;
+        Ok(writeln!(self.to, "{}", Escaped(self.line.as_bytes()))?)
+    }
+
+    /// A JSON object, which as text is a field a line.
+    pub fn fields(&mut self, object: &serde_json::Value) -> Result<()> {
+        if self.json {
+            return self.json(object);
+        }
+        for (name, value) in object.as_object().into_iter().flatten().filter(|(_, value)| !value.is_null()) {
+            self.text(format_args!("{:<14}{}", name.replace('_', " "), plain(value)))?;
+        }
+        Ok(())
+    }
+
+    /// Exactly these bytes.
+    pub fn raw(&mut self, bytes: &[u8]) -> Result<()> {
+        Ok(self.to.write_all(bytes)?)
+    }
+
+    pub fn flush(&mut self) -> Result<()> {
+        Ok(self.to.flush()?)
+    }
+}
+
+fn plain(value: &serde_json::Value) -> String {
+    match value {
+        serde_json::Value::String(text) => text.clone(),
+        serde_json::Value::Array(items) => items.iter().map(plain).collect::<Vec<_>>().join(" "),
+        other => other.to_string(),
+    }
+}
+
+/// Tells the person, on standard error.
+pub fn note(text: impl Display) {
+    for line in text.to_string().lines() {
+        let _ = writeln!(io::stderr(), "{}", Escaped(line.as_bytes()));
+    }
+}
+
+/// A bar on standard error, drawn only if that is a terminal.
+pub fn progress(total: u64, template: &str) -> Result<ProgressBar> {
+    let style = ProgressStyle::with_template(template)?;
+    Ok(ProgressBar::new(total).with_style(style).with_finish(indicatif::ProgressFinish::AndClear))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const HOSTILE: &str = "a\x1b[2J\r\n\x7f\u{9b}0m\u{202e}é\\\"";
+
+    #[test]
+    fn text_keeps_no_control_character() {
+        let bytes = [HOSTILE.as_bytes(), b"\x9b\xff"].concat();
+        assert_eq!(Escaped(&bytes).to_string(), r#"a\u{1b}[2J\r\n\u{7f}\u{9b}0m\u{202e}é\"\x9b\xff"#);
+    }
+
+    #[test]
+    fn json_keeps_no_control_character_and_decodes_to_the_same_text() {
+        let mut bytes = Vec::new();
+        HOSTILE.serialize(&mut serde_json::Serializer::with_formatter(&mut bytes, HarmlessJson)).unwrap();
+        let json = String::from_utf8(bytes).unwrap();
+        assert!(!json.contains(steers_a_terminal), "{json}");
+        assert_eq!(serde_json::from_str::<String>(&json).unwrap(), HOSTILE);
+    }
+}

@@ -1,0 +1,102 @@
+//! A write's outcome, as every command that writes prints it.
+
+use crate::{exit::Exit, home::Label, print, print::Out};
+use anyhow::Result;
+use keelway_client::{Outcome, Written};
+use keelway_format::{NotYet, NsId, Refusal, Seq, WriteId};
+use serde::Serialize;
+use std::fmt;
+
+#[derive(Debug, Serialize)]
+pub struct Report {
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub ns: Option<NsId>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub name: Option<String>,
+    outcome: &'static str,
+    pub seq: Option<Seq>,
+    /// One word, for programs.
+    reason: Option<&'static str>,
+    /// The cause and its cure, for people.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub message: Option<String>,
+    /// What `--id` takes to retry this write. None if it was never signed, and so never sent.
+    pub id: Option<String>,
+    #[serde(skip)]
+    pub exit: Exit,
+}
+
+impl Report {
+    /// `name` is the text behind a named ID, which the write holds only as a hash.
+    pub fn new(written: &Written, name: Option<&str>, signer: Option<&Label>) -> Self {
+        let automatic = written.id().filter(|id| matches!(id, WriteId::Auto { .. }));
+        let (outcome, reason) = match written.outcome {
+            Outcome::Saved(_) => ("saved", None),
+            Outcome::Refused(why) => ("refused", Some(why.code())),
+            Outcome::NotYet(why) => ("not_yet", Some(why.code())),
+            Outcome::Unknown(why) => ("unknown", Some(why.code())),
+        };
+        Self {
+            ns: None,
+            name: None,
+            outcome,
+            seq: written.saved().ok(),
+            reason,
+            message: explain(written.outcome, signer),
+            id: automatic.map(|id| id.to_string()).or(name.map(Into::into)),
+            exit: written.outcome.into(),
+        }
+    }
+
+    #[must_use]
+    pub fn about(self, ns: NsId, name: &str) -> Self {
+        Self { ns: Some(ns), name: Some(name.into()), ..self }
+    }
+
+    /// For a command with one result. As text, a failure is not data and goes to standard error.
+    pub fn show(&self, out: &mut Out) -> Result<Exit> {
+        if out.json || self.exit == Exit::Done {
+            out.result(self, self)?;
+        } else {
+            print::note(self);
+        }
+        Ok(self.exit)
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if let Some(name) = &self.name {
+            write!(f, "{name}: ")?;
+        }
+        match (self.seq, &self.message) {
+            (Some(seq), _) => write!(f, "saved at {seq}")?,
+            (None, why) => write!(f, "{}: {}", self.outcome.replace('_', " "), why.as_deref().unwrap_or(""))?,
+        }
+        match &self.id {
+            Some(id) if matches!(self.exit, Exit::Unknown | Exit::NotYet) => {
+                write!(f, " (to retry, add --id {id})")
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+fn explain(outcome: Outcome, signer: Option<&Label>) -> Option<String> {
+    Some(match (outcome, signer) {
+        (Outcome::Saved(_), _) => return None,
+        (Outcome::Refused(Refusal::Revoked { at }), Some(key)) => format!("{key} was revoked at {at}"),
+        (Outcome::NotYet(NotYet::NotWriter), Some(key)) => {
+            format!("{key} is not a writer, and needs a `keelway grant` or an invitation")
+        }
+        (Outcome::NotYet(NotYet::NotEntitled), Some(key)) => {
+            format!("{key}, or its inviter, lacks the right to do this; `keelway ns policy` shows who has it")
+        }
+        (Outcome::NotYet(NotYet::NoNamespace), _) => {
+            "there is no such namespace; `keelway ns create` makes one".into()
+        }
+        (Outcome::Refused(why), _) => why.to_string(),
+        (Outcome::NotYet(why), _) => why.to_string(),
+        (Outcome::Unknown(why), _) => why.to_string(),
+    })
+}

@@ -1,0 +1,158 @@
+//! A private `KEELWAY_HOME` and working folder, with a shell that has the binary on its path.
+
+use serde_json::Value;
+use std::io::{BufRead, BufReader};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::sync::mpsc::{self, Receiver};
+use std::time::Duration;
+use tempfile::TempDir;
+
+/// Long enough that only a hang reaches it.
+const PATIENCE: Duration = Duration::from_secs(60);
+
+pub struct Shell(TempDir);
+
+#[derive(Debug)]
+pub struct Ran {
+    pub code: i32,
+    pub stdout: String,
+    pub stderr: String,
+    pub bytes: Vec<u8>,
+}
+
+impl Shell {
+    pub fn offline() -> Self {
+        Self(TempDir::new().unwrap())
+    }
+
+    /// With a network of `nodes` nodes and committees of three.
+    pub fn with_network(nodes: usize) -> Self {
+        let shell = Self::offline();
+        shell.ok(&format!("keelway dev --detach --nodes {nodes} --members 3"));
+        shell
+    }
+
+    pub fn path(&self, name: &str) -> PathBuf {
+        self.0.path().join(name)
+    }
+
+    fn command(&self, script: &str) -> Command {
+        let bin = Path::new(env!("CARGO_BIN_EXE_keelway")).parent().unwrap();
+        let mut command = Command::new("bash");
+        command
+            .args(["-e", "-o", "pipefail", "-c", script])
+            .current_dir(&self.0)
+            .stdin(Stdio::null())
+            .env_clear();
+        command.env("PATH", format!("{}:{}", bin.display(), std::env::var("PATH").unwrap()));
+        command
+            .env("KEELWAY_HOME", self.path("home"))
+            .env("KEELWAY_TIMEOUT", format!("{}s", PATIENCE.as_secs()));
+        command
+    }
+
+    pub fn run(&self, script: &str) -> Ran {
+        let output = self.command(script).output().unwrap();
+        let text = |bytes| String::from_utf8_lossy(bytes).into_owned();
+        let (stdout, stderr) = (text(&output.stdout), text(&output.stderr));
+        Ran { code: output.status.code().unwrap_or(-1), stdout, stderr, bytes: output.stdout.clone() }
+    }
+
+    #[track_caller]
+    pub fn exits(&self, code: i32, script: &str) -> Ran {
+        let ran = self.run(script);
+        assert_eq!(ran.code, code, "{script}\n{:.2000}\n{:.2000}", ran.stdout, ran.stderr);
+        ran
+    }
+
+    /// The output, without its last line feed.
+    #[track_caller]
+    pub fn ok(&self, script: &str) -> String {
+        self.exits(0, script).stdout.trim_end().into()
+    }
+
+    /// Checks the exit code, that the message has these words, and that no result was printed.
+    #[track_caller]
+    pub fn fails(&self, code: i32, script: &str, words: &str) {
+        let ran = self.exits(code, script);
+        assert!(ran.stderr.contains(words), "{script} did not say {words:?}:\n{}", ran.stderr);
+        assert_eq!(ran.stdout, "", "{script}");
+    }
+
+    #[track_caller]
+    pub fn json(&self, code: i32, script: &str) -> Value {
+        let [one] = self.json_lines(code, script).try_into().expect("one line of JSON");
+        one
+    }
+
+    #[track_caller]
+    pub fn json_lines(&self, code: i32, script: &str) -> Vec<Value> {
+        let ran = self.exits(code, &format!("{script} --json"));
+        ran.stdout.lines().map(|line| serde_json::from_str(line).expect(line)).collect()
+    }
+
+    /// The payloads that a `read` prints.
+    #[track_caller]
+    pub fn data(&self, read: &str) -> Vec<String> {
+        let entries = self.json_lines(0, read).into_iter().filter(|entry| entry["kind"] == "data");
+        entries.map(|entry| text(&entry["data"])).collect()
+    }
+
+    pub fn nodes(&self) -> Vec<Value> {
+        self.json(0, "keelway dev status")["nodes"].as_array().unwrap().clone()
+    }
+
+    /// Starts one command that goes on running.
+    pub fn start(&self, command: &str) -> Running {
+        let mut child = self.command(&format!("exec {command}")).stdout(Stdio::piped()).spawn().unwrap();
+        let (stdout, (sender, lines)) = (BufReader::new(child.stdout.take().unwrap()), mpsc::channel());
+        std::thread::spawn(move || {
+            stdout.lines().map_while(Result::ok).try_for_each(|line| sender.send(line))
+        });
+        Running { child, lines }
+    }
+}
+
+impl Drop for Shell {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            eprintln!("{}", self.run("find home/dev -name '*.log' | xargs -r tail -n 15").stdout);
+        }
+        self.run("keelway dev stop");
+    }
+}
+
+pub struct Running {
+    child: Child,
+    lines: Receiver<String>,
+}
+
+impl Running {
+    /// None once the command has ended.
+    #[track_caller]
+    pub fn next(&self) -> Option<Value> {
+        match self.lines.recv_timeout(PATIENCE) {
+            Ok(line) => Some(serde_json::from_str(&line).expect(&line)),
+            Err(mpsc::RecvTimeoutError::Disconnected) => None,
+            Err(hang) => panic!("{hang}"),
+        }
+    }
+
+    /// The remaining lines and the exit code.
+    pub fn finish(mut self) -> (Vec<Value>, Option<i32>) {
+        (std::iter::from_fn(|| self.next()).collect(), self.child.wait().unwrap().code())
+    }
+}
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        let _ = self.child.kill();
+        let _ = self.child.wait();
+    }
+}
+
+#[track_caller]
+pub fn text(value: &Value) -> String {
+    value.as_str().unwrap_or_else(|| panic!("{value} is not text")).into()
+}
