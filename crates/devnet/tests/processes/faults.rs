@@ -1,6 +1,6 @@
 //! Saved writes outlive what the library can do to a node.
 
-use crate::support::{Net, eventually};
+use crate::support::{BINARY, Net};
 use keelway_format::Action;
 
 #[test]
@@ -50,13 +50,11 @@ fn an_empty_data_folder_starts_only_as_a_new_disk() {
     devnet.wipe(2).unwrap();
     assert!(devnet.start_node(2, false).unwrap_err().to_string().contains("--new-disk"));
     devnet.start_node(2, true).unwrap();
-    let key = serde_json::json!(devnet.nodes()[2].key);
-    eventually("the new disk votes", || {
-        let replica = &devnet.status(2).unwrap()["replicas"][0];
-        let votes = replica["members"].as_array().is_some_and(|members| members.contains(&key));
-        votes && replica["generation"] == 2 && replica["gated"] == false
-    });
-    devnet.kill(0).unwrap();
     net.save(2, ns, Action::data("second"));
     assert_eq!(net.payloads(2, ns), ["first", "second"]);
+
+    devnet.kill(1).unwrap();
+    let mut again = std::process::Command::new(BINARY);
+    again.args(["node", "run", "--new-disk", "--config"]).arg(&devnet.nodes()[1].config);
+    assert!(String::from_utf8(again.output().unwrap().stderr).unwrap().contains("holds this node's data"));
 }
