@@ -365,7 +365,21 @@ impl Gateway {
         }
     }
 
+    /// Whether this is a granted follow, on a connection that follows the namespace as another reader too.
+    fn shares_feed(&self, session: Session, tag: Tag) -> bool {
+        let opened = |tag| self.clients.get(&session).and_then(|client| client.open.get(&tag));
+        let Some(open) = opened(tag).filter(|open| open.following) else { return false };
+        let mut follows = self.feeds[&open.ask.ns()].range((session, 0)..=(session, Tag::MAX));
+        follows.any(|((_, other), _)| opened(*other).is_some_and(|other| other.follower() != open.follower()))
+    }
+
     fn resend(&mut self, session: Session, tag: Tag, host: &mut Host) {
+        // The other reader's live pages would go on, so the client must know that this grant has lapsed.
+        if self.shares_feed(session, tag) {
+            mark("core.shared_follow_lapses");
+            self.cancel(session, tag, host);
+            return host.out.reply(session, Reply::Declined { tag, why: Decline::Busy { retry_ms: 0 } });
+        }
         let Some(mut open) = self.clients.get_mut(&session).and_then(|client| client.open.remove(&tag))
         else {
             return;

@@ -33,20 +33,22 @@ pub(crate) struct Open {
     pub ns: NsId,
     pub query: Query,
     access: Access,
-    /// What the client had seen of the namespace when it sent the query.
-    floor: Seq,
+    /// What the client had seen of the namespace when it first sent the query. It is not raised for
+    /// a later sending, which the answer to an earlier one may meet.
+    floor: Option<Seq>,
 }
 
 impl Open {
     pub fn new(asker: Asker, ns: NsId, query: Query, access: Access) -> Self {
-        Self { asker, ns, query, access, floor: 0 }
+        Self { asker, ns, query, access, floor: None }
     }
 
     pub fn check_head(&self, head: &Head) -> Result<(), Fault> {
+        let floor = self.floor.unwrap_or(0);
         if head.ns != self.ns {
             Err(Fault::lie("it answered for another namespace"))
-        } else if head.size < self.floor && rule("view-never-goes-back") {
-            Err(Fault::lie(format!("it showed {} entries where there are {}", head.size, self.floor)))
+        } else if head.size < floor && rule("view-never-goes-back") {
+            Err(Fault::lie(format!("it showed {} entries where there are {floor}", head.size)))
         } else {
             Ok(())
         }
@@ -129,7 +131,7 @@ impl Queries {
             && let Some(tag) = self.calls.next_queued()
             && let Some(open) = self.calls.send(tag, link.now.elapsed)
         {
-            open.floor = view.size(open.ns);
+            open.floor.get_or_insert(view.size(open.ns));
             let token = match &open.access {
                 Access::Public => None,
                 Access::Token(token) => Some(*token),

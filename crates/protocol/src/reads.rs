@@ -20,9 +20,18 @@ use std::{sync::Arc, time::Duration};
 /// Past this, pages that nobody asked for are not opened. Only their heads count.
 const OPENING_BYTES: usize = 64 << 20;
 
+enum Recipient {
+    Query(Tag),
+    /// The follows that stood granted when a live page came. One connection may carry several readers' keys.
+    Followers(Vec<Id>),
+}
+
 enum Arrival {
-    /// With no tag, a live page.
-    Page { tag: Option<Tag>, weight: usize, opened: Option<Result<Opened, ProofError>> },
+    Page {
+        to: Recipient,
+        weight: usize,
+        opened: Option<Result<Opened, ProofError>>,
+    },
     /// A reader's end, which must not overtake the pages before it.
     End(Id, ReadError),
 }
@@ -110,22 +119,28 @@ impl Reads {
         let Some(open) = self.queries.expecting(tag) else { return Ok(()) };
         open.check_page(&page)?;
         self.queries.calls.set(tag, Stage::Answered);
-        self.arrive(link, Some(tag), page)
+        self.arrive(link, Recipient::Query(tag), page)
     }
 
     /// Takes a live page whose certificate's signatures are checked.
     pub fn live(&mut self, link: &mut Link, page: Arc<Page>) -> Result<(), Fault> {
         let ns = page.head.item.ns;
-        let has_room = |id| self.readers.get(&id).is_some_and(|reader| reader.has_room(&link.tuning));
-        if self.opening_bytes < OPENING_BYTES && self.followers_of(ns).any(has_room) {
-            return self.arrive(link, None, page);
+        let mut granted = Vec::new();
+        for id in self.followers_of(ns).collect::<Vec<_>>() {
+            let Some(reader) = self.readers.get_mut(&id) else { continue };
+            reader.lively = true;
+            let opener = reader.opener.and_then(|tag| self.queries.calls.get(tag));
+            granted.extend(opener.filter(|call| call.stage() == Stage::Answered).map(|_| id));
+        }
+        let has_room = |id| self.readers.get(id).is_some_and(|reader| reader.has_room(&link.tuning));
+        if self.opening_bytes < OPENING_BYTES && granted.iter().any(has_room) {
+            return self.arrive(link, Recipient::Followers(granted), page);
         }
         mark("protocol.live-page-passed-over");
         page.head.check_inclusion().map_err(Fault::lie)?;
         self.view.raise(ns, page.head.item.size);
-        for id in self.followers_of(ns).collect::<Vec<_>>() {
+        for id in granted {
             if let Some(reader) = self.readers.get_mut(&id) {
-                reader.lively = true;
                 reader.grow(page.head.item.size);
                 self.advance(link, id);
             }
@@ -188,13 +203,13 @@ impl Reads {
         self.followers.range((ns, Id(0))..=(ns, Id(u64::MAX))).map(|(_, id)| *id)
     }
 
-    fn arrive(&mut self, link: &mut Link, tag: Option<Tag>, page: Arc<Page>) -> Result<(), Fault> {
+    fn arrive(&mut self, link: &mut Link, to: Recipient, page: Arc<Page>) -> Result<(), Fault> {
         if page.runs.is_empty() && self.opening_bytes >= OPENING_BYTES {
-            return self.take(link, tag, Opened::new(page).map_err(Fault::lie)?);
+            return self.take(link, to, Opened::new(page).map_err(Fault::lie)?);
         }
         let (ticket, weight) = (self.first_ticket + self.arrivals.len() as u64, weight(&page));
         self.opening_bytes += weight;
-        self.arrivals.push_back(Arrival::Page { tag, weight, opened: None });
+        self.arrivals.push_back(Arrival::Page { to, weight, opened: None });
         link.run(Work::Open { ticket, page });
         Ok(())
     }
@@ -206,26 +221,27 @@ impl Reads {
             self.first_ticket += 1;
             match arrival {
                 Arrival::End(id, error) => self.end(link, id, Err(error)),
-                Arrival::Page { tag, weight, opened } => {
+                Arrival::Page { to, weight, opened } => {
                     self.opening_bytes -= weight;
                     let opened = opened.expect("it was taken because it is opened");
-                    self.take(link, tag, opened.map_err(Fault::lie)?)?;
+                    self.take(link, to, opened.map_err(Fault::lie)?)?;
                 }
             }
         }
         Ok(())
     }
 
-    fn take(&mut self, link: &mut Link, tag: Option<Tag>, opened: Opened) -> Result<(), Fault> {
+    fn take(&mut self, link: &mut Link, to: Recipient, opened: Opened) -> Result<(), Fault> {
         link.progressed();
-        let head = opened.page.head.item;
         let fork = self.view.witness(&opened.end);
-        let Some(tag) = tag else {
-            let followers: Vec<Id> = self.followers_of(head.ns).collect();
-            for (opened, id) in std::iter::repeat_n(opened, followers.len()).zip(followers) {
-                self.take_live(link, id, fork.clone().map(|()| opened));
+        let tag = match to {
+            Recipient::Query(tag) => tag,
+            Recipient::Followers(followers) => {
+                for (opened, id) in std::iter::repeat_n(opened, followers.len()).zip(followers) {
+                    self.take_live(link, id, fork.clone().map(|()| opened));
+                }
+                return Ok(());
             }
-            return Ok(());
         };
         match (self.queries.calls.get(tag).map(|call| call.what.asker), fork) {
             (Some(Asker::Reader(id)), Ok(())) => return self.take_answer(link, id, tag, opened),
@@ -241,7 +257,6 @@ impl Reads {
 
     fn take_live(&mut self, link: &mut Link, id: Id, opened: Result<Opened, ReadError>) {
         let Some(reader) = self.readers.get_mut(&id) else { return };
-        reader.lively = true;
         match opened {
             Err(fork) => return self.end(link, id, Err(fork)),
             Ok(opened) if reader.has_started() && reader.has_room(&link.tuning) => reader.hold(opened),
