@@ -63,6 +63,8 @@ pub(crate) enum Message {
     },
     /// Some of the receiver's requests were dropped: it should find the leader and ask again.
     Reask(Prefix),
+    /// A link has broken since the last of these, perhaps unseen by the receiver: it should ask everything again.
+    ReaskAll,
     Live(Arc<Page>),
     /// These readers may read no further. None stands for those without a key.
     Ended {

@@ -17,6 +17,7 @@ use keelway_format::{Decline, Directory, Prefix, PublicKey, Time};
 use keelway_raft::StartId;
 use keelway_store::{Disk, StoreError};
 use rand::{Rng, RngExt, SeedableRng, rngs::ChaCha8Rng};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 const BUSY_RETRY_MS: u32 = 100;
@@ -26,6 +27,8 @@ pub struct Node {
     intake: Intake,
     gateway: Gateway,
     committees: Committees,
+    /// The peers whose links have broken, and who have not been heard from since.
+    broken: BTreeSet<PublicKey>,
     stopped: bool,
 }
 
@@ -58,8 +61,14 @@ impl Node {
         };
         host.out.outputs.push(Output::Nodes(host.nodes.values().cloned().collect()));
         let committees = Committees::new(opened.disk_id, recovered.replicas, recovered.tombstones, &mut host);
-        let mut node =
-            Self { host, intake: Intake::default(), gateway: Gateway::default(), committees, stopped: false };
+        let mut node = Self {
+            host,
+            intake: Intake::default(),
+            gateway: Gateway::default(),
+            committees,
+            broken: BTreeSet::new(),
+            stopped: false,
+        };
         node.take_founding_seats();
         Ok(node)
     }
@@ -95,9 +104,15 @@ impl Node {
             Input::Closed(session) => self.gateway.close(session, &mut self.host),
             Input::Peer(from, message) => {
                 self.host.liveness.heard(from, now.elapsed);
+                if self.broken.remove(&from) {
+                    self.host.out.send(from, Message::ReaskAll);
+                }
                 self.on_message(from, message.0);
             }
-            Input::PeerDown(node) => self.distrust(node, true),
+            Input::PeerDown(node) => {
+                self.broken.extend(self.host.nodes.contains_key(&node).then_some(node));
+                self.distrust(node, true);
+            }
             Input::Done(done) => match done.0 {
                 Ok(outcome) => self.on_outcome(outcome),
                 Err(error) => {
@@ -207,6 +222,7 @@ impl Node {
             Message::Answer { session, reply } => gateway.answer(from, session, reply, host),
             Message::Leads { committee, term } => gateway.leads(from, committee, term, host),
             Message::Reask(committee) => gateway.distrust(from, Some(committee), host),
+            Message::ReaskAll => gateway.distrust(from, None, host),
             Message::Live(page) => gateway.live(from, &page, host),
             Message::Ended { ns, readers } => gateway.ended(from, ns, &readers, host),
         }
