@@ -15,6 +15,8 @@ pub const TIMEOUT: Duration = Duration::from_secs(20);
 const EPOCH: Time = Time(50 * YEAR_MS);
 const HOP: Duration = Duration::from_millis(1);
 
+pub type Intercept = Box<dyn FnMut(&Request) -> Option<Vec<Reply>>>;
+
 pub struct World {
     pub committee: Committee,
     pub trust: Trust,
@@ -29,7 +31,7 @@ pub struct World {
     /// What a bad node sends in place of a reply.
     pub tamper: Box<dyn FnMut(Reply) -> Vec<Reply>>,
     /// What a bad node answers in place of passing a request on.
-    pub intercept: Box<dyn FnMut(&Request) -> Option<Vec<Reply>>>,
+    pub intercept: Intercept,
     /// Whether batches are consumed as they come.
     pub consuming: bool,
     pub events: Vec<Event>,

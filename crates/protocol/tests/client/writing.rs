@@ -1,7 +1,7 @@
 //! An outcome never lies, and a write lands at most once.
 
 use crate::committee::key;
-use crate::world::{TIMEOUT, World, YEAR_MS, editing};
+use crate::world::{Intercept, TIMEOUT, World, YEAR_MS, editing};
 use keelway_format::wire::{Reply, Request, Verdicts};
 use keelway_format::*;
 use keelway_marks::without_rule;
@@ -44,7 +44,7 @@ fn numbers(count: u64) -> impl Iterator<Item = Action> {
     (0..count).map(|n| Action::data(n.to_string()))
 }
 
-fn declining(why: Decline) -> Box<dyn FnMut(&Request) -> Option<Vec<Reply>>> {
+fn declining(why: Decline) -> Intercept {
     Box::new(move |request| match *request {
         Request::Write { tag, .. } => Some(vec![Reply::Declined { tag, why }]),
         _ => None,
