@@ -53,7 +53,7 @@ impl Context {
     }
 
     pub fn key_name(&self) -> Option<&Label> {
-        self.global.key.as_ref().or(self.profile()?.key.as_ref())
+        self.global.key.as_ref().or_else(|| self.profile()?.key.as_ref())
     }
 
     pub fn signer(&self) -> Result<Signer> {
