@@ -1,5 +1,8 @@
 //! The binary, driven as a script would drive it, against real node processes on loopback.
 
+mod apps;
+mod auction_house;
 mod basics;
 mod input;
 mod shell;
+mod tutorial;
