@@ -10,7 +10,7 @@ use crate::message::{Envelope, MemberMessage};
 use crate::record::{Origin, Record, Row, Seat, Step};
 use crate::replica::{Replica, Saved};
 use bytes::Bytes;
-use keelway_format::{DiskId, Handover, Member, Prefix, PrefixMap};
+use keelway_format::{DiskId, Handover, Member, NsId, Prefix, PrefixMap};
 use keelway_marks::{mark, rule};
 use keelway_raft::Vote;
 use rand::Rng;
@@ -39,6 +39,10 @@ impl Committees {
         tombstones: BTreeMap<Prefix, u32>,
         host: &mut Host,
     ) -> Self {
+        // Forgetting may have been cut short.
+        for committee in tombstones.keys() {
+            host.upkeep.leave(*committee, host.storage.sync());
+        }
         let dirty: BTreeSet<Prefix> = saved.keys().copied().collect();
         let replica = |(committee, saved)| (committee, Box::new(Replica::new(committee, saved, host)));
         Self {
@@ -84,6 +88,23 @@ impl Committees {
         covering.map(|(prefix, _)| *prefix).filter(|prefix| prefix.is_above(&committee)).collect()
     }
 
+    /// The replica that orders `ns`, or may once it has caught up. It is driven in the next poll.
+    pub fn owner(&mut self, ns: NsId) -> Option<&mut Replica> {
+        let (committee, replica) = self.replicas.longest(ns)?;
+        let committee = *committee;
+        let unborn = self.unborn.keys().any(|child| child.covers(ns));
+        if unborn || replica.owns(ns) || replica.carved.has_pending() { self.touch(&committee) } else { None }
+    }
+
+    /// The committees here under one that this node has left. None while a replica above it may still
+    /// need its namespaces, to replay batches from before the carve-out.
+    pub fn kept_under(&self, left: Prefix) -> Option<Vec<Prefix>> {
+        let is_past = |above: &Prefix| self.replicas[above].is_past_birth_of(&left);
+        let held = self.replicas.range(left..).map(|(prefix, _)| prefix).take_while(|one| left.is_above(one));
+        let kept = held.chain(self.unborn.keys()).copied();
+        self.ancestors(left).iter().all(is_past).then(|| kept.collect())
+    }
+
     fn has_left(&self, committee: &Prefix, member: Member) -> bool {
         rule("core.tombstones") && self.tombstones.get(committee).is_some_and(|left| *left >= member.number)
     }
@@ -118,6 +139,7 @@ impl Committees {
         replica.retire(host);
         host.storage.append(&Record::Replica(committee, Step::Retire), Bytes::new());
         host.storage.touch();
+        host.upkeep.leave(committee, host.storage.sync());
         host.out.event(Event::Left(committee));
         self.unsaved.insert(committee);
         for ancestor in self.ancestors(committee) {
@@ -181,6 +203,9 @@ impl Committees {
         let seat = Seat { member: to, generation: generation.min(charter.generation + 1) };
         if !has(from) || (!has(to) && charter.generation > generation) || self.bearer(committee).is_some() {
             return;
+        }
+        if host.upkeep.forgetting.is_some() {
+            return mark("core.admission_waits_for_forgetting");
         }
         // A learner's seat is given up for a later one. A voter's is not, whatever another node says.
         let is_spent = |old: &Replica| {

@@ -7,11 +7,13 @@ use crate::reads::Reads;
 use crate::record::Row;
 use crate::spaces::Spaces;
 use crate::storage::Storage;
+use crate::upkeep::Upkeep;
 use crate::{Counters, Event, Job, Now, Output, PeerMessage, Session, Tuning};
 use keelway_format::wire::{Reply, Tag};
 use keelway_format::{Decline, Directory, Handover, NodeInfo, Prefix, PublicKey, SecretKey};
 use keelway_marks::mark;
 use keelway_raft::StartId;
+use keelway_store::{Growth, Pos};
 use rand::rngs::ChaCha8Rng;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -34,6 +36,7 @@ pub(crate) struct Host {
     pub spaces: Spaces,
     pub reads: Reads,
     pub liveness: Liveness,
+    pub upkeep: Upkeep,
     pub counters: Counters,
 }
 
@@ -52,6 +55,22 @@ impl Host {
                 Err(_) => return mark("core.handover_refused"),
             }
         }
+    }
+
+    /// Takes in committed entries. Their extent is relative to `batch`, which stands at `at` in the journal.
+    pub fn apply(&mut self, growth: Growth, batch: &[u8], at: Pos) {
+        self.counters.entries_applied += u64::from(growth.extent.count);
+        self.spaces.apply(&growth);
+        self.upkeep.heed(growth.ns, &growth.policy, &mut self.storage);
+        self.storage.grow(growth, batch, at);
+    }
+
+    pub fn is_nearly_full(&self) -> bool {
+        self.upkeep.free_bytes.is_some_and(|free| free < self.tuning.reserve_bytes)
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.upkeep.free_bytes.is_some_and(|free| free < self.tuning.reserve_bytes / 2)
     }
 
     /// Sends the notices that this poll has gathered, each once.

@@ -6,6 +6,7 @@ use crate::intake::{self, Checked, Unchecked};
 use crate::message::Span;
 use crate::reads::{Reading, Served};
 use crate::spaces::{Loaded, Lookup};
+use crate::upkeep::{Chore, Finished};
 use keelway_format::{Hashed, NsId, Prefix, Seq};
 use keelway_store::{Disk, Flush, Pos, StoreError, Update};
 
@@ -37,6 +38,7 @@ pub(crate) enum Work {
         lookups: Vec<Lookup>,
     },
     Read(Box<Reading>),
+    Chore(Chore),
     /// Finds which of these sizes the index falls short of.
     Compare {
         committee: Prefix,
@@ -54,16 +56,18 @@ pub(crate) enum Outcome {
     CheckedBatch { committee: Prefix, part: Part, writes: Option<Vec<Hashed>> },
     Loaded(Vec<Loaded>),
     Served(Box<Served>),
+    Finished(Finished),
     Compared { committee: Prefix, token: u64, lacking: Vec<Span> },
 }
 
 impl Job {
     pub fn lane(&self) -> Lane {
-        match self.0 {
+        match &self.0 {
             Work::Flush(_) => Lane::Journal,
             Work::Update(_) => Lane::Index,
+            Work::Chore(chore) if chore.writes() => Lane::Index,
             Work::CheckRequests { .. } | Work::CheckBatch { .. } => Lane::Cpu,
-            Work::Load { .. } | Work::Read(_) | Work::Compare { .. } => Lane::Read,
+            Work::Load { .. } | Work::Read(_) | Work::Chore(_) | Work::Compare { .. } => Lane::Read,
         }
     }
 
@@ -99,6 +103,7 @@ impl Work {
             Self::Load { network, lookups } => Outcome::Loaded(
                 lookups.into_iter().map(|one| one.run(disk, network)).collect::<Result<_, _>>()?,
             ),
+            Self::Chore(chore) => Outcome::Finished(chore.run(disk)?),
             Self::Read(reading) => Outcome::Served(Box::new(reading.run(disk)?)),
             Self::Compare { committee, token, sizes } => {
                 let mut lacking = Vec::new();

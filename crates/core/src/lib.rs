@@ -36,6 +36,7 @@ mod spaces;
 mod status;
 mod storage;
 mod tuning;
+mod upkeep;
 
 pub use api::{Command, CommandError, Config, Event, Input, Now, Output, Session};
 pub use batch::Batch;

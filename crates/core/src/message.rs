@@ -7,6 +7,7 @@ use bytes::Bytes;
 use keelway_format::wire::{Reply, Request};
 use keelway_format::{Handover, Member, NsId, Page, Prefix, PublicKey, Seq, Signature, Time};
 use keelway_raft::{Base, Index, Term};
+use keelway_store::{Remains, RemainsCursor};
 use std::sync::Arc;
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -96,6 +97,8 @@ pub(crate) enum MemberMessage {
         index: Index,
         signature: Signature,
     },
+    /// The sender's disk is nearly full.
+    NearlyFull,
     /// A batch for this large namespace is coming.
     Warm(NsId),
     /// The sender's node has no such replica, or does not know the receiver as a member.
@@ -144,6 +147,8 @@ pub(crate) enum Want {
         changed_since: Time,
     },
     Entries(Vec<Span>),
+    /// The next part of a [`Got::Remains`].
+    Remains(Span, RemainsCursor),
 }
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
@@ -165,6 +170,8 @@ pub(crate) enum Got {
     },
     /// The start of the spans, in order, as an encoded [`crate::Batch`].
     Entries(Bytes),
+    /// In place of the start of the first span, which is trimmed.
+    Remains(Box<Remains>),
     /// The offer does not stand any more.
     Withdrawn,
 }

@@ -11,6 +11,7 @@ use crate::record::Seat;
 use crate::recovery::recover;
 use crate::replica::{Birth, Replica};
 use crate::storage::Storage;
+use crate::upkeep::{self, Upkeep};
 use crate::{Command, CommandError, Config, Counters, Event, Input, Now, Output, Session, Status};
 use keelway_format::wire::{Reply, Request, VERSION};
 use keelway_format::{Decline, Directory, Prefix, PublicKey, Time};
@@ -40,6 +41,9 @@ impl Node {
             Directory::new(config.founding).map_err(|error| StoreError::Damaged(error.to_string()))?;
         let opened = keelway_store::open(disk, random.random())?;
         let recovered = recover(disk, opened.epoch, &opened.meta, opened.records, &mut directory)?;
+        // Nodes that start together do not scrub together.
+        let first_scrub = config.tuning.first_scrub.mul_f64(1.0 + random.random::<f64>());
+        let upkeep = Upkeep::new(recovered.retained, now.elapsed + first_scrub);
         let mut host = Host {
             out: Outbox::new(config.key.public(), random.next_u64()),
             key: config.key,
@@ -57,6 +61,7 @@ impl Node {
             spaces: Default::default(),
             reads: Default::default(),
             liveness: Default::default(),
+            upkeep,
             counters: Counters::default(),
         };
         host.out.outputs.push(Output::Nodes(host.nodes.values().cloned().collect()));
@@ -263,6 +268,7 @@ impl Node {
                     replica.compared(token, lacking);
                 }
             }
+            Outcome::Finished(finished) => upkeep::finished(finished, host),
             Outcome::Served(served) => {
                 host.reads.done();
                 match *served {
@@ -291,6 +297,7 @@ impl Node {
             while let Some(requests) = self.intake.pop() {
                 requests.into_iter().for_each(|checked| self.on_checked(checked));
             }
+            upkeep::dispatch(&mut self.committees, &mut self.host);
             while self.settle() {}
             self.dispatch();
         }
@@ -331,7 +338,7 @@ impl Node {
         let now = host.now.elapsed;
         if host.storage.is_update_due(now, &host.tuning) {
             committees.checkpoint(host);
-            host.storage.seal();
+            host.storage.seal(committees.iter().filter_map(Replica::pinned).min());
         }
         host.storage.dispatch(now, &mut host.out);
         intake.dispatch(&host.tuning, &mut host.out);
@@ -344,7 +351,11 @@ impl Node {
     pub fn deadline(&self) -> Option<Duration> {
         let Host { liveness, storage, spaces, tuning, .. } = &self.host;
         let own = [self.committees.deadline(), self.gateway.deadline(), liveness.deadline()];
-        let all = own.into_iter().chain([storage.deadline(tuning), spaces.deadline(tuning)]);
+        let all = own.into_iter().chain([
+            storage.deadline(tuning),
+            spaces.deadline(tuning),
+            upkeep::deadline(&self.host),
+        ]);
         all.flatten().min().filter(|_| !self.stopped)
     }
 
@@ -358,6 +369,7 @@ impl Node {
             draining: host.draining,
             namespaces_awake: host.spaces.len(),
             sessions: self.gateway.sessions(),
+            disk_free_bytes: host.upkeep.free_bytes,
             journal_bytes: host.storage.end().0,
             flush_age_ms: host.storage.flush_age(now.elapsed).as_millis() as u64,
             counters: host.counters,

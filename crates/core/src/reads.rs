@@ -6,8 +6,8 @@ use crate::host::{Asker, Outbox};
 use crate::job::Work;
 use crate::message::{Envelope, Got, Span};
 use keelway_format::wire::{Reply, Tag};
-use keelway_format::{Certified, Frontier, Head, NsId, Page, PolicyPage, Seq, Time};
-use keelway_store::{self as store, Disk, StoreError};
+use keelway_format::{Certified, Decline, Frontier, Head, NsId, Page, PolicyPage, Seq, Time};
+use keelway_store::{self as store, Disk, RemainsCursor, StoreError};
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -20,6 +20,7 @@ pub(crate) enum Reading {
     Policy { asker: Asker, tag: Tag, head: Certified<Head>, from: Seq },
     List { fetch: Fetcher, ids: RangeInclusive<NsId>, changed_since: Time, limit: usize },
     Entries { fetch: Fetcher, spans: Vec<Span>, max_bytes: usize },
+    Remains { fetch: Fetcher, span: Span, cursor: RemainsCursor },
 }
 
 /// A member that is catching up, and the offer that it holds.
@@ -65,8 +66,31 @@ impl Reads {
 }
 
 impl Reading {
+    /// Entries can be trimmed or moved away while a read waits, and that is no fault of the disk.
     pub fn run(self, disk: &Disk) -> Result<Served, StoreError> {
+        let whom = match &self {
+            Self::Page { asker, tag, .. } | Self::Policy { asker, tag, .. } => Ok((*asker, *tag)),
+            Self::List { fetch, .. } | Self::Entries { fetch, .. } | Self::Remains { fetch, .. } => {
+                Err(*fetch)
+            }
+        };
+        let why = match self.read(disk) {
+            Err(StoreError::Trimmed { floor }) => Decline::Trimmed { floor },
+            Err(StoreError::Absent(_)) => Decline::Unavailable,
+            other => return other,
+        };
+        Ok(match whom {
+            Ok((asker, tag)) => Served::Reader(asker, Reply::Declined { tag, why }),
+            Err(fetch) => Served::Member(fetch, Got::Withdrawn),
+        })
+    }
+
+    fn read(self, disk: &Disk) -> Result<Served, StoreError> {
         Ok(match self {
+            Self::Remains { fetch, span, cursor } => {
+                let remains = store::read_remains(disk, span.ns, span.from, Some(cursor))?;
+                Served::Member(fetch, Got::Remains(Box::new(remains)))
+            }
             Self::Page { asker, tag, head, tree, from, limit } => {
                 let store::Slice { left, runs, right } = store::read(disk, head.item.ns, from, limit, &tree)?;
                 Served::Reader(asker, Reply::Page { tag, page: Arc::new(Page { left, runs, right, head }) })
@@ -96,7 +120,14 @@ fn entries(disk: &Disk, spans: Vec<Span>, max_bytes: usize) -> Result<Got, Store
         if from == 0 || from > to || to > store::size(disk, ns)? {
             return Ok(Got::Withdrawn);
         }
-        for run in store::read_runs(disk, ns, from, to, max_bytes - writes.len())? {
+        let runs = match store::read_runs(disk, ns, from, to, max_bytes - writes.len()) {
+            Err(StoreError::Trimmed { .. }) if writes.is_empty() => {
+                return Ok(Got::Remains(Box::new(store::read_remains(disk, ns, from, None)?)));
+            }
+            Err(StoreError::Trimmed { .. }) => break,
+            runs => runs?,
+        };
+        for run in runs {
             let accepted = Stretch { count: run.count, len: run.writes.len() as u32 };
             header.sections.push(Section { accepted, ..Section::new(ns, from, run.time) });
             writes.extend_from_slice(&run.writes);

@@ -5,7 +5,7 @@
 
 use crate::replica::Ledger;
 use borsh::{BorshDeserialize, BorshSerialize};
-use keelway_format::{Charter, Member, Prefix};
+use keelway_format::{Charter, Member, NsId, Prefix};
 use keelway_raft::{Base, Config, Index, Term, Vote};
 use keelway_store::Pos;
 
@@ -65,6 +65,8 @@ pub(crate) enum Row {
     Tombstone(Prefix),
     /// The generation is big-endian, so that handovers are read in order.
     Handover(Prefix, [u8; 8]),
+    /// The retention of a namespace that has one.
+    Retained(NsId),
 }
 
 impl Row {

@@ -8,7 +8,7 @@ use crate::replica::Saved;
 use crate::storage::Placed;
 use borsh::BorshDeserialize;
 use bytes::Bytes;
-use keelway_format::{Directory, Prefix, decode};
+use keelway_format::{Directory, NsId, Prefix, Retention, decode};
 use keelway_raft::{Entry, Index, Vote};
 use keelway_store::{Disk, Pos, StoreError};
 use std::collections::BTreeMap;
@@ -17,6 +17,7 @@ use std::collections::BTreeMap;
 pub(crate) struct Recovered {
     pub replicas: BTreeMap<Prefix, Saved>,
     pub tombstones: BTreeMap<Prefix, u32>,
+    pub retained: BTreeMap<NsId, Retention>,
 }
 
 fn damaged(why: impl std::fmt::Display) -> StoreError {
@@ -47,6 +48,9 @@ pub(crate) fn recover(
             }
             Row::Tombstone(committee) => {
                 recovered.tombstones.insert(committee, decode(value).map_err(damaged)?);
+            }
+            Row::Retained(ns) => {
+                recovered.retained.insert(ns, decode(value).map_err(damaged)?);
             }
             Row::Handover(..) => directory.restore(decode(value).map_err(damaged)?),
         }

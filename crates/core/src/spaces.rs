@@ -109,6 +109,12 @@ struct Space {
     waiting: Vec<Prefix>,
 }
 
+impl Space {
+    fn new(now: Duration) -> Self {
+        Self { state: State::Dropped { applied: 0 }, indexed: 0, used_at: now, waiting: Vec::new() }
+    }
+}
+
 enum State {
     /// Not loaded, and not to be until the index holds `applied` entries.
     Dropped {
@@ -198,7 +204,7 @@ impl Spaces {
     ) -> Option<&mut Tip> {
         let space = self.spaces.entry(ns).or_insert_with(|| {
             self.rota.push_back((now, ns));
-            Space { state: State::Dropped { applied: 0 }, indexed: 0, used_at: now, waiting: Vec::new() }
+            Space::new(now)
         });
         space.used_at = now;
         match space.state {
@@ -308,7 +314,7 @@ impl Spaces {
     /// The index now holds the namespace's first `size` entries, the last of them stamped `time`.
     pub fn indexed(&mut self, ns: NsId, size: Seq, time: Time) {
         let Some(space) = self.spaces.get_mut(&ns) else { return };
-        space.indexed = size;
+        space.indexed = space.indexed.max(size);
         if let State::Awake(tip) = &mut space.state {
             tip.ids.advance(Bucket::of(time));
             tip.ids.forget_others(size);
@@ -322,6 +328,36 @@ impl Spaces {
         self.spaces
             .get(&ns)
             .is_none_or(|space| space.indexed >= size || matches!(space.state, State::Loading { .. }))
+    }
+
+    /// The index is about to hold `size` entries that never passed through the tip. False if some
+    /// replica is in the middle of the namespace.
+    pub fn skip_to(&mut self, ns: NsId, size: Seq, now: Duration) -> bool {
+        let space = self.spaces.entry(ns).or_insert_with(|| {
+            self.rota.push_back((now, ns));
+            Space::new(now)
+        });
+        let applied = match &space.state {
+            State::Awake(tip) if tip.log.size() > tip.applied => return false,
+            State::Awake(tip) => tip.applied,
+            State::Dropped { applied } => *applied,
+            State::Loading { .. } => 0,
+        };
+        space.state = State::Dropped { applied: applied.max(size) };
+        true
+    }
+
+    /// Hastens the sleep of namespaces that no replica here owns. Returns whether they are all asleep.
+    pub fn put_to_sleep(&mut self, which: impl Fn(NsId) -> bool) -> bool {
+        let mut none = true;
+        for (_, space) in self.spaces.iter_mut().filter(|(ns, _)| which(**ns)) {
+            none = false;
+            if let State::Awake(tip) = &space.state {
+                space.state = State::Dropped { applied: tip.applied };
+                space.waiting.clear();
+            }
+        }
+        none
     }
 
     /// Puts to sleep the namespaces that have gone unused.

@@ -11,6 +11,7 @@ pub struct Status {
     pub draining: bool,
     pub namespaces_awake: usize,
     pub sessions: usize,
+    pub disk_free_bytes: Option<u64>,
     pub journal_bytes: u64,
     /// How long the flush that is out has taken so far.
     pub flush_age_ms: u64,

@@ -8,7 +8,7 @@ use crate::record::{Record, Row};
 use borsh::BorshSerialize;
 use bytes::Bytes;
 use keelway_format::{NsId, Seq, Time, encode};
-use keelway_store::{Growth, Journal, Pos, Update};
+use keelway_store::{Growth, Journal, Pos, Remains, Removal, Update};
 use std::time::Duration;
 
 /// An update this large goes out at once, so that none takes long.
@@ -30,6 +30,7 @@ struct Updating {
     held: Option<Update>,
     grown: Vec<Grown>,
     sync: bool,
+    pinned: Pos,
 }
 
 pub(crate) struct Storage {
@@ -47,6 +48,10 @@ pub(crate) struct Storage {
     pub indexed: u64,
     /// The epoch of the last one that would outlast a power cut.
     pub synced: u64,
+    /// The index and the checkpoint in it refer to no record before this, but by extents.
+    pub pinned: Pos,
+    /// Whether a chore is changing the index.
+    pub lent: bool,
 }
 
 impl Storage {
@@ -63,6 +68,8 @@ impl Storage {
             updating: None,
             indexed: epoch,
             synced: 0,
+            pinned: Pos(0),
+            lent: false,
         }
     }
 
@@ -86,6 +93,24 @@ impl Storage {
         self.touch();
     }
 
+    /// Returns the epoch at which the index knows of it.
+    pub fn remove(&mut self, removal: Removal) -> u64 {
+        self.next.removals.push(removal);
+        self.touch();
+        self.next.epoch
+    }
+
+    /// Files what catch-up has brought in place of trimmed entries.
+    pub fn file(&mut self, remains: Remains) {
+        self.next_entries += remains.ids.len();
+        self.next.remains.push(remains);
+        self.touch();
+    }
+
+    pub fn is_index_free(&self) -> bool {
+        self.updating.is_none()
+    }
+
     pub fn put(&mut self, row: Row, value: &impl BorshSerialize) {
         self.next.meta.push((encode(&row), Some(encode(value))));
         self.touch();
@@ -103,7 +128,7 @@ impl Storage {
 
     /// Returns the epoch at which the index holds all that is applied now, and gets there soon.
     pub fn hurry(&mut self) -> u64 {
-        if self.next.growths.is_empty() {
+        if self.next.growths.is_empty() && self.next.remains.is_empty() {
             return self.next.epoch - 1;
         }
         self.hurried = true;
@@ -136,7 +161,8 @@ impl Storage {
         self.deadline(tuning).is_some_and(|due| self.hurried || large || due <= now)
     }
 
-    pub fn seal(&mut self) {
+    /// `pinned` is the first record that some replica has yet to apply.
+    pub fn seal(&mut self, pinned: Option<Pos>) {
         let epoch = self.next.epoch;
         let mut update = std::mem::replace(&mut self.next, empty_update(epoch + 1));
         update.replay_from = self.end();
@@ -145,7 +171,10 @@ impl Storage {
             grown.pop_if(|last| last.0 == growth.ns);
             grown.push((growth.ns, growth.tree.size(), growth.extent.time));
         }
-        self.updating = Some(Updating { sync: update.sync, held: Some(update), grown });
+        let whole = update.remains.iter().filter(|part| part.next.is_none());
+        grown.extend(whole.map(|part| (part.ns, part.tree.size(), part.time)));
+        let pinned = pinned.unwrap_or(update.replay_from);
+        self.updating = Some(Updating { pinned, sync: update.sync, held: Some(update), grown });
         (self.next_entries, self.dirty, self.dirty_since, self.hurried) = (0, false, None, false);
     }
 
@@ -156,7 +185,7 @@ impl Storage {
             self.flushing_since = Some(now);
             out.job(Work::Flush(flush));
         }
-        if let Some(updating) = &mut self.updating
+        if let Some(updating) = self.updating.as_mut().filter(|_| !self.lent)
             && let Some(update) = updating.held.take_if(|update| update.replay_from <= self.flushed)
         {
             out.job(Work::Update(update));
@@ -169,7 +198,7 @@ impl Storage {
 
     pub fn on_updated(&mut self) -> Vec<Grown> {
         let updating = self.updating.take().expect("an update was out");
-        self.indexed += 1;
+        (self.indexed, self.pinned) = (self.indexed + 1, updating.pinned);
         if updating.sync {
             self.synced = self.indexed;
             self.append(&Record::Needs { epoch: self.synced }, Bytes::new());

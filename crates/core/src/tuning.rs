@@ -46,6 +46,15 @@ pub struct Tuning {
     pub ping_timeout: Duration,
     /// How long a gateway waits for any answer from a committee before it declines its requests.
     pub give_up: Duration,
+    /// With less disk free than this a node turns data away. With half of it, it takes no more batches,
+    /// and keeps the rest for votes.
+    pub reserve_bytes: u64,
+    /// The pause between the steps of cleaning the disk.
+    pub chore_gap: Duration,
+    /// How often retention is enforced.
+    pub retain_every: Duration,
+    /// When a node first checks all its data for rot. It does so daily from then on.
+    pub first_scrub: Duration,
 }
 
 impl Default for Tuning {
@@ -73,6 +82,10 @@ impl Default for Tuning {
             ping_idle: Duration::from_secs(5),
             ping_timeout: Duration::from_millis(250),
             give_up: Duration::from_secs(3),
+            reserve_bytes: 512 << 20,
+            chore_gap: Duration::from_millis(25),
+            retain_every: Duration::from_secs(5),
+            first_scrub: Duration::from_secs(3600),
         }
     }
 }

@@ -10,7 +10,8 @@ use crate::replica::{Replica, charter};
 use crate::spaces::Tip;
 use keelway_format::wire::{Judged, Query};
 use keelway_format::{
-    Action, Decline, Hash, Hashed, Item, ItemTree, NotYet, NsId, Prefix, Receipt, Time, Verdict, limits,
+    Action, Change, Decline, Hash, Hashed, Item, ItemTree, NotYet, NsId, Prefix, Receipt, Time, Verdict,
+    limits,
 };
 use keelway_log::Decision;
 use keelway_marks::mark;
@@ -31,6 +32,8 @@ struct Draft {
     leaves: Vec<Hash>,
     growths: Vec<Growth>,
     answers: Answers,
+    /// Whether only changes of policy are taken, for want of disk.
+    nearly_full: bool,
 }
 
 impl Draft {
@@ -53,7 +56,8 @@ impl Lead {
     /// Gives each ready namespace a turn, and proposes what comes of it, if anything does.
     pub(super) fn cut(&mut self, replica: &mut Replica, host: &mut Host) {
         let (now, committee) = (host.now.elapsed, replica.committee);
-        let mut draft = Draft::default();
+        let nearly_full = host.is_nearly_full() || !self.majority_has_room(replica, host);
+        let mut draft = Draft { nearly_full, ..Draft::default() };
         draft.header.time = replica.clock.read(host.now);
         let turns = self.queues.ready_count().min(MAX_SECTIONS);
         for turn in 0..turns {
@@ -151,6 +155,10 @@ impl Lead {
             let What::Write(write) = &ask.what else { unreachable!("queries have their own list") };
             draft.bytes += ask.bytes;
             match growing.tip.judge(write, time) {
+                Decision::Accept if draft.nearly_full && !frees_or_guards(write) => {
+                    mark("core.data_turned_away");
+                    draft.decline(&ask, Decline::NotYet(NotYet::DiskFull));
+                }
                 Decision::Accept => {
                     section.accepted.push(write, &mut draft.writes);
                     has_change |= matches!(write.body.action, Action::Change(_));
@@ -209,6 +217,11 @@ impl Lead {
         }
         draft.header.sections.push(section);
     }
+}
+
+/// Whether a write is worth a disk's last room.
+fn frees_or_guards(write: &Hashed) -> bool {
+    matches!(&write.body.action, Action::Change(change) if !matches!(**change, Change::Grant { .. }))
 }
 
 /// Whether a query may be answered.

@@ -15,15 +15,15 @@ use crate::batch::Op;
 use crate::host::{Host, Notice};
 use crate::intake::Ask;
 use crate::message::MemberMessage;
-use crate::replica::Replica;
+use crate::replica::{Replica, charter};
 use crate::spaces::Woken;
 use audience::Audience;
 use flight::Flight;
-use keelway_format::{Decline, NsId, Prefix, PublicKey};
+use keelway_format::{Decline, Member, NsId, Prefix, PublicKey};
 use keelway_marks::mark;
 use keelway_raft::Term;
 use queue::Queues;
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 /// A leader whose own flush takes this long lets another lead.
@@ -46,6 +46,8 @@ pub(crate) struct Lead {
     parked: Vec<(PublicKey, NsId)>,
     /// The committees whose charters are on their way to being recorded.
     certifying: BTreeSet<Prefix>,
+    /// When each member last said that its disk was nearly full.
+    nearly_full: BTreeMap<Member, Duration>,
 }
 
 impl Lead {
@@ -60,6 +62,7 @@ impl Lead {
             warming: VecDeque::new(),
             parked: Vec::new(),
             certifying: BTreeSet::new(),
+            nearly_full: BTreeMap::new(),
         }
     }
 
@@ -83,6 +86,31 @@ impl Lead {
         self.warming.push_back((host.now.elapsed + WARMING, woken.ns));
     }
 
+    pub fn nearly_full(&mut self, member: Member, now: Duration) {
+        self.nearly_full.insert(member, now);
+    }
+
+    /// Whether a majority has disk to spare, not counting this member if it has none.
+    fn majority_has_room(&mut self, replica: &Replica, host: &Host) -> bool {
+        self.nearly_full.retain(|_, at| host.now.elapsed < *at + host.tuning.retain_every);
+        let has_room = |member: &Member| {
+            if *member == replica.seat.member {
+                !host.is_nearly_full()
+            } else {
+                !self.nearly_full.contains_key(member)
+            }
+        };
+        (self.nearly_full.is_empty() && !host.is_nearly_full())
+            || charter(replica.committee, replica.raft.config()).is_majority(has_room)
+    }
+
+    /// Makes sure that a batch comes soon, so that committed log time keeps up.
+    pub fn advance_time(&mut self) {
+        if self.ops.is_empty() && self.flights.is_empty() {
+            self.ops.push(Op::Record(Vec::new()));
+        }
+    }
+
     pub fn unfollow(&mut self, gateway: PublicKey, ns: NsId) {
         self.audience.remove(gateway, ns);
     }
@@ -94,7 +122,8 @@ impl Lead {
     pub fn drive(&mut self, replica: &mut Replica, host: &mut Host) {
         let now = host.now.elapsed;
         self.land(replica, host);
-        if host.draining || host.storage.flush_age(now) > HUNG_FLUSH {
+        let should_make_way = host.is_nearly_full() && self.majority_has_room(replica, host);
+        if should_make_way || host.draining || host.storage.flush_age(now) > HUNG_FLUSH {
             replica.raft.transfer(now, None);
         }
         while let Some((_, ns)) = self.warming.pop_front_if(|(at, _)| *at <= now) {

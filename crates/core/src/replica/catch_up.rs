@@ -48,6 +48,9 @@ impl Replica {
             Want::Entries(spans) if spans.iter().all(|span| self.committee.covers(span.ns)) => {
                 Reading::Entries { fetch, spans, max_bytes: host.tuning.catch_up_bytes }
             }
+            Want::Remains(span, cursor) if self.committee.covers(span.ns) => {
+                Reading::Remains { fetch, span, cursor }
+            }
             _ => return answer(Got::Withdrawn),
         };
         // What is listed is in the index already, and the list must hold all that the offer covers.

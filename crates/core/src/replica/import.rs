@@ -17,6 +17,7 @@ use crate::record::{Origin, Record, Step};
 use keelway_format::{Member, NsId, Prefix, PrefixMap};
 use keelway_marks::{mark, rule};
 use keelway_raft::Base;
+use keelway_store::{Remains, RemainsCursor};
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -39,6 +40,9 @@ pub(super) struct Import {
     /// The throttle.
     not_before: Duration,
     pub batches: VecDeque<Candidate>,
+    /// What is left of trimmed entries, to be filed after the batches, and where that copy goes on.
+    remains: Option<Box<Remains>>,
+    cursor: Option<RemainsCursor>,
     /// The update after which all is on disk.
     sync: Option<u64>,
 }
@@ -53,6 +57,9 @@ impl Replica {
         self.perform_effects(host);
         if offer.base.index <= self.raft.commit() {
             return self.raft.restore(now, offer.base);
+        }
+        if host.is_nearly_full() {
+            return;
         }
         let within = |child: &Prefix| self.committee.is_above(child);
         if self.import.as_ref().is_some_and(|import| import.source == from)
@@ -77,6 +84,8 @@ impl Replica {
             asked: None,
             not_before: now,
             batches: VecDeque::new(),
+            remains: None,
+            cursor: None,
             sync: None,
         }));
     }
@@ -113,7 +122,15 @@ impl Replica {
                     self.import = None;
                 }
             }
-            Got::Withdrawn => {
+            Got::Remains(remains)
+                if import
+                    .lacking
+                    .front()
+                    .is_some_and(|span| span.ns == remains.ns && span.from <= remains.tree.size()) =>
+            {
+                import.remains = Some(remains);
+            }
+            Got::Remains(_) | Got::Withdrawn => {
                 mark("core.offer_withdrawn");
                 self.import = None;
             }
@@ -138,7 +155,10 @@ impl Replica {
         if let Err(why) = self.take_batches(&mut import, host) {
             return host.out.event(Event::Rejected { committee: self.committee, why });
         }
-        if import.asked.is_none() && import.batches.len() < BATCHES_AHEAD {
+        if import.batches.is_empty() && !import.file_remains(host) {
+            self.wake_by(now + CONTENTION_WAIT);
+        }
+        if import.asked.is_none() && import.remains.is_none() && import.batches.len() < BATCHES_AHEAD {
             if now < import.not_before {
                 self.wake_by(import.not_before);
             } else if let Some(want) = import.next_want(self) {
@@ -176,8 +196,7 @@ impl Replica {
                     let data = &candidate.batch.data;
                     let placed = host.storage.append(&Record::Import, data.clone());
                     for growth in effects.growths {
-                        host.spaces.apply(&growth);
-                        host.storage.grow(growth, data, placed.body);
+                        host.apply(growth, data, placed.body);
                     }
                     import.batches.pop_front();
                 }
@@ -214,7 +233,31 @@ impl Import {
         self.asked.is_some_and(|(asked, _)| asked == token)
     }
 
+    /// Trimmed entries cannot be checked, so here the source is believed. False if it has to wait.
+    fn file_remains(&mut self, host: &mut Host) -> bool {
+        let Some(remains) = self.remains.take() else { return true };
+        let (ns, size) = (remains.ns, remains.tree.size());
+        if host.storage.is_backlogged(&host.tuning)
+            || (remains.next.is_none() && !host.spaces.skip_to(ns, size, host.now.elapsed))
+        {
+            self.remains = Some(remains);
+            return false;
+        }
+        mark("core.import_of_trimmed");
+        self.cursor = remains.next.clone();
+        if let Some(span) = self.lacking.front_mut().filter(|_| remains.next.is_none()) {
+            span.from = size + 1;
+            self.lacking.pop_front_if(|span| span.from > span.to);
+        }
+        host.upkeep.heed(ns, &remains.policy, &mut host.storage);
+        host.storage.file(*remains);
+        true
+    }
+
     fn next_want(&self, replica: &Replica) -> Option<Want> {
+        if let (Some(span), Some(cursor)) = (self.lacking.front(), &self.cursor) {
+            return Some(Want::Remains(*span, cursor.clone()));
+        }
         if !self.lacking.is_empty() {
             return Some(Want::Entries(self.lacking.iter().copied().collect()));
         }

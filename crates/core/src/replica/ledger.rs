@@ -150,6 +150,11 @@ impl Replica {
         self.committee.covers(ns) && !(self.carved.covers(ns) && rule("core.carve_at_tip"))
     }
 
+    /// Whether it has no more use for the namespaces under `child`.
+    pub fn is_past_birth_of(&self, child: &Prefix) -> bool {
+        self.carved.has(child) && !self.carved.is_pending(child) && self.import.is_none()
+    }
+
     pub fn can_carve(&self, prefix: &Prefix, index: Index) -> bool {
         self.committee.is_above(prefix) && !self.carved.has(prefix) && !self.raft.config_at(index).is_joint()
     }

@@ -138,6 +138,7 @@ impl Replica {
                     lead.signed(from, term, index, signature, host);
                 }
             }
+            MemberMessage::NearlyFull => self.lead.iter_mut().for_each(|lead| lead.nearly_full(from, now)),
             MemberMessage::Warm(ns) if self.raft.leader() == Some(from) && self.owns(ns) => {
                 host.spaces.want(ns, self.committee, self.clock.tip, now, &mut host.storage);
             }
@@ -192,6 +193,12 @@ impl Replica {
             && !entries.is_empty()
         {
             host.liveness.expect(from.node, now, &host.tuning);
+            if host.is_nearly_full() {
+                host.out.post(self.envelope(from), MemberMessage::NearlyFull);
+            }
+            if host.is_full() {
+                return mark("core.too_full_to_follow");
+            }
             if *term >= self.raft.term() && *prev_index <= self.raft.last_index() {
                 let settled = usize::try_from(commit.saturating_sub(*prev_index)).unwrap_or(usize::MAX);
                 too_early = self.has_future_batch(entries, *term, settled, host.now.wall);

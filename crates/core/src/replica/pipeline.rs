@@ -10,7 +10,7 @@ use crate::storage::Placed;
 use keelway_format::{Hash, Hashed, ItemTree, Member, Purpose, Statement, Time};
 use keelway_marks::{mark, rule};
 use keelway_raft::{Entry, Index, Term};
-use keelway_store::Growth;
+use keelway_store::{Growth, Pos};
 use std::time::Duration;
 
 /// How many batches may be worked on ahead of the first unchecked one.
@@ -42,6 +42,11 @@ impl Replica {
     /// Whether the tips reflect the whole log, as they must before a leader adds to it.
     pub fn is_checked(&self) -> bool {
         self.checked == self.slots.len() && self.import.is_none()
+    }
+
+    /// The first record that is not applied yet.
+    pub fn pinned(&self) -> Option<Pos> {
+        self.slots.front().map(|slot| slot.placed.record)
     }
 
     pub fn unapplied_ops(&self) -> impl Iterator<Item = &Op> {
@@ -204,9 +209,7 @@ impl Replica {
             self.ledger.time = slot.time().unwrap_or(self.ledger.time);
             let batch = slot.candidate.batch;
             for growth in slot.growths {
-                host.counters.entries_applied += u64::from(growth.extent.count);
-                host.spaces.apply(&growth);
-                host.storage.grow(growth, &batch.data, slot.placed.body);
+                host.apply(growth, &batch.data, slot.placed.body);
             }
             batch.header.ops.iter().for_each(|op| self.apply_op(op, host));
             host.storage.touch();
