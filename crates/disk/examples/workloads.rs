@@ -13,6 +13,7 @@ use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 const UPDATES_PER_SECOND: u64 = 4;
+const BATCHES_PER_FLUSH: u64 = 32;
 const PAYLOAD_BYTES: usize = 256;
 
 fn mix(number: u64) -> Hash {
@@ -105,12 +106,13 @@ fn print_process() {
     println!("{}", words.join(" "));
 }
 
-/// Flushes on a schedule, with updates on a thread of their own. `batch` appends one flush's runs.
+/// Appends batches on a schedule, with updates on a thread of their own. A batch's wait counts from
+/// when it was due until it is durable.
 fn drive(
     disk: &Disk,
     journal: &mut Journal,
-    flushes_per_second: u64,
-    flushes: u64,
+    batches_per_second: u64,
+    batches: u64,
     mut batch: impl FnMut(&mut Journal, u64, Time) -> Vec<Growth>,
 ) {
     let (updates, waiting) = mpsc::sync_channel::<Update>(1);
@@ -122,24 +124,29 @@ fn drive(
             waiting.into_iter().for_each(|update| timed(&mut waits, || update.run(disk).unwrap()));
             spread("update", waits);
         });
-        for turn in 1..=flushes {
-            let due = Duration::from_micros(turn * 1_000_000 / flushes_per_second);
-            growths.extend(batch(journal, turn - 1, Time(due.as_millis() as u64)));
-            std::thread::sleep(due.saturating_sub(start.elapsed()));
-            let replay_from = timed(&mut waits, || journal.take().unwrap().run(disk).unwrap());
-            if turn % (flushes_per_second / UPDATES_PER_SECOND) == 0 || turn == flushes {
-                updates
-                    .send(Update { growths: std::mem::take(&mut growths), replay_from, ..Update::default() })
-                    .unwrap();
+        let due = |turn: u64| Duration::from_micros(turn * 1_000_000 / batches_per_second);
+        let (mut turn, mut updated) = (0, 0);
+        while turn < batches {
+            std::thread::sleep(due(turn).saturating_sub(start.elapsed()));
+            let (first, now) = (turn, start.elapsed());
+            while turn < batches.min(first + BATCHES_PER_FLUSH) && due(turn) <= now {
+                growths.extend(batch(journal, turn, Time(due(turn).as_millis() as u64)));
+                turn += 1;
+            }
+            let replay_from = journal.take().unwrap().run(disk).unwrap();
+            waits.extend((first..turn).map(|turn| start.elapsed() - due(turn)));
+            if turn - updated >= batches_per_second / UPDATES_PER_SECOND || turn == batches {
+                updates.send(Update { growths: std::mem::take(&mut growths), replay_from, ..Update::default() }).unwrap();
+                updated = turn;
             }
         }
         drop(updates);
     });
     let p99 = |second: &mut [Duration]| *second.select_nth_unstable(second.len() * 99 / 100).1;
-    let worst = waits.chunks_mut(flushes_per_second as usize).map(p99).max().unwrap();
+    let worst = waits.chunks_mut(batches_per_second as usize).map(p99).max().unwrap();
     let (reached, megabytes) =
-        (flushes as f64 / start.elapsed().as_secs_f64(), (journal.end().0 - from.0) / 1_000_000);
-    spread(&format!("{megabytes} MB in {reached:.0} flushes/s, worst second's p99 {worst:.1?}"), waits);
+        (batches as f64 / start.elapsed().as_secs_f64(), (journal.end().0 - from.0) / 1_000_000);
+    spread(&format!("{megabytes} MB in {reached:.0} batches/s, worst second's p99 {worst:.1?}"), waits);
 }
 
 fn quiet(folder: &Path, count: u64) {
@@ -160,9 +167,9 @@ fn quiet(folder: &Path, count: u64) {
     });
 }
 
-fn hot(folder: &Path, flushes_per_second: u64, count: u32, flushes: u64) -> (Disk, Namespace) {
+fn hot(folder: &Path, batches_per_second: u64, count: u32, batches: u64) -> (Disk, Namespace) {
     let ((disk, mut journal), mut room) = (open_node(folder), Namespace::new(0));
-    drive(&disk, &mut journal, flushes_per_second, flushes, |journal, turn, time| {
+    drive(&disk, &mut journal, batches_per_second, batches, |journal, turn, time| {
         vec![room.grow(journal, if turn == 0 { 1 } else { count }, time)]
     });
     (disk, room)
