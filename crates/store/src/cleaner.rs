@@ -9,7 +9,7 @@
 
 use crate::rows::{self, Budget, Key, Step, go_on_if};
 use crate::walk::{self, OtherRows};
-use crate::{Disk, Pos, Result, SEGMENT_BYTES, Segment, View, removal};
+use crate::{Disk, Pos, Result, Segment, View, removal};
 use keelway_format::decode;
 use keelway_marks::{mark, rule};
 use std::collections::{BTreeMap, BTreeSet};
@@ -29,7 +29,7 @@ pub struct Usage {
 pub struct SegmentUsage {
     pub segment: Segment,
     pub bytes: u64,
-    /// The bytes of entries that the index points to.
+    /// The bytes that the index points to.
     pub live_bytes: u64,
 }
 
@@ -86,10 +86,10 @@ impl Cleaner {
         let disk = step.disk;
         let mut segments = segments(disk, &*step.view)?;
         let live_bytes: u64 = segments.iter().map(|usage| usage.live_bytes).sum();
-        let kept = pinned.min(step.state.replay_from).segment()..Segment::FIRST_MOVED;
-        let moved_end = step.state.moved_end;
+        let kept = pinned.min(step.state.replay_from).segment()..Segment::FIRST_ANNEX;
+        let annex_end = step.state.annex_end;
         segments.retain_mut(|usage| {
-            if let Some(end) = moved_end.filter(|end| end.segment() == usage.segment) {
+            if let Some(end) = annex_end.filter(|end| end.segment() == usage.segment) {
                 usage.bytes = end.offset().into();
             }
             !kept.contains(&usage.segment) && 2 * usage.live_bytes <= usage.bytes
@@ -105,10 +105,10 @@ impl Cleaner {
             mark("store.cleaner_walks");
             self.walk = Some((segments.iter().map(|usage| usage.segment).collect(), walk::start()));
         }
-        if let Some(end) = moved_end.filter(|end| end.offset() > 0)
+        if let Some(end) = annex_end.filter(|end| end.offset() > 0)
             && segments.iter().any(|usage| usage.segment == end.segment())
         {
-            step.state.moved_end = Some(end.segment().next().at(0));
+            step.state.annex_end = Some(end.segment().next().at(0));
         }
         step.commit(!empty.is_empty() && rule("store.index_synced_before_removal"))?;
         for segment in empty {
@@ -119,7 +119,7 @@ impl Cleaner {
     }
 }
 
-/// One step of a walk that copies extents out of the `sparse` segments.
+/// One step of a walk that copies extents from the `sparse` segments to the annex.
 fn move_out(
     step: &mut Step,
     sparse: &BTreeSet<Segment>,
@@ -127,42 +127,26 @@ fn move_out(
     budget: &mut Budget,
 ) -> Result<Option<Key>> {
     let disk = step.disk;
-    let mut at = step.state.moved_end.unwrap_or(Segment::FIRST_MOVED.at(0));
-    if at.offset() >= disk.files.segment_bytes() / 4 * 3 {
-        disk.files.truncate(at.segment(), at.offset())?;
-        at = at.segment().next().at(0);
-    }
     // A row can point to more than one step should copy. The next step then starts with it again.
-    let room_bytes = disk.files.segment_bytes().min(SEGMENT_BYTES) as usize / 8;
-    let (mut moved, mut unfinished) = (Vec::new(), None);
+    let room_bytes = disk.files.segment_bytes() as usize / 8;
+    let (mut moved_bytes, mut unfinished) = (0, None);
     let next = walk::walk(&*step.view.clone(), from, OtherRows::Skip, budget, |key, mut holder| {
-        let before = moved.len();
+        let before = moved_bytes;
         for extent in holder.extents().iter_mut().filter(|extent| sparse.contains(&extent.at.segment())) {
-            if !moved.is_empty() && moved.len() + extent.len as usize > room_bytes {
+            if moved_bytes >= room_bytes {
                 unfinished.get_or_insert_with(|| Key(key.into()));
                 break;
             }
-            if moved.is_empty() && at.offset() + extent.len >= SEGMENT_BYTES {
-                at = at.segment().next().at(0);
-            }
-            let run = extent.read(disk)?;
+            mark("store.extents_moved");
+            let bytes = extent.read(disk)?.writes;
             step.release(extent);
-            extent.at = at.plus(moved.len() as u32);
-            step.hold(extent);
-            moved.extend_from_slice(&run.writes);
+            step.annex(extent, &bytes);
+            moved_bytes += bytes.len();
         }
-        if moved.len() > before {
+        if moved_bytes > before {
             step.changes.insert(key.into(), Some(holder.encode()));
         }
-        Ok(moved.len() - before)
+        Ok(moved_bytes - before)
     })?;
-    if !moved.is_empty() {
-        mark("store.extents_moved");
-        match at.offset() {
-            0 => disk.files.create(at.segment(), &moved)?,
-            offset => disk.files.write(at.segment(), offset, &moved)?,
-        }
-        step.state.moved_end = Some(at.plus(moved.len() as u32));
-    }
     Ok(unfinished.or(next))
 }

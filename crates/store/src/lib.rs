@@ -12,6 +12,7 @@
 //! - A torn tail is cut. Damage to bytes that are known to have been flushed is an error.
 //! - Every read of entries is checked against a checksum that is held in the index.
 
+mod annex;
 mod cleaner;
 mod disk;
 mod error;

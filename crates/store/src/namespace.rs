@@ -1,7 +1,7 @@
-//! What the index knows of namespaces, without reading the journal.
+//! What the index knows of namespaces.
 
 use crate::rows::{self, Key, Kind, Summary, go_on_if};
-use crate::{Disk, Result, View, ids};
+use crate::{Disk, Result, View, extent, ids};
 use keelway_format::limits::PAGE_BYTES;
 use keelway_format::{Bucket, Entry, Frontier, IdKey, NsId, Seen, Seq, Time, decode};
 use std::ops::RangeInclusive;
@@ -16,27 +16,29 @@ pub struct Stored {
     pub recent: Vec<(IdKey, Seen)>,
 }
 
-/// For a quiet or absent namespace this is one point read.
+/// For a quiet or absent namespace this reads one row.
 pub fn load(disk: &Disk, ns: NsId, horizon: Bucket) -> Result<Stored> {
-    let view = disk.index.view()?;
-    let mut summary = Summary::read(&*view, ns)?;
-    let recent = ids::recent(&*view, &summary, horizon)?;
-    let (policy, _) = policy(&*view, &mut summary, 1..=Seq::MAX, usize::MAX)?;
-    Ok(Stored { tree: summary.tree, policy, recent })
+    extent::with_view(disk, |view| {
+        let mut summary = Summary::read(view, ns)?;
+        let recent = ids::recent(disk, view, &summary, horizon)?;
+        let (policy, _) = policy(disk, view, &mut summary, 1..=Seq::MAX, usize::MAX)?;
+        Ok(Stored { tree: summary.tree, policy, recent })
+    })
 }
 
 /// About a page of the policy entries in `from..=size`, and whether that range has more.
 pub fn read_policy(disk: &Disk, ns: NsId, from: Seq, size: Seq) -> Result<(Vec<Entry>, bool)> {
-    let view = disk.index.view()?;
-    policy(&*view, &mut Summary::read(&*view, ns)?, from..=size, PAGE_BYTES)
+    extent::with_view(disk, |view| policy(disk, view, &mut Summary::read(view, ns)?, from..=size, PAGE_BYTES))
 }
 
 fn policy(
+    disk: &Disk,
     view: &dyn View,
     summary: &mut Summary,
     seqs: RangeInclusive<Seq>,
     max_bytes: usize,
 ) -> Result<(Vec<Entry>, bool)> {
+    summary.fill_policy(disk)?;
     let (mut entries, mut bytes, mut more) = (Vec::new(), 0, false);
     if let Some(shelf) = summary.shelf.filter(|_| summary.has_shelved_policy) {
         let key = Key::shelf(shelf, Kind::Policy);

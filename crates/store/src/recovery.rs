@@ -99,7 +99,7 @@ fn begin(disk: &Disk, header: &Header) -> Result<()> {
 
 /// Collects the records from `state.replay_from` on, and returns the last segment.
 fn replay(disk: &Disk, state: &State, records: &mut Vec<(Pos, Bytes)>) -> Result<Scanned> {
-    let wanted = state.replay_from.segment()..Segment::FIRST_MOVED;
+    let wanted = state.replay_from.segment()..Segment::FIRST_ANNEX;
     let mut last: Option<Scanned> = None;
     for (segment, len) in disk.files.list()?.into_iter().filter(|(segment, _)| wanted.contains(segment)) {
         let expected = last.as_ref().map_or(wanted.start, |last| last.header.segment.next());

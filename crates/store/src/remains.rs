@@ -6,7 +6,7 @@
 
 use crate::rows::{self, Key, Kind, Shelf, Step, Summary, go_on_if};
 use crate::update::shelve_policy;
-use crate::{Disk, Removal, Result, StoreError, ids, removal};
+use crate::{Disk, Removal, Result, StoreError, View, extent, ids, removal};
 use borsh::{BorshDeserialize, BorshSerialize};
 use keelway_format::limits::PAGE_BYTES;
 use keelway_format::{Entry, Frontier, IdKey, NsId, Seen, Seq, Time, decode};
@@ -37,8 +37,17 @@ pub struct RemainsCursor {
 /// A part of the remains of the entries from `from` on. Call it when a read has answered
 /// [`StoreError::Trimmed`], and again with each part's `next`.
 pub fn read_remains(disk: &Disk, ns: NsId, from: Seq, cursor: Option<RemainsCursor>) -> Result<Remains> {
-    let view = disk.index.view()?;
-    let Summary { time, trimmed, shelf, policy, ids, .. } = Summary::read(&*view, ns)?;
+    extent::with_view(disk, |view| read_part(disk, view, ns, from, cursor.clone()))
+}
+
+fn read_part(
+    disk: &Disk,
+    view: &dyn View,
+    ns: NsId,
+    from: Seq,
+    cursor: Option<RemainsCursor>,
+) -> Result<Remains> {
+    let Summary { time, trimmed, shelf, policy, ids, .. } = Summary::read(view, ns)?;
     let mut part = Remains { ns, tree: trimmed, time, policy, ids, next: None };
     let mut resume = Vec::new();
     if let Some(cursor) = cursor {
@@ -49,9 +58,9 @@ pub fn read_remains(disk: &Disk, ns: NsId, from: Seq, cursor: Option<RemainsCurs
         (part.tree, part.policy, part.ids, resume) = (cursor.tree, Vec::new(), Vec::new(), cursor.key);
     }
     if let Some(shelf) = shelf {
-        let first = Key(resume.max(Key::shelf(shelf, Kind::Policy).0));
+        let first = Key(resume.max(Key::shelf(shelf, Kind::Annexed).0));
         let mut bytes = 0;
-        rows::scan(&*view, first, Key::shelf(shelf, Kind::Named).last(), |key, row| {
+        rows::scan(view, first, Key::shelf(shelf, Kind::Named).last(), |key, row| {
             if bytes >= PAGE_BYTES.min(disk.files.segment_bytes() as usize) {
                 part.next = Some(RemainsCursor { tree: part.tree.clone(), shelf, key: key.into() });
                 return Ok(go_on_if(false));
@@ -59,7 +68,10 @@ pub fn read_remains(disk: &Disk, ns: NsId, from: Seq, cursor: Option<RemainsCurs
             bytes += key.len() + row.len();
             match Key::on_shelf(key) {
                 Some((_, Kind::Policy)) => part.policy.push(decode(row)?),
-                Some((_, Kind::Automatic)) => ids::unpack(key, row, &mut part.ids)?,
+                Some((_, Kind::Tiles)) => {}
+                Some((_, Kind::Automatic | Kind::Annexed)) => {
+                    bytes += ids::unpack(disk, key, row, &mut part.ids)?
+                }
                 _ if !rule("store.remains_keep_named_ids") => {}
                 _ => {
                     let fingerprint = decode(&key[Key::SHELF_BYTES..])?;

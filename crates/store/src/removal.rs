@@ -27,9 +27,8 @@ pub enum Removal {
 pub(crate) fn apply(step: &mut Step, removal: Removal) -> Result<()> {
     match removal {
         Removal::Forget(ns) => {
-            if let Some(summary) = step.get(Key::summary(ns))? {
-                forget(step, ns, &summary)?;
-            }
+            let summary = step.get(Key::summary(ns))?;
+            forget(step, ns, &summary.unwrap_or_default())?;
         }
         Removal::Trim { ns, floor } => {
             let waiting: Option<Seq> = step.get(Key::trim(ns))?;
@@ -105,7 +104,7 @@ pub(crate) fn sweep(step: &mut Step, budget: &mut Budget) -> Result<()> {
 fn empty_shelf(step: &mut Step, shelf: Shelf, budget: &mut Budget) -> Result<()> {
     let (first, last) = (Key::shelf(shelf, Kind::Extents), Key::shelf(shelf, Kind::Named).last());
     rows::scan(&*step.view.clone(), first, last, |key, row| {
-        if Key::on_shelf(key) == Some((shelf, Kind::Extents)) {
+        if Key::on_shelf(key).is_some_and(|(_, kind)| kind.holds_extents()) {
             decode::<Vec<Extent>>(row)?.iter().for_each(|extent| step.release(extent));
         }
         step.delete(Key(key.into()));
@@ -123,6 +122,7 @@ fn trim(step: &mut Step, ns: NsId, floor: Seq, budget: &mut Budget) -> Result<()
         step.delete(Key::trim(ns));
         return Ok(());
     };
+    summary.fill_policy(step.disk)?;
     let size = floor.saturating_sub(1).clamp(summary.trimmed.size(), summary.tree.size());
     summary.trimmed = Reader::new(step.disk, &*view, ns, &summary).tree(size)?;
     summary.bytes -= trim_list(step, &mut summary.extents, size)?;

@@ -4,10 +4,11 @@
 //! are keyed by the namespace's [`Shelf`], a short number that is never used twice. So forgetting a
 //! namespace is one deletion, and its other rows can be swept away later.
 
+use crate::annex::Annex;
 use crate::note::{Note, Synced};
-use crate::{Changes, Disk, Extent, Pos, Result, Segment, StoreError, View};
+use crate::{Changes, Disk, Extent, Pos, Result, Segment, StoreError, View, extent};
 use borsh::{BorshDeserialize, BorshSerialize};
-use keelway_format::{Bucket, DiskId, Entry, Frontier, IdKey, NsId, Seen, Seq, Time, decode, encode};
+use keelway_format::{Bucket, DiskId, Entry, Frontier, IdKey, NsId, Seen, Seq, Time, decode, encode_into};
 use keelway_marks::rule;
 use std::collections::BTreeMap;
 use std::ops::ControlFlow::{self, Continue};
@@ -21,6 +22,8 @@ pub(crate) struct Shelf(pub u64);
 pub(crate) enum Kind {
     /// The last entry's number: a list of extents.
     Extents,
+    /// A bucket and a serial number: a list of one extent, which holds automatic IDs, sorted.
+    Annexed,
     /// The last subtree's end and level: a list of subtrees' hashes, in that order.
     Tiles,
     /// An entry's number: that policy entry.
@@ -29,6 +32,12 @@ pub(crate) enum Kind {
     Automatic,
     /// A fingerprint: that named ID.
     Named,
+}
+
+impl Kind {
+    pub fn holds_extents(self) -> bool {
+        matches!(self, Self::Extents | Self::Annexed)
+    }
 }
 
 /// Numbers in keys are big-endian, so that they sort.
@@ -149,13 +158,37 @@ pub(crate) struct Summary {
     pub last_shelved_bucket: Option<Bucket>,
     pub extents: Vec<Extent>,
     pub ids: Vec<(IdKey, Seen)>,
+    /// Empty in the row of a tiny namespace, until [`Summary::fill_policy`].
     pub policy: Vec<Entry>,
 }
 
 impl Summary {
+    const TINY_BYTES: u64 = 1024;
+
     /// An absent namespace's is empty.
     pub fn read(view: &dyn View, ns: NsId) -> Result<Self> {
         Ok(get(view, Key::summary(ns))?.unwrap_or_default())
+    }
+
+    /// Whether the whole log is so short that reading it is cheaper than storing its policy twice.
+    pub fn is_tiny(&self) -> bool {
+        self.shelf.is_none() && self.trimmed.size() == 0 && self.bytes <= Self::TINY_BYTES
+    }
+
+    pub fn fill_policy(&mut self, disk: &Disk) -> Result<()> {
+        if self.is_tiny() {
+            self.policy.clear();
+            for (extent, run) in self.extents.iter().zip(extent::read_all(disk, &self.extents)?) {
+                let writes =
+                    (extent.first..).zip(run.decode()?).filter(|(_, write)| write.body.action.is_policy());
+                self.policy.extend(writes.map(|(seq, write)| Entry {
+                    seq,
+                    time: run.time,
+                    write: write.stripped(),
+                }));
+            }
+        }
+        Ok(())
     }
 
     /// The time and the size, without decoding the rest.
@@ -175,8 +208,8 @@ pub(crate) struct State {
     /// The end of the last extent. The journal was flushed at least this far.
     pub flushed: Pos,
     pub shelves: u64,
-    /// Where the cleaner puts the next extent that it moves.
-    pub moved_end: Option<Pos>,
+    /// Where the annex's next bytes go.
+    pub annex_end: Option<Pos>,
 }
 
 /// A step of the cleaner or the scrubber does about this much, counted in bytes read.
@@ -216,6 +249,8 @@ pub(crate) struct Step<'a> {
     pub state: State,
     pub changes: Changes,
     live_change: BTreeMap<Segment, i64>,
+    annex: Annex,
+    annex_from: Option<Pos>,
 }
 
 impl<'a> Step<'a> {
@@ -230,7 +265,8 @@ impl<'a> Step<'a> {
     }
 
     fn new(disk: &'a Disk, view: Arc<dyn View + 'a>, state: State) -> Self {
-        Self { disk, view, state, changes: Changes::new(), live_change: BTreeMap::new() }
+        let (changes, live_change, annex) = Default::default();
+        Self { disk, view, annex_from: state.annex_end, state, changes, live_change, annex }
     }
 
     /// An index may drop damaged writes from the middle of its own log without a word. The link
@@ -249,7 +285,9 @@ impl<'a> Step<'a> {
     }
 
     pub fn put(&mut self, key: Key, value: &(impl BorshSerialize + ?Sized)) {
-        self.changes.insert(key.0, Some(encode(value)));
+        let mut row = Vec::with_capacity(256);
+        encode_into(value, &mut row);
+        self.changes.insert(key.0, Some(row));
     }
 
     pub fn delete(&mut self, key: Key) {
@@ -274,6 +312,12 @@ impl<'a> Step<'a> {
         *self.live_change.entry(extent.at.segment()).or_default() -= i64::from(extent.len);
     }
 
+    /// Gives the extent a place in the annex for its `bytes`, and holds it.
+    pub fn annex(&mut self, extent: &mut Extent, bytes: &[u8]) {
+        extent.at = self.annex.append(self.disk, &mut self.state, bytes);
+        self.hold(extent);
+    }
+
     /// A row as this step will leave it.
     pub fn get<T: BorshDeserialize>(&self, key: Key) -> Result<Option<T>> {
         match self.changes.get(&key.0) {
@@ -294,6 +338,7 @@ impl<'a> Step<'a> {
         self.put(Key::link(self.state.step), &());
         self.put(Key::state(), &self.state.clone());
         drop(self.view);
+        self.annex.write(self.disk, self.annex_from)?;
         self.disk.index.write(self.changes, sync)?;
         if sync {
             Synced { step: self.state.step }.write(self.disk, self.state.disk)?;

@@ -21,8 +21,8 @@ const VERSION: u32 = 1;
 pub struct Segment(pub u64);
 
 impl Segment {
-    /// The segments from here on are the cleaner's. They hold bare extents, and are never replayed.
-    pub(crate) const FIRST_MOVED: Self = Self(1 << (63 - OFFSET_BITS));
+    /// The segments from here on are the annex. They have no header and no frames.
+    pub(crate) const FIRST_ANNEX: Self = Self(1 << (63 - OFFSET_BITS));
 
     pub(crate) fn at(self, offset: u32) -> Pos {
         Pos((self.0 << OFFSET_BITS) + u64::from(offset))

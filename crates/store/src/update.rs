@@ -58,7 +58,7 @@ impl Update {
         }
         let mut news: BTreeMap<NsId, (Vec<Growth>, Vec<Remains>)> = BTreeMap::new();
         for growth in self.growths {
-            news.entry(growth.ns).or_default().0.push(growth);
+            news.entry(growth.ns).or_insert_with(|| (Vec::with_capacity(1), Vec::new())).0.push(growth);
         }
         for remains in self.remains {
             news.entry(remains.ns).or_default().1.push(remains);
@@ -74,6 +74,7 @@ impl Update {
 
 fn file(step: &mut Step, ns: NsId, growths: Vec<Growth>, mut remains: Vec<Remains>) -> Result<()> {
     let mut summary: Summary = step.get(Key::summary(ns))?.unwrap_or_default();
+    summary.fill_policy(step.disk)?;
     let (mut size, mut tiles) = (summary.tree.size(), Vec::new());
     for growth in growths {
         if growth.extent.first > size + 1 {
@@ -93,6 +94,9 @@ fn file(step: &mut Step, ns: NsId, growths: Vec<Growth>, mut remains: Vec<Remain
     }
     if summary.policy.iter().map(|entry| entry.write.encoded_len()).sum::<usize>() > SUMMARY_POLICY_BYTES {
         shelve_policy(step, &mut summary);
+    }
+    if summary.is_tiny() {
+        summary.policy.clear();
     }
     step.put(Key::summary(ns), &summary);
     Ok(())

@@ -58,7 +58,7 @@ pub(crate) fn walk(
             }
             let read_bytes = match Key::on_shelf(key) {
                 None => visit(key, Holder::Summary(Box::new(decode(row)?)))?,
-                Some((_, Kind::Extents)) => visit(key, Holder::List(decode(row)?))?,
+                Some((_, kind)) if kind.holds_extents() => visit(key, Holder::List(decode(row)?))?,
                 Some((shelf, _)) if others == OtherRows::Skip => {
                     next = Some(Key::shelf(Shelf(shelf.0 + 1), Kind::Extents));
                     0

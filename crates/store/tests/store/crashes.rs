@@ -222,9 +222,15 @@ proptest! {
 fn random_work_reaches_the_rare_branches() {
     assert!(holds(60));
     let marks = take_marks();
-    for mark in
-        ["torn_tail_cut", "flush_failed", "new_segment", "extents_moved", "segment_removed", "start_kept"]
-    {
+    for mark in [
+        "torn_tail_cut",
+        "flush_failed",
+        "new_segment",
+        "extents_moved",
+        "segment_removed",
+        "start_kept",
+        "ids_annexed",
+    ] {
         assert!(marks.contains(&*format!("store.{mark}")), "{mark} was not reached");
     }
 }

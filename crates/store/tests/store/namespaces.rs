@@ -125,6 +125,16 @@ fn listing_and_forgetting_go_by_prefix() {
 }
 
 #[test]
+fn a_trim_does_not_outlive_the_forgetting_of_a_namespace_that_was_never_filed() {
+    let (mut store, mut twin) = (Store::new(), Twin::new(0));
+    let removals = vec![Removal::Trim { ns: twin.ns, floor: 3 }, Removal::Forget(twin.ns)];
+    let growths = vec![twin.grow(&mut store.journal, 5, 5)];
+    store.update(Update { removals, growths, ..Update::default() });
+    clean(&store.disk);
+    twin.check(&store.disk, 0);
+}
+
+#[test]
 fn the_cleaner_frees_mixed_segments_but_none_that_is_pinned() {
     let (mut store, mut hot, mut quiet) = (Store::new(), Twin::new(0), Twin::new(1));
     for _ in 0..100 {
@@ -161,8 +171,9 @@ fn retention_keeps_what_is_young_or_fits() {
 #[test]
 fn reads_and_the_scrubber_report_a_flipped_bit_in_any_entry() {
     let (mut store, mut twin) = (Store::new(), Twin::new(0));
-    store.grow(&mut twin, 20, 5, 100);
-    store.grow(&mut twin, 2, 5, 100);
+    for runs in [10, 10, 2] {
+        store.grow(&mut twin, runs, 5, 100);
+    }
     let backup = store.memory.backup();
     let mut found = 0;
     for seed in 0..200 {
