@@ -185,6 +185,11 @@ impl Record {
         self.strangers |= other.strangers;
     }
 
+    /// How many sends and answers it holds.
+    pub fn writes(&self) -> usize {
+        self.rows.len()
+    }
+
     /// The namespaces whose logs a checker must be shown.
     pub fn namespaces(&self) -> impl ExactSizeIterator<Item = NsId> + '_ {
         self.namespaces.iter().copied()

@@ -26,10 +26,14 @@ pub struct Cli {
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    /// Run an auction on a throwaway network, kill its leader, and check every promise
+    Demo(keelway_bench::DemoArgs),
     /// Run a network of real nodes on this machine
     Dev(keelway_devnet::Args),
     #[command(flatten)]
     User(UserCommand),
+    /// Measure a workload on real nodes, and check every answer
+    Bench(Box<keelway_bench::Args>),
     /// Run and operate a node
     #[command(subcommand)]
     Node(keelway_node::Command),

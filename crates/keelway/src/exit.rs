@@ -1,5 +1,6 @@
 //! Exit codes. Scripts decide by them whether to retry, so each means one thing in every command.
 
+use keelway_bench::Ending;
 use keelway_client::{ConnectError, Outcome, ReadError};
 use std::{fmt, io};
 
@@ -40,6 +41,15 @@ impl Exit {
 
     pub fn because(self, message: impl fmt::Display) -> anyhow::Error {
         Failure { exit: self, message: message.to_string() }.into()
+    }
+
+    /// A benchmark that could not run is a local failure, whatever stopped it.
+    pub fn of_run(ending: anyhow::Result<Ending>) -> anyhow::Result<Self> {
+        match ending.map_err(|error| Self::Local.because(format_args!("{error:#}")))? {
+            Ending::Kept => Ok(Self::Done),
+            Ending::Missed => Ok(Self::Unknown),
+            Ending::Broken => Ok(Self::Broken),
+        }
     }
 
     pub fn of(error: &anyhow::Error) -> Self {

@@ -41,6 +41,8 @@ fn run(Cli { global, command }: Cli) -> anyhow::Result<Exit> {
     match command {
         Command::Node(command) => keelway_node::run(command).map(|()| Exit::Done),
         Command::Dev(args) => commands::dev(args, &global),
+        Command::Demo(args) => Exit::of_run(keelway_bench::demo(args, global.json)),
+        Command::Bench(args) => Exit::of_run(keelway_bench::run(*args, global.network, global.json)),
         Command::User(command) => {
             let mut out = Out::new(global.json);
             let context = std::sync::Arc::new(Context::new(global)?);

@@ -1,0 +1,92 @@
+//! The network that a run starts for itself, in a folder that is removed afterwards.
+
+use crate::faults::host::Conditions;
+use crate::faults::proxy::Proxy;
+use crate::usage::Sample;
+use crate::workload::Workload;
+use anyhow::{Context, Result};
+use keelway_devnet::{Devnet, Spec};
+use rayon::prelude::*;
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::Arc;
+use tempfile::TempDir;
+use tokio::runtime::Handle;
+use tokio::signal::unix::{SignalKind, signal};
+
+/// The shell's code for a program that Ctrl-C ended.
+const INTERRUPTED: i32 = 130;
+
+/// The fields are dropped in order: the nodes end before their folder goes.
+pub struct Cluster {
+    pub devnet: Arc<Devnet>,
+    pub proxy: Option<Proxy>,
+    pub folder: TempDir,
+}
+
+impl Cluster {
+    pub fn start(workload: &Workload, parent: &Path, keep: bool, runtime: &Handle) -> Result<Self> {
+        let network = &workload.network;
+        let make = || {
+            std::fs::create_dir_all(parent).and_then(|()| TempDir::with_prefix_in("keelway-bench-", parent))
+        };
+        let mut folder = make().with_context(|| {
+            format!("cannot make a folder in {}: choose another with --data", parent.display())
+        })?;
+        folder.disable_cleanup(keep);
+        let mut spec = Spec {
+            nodes: network.nodes,
+            operators: network.operators,
+            members: network.members,
+            sites: network.sites,
+            seatless: network.seatless,
+            own_committees: network.own_committees,
+            proxied: workload.needs_proxy(),
+            ..Spec::default()
+        };
+        if workload.needs_faulty_hosts() {
+            spec.run_args = vec!["bench".into(), "faulty-node".into()];
+        }
+        let devnet = Arc::new(Devnet::found(folder.path(), &std::env::current_exe()?, &spec)?);
+        let proxy = spec.proxied.then(|| Proxy::start(devnet.nodes(), network)).transpose()?;
+        let cluster = Self { devnet, proxy, folder };
+        cluster.clean_up_if_interrupted(keep, runtime)?;
+        if workload.needs_faulty_hosts() {
+            for node in cluster.devnet.nodes() {
+                Conditions::change(&node.config, |host| host.least_flush_ms = network.least_flush_ms)?;
+            }
+        }
+        cluster.devnet.start_all()?;
+        Ok(cluster)
+    }
+
+    pub fn sample(&self) -> Sample {
+        Sample::take((0..self.devnet.nodes().len()).filter_map(|at| self.devnet.pid(at)))
+    }
+
+    /// Each committee's highest term. A term that rises is an election.
+    pub fn terms(&self) -> BTreeMap<String, u64> {
+        let statuses: Vec<_> =
+            (0..self.devnet.nodes().len()).into_par_iter().flat_map(|at| self.devnet.status(at)).collect();
+        let mut terms = BTreeMap::new();
+        for replica in statuses.iter().filter_map(|status| status["replicas"].as_array()).flatten() {
+            let highest: &mut u64 = terms.entry(replica["committee"].to_string()).or_default();
+            *highest = replica["term"].as_u64().unwrap_or(0).max(*highest);
+        }
+        terms
+    }
+
+    fn clean_up_if_interrupted(&self, keep: bool, runtime: &Handle) -> Result<()> {
+        let (_inside, devnet, folder) =
+            (runtime.enter(), Arc::downgrade(&self.devnet), self.folder.path().to_owned());
+        let (mut interrupt, mut terminate) =
+            (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+        runtime.spawn(async move {
+            tokio::select! { _ = interrupt.recv() => {}, _ = terminate.recv() => {} }
+            _ = devnet.upgrade().map(|devnet| devnet.stop());
+            _ = (!keep).then(|| std::fs::remove_dir_all(folder));
+            std::process::exit(INTERRUPTED);
+        });
+        Ok(())
+    }
+}

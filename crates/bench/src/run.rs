@@ -1,0 +1,307 @@
+//! One run, in the order of its story: start a network, set up, connect, sign, load, heal, check.
+
+use crate::args::Options;
+use crate::cast::{Cast, Seed};
+use crate::cluster::Cluster;
+use crate::faults::Injector;
+use crate::hecklers::HalfSender;
+use crate::net::{Net, PATIENCE, since_epoch, wall_time};
+use crate::parts::{Children, Meeting, Part};
+use crate::plan::{self, Stream};
+use crate::progress::Progress;
+use crate::readers::Audience;
+use crate::report::{Idle, Observed, Report};
+use crate::setup::Setup;
+use crate::tally::Tally;
+use crate::time::{Clock, Window};
+use crate::usage::{Sample, Usage};
+use crate::verify::verify;
+use crate::waits::Waits;
+use crate::workload::{Amend, Changes, Conduct, Expect, Made, Workload};
+use crate::writers::{Outlet, Sending};
+use anyhow::{Context, Result, ensure};
+use keelway_check::Record;
+use keelway_client::Trust;
+use keelway_format::{Hash, Purpose, Time};
+use rayon::prelude::*;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use tokio::runtime::Runtime;
+
+/// How long a client waits for a write that is not expected to be saved. A flooder does not linger.
+const SHORT_PATIENCE: Duration = Duration::from_secs(2);
+/// Of a group's namespaces that were only created, this many are read back, unless all are.
+const QUIET_SAMPLE: usize = 10_000;
+/// How much later than foreseen a run may start, which comes off every write's deadline.
+const LATEST_START_MS: u64 = 20_000;
+/// Open files that the process needs beside its connections.
+const SPARE_FILES: usize = 512;
+
+pub struct Run<'a> {
+    pub workload: &'a Workload,
+    pub progress: &'a Progress,
+    pub cast: Arc<Cast>,
+    pub net: Net,
+    pub runtime: Runtime,
+    options: &'a Options,
+    part: Part,
+    window: Window,
+}
+
+/// Returns the report, unless this is a part other than the first.
+pub fn run(workload: &Workload, options: &Options, progress: &Progress) -> Result<Option<Report>> {
+    let seed = options.seed.or(workload.seed).map_or_else(Seed::fresh, Seed);
+    let part = options.part.unwrap_or(Part { index: 0, count: workload.processes });
+    allow_open_files(workload, part)?;
+    let (runtime, started) = (crate::runtime("writers")?, Instant::now());
+    let cluster = if options.url.is_empty() {
+        progress.stage(format!("starting {} nodes", workload.network.nodes), 0);
+        let parent = options.data.clone().unwrap_or_else(std::env::temp_dir);
+        Some(Cluster::start(workload, &parent, options.keep, runtime.handle())?)
+    } else {
+        ensure!(
+            workload.faults.is_empty() || !part.is_first(),
+            "faults need the benchmark's own network: drop --url, or the [[faults]]"
+        );
+        None
+    };
+    let start_s = started.elapsed().as_secs_f64();
+    let (urls, trust) = match (&cluster, options.network) {
+        (Some(cluster), _) => (cluster.devnet.urls(), Trust::founded(cluster.devnet.founding().clone())?),
+        (None, Some(network)) => (options.url.clone(), Trust::new(network)),
+        (None, None) => {
+            (options.url.clone(), Trust::new(runtime.block_on(keelway_client::network_of(&options.url[0]))?))
+        }
+    };
+    let children = if options.part.is_none() {
+        Children::start(options, seed, part, &urls, trust.network())?
+    } else {
+        Children::default()
+    };
+    let net = runtime.block_on(Net::new(urls, trust, seed))?;
+    runtime.block_on(net.control.discover()).context("asking the network who runs it")?;
+    let meeting = runtime.block_on(Meeting::join(&net.control, seed, part, children))?;
+
+    progress.stage("making keys", 0);
+    let cast = Arc::new(Cast::new(workload, seed, &net.founding()?));
+    let run = Run { workload, progress, cast, net, runtime, options, part, window: Window::of(workload) };
+    let mut observed = Observed { seed: seed.0, nodes: run.net.node_count(), start_s, ..Observed::default() };
+    observed.kept_in = cluster.as_ref().filter(|_| options.keep).map(|cluster| cluster.folder.path().into());
+    let tally = run.go(cluster.as_ref(), meeting, &mut observed)?;
+    progress.stage("cleaning up", 0);
+    Ok(part.is_first().then(|| Report::new(workload, tally, observed)))
+}
+
+impl Run<'_> {
+    fn go(&self, cluster: Option<&Cluster>, mut meeting: Meeting, observed: &mut Observed) -> Result<Tally> {
+        let Self { workload, progress, cast, net, runtime, part, window, .. } = self;
+        let mut meet = |message: &[u8]| runtime.block_on(meeting.meet(message));
+        let empty = sample(cluster);
+        let mut setup = if part.is_first() {
+            Setup::run(workload, cast, net, runtime.handle(), progress)?
+        } else {
+            Setup::default()
+        };
+        meet(&[])?;
+
+        progress.stage("connecting", 0);
+        let mut streams = plan::streams(workload, cast, *part);
+        let (outlets, gateway) = runtime.block_on(self.connect(&streams))?;
+        let gather = |spec| Audience::gather(spec, workload, &streams, cast, net, *part);
+        let audiences = workload.readers.iter().map(gather).collect::<Result<Vec<_>>>()?;
+        let injector = cluster.map(|cluster| Injector::new(self, cluster, gateway)).transpose()?;
+        meet(&[])?;
+        let origin = self.sign(&mut streams);
+        let terms = cluster.map(Cluster::terms);
+        let start = meet(&[])?.map_or(wall_time(), |(time, _)| time).plus_ms(500 * part.count.min(3) as u64);
+        ensure!(
+            start <= origin.plus_ms(LATEST_START_MS),
+            "signing took far longer than foreseen: try on a quieter machine"
+        );
+        let clock = Clock::starting_in(Duration::from_millis(start.0).saturating_sub(since_epoch()));
+        let sendings: Vec<_> = streams
+            .into_iter()
+            .zip(outlets)
+            .map(|(stream, outlet)| Sending::new(stream, outlet, clock))
+            .collect();
+
+        audiences.iter().for_each(|audience| audience.start(clock));
+        let (lags, usage) = self.load(&sendings, injector.as_ref(), cluster, clock);
+        (observed.usage, observed.events) = (usage, injector.map(Injector::events).unwrap_or_default());
+        observed.elections = terms.zip(cluster).map(|(before, cluster)| {
+            cluster
+                .terms()
+                .iter()
+                .filter_map(|(committee, term)| term.checked_sub(*before.get(committee)?))
+                .sum()
+        });
+        meet(&[])?;
+
+        progress.stage("waiting for readers", 0);
+        let (mut tally, mut record) = (Tally::default(), Record::default());
+        let streams: Vec<&Stream> = sendings.iter().map(|sending| &sending.stream).collect();
+        let checked = self.checked(&streams, &audiences);
+        for audience in audiences {
+            let (readers, alarm) = audience.finish(&streams, cast, net, &mut record);
+            tally.readers.push(readers);
+            tally.verdict.add(alarm);
+        }
+        tally
+            .streams
+            .extend(sendings.iter().zip(lags).map(|(sending, lag)| sending.tally(*window, lag, &mut record)));
+        drop(sendings);
+        setup.record(cast, &checked, &mut record);
+        observed.setup = setup.steps;
+        observed.idle = cluster.filter(|_| workload.idle > 0.0).map(|cluster| self.rest(cluster, &empty));
+
+        if part.count > 1 || !self.options.url.is_empty() {
+            record.allow_strangers();
+        }
+        let save_to = self.options.record.as_deref();
+        tally.verdict.add(runtime.block_on(verify(record, &checked, cast, net, save_to, progress))?);
+        for other in meet(&serde_json::to_vec(&tally)?)?.into_iter().flat_map(|(_, others)| others) {
+            tally.add(serde_json::from_slice(&other)?);
+        }
+        Ok(tally)
+    }
+
+    /// Each stream's connections, and the URL of a node that the first stream enters by.
+    async fn connect(&self, streams: &[Stream]) -> Result<(Vec<Outlet>, Option<String>)> {
+        let (mut outlets, mut gateway) = (Vec::new(), None);
+        for (at, stream) in streams.iter().enumerate() {
+            let writes = self.workload.writes.get(at);
+            let (gateways, connections) =
+                writes.map_or((1, 1), |writes| (writes.gateways, writes.connection_count()));
+            let entrance = self.net.entrance(stream.namespaces().ids[0], gateways).await?;
+            gateway.get_or_insert_with(|| entrance.url(0).to_owned());
+            let numbers = self.part.share(connections.max(self.part.count));
+            let timeout = if stream.expect == Expect::AllSaved { PATIENCE } else { SHORT_PATIENCE };
+            outlets.push(match stream.conduct {
+                Conduct::HalfSent => Outlet::Half(HalfSender::new(&entrance, numbers)),
+                _ => Outlet::Clients(self.net.connect(&entrance, numbers, timeout).await?),
+            });
+        }
+        Ok((outlets, gateway))
+    }
+
+    /// Signs every write for a start when the signing should be done, and returns that time.
+    fn sign(&self, streams: &mut [Stream]) -> Time {
+        const TRIAL: usize = 4096;
+        let writes: usize = streams.iter().map(|stream| stream.planned.len()).sum();
+        self.progress.stage("signing", writes);
+        let (key, started) = (self.cast.seed.key("trial", "", 0), Instant::now());
+        (0..TRIAL)
+            .into_par_iter()
+            .for_each(|_| _ = std::hint::black_box(key.sign(Purpose::Write, &Hash::default())));
+        let foreseen = started.elapsed().mul_f64(1.25 * writes as f64 / TRIAL as f64);
+        let origin = wall_time().plus_ms(foreseen.as_millis() as u64);
+        streams.iter_mut().for_each(|stream| stream.sign(origin, self.window, self.progress));
+        // Starting much too early would put deadlines further ahead than a client sets them.
+        std::thread::sleep(
+            Duration::from_millis(origin.0 - LATEST_START_MS / 2).saturating_sub(since_epoch()),
+        );
+        origin
+    }
+
+    /// Runs the streams and the faults to their end. Returns each stream's lag, and each second's usage.
+    fn load(
+        &self,
+        sendings: &[Arc<Sending>],
+        injector: Option<&Injector>,
+        cluster: Option<&Cluster>,
+        clock: Clock,
+    ) -> (Vec<Waits>, Vec<Usage>) {
+        let window = self.window;
+        std::thread::scope(|scope| {
+            let pacers: Vec<_> =
+                sendings.iter().map(|sending| scope.spawn(move || sending.run(window))).collect();
+            for (nth, injector) in (0..self.workload.faults.len()).zip(injector.into_iter().cycle()) {
+                scope.spawn(move || injector.inject(nth, clock));
+            }
+            for changes in &self.workload.changes {
+                scope.spawn(move || self.announce(changes, clock));
+            }
+            let usage = self.watch(sendings, cluster, clock);
+            self.progress.stage("waiting for the last answers", 0);
+            let lags =
+                pacers.into_iter().map(|thread| thread.join().expect("a pacer does not panic")).collect();
+            injector.inspect(|injector| injector.end());
+            (lags, usage)
+        })
+    }
+
+    fn announce(&self, changes: &Changes, clock: Clock) {
+        if let Some(at) = changes.at {
+            clock.sleep_until(self.window.at(at));
+            let verb = if changes.change == Amend::Grant { "grant" } else { "revoke" };
+            self.progress.say(&format!("{at:5.1} s  {verb} {}", changes.keys));
+        }
+    }
+
+    fn watch(&self, sendings: &[Arc<Sending>], cluster: Option<&Cluster>, clock: Clock) -> Vec<Usage> {
+        self.progress.stage("warming up", 0);
+        clock.sleep_until(self.window.start);
+        let (seconds, mut before) = (self.workload.seconds.ceil() as usize, sample(cluster));
+        self.progress.stage("running", seconds);
+        let second = |second: usize| {
+            clock.sleep_until(self.window.at(second as f64).min(self.window.end));
+            let now = sample(cluster);
+            let usage = now.since(&std::mem::replace(&mut before, now.clone()));
+            let answered: usize = sendings.iter().map(|sending| sending.answered()).sum();
+            self.progress.detail(format!("{answered} writes answered"));
+            self.progress.advance(1);
+            usage
+        };
+        (1..=seconds).map(second).collect()
+    }
+
+    /// Lets the nodes rest, and measures the last half of the time.
+    fn rest(&self, cluster: &Cluster, empty: &Sample) -> Idle {
+        self.progress.stage("watching the nodes at rest", 0);
+        let half = || {
+            std::thread::sleep(Duration::from_secs_f64(self.workload.idle / 2.0));
+            cluster.sample()
+        };
+        let (middle, end) = (half(), half());
+        let namespaces: usize = self.workload.namespaces.iter().map(|group| group.count).sum();
+        let replicas = namespaces * usize::from(cluster.devnet.genesis().settings.members);
+        let grown = end.nodes_bytes() as f64 - empty.nodes_bytes() as f64;
+        Idle { usage: end.since(&middle), bytes_per_replica: grown / replicas as f64 }
+    }
+
+    /// For each group, the namespaces whose logs this process reads back.
+    fn checked(&self, streams: &[&Stream], audiences: &[Audience]) -> Vec<Vec<bool>> {
+        let sampled = |group: &crate::cast::Group| {
+            let every = if self.options.check_all { 1 } else { group.ids.len().div_ceil(QUIET_SAMPLE) };
+            let made_here = self.part.is_first() && group.spec.made == Made::Before;
+            (0..group.ids.len()).map(|at| made_here && at % every == 0).collect::<Vec<_>>()
+        };
+        let mut checked: Vec<_> = self.cast.groups.iter().map(sampled).collect();
+        for stream in streams {
+            stream.planned.iter().for_each(|planned| checked[stream.group][planned.ns as usize] = true);
+        }
+        for audience in audiences {
+            checked[audience.group]
+                .iter_mut()
+                .zip(&audience.followers)
+                .for_each(|(checked, count)| *checked |= *count > 0);
+        }
+        checked
+    }
+}
+
+fn sample(cluster: Option<&Cluster>) -> Sample {
+    cluster.map_or_else(|| Sample::take([]), Cluster::sample)
+}
+
+fn allow_open_files(workload: &Workload, part: Part) -> Result<()> {
+    let writers = workload.writes.iter().map(|writes| writes.connection_count());
+    let readers = workload.readers.iter().map(|readers| readers.connections.unwrap_or(readers.count));
+    let needed = writers.chain(readers).sum::<usize>() / part.count + SPARE_FILES;
+    let limit = rlimit::increase_nofile_limit(u64::MAX)?;
+    ensure!(
+        limit >= needed as u64,
+        "a load process needs {needed} open files and may have {limit}: raise `ulimit -Hn`, or share the load with `processes`"
+    );
+    Ok(())
+}

@@ -1,0 +1,326 @@
+//! Reads a workload file, and names the file, the line and the cure of the first mistake in it.
+
+use super::{Act, Admitted, Made, Workload};
+use anyhow::{Result, anyhow};
+use keelway_format::limits::PAYLOAD_BYTES;
+use toml::de::DeTable;
+
+const LONGEST_RUN_S: f64 = 36_000.0;
+const HIGHEST_RATE: f64 = 10_000_000.0;
+const MOST_OF_ANYTHING: usize = 100_000_000;
+const MOST_NODES: usize = 5000;
+/// A write's nonce has one byte for its stream.
+const MOST_STREAMS: usize = 200;
+
+/// A table: the top of the file, `[network]`, or one of an array such as `[[writes]]`.
+#[derive(Clone, Copy)]
+struct At(&'static str, usize);
+
+struct Mistake {
+    at: At,
+    key: &'static str,
+    cure: String,
+}
+
+type Checked = Result<(), Mistake>;
+
+impl At {
+    fn require(self, holds: bool, key: &'static str, cure: impl Into<String>) -> Checked {
+        if holds { Ok(()) } else { Err(Mistake { at: self, key, cure: cure.into() }) }
+    }
+
+    fn within<T: PartialOrd + std::fmt::Display>(
+        self,
+        key: &'static str,
+        value: T,
+        low: T,
+        high: T,
+    ) -> Checked {
+        self.require(low <= value && value <= high, key, format!("is {value}: make it from {low} to {high}"))
+    }
+
+    fn count(self, key: &'static str, value: usize) -> Checked {
+        self.within(key, value, 1, MOST_OF_ANYTHING)
+    }
+
+    fn names(self, key: &'static str, name: &str, section: &str, known: &[&str]) -> Checked {
+        let cure = match known {
+            [] => format!("add a [[{section}]] section with that name before it"),
+            known => format!("use one of: {}", known.join(", ")),
+        };
+        self.require(
+            known.contains(&name),
+            key,
+            format!("is \"{name}\", which names no [[{section}]]: {cure}"),
+        )
+    }
+
+    fn unique(self, names: &[&str]) -> Checked {
+        let name = names[self.1];
+        self.require(
+            !names[..self.1].contains(&name),
+            "name",
+            format!("\"{name}\" is taken: choose another"),
+        )?;
+        self.require((1..=200).contains(&name.len()), "name", "must have 1 to 200 bytes")
+    }
+
+    /// Where the key is in the text, or else its table.
+    fn offset(self, key: &str, text: &str) -> Option<usize> {
+        let document = DeTable::parse(text).ok()?;
+        let Some(section) = document.get_ref().get(self.0) else {
+            return Some(document.get_ref().get(key)?.span().start);
+        };
+        let table = section.get_ref().get(self.1).unwrap_or(section);
+        Some(table.get_ref().get(key).unwrap_or(table).span().start)
+    }
+}
+
+impl Workload {
+    /// `file` is only for messages.
+    pub fn parse(file: &str, text: &str) -> Result<Self> {
+        let text = text.trim_start_matches('\u{feff}');
+        let line = |offset: Option<usize>| {
+            1 + text.bytes().take(offset.unwrap_or(0)).filter(|b| *b == b'\n').count()
+        };
+        let workload: Self = toml::from_str(text).map_err(|error| {
+            anyhow!(
+                "{file}, line {}: {}",
+                line(error.span().map(|span| span.start)),
+                error.message().trim_end()
+            )
+        })?;
+        match workload.check() {
+            Ok(()) => Ok(workload),
+            Err(Mistake { at, key, cure }) => {
+                Err(anyhow!("{file}, line {}: `{key}` {cure}", line(at.offset(key, text))))
+            }
+        }
+    }
+
+    /// For a workload that flags made or changed, where a line would mean nothing.
+    pub fn validate(&self) -> Result<()> {
+        self.check().map_err(|Mistake { key, cure, .. }| anyhow!("`{key}` {cure}"))
+    }
+
+    fn check(&self) -> Checked {
+        let top = At("", 0);
+        top.within("seconds", self.seconds, 0.1, LONGEST_RUN_S)?;
+        top.within("warm_up", self.warm_up, 0.0, 600.0)?;
+        top.within("idle", self.idle, 0.0, LONGEST_RUN_S)?;
+        top.within("processes", self.processes, 1, 64)?;
+        top.require(!self.namespaces.is_empty(), "namespaces", "is empty: add a [[namespaces]] section")?;
+        let streams = self.writes.len() + self.changes.len();
+        top.require(
+            streams <= MOST_STREAMS,
+            "writes",
+            format!("and `changes` may number {MOST_STREAMS} in all"),
+        )?;
+        self.check_network()?;
+        let groups: Vec<&str> = self.namespaces.iter().map(|group| group.name.as_str()).collect();
+        let keys: Vec<&str> = self.keys.iter().map(|keys| keys.name.as_str()).collect();
+        self.check_cast(&groups, &keys)?;
+        self.check_writes(&groups, &keys)?;
+        self.check_readers(&groups)?;
+        self.check_faults(&groups)
+    }
+
+    fn check_network(&self) -> Checked {
+        let (at, network) = (At("network", 0), &self.network);
+        at.require(matches!(network.members, None | Some(3 | 5 | 7)), "members", "must be 3, 5 or 7")?;
+        let members = usize::from(network.members.unwrap_or(3));
+        at.within("nodes", network.nodes, members, MOST_NODES)?;
+        at.within("operators", network.operators.unwrap_or(1), 1, network.nodes)?;
+        at.within("seatless", network.seatless, 0, network.nodes - members)?;
+        at.within("sites", network.sites, 1, network.nodes)?;
+        let delays = network.round_trips_ms.is_empty() || network.sites > 1;
+        at.require(delays, "round_trips_ms", "is between sites: set `sites` to 2 or more")?;
+        network.round_trips_ms.iter().try_for_each(|ms| at.within("round_trips_ms", *ms, 0.0, 10_000.0))?;
+        at.within("jitter_ms", network.jitter_ms, 0.0, 10_000.0)?;
+        at.within("least_flush_ms", network.least_flush_ms, 0.0, 10_000.0)
+    }
+
+    fn check_cast(&self, groups: &[&str], key_groups: &[&str]) -> Checked {
+        for (at, group) in tables("namespaces", &self.namespaces) {
+            at.unique(groups)?;
+            at.count("count", group.count)?;
+            at.within("apps", group.apps, 1, group.count)?;
+            at.within("entries", group.entries, 0, MOST_OF_ANYTHING / group.count)?;
+            at.within("payload", group.payload, 0, PAYLOAD_BYTES)?;
+            at.require(
+                group.entries == 0 || group.made == Made::Before,
+                "entries",
+                "needs `made = \"before\"`",
+            )?;
+            group
+                .beside
+                .iter()
+                .try_for_each(|name| at.names("beside", name, "namespaces", &groups[..at.1]))?;
+        }
+        for (at, keys) in tables("keys", &self.keys) {
+            at.unique(key_groups)?;
+            at.names("of", &keys.of, "namespaces", groups)?;
+            let group = &self.namespaces[self.group(&keys.of)];
+            at.within("count", keys.count, 1, MOST_OF_ANYTHING / group.count)?;
+            let grantable = keys.admitted != Admitted::Before || group.made == Made::Before;
+            at.require(
+                grantable,
+                "admitted",
+                "can't be before their namespaces exist: use \"by-invitation\"",
+            )?;
+        }
+        Ok(())
+    }
+
+    fn check_writes(&self, groups: &[&str], key_groups: &[&str]) -> Checked {
+        let names: Vec<&str> = self.writes.iter().map(|writes| writes.name.as_str()).collect();
+        for (at, writes) in tables("writes", &self.writes) {
+            at.unique(&names)?;
+            at.names("to", &writes.to, "namespaces", groups)?;
+            if let Some(keys) = &writes.keys {
+                at.names("keys", keys, "keys", key_groups)?;
+                let of = &self.keys[self.key_group(keys)].of;
+                at.require(
+                    *of == writes.to,
+                    "keys",
+                    format!("are keys of \"{of}\": write to that, or use others"),
+                )?;
+            }
+            let sends = writes.rate != 0.0 || !writes.curve.is_empty() || !writes.bursts.is_empty();
+            at.require(sends, "rate", "is missing: give a `rate`, a `curve` or `bursts`")?;
+            at.require(writes.rate == 0.0 || writes.curve.is_empty(), "curve", "replaces `rate`: keep one")?;
+            at.within("rate", writes.rate, 0.0, HIGHEST_RATE)?;
+            at.require(writes.curve.is_sorted_by(|a, b| a.0 <= b.0), "curve", "must be in order of time")?;
+            for (time, rate) in &writes.curve {
+                self.check_time(at, "curve", Some(*time))?;
+                at.within("curve", *rate, 0.0, HIGHEST_RATE)?;
+            }
+            for burst in &writes.bursts {
+                self.check_time(at, "bursts", Some(burst.at))?;
+                at.within("bursts", burst.within, 0.0, LONGEST_RUN_S)?;
+                at.count("bursts", burst.count)?;
+            }
+            self.check_time(at, "from", writes.from)?;
+            at.within(
+                "until",
+                writes.until.unwrap_or(self.seconds),
+                writes.from.unwrap_or(0.0),
+                self.seconds,
+            )?;
+            at.within("payload", writes.payload, 0, PAYLOAD_BYTES)?;
+            at.within(
+                "payload_up_to",
+                writes.payload_up_to.unwrap_or(writes.payload),
+                writes.payload,
+                PAYLOAD_BYTES,
+            )?;
+            at.within("skew", writes.skew, 0.0, 10.0)?;
+            at.within("gateways", writes.gateways, 0, MOST_NODES)?;
+            at.count("connections", writes.connections.unwrap_or(1))?;
+        }
+        let names: Vec<&str> = self.changes.iter().map(|changes| changes.name.as_str()).collect();
+        for (at, changes) in tables("changes", &self.changes) {
+            at.unique(&names)?;
+            at.names("keys", &changes.keys, "keys", key_groups)?;
+            self.check_exists(at, "keys", &self.keys[self.key_group(&changes.keys)].of)?;
+            self.check_time(at, "at", changes.at)?;
+        }
+        Ok(())
+    }
+
+    fn check_readers(&self, groups: &[&str]) -> Checked {
+        let names: Vec<&str> = self.readers.iter().map(|readers| readers.name.as_str()).collect();
+        for (at, readers) in tables("readers", &self.readers) {
+            at.unique(&names)?;
+            at.names("of", &readers.of, "namespaces", groups)?;
+            self.check_exists(at, "of", &readers.of)?;
+            at.count("count", readers.count)?;
+            self.check_time(at, "from", readers.from)?;
+            at.within("every", readers.every, 0.001, LONGEST_RUN_S)?;
+            at.within("gateways", readers.gateways.unwrap_or(1), 0, MOST_NODES)?;
+            at.within("connections", readers.connections.unwrap_or(1), 1, readers.count)?;
+        }
+        Ok(())
+    }
+
+    fn check_faults(&self, groups: &[&str]) -> Checked {
+        for (at, fault) in tables("faults", &self.faults) {
+            self.check_time(at, "at", Some(fault.at))?;
+            fault.of.iter().try_for_each(|name| at.names("of", name, "namespaces", groups))?;
+            at.within("for", fault.lasts.unwrap_or(0.0), 0.0, LONGEST_RUN_S)?;
+            let instant =
+                matches!(fault.act, Act::Restart | Act::Vouch | Act::Move | Act::Carve | Act::Transfer);
+            at.require(!instant || fault.lasts.is_none(), "for", "means nothing for this fault: remove it")?;
+            at.require(
+                fault.act != Act::Restore || fault.lasts.is_some(),
+                "for",
+                "is missing: give the copy's age",
+            )?;
+            match (fault.act, fault.ms) {
+                (Act::ClockStep, Some(ms)) => at.within("ms", ms, -1e12, 1e12)?,
+                (Act::Delay | Act::SlowDisk, Some(ms)) => at.within("ms", ms, 0.0, 600_000.0)?,
+                (Act::Delay | Act::SlowDisk | Act::ClockStep, None) => {
+                    at.require(false, "ms", "is missing: add it")?
+                }
+                (_, ms) => at.require(ms.is_none(), "ms", "means nothing for this fault: remove it")?,
+            }
+            at.require(
+                fault.from.is_none() || fault.act.is_on_links(),
+                "from",
+                "is for partitions and delays",
+            )?;
+            at.require(!fault.one_way || fault.act.is_on_links(), "one_way", "is for partitions and delays")?;
+        }
+        Ok(())
+    }
+
+    fn check_time(&self, at: At, key: &'static str, time: Option<f64>) -> Checked {
+        at.within(key, time.unwrap_or(0.0), 0.0, self.seconds)
+    }
+
+    fn check_exists(&self, at: At, key: &'static str, group: &str) -> Checked {
+        let exists = self.namespaces[self.group(group)].made == Made::Before;
+        at.require(
+            exists,
+            key,
+            format!("needs \"{group}\" to exist at the start: give it `made = \"before\"`"),
+        )
+    }
+}
+
+fn tables<'a, T>(section: &'static str, items: &'a [T]) -> impl Iterator<Item = (At, &'a T)> {
+    items.iter().enumerate().map(move |(at, item)| (At(section, at), item))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SOUND: &str = "seconds = 3\n[network]\nnodes = 3\n\n[[namespaces]]\nname = \"room\"\n\n\
+        [[writes]]\nname = \"bids\"\nto = \"room\"\nrate = 10\n\n[[faults]]\nat = 1\ndo = \"kill\"\n";
+
+    #[test]
+    fn a_byte_order_mark_and_crlf_change_nothing() {
+        let windows = format!("\u{feff}{}", SOUND.replace('\n', "\r\n"));
+        let read = |text| format!("{:?}", Workload::parse("w.toml", text).unwrap());
+        assert_eq!(read(&windows), read(SOUND));
+    }
+
+    #[test]
+    fn a_mistake_names_its_file_line_and_cure() {
+        for (right, wrong, line, cure) in [
+            ("rate =", "rat =", 11, "expected one of `name`, `to`, `keys`, `rate`"),
+            ("to = \"room\"", "to = \"Room\"", 10, "use one of: room"),
+            ("\"kill\"", "\"Kill\"", 15, "expected one of `kill`"),
+            ("at = 1", "at = 9", 14, "make it from 0 to 3"),
+            ("nodes = 3", "nodes = 2", 3, "make it from 3 to"),
+            ("rate = 10\n", "", 8, "give a `rate`"),
+            ("rate = 10", "rate = nan", 11, "make it from 0 to"),
+            ("seconds = 3", "\nseconds = -1", 2, "make it from 0.1"),
+            ("\"kill\"", "\"slow-disk\"", 13, "`ms` is missing"),
+        ] {
+            let error = Workload::parse("w.toml", &SOUND.replace(right, wrong)).unwrap_err().to_string();
+            assert!(error.starts_with(&format!("w.toml, line {line}: ")) && error.contains(cure), "{error}");
+        }
+    }
+}

@@ -1,0 +1,136 @@
+//! Sends a stream's writes at their intended times, whatever has become of the earlier ones.
+//!
+//! Pacing is done by plain threads, since an async timer is up to a millisecond late and that would
+//! count against the network. A pacer only hands a write to its client, and an answer only fills a slot.
+
+use crate::hecklers::HalfSender;
+use crate::net::PATIENCE;
+use crate::plan::{Planned, Stream};
+use crate::tally::StreamTally;
+use crate::time::{Clock, Moment, Window};
+use crate::waits::Waits;
+use crate::workload::Expect;
+use keelway_check::Record;
+use keelway_client::{Client, Outcome, Written};
+use keelway_format::Write;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+/// A stream gets one more pacer for each this many writes in its busiest second.
+const WRITES_PER_PACER: usize = 100_000;
+const MOST_PACERS: usize = 8;
+/// How soon an application tries again after `not_yet`.
+const RETRY_AFTER: Duration = Duration::from_millis(10);
+
+pub enum Outlet {
+    Clients(Vec<Client>),
+    Half(HalfSender),
+}
+
+/// A stream while it runs.
+pub struct Sending {
+    pub stream: Stream,
+    outlet: Outlet,
+    clock: Clock,
+    answers: Vec<OnceLock<(Moment, Outcome)>>,
+    answered: AtomicUsize,
+}
+
+impl Sending {
+    pub fn new(stream: Stream, outlet: Outlet, clock: Clock) -> Arc<Self> {
+        // Filling the slots now keeps page faults out of the run.
+        let answers = stream.planned.iter().map(|_| OnceLock::new()).collect();
+        Arc::new(Self { stream, outlet, clock, answers, answered: AtomicUsize::new(0) })
+    }
+
+    pub fn answered(&self) -> usize {
+        self.answered.load(Ordering::Relaxed)
+    }
+
+    /// Sends everything, waits for the answers, and returns how late the pacers were.
+    pub fn run(self: &Arc<Self>, window: Window) -> Waits {
+        let planned = &self.stream.planned;
+        let busiest = planned.chunk_by(|a, b| a.at.0 / 1_000_000 == b.at.0 / 1_000_000).map(<[_]>::len).max();
+        let pacers = busiest.unwrap_or(0).div_ceil(WRITES_PER_PACER).min(MOST_PACERS);
+        let mut lag = Waits::default();
+        std::thread::scope(|scope| {
+            let threads: Vec<_> =
+                (0..pacers).map(|nth| scope.spawn(move || self.pace(nth, pacers, window))).collect();
+            threads.into_iter().for_each(|thread| lag.add(&thread.join().expect("a pacer does not panic")));
+        });
+        let give_up = self.clock.now().plus_s(PATIENCE.as_secs_f64() + 1.0);
+        while self.answered() < planned.len() && self.clock.now() < give_up {
+            std::thread::sleep(Duration::from_millis(10));
+        }
+        lag
+    }
+
+    fn pace(self: &Arc<Self>, nth: usize, pacers: usize, window: Window) -> Waits {
+        let mut lag = Waits::default();
+        // Each connection is fed by one pacer, which keeps a creation ahead of its first write.
+        let mine = |(_, planned): &(usize, &Planned)| planned.route as usize % pacers == nth;
+        for (slot, planned) in self.stream.planned.iter().enumerate().filter(mine) {
+            let write = self.stream.write(planned);
+            self.clock.sleep_until(planned.at);
+            self.send(slot, write);
+            if let Some(second) = window.second(planned.at) {
+                lag.record(second, self.clock.now().micros_after(planned.at));
+            }
+        }
+        lag
+    }
+
+    fn send(self: &Arc<Self>, slot: usize, write: Write) {
+        let route = self.stream.planned[slot].route as usize;
+        match &self.outlet {
+            Outlet::Clients(clients) => {
+                let this = self.clone();
+                clients[route % clients.len()].submit_with(write, move |written| this.hear(slot, written));
+            }
+            Outlet::Half(sender) => {
+                sender.send(route, write);
+                self.answered.fetch_add(1, Ordering::Relaxed);
+            }
+        }
+    }
+
+    fn hear(self: Arc<Self>, slot: usize, written: Written) {
+        let now = self.clock.now();
+        let patient = || now < self.stream.planned[slot].at.plus_s(PATIENCE.as_secs_f64());
+        match (written.outcome, written.write) {
+            (Outcome::NotYet(_), Some(write)) if self.stream.expect == Expect::AllSaved && patient() => {
+                tokio::spawn(async move {
+                    tokio::time::sleep(RETRY_AFTER).await;
+                    self.send(slot, write);
+                });
+            }
+            (outcome, _) => {
+                self.answers[slot].get_or_init(|| (now, outcome));
+                self.answered.fetch_add(1, Ordering::Relaxed);
+            }
+        }
+    }
+
+    /// Counts the answers, and notes each in `record`.
+    pub fn tally(&self, window: Window, lag: Waits, record: &mut Record) -> StreamTally {
+        let mut tally = StreamTally { lag, ..StreamTally::default() };
+        let (stream, ids) = (&self.stream, &self.stream.namespaces().ids);
+        for (planned, answer) in stream.planned.iter().zip(&self.answers) {
+            let outcome = match answer.get().map(|answer| answer.1) {
+                Some(Outcome::Saved(seq)) => keelway_check::Outcome::Saved(seq),
+                Some(Outcome::Refused(why)) => keelway_check::Outcome::Refused(why),
+                Some(Outcome::NotYet(_)) => keelway_check::Outcome::NotYet,
+                Some(Outcome::Unknown(_)) | None => keelway_check::Outcome::Unknown,
+            };
+            // A write that can't land is left out, so that its entry would be one that nobody sent.
+            if stream.may_land(planned) {
+                record.exchanged(ids[planned.ns as usize], planned.digest, outcome);
+            }
+            if planned.is_measured() {
+                tally.count(stream.expect, window.second(planned.at), planned.at, answer.get());
+            }
+        }
+        tally
+    }
+}
