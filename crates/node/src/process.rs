@@ -55,6 +55,8 @@ pub fn run_with(config: Config, new_disk: bool, host: Host) -> Result<()> {
         .enable_all()
         .build()?;
     let _entered = runtime.enter();
+    // TLS takes about 50 ms to seed its generator. Better now, beside recovery, than in a handshake.
+    runtime.spawn_blocking(|| rustls::crypto::aws_lc_rs::default_provider().secure_random.fill(&mut [0]));
     let peers = peers::Peers::new(&key, network, config.peers.dial_from)?;
     let clock = Clock { origin: Instant::now(), wall: host.wall };
     let open = || {

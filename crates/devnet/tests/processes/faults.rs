@@ -1,6 +1,6 @@
 //! Saved writes outlive what the library can do to a node.
 
-use crate::support::{BINARY, Net};
+use crate::support::{BINARY, Net, eventually};
 use keelway_format::Action;
 
 #[test]
@@ -57,4 +57,21 @@ fn an_empty_data_folder_starts_only_as_a_new_disk() {
     let mut again = std::process::Command::new(BINARY);
     again.args(["node", "run", "--new-disk", "--config"]).arg(&devnet.nodes()[1].config);
     assert!(String::from_utf8(again.output().unwrap().stderr).unwrap().contains("holds this node's data"));
+}
+
+/// A lost link starts an election, so dials that cross must not look like a peer starting afresh.
+#[test]
+fn no_link_is_lost_until_a_node_dies_and_then_only_its_own() {
+    let net = Net::start(9);
+    let ns = net.create("auction", true);
+    (0..9).for_each(|at| _ = net.save(at, ns, Action::data("bid")));
+    let losses = || -> Vec<String> {
+        let logs = net.devnet.nodes().iter().map(|node| std::fs::read_to_string(&node.log).unwrap());
+        logs.collect::<String>().lines().filter(|line| line.contains("link lost")).map(Into::into).collect()
+    };
+    assert_eq!(losses(), [""; 0]);
+    net.devnet.restart(4).unwrap();
+    net.save(4, ns, Action::data("bid"));
+    eventually("a peer notices", || !losses().is_empty());
+    assert!(losses().iter().all(|line| line.contains("node5")), "{:?}", losses());
 }

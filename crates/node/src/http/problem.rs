@@ -80,14 +80,9 @@ impl From<ReadError> for Problem {
 
 impl From<Doubt> for Problem {
     fn from(doubt: Doubt) -> Self {
-        let code = match doubt {
-            Doubt::Busy | Doubt::Overloaded => "busy",
-            Doubt::Unavailable => "unavailable",
-            Doubt::Unreachable | Doubt::NoAnswer | Doubt::Stopped => "timeout",
-        };
         Self::new(
             StatusCode::SERVICE_UNAVAILABLE,
-            code,
+            doubt.code(),
             doubt,
             "send the same request again, to this node or any other",
         )
@@ -96,63 +91,50 @@ impl From<Doubt> for Problem {
 
 impl From<Refusal> for Problem {
     fn from(why: Refusal) -> Self {
-        let new = |status, code, hint| Self::new(status, code, why, hint);
-        let invalid = |code, hint| new(StatusCode::UNPROCESSABLE_ENTITY, code, hint);
-        let conflict = |code, hint| new(StatusCode::CONFLICT, code, hint);
+        let new = |status, hint| Self::new(status, why.code(), why, hint);
+        let invalid = |hint| new(StatusCode::UNPROCESSABLE_ENTITY, hint);
+        let conflict = |hint| new(StatusCode::CONFLICT, hint);
         match why {
-            Refusal::Malformed => invalid("malformed", "build the write with an SDK"),
-            Refusal::TooLarge => new(StatusCode::PAYLOAD_TOO_LARGE, "too_large", "split the payload"),
-            Refusal::BadSignature => invalid("bad_signature", "sign the write after its last change"),
-            Refusal::WrongNetwork => invalid("wrong_network", "use the network ID in GET /v1/network"),
-            Refusal::Revoked { at } => conflict("revoked", "ask for a new key to be granted").with("at", at),
-            Refusal::IssuerRevoked { at } => {
-                conflict("issuer_revoked", "ask for a new invitation").with("at", at)
-            }
-            Refusal::NamesRevokedKey { at } => {
-                conflict("names_revoked_key", "grant a new key").with("at", at)
-            }
-            Refusal::InvitationExpired => conflict("invitation_expired", "ask for a new invitation"),
-            Refusal::Closed => conflict("closed", "write to another namespace"),
-            Refusal::Deleted { at } => conflict("deleted", "write to another namespace").with("at", at),
-            Refusal::Conflict { at } => conflict("conflict", "give new content a new ID").with("at", at),
+            Refusal::Malformed => invalid("build the write with an SDK"),
+            Refusal::TooLarge => new(StatusCode::PAYLOAD_TOO_LARGE, "split the payload"),
+            Refusal::BadSignature => invalid("sign the write after its last change"),
+            Refusal::WrongNetwork => invalid("use the network ID in GET /v1/network"),
+            Refusal::Revoked { at } => conflict("ask for a new key to be granted").with("at", at),
+            Refusal::IssuerRevoked { at } => conflict("ask for a new invitation").with("at", at),
+            Refusal::NamesRevokedKey { at } => conflict("grant a new key").with("at", at),
+            Refusal::InvitationExpired => conflict("ask for a new invitation"),
+            Refusal::Closed => conflict("write to another namespace"),
+            Refusal::Deleted { at } => conflict("write to another namespace").with("at", at),
+            Refusal::Conflict { at } => conflict("give new content a new ID").with("at", at),
             Refusal::SeqPassed { last } => {
-                conflict("seq_passed", "read up to `last_seq`, then sign again").with("last_seq", last)
+                conflict("read up to `last_seq`, then sign again").with("last_seq", last)
             }
             Refusal::Expired { now } => {
-                conflict("expired", "sign again, with a deadline after `now`").with("now", now.0)
+                conflict("sign again, with a deadline after `now`").with("now", now.0)
             }
-            Refusal::PredecessorLost => conflict("predecessor_lost", "sign both writes again"),
+            Refusal::PredecessorLost => conflict("sign both writes again"),
         }
     }
 }
 
 impl From<NotYet> for Problem {
     fn from(why: NotYet) -> Self {
-        let new = |status, code, hint| Self::new(status, code, why, hint);
-        let forbidden = |code, hint| new(StatusCode::FORBIDDEN, code, hint);
-        let early = |code, hint| new(StatusCode::CONFLICT, code, hint);
+        let new = |status, hint| Self::new(status, why.code(), why, hint);
+        let forbidden = |hint| new(StatusCode::FORBIDDEN, hint);
+        let early = |hint| new(StatusCode::CONFLICT, hint);
         match why {
-            NotYet::NoNamespace => {
-                new(StatusCode::NOT_FOUND, "no_namespace", "create it, then send the same write")
-            }
-            NotYet::NotWriter => forbidden("not_writer", "have the key granted, then send the same write"),
-            NotYet::NotEntitled => forbidden("not_entitled", "sign with a key of a higher rank"),
-            NotYet::SeqAhead { last } => {
-                early("seq_ahead", "send the writes before it first").with("last_seq", last)
-            }
-            NotYet::PredecessorMissing => early("predecessor_missing", "send the write before it first"),
+            NotYet::NoNamespace => new(StatusCode::NOT_FOUND, "create it, then send the same write"),
+            NotYet::NotWriter => forbidden("have the key granted, then send the same write"),
+            NotYet::NotEntitled => forbidden("sign with a key of a higher rank"),
+            NotYet::SeqAhead { last } => early("send the writes before it first").with("last_seq", last),
+            NotYet::PredecessorMissing => early("send the write before it first"),
             NotYet::DeadlineTooFar { now } => {
-                early("deadline_too_far", "set deadlines from `now`, at most five minutes ahead")
-                    .with("now", now.0)
+                early("set deadlines from `now`, at most five minutes ahead").with("now", now.0)
             }
-            NotYet::NoTicket => forbidden("no_ticket", "ask an operator for a ticket"),
-            NotYet::OverQuota => {
-                new(StatusCode::TOO_MANY_REQUESTS, "over_quota", "send the same write later")
-            }
-            NotYet::Blocked => forbidden("blocked", "ask the operator"),
-            NotYet::DiskFull => {
-                new(StatusCode::INSUFFICIENT_STORAGE, "disk_full", "send the same write later")
-            }
+            NotYet::NoTicket => forbidden("ask an operator for a ticket"),
+            NotYet::OverQuota => new(StatusCode::TOO_MANY_REQUESTS, "send the same write later"),
+            NotYet::Blocked => forbidden("ask the operator"),
+            NotYet::DiskFull => new(StatusCode::INSUFFICIENT_STORAGE, "send the same write later"),
         }
     }
 }
