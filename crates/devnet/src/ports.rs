@@ -21,7 +21,7 @@ pub fn reserve(count: usize) -> Result<(Vec<u16>, Vec<TcpListener>)> {
         let rest = first + 1..first + BLOCK_PORTS;
         if ports.len() < count
             && let Some(claim) = listen(first)
-            && rest.clone().all(|port| listen(port).is_some())
+            && rest.clone().all(|port| probe(port).is_ok())
         {
             ports.extend(rest);
             claims.push(claim);
@@ -37,6 +37,14 @@ pub fn reserve(count: usize) -> Result<(Vec<u16>, Vec<TcpListener>)> {
 /// Claims again the blocks of a network that is being reopened, where they are not claimed.
 pub fn reclaim(ports: impl Iterator<Item = u16>) -> Vec<TcpListener> {
     ports.filter_map(|port| listen(port - port % BLOCK_PORTS)).collect()
+}
+
+/// Binds without listening, so that a copy of the socket in a child that another thread is starting
+/// cannot keep a node off its port.
+fn probe(port: u16) -> std::io::Result<()> {
+    let socket = tokio::net::TcpSocket::new_v4()?;
+    socket.set_reuseaddr(true)?;
+    socket.bind((Ipv4Addr::LOCALHOST, port).into())
 }
 
 fn listen(port: u16) -> Option<TcpListener> {

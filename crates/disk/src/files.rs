@@ -5,7 +5,7 @@
 //! enters new blocks also fills the next few with zeros. The flushes that land on those change no
 //! metadata, and take half as long.
 
-use crate::{Result, at, locked, sync_folder, unless_missing};
+use crate::{Lock, Result, at, locked, sync_folder, unless_missing};
 use bytes::Bytes;
 use keelway_store::{Files, SEGMENT_BYTES, Segment};
 use rustix::buffer::spare_capacity;
@@ -30,7 +30,7 @@ pub struct Folder {
     notes_path: PathBuf,
     segments: Mutex<BTreeMap<Segment, Arc<Open>>>,
     notes: Mutex<BTreeMap<String, File>>,
-    _lock: Arc<File>,
+    _lock: Arc<Lock>,
 }
 
 struct Open {
@@ -47,7 +47,7 @@ struct Space {
 }
 
 impl Folder {
-    pub fn open(path: PathBuf, notes_path: PathBuf, lock: Arc<File>) -> Result<Self> {
+    pub fn open(path: PathBuf, notes_path: PathBuf, lock: Arc<Lock>) -> Result<Self> {
         for folder in [&path, &notes_path] {
             fs::create_dir_all(folder).map_err(at(folder))?;
         }

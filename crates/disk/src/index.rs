@@ -4,13 +4,12 @@
 //! apart from the tree, so compaction never copies them. No filter or block index is pinned, so
 //! memory does not grow with the number of namespaces.
 
-use crate::{Result, at, locked};
+use crate::{Lock, Result, at, locked};
 use fjall::config::{PartitioningPolicy, PinningPolicy};
 use fjall::{
     Database, Keyspace, KeyspaceCreateOptions, KvSeparationOptions, PersistMode, Readable, Snapshot,
 };
 use keelway_store::{Changes, Index, StoreError, View, Visit};
-use std::fs::File;
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
@@ -28,7 +27,7 @@ pub struct Fjall {
     rows: Keyspace,
     database: Database,
     path: PathBuf,
-    _lock: Arc<File>,
+    _lock: Arc<Lock>,
 }
 
 fn failure(path: &Path, error: fjall::Error) -> StoreError {
@@ -51,7 +50,7 @@ fn options() -> KeyspaceCreateOptions {
 }
 
 impl Fjall {
-    pub fn open(path: &Path, lock: Arc<File>) -> Result<Self> {
+    pub fn open(path: &Path, lock: Arc<Lock>) -> Result<Self> {
         let open = || {
             let builder = Database::builder(path).cache_size(CACHE_BYTES).max_cached_files(Some(OPEN_TABLES));
             let database = builder.worker_threads(1).open()?;

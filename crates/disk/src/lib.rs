@@ -42,12 +42,22 @@ pub fn erase(data: &Path) -> Result<()> {
     sync_folder(data)
 }
 
-fn lock(data: &Path) -> Result<File> {
+/// Unlocks on drop. Closing the file is not enough, since a child process that another thread is
+/// starting shares it for a moment.
+struct Lock(File);
+
+impl Drop for Lock {
+    fn drop(&mut self) {
+        _ = self.0.unlock();
+    }
+}
+
+fn lock(data: &Path) -> Result<Lock> {
     fs::create_dir_all(data).map_err(at(data))?;
     let path = data.join("lock");
     let file = File::create(&path).map_err(at(&path))?;
     match file.try_lock() {
-        Ok(()) => Ok(file),
+        Ok(()) => Ok(Lock(file)),
         Err(TryLockError::WouldBlock) => Err(StoreError::Locked(data.display().to_string())),
         Err(TryLockError::Error(error)) => Err(at(&path)(error)),
     }
