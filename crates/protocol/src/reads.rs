@@ -125,13 +125,11 @@ impl Reads {
     /// Takes a live page whose certificate's signatures are checked.
     pub fn live(&mut self, link: &mut Link, page: Arc<Page>) -> Result<(), Fault> {
         let ns = page.head.item.ns;
-        let mut granted = Vec::new();
-        for id in self.followers_of(ns).collect::<Vec<_>>() {
-            let Some(reader) = self.readers.get_mut(&id) else { continue };
-            reader.lively = true;
-            let opener = reader.opener.and_then(|tag| self.queries.calls.get(tag));
-            granted.extend(opener.filter(|call| call.stage() == Stage::Answered).map(|_| id));
-        }
+        let is_granted = |id: &Id| {
+            let opener = self.readers.get(id).and_then(|reader| self.queries.calls.get(reader.opener?));
+            opener.is_some_and(|call| call.stage() == Stage::Answered)
+        };
+        let granted: Vec<Id> = self.followers_of(ns).filter(is_granted).collect();
         let has_room = |id| self.readers.get(id).is_some_and(|reader| reader.has_room(&link.tuning));
         if self.opening_bytes < OPENING_BYTES && granted.iter().any(has_room) {
             return self.arrive(link, Recipient::Followers(granted), page);
@@ -139,8 +137,9 @@ impl Reads {
         mark("protocol.live-page-passed-over");
         page.head.check_inclusion().map_err(Fault::lie)?;
         self.view.raise(ns, page.head.item.size);
-        for id in granted {
+        for id in self.followers_of(ns).collect::<Vec<_>>() {
             if let Some(reader) = self.readers.get_mut(&id) {
+                reader.lively = true;
                 reader.grow(page.head.item.size);
                 self.advance(link, id);
             }
@@ -236,9 +235,15 @@ impl Reads {
         let fork = self.view.witness(&opened.end);
         let tag = match to {
             Recipient::Query(tag) => tag,
-            Recipient::Followers(followers) => {
+            Recipient::Followers(granted) => {
+                let followers: Vec<Id> = self.followers_of(opened.page.head.item.ns).collect();
                 for (opened, id) in std::iter::repeat_n(opened, followers.len()).zip(followers) {
-                    self.take_live(link, id, fork.clone().map(|()| opened));
+                    self.take_live(
+                        link,
+                        id,
+                        granted.binary_search(&id).is_ok(),
+                        fork.clone().map(|()| opened),
+                    );
                 }
                 return Ok(());
             }
@@ -255,11 +260,15 @@ impl Reads {
         Ok(())
     }
 
-    fn take_live(&mut self, link: &mut Link, id: Id, opened: Result<Opened, ReadError>) {
+    /// A follow that is not granted only learns the size, and must show its right to read up to it.
+    fn take_live(&mut self, link: &mut Link, id: Id, is_granted: bool, opened: Result<Opened, ReadError>) {
         let Some(reader) = self.readers.get_mut(&id) else { return };
+        reader.lively = true;
         match opened {
             Err(fork) => return self.end(link, id, Err(fork)),
-            Ok(opened) if reader.has_started() && reader.has_room(&link.tuning) => reader.hold(opened),
+            Ok(opened) if is_granted && reader.has_started() && reader.has_room(&link.tuning) => {
+                reader.hold(opened)
+            }
             Ok(opened) => reader.grow(opened.page.head.item.size),
         }
         self.advance(link, id);
