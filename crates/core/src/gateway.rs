@@ -11,7 +11,7 @@ use crate::message::Message;
 use foldhash::HashMap;
 use keelway_format::wire::{Query, Reply, Tag};
 use keelway_format::{Decline, NsId, Page, Prefix, PublicKey, Refusal, limits};
-use keelway_marks::mark;
+use keelway_marks::{mark, rule};
 use keelway_raft::Term;
 use rand::seq::IteratorRandom;
 use std::collections::{BTreeMap, BTreeSet};
@@ -23,6 +23,11 @@ const STALL: Duration = Duration::from_millis(250);
 /// After this many such questions, other nodes are asked too, in case it has moved wholly.
 const SEEKS_AMONG_MEMBERS: u32 = 4;
 const STRANGERS_PER_SEEK: usize = 8;
+/// How many of a silent committee's namespaces are asked after, in case they were carved out of it.
+pub(crate) const NAMESPACES_PER_SEEK: usize = 32;
+/// Follows stay open, so they have room of their own and never crowd out reads and writes.
+const FOLLOWS_PER_SESSION: usize = 1 << 16;
+const FOLLOWS: usize = 1 << 20;
 const BUSY_RETRY_MS: u32 = 100;
 
 struct Open {
@@ -45,15 +50,20 @@ impl Open {
         }
     }
 
+    /// What it counts for in the whole gateway.
+    fn bytes(&self) -> usize {
+        if self.follower().is_some() { 0 } else { self.ask.bytes }
+    }
+
     /// A read counts for the page that it will bring.
-    fn session_bytes(ask: &Ask) -> usize {
-        match &ask.what {
+    fn session_bytes(&self) -> usize {
+        match &self.ask.what {
             What::Query(asked)
                 if matches!(asked.query, Query::Read { limit: 1.., .. } | Query::Policy { .. }) =>
             {
                 limits::PAGE_BYTES / 4
             }
-            _ => ask.bytes,
+            _ => self.bytes(),
         }
     }
 }
@@ -62,6 +72,7 @@ impl Open {
 struct Client {
     open: HashMap<Tag, Open>,
     bytes: usize,
+    follows: usize,
 }
 
 struct Route {
@@ -91,6 +102,7 @@ pub(crate) struct Gateway {
     pub local: Vec<(Prefix, Ask)>,
     orders: u64,
     bytes: usize,
+    follows: usize,
     check_at: Option<Duration>,
 }
 
@@ -107,19 +119,24 @@ impl Gateway {
         let (session, tag) = (ask.asker.session, ask.tag);
         self.cancel(session, tag, host);
         let Some(client) = self.clients.get_mut(&session) else { return };
-        if client.bytes >= host.tuning.session_bytes || self.bytes >= host.tuning.gateway_bytes {
+        self.orders += 1;
+        let committee = host.directory.owner(ask.ns()).committee;
+        let mut open = Open { ask, order: self.orders, committee, sent_to: None, following: false };
+        let is_full = match open.follower() {
+            Some(_) => client.follows >= FOLLOWS_PER_SESSION || self.follows >= FOLLOWS,
+            None => client.bytes >= host.tuning.session_bytes || self.bytes >= host.tuning.gateway_bytes,
+        };
+        if is_full {
             mark("core.gateway_busy");
             host.counters.busy_answers += 1;
             return host
                 .out
                 .reply(session, Reply::Declined { tag, why: Decline::Busy { retry_ms: BUSY_RETRY_MS } });
         }
-        client.bytes += Open::session_bytes(&ask);
-        self.bytes += ask.bytes;
-        self.orders += 1;
-        let committee = host.directory.owner(ask.ns()).committee;
-        let mut open = Open { ask, order: self.orders, committee, sent_to: None, following: false };
+        client.bytes += open.session_bytes();
+        self.bytes += open.bytes();
         if open.follower().is_some() {
+            (client.follows, self.follows) = (client.follows + 1, self.follows + 1);
             self.feeds.entry(open.ask.ns()).or_default().insert((session, tag), false);
         }
         self.count(committee, 1, 1, host);
@@ -167,7 +184,7 @@ impl Gateway {
             self.check_at.get_or_insert(now + STALL);
             match remote {
                 Some(leader) => host.liveness.expect(leader, now, &host.tuning),
-                None if route.leader.is_none() => seek(committee, route, host),
+                None if route.leader.is_none() => drop(seek(committee, route, host)),
                 None => {}
             }
         }
@@ -176,8 +193,11 @@ impl Gateway {
     pub fn cancel(&mut self, session: Session, tag: Tag, host: &mut Host) {
         let Some(client) = self.clients.get_mut(&session) else { return };
         let Some(open) = client.open.remove(&tag) else { return };
-        client.bytes -= Open::session_bytes(&open.ask);
-        self.bytes -= open.ask.bytes;
+        client.bytes -= open.session_bytes();
+        self.bytes -= open.bytes();
+        if open.follower().is_some() {
+            (client.follows, self.follows) = (client.follows - 1, self.follows - 1);
+        }
         self.count(open.committee, -1, -isize::from(!open.following), host);
         let ns = open.ask.ns();
         if let Some(feed) = open.follower().and_then(|_| self.feeds.get_mut(&ns)) {
@@ -309,7 +329,7 @@ impl Gateway {
             };
             match route.leader {
                 Some(leader) if !is_member(leader) => self.distrust(leader, Some(*committee), host),
-                None if route.open > 0 => seek(*committee, route, host),
+                None if route.open > 0 => drop(seek(*committee, route, host)),
                 _ => {}
             }
         }
@@ -326,22 +346,46 @@ impl Gateway {
             return;
         }
         self.active.retain(|committee| self.routes[committee].waiting > 0);
-        let mut hopeless = BTreeSet::new();
+        let (mut hopeless, mut stalled) = (BTreeSet::new(), BTreeMap::new());
         for committee in &self.active {
             let route = self.routes.get_mut(committee).expect("routes stay");
             if now >= route.heard_at.max(route.sought_at) + STALL * (1 + route.seeks.min(8) / 2) {
                 mark("core.route_stalled");
-                seek(*committee, route, host);
+                stalled.insert(*committee, (seek(*committee, route, host), BTreeSet::new()));
             }
             if now >= route.heard_at + host.tuning.give_up {
                 hopeless.insert(*committee);
             }
         }
+        self.seek_children(stalled, host);
         self.check_at = (!self.active.is_empty()).then(|| now + STALL / 2);
         if !hopeless.is_empty() {
             for (session, tag) in self.select(|open| !open.following && hopeless.contains(&open.committee)) {
                 self.cancel(session, tag, host);
                 host.out.reply(session, Reply::Declined { tag, why: Decline::Unavailable });
+            }
+        }
+    }
+
+    /// Asks the nodes that were just sought who owns the namespaces that wait. A child must be found even
+    /// while its parent is down.
+    fn seek_children(
+        &self,
+        mut stalled: BTreeMap<Prefix, (BTreeSet<PublicKey>, BTreeSet<NsId>)>,
+        host: &mut Host,
+    ) {
+        if stalled.is_empty() || !rule("core.children_are_sought") {
+            return;
+        }
+        for open in
+            self.clients.values().flat_map(|client| client.open.values()).filter(|open| !open.following)
+        {
+            stalled.entry(open.committee).and_modify(|(_, waiting)| waiting.extend([open.ask.ns()]));
+        }
+        for (committee, (nodes, waiting)) in stalled {
+            let namespaces = waiting.into_iter().sample(&mut host.random, NAMESPACES_PER_SEEK);
+            for node in nodes {
+                host.out.send(node, Message::Whose { committee, namespaces: namespaces.clone() });
             }
         }
     }
@@ -396,14 +440,15 @@ impl Gateway {
     }
 }
 
-/// Asks a committee's members who leads, and in time other nodes where it has gone.
-fn seek(committee: Prefix, route: &mut Route, host: &mut Host) {
+/// Asks a committee's members who leads, and in time other nodes where it has gone. Returns whom it asked.
+fn seek(committee: Prefix, route: &mut Route, host: &mut Host) -> BTreeSet<PublicKey> {
     let members = host.directory.latest(&committee).into_iter().flat_map(|charter| charter.everyone());
     let mut nodes: BTreeSet<PublicKey> = members.map(|member| member.node).collect();
-    if route.seeks >= SEEKS_AMONG_MEMBERS {
+    if route.seeks >= SEEKS_AMONG_MEMBERS && rule("core.strangers_are_asked") {
         mark("core.asking_strangers");
         nodes.extend(host.nodes.keys().copied().sample(&mut host.random, STRANGERS_PER_SEEK));
     }
     (route.sought_at, route.seeks) = (host.now.elapsed, route.seeks + 1);
-    nodes.into_iter().for_each(|node| host.out.send(node, Message::Who(committee)));
+    nodes.iter().for_each(|node| host.out.send(*node, Message::Who(committee)));
+    nodes
 }

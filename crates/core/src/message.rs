@@ -48,6 +48,11 @@ pub(crate) enum Message {
     },
     /// Answered by the leader alone: now, or once there is a new one.
     Who(Prefix),
+    /// Answered with a chain for each namespace that is known to have been carved out of `committee`.
+    Whose {
+        committee: Prefix,
+        namespaces: Vec<NsId>,
+    },
     Unfollow {
         committee: Prefix,
         ns: NsId,

@@ -1,7 +1,7 @@
 //! The node: hands each input to the part that it concerns, and runs the parts in order.
 
 use crate::committees::Committees;
-use crate::gateway::Gateway;
+use crate::gateway::{Gateway, NAMESPACES_PER_SEEK};
 use crate::host::{Asker, Host, Notice, Outbox};
 use crate::intake::{Ask, Checked, Intake, Unchecked};
 use crate::job::Outcome;
@@ -15,6 +15,7 @@ use crate::upkeep::{self, Upkeep};
 use crate::{Command, CommandError, Config, Counters, Event, Input, Now, Output, Session, Status};
 use keelway_format::wire::{Reply, Request, VERSION};
 use keelway_format::{Decline, Directory, Prefix, PublicKey, Time};
+use keelway_marks::rule;
 use keelway_raft::StartId;
 use keelway_store::{Disk, StoreError};
 use rand::{Rng, RngExt, SeedableRng, rngs::ChaCha8Rng};
@@ -39,7 +40,8 @@ impl Node {
         let mut random = ChaCha8Rng::from_seed(entropy);
         let mut directory =
             Directory::new(config.founding).map_err(|error| StoreError::Damaged(error.to_string()))?;
-        let opened = keelway_store::open(disk, random.random())?;
+        let fresh_start = random.random();
+        let opened = keelway_store::open(disk, fresh_start)?;
         let recovered = recover(disk, opened.epoch, &opened.meta, opened.records, &mut directory)?;
         // Nodes that start together do not scrub together.
         let first_scrub = config.tuning.first_scrub.mul_f64(1.0 + random.random::<f64>());
@@ -56,7 +58,8 @@ impl Node {
             directory,
             viable: Default::default(),
             draining: false,
-            vouched: false,
+            // Trap 18: a matching note keeps each gate as it was, open or closed.
+            vouched: opened.start != fresh_start && !rule("core.note_lifts_no_gate"),
             storage: Storage::new(opened.journal, opened.epoch),
             spaces: Default::default(),
             reads: Default::default(),
@@ -217,6 +220,14 @@ impl Node {
                     // The gateway may have noticed a silence that an idle follower has not.
                     if let Some(leader) = replica.raft.leader() {
                         host.liveness.expect(leader.node, host.now.elapsed, &host.tuning);
+                    }
+                }
+            }
+            Message::Whose { committee, namespaces } => {
+                for ns in namespaces.into_iter().take(NAMESPACES_PER_SEEK) {
+                    let owner = host.directory.owner(ns).committee;
+                    if committee.is_above(&owner) {
+                        host.out.notify(from, Notice::Chain(owner));
                     }
                 }
             }

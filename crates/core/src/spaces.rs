@@ -10,7 +10,7 @@ use crate::ids::Ids;
 use crate::job::Work;
 use crate::storage::Storage;
 use foldhash::HashMap;
-use keelway_format::{Bucket, Entry, Hashed, IdKey, NsId, Prefix, Seen, Seq, Time};
+use keelway_format::{Bucket, Entry, Hashed, IdKey, NsId, Prefix, Refusal, Seen, Seq, Time, Verdict};
 use keelway_log::{Decision, Known, Log};
 use keelway_marks::{mark, rule};
 use keelway_store::{Disk, Extent, Growth, Pos, StoreError, TILE_LEVEL};
@@ -48,7 +48,15 @@ impl Tip {
     pub fn judge(&self, write: &Hashed, time: Time) -> Decision {
         let mut seen = Self::keys(write).map(|key| self.ids.get(&key));
         let known = Known { own: seen.next().flatten(), predecessor: seen.all(|seen| seen.is_some()) };
-        self.log.judge(write, time, known)
+        match self.log.judge(write, time, known) {
+            // A revocation counts from its number on, not from when it commits.
+            Decision::Final(Verdict::Refused(Refusal::Revoked { at }))
+                if at > self.applied && !rule("core.policy_at_tip") =>
+            {
+                Decision::Accept
+            }
+            decision => decision,
+        }
     }
 
     /// One replica at a time may take a namespace past its committed size.

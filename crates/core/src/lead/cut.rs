@@ -14,7 +14,7 @@ use keelway_format::{
     limits,
 };
 use keelway_log::Decision;
-use keelway_marks::mark;
+use keelway_marks::{mark, rule};
 use keelway_store::Growth;
 use std::sync::Arc;
 
@@ -105,7 +105,9 @@ impl Lead {
             draft.leaves.extend(leaf);
             draft.header.ops.push(op);
         }
-        if !(draft.header.sections.is_empty() && draft.header.ops.is_empty()) {
+        // Trap 12: a batch with no new entry is the only way to certify those of an earlier term.
+        let restates = !draft.header.sections.is_empty() && rule("core.heads_are_restated");
+        if restates || !(draft.growths.is_empty() && draft.header.ops.is_empty()) {
             self.propose(draft, replica, host);
         }
     }

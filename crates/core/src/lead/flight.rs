@@ -12,7 +12,7 @@ use keelway_format::{
     Certificate, Certified, Charter, Claim, Decline, Frontier, Hash, Head, ItemTree, Member, Page, PublicKey,
     Purpose, Signature, Statement,
 };
-use keelway_marks::mark;
+use keelway_marks::{mark, rule};
 use keelway_raft::{Index, Term};
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -79,7 +79,9 @@ impl Flight {
     /// A majority's signatures, from members that Raft counts as ungated, over a committed batch.
     fn certificate(&self, replica: &Replica) -> Option<Certificate> {
         let counts = |member: &Member| self.signatures.contains_key(member) && replica.raft.counts(*member);
-        (self.statement.index <= replica.raft.commit() && self.signers.is_majority(counts)).then(|| {
+        let is_certified = self.statement.index <= replica.raft.commit() && self.signers.is_majority(counts);
+        // Trap 13: there are no leases, so even a batch that only answers queries waits.
+        (is_certified || (!rule("core.reads_need_majority") && self.answers.verdicts.is_empty())).then(|| {
             let signatures = self.signatures.iter().filter(|(member, _)| counts(member));
             let signatures = signatures.map(|(member, signature)| (member.number, *signature)).collect();
             Certificate { statement: self.statement, signatures }

@@ -8,6 +8,7 @@ use crate::host::Host;
 use crate::message::{Got, MemberMessage, Offer, Want};
 use crate::reads::{Fetcher, Reading};
 use keelway_format::Member;
+use keelway_marks::rule;
 
 const BIRTHS_PER_STEP: usize = 1024;
 
@@ -54,7 +55,8 @@ impl Replica {
             _ => return answer(Got::Withdrawn),
         };
         // What is listed is in the index already, and the list must hold all that the offer covers.
-        let epoch = if matches!(reading, Reading::List { .. }) { host.storage.hurry() } else { 0 };
+        let is_list = matches!(reading, Reading::List { .. });
+        let epoch = if is_list && rule("core.list_after_index") { host.storage.hurry() } else { 0 };
         host.reads.push(epoch, reading);
     }
 }

@@ -32,7 +32,7 @@ use std::time::Duration;
 
 /// How far a batch's time may be past both this node's clock and the batch before it.
 const CLOCK_SKEW_MS: u64 = 5_000;
-/// How long a leader whose clock is past that goes unheard, so that another can take over.
+/// How long a leader goes unheard, if its clock is past that or its batch is invalid, so that another can take over.
 const SHUN_FOR: Duration = Duration::from_secs(3);
 
 pub(crate) struct Replica {
@@ -218,7 +218,7 @@ impl Replica {
     /// of an earlier term is taken as it is: refusing it could stop the committee for good.
     fn has_future_batch(&self, entries: &[Entry<Member>], term: u64, settled: usize, wall: Time) -> bool {
         let held = self.slots.iter().rev().find_map(Slot::time).unwrap_or(self.ledger.time);
-        let mut latest = wall.max(held);
+        let mut latest = if rule("core.clock_judges_only_rises") { wall.max(held) } else { wall };
         entries.iter().enumerate().any(|(at, entry)| {
             let (before, time) = (latest, Batch::time_of(&entry.data).unwrap_or_default());
             latest = latest.max(time);

@@ -1,6 +1,6 @@
 //! The entries between Raft's log and the index: checking, signing and applying them.
 
-use super::Replica;
+use super::{Replica, SHUN_FOR};
 use crate::Event;
 use crate::batch::{Batch, Op};
 use crate::candidate::{Candidate, Check, Effects, Part};
@@ -127,6 +127,10 @@ impl Replica {
                     host.counters.batches_rejected += 1;
                     host.out.event(Event::Rejected { committee: self.committee, why });
                     self.rewind(host);
+                    // Its log is the longest, so it would win every election and send the batch again.
+                    if let Some(leader) = self.raft.leader().filter(|leader| *leader != self.seat.member) {
+                        self.shunned = Some((leader, host.now.elapsed + SHUN_FOR));
+                    }
                     self.raft.reject(host.now.elapsed, index);
                     self.wake_by(host.now.elapsed);
                     return true;
