@@ -1,7 +1,7 @@
 //! What goes wrong during a storm.
 //!
 //! Any number of nodes may crash, lose power or be cut off at once. Only the victims, who are a
-//! minority of every committee, ever lose what they had flushed: the promises allow no more.
+//! minority of every committee, ever lose what they had flushed or judge wrongly: the promises allow no more.
 
 use crate::dice::{Dice, ms};
 use crate::net::Party;
@@ -36,6 +36,7 @@ enum Fault {
     Restore,
     Wipe,
     FlipBit,
+    StalePolicy,
     Drain,
     Transfer,
     Vouch,
@@ -45,7 +46,7 @@ enum Fault {
     RogueUser,
 }
 
-const MIX: [(Fault, u32); 26] = [
+const MIX: [(Fault, u32); 27] = [
     (Fault::Kill, 6),
     (Fault::CutPower, 6),
     (Fault::Blackout, 2),
@@ -65,6 +66,7 @@ const MIX: [(Fault, u32); 26] = [
     (Fault::Restore, 6),
     (Fault::Wipe, 1),
     (Fault::FlipBit, 1),
+    (Fault::StalePolicy, 1),
     (Fault::Drain, 1),
     (Fault::Transfer, 3),
     (Fault::Vouch, 1),
@@ -152,7 +154,9 @@ impl Faults {
         let anyone = self.dice.below(world.hosts.len());
         let node = led.filter(|_| self.dice.chance(0.5)).map_or(anyone, |(leader, _)| leader);
         let cures = match fault {
-            Fault::Restore | Fault::Wipe | Fault::FlipBit if !self.victims.is_empty() => {
+            Fault::Restore | Fault::Wipe | Fault::FlipBit | Fault::StalePolicy
+                if !self.victims.is_empty() =>
+            {
                 self.damage(world, fault)
             }
             Fault::Transfer | Fault::Move | Fault::Carve if led.is_some() => {
@@ -269,6 +273,10 @@ impl Faults {
                 world.restore(node, &copies[self.dice.below(copies.len())]);
             }
             Fault::Wipe => world.wipe(node),
+            Fault::StalePolicy => {
+                say!(world, Story, "n{node} judges by a stale policy until the healing");
+                world.hosts[node].lacks = Some("core.policy_at_tip");
+            }
             _ => {
                 let host = &mut world.hosts[node];
                 let at = host.memory.flip_bit(self.dice.seed());

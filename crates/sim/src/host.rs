@@ -37,6 +37,8 @@ pub struct Host {
     pub(crate) is_damaged: bool,
     needs_new_disk: bool,
     pub(crate) has_new_disk: bool,
+    /// A rule that this node's build leaves out.
+    pub lacks: Option<&'static str>,
     held: Vec<Lane>,
     lives: u32,
 }
@@ -81,6 +83,7 @@ impl Host {
             is_damaged,
             needs_new_disk,
             has_new_disk: false,
+            lacks: None,
             held,
             lives,
         }
@@ -168,6 +171,14 @@ impl World {
         if self.is_healed {
             self.vouch_if_needed();
         }
+    }
+
+    /// Kills the node, and has it run on another machine's disk and notes. Returns those that it had.
+    pub fn swap_machine(&mut self, node: usize, memory: Memory) -> Memory {
+        self.kill(node);
+        let host = &mut self.hosts[node];
+        ((host.witness, host.disk), host.is_damaged) = (Witness::watch(&memory), true);
+        std::mem::replace(&mut host.memory, memory)
     }
 
     pub fn freeze(&mut self, node: usize) {
@@ -283,8 +294,11 @@ impl World {
 
     fn poll(&mut self, node: usize) {
         let (now, mut outputs) = (self.clock(node), Vec::new());
-        let Some(process) = &mut self.hosts[node].process else { return };
-        process.node.poll(now, &mut outputs);
+        let Host { process: Some(process), lacks, .. } = &mut self.hosts[node] else { return };
+        match lacks {
+            Some(rule) => keelway_marks::without_rule(rule, || process.node.poll(now, &mut outputs)),
+            None => process.node.poll(now, &mut outputs),
+        }
         if let Some(deadline) = process.node.deadline() {
             self.wake(node, deadline.saturating_sub(self.now).max(LEAST_SLEEP));
         }

@@ -4,7 +4,7 @@ use crate::dice::ms;
 use crate::faults::Cure;
 use crate::script::App;
 use crate::world::{Failure, PATIENCE, World};
-use keelway_check::{Checker, Report};
+use keelway_check::{Checker, Promise, Report};
 use keelway_core::Command;
 use keelway_format::{Action, Bucket, Change, Entry, Head, PolicyPage, Prefix, Refusal, Retention};
 use keelway_protocol::{self as protocol, Answer, Draft, Outcome, Question, Read, ReadError};
@@ -20,6 +20,9 @@ impl World {
         self.rogue_hangs_up();
         [Cure::Mend, Cure::SetClocks].into_iter().for_each(|cure| cure.apply(self));
         for node in self.nodes() {
+            if self.hosts[node].lacks.take().is_some() {
+                Cure::Restart(node).apply(self);
+            }
             [Cure::Repair(node), Cure::Thaw(node), Cure::Start(node)]
                 .into_iter()
                 .for_each(|cure| cure.apply(self));
@@ -39,6 +42,23 @@ impl World {
     /// Heals the world, and holds it to every promise. `apps` must include all that were written to.
     pub fn judge(&mut self, apps: &[App]) -> Result<Report, Failure> {
         self.heal();
+        self.check_all(apps).map_err(|failure| match failure {
+            Failure::Stuck(_) => self.forked_receipts().map_or(failure, Failure::Broken),
+            _ => failure,
+        })
+    }
+
+    /// What the receipts show with no log to compare them to. A fork often ends in a deadlock.
+    fn forked_receipts(&self) -> Option<Report> {
+        let checker = Checker::new(self.network, self.record.clone());
+        checker.record().namespaces().for_each(|ns| checker.whole_log(ns, []));
+        let mut report = checker.finish();
+        report.broken.retain(|promise, _| *promise == Promise::FinalNumbers);
+        report.violations.retain(|violation| violation.breach.promise() == Promise::FinalNumbers);
+        (!report.is_clean()).then_some(report)
+    }
+
+    fn check_all(&mut self, apps: &[App]) -> Result<Report, Failure> {
         let user = self.user(&Vec::from_iter(self.nodes()), true);
         for (at, app) in apps.iter().enumerate() {
             self.prove_progress(at % self.users.len(), app)?;

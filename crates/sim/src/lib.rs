@@ -6,6 +6,8 @@
 //! [`run`] plays one seed: a storm of writes and faults, then healing, a demand for progress, and
 //! the checker. A test that needs one exact sequence of events scripts a [`World`] itself.
 
+#![cfg(feature = "marks")]
+
 mod dice;
 mod faults;
 mod host;
@@ -15,7 +17,6 @@ mod plan;
 mod rogue;
 mod script;
 mod storm;
-#[cfg(feature = "marks")]
 mod sweep;
 mod trace;
 mod user;
@@ -28,7 +29,6 @@ pub use net::Party;
 pub use plan::Plan;
 pub use script::App;
 pub use storm::{Summary, run};
-#[cfg(feature = "marks")]
 pub use sweep::Sweep;
 pub use trace::Detail;
 pub use world::{Failure, World};

@@ -5,7 +5,7 @@ use crate::net::{Party, Socket};
 use crate::trace::say;
 use crate::world::{Event, Failure, World, url_of};
 use keelway_check::{Ask, ClientId, ReaderId};
-use keelway_format::wire::Request;
+use keelway_format::wire::{Reply, Request, Tag};
 use keelway_format::{Certified, Entry, Head, NsId, Seq, Time, decode, encode};
 use keelway_protocol::{
     self as protocol, Access, Answer, Client, Command, Config, Conn, Fault, Id, Input, Now, Outcome, Output,
@@ -25,6 +25,8 @@ pub struct User {
     link: Option<(Conn, Socket)>,
     poll_at: Option<Duration>,
     pub clock_ms: i64,
+    last_write: Tag,
+    was_lied_to: bool,
 }
 
 /// A read or follow, as its application sees it.
@@ -58,7 +60,14 @@ impl World {
         let urls = nodes.iter().copied().map(url_of).collect();
         let config = Config { discover: roams, tuning: self.plan.client, ..Config::new(urls) };
         let client = Client::new(config, Trust::new(self.network), self.dice.bytes());
-        self.users.push(User { client, link: None, poll_at: None, clock_ms: 0 });
+        self.users.push(User {
+            client,
+            link: None,
+            poll_at: None,
+            clock_ms: 0,
+            last_write: 0,
+            was_lied_to: false,
+        });
         self.wake_user(self.users.len() - 1, Duration::ZERO);
         self.users.len() - 1
     }
@@ -109,8 +118,25 @@ impl World {
         self.feed_user(user, Input::Command(read, Command::Cancel));
     }
 
+    /// The tag of the latest write that the user has sent.
+    pub fn last_write(&self, user: usize) -> Tag {
+        self.users[user].last_write
+    }
+
+    /// Makes the user hear this from its node.
+    pub fn lie_to(&mut self, user: usize, lie: Reply) {
+        let User { link, was_lied_to, .. } = &mut self.users[user];
+        *was_lied_to = true;
+        let input = Input::Reply(link.expect("the user is connected").0, lie);
+        self.feed_user(user, input);
+    }
+
+    pub fn written(&self, write: Id) -> Option<&Written> {
+        self.calls.written.get(&write)
+    }
+
     pub fn outcome(&self, write: Id) -> Option<Outcome> {
-        self.calls.written.get(&write).map(|written| written.outcome)
+        self.written(write).map(|written| written.outcome)
     }
 
     pub fn reading(&self, read: Id) -> &Reading {
@@ -163,7 +189,8 @@ impl World {
             Output::Send(conn, request) => {
                 let Some((_, socket)) = self.users[user].link.filter(|link| link.0 == conn) else { return };
                 say!(self, Messages, "u{user} > s{} {request:?}", socket.connection);
-                if let Request::Write { write, .. } = &request {
+                if let Request::Write { tag, write } = &request {
+                    self.users[user].last_write = *tag;
                     self.record.sent(write);
                 }
                 self.transmit(socket, encode(&request));
@@ -185,7 +212,7 @@ impl World {
     fn tell_user(&mut self, user: usize, event: protocol::Event) {
         match event {
             protocol::Event::Connected { url, .. } => say!(self, Story, "u{user} is at {url}"),
-            protocol::Event::Disconnected { why: Fault::Lied(why), .. } => {
+            protocol::Event::Disconnected { why: Fault::Lied(why), .. } if !self.users[user].was_lied_to => {
                 self.fail(Failure::Lied { user, why });
             }
             protocol::Event::Disconnected { url, why } => say!(self, Story, "u{user} leaves {url}: {why}"),

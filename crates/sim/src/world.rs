@@ -9,7 +9,7 @@ use crate::trace::{Detail, Trace, say};
 use crate::user::{Calls, EVERYONE, User};
 use keelway_check::{Record, Report};
 use keelway_core::{Done, Input, Session};
-use keelway_format::wire::{Reply, Request, Tag};
+use keelway_format::wire::{Reply, Request, Tag, Verdicts};
 use keelway_format::{
     Change, DiskId, FirstPolicy, Genesis, Network, NetworkSettings, NodeInfo, NsId, Operator, Owners, Prefix,
     PublicKey, SecretKey, Time, Verdict, Write,
@@ -40,6 +40,8 @@ pub enum Failure {
     Stuck(String),
     #[error("n{node} stopped, with a sound disk: {why}")]
     Stopped { node: usize, why: String },
+    #[error("the script expected that {0}")]
+    Unexpected(&'static str),
     #[error("a panic: {0}")]
     Panicked(String),
 }
@@ -73,6 +75,8 @@ pub struct World {
     pub(crate) record: Record,
     pub(crate) is_healed: bool,
     pub(crate) events: u64,
+    /// The latest verdicts that any node has sent.
+    pub last_verdicts: Option<Verdicts>,
     keys: Vec<PublicKey>,
     agenda: BTreeMap<(Duration, u64), Event>,
     /// The writes that nodes have been handed, under each tag.
@@ -127,6 +131,7 @@ impl World {
             record: Record::default(),
             is_healed: false,
             events: 0,
+            last_verdicts: None,
             agenda: BTreeMap::new(),
             asked: BTreeMap::new(),
             failure: None,
@@ -258,6 +263,7 @@ impl World {
                 }
             }
         }
+        self.last_verdicts = Some(reply);
     }
 }
 

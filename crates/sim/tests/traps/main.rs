@@ -1,0 +1,11 @@
+//! One script for each trap that takes whole nodes to show. `journal/traps.md` lists them all.
+//!
+//! Each passes as the code stands, and must fail in the stated way once its rule is removed.
+//! Run one with `--nocapture` to read its story.
+
+mod certificates;
+mod moves;
+mod outcomes;
+mod promises;
+mod restarts;
+mod stage;

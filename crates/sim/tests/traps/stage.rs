@@ -1,0 +1,149 @@
+//! What every script starts from.
+
+use keelway_format::{Action, Change, Prefix, Role, SecretKey, Seq, Write};
+use keelway_marks::without_rule;
+use keelway_protocol::{Draft, Outcome};
+use keelway_sim::{App, Detail, Failure, Plan, World, ms};
+use std::ops::{Deref, DerefMut};
+
+pub const A: usize = 0;
+pub const B: usize = 1;
+pub const C: usize = 2;
+pub const D: usize = 3;
+pub const E: usize = 4;
+pub const F: usize = 5;
+pub const G: usize = 6;
+
+pub const LOST: &str = "acknowledged at";
+pub const REFUSED_BUT_SAVED: &str = "is a write that was refused";
+pub const UNAUTHORIZED: &str = "is not allowed";
+pub const STUCK: &str = "no progress";
+
+pub type Verdict = Result<(), Failure>;
+
+#[track_caller]
+pub fn holds(script: impl Fn() -> Verdict) {
+    script().unwrap_or_else(|failure| panic!("{failure}"));
+}
+
+/// The script passes, and without `rule` it fails with `broken` in its message.
+#[track_caller]
+pub fn needs(rule: &'static str, broken: &str, script: impl Fn() -> Verdict) {
+    holds(&script);
+    println!("\nNow without {rule}:");
+    let failure = without_rule(rule, script).map_err(|failure| failure.to_string());
+    assert!(failure.as_ref().is_err_and(|why| why.contains(broken)), "without {rule}: {failure:?}");
+}
+
+pub fn expect(is_so: bool, what: &'static str) -> Verdict {
+    if is_so { Ok(()) } else { Err(Failure::Unexpected(what)) }
+}
+
+/// The first committee, when there is only one.
+pub fn root() -> Prefix {
+    Prefix::default()
+}
+
+/// Seven nodes, of which A, B and C are the only committee.
+pub fn plan() -> Plan {
+    Plan::calm(7, &[&[A, B, C]])
+}
+
+/// A network led by A, with an auction whose entry 2 grants its bidder.
+pub struct Stage {
+    pub world: World,
+    pub app: App,
+    pub bidder: SecretKey,
+}
+
+impl Deref for Stage {
+    type Target = World;
+    fn deref(&self) -> &World {
+        &self.world
+    }
+}
+
+impl DerefMut for Stage {
+    fn deref_mut(&mut self) -> &mut World {
+        &mut self.world
+    }
+}
+
+impl Stage {
+    pub fn new() -> Result<Self, Failure> {
+        Self::with(plan())
+    }
+
+    pub fn with(plan: Plan) -> Result<Self, Failure> {
+        let first = Prefix::nth(0, plan.committees.len().ilog2() as u16);
+        let mut world = World::new(plan, 0, Detail::Story);
+        let (app, bidder) = (world.app_under(first), world.new_key());
+        let mut stage = Self { world, app, bidder };
+        stage.make_leader(first, A)?;
+        stage.create(A, &stage.app.clone())?;
+        stage.change(Change::Grant { role: Role::Writer, keys: vec![stage.bidder.public()] })?;
+        stage.run_for(ms(500))?;
+        Ok(stage)
+    }
+
+    /// The committee that the auction has if it is carved out.
+    pub fn child(&self) -> Prefix {
+        Prefix::whole(self.app.ns)
+    }
+
+    /// A user who knows one node.
+    pub fn via(&mut self, node: usize) -> usize {
+        self.user(&[node], false)
+    }
+
+    pub fn create(&mut self, node: usize, app: &App) -> Result<Seq, Failure> {
+        let user = self.via(node);
+        self.save(user, app.ns, &app.owner, app.creation())
+    }
+
+    pub fn change(&mut self, change: Change) -> Result<Seq, Failure> {
+        let user = self.via(A);
+        self.world.save(user, self.app.ns, &self.app.owner, Action::change(change))
+    }
+
+    /// Demands a number for a bid.
+    pub fn bid(&mut self, node: usize, text: &'static str) -> Result<Seq, Failure> {
+        let user = self.via(node);
+        self.world.save(user, self.app.ns, &self.bidder, Action::data(text))
+    }
+
+    /// Gives a bid ten seconds, which is time enough for any election.
+    pub fn try_bid(&mut self, node: usize, text: &'static str) -> Result<Outcome, Failure> {
+        let (user, draft) = (self.via(node), Draft::data(self.app.ns, &self.bidder, text));
+        let bid = self.send(user, draft, ms(10_000));
+        self.await_outcome(bid)
+    }
+
+    /// A bid that may land for so long.
+    pub fn signed_bid(&mut self, text: &'static str, lifetime_ms: u64) -> Write {
+        let deadline = self.time().plus_ms(lifetime_ms);
+        self.world.sign(self.app.ns, &self.bidder, Action::data(text), deadline)
+    }
+
+    pub fn offer(&mut self, node: usize, write: &Write) -> Result<Outcome, Failure> {
+        let user = self.via(node);
+        let write = self.submit(user, write, ms(10_000));
+        self.await_outcome(write)
+    }
+
+    pub fn restart(&mut self, node: usize) {
+        self.kill(node);
+        self.start(node);
+    }
+
+    /// Loses what waits on the links that are cut, and cuts off `nodes` instead.
+    pub fn isolate_instead(&mut self, nodes: &[usize]) {
+        self.lose_waiting();
+        self.mend();
+        self.isolate(nodes);
+    }
+
+    pub fn end(mut self) -> Verdict {
+        self.world.judge(&[self.app]).map(drop)
+    }
+}
