@@ -34,15 +34,23 @@ fn digest(ns: NsId, expires: Time) -> Hash {
     Hash::of(Domain::Token, &(ns, expires))
 }
 
-impl fmt::Display for Token {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(&URL_SAFE_NO_PAD.encode(encode(self)))
-    }
+/// The encoding in URL-safe Base64, for what people pass from hand to hand.
+macro_rules! as_text {
+    ($name:ty) => {
+        impl fmt::Display for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                f.write_str(&URL_SAFE_NO_PAD.encode(encode(self)))
+            }
+        }
+
+        impl FromStr for $name {
+            type Err = DecodeError;
+            fn from_str(text: &str) -> Result<Self, DecodeError> {
+                decode(&URL_SAFE_NO_PAD.decode(text).map_err(|error| DecodeError(error.to_string()))?)
+            }
+        }
+    };
 }
 
-impl FromStr for Token {
-    type Err = DecodeError;
-    fn from_str(text: &str) -> Result<Self, DecodeError> {
-        decode(&URL_SAFE_NO_PAD.decode(text).map_err(|error| DecodeError(error.to_string()))?)
-    }
-}
+as_text!(Token);
+as_text!(crate::policy::Invitation);
