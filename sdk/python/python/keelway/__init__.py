@@ -1,0 +1,59 @@
+"""Keelway's client: signed writes with checked receipts, and gap-free reads.
+
+with keelway.connect(urls, network, key=keelway.Key.load("alice.key")) as client:
+    client.create("auction")
+    print(client.write("auction", '{"bid": 100}').seq)
+    for entry in client.read("auction", follow=True):
+        print(entry.seq, entry.data)
+"""
+
+from ._client import AsyncClient, Client, connect, connect_async
+from ._errors import (
+    Closed,
+    ConnectFailed,
+    Deleted,
+    KeelwayError,
+    NotFound,
+    NotReader,
+    NotYet,
+    ProofFailed,
+    ReadError,
+    ReadTimeout,
+    Refused,
+    Trimmed,
+    Unknown,
+    WriteError,
+)
+from ._native import Entry, Head, Key, Saved, namespace_id
+from ._streams import AsyncWriter, Pending, Reader, Writer, merge
+
+__all__ = [
+    "AsyncClient",
+    "AsyncWriter",
+    "Client",
+    "Closed",
+    "ConnectFailed",
+    "Deleted",
+    "Entry",
+    "Head",
+    "KeelwayError",
+    "Key",
+    "NotFound",
+    "NotReader",
+    "NotYet",
+    "Pending",
+    "ProofFailed",
+    "ReadError",
+    "ReadTimeout",
+    "Reader",
+    "Refused",
+    "Saved",
+    "Trimmed",
+    "Unknown",
+    "WriteError",
+    "Writer",
+    "connect",
+    "connect_async",
+    "merge",
+    "namespace_id",
+]

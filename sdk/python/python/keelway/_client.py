@@ -1,0 +1,291 @@
+"""The two clients. Each operation is written once, as a task, which one blocks on and the other awaits."""
+
+from __future__ import annotations
+
+import os
+import re
+from collections.abc import Iterable
+from pathlib import Path
+from typing import TYPE_CHECKING, Literal, TypeAlias
+from weakref import WeakSet
+
+from ._native import Connection, Feed, Head, Key, Saved, Task, namespace_id
+from ._streams import AsyncWriter, Reader, Writer
+from ._tasks import awaiting, blocking, finish
+
+if TYPE_CHECKING:
+    from typing_extensions import Self
+
+Role: TypeAlias = Literal["reader", "writer", "inviter", "admin"]
+Start: TypeAlias = int | Literal["last", "next"]
+Resume: TypeAlias = str | os.PathLike[str] | None
+
+_ID = re.compile("[0-9a-fA-F]{64}")
+
+
+def _many(values: str | Iterable[str]) -> list[str]:
+    return [values] if isinstance(values, str) else list(values)
+
+
+def _cursor(ns: str, resume: Resume) -> str | None:
+    """This namespace's line in a saved cursor. A file that does not exist yet has none."""
+    where = "the cursor"
+    if isinstance(resume, os.PathLike):
+        path = Path(resume)
+        where, resume = str(path), path.read_text("utf-8-sig") if path.exists() else None
+    found = None
+    for number, line in enumerate((resume or "").lower().splitlines(), 1):
+        if line.strip() and not re.fullmatch(rf"{_ID.pattern}:\d+(:{_ID.pattern})?", line.strip()):
+            raise ValueError(f"{where}, line {number}: give a reader's cursor as it was saved")
+        if line.strip().startswith(ns):
+            found = line
+    return found
+
+
+class _Operations:
+    """A namespace is its ID, or the name under which the client's own key created it. `key` signs in
+    place of the client's own."""
+
+    def __init__(
+        self, urls: str | Iterable[str], network: str, *, key: Key | None = None, timeout: float = 30
+    ) -> None:
+        """Connects in the background. `timeout` is the seconds that a write or one page may take."""
+        self._connection = Connection(_many(urls), network, timeout)
+        self._readers: WeakSet[Reader] = WeakSet()
+        self.network = network
+        self.key = key
+
+    @property
+    def url(self) -> str | None:
+        """The node in use, if one is connected."""
+        return self._connection.url()
+
+    def namespace(self, name: str, owner: str | None = None) -> str:
+        """The ID of the namespace that the public key `owner` creates under `name`."""
+        return namespace_id(self.network, owner or self._signer(None).public, name)
+
+    def close(self) -> None:
+        """Ends all reads. Writes that are under way go on to their outcomes."""
+        self._connection.close()
+        for reader in list(self._readers):
+            reader.close()
+
+    def _id(self, ns: str) -> str:
+        return ns.lower() if _ID.fullmatch(ns) else self.namespace(ns)
+
+    def _signer(self, key: Key | None) -> Key:
+        if (key := key or self.key) is None:
+            raise ValueError("writes and names of namespaces need a key: connect with key=...")
+        return key
+
+    def _ready(self) -> Task[None]:
+        """Waits until a node is connected."""
+        return self._connection.ready()
+
+    def _time(self, ns: str) -> Task[float]:
+        """The network's time, in seconds since the Unix epoch."""
+        return self._connection.time(self._id(ns))
+
+    def _dial_leader(self, ns: str) -> Task[None]:
+        """Moves to the node that leads the namespace, which saves a hop."""
+        return self._connection.dial_leader(self._id(ns))
+
+    def _create(self, name: str, *, key: Key | None = None) -> Task[str]:
+        """Creates a private namespace and returns its ID. It is safe to repeat."""
+        return self._connection.create(name, self._signer(key))
+
+    def _write(
+        self,
+        ns: str,
+        data: bytes | str,
+        *,
+        key: Key | None = None,
+        id: str | None = None,
+        expect_seq: int | None = None,
+        invitation: str | None = None,
+    ) -> Task[Saved]:
+        """Saves one entry, or raises Refused, NotYet or Unknown. Of one key's writes with one `id`, at
+        most one is ever saved. With `expect_seq`, the write takes that number or none."""
+        return self._connection.write(self._id(ns), self._signer(key), data, id, expect_seq, invitation)
+
+    def _grant(
+        self, ns: str, keys: str | Iterable[str], role: Role = "writer", *, key: Key | None = None
+    ) -> Task[Saved]:
+        """Gives a role to any number of public keys, and returns the last entry that this took."""
+        return self._connection.grant(self._id(ns), self._signer(key), _many(keys), role)
+
+    def _revoke(
+        self,
+        ns: str,
+        keys: str | Iterable[str],
+        *,
+        grants_fall_after: int | None = None,
+        key: Key | None = None,
+    ) -> Task[Saved]:
+        """Revokes public keys for ever. The grants that they made stand, except those at numbers above
+        `grants_fall_after`."""
+        return self._connection.revoke(self._id(ns), self._signer(key), _many(keys), grants_fall_after)
+
+    def _change(self, ns: str, key: Key | None, kind: str, value: float | None = None) -> Task[Saved]:
+        return self._connection.change(self._id(ns), self._signer(key), kind, value)
+
+    def _set_public(self, ns: str, public: bool = True, *, key: Key | None = None) -> Task[Saved]:
+        """Lets anybody read."""
+        return self._change(ns, key, "set_public", public)
+
+    def _set_open(self, ns: str, open: bool = True, *, key: Key | None = None) -> Task[Saved]:
+        """Lets any key that is not revoked write."""
+        return self._change(ns, key, "set_open", open)
+
+    def _close_namespace(self, ns: str, *, key: Key | None = None) -> Task[Saved]:
+        """Refuses all data from here on."""
+        return self._change(ns, key, "close")
+
+    def _close_at(self, ns: str, time: float | None, *, key: Key | None = None) -> Task[Saved]:
+        """Sets, moves or clears the time from which data is refused."""
+        return self._change(ns, key, "close_at", None if time is None else float(time))
+
+    def _trim(self, ns: str, floor: int, *, key: Key | None = None) -> Task[Saved]:
+        """Drops the data entries numbered below `floor`."""
+        return self._change(ns, key, "trim", floor)
+
+    def _delete(self, ns: str, *, key: Key | None = None) -> Task[Saved]:
+        """Drops all data, for ever."""
+        return self._change(ns, key, "delete")
+
+    def _head(self, ns: str, *, key: Key | None = None, token: str | None = None) -> Task[Head]:
+        """The namespace's present state. Its size is 0 if it does not exist."""
+        return self._connection.head(self._id(ns), key or self.key, token)
+
+    def _read(
+        self,
+        ns: str,
+        key: Key | None,
+        token: str | None,
+        resume: Resume,
+        span: tuple[Start, int | None, bool, bool],
+    ) -> Task[Feed]:
+        ns = self._id(ns)
+        return self._connection.read(ns, key or self.key, token, (_cursor(ns, resume) or span[0], *span[1:]))
+
+    def _reader(self, feed: Feed) -> Reader:
+        self._readers.add(reader := Reader(feed))
+        return reader
+
+
+class Client(_Operations):
+    """One connection, with blocking calls. Any number of threads may share it."""
+
+    ready = blocking(_Operations._ready)
+    time = blocking(_Operations._time)
+    dial_leader = blocking(_Operations._dial_leader)
+    create = blocking(_Operations._create)
+    write = blocking(_Operations._write)
+    grant = blocking(_Operations._grant)
+    revoke = blocking(_Operations._revoke)
+    set_public = blocking(_Operations._set_public)
+    set_open = blocking(_Operations._set_open)
+    close_namespace = blocking(_Operations._close_namespace)
+    close_at = blocking(_Operations._close_at)
+    trim = blocking(_Operations._trim)
+    delete = blocking(_Operations._delete)
+    head = blocking(_Operations._head)
+
+    def writer(self, ns: str, *, key: Key | None = None) -> Writer:
+        return Writer(self._connection.writer(self._id(ns), self._signer(key)))
+
+    def read(
+        self,
+        ns: str,
+        start: Start = 1,
+        to: int | None = None,
+        *,
+        follow: bool = False,
+        wait: bool = False,
+        resume: Resume = None,
+        key: Key | None = None,
+        token: str | None = None,
+    ) -> Reader:
+        """Reads from `start` to `to`, both included, or to the present end. `follow` goes on past that
+        end, and `wait` waits for the namespace to be created. `resume` is a cursor, or the `Path` of a
+        saved one; if it has a place in this namespace, that replaces `start`."""
+        return self._reader(self._read(ns, key, token, resume, (start, to, follow, wait)).wait())
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+
+class AsyncClient(_Operations):
+    """`Client` for asyncio. Cancelling a write stops the wait, not the write."""
+
+    ready = awaiting(_Operations._ready)
+    time = awaiting(_Operations._time)
+    dial_leader = awaiting(_Operations._dial_leader)
+    create = awaiting(_Operations._create)
+    write = awaiting(_Operations._write)
+    grant = awaiting(_Operations._grant)
+    revoke = awaiting(_Operations._revoke)
+    set_public = awaiting(_Operations._set_public)
+    set_open = awaiting(_Operations._set_open)
+    close_namespace = awaiting(_Operations._close_namespace)
+    close_at = awaiting(_Operations._close_at)
+    trim = awaiting(_Operations._trim)
+    delete = awaiting(_Operations._delete)
+    head = awaiting(_Operations._head)
+
+    def writer(self, ns: str, *, key: Key | None = None) -> AsyncWriter:
+        return AsyncWriter(self._connection.writer(self._id(ns), self._signer(key)))
+
+    async def read(
+        self,
+        ns: str,
+        start: Start = 1,
+        to: int | None = None,
+        *,
+        follow: bool = False,
+        wait: bool = False,
+        resume: Resume = None,
+        key: Key | None = None,
+        token: str | None = None,
+    ) -> Reader:
+        """See `Client.read`."""
+        return self._reader(await finish(self._read(ns, key, token, resume, (start, to, follow, wait))))
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        self.close()
+
+
+def connect(
+    urls: str | Iterable[str], network: str, *, key: Key | None = None, timeout: float = 30
+) -> Client:
+    """Connects to the first of `urls` that answers for the network with this ID."""
+    client = Client(urls, network, key=key, timeout=timeout)
+    try:
+        client.ready()
+    except BaseException:
+        client.close()
+        raise
+    return client
+
+
+async def connect_async(
+    urls: str | Iterable[str],
+    network: str,
+    *,
+    key: Key | None = None,
+    timeout: float = 30,
+) -> AsyncClient:
+    """`connect` for asyncio."""
+    client = AsyncClient(urls, network, key=key, timeout=timeout)
+    try:
+        await client.ready()
+    except BaseException:
+        client.close()
+        raise
+    return client

@@ -1,0 +1,79 @@
+"""What can go wrong. Each exception keeps its values in `args`, so it survives pickling."""
+
+
+class KeelwayError(Exception):
+    def __str__(self) -> str:
+        return str(self.args[0]) if self.args else ""
+
+
+class ConnectFailed(KeelwayError, ConnectionError):
+    """No node of the network answered within the time-out."""
+
+
+class Closed(KeelwayError):
+    """The client has been closed."""
+
+
+class WriteError(KeelwayError):
+    """A write is not known to be saved.
+
+    `reason` is a stable code such as "revoked". Writing the same data with `id=error.id` retries the
+    same write, so it cannot land twice. `id` is None if the write was never signed or sent.
+    """
+
+    def __init__(self, message: str, reason: str, id: str | None) -> None:
+        super().__init__(message, reason, id)
+        self.reason = reason
+        self.id = id
+
+
+class Refused(WriteError):
+    """The write is not in the log and never will be."""
+
+
+class NotYet(WriteError):
+    """The write was turned away now. A copy could still land before its deadline."""
+
+
+class Unknown(WriteError):
+    """No answer that can be trusted came in time. The write may have been saved."""
+
+
+class ReadError(KeelwayError):
+    pass
+
+
+class NotFound(ReadError):
+    """There is no such namespace."""
+
+
+class NotReader(ReadError):
+    """The namespace is private and the key may not read it, or the token has expired."""
+
+
+class ReadTimeout(ReadError, TimeoutError):
+    """No certified answer came in time."""
+
+
+class Trimmed(ReadError):
+    """The entries below `floor` are gone."""
+
+    def __init__(self, message: str, floor: int) -> None:
+        super().__init__(message, floor)
+        self.floor = floor
+
+
+class Deleted(ReadError):
+    """The namespace was deleted by entry `at`."""
+
+    def __init__(self, message: str, at: int) -> None:
+        super().__init__(message, at)
+        self.at = at
+
+
+class ProofFailed(ReadError):
+    """The history is not the one seen before. `evidence` of a fork is a file for `keelway verify`."""
+
+    def __init__(self, message: str, evidence: bytes | None) -> None:
+        super().__init__(message, evidence)
+        self.evidence = evidence

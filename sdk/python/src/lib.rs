@@ -1,0 +1,24 @@
+//! The native part of the Python package: the Rust client, with each operation as a [`task::Task`].
+//!
+//! The client's threads never take the interpreter's lock. They only wake whoever waits, and all
+//! Python objects are made on Python's own threads. So a busy interpreter cannot make the client miss
+//! a ping, and nothing calls into one that is shutting down.
+
+mod client;
+mod errors;
+mod key;
+mod reader;
+mod task;
+mod writer;
+
+#[pyo3::pymodule]
+mod _native {
+    #[pymodule_export]
+    use crate::{
+        client::{Connection, Head, namespace_id},
+        key::Key,
+        reader::{Entry, Feed},
+        task::{Bell, Task},
+        writer::{Lane, Outcome, Saved},
+    };
+}
