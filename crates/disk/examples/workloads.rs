@@ -12,7 +12,12 @@ use std::path::Path;
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const UPDATES_PER_SECOND: u64 = 4;
+/// So that a restart has little to replay.
+const SYNC_EVERY_UPDATES: usize = 4;
 const BATCHES_PER_FLUSH: u64 = 32;
 const PAYLOAD_BYTES: usize = 256;
 
@@ -121,7 +126,10 @@ fn drive(
     std::thread::scope(|scope| {
         scope.spawn(|| {
             let mut waits = Vec::new();
-            waiting.into_iter().for_each(|update| timed(&mut waits, || update.run(disk).unwrap()));
+            for (turn, update) in waiting.into_iter().enumerate() {
+                let sync = turn % SYNC_EVERY_UPDATES == 0;
+                timed(&mut waits, || Update { sync, ..update }.run(disk).unwrap());
+            }
             spread("update", waits);
         });
         let due = |turn: u64| Duration::from_micros(turn * 1_000_000 / batches_per_second);
@@ -136,7 +144,9 @@ fn drive(
             let replay_from = journal.take().unwrap().run(disk).unwrap();
             waits.extend((first..turn).map(|turn| start.elapsed() - due(turn)));
             if turn - updated >= batches_per_second / UPDATES_PER_SECOND || turn == batches {
-                updates.send(Update { growths: std::mem::take(&mut growths), replay_from, ..Update::default() }).unwrap();
+                updates
+                    .send(Update { growths: std::mem::take(&mut growths), replay_from, ..Update::default() })
+                    .unwrap();
                 updated = turn;
             }
         }

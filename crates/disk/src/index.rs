@@ -1,44 +1,43 @@
-//! The index, in one fjall keyspace.
-//!
-//! With one keyspace, what survives a crash is the writes up to some point. Long rows are kept
-//! apart from the tree, so compaction never copies them. No filter or block index is pinned, so
-//! memory does not grow with the number of namespaces.
+//! The index, in one redb table.
 
+<<<<<<< HEAD
 use crate::{Lock, Result, at, locked};
 use fjall::config::{PartitioningPolicy, PinningPolicy};
 use fjall::{
     Database, Keyspace, KeyspaceCreateOptions, KvSeparationOptions, PersistMode, Readable, Snapshot,
 };
 use keelway_store::{Changes, Index, StoreError, View, Visit};
+=======
+use crate::{Result, at};
+use keelway_store::{Changes, Index, StoreError, View, Visit};
+use redb::{Database, Durability, ReadOnlyTable, ReadableDatabase, ReadableTable, TableDefinition};
+use std::fs::{self, File};
+>>>>>>> dd878d6 (Try redb as the index)
 use std::ops::RangeInclusive;
-use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex};
+use std::path::Path;
+use std::sync::Arc;
 
-/// Both of these fill only with use.
-const CACHE_BYTES: u64 = 16 << 20;
-const MEMTABLE_BYTES: u64 = 8 << 20;
-const LONG_ROW_BYTES: u32 = 4096;
-const OPEN_TABLES: usize = 256;
+const CACHE_BYTES: usize = 32 << 20;
+const ROWS: TableDefinition<&[u8], &[u8]> = TableDefinition::new("rows");
 
-pub struct Fjall {
-    /// Taken after each write. One taken at any other time could show half a write, because a
-    /// compaction that ends during the write makes its number visible.
-    latest: Mutex<Snapshot>,
-    rows: Keyspace,
+pub struct Redb {
     database: Database,
+<<<<<<< HEAD
     path: PathBuf,
     _lock: Arc<Lock>,
+=======
+    _lock: Arc<File>,
+>>>>>>> dd878d6 (Try redb as the index)
 }
 
-fn failure(path: &Path, error: fjall::Error) -> StoreError {
-    match error {
-        fjall::Error::Io(error) | fjall::Error::Storage(fjall::LsmError::Io(error)) => at(path)(error),
-        fjall::Error::Poisoned => StoreError::Io(format!("{}: an earlier write failed", path.display())),
-        fjall::Error::Locked => StoreError::Locked(path.display().to_string()),
-        error => StoreError::Damaged(format!("the index in {} reports {error:?}", path.display())),
+fn failure(error: impl Into<redb::Error>) -> StoreError {
+    match error.into() {
+        redb::Error::Io(error) => error.into(),
+        error => StoreError::Damaged(format!("the index reports: {error}")),
     }
 }
 
+<<<<<<< HEAD
 fn options() -> KeyspaceCreateOptions {
     KeyspaceCreateOptions::default()
         .max_memtable_size(MEMTABLE_BYTES)
@@ -68,43 +67,56 @@ impl Fjall {
 
     fn check<T>(&self, result: fjall::Result<T>) -> Result<T> {
         result.map_err(|error| failure(&self.path, error))
+=======
+impl Redb {
+    pub fn open(path: &Path, lock: Arc<File>) -> Result<Self> {
+        fs::create_dir_all(path).map_err(at(path))?;
+        let database =
+            Database::builder().set_cache_size(CACHE_BYTES).create(path.join("rows")).map_err(failure)?;
+        let index = Self { database, _lock: lock };
+        index.write(Changes::new(), false)?;
+        Ok(index)
+>>>>>>> dd878d6 (Try redb as the index)
     }
 }
 
-impl Index for Fjall {
+impl Index for Redb {
     fn view(&self) -> Result<Arc<dyn View + '_>> {
-        Ok(Arc::new(FjallView { index: self, snapshot: locked(&self.latest).clone() }))
+        Ok(Arc::new(RedbView(
+            self.database.begin_read().map_err(failure)?.open_table(ROWS).map_err(failure)?,
+        )))
     }
 
     fn write(&self, changes: Changes, sync: bool) -> Result<()> {
-        let mode = if sync { PersistMode::SyncData } else { PersistMode::Buffer };
-        let mut batch = self.database.batch().durability(Some(mode));
+        let mut transaction = self.database.begin_write().map_err(failure)?;
+        transaction
+            .set_durability(if sync { Durability::Immediate } else { Durability::None })
+            .map_err(failure)?;
+        transaction.set_quick_repair(sync);
+        let mut rows = transaction.open_table(ROWS).map_err(failure)?;
         for (key, value) in changes {
             match value {
-                Some(value) => batch.insert(&self.rows, key, value),
-                None => batch.remove(&self.rows, key),
+                Some(value) => rows.insert(&key[..], &value[..]).map(drop),
+                None => rows.remove(&key[..]).map(drop),
             }
+            .map_err(failure)?;
         }
-        self.check(batch.commit())?;
-        *locked(&self.latest) = self.database.snapshot();
-        Ok(())
+        drop(rows);
+        transaction.commit().map_err(failure)
     }
 }
 
-struct FjallView<'a> {
-    index: &'a Fjall,
-    snapshot: Snapshot,
-}
+struct RedbView(ReadOnlyTable<&'static [u8], &'static [u8]>);
 
-impl View for FjallView<'_> {
+impl View for RedbView {
     fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>> {
-        Ok(self.index.check(self.snapshot.get(&self.index.rows, key))?.map(|value| value.to_vec()))
+        Ok(self.0.get(key).map_err(failure)?.map(|value| value.value().to_vec()))
     }
 
     fn scan(&self, keys: RangeInclusive<&[u8]>, visit: &mut Visit) -> Result<()> {
-        for row in self.snapshot.range(&self.index.rows, keys) {
-            let (key, value) = self.index.check(row.into_inner())?;
-            if visit(&key, &value)?.is_break() {
+        for row in self.0.range(keys).map_err(failure)? {
+            let (key, value) = row.map_err(failure)?;
+            if visit(key.value(), value.value())?.is_break() {
                 break;
             }
         }
