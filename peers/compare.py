@@ -10,7 +10,6 @@ import os
 import signal
 import subprocess
 import sys
-import tempfile
 from pathlib import Path
 
 from clusters import PEERS, RUN_LIMIT_S, Json, Setup, result
@@ -25,9 +24,7 @@ def run_keelway(args: argparse.Namespace, rate: int) -> Json:
     command = [args.keelway, "bench", "auction", "--json", "--gateways=0", "--nodes=3", "--members=3"]
     command += ["--readers=0", "--quiet-namespaces=0", f"--connections={args.connections}"]
     command += [f"--rate={rate}", f"--seconds={args.seconds}", f"--payload={args.payload}"]
-    with tempfile.TemporaryDirectory(dir=args.out) as data:
-        environment = os.environ | {"TMPDIR": str(Path(data).resolve())}
-        done = subprocess.run(command, stdout=subprocess.PIPE, env=environment, timeout=RUN_LIMIT_S)
+    done = subprocess.run([*command, f"--data={args.out}"], stdout=subprocess.PIPE, timeout=RUN_LIMIT_S)
     if not done.stdout:
         sys.exit(f"`{' '.join(command)}` exited with {done.returncode} and no report")
     run = json.loads(done.stdout)

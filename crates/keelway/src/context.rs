@@ -3,12 +3,13 @@
 use crate::args::Global;
 use crate::exit::Exit;
 use crate::files;
-use crate::home::{Home, Label, Profile};
+use crate::home::{DEV, Home, Label, Profile};
 use anyhow::{Context as _, Result, bail};
 use keelway_client::{Access, Client, Options, ReadError, Trust};
 use keelway_format::{Directory, FirstPolicy, NsId, SecretKey};
 use keelway_log::PolicyTrail;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 const NO_NETWORK: &str = "there is no network to use: start one with `keelway dev --detach`, or name one \
                           with `keelway profile add NAME --network ID --node URL`";
@@ -124,6 +125,13 @@ impl Context {
             bail!(ReadError::NotFound);
         }
         Ok(trail)
+    }
+
+    /// Why no node is in use, if none is.
+    pub async fn trouble(&self) -> Option<String> {
+        let why = self.client.get()?.with_timeout(Duration::ZERO).ready().await.err()?;
+        let is_dev = self.profile.as_ref().is_some_and(|(name, _)| name.to_string() == DEV);
+        Some(format!("{why}{}", if is_dev { ". `keelway dev --detach` starts the dev network" } else { "" }))
     }
 
     /// Keeps what a command has learnt: the network's first policy, and evidence of a fork.

@@ -67,6 +67,12 @@ impl Exit {
     }
 }
 
+/// For a command that writes as it goes. If its output closes it ends quietly, but not as done:
+/// nobody learns what became of the writes in flight.
+pub fn unknown_if_unheard(result: anyhow::Result<Exit>) -> anyhow::Result<Exit> {
+    result.or_else(|error| if Exit::of(&error) == Exit::Done { Ok(Exit::Unknown) } else { Err(error) })
+}
+
 impl From<Outcome> for Exit {
     fn from(outcome: Outcome) -> Self {
         match outcome {

@@ -11,6 +11,8 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
 use std::{fmt, str::FromStr};
 
+/// The name of the key and of the profile that `keelway dev` makes.
+pub const DEV: &str = "dev";
 const LABEL_BYTES: usize = 48;
 
 /// The name of a key or profile. It is safe as a file name, and too short to be a public key.
@@ -119,11 +121,16 @@ impl Home {
         match text.parse::<PublicKey>() {
             Ok(key) if key.is_usable() => Ok(key),
             Ok(key) => Err(anyhow!("{key} is a weak key, for which anybody could sign: make a new one")),
-            Err(_) => Err(anyhow!(
-                "{text:?} is neither a public key (64 hexadecimal digits; it has {} characters) nor the name of \
-                 a local key: copy it again from `keelway key show NAME`",
-                text.chars().count()
-            )),
+            Err(_) => {
+                let fault = match text.chars().find(|c| !c.is_ascii_hexdigit()) {
+                    Some(stray) => format!("{stray:?} is not one"),
+                    None => format!("it has {}", text.len()),
+                };
+                bail!(
+                    "{text:?} is neither the name of a local key nor a public key (64 hexadecimal digits; \
+                     {fault}): copy it again from `keelway key show NAME`"
+                )
+            }
         }
     }
 

@@ -50,6 +50,11 @@ fn run(Cli { global, command }: Cli) -> anyhow::Result<Exit> {
             let runtime =
                 tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
             let result = runtime.block_on(command.run(&context, &mut out));
+            if result.as_ref().map_or_else(Exit::of, |exit| *exit) == Exit::Unknown
+                && let Some(trouble) = runtime.block_on(context.trouble())
+            {
+                print::note(trouble);
+            }
             // A read of standard input may still be waiting, and cannot be cancelled.
             runtime.shutdown_background();
             let result = context.finish(result);

@@ -8,6 +8,8 @@ use indicatif::{ProgressBar, ProgressStyle};
 use serde::Serialize;
 use std::fmt::{self, Display, Write as _};
 use std::io::{self, BufWriter, Stdout, Write};
+use std::os::fd::AsFd;
+use tokio::{io::Interest, net::unix::pipe::Sender};
 
 const BUFFER_BYTES: usize = 64 << 10;
 
@@ -107,6 +109,21 @@ fn plain(value: &serde_json::Value) -> String {
         serde_json::Value::String(text) => text.clone(),
         serde_json::Value::Array(items) => items.iter().map(plain).collect::<Vec<_>>().join(" "),
         other => other.to_string(),
+    }
+}
+
+/// Waits for `next`, unless the far end of standard output's pipe closes first. Without this,
+/// `read --follow | head -1` would last until another entry came.
+pub async fn unless_closed<T>(next: impl Future<Output = T>) -> io::Result<T> {
+    // A file cannot be watched, and has no far end.
+    let closed = async {
+        let pipe = Sender::from_owned_fd_unchecked(io::stdout().as_fd().try_clone_to_owned()?)?;
+        pipe.ready(Interest::ERROR).await.map(drop)
+    };
+    tokio::select! {
+        biased;
+        value = next => Ok(value),
+        Ok(()) = closed => Err(io::ErrorKind::BrokenPipe.into()),
     }
 }
 

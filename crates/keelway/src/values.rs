@@ -94,7 +94,11 @@ impl KeyList {
         if let Some(path) = &self.keys_from {
             let text = files::read_text(path)?.replace("\r\n", "\n");
             for (number, line) in (1u64..).zip(text.split(['\n', '\r'])) {
-                let key = line.split('#').next().unwrap_or_default().trim().trim_matches('"');
+                let key = line.split('#').next().unwrap_or_default();
+                let key = key.trim_matches(|c: char| c.is_whitespace() || "\",;".contains(c));
+                if key.contains([',', ';', '\t']) {
+                    bail!("{}, line {number} has several columns: keep only the key", path.display());
+                }
                 if !key.is_empty() {
                     keys.push(
                         home.public_key(key).with_context(|| format!("{}, line {number}", path.display()))?,

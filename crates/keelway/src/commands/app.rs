@@ -3,7 +3,8 @@
 use super::change;
 use super::rights::{Granting, Revoking};
 use crate::context::{Context, Signer};
-use crate::{exit::Exit, print, print::Out, report::Report};
+use crate::exit::{Exit, unknown_if_unheard};
+use crate::{print, print::Out, report::Report};
 use anyhow::{Result, bail};
 use futures::{Stream, StreamExt, TryStreamExt, future, stream};
 use keelway_client::{Draft, Outcome, Read, ReadError};
@@ -78,7 +79,7 @@ impl Command {
                 let read = Read { follow, ..Read::new(context.ns(&app)?).from(from.max(1)) };
                 let mut listings =
                     std::pin::pin!(listings(context, read).await?.ready_chunks(NAMESPACES_IN_FLIGHT));
-                while let Some(ready) = listings.next().await {
+                while let Some(ready) = print::unless_closed(listings.next()).await? {
                     for listing in ready {
                         let listing = listing?;
                         out.result(&listing, format_args!("{}  {}", listing.ns, listing.name))?;
@@ -87,7 +88,9 @@ impl Command {
                 }
                 Ok(Exit::Done)
             }
-            Self::Grant { app, what } => change_all(context, out, app, &what.changes(&context.home)?).await,
+            Self::Grant { app, what } => {
+                unknown_if_unheard(change_all(context, out, app, &what.changes(&context.home)?).await)
+            }
             Self::Revoke { app, what } => {
                 if matches!(what.grants()?, Grants::FallAfter(_)) {
                     bail!(
@@ -95,7 +98,7 @@ impl Command {
                             .because("each namespace has its own numbers: use `--grants stand` or `fall`")
                     );
                 }
-                change_all(context, out, app, &what.changes(&context.home)?).await
+                unknown_if_unheard(change_all(context, out, app, &what.changes(&context.home)?).await)
             }
         }
     }

@@ -7,7 +7,8 @@ use super::change::{self, Proposing};
 use super::ns::{self, Settings};
 use super::{app, lines, proposal};
 use crate::context::{Context, Signer};
-use crate::{exit::Exit, print, print::Out, report::Report};
+use crate::exit::{Exit, unknown_if_unheard};
+use crate::{print, print::Out, report::Report};
 use anyhow::{Context as _, Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, future};
 use keelway_client::{Client, Outcome};
@@ -93,7 +94,7 @@ impl Args {
             }
         }
         if self.name == "-" {
-            return creator.create_all(context, out).await;
+            return unknown_if_unheard(creator.create_all(context, out).await);
         }
         let (ns, report) = creator.create(&self.name).await;
         if report.exit != Exit::Done {

@@ -1,6 +1,6 @@
 //! `keelway profile`, and the profile that `keelway dev` makes.
 
-use crate::home::{Home, Label, Profile};
+use crate::home::{DEV, Home, Label, Profile};
 use crate::{args::Global, context::Context, exit::Exit, print, print::Out};
 use anyhow::{Result, ensure};
 use keelway_devnet::Devnet;
@@ -60,7 +60,7 @@ fn add(name: &Label, old: Option<Profile>, given: &Global) -> Result<Profile> {
 /// Runs `keelway dev`, and once its network is ready, points the profile `dev` at it.
 pub fn dev(args: keelway_devnet::Args, global: &Global) -> Result<Exit> {
     let home = Home::new(global.home.clone())?;
-    let name: Label = "dev".parse().map_err(anyhow::Error::msg)?;
+    let name: Label = DEV.parse().map_err(anyhow::Error::msg)?;
     let on_ready = |devnet: &Devnet| {
         if !home.key_path(&name).exists() {
             home.new_key(&name)?;

@@ -1,6 +1,6 @@
 //! `keelway read`.
 
-use crate::print::{Escaped, Out};
+use crate::print::{self, Escaped, Out};
 use crate::{context::Context, exit::Exit, files, values};
 use anyhow::{Context as _, Result, ensure};
 use keelway_client::{Access, Cursor, Read, Start};
@@ -72,7 +72,7 @@ impl Args {
             if let Some(path) = &self.cursor {
                 files::replace(path, format!("{}\n", reader.cursor()))?;
             }
-            let Some(batch) = reader.next_batch().await else { return Ok(Exit::Done) };
+            let Some(batch) = print::unless_closed(reader.next_batch()).await? else { return Ok(Exit::Done) };
             for entry in &batch?.entries {
                 match (self.raw, entry.write.payload()) {
                     (false, _) => print_entry(out, entry)?,

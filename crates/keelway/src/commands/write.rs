@@ -2,10 +2,11 @@
 
 use super::{lines, proof, rights};
 use crate::context::Context;
-use crate::{exit::Exit, files, print, print::Out, report::Report, values};
+use crate::exit::{Exit, unknown_if_unheard};
+use crate::{files, print, print::Out, report::Report, values};
 use anyhow::Result;
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt};
+use futures::{FutureExt, StreamExt, TryStreamExt};
 use keelway_client::Draft;
 use keelway_format::{Action, Invitation, NsId, Payload, Seq, limits};
 use std::ffi::OsString;
@@ -53,7 +54,7 @@ impl Args {
             None => None,
         };
         if self.lines {
-            return write_lines(context, out, ns, invitation, self.exact).await;
+            return unknown_if_unheard(write_lines(context, out, ns, invitation, self.exact).await);
         }
         let payload = self.data.map_or_else(standard_input, |data| Ok(data.into_vec()))?;
         // Opened first, so that a bad path fails before anything is sent.
@@ -97,30 +98,23 @@ async fn write_lines(
     let results = lines::stdin(exact, stop.clone())
         .and_then(|line| {
             let action = data(line, invitation.take());
-            async move { Ok(futures::FutureExt::map(writer.append(action).await, Ok)) }
+            async move { Ok(writer.append(action).await.map(Ok)) }
         })
         .try_buffered(LINES_IN_FLIGHT)
         .ready_chunks(LINES_IN_FLIGHT);
     let mut results = std::pin::pin!(results);
     let (mut count, mut failure) = (0u64, None);
     while let Some(ready) = results.next().await {
-        let print = || {
-            for written in ready {
-                let report = Report::new(&written?, None, Some(&signer.name));
-                out.result(&report, &report)?;
-                count += 1;
-                if report.exit != Exit::Done && failure.is_none() {
-                    failure = Some((count, report));
-                    stop.cancel();
-                }
+        for written in ready {
+            let report = Report::new(&written?, None, Some(&signer.name));
+            out.result(&report, &report)?;
+            count += 1;
+            if report.exit != Exit::Done && failure.is_none() {
+                failure = Some((count, report));
+                stop.cancel();
             }
-            out.flush()
-        };
-        match print() {
-            // Nobody is listening for the results, so what became of the lines in flight is unknown.
-            Err(error) if Exit::of(&error) == Exit::Done => return Ok(Exit::Unknown),
-            printed => printed?,
         }
+        out.flush()?;
     }
     let Some((line, report)) = failure else { return Ok(Exit::Done) };
     print::note(format_args!(

@@ -45,6 +45,7 @@ fn data_and_ids_outlive_every_node() {
     kill_all();
     let lost = shell.json(4, "keelway write log lost --id retried --timeout 200ms");
     assert_eq!((&lost["outcome"], &lost["id"]), (&json!("unknown"), &json!("retried")));
+    shell.fails(4, "keelway read log --timeout 200ms", "`keelway dev --detach` starts");
     shell.ok("keelway dev --detach");
     assert_eq!(shell.ok("keelway read log --json"), before);
     assert_eq!(shell.ok(&format!("keelway write log last --id {id}")), "saved at 502");

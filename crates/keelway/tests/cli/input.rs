@@ -17,8 +17,8 @@ fn lines_keep_their_order_and_their_bytes() {
     assert_eq!(shell.json(0, "keelway read odd --from 5 --to 5")["data_b64"], "/wA=");
     shell.ok("echo >>odd; keelway write exact --lines --exact <odd; keelway read exact --raw | cmp - odd");
 
-    let piped =
-        shell.exits(0, "keelway read many | head -n 1; keelway read many --follow --json | head -n 1");
+    assert_eq!(shell.exits(4, "yes | keelway write exact --lines | head -n 1").stderr, "");
+    let piped = shell.exits(0, "keelway read many | head -n 1; keelway read many --from last -f | head -n 1");
     assert_eq!((piped.stdout.lines().count(), piped.stderr.as_str()), (2, ""));
 }
 
@@ -86,7 +86,7 @@ fn key_lists_read_the_same_however_they_were_saved() {
     let keys = ["a", "b", "c"].map(|name| shell.ok(&format!("keelway key new {name}")));
     let invite = format!("keelway invite {0} --network {0} --key a --keys-from keys", "ab".repeat(32));
     let [a, b, c] = &keys;
-    let windows = format!("\u{feff}{}\r\n\r\n  {b}\t# Bo\r\n\"{c}\"\r\n{a}", a.to_uppercase());
+    let windows = format!("\u{feff}{}\r\n\r\n  {b}\t# Bo\r\n\"{c}\",\r\n{a}", a.to_uppercase());
     let utf16: Vec<u8> = windows.encode_utf16().flat_map(u16::to_le_bytes).collect();
     for file in [
         format!("{a}\n{b}\nc\n").into_bytes(),
@@ -102,6 +102,8 @@ fn key_lists_read_the_same_however_they_were_saved() {
     for words in ["keys, line 3", "it has 63", "keelway key show"] {
         shell.fails(1, &invite, words);
     }
+    fs::write(shell.path("keys"), format!("{a},{b}")).unwrap();
+    shell.fails(1, &invite, "line 1 has several columns");
     fs::write(shell.path("keys"), "\n").unwrap();
     shell.fails(1, &invite, "has no keys");
 }
