@@ -24,7 +24,7 @@ pub struct DemoArgs {
 
 /// Blocks, and makes its own runtimes.
 pub fn demo(DemoArgs { data, page }: DemoArgs, json: bool) -> Result<Ending> {
-    let mut workload = Workload::parse("demo.toml", include_str!("demo.toml"))?;
+    let mut workload = Workload::parse("demo.toml".as_ref(), include_str!("demo.toml"))?;
     let cores = std::thread::available_parallelism()?.get();
     workload.writes[0].rate = (BIDS_PER_CORE * cores as f64).min(MOST_BIDS);
     if !json {

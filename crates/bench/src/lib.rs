@@ -62,11 +62,7 @@ pub fn run(Args { command, options }: Args, network: Option<NsId>, json: bool) -
         (Some(Command::Auction(auction)), None) => {
             auction.workload(options.seconds.unwrap_or(DEFAULT_AUCTION_S))?
         }
-        (None, Some(file)) => {
-            let cure =
-                || format!("cannot read {}: name a workload file, or use `bench auction`", file.display());
-            Workload::parse(&file.display().to_string(), &std::fs::read_to_string(file).with_context(cure)?)?
-        }
+        (None, Some(file)) => Workload::read(file)?,
         _ => bail!("name one thing to run: `auction`, or a workload file"),
     };
     workload.validate()?;

@@ -112,6 +112,7 @@ impl Run<'_> {
         let injector = cluster.map(|cluster| Injector::new(self, cluster, gateway)).transpose()?;
         meet(&[])?;
         let origin = self.sign(&mut streams);
+        let sendings: Vec<_> = streams.into_iter().zip(outlets).map(Sending::new).collect();
         let terms = cluster.map(Cluster::terms);
         let start = meet(&[])?.map_or(wall_time(), |(time, _)| time).plus_ms(500 * part.count.min(3) as u64);
         ensure!(
@@ -119,15 +120,11 @@ impl Run<'_> {
             "signing took far longer than foreseen: try on a quieter machine"
         );
         let clock = Clock::starting_in(Duration::from_millis(start.0).saturating_sub(since_epoch()));
-        let sendings: Vec<_> = streams
-            .into_iter()
-            .zip(outlets)
-            .map(|(stream, outlet)| Sending::new(stream, outlet, clock))
-            .collect();
 
         audiences.iter().for_each(|audience| audience.start(clock));
         let (lags, usage) = self.load(&sendings, injector.as_ref(), cluster, clock);
-        (observed.usage, observed.events) = (usage, injector.map(Injector::events).unwrap_or_default());
+        let (events, outages) = injector.map(Injector::finish).unwrap_or_default();
+        (observed.usage, observed.events) = (usage, events);
         observed.elections = terms.zip(cluster).map(|(before, cluster)| {
             cluster
                 .terms()
@@ -146,9 +143,13 @@ impl Run<'_> {
             tally.readers.push(readers);
             tally.verdict.add(alarm);
         }
-        tally
-            .streams
-            .extend(sendings.iter().zip(lags).map(|(sending, lag)| sending.tally(*window, lag, &mut record)));
+        for (sending, lag) in sendings.iter().zip(lags) {
+            tally.streams.push(sending.tally(*window, lag, &mut record));
+            outages
+                .iter()
+                .filter_map(|outage| sending.numbered_in(outage))
+                .for_each(|alarm| tally.verdict.add(alarm));
+        }
         drop(sendings);
         setup.record(cast, &checked, &mut record);
         observed.setup = setup.steps;
@@ -186,14 +187,14 @@ impl Run<'_> {
 
     /// Signs every write for a start when the signing should be done, and returns that time.
     fn sign(&self, streams: &mut [Stream]) -> Time {
-        const TRIAL: usize = 4096;
         let writes: usize = streams.iter().map(|stream| stream.planned.len()).sum();
         self.progress.stage("signing", writes);
+        let trial = 1 + writes / 50;
         let (key, started) = (self.cast.seed.key("trial", "", 0), Instant::now());
-        (0..TRIAL)
+        (0..trial)
             .into_par_iter()
             .for_each(|_| _ = std::hint::black_box(key.sign(Purpose::Write, &Hash::default())));
-        let foreseen = started.elapsed().mul_f64(1.25 * writes as f64 / TRIAL as f64);
+        let foreseen = started.elapsed().mul_f64(1.25 * writes as f64 / trial as f64);
         let origin = wall_time().plus_ms(foreseen.as_millis() as u64);
         streams.iter_mut().for_each(|stream| stream.sign(origin, self.window, self.progress));
         // Starting much too early would put deadlines further ahead than a client sets them.
@@ -214,7 +215,7 @@ impl Run<'_> {
         let window = self.window;
         std::thread::scope(|scope| {
             let pacers: Vec<_> =
-                sendings.iter().map(|sending| scope.spawn(move || sending.run(window))).collect();
+                sendings.iter().map(|sending| scope.spawn(move || sending.run(window, clock))).collect();
             for (nth, injector) in (0..self.workload.faults.len()).zip(injector.into_iter().cycle()) {
                 scope.spawn(move || injector.inject(nth, clock));
             }

@@ -3,14 +3,15 @@
 //! Pacing is done by plain threads, since an async timer is up to a millisecond late and that would
 //! count against the network. A pacer only hands a write to its client, and an answer only fills a slot.
 
+use crate::faults::Outage;
 use crate::hecklers::HalfSender;
 use crate::net::PATIENCE;
 use crate::plan::{Planned, Stream};
-use crate::tally::StreamTally;
+use crate::tally::{StreamTally, Verdict};
 use crate::time::{Clock, Moment, Window};
 use crate::waits::Waits;
 use crate::workload::Expect;
-use keelway_check::Record;
+use keelway_check::{Promise, Record};
 use keelway_client::{Client, Outcome, Written};
 use keelway_format::Write;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -32,16 +33,26 @@ pub enum Outlet {
 pub struct Sending {
     pub stream: Stream,
     outlet: Outlet,
-    clock: Clock,
+    pacers: usize,
+    clock: OnceLock<Clock>,
     answers: Vec<OnceLock<(Moment, Outcome)>>,
     answered: AtomicUsize,
 }
 
 impl Sending {
-    pub fn new(stream: Stream, outlet: Outlet, clock: Clock) -> Arc<Self> {
+    pub fn new((stream, outlet): (Stream, Outlet)) -> Arc<Self> {
+        let seconds = stream.planned.chunk_by(|a, b| a.at.0 / 1_000_000 == b.at.0 / 1_000_000);
+        let pacers = seconds.map(<[_]>::len).max().unwrap_or(0).div_ceil(WRITES_PER_PACER).min(MOST_PACERS);
         // Filling the slots now keeps page faults out of the run.
         let answers = stream.planned.iter().map(|_| OnceLock::new()).collect();
-        Arc::new(Self { stream, outlet, clock, answers, answered: AtomicUsize::new(0) })
+        Arc::new(Self {
+            stream,
+            outlet,
+            pacers,
+            clock: OnceLock::new(),
+            answers,
+            answered: AtomicUsize::new(0),
+        })
     }
 
     pub fn answered(&self) -> usize {
@@ -49,33 +60,31 @@ impl Sending {
     }
 
     /// Sends everything, waits for the answers, and returns how late the pacers were.
-    pub fn run(self: &Arc<Self>, window: Window) -> Waits {
-        let planned = &self.stream.planned;
-        let busiest = planned.chunk_by(|a, b| a.at.0 / 1_000_000 == b.at.0 / 1_000_000).map(<[_]>::len).max();
-        let pacers = busiest.unwrap_or(0).div_ceil(WRITES_PER_PACER).min(MOST_PACERS);
+    pub fn run(self: &Arc<Self>, window: Window, clock: Clock) -> Waits {
+        self.clock.get_or_init(|| clock);
         let mut lag = Waits::default();
         std::thread::scope(|scope| {
             let threads: Vec<_> =
-                (0..pacers).map(|nth| scope.spawn(move || self.pace(nth, pacers, window))).collect();
+                (0..self.pacers).map(|nth| scope.spawn(move || self.pace(nth, window))).collect();
             threads.into_iter().for_each(|thread| lag.add(&thread.join().expect("a pacer does not panic")));
         });
-        let give_up = self.clock.now().plus_s(PATIENCE.as_secs_f64() + 1.0);
-        while self.answered() < planned.len() && self.clock.now() < give_up {
+        let give_up = self.clock().now().plus_s(PATIENCE.as_secs_f64() + 1.0);
+        while self.answered() < self.answers.len() && self.clock().now() < give_up {
             std::thread::sleep(Duration::from_millis(10));
         }
         lag
     }
 
-    fn pace(self: &Arc<Self>, nth: usize, pacers: usize, window: Window) -> Waits {
+    fn pace(self: &Arc<Self>, nth: usize, window: Window) -> Waits {
         let mut lag = Waits::default();
         // Each connection is fed by one pacer, which keeps a creation ahead of its first write.
-        let mine = |(_, planned): &(usize, &Planned)| planned.route as usize % pacers == nth;
+        let mine = |(_, planned): &(usize, &Planned)| planned.route as usize % self.pacers == nth;
         for (slot, planned) in self.stream.planned.iter().enumerate().filter(mine) {
             let write = self.stream.write(planned);
-            self.clock.sleep_until(planned.at);
+            self.clock().sleep_until(planned.at);
             self.send(slot, write);
             if let Some(second) = window.second(planned.at) {
-                lag.record(second, self.clock.now().micros_after(planned.at));
+                lag.record(second, self.clock().now().micros_after(planned.at));
             }
         }
         lag
@@ -96,7 +105,7 @@ impl Sending {
     }
 
     fn hear(self: Arc<Self>, slot: usize, written: Written) {
-        let now = self.clock.now();
+        let now = self.clock().now();
         let patient = || now < self.stream.planned[slot].at.plus_s(PATIENCE.as_secs_f64());
         match (written.outcome, written.write) {
             (Outcome::NotYet(_), Some(write)) if self.stream.expect == Expect::AllSaved && patient() => {
@@ -110,6 +119,24 @@ impl Sending {
                 self.answered.fetch_add(1, Ordering::Relaxed);
             }
         }
+    }
+
+    fn clock(&self) -> &Clock {
+        self.clock.get().expect("nothing is sent before the start")
+    }
+
+    /// Raises an alarm if a write was both sent and numbered while its committee had no majority.
+    pub fn numbered_in(&self, outage: &Outage) -> Option<Verdict> {
+        let ids = &self.stream.namespaces().ids;
+        self.stream.planned.iter().zip(&self.answers).find_map(|(planned, answer)| match *answer.get()? {
+            (at, Outcome::Saved(seq))
+                if outage.from < planned.at && at < outage.to && ids[planned.ns as usize] == outage.ns =>
+            {
+                let what = format!("namespace {}: {seq} was given out with no majority running", outage.ns);
+                Some(Verdict::alarm(Promise::FinalNumbers, what))
+            }
+            _ => None,
+        })
     }
 
     /// Counts the answers, and notes each in `record`.

@@ -42,6 +42,14 @@ pub struct Event {
     pub failed: Option<String>,
 }
 
+/// A time in which most of a namespace's members were not running.
+#[derive(Clone, Copy, Debug)]
+pub struct Outage {
+    pub ns: NsId,
+    pub from: Moment,
+    pub to: Moment,
+}
+
 pub struct Injector<'a> {
     workload: &'a Workload,
     cast: &'a Cast,
@@ -54,6 +62,7 @@ pub struct Injector<'a> {
     gateway: Option<String>,
     known: Mutex<BTreeMap<NsId, Seats>>,
     events: Mutex<Vec<Event>>,
+    outages: Mutex<Vec<Outage>>,
     load_ended: (Mutex<bool>, Condvar),
 }
 
@@ -70,6 +79,7 @@ impl<'a> Injector<'a> {
             gateway,
             known: Mutex::default(),
             events: Mutex::default(),
+            outages: Mutex::default(),
             load_ended: Default::default(),
         };
         run.workload.faults.iter().try_for_each(|fault| injector.seats(injector.ns(fault)).map(drop))?;
@@ -89,10 +99,17 @@ impl<'a> Injector<'a> {
         let role = if targets == [seats.leader()] { "the leader, " } else { "" };
         self.note(clock, format!("{strike} {role}{names}"), || self.strike(nth, &targets, &seats));
         if let Some(undo) = undo {
+            let from = clock.now();
             let until = fault.lasts.map_or(Moment(u64::MAX), |lasts| window.at(fault.at + lasts));
             let left = Duration::from_micros(until.micros_after(clock.now()));
             let (ended, signal) = &self.load_ended;
             drop(signal.wait_timeout_while(ended.lock().expect("no fault panicked"), left, |ended| !*ended));
+            let struck = seats.members.iter().filter(|member| targets.contains(member)).count();
+            if matches!(fault.act, Act::Kill | Act::Freeze | Act::Reboot) && 2 * struck > seats.members.len()
+            {
+                let outage = Outage { ns: self.ns(fault), from, to: clock.now() };
+                self.outages.lock().expect("no fault panicked").push(outage);
+            }
             self.note(clock, format!("{undo} {names}"), || self.undo(nth, &targets));
         }
     }
@@ -102,10 +119,10 @@ impl<'a> Injector<'a> {
         self.load_ended.1.notify_all();
     }
 
-    pub fn events(self) -> Vec<Event> {
+    pub fn finish(self) -> (Vec<Event>, Vec<Outage>) {
         let mut events = self.events.into_inner().expect("no fault panicked");
         events.sort_by(|a, b| a.at.total_cmp(&b.at));
-        events
+        (events, self.outages.into_inner().expect("no fault panicked"))
     }
 
     fn strike(&self, nth: usize, targets: &[usize], seats: &Seats) -> Result<()> {

@@ -1,21 +1,26 @@
 //! What a run does, as its file states it. `docs/benchmarks.md` explains each key.
 //!
 //! Times are seconds from the end of the warm-up. Sections refer to each other by name, and
-//! [`Workload::parse`] has checked that every name exists.
+//! [`Workload::validate`] has checked that every name exists.
 
 mod fault;
+mod file;
 mod scale;
 mod validate;
 
 pub use fault::{Act, Fault, Target};
 
 use serde::Deserialize;
+use std::path::PathBuf;
 
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Workload {
     #[serde(default)]
     pub about: String,
+    /// Another file, which this one adds to.
+    extends: Option<PathBuf>,
+    #[serde(default)]
     pub seconds: f64,
     #[serde(default = "default_warm_up")]
     pub warm_up: f64,
@@ -28,6 +33,7 @@ pub struct Workload {
     pub processes: usize,
     #[serde(default)]
     pub network: Network,
+    #[serde(default)]
     pub namespaces: Vec<Namespaces>,
     #[serde(default)]
     pub keys: Vec<Keys>,

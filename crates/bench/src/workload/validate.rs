@@ -1,9 +1,8 @@
-//! Reads a workload file, and names the file, the line and the cure of the first mistake in it.
+//! What a workload must satisfy beyond its types. Each rule names a key and a cure.
 
 use super::{Act, Admitted, Made, Workload};
 use anyhow::{Result, anyhow};
 use keelway_format::limits::PAYLOAD_BYTES;
-use toml::de::DeTable;
 
 const LONGEST_RUN_S: f64 = 36_000.0;
 const HIGHEST_RATE: f64 = 10_000_000.0;
@@ -14,12 +13,12 @@ const MOST_STREAMS: usize = 200;
 
 /// A table: the top of the file, `[network]`, or one of an array such as `[[writes]]`.
 #[derive(Clone, Copy)]
-struct At(&'static str, usize);
+pub(super) struct At(pub &'static str, pub usize);
 
-struct Mistake {
-    at: At,
-    key: &'static str,
-    cure: String,
+pub(super) struct Mistake {
+    pub at: At,
+    pub key: &'static str,
+    pub cure: String,
 }
 
 type Checked = Result<(), Mistake>;
@@ -64,52 +63,22 @@ impl At {
         )?;
         self.require((1..=200).contains(&name.len()), "name", "must have 1 to 200 bytes")
     }
-
-    /// Where the key is in the text, or else its table.
-    fn offset(self, key: &str, text: &str) -> Option<usize> {
-        let document = DeTable::parse(text).ok()?;
-        let Some(section) = document.get_ref().get(self.0) else {
-            return Some(document.get_ref().get(key)?.span().start);
-        };
-        let table = section.get_ref().get(self.1).unwrap_or(section);
-        Some(table.get_ref().get(key).unwrap_or(table).span().start)
-    }
 }
 
 impl Workload {
-    /// `file` is only for messages.
-    pub fn parse(file: &str, text: &str) -> Result<Self> {
-        let text = text.trim_start_matches('\u{feff}');
-        let line = |offset: Option<usize>| {
-            1 + text.bytes().take(offset.unwrap_or(0)).filter(|b| *b == b'\n').count()
-        };
-        let workload: Self = toml::from_str(text).map_err(|error| {
-            anyhow!(
-                "{file}, line {}: {}",
-                line(error.span().map(|span| span.start)),
-                error.message().trim_end()
-            )
-        })?;
-        match workload.check() {
-            Ok(()) => Ok(workload),
-            Err(Mistake { at, key, cure }) => {
-                Err(anyhow!("{file}, line {}: `{key}` {cure}", line(at.offset(key, text))))
-            }
-        }
-    }
-
     /// For a workload that flags made or changed, where a line would mean nothing.
     pub fn validate(&self) -> Result<()> {
         self.check().map_err(|Mistake { key, cure, .. }| anyhow!("`{key}` {cure}"))
     }
 
-    fn check(&self) -> Checked {
+    pub(super) fn check(&self) -> Checked {
         let top = At("", 0);
+        top.require(self.seconds != 0.0, "seconds", "is missing: say how long to measure")?;
         top.within("seconds", self.seconds, 0.1, LONGEST_RUN_S)?;
         top.within("warm_up", self.warm_up, 0.0, 600.0)?;
         top.within("idle", self.idle, 0.0, LONGEST_RUN_S)?;
         top.within("processes", self.processes, 1, 64)?;
-        top.require(!self.namespaces.is_empty(), "namespaces", "is empty: add a [[namespaces]] section")?;
+        top.require(!self.namespaces.is_empty(), "namespaces", "are missing: add a [[namespaces]] section")?;
         let streams = self.writes.len() + self.changes.len();
         top.require(
             streams <= MOST_STREAMS,
@@ -290,37 +259,4 @@ impl Workload {
 
 fn tables<'a, T>(section: &'static str, items: &'a [T]) -> impl Iterator<Item = (At, &'a T)> {
     items.iter().enumerate().map(move |(at, item)| (At(section, at), item))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    const SOUND: &str = "seconds = 3\n[network]\nnodes = 3\n\n[[namespaces]]\nname = \"room\"\n\n\
-        [[writes]]\nname = \"bids\"\nto = \"room\"\nrate = 10\n\n[[faults]]\nat = 1\ndo = \"kill\"\n";
-
-    #[test]
-    fn a_byte_order_mark_and_crlf_change_nothing() {
-        let windows = format!("\u{feff}{}", SOUND.replace('\n', "\r\n"));
-        let read = |text| format!("{:?}", Workload::parse("w.toml", text).unwrap());
-        assert_eq!(read(&windows), read(SOUND));
-    }
-
-    #[test]
-    fn a_mistake_names_its_file_line_and_cure() {
-        for (right, wrong, line, cure) in [
-            ("rate =", "rat =", 11, "expected one of `name`, `to`, `keys`, `rate`"),
-            ("to = \"room\"", "to = \"Room\"", 10, "use one of: room"),
-            ("\"kill\"", "\"Kill\"", 15, "expected one of `kill`"),
-            ("at = 1", "at = 9", 14, "make it from 0 to 3"),
-            ("nodes = 3", "nodes = 2", 3, "make it from 3 to"),
-            ("rate = 10\n", "", 8, "give a `rate`"),
-            ("rate = 10", "rate = nan", 11, "make it from 0 to"),
-            ("seconds = 3", "\nseconds = -1", 2, "make it from 0.1"),
-            ("\"kill\"", "\"slow-disk\"", 13, "`ms` is missing"),
-        ] {
-            let error = Workload::parse("w.toml", &SOUND.replace(right, wrong)).unwrap_err().to_string();
-            assert!(error.starts_with(&format!("w.toml, line {line}: ")) && error.contains(cure), "{error}");
-        }
-    }
 }
