@@ -1,18 +1,9 @@
 //! The index, in one redb table.
 
-<<<<<<< HEAD
-use crate::{Lock, Result, at, locked};
-use fjall::config::{PartitioningPolicy, PinningPolicy};
-use fjall::{
-    Database, Keyspace, KeyspaceCreateOptions, KvSeparationOptions, PersistMode, Readable, Snapshot,
-};
-use keelway_store::{Changes, Index, StoreError, View, Visit};
-=======
-use crate::{Result, at};
+use crate::{Lock, Result, at};
 use keelway_store::{Changes, Index, StoreError, View, Visit};
 use redb::{Database, Durability, ReadOnlyTable, ReadableDatabase, ReadableTable, TableDefinition};
-use std::fs::{self, File};
->>>>>>> dd878d6 (Try redb as the index)
+use std::fs;
 use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::Arc;
@@ -22,12 +13,7 @@ const ROWS: TableDefinition<&[u8], &[u8]> = TableDefinition::new("rows");
 
 pub struct Redb {
     database: Database,
-<<<<<<< HEAD
-    path: PathBuf,
     _lock: Arc<Lock>,
-=======
-    _lock: Arc<File>,
->>>>>>> dd878d6 (Try redb as the index)
 }
 
 fn failure(error: impl Into<redb::Error>) -> StoreError {
@@ -37,46 +23,14 @@ fn failure(error: impl Into<redb::Error>) -> StoreError {
     }
 }
 
-<<<<<<< HEAD
-fn options() -> KeyspaceCreateOptions {
-    KeyspaceCreateOptions::default()
-        .max_memtable_size(MEMTABLE_BYTES)
-        .with_kv_separation(Some(KvSeparationOptions::default().separation_threshold(LONG_ROW_BYTES)))
-        .filter_block_pinning_policy(PinningPolicy::new([true, false]))
-        .index_block_pinning_policy(PinningPolicy::new([true, false]))
-        .filter_block_partitioning_policy(PartitioningPolicy::new([false, true]))
-        .index_block_partitioning_policy(PartitioningPolicy::new([false, true]))
-}
-
-impl Fjall {
-    pub fn open(path: &Path, lock: Arc<Lock>) -> Result<Self> {
-        let open = || {
-            let builder = Database::builder(path).cache_size(CACHE_BYTES).max_cached_files(Some(OPEN_TABLES));
-            let database = builder.worker_threads(1).open()?;
-            let rows = database.keyspace("rows", options)?;
-            Ok(Self {
-                latest: Mutex::new(database.snapshot()),
-                rows,
-                database,
-                path: path.into(),
-                _lock: lock,
-            })
-        };
-        open().map_err(|error| failure(path, error))
-    }
-
-    fn check<T>(&self, result: fjall::Result<T>) -> Result<T> {
-        result.map_err(|error| failure(&self.path, error))
-=======
 impl Redb {
-    pub fn open(path: &Path, lock: Arc<File>) -> Result<Self> {
+    pub fn open(path: &Path, lock: Arc<Lock>) -> Result<Self> {
         fs::create_dir_all(path).map_err(at(path))?;
         let database =
             Database::builder().set_cache_size(CACHE_BYTES).create(path.join("rows")).map_err(failure)?;
         let index = Self { database, _lock: lock };
         index.write(Changes::new(), false)?;
         Ok(index)
->>>>>>> dd878d6 (Try redb as the index)
     }
 }
 
