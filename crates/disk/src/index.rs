@@ -1,76 +1,117 @@
-//! The index, in one redb table.
+//! The index, in one fjall keyspace.
+//!
+//! With one keyspace, what survives a crash is the writes up to some point. Long rows are kept
+//! apart from the tree, so compaction never copies them. Only the newest tables' filters and
+//! block indexes are pinned, so memory does not grow with the number of namespaces.
 
-use crate::{Lock, Result, at};
+use crate::{Lock, Result, at, locked};
+use fjall::compaction::Leveled;
+use fjall::config::{PartitioningPolicy, PinningPolicy};
+use fjall::{
+    Database, Keyspace, KeyspaceCreateOptions, KvSeparationOptions, PersistMode, Readable, Snapshot,
+};
 use keelway_store::{Changes, Index, StoreError, View, Visit};
-use redb::{Database, Durability, ReadOnlyTable, ReadableDatabase, ReadableTable, TableDefinition};
-use std::fs;
 use std::ops::RangeInclusive;
-use std::path::Path;
-use std::sync::Arc;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
 
-const CACHE_BYTES: usize = 32 << 20;
-const ROWS: TableDefinition<&[u8], &[u8]> = TableDefinition::new("rows");
+/// It fills only with use.
+const CACHE_BYTES: u64 = 16 << 20;
+/// Each memtable and table reaches the disk in one burst, which flushes wait behind.
+const MEMTABLE_BYTES: u64 = 2 << 20;
+const TABLE_BYTES: u64 = 4 << 20;
+const FIRST_LEVEL_TABLES: u8 = 6;
+const LONG_ROW_BYTES: u32 = 4096;
+const OPEN_TABLES: usize = 256;
 
-pub struct Redb {
+pub struct Fjall {
+    /// Taken after each write. One taken at any other time could show half a write, because a
+    /// compaction that ends during the write makes its number visible.
+    latest: Mutex<Snapshot>,
+    rows: Keyspace,
     database: Database,
+    path: PathBuf,
     _lock: Arc<Lock>,
 }
 
-fn failure(error: impl Into<redb::Error>) -> StoreError {
-    match error.into() {
-        redb::Error::Io(error) => error.into(),
-        error => StoreError::Damaged(format!("the index reports: {error}")),
+fn failure(path: &Path, error: fjall::Error) -> StoreError {
+    match error {
+        fjall::Error::Io(error) | fjall::Error::Storage(fjall::LsmError::Io(error)) => at(path)(error),
+        fjall::Error::Poisoned => StoreError::Io(format!("{}: an earlier write failed", path.display())),
+        fjall::Error::Locked => StoreError::Locked(path.display().to_string()),
+        error => StoreError::Damaged(format!("the index in {} reports {error:?}", path.display())),
     }
 }
 
-impl Redb {
+fn options() -> KeyspaceCreateOptions {
+    let compaction =
+        Leveled::default().with_l0_threshold(FIRST_LEVEL_TABLES).with_table_target_size(TABLE_BYTES);
+    KeyspaceCreateOptions::default()
+        .max_memtable_size(MEMTABLE_BYTES)
+        .compaction_strategy(Arc::new(compaction))
+        .with_kv_separation(Some(KvSeparationOptions::default().separation_threshold(LONG_ROW_BYTES)))
+        .filter_block_pinning_policy(PinningPolicy::new([true, false]))
+        .index_block_pinning_policy(PinningPolicy::new([true, false]))
+        .filter_block_partitioning_policy(PartitioningPolicy::new([false, true]))
+        .index_block_partitioning_policy(PartitioningPolicy::new([false, true]))
+}
+
+impl Fjall {
     pub fn open(path: &Path, lock: Arc<Lock>) -> Result<Self> {
-        fs::create_dir_all(path).map_err(at(path))?;
-        let database =
-            Database::builder().set_cache_size(CACHE_BYTES).create(path.join("rows")).map_err(failure)?;
-        let index = Self { database, _lock: lock };
-        index.write(Changes::new(), false)?;
-        Ok(index)
+        let open = || {
+            let builder = Database::builder(path).cache_size(CACHE_BYTES).max_cached_files(Some(OPEN_TABLES));
+            let database = builder.worker_threads(1).open()?;
+            let rows = database.keyspace("rows", options)?;
+            Ok(Self {
+                latest: Mutex::new(database.snapshot()),
+                rows,
+                database,
+                path: path.into(),
+                _lock: lock,
+            })
+        };
+        open().map_err(|error| failure(path, error))
+    }
+
+    fn check<T>(&self, result: fjall::Result<T>) -> Result<T> {
+        result.map_err(|error| failure(&self.path, error))
     }
 }
 
-impl Index for Redb {
+impl Index for Fjall {
     fn view(&self) -> Result<Arc<dyn View + '_>> {
-        Ok(Arc::new(RedbView(
-            self.database.begin_read().map_err(failure)?.open_table(ROWS).map_err(failure)?,
-        )))
+        Ok(Arc::new(FjallView { index: self, snapshot: locked(&self.latest).clone() }))
     }
 
     fn write(&self, changes: Changes, sync: bool) -> Result<()> {
-        let mut transaction = self.database.begin_write().map_err(failure)?;
-        transaction
-            .set_durability(if sync { Durability::Immediate } else { Durability::None })
-            .map_err(failure)?;
-        transaction.set_quick_repair(sync);
-        let mut rows = transaction.open_table(ROWS).map_err(failure)?;
+        let mode = if sync { PersistMode::SyncData } else { PersistMode::Buffer };
+        let mut batch = self.database.batch().durability(Some(mode));
         for (key, value) in changes {
             match value {
-                Some(value) => rows.insert(&key[..], &value[..]).map(drop),
-                None => rows.remove(&key[..]).map(drop),
+                Some(value) => batch.insert(&self.rows, key, value),
+                None => batch.remove(&self.rows, key),
             }
-            .map_err(failure)?;
         }
-        drop(rows);
-        transaction.commit().map_err(failure)
+        self.check(batch.commit())?;
+        *locked(&self.latest) = self.database.snapshot();
+        Ok(())
     }
 }
 
-struct RedbView(ReadOnlyTable<&'static [u8], &'static [u8]>);
+struct FjallView<'a> {
+    index: &'a Fjall,
+    snapshot: Snapshot,
+}
 
-impl View for RedbView {
+impl View for FjallView<'_> {
     fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>> {
-        Ok(self.0.get(key).map_err(failure)?.map(|value| value.value().to_vec()))
+        Ok(self.index.check(self.snapshot.get(&self.index.rows, key))?.map(|value| value.to_vec()))
     }
 
     fn scan(&self, keys: RangeInclusive<&[u8]>, visit: &mut Visit) -> Result<()> {
-        for row in self.0.range(keys).map_err(failure)? {
-            let (key, value) = row.map_err(failure)?;
-            if visit(key.value(), value.value())?.is_break() {
+        for row in self.snapshot.range(&self.index.rows, keys) {
+            let (key, value) = self.index.check(row.into_inner())?;
+            if visit(&key, &value)?.is_break() {
                 break;
             }
         }

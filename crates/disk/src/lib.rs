@@ -25,7 +25,7 @@ type Result<T> = std::result::Result<T, StoreError>;
 pub fn open(data: &Path, notes: &Path) -> Result<Disk> {
     let lock = Arc::new(lock(data)?);
     let files = files::Folder::open(data.join("journal"), notes.into(), lock.clone())?;
-    let index = index::Redb::open(&data.join("index"), lock)?;
+    let index = index::Fjall::open(&data.join("index"), lock)?;
     for folder in fs::canonicalize(data).map_err(at(data))?.ancestors().take(2) {
         sync_folder(folder)?;
     }
