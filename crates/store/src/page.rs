@@ -2,6 +2,7 @@
 //!
 //! The index holds the hash of every subtree of 64 leaves or more, which costs about a byte an
 //! entry. A page needs smaller ones only at its two ends, and computes them from the entries there.
+//! The leaves of long entries are stored too, so that this stays cheap.
 
 use crate::extent::{self, skip, take};
 use crate::rows::{self, Key, Kind, Summary, go_on_if};
@@ -9,7 +10,6 @@ use crate::{Disk, Result, StoreError, View};
 use keelway_format::limits::PAGE_BYTES;
 use keelway_format::{Frontier, Hash, NsId, Run, Seq, Subtree, decode, leaf_hash, subtrees};
 use std::collections::BTreeMap;
-use std::ops::ControlFlow::Break;
 
 /// Subtrees of this level and higher are stored.
 pub const TILE_LEVEL: u8 = 6;
@@ -127,17 +127,18 @@ impl<'a> Reader<'a> {
     fn hash(&mut self, subtree: Subtree) -> Result<Hash> {
         let key @ (end, level) = tile_key(subtree);
         if !self.known.contains_key(&key) {
-            if level >= TILE_LEVEL { self.load_tiles(key) } else { self.compute_tile(end) }?;
+            if level >= TILE_LEVEL { self.load_tiles(key, key) } else { self.compute_tile(end) }?;
         }
         self.known.get(&key).copied().ok_or_else(|| self.lost("hashes"))
     }
 
-    fn load_tiles(&mut self, (end, level): TileKey) -> Result<()> {
+    fn load_tiles(&mut self, (end, level): TileKey, last: TileKey) -> Result<()> {
         let Some(shelf) = self.summary.shelf else { return Ok(()) };
         let key = Key::shelf(shelf, Kind::Tiles);
         rows::scan(self.view, key.clone().number(end).bytes(&[level]), key.last(), |_, row| {
-            self.known.extend(decode::<Vec<(TileKey, Hash)>>(row)?);
-            Ok(Break(()))
+            let tiles: Vec<(TileKey, Hash)> = decode(row)?;
+            self.known.extend(tiles.iter().copied());
+            Ok(go_on_if(tiles.last().is_some_and(|(key, _)| *key < last)))
         })
     }
 
@@ -146,16 +147,25 @@ impl<'a> Reader<'a> {
         let start = (seq - 1) >> TILE_LEVEL << TILE_LEVEL;
         let end = self.summary.tree.size().min(start + (1 << TILE_LEVEL));
         let mut tree = self.tree(start.max(self.summary.trimmed.size()))?;
-        while tree.size() < end {
-            for run in self.runs(tree.size() + 1, end, PAGE_BYTES)? {
-                for write in run.decode()? {
-                    let seq = tree.size() + 1;
-                    let leaf = leaf_hash(seq, run.time, &write.hash());
-                    self.known.insert((seq, 0), leaf);
-                    tree.push_subtree(0, leaf, |subtree, hash| {
-                        self.known.insert(tile_key(subtree), *hash);
-                    });
-                }
+        self.load_tiles((tree.size() + 1, 0), (end, 0))?;
+        for seq in tree.size() + 1..=end {
+            if !self.known.contains_key(&(seq, 0)) {
+                let next_known = (seq..=end).find(|seq| self.known.contains_key(&(*seq, 0)));
+                self.compute_leaves(seq, next_known.map_or(end, |next| next - 1))?;
+            }
+            tree.push_subtree(0, self.known[&(seq, 0)], |subtree, hash| {
+                self.known.insert(tile_key(subtree), *hash);
+            });
+        }
+        Ok(())
+    }
+
+    /// Computes the leaves `from..=to`, or a page of them.
+    fn compute_leaves(&mut self, from: Seq, to: Seq) -> Result<()> {
+        let mut seqs = from..;
+        for run in self.runs(from, to, PAGE_BYTES)? {
+            for (write, seq) in run.decode()?.into_iter().zip(&mut seqs) {
+                self.known.insert((seq, 0), leaf_hash(seq, run.time, &write.hash()));
             }
         }
         Ok(())

@@ -24,7 +24,7 @@ pub(crate) enum Kind {
     Extents,
     /// A bucket and a serial number: a list of one extent, which holds automatic IDs, sorted.
     Annexed,
-    /// The last subtree's end and level: a list of subtrees' hashes, in that order.
+    /// The last subtree's end and level: a list of subtrees' and leaves' hashes, in that order.
     Tiles,
     /// An entry's number: that policy entry.
     Policy,

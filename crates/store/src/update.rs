@@ -6,7 +6,7 @@
 use crate::page::{TileKey, tile_key};
 use crate::rows::{Key, Kind, Step, Summary};
 use crate::{Disk, Extent, Pos, Remains, Removal, Result, StoreError, TILE_LEVEL, ids, removal};
-use keelway_format::{Entry, Frontier, Hash, IdKey, NsId, Seen, Seq, Subtree};
+use keelway_format::{Entry, Frontier, Hash, IdKey, NsId, Seen, Seq, Subtree, leaf_hash};
 use keelway_marks::mark;
 use std::collections::BTreeMap;
 
@@ -15,6 +15,8 @@ const SUMMARY_IDS: usize = 4;
 const SUMMARY_POLICY_BYTES: usize = 768;
 const EXTENTS_PER_ROW: usize = 96;
 const TILES_PER_ROW: usize = 64;
+/// The leaves of a run are stored if its entries are this long on average.
+const LONG_ENTRY_BYTES: u32 = 4096;
 
 /// One run of a namespace's entries.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -128,6 +130,11 @@ fn grow(
     summary.policy.extend(growth.policy.into_iter().filter(|entry| entry.seq > size));
     let completed = growth.subtrees.iter().map(|(subtree, hash)| (tile_key(*subtree), *hash));
     tiles.extend(completed.filter(|((end, level), _)| *end > size && *level >= TILE_LEVEL));
+    if extent.len / extent.count >= LONG_ENTRY_BYTES {
+        mark("store.leaves_stored");
+        let writes = (extent.first..).zip(extent.read(step.disk)?.decode()?);
+        tiles.extend(writes.map(|(seq, write)| ((seq, 0), leaf_hash(seq, extent.time, &write.hash()))));
+    }
     (summary.time, summary.tree) = (extent.time, growth.tree);
     Ok(extent.last())
 }

@@ -71,6 +71,26 @@ fn a_page_ends_with_the_entry_that_fills_it() {
 }
 
 #[test]
+fn long_entries_are_proved_without_reading_their_neighbours() {
+    let (mut store, mut twin) = (Store::new(), Twin::new(0));
+    for turn in 0..50 {
+        store.grow(&mut twin, 1, 3, if turn % 3 == 0 { 5 } else { 8000 });
+    }
+    for floor in [1, 5, 70] {
+        store.trim(&mut twin, floor);
+        for from in floor..=twin.size() {
+            twin.check_page(&store.disk, from, 1, &twin.tree);
+        }
+    }
+    let neighbour = twin.grow(&mut store.journal, 2, 8000);
+    let damaged = neighbour.extent.at;
+    store.update(Update { growths: vec![neighbour], ..Update::default() });
+    store.grow(&mut twin, 1, 2, 8000);
+    store.disk.files.write(damaged.segment(), damaged.offset(), b"damage").unwrap();
+    assert_eq!(twin.check_page(&store.disk, twin.size() - 1, 1, &twin.tree), 1);
+}
+
+#[test]
 fn policy_comes_in_pages() {
     let (mut store, mut twin) = (Store::new(), Twin::new(0));
     store.grow(&mut twin, 100, 1000, 0);
