@@ -8,6 +8,9 @@ use keelway_format::{Bucket, Fingerprint, IdKey, Seen, Seq};
 use keelway_marks::mark;
 use std::collections::BTreeMap;
 
+/// While a lookup is out, up to this many other IDs stay. It is more than any batch needs.
+const OTHERS_KEPT: usize = 1 << 16;
+
 pub(crate) struct Ids {
     horizon: Bucket,
     /// A table for each bucket, so that none grows large and old ones go at a stroke.
@@ -81,6 +84,11 @@ impl Ids {
 
     /// Forgets what was looked up, and the named IDs of the first `indexed` entries.
     pub fn forget_others(&mut self, indexed: Seq) {
+        // A write may need one ID that is here and one that is being looked up. They must meet.
+        let is_asked = |other: &Other| matches!(other, Other::Asked(_));
+        if self.others.len() < OTHERS_KEPT && self.others.values().any(is_asked) {
+            return;
+        }
         self.others.retain(|_, other| match other {
             Other::Asked(_) => true,
             Other::Known(seen) => seen.is_some_and(|seen| seen.seq > indexed),

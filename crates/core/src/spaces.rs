@@ -8,6 +8,7 @@ use crate::Tuning;
 use crate::host::Outbox;
 use crate::ids::Ids;
 use crate::job::Work;
+use crate::lead::WARMING;
 use crate::storage::Storage;
 use foldhash::HashMap;
 use keelway_format::{Bucket, Entry, Hashed, IdKey, NsId, Prefix, Refusal, Seen, Seq, Time, Verdict};
@@ -296,7 +297,8 @@ impl Spaces {
                 }
                 _ => mark("core.late_load"),
             }
-            space.used_at = now;
+            // Or it could fall asleep again while its leader waits for the followers to load it.
+            space.used_at = if large { now + WARMING } else { now };
             self.woken.extend(space.waiting.drain(..).map(|committee| Woken { committee, ns, large }));
         }
     }

@@ -29,7 +29,7 @@ use std::time::Duration;
 /// A leader whose own flush takes this long lets another lead.
 const HUNG_FLUSH: Duration = Duration::from_millis(500);
 /// The head start that followers get on loading a large namespace.
-const WARMING: Duration = Duration::from_millis(100);
+pub(crate) const WARMING: Duration = Duration::from_millis(100);
 const BUSY_RETRY_MS: u32 = 50;
 
 pub(crate) struct Lead {
