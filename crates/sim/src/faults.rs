@@ -198,7 +198,9 @@ impl Faults {
                 match fault {
                     Fault::SlowDisk => host.flush = self.dice.scale(ms(20), ms(500)),
                     Fault::FailFlushes => host.memory.fail_flushes(true),
-                    Fault::FillDisk => host.memory.set_capacity(host.memory.used_bytes() + 1_000),
+                    Fault::FillDisk => host
+                        .memory
+                        .set_capacity(host.memory.used_bytes() + self.dice.pick(&[1_000, 6_000, 24_000])),
                     _ => world.hold(
                         node,
                         self.dice.pick(&[Lane::Journal, Lane::Journal, Lane::Index, Lane::Read, Lane::Cpu]),

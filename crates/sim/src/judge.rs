@@ -8,9 +8,12 @@ use keelway_check::{Checker, Promise, Report};
 use keelway_core::Command;
 use keelway_format::{Action, Bucket, Change, Entry, Head, PolicyPage, Prefix, Refusal, Retention};
 use keelway_protocol::{self as protocol, Answer, Draft, Outcome, Question, Read, ReadError};
+use std::time::Duration;
 
 /// How often a write may be refused for a deadline from a wrong clock, or turned away, after healing.
 const TRIES: usize = 5;
+/// How long a network must go without a flush to count as idle.
+const REST: Duration = ms(3_000);
 
 impl World {
     /// Ends every fault. An operator vouches only if a disk was lost, and only for disks that
@@ -60,10 +63,10 @@ impl World {
 
     fn check_all(&mut self, apps: &[App]) -> Result<Report, Failure> {
         let user = self.user(&Vec::from_iter(self.nodes()), true);
+        self.demand("every call ends", |world| world.calls.open.is_empty())?;
         for (at, app) in apps.iter().enumerate() {
             self.prove_progress(at % self.users.len(), app)?;
         }
-        self.demand("every call ends", |world| world.calls.open.is_empty())?;
         let mut heads = Vec::new();
         for app in apps {
             heads.push(self.final_policy(user, app)?.head.item);
@@ -84,10 +87,28 @@ impl World {
         }
         followers?;
         heads.iter().try_for_each(|head| self.await_members(head))?;
+        self.await_rest()?;
         Ok(report)
     }
 
-    /// Creates the namespace if need be, and saves a change that even a closed one takes.
+    /// With nothing asked of it, the network stops writing to its disks.
+    fn await_rest(&mut self) -> Result<(), Failure> {
+        let open = self.calls.readings.iter().filter(|(_, reading)| reading.end.is_none());
+        open.map(|(id, _)| *id).collect::<Vec<_>>().into_iter().for_each(|id| self.cancel(id));
+        let flushes = |world: &Self| -> u64 {
+            world.nodes().filter_map(|node| world.status(node)).map(|status| status.counters.flushes).sum()
+        };
+        for _ in 0..PATIENCE.as_secs() / REST.as_secs() {
+            let before = flushes(self);
+            self.run_for(REST)?;
+            if flushes(self) == before {
+                return Ok(());
+            }
+        }
+        Err(self.stuck("an idle network keeps flushing"))
+    }
+
+    /// Creates the namespace if need be, and ends its retention, which even a closed one allows.
     fn prove_progress(&mut self, user: usize, app: &App) -> Result<(), Failure> {
         let mut action = Action::change(Change::SetRetention(Retention::default()));
         let mut outcomes = Vec::new();
@@ -97,9 +118,8 @@ impl World {
             match outcomes[outcomes.len() - 1] {
                 Outcome::Saved(_) | Outcome::Refused(Refusal::Deleted { .. }) => return Ok(()),
                 Outcome::NotYet(keelway_format::NotYet::NoNamespace) => action = app.creation(),
-                Outcome::Unknown(protocol::Doubt::Overloaded) => self.run_for(ms(20_000))?,
                 Outcome::Unknown(_) => break,
-                _ => {}
+                _ => self.run_for(ms(3_000))?,
             }
         }
         Err(self.stuck(&format!("u{user}'s writes to {:?} after healing came to {outcomes:?}", app.ns)))

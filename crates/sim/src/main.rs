@@ -2,7 +2,7 @@
 
 use clap::Parser;
 use indicatif::ProgressBar;
-use keelway_sim::{Detail, Sweep};
+use keelway_sim::{Detail, Sweep, run};
 use std::ops::Range;
 use std::process::ExitCode;
 use std::time::Instant;
@@ -19,6 +19,9 @@ struct Args {
     /// Prints what happens, one seed at a time.
     #[arg(long, num_args = 0..=1, default_value = "nothing", default_missing_value = "story")]
     trace: Detail,
+    /// Removes a safety rule, to measure how often random runs notice.
+    #[arg(long, value_name = "RULE")]
+    without: Option<String>,
 }
 
 fn parse_seeds(text: &str) -> Result<Range<u64>, &'static str> {
@@ -33,13 +36,18 @@ fn parse_seeds(text: &str) -> Result<Range<u64>, &'static str> {
 }
 
 fn main() -> ExitCode {
-    let Args { seeds, threads, trace } = Args::parse();
+    let Args { seeds, threads, trace, without } = Args::parse();
     let (count, is_traced, began) = (seeds.end - seeds.start, trace != Detail::Nothing, Instant::now());
     let threads = if is_traced { 1 } else { threads.unwrap_or(0) };
     rayon::ThreadPoolBuilder::new().num_threads(threads).build_global().expect("threads can be started");
 
     let progress = if is_traced { ProgressBar::hidden() } else { ProgressBar::new(count) };
-    let sweep = Sweep::run(seeds, trace, |seed, failure| {
+    let without: Option<&'static str> = without.map(|rule| &*rule.leak());
+    let play = |seed| match without {
+        Some(rule) => keelway_marks::without_rule(rule, || run(seed, trace)),
+        None => run(seed, trace),
+    };
+    let sweep = Sweep::run(seeds, play, |seed, failure| {
         progress.inc(1);
         if let Some(failure) = failure {
             progress.suspend(|| println!("seed {seed} FAILED: {failure}"));

@@ -108,10 +108,14 @@ fn node_limits(dice: &mut Dice) -> Tuning {
         ping_idle: [ms(300)],
         ping_timeout: [ms(100)],
         give_up: [ms(500)],
+        chore_gap: [us(0), ms(2)],
+        retain_every: [ms(50), ms(500)],
+        first_scrub: [ms(0), ms(1000)],
         chore_gap: [ms(1)],
         retain_every: [ms(200)],
         first_scrub: [ms(300)],
     }
+    limits.reserve_bytes = dice.pick(&[0, 4 << 10, 32 << 10]);
     limits.log_window_bytes = dice.pick(&[0, 1 << 10, 8 << 10, limits.log_window_bytes]);
     limits
 }

@@ -1,10 +1,10 @@
 //! Runs many seeds on many threads, and adds up what they reached.
 
-use crate::{Detail, Failure, Summary, run};
+use crate::{Failure, Summary};
 use rayon::prelude::*;
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::panic::catch_unwind;
+use std::panic::{RefUnwindSafe, catch_unwind};
 
 #[derive(Debug, Default)]
 pub struct Sweep {
@@ -16,10 +16,14 @@ pub struct Sweep {
 }
 
 impl Sweep {
-    /// Runs on Rayon's pool. `on_seed` hears of each seed as it ends.
-    pub fn run(seeds: Range<u64>, detail: Detail, on_seed: impl Fn(u64, Option<&Failure>) + Sync) -> Self {
+    /// Runs on Rayon's pool. `play` runs one seed, and `on_seed` hears how it ended.
+    pub fn run(
+        seeds: Range<u64>,
+        play: impl Fn(u64) -> Result<Summary, Failure> + Sync + RefUnwindSafe,
+        on_seed: impl Fn(u64, Option<&Failure>) + Sync,
+    ) -> Self {
         let one = |seed| {
-            let result = catch_unwind(|| run(seed, detail)).unwrap_or_else(|panic| {
+            let result = catch_unwind(|| play(seed)).unwrap_or_else(|panic| {
                 let text =
                     panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied());
                 Err(Failure::Panicked(text.unwrap_or_default().into()))

@@ -4,7 +4,8 @@ use crate::dice::{Dice, ms};
 use crate::script::App;
 use crate::world::World;
 use keelway_format::{
-    Action, Body, Change, FirstPolicy, Grants, Invitation, Network, Owners, Role, SecretKey, Write, WriteId,
+    Action, Body, Change, FirstPolicy, Grants, Invitation, Network, Owners, Placement, PublicKey, Retention,
+    Role, SecretKey, Write, WriteId,
 };
 use keelway_protocol::{Access, Command, Cursor, Draft, Id, Question, Read, Start};
 use std::sync::Arc;
@@ -13,6 +14,8 @@ use std::time::Duration;
 /// How many of an app's keys its first policy or its first change makes writers.
 const FIRST_WRITERS: usize = 3;
 const KEYS: usize = 6;
+/// Enough keys to make a namespace slow to load.
+const CROWD: usize = 9_000;
 /// Few enough that named IDs are often used twice.
 const NAMES: usize = 4;
 
@@ -30,6 +33,7 @@ enum Step {
     Revoke,
     CoSign,
     Settings,
+    Prune,
     End,
     Read,
     Follow,
@@ -38,7 +42,7 @@ enum Step {
     Hop,
 }
 
-const MIX: [(Step, u32); 18] = [
+const MIX: [(Step, u32); 19] = [
     (Step::Data, 24),
     (Step::Create, 2),
     (Step::Named, 6),
@@ -51,6 +55,7 @@ const MIX: [(Step, u32); 18] = [
     (Step::Revoke, 2),
     (Step::CoSign, 1),
     (Step::Settings, 2),
+    (Step::Prune, 2),
     (Step::End, 1),
     (Step::Read, 4),
     (Step::Follow, 3),
@@ -132,26 +137,26 @@ impl Workload {
                 Draft::new(ns, &key, self.data()).invitation(invitation)
             }
             Step::Grant => {
+                let crowd = if self.dice.chance(0.01) { CROWD } else { 0 };
+                let keys = (0..crowd).map(|_| PublicKey(self.dice.bytes())).chain([key.public()]).collect();
                 let role = self.dice.pick(&[Role::Writer, Role::Writer, Role::Reader, Role::Admin]);
-                change(self.dice.pick(&[&owner, &inviter]), Change::Grant { role, keys: vec![key.public()] })
+                change(self.dice.pick(&[&owner, &inviter]), Change::Grant { role, keys })
             }
             Step::Settings => {
                 let is_on = self.dice.chance(0.5);
-                change(&owner, self.dice.pick(&[Change::SetPublic(is_on), Change::SetOpen(is_on)]))
+                let alone = Change::SetPlacement(Placement { own_committee: is_on, ..Placement::default() });
+                change(&owner, self.dice.pick(&[Change::SetPublic(is_on), Change::SetOpen(is_on), alone]))
+            }
+            Step::Prune => {
+                let by_age = Retention { max_age_ms: Some(self.dice.pick(&[50, 1_000])), max_bytes: None };
+                let by_size = Retention { max_age_ms: None, max_bytes: Some(self.dice.pick(&[1, 4_000])) };
+                let retain = Change::SetRetention(self.dice.pick(&[by_age, by_size]));
+                let trim = Change::Trim { floor: self.dice.within(1..=40) };
+                change(&owner, if self.dice.chance(0.6) { trim } else { retain })
             }
             Step::End => {
-                let (soon, floor) = (Some(world.time().plus_ms(500)), self.dice.within(1..=30));
-                let trim = Change::Trim { floor };
-                change(
-                    &owner,
-                    self.dice.pick(&[
-                        Change::Close,
-                        Change::CloseAt(soon),
-                        Change::Delete,
-                        trim.clone(),
-                        trim,
-                    ]),
-                )
+                let soon = Some(world.time().plus_ms(500));
+                change(&owner, self.dice.pick(&[Change::Close, Change::CloseAt(soon), Change::Delete]))
             }
         };
         world.send(user, draft.lifetime(self.lifetime()), timeout);

@@ -8,7 +8,7 @@ const SEEDS_PER_CORE: u64 = 250;
 #[test]
 fn a_fixed_sample_of_seeds_keeps_every_promise() {
     let seeds = SEEDS_PER_CORE * rayon::current_num_threads().max(4) as u64;
-    let sweep = Sweep::run(0..seeds, Detail::Nothing, |_, _| ());
+    let sweep = Sweep::run(0..seeds, |seed| run(seed, Detail::Nothing), |_, _| ());
     let failures: Vec<_> = sweep.failures.iter().map(|(seed, why)| format!("seed {seed}: {why}")).collect();
     assert!(failures.is_empty(), "{}", failures.join("\n"));
     assert!(sweep.total.faults > 5 * seeds && sweep.total.saved_in_storm > 10 * seeds, "{}", sweep.total);
