@@ -25,7 +25,7 @@ pub struct Plan {
     pub rate: u64,
     #[arg(long, default_value_t = 10)]
     secs: u64,
-    /// Seconds of load before `secs`, left out of the percentiles and the gap.
+    /// Seconds of load before `secs`, left out of all but `refused`.
     #[arg(long, default_value_t = 2)]
     warmup: u64,
     #[arg(long, default_value_t = 256)]
@@ -123,7 +123,7 @@ impl Run {
         json!({
             "rate": self.plan.rate, "secs": self.plan.secs, "conns": self.plan.conns,
             "linger_ms": self.plan.linger_ms,
-            "sent": at.len(), "acked": at.iter().filter(|&&t| t != NEVER).count(),
+            "sent": at.len() - first, "acked": at[first..].iter().filter(|&&t| t != NEVER).count(),
             "refused": self.refused.load(Relaxed), "acks_per_s": acks_per_s,
             "p50_ms": quantile(0.5), "p99_ms": quantile(0.99), "p999_ms": quantile(0.999),
             "max_ms": quantile(1.0), "longest_gap_ms": ms(gap), "gap_ran_to_end": gap_end == to,

@@ -241,3 +241,20 @@ fn a_writes_fate_is_final_only_when_it_can_no_longer_land() {
     assert_eq!(shell.ok(&format!("keelway fate log --id {pending} --key guest")), "saved at 5");
     shell.exits(3, "keelway fate log --id other --key guest");
 }
+
+/// Restoring every member from a backup is the one fork that honest nodes can be brought to make.
+#[test]
+fn a_reader_that_meets_a_fork_stops_and_keeps_evidence_that_verifies() {
+    let shell = Shell::with_network(3);
+    shell.ok("keelway ns create lot; keelway dev stop; cp -a home/dev backup; keelway dev --detach");
+    shell.ok("keelway write lot first; keelway read lot --cursor place");
+    let reader = shell.start("keelway read lot --from 2 --follow --json");
+    assert_eq!(reader.next().unwrap()["data"], "first");
+    shell.ok("keelway dev stop; rm -r home/dev; mv backup home/dev; keelway dev --detach");
+    assert_eq!(shell.ok("keelway write lot second"), "saved at 2");
+    shell.ok("keelway write lot third");
+
+    assert_eq!(reader.finish(), (vec![], Some(6)));
+    assert_eq!(shell.json(0, "keelway verify home/evidence/*")["kind"], "fork");
+    shell.fails(6, "keelway read lot --cursor place", "not the ones that the cursor was saved after");
+}
