@@ -151,6 +151,6 @@ impl Context {
             Ok(format!("`keelway verify {}` proves this to anybody", path.display()))
         };
         let kept = keep().unwrap_or_else(|error| format!("the evidence could not be saved ({error:#})"));
-        result.context(kept)
+        result.map_err(|error| Exit::Broken.because(format!("{error:#}\n{kept}")))
     }
 }
