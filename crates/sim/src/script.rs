@@ -116,7 +116,10 @@ impl World {
         let transfer = Command::Transfer { committee, to: Some(self.key_of(node)) };
         self.insist("a transfer of leadership", |world| {
             let is_done = world.leader(committee) == Some(node);
-            is_done || (world.command_leader(committee, transfer.clone()) && is_done)
+            if !is_done {
+                world.command_leader(committee, transfer.clone());
+            }
+            is_done
         })?;
         self.run_for(GLANCE)
     }
