@@ -8,15 +8,19 @@ use bytes::Bytes;
 use keelway_format::{
     Charter, DecodeError, Handover, Member, NsId, Prefix, Run, Seq, Time, Write, encode, encode_into,
 };
+use std::ops::Range;
 
 /// No encoded write is shorter.
 const MIN_WRITE_BYTES: u64 = 128;
+const PIECE_WRITES: u32 = 8;
 
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Header {
     /// Comes first, so that [`Batch::time_of`] need not decode the rest.
     pub time: Time,
     pub sections: Vec<Section>,
+    /// The writes in pieces that workers can decode apart. Each stretch of a section is some whole pieces.
+    pieces: Vec<Stretch>,
     /// They take effect after the sections.
     pub ops: Vec<Op>,
 }
@@ -39,12 +43,36 @@ pub(crate) struct Stretch {
     pub len: u32,
 }
 
-impl Stretch {
-    pub fn push(&mut self, write: &Write, writes: &mut Vec<u8>) {
-        let before = writes.len();
-        encode_into(write, writes);
-        self.count += 1;
-        self.len += (writes.len() - before) as u32;
+/// The writes of a batch in the making.
+#[derive(Default)]
+pub(crate) struct Writes {
+    bytes: Vec<u8>,
+    pieces: Vec<Stretch>,
+}
+
+impl Writes {
+    pub fn len(&self) -> usize {
+        self.bytes.len()
+    }
+
+    /// Adds a write to `stretch`, which is the last so far.
+    pub fn push(&mut self, write: &Write, stretch: &mut Stretch) {
+        if stretch.count.is_multiple_of(PIECE_WRITES) {
+            self.pieces.push(Stretch::default());
+        }
+        let before = self.bytes.len();
+        encode_into(write, &mut self.bytes);
+        for stretch in self.pieces.last_mut().into_iter().chain([stretch]) {
+            stretch.count += 1;
+            stretch.len += (self.bytes.len() - before) as u32;
+        }
+    }
+
+    pub fn push_run(&mut self, run: &Run) -> Stretch {
+        let stretch = Stretch { count: run.count, len: run.writes.len() as u32 };
+        self.bytes.extend_from_slice(&run.writes);
+        self.pieces.push(stretch);
+        stretch
     }
 }
 
@@ -86,9 +114,10 @@ pub struct Batch {
 }
 
 impl Batch {
-    pub(crate) fn new(header: Header, writes: &[u8]) -> Self {
+    pub(crate) fn new(mut header: Header, Writes { bytes, pieces }: Writes) -> Self {
+        header.pieces = pieces;
         let head = encode(&header);
-        Self { header, writes_at: head.len(), data: [&head, writes].concat().into() }
+        Self { header, writes_at: head.len(), data: [head, bytes].concat().into() }
     }
 
     /// Decodes the header and checks that its lengths fit. Raft's own entries are empty batches.
@@ -98,9 +127,22 @@ impl Batch {
         }
         let mut rest = &data[..];
         let header = Header::deserialize(&mut rest)?;
+        let mut pieces = header.pieces.iter();
+        let mut is_whole_pieces = |mut stretch: Stretch| {
+            while stretch.count > 0 {
+                let piece = pieces.next().filter(|piece| piece.count > 0)?;
+                stretch = Stretch {
+                    count: stretch.count.checked_sub(piece.count)?,
+                    len: stretch.len.checked_sub(piece.len)?,
+                };
+            }
+            (stretch.len == 0).then_some(())
+        };
         let stretches = || header.sections.iter().flat_map(|section| [section.accepted, section.judged]);
         let fits = stretches().map(|stretch| u64::from(stretch.len)).sum::<u64>() == rest.len() as u64
             && stretches().all(|stretch| u64::from(stretch.count) * MIN_WRITE_BYTES <= stretch.len.into())
+            && stretches().all(|stretch| is_whole_pieces(stretch).is_some())
+            && pieces.next().is_none()
             && header.sections.iter().all(|section| section.first > 0);
         if !fits {
             return Err(DecodeError("a batch's sections do not fit its writes".into()));
@@ -131,11 +173,23 @@ impl Batch {
 
     /// Every write, in order.
     pub fn decode_writes(&self) -> Result<Vec<Write>, DecodeError> {
-        let mut writes = Vec::with_capacity(self.write_count());
-        for (section, at) in self.sections() {
-            writes.extend(self.run(section.time, at, section.accepted).decode()?);
-            writes
-                .extend(self.run(section.time, at + section.accepted.len as usize, section.judged).decode()?);
+        self.decode_pieces(0..usize::MAX)
+    }
+
+    /// The writes of the pieces that start at these places, counted in writes from 0.
+    pub(crate) fn decode_pieces(&self, places: Range<usize>) -> Result<Vec<Write>, DecodeError> {
+        let (mut writes, mut place, mut at) = (Vec::new(), 0, self.writes_at);
+        for piece in &self.header.pieces {
+            if places.contains(&place) {
+                let mut bytes = &self.data[at..][..piece.len as usize];
+                for _ in 0..piece.count {
+                    writes.push(Write::deserialize(&mut bytes)?);
+                }
+                if !bytes.is_empty() {
+                    return Err(DecodeError("a batch has stray bytes".into()));
+                }
+            }
+            (place, at) = (place + piece.count as usize, at + piece.len as usize);
         }
         Ok(writes)
     }

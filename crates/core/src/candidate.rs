@@ -23,10 +23,9 @@ pub(crate) struct Part {
 
 /// The worker's part. None if any of it is invalid.
 pub(crate) fn verify(batch: &Batch, part: Part) -> Option<Vec<Hashed>> {
-    let writes = batch.decode_writes().ok()?;
-    let share = writes.len().div_ceil(part.of);
-    let writes: Vec<Hashed> =
-        writes.into_iter().skip(part.number * share).take(share).map(Hashed::new).collect();
+    let share = batch.write_count().div_ceil(part.of);
+    let writes = batch.decode_pieces(part.number * share..(part.number + 1) * share).ok()?;
+    let writes: Vec<Hashed> = writes.into_iter().map(Hashed::new).collect();
     check_writes(writes.iter()).iter().all(Result::is_ok).then_some(writes)
 }
 
@@ -83,7 +82,6 @@ impl Candidate {
                 });
             }
             self.stage = match of {
-                0 if self.batch.data.len() > self.batch.writes_at => Stage::Invalid("it has stray bytes"),
                 0 => Stage::Verified(Vec::new()),
                 _ => Stage::Verifying { token, parts: vec![None; of] },
             };

@@ -1,7 +1,7 @@
 //! Reads from disk on others' behalf: pages for readers, and namespaces for members that catch up.
 //! Only a few run at once, so that they never crowd out the loads that writes wait for.
 
-use crate::batch::{Batch, Header, Section, Stretch};
+use crate::batch::{Batch, Header, Section, Writes};
 use crate::host::{Asker, Outbox};
 use crate::job::Work;
 use crate::message::{Envelope, Got, Span};
@@ -115,27 +115,27 @@ impl Reading {
 
 /// The start of `spans` as one batch, with a section for each run.
 fn entries(disk: &Disk, spans: Vec<Span>, max_bytes: usize) -> Result<Got, StoreError> {
-    let (mut header, mut writes) = (Header::default(), Vec::new());
+    let (mut header, mut writes) = (Header::default(), Writes::default());
     for Span { ns, mut from, to } in spans {
         if from == 0 || from > to || to > store::size(disk, ns)? {
             return Ok(Got::Withdrawn);
         }
         let runs = match store::read_runs(disk, ns, from, to, max_bytes - writes.len()) {
-            Err(StoreError::Trimmed { .. }) if writes.is_empty() => {
+            Err(StoreError::Trimmed { .. }) if header.sections.is_empty() => {
                 return Ok(Got::Remains(Box::new(store::read_remains(disk, ns, from, None)?)));
             }
             Err(StoreError::Trimmed { .. }) => break,
             runs => runs?,
         };
         for run in runs {
-            let accepted = Stretch { count: run.count, len: run.writes.len() as u32 };
+            let accepted = writes.push_run(&run);
             header.sections.push(Section { accepted, ..Section::new(ns, from, run.time) });
-            writes.extend_from_slice(&run.writes);
+
             from += Seq::from(run.count);
         }
         if from <= to || writes.len() >= max_bytes {
             break;
         }
     }
-    Ok(Got::Entries(Batch::new(header, &writes).data))
+    Ok(Got::Entries(Batch::new(header, writes).data))
 }

@@ -38,7 +38,7 @@ pub(crate) struct Tip {
 
 impl Tip {
     fn keys(write: &Hashed) -> impl Iterator<Item = IdKey> + use<> {
-        std::iter::once(write.id_key()).chain(write.body.after.map(|id| id.key(write.author())))
+        std::iter::once(write.id_key()).chain(write.after)
     }
 
     /// Whether [`Tip::judge`] has all that it needs in memory.

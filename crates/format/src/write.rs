@@ -4,6 +4,7 @@ use crate::ids::{Domain, Hash, NsId, PublicKey, Seq, Time};
 use crate::limits;
 use crate::outcome::Refusal;
 use crate::policy::{Change, FirstPolicy, Invitation, Owners};
+use crate::seen::IdKey;
 use crate::signature::{Claim, Purpose, SecretKey, Signature, verify_each};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -281,6 +282,8 @@ pub struct Hashed {
     /// [`Write::hash`].
     pub hash: Hash,
     pub fingerprint: Fingerprint,
+    /// Where the write that must come first is filed.
+    pub after: Option<IdKey>,
 }
 
 impl Deref for Hashed {
@@ -300,7 +303,8 @@ impl Hashed {
             Some((first, _)) if !keelway_marks::rule("owners-are-one-author") => Author::Key(first),
             _ => author,
         };
-        Self { fingerprint: write.body.id.fingerprint(identity), write, content, digest, hash }
+        let after = write.body.after.map(|id| id.key(author));
+        Self { fingerprint: write.body.id.fingerprint(identity), after, write, content, digest, hash }
     }
 
     /// Every signature that the write carries, an invitation's included.

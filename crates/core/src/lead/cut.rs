@@ -3,7 +3,7 @@
 use super::Lead;
 use super::flight::{Answers, Flight, Stated};
 use super::queue::{Queue, is_revocation};
-use crate::batch::{Batch, Header, Op, Section};
+use crate::batch::{Batch, Header, Op, Section, Writes};
 use crate::host::Host;
 use crate::intake::{Ask, Question, What};
 use crate::replica::{Replica, charter};
@@ -26,7 +26,7 @@ const LOOKUP_AHEAD: usize = 4096;
 #[derive(Default)]
 struct Draft {
     header: Header,
-    writes: Vec<u8>,
+    writes: Writes,
     /// What its requests counted for in their queues.
     bytes: usize,
     leaves: Vec<Hash>,
@@ -73,8 +73,8 @@ impl Lead {
                 self.warming.push_back((now + super::WARMING, ns));
             }
             let ready = tip.is_some_and(|tip| tip.is_free_for(committee))
-                && (host.spaces.prepare(ns, committee, queue.writes().take(LOOKUP_AHEAD))
-                    || host.spaces.prepare(ns, committee, queue.writes().take(1)));
+                && (host.spaces.prepare(ns, committee, queue.writes().take(1))
+                    || host.spaces.prepare(ns, committee, queue.writes().take(LOOKUP_AHEAD)));
             if let Some(tip) = host.spaces.tip(ns).filter(|_| ready) {
                 self.section(&mut draft, ns, &mut queue, room / (turns - turn), committee, tip);
                 let own = |policy: &keelway_log::Policy| policy.placement().own_committee;
@@ -113,7 +113,7 @@ impl Lead {
     }
 
     fn propose(&mut self, mut draft: Draft, replica: &mut Replica, host: &mut Host) {
-        let batch = Batch::new(draft.header, &draft.writes);
+        let batch = Batch::new(draft.header, draft.writes);
         for growth in &mut draft.growths {
             growth.extent.at.0 += batch.writes_at as u64;
             host.counters.writes_accepted += u64::from(growth.extent.count);
@@ -162,7 +162,7 @@ impl Lead {
                     draft.decline(&ask, Decline::NotYet(NotYet::DiskFull));
                 }
                 Decision::Accept => {
-                    section.accepted.push(write, &mut draft.writes);
+                    draft.writes.push(write, &mut section.accepted);
                     has_change |= matches!(write.body.action, Action::Change(_));
                     has_other |= !is_revocation(write);
                     let seq = growing.append(write);
@@ -175,7 +175,7 @@ impl Lead {
         draft.growths.extend(growing.finish(start, section.accepted.len as usize));
         for (ask, write) in judged {
             if let Decision::Final(verdict) = tip.judge(&write, time) {
-                section.judged.push(&write.stripped(), &mut draft.writes);
+                draft.writes.push(&write.stripped(), &mut section.judged);
                 draft.settle(&ask, &write, verdict);
             } else {
                 draft.decline(&ask, Decline::Unavailable);
