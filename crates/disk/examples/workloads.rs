@@ -202,7 +202,7 @@ fn read_back(disk: &Disk, Namespace { ns, tree }: Namespace) {
     time_each("search for an old ID", 200, |turn| drop(find_ids(disk, ns, &[key(turn)]).unwrap()));
     let last = read_runs(disk, ns, tree.size(), tree.size(), 1).unwrap()[0].time;
     let horizon = Bucket::of(Time(last.0.saturating_sub(30_000)));
-    time_each("load with 30 s of IDs", 3, |_| drop(load(disk, ns, horizon).unwrap()));
+    time_each("load with up to 30 s of IDs", 3, |_| drop(load(disk, ns, horizon).unwrap()));
 }
 
 fn main() {
