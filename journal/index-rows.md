@@ -29,7 +29,7 @@ Not storing automatic IDs at all, and hashing entries again to find them, was re
 ## A tiny namespace stores no policy
 
 A new namespace's row was mostly a copy of its first entry. While a whole log is under 1 KiB, `load` now reads the policy from the journal.
-For a million namespaces the index went from 524 to 261 MB, and its writes from 2.2 to about 1.0 GB. A load went from 14 to 16 µs with a warm page cache.
+For a million namespaces the index went from 524 to 261 MB, and its writes from 2.2 to 1.2 GB. A load took 14 µs before and 14 to 18 after, with a warm page cache.
 With a cold one it is a second read from the device, which was not measured.
 
 ## Hashes

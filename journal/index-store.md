@@ -42,5 +42,5 @@ A million namespaces, with today's rows:
 | **2 MiB** | **4 MiB** | 1.4 GB | The shortest bursts |
 
 I chose short bursts over few bytes, because the auction's worst second matters more than bulk creation. If creation turns out to be bound by the disk,
-lower `LONG_ROW_BYTES` to 128, which is the third line. About a quarter of an update's time was glibc's allocator: with mimalloc, which the binary uses,
+lower `LONG_ROW_BYTES` to 128, which is the third line. Over a quarter of an update's time was glibc's allocator: with mimalloc, which the binary uses,
 and two fewer reallocations for each row, the median went from about 210 to 91 ms.
