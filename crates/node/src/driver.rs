@@ -3,7 +3,7 @@
 //! A thread that reads a request or finishes a job adds it to the [`Inbox`] and takes a turn at
 //! the core if nobody else has one. So a lone write is read, checked and forwarded without waking a
 //! second thread, and under load one turn serves all that arrived during the last. A thread with
-//! other duties takes only a few turns in a row and leaves the rest to the standby thread, which
+//! other duties takes turns only briefly and leaves the rest to the standby thread, which
 //! also keeps the core's deadline.
 
 use crate::inbox::Inbox;
@@ -17,11 +17,15 @@ use parking_lot::Mutex;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, mpsc};
 use std::task::Waker;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 use tokio::runtime::Handle;
 
 /// Checking this many signatures takes about as long as waking a worker and being woken by it.
 const IN_PLACE_SIGNATURES: usize = 2;
+/// The last writer that a Tokio thread wakes waits for that same thread, which so must soon return.
+const SOCKET_PATIENCE: Duration = Duration::from_micros(100);
+/// Anybody may ask whether the node is ready, and the answer takes the core's time.
+const READY_CACHE: Duration = Duration::from_millis(50);
 
 /// What kind of thread offers to run the core.
 #[derive(Clone, Copy)]
@@ -33,11 +37,12 @@ enum Caller {
 }
 
 impl Caller {
-    fn max_turns(self) -> usize {
+    /// For how long it goes on taking turns after its first.
+    fn patience(self) -> Duration {
         match self {
-            Self::Journal => 1,
-            Self::Socket => 3,
-            Self::Worker | Self::Standby => usize::MAX,
+            Self::Journal => Duration::ZERO,
+            Self::Socket => SOCKET_PATIENCE,
+            Self::Worker | Self::Standby => Duration::MAX,
         }
     }
 }
@@ -53,6 +58,7 @@ pub struct Driver {
     disk: Disk,
     journal: mpsc::Sender<Job>,
     cpu_jobs: AtomicUsize,
+    ready: Mutex<Option<(bool, Instant)>>,
 }
 
 /// What a turn leaves to do once the core is free again: all that takes a system call.
@@ -94,6 +100,7 @@ impl Driver {
             disk,
             journal,
             cpu_jobs: AtomicUsize::new(0),
+            ready: Mutex::new(None),
         });
         let this = driver.clone();
         std::thread::Builder::new().name("journal".into()).spawn(move || {
@@ -124,6 +131,12 @@ impl Driver {
         core.status(self.clock.now())
     }
 
+    pub fn is_ready(&self) -> bool {
+        let mut last = self.ready.lock();
+        last.take_if(|(_, at)| at.elapsed() > READY_CACHE);
+        last.get_or_insert_with(|| (self.status().ready, Instant::now())).0
+    }
+
     pub fn command(self: &Arc<Self>, command: Command) -> Result<(), CommandError> {
         let mut core = self.core.lock();
         let result = core.command(self.clock.now(), command);
@@ -134,9 +147,11 @@ impl Driver {
     }
 
     fn take_turns(self: &Arc<Self>, caller: Caller) {
-        for turns_left in (0..caller.max_turns()).rev() {
+        let began = Instant::now();
+        loop {
             let Some((Errands { writers, mut jobs }, more)) = self.take_turn() else { return };
-            let is_free = !more && turns_left > 0;
+            let has_time = began.elapsed() < caller.patience();
+            let is_free = !more && has_time;
             let kept =
                 jobs.iter().position(|job| is_free && self.suits(job, caller)).map(|at| jobs.remove(at));
             writers.into_iter().for_each(Waker::wake);
@@ -146,11 +161,11 @@ impl Driver {
                     self.cpu_jobs.fetch_add(1, Relaxed);
                     self.run_job(job);
                 }
-                None if more => {}
-                None => return,
+                None if !more => return,
+                None if has_time => {}
+                None => return self.inbox.hand_over(),
             }
         }
-        self.inbox.hand_over();
     }
 
     /// Runs the core once, if the turn can be had. Also returns whether more inputs wait.

@@ -69,11 +69,10 @@ pub fn health() -> Router<Arc<Driver>> {
 }
 
 async fn ready(State(driver): State<Arc<Driver>>) -> Result<&'static str, Problem> {
-    let status = driver.status();
     let hint = "use another node for now. GET /status on the admin port says what this one waits for";
     let not_ready =
         || Problem::new(StatusCode::SERVICE_UNAVAILABLE, "not_ready", "the node is not ready", hint);
-    (status.ready && !status.draining).then_some("ready\n").ok_or_else(not_ready)
+    driver.is_ready().then_some("ready\n").ok_or_else(not_ready)
 }
 
 /// Rights come from signatures and never from cookies, so by default any page may call.
