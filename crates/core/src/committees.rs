@@ -12,6 +12,7 @@ use crate::replica::{Replica, Saved};
 use bytes::Bytes;
 use keelway_format::{DiskId, Handover, Member, NsId, Prefix, PrefixMap};
 use keelway_marks::{mark, rule};
+use keelway_raft::Message::{Ack, Doubt, Miss, Resign};
 use keelway_raft::Vote;
 use rand::Rng;
 use std::collections::{BTreeMap, BTreeSet};
@@ -153,6 +154,13 @@ impl Committees {
             return mark("core.message_for_another_disk");
         }
         let seated = self.get(&committee).is_some_and(|replica| replica.seat.member == to);
+        // Trap 30: this node answers pings, so a follower would stay with it for ever.
+        if let MemberMessage::Raft(Ack { term, .. } | Miss { term, .. } | Doubt { term }) = message
+            && !seated
+        {
+            mark("core.follower_of_a_seat_given_up");
+            host.out.post(envelope.back(), MemberMessage::Raft(Resign { term }));
+        }
         match message {
             MemberMessage::Admit { generation, chain } if !seated => {
                 self.admit(envelope, generation, &chain, host)

@@ -29,8 +29,8 @@ const CONTENTION_WAIT: Duration = Duration::from_millis(10);
 pub(super) struct Import {
     source: Member,
     offer: Offer,
-    /// The children that look after their own namespaces.
-    settled: PrefixMap<()>,
+    /// Whether each child looks after its own namespaces. One that does may have one under it that does not.
+    settled: PrefixMap<bool>,
     /// Where to go on, in the order of asking.
     next_birth: Option<Prefix>,
     next_listed: Option<NsId>,
@@ -71,12 +71,12 @@ impl Replica {
         mark("core.import_started");
         host.out.event(Event::CatchingUp(self.committee));
         self.rewind(host);
-        let is_settled = |child: &&Prefix| {
+        let is_settled = |child: &Prefix| {
             !(offer.ledger.births.contains_key(child) && rule("core.catch_up_carries_births"))
         };
         self.import = Some(Box::new(Import {
             source: from,
-            settled: offer.carved.iter().filter(is_settled).map(|child| (*child, ())).collect(),
+            settled: offer.carved.iter().map(|child| (*child, is_settled(child))).collect(),
             next_birth: offer.carved.first().copied(),
             next_listed: Some(*self.committee.ids().start()),
             offer,
@@ -103,7 +103,8 @@ impl Replica {
                 import.next_birth = next;
             }
             Got::List { mut sizes, next } => {
-                sizes.retain(|(ns, _)| self.committee.covers(*ns) && import.settled.longest(*ns).is_none());
+                let is_settled = |ns| import.settled.longest(ns).is_some_and(|(_, settled)| *settled);
+                sizes.retain(|(ns, _)| self.committee.covers(*ns) && !is_settled(*ns));
                 import.next_listed = next.and_then(|next| import.skip_settled(next, self.committee));
                 let token = host.out.token();
                 import.asked = Some((token, Duration::MAX));
@@ -267,7 +268,11 @@ impl Import {
 
     /// `next`, or the last ID of the settled child that it lies in.
     fn skip_settled(&self, next: NsId, committee: Prefix) -> Option<NsId> {
-        let next = self.settled.covering(next).last().map_or(next, |(child, ())| *child.ids().end());
+        let births = || self.offer.ledger.births.keys();
+        let is_done =
+            |(child, settled): &(&Prefix, &bool)| **settled && !births().any(|born| child.is_above(born));
+        let next =
+            self.settled.covering(next).filter(is_done).last().map_or(next, |(child, _)| *child.ids().end());
         committee.covers(next).then_some(next)
     }
 
