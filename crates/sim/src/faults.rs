@@ -13,6 +13,8 @@ use keelway_format::Prefix;
 use keelway_store::memory::Backup;
 use std::time::Duration;
 
+/// Long enough for a node to miss some writes.
+const STRANDED_FOR: Duration = ms(50);
 const YEAR_MS: i64 = 365 * 86_400_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -22,6 +24,8 @@ enum Fault {
     Blackout,
     Freeze,
     Partition,
+    Repartition,
+    Strand,
     OneWay,
     OneLink,
     SlowLink,
@@ -46,12 +50,14 @@ enum Fault {
     RogueUser,
 }
 
-const MIX: [(Fault, u32); 27] = [
+const MIX: [(Fault, u32); 29] = [
     (Fault::Kill, 6),
     (Fault::CutPower, 6),
     (Fault::Blackout, 2),
     (Fault::Freeze, 3),
     (Fault::Partition, 6),
+    (Fault::Repartition, 4),
+    (Fault::Strand, 4),
     (Fault::OneWay, 3),
     (Fault::OneLink, 3),
     (Fault::SlowLink, 2),
@@ -118,6 +124,8 @@ pub struct Faults {
     /// Each with the copies that have been made of its disk.
     victims: Vec<(usize, Vec<Backup>)>,
     apps: Vec<App>,
+    /// The node that was cut off for [`Faults::betray`], and when.
+    stranded: Option<(usize, Duration)>,
     /// The longest that a fault lasts.
     span: Duration,
 }
@@ -132,7 +140,14 @@ impl Faults {
         let victims = dice.shuffled(world.nodes()).into_iter().take((world.plan.members() - 1) / 2);
         let victims = victims.map(|node| (node, vec![world.hosts[node].memory.backup()])).collect();
         world.hosts.iter_mut().for_each(|host| host.clock_ms = dice.within(0..=40) as i64 - 20);
-        Self { span: dice.pick(&[ms(100), ms(1_000), ms(1_000), ms(6_000)]), dice, mix, victims, apps }
+        Self {
+            span: dice.pick(&[ms(100), ms(1_000), ms(1_000), ms(6_000)]),
+            dice,
+            mix,
+            victims,
+            apps,
+            stranded: None,
+        }
     }
 
     pub fn back_up(&mut self, world: &World) {
@@ -140,7 +155,10 @@ impl Faults {
     }
 
     /// Injects one fault, and returns its cures, each with the time until it is due.
-    pub fn inject(&mut self, world: &mut World) -> Vec<(Duration, Cure)> {
+    pub fn inject(&mut self, world: &mut World, target: Option<usize>) -> Vec<(Duration, Cure)> {
+        if let Some((node, _)) = self.stranded.take_if(|(_, since)| *since + STRANDED_FOR <= world.now) {
+            return self.betray(world, node);
+        }
         let fault = self.dice.weighted(&self.mix);
         let seats = world.nodes().filter_map(|node| Some((node, world.status(node)?.replicas)));
         let led = |(node, replicas): (usize, Vec<keelway_core::ReplicaStatus>)| {
@@ -153,7 +171,14 @@ impl Faults {
         let led = (!leaders.is_empty()).then(|| self.dice.pick(&leaders));
         let anyone = self.dice.below(world.hosts.len());
         let node = led.filter(|_| self.dice.chance(0.5)).map_or(anyone, |(leader, _)| leader);
+        let node = target.unwrap_or(node);
         let cures = match fault {
+            Fault::Strand => {
+                self.back_up(world);
+                self.stranded = Some((anyone, world.now));
+                world.isolate(&[anyone]);
+                vec![]
+            }
             Fault::Restore | Fault::Wipe | Fault::FlipBit | Fault::StalePolicy
                 if !self.victims.is_empty() =>
             {
@@ -163,13 +188,31 @@ impl Faults {
                 led.into_iter().for_each(|(leader, committee)| self.reshape(world, fault, leader, committee));
                 vec![]
             }
-            Fault::Partition | Fault::OneWay | Fault::OneLink | Fault::SlowLink | Fault::CutUser => {
+            Fault::Partition
+            | Fault::Repartition
+            | Fault::OneWay
+            | Fault::OneLink
+            | Fault::SlowLink
+            | Fault::CutUser => {
                 self.cut(world, fault, node);
                 vec![Cure::Mend]
             }
             _ => self.strike(world, fault, node),
         };
         cures.into_iter().map(|cure| (self.dice.scale(ms(3), self.span), cure)).collect()
+    }
+
+    /// The victims forget what `stranded` has missed, and are left alone with it.
+    fn betray(&mut self, world: &mut World, stranded: usize) -> Vec<(Duration, Cure)> {
+        let side: Vec<usize> = self.victims.iter().map(|(node, _)| *node).chain([stranded]).collect();
+        world.lose_waiting();
+        world.mend();
+        world.isolate(&side);
+        for (node, copies) in &self.victims {
+            world.restore(*node, &copies[copies.len() - 1 - self.dice.below(copies.len().min(2))]);
+            world.start(*node);
+        }
+        vec![(self.dice.scale(ms(200), ms(6_000)), Cure::Mend)]
     }
 
     fn strike(&mut self, world: &mut World, fault: Fault, node: usize) -> Vec<Cure> {
@@ -242,7 +285,11 @@ impl Faults {
         let (from, to) = self.dice.pick(&[(party, other), (other, party)]);
         say!(world, Story, "{fault:?} at n{node}, perhaps from {from:?} to {to:?}");
         match fault {
-            Fault::Partition => {
+            Fault::Partition | Fault::Repartition => {
+                if fault == Fault::Repartition {
+                    world.lose_waiting();
+                    world.mend();
+                }
                 world.isolate(&[&[node], &others[..self.dice.below(others.len() / 2 + 1)]].concat())
             }
             Fault::OneWay => {

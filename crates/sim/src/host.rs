@@ -328,7 +328,10 @@ impl World {
                 self.after(wait, Event::RunJobs(life));
             }
             Output::Nodes(nodes) => process.peers = nodes.iter().map(|info| info.key).collect(),
-            Output::Event(event) => say!(self, Story, "n{node}: {event}"),
+            Output::Event(event) => {
+                say!(self, Story, "n{node}: {event}");
+                self.stirred = Some(node);
+            }
             Output::Stop(why) if host.may_stop => {
                 host.needs_new_disk = host.is_damaged && why.contains("--new-disk");
                 say!(self, Story, "n{node} stops: {why}");

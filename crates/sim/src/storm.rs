@@ -11,6 +11,8 @@ use std::time::Duration;
 
 /// About how many requests a storm makes.
 const REQUESTS: usize = 90;
+/// Faults stir committees, which draws more faults. Ambushes stop at this many.
+const MAX_FAULTS: u64 = 50;
 
 /// What a run did. Sums of these describe a sweep.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -55,31 +57,30 @@ pub fn run(seed: u64, detail: Detail) -> Result<Summary, Failure> {
     let mut world = World::new(Plan::random(&mut dice), dice.seed(), detail);
     say!(world, Story, "seed {seed}: {:?}", Plan { client: Default::default(), ..world.plan.clone() });
     let mut workload = Workload::new(&mut world, dice.fork());
-    let mut faults = Faults::new(&mut world, workload.apps(), dice.fork());
-    let mut storm = Storm { world, cures: Vec::new() };
+    let faults = Faults::new(&mut world, workload.apps(), dice.fork());
+    let ambush_chance = dice.pick(&[0.0, 0.1, 0.4]);
+    let mut storm = Storm { world, faults, cures: Vec::new(), injected: 0, ambush_chance, dice: dice.fork() };
 
     let (lull, fault_chance) =
         (dice.pick(&[ms(20), ms(200), ms(200), ms(2_000)]), dice.pick(&[0.2, 0.4, 0.6]));
-    let (mut requests, mut injected) = (0, 0);
-    storm.pass(dice.pick(&[ms(0), ms(300), ms(300)]))?;
-    while requests < REQUESTS || injected == 0 {
+    let mut requests = 0;
+    storm.world.run_for(dice.pick(&[ms(0), ms(300), ms(300)]))?;
+    while requests < REQUESTS || storm.injected == 0 {
         for _ in 0..dice.pick(&[1, 2, 4, 10]) {
             requests += workload.step(&mut storm.world).max(1);
         }
-        // A fault does most harm while a batch, an election or a move is half done.
+        // A fault does most harm while a batch is half done.
         while dice.chance(fault_chance) {
             storm.pass(dice.scale(us(50), ms(50)))?;
-            let (cures, now) = (faults.inject(&mut storm.world), storm.world.now);
-            storm.cures.extend(cures.into_iter().map(|(wait, cure)| (now + wait, cure)));
-            injected += 1;
+            storm.inject(None);
         }
         if dice.chance(0.15) {
-            faults.back_up(&storm.world);
+            storm.faults.back_up(&storm.world);
         }
         storm.pass(dice.scale(lull / 64, lull))?;
     }
 
-    let Storm { mut world, cures } = storm;
+    let Storm { mut world, cures, injected, .. } = storm;
     let saved_in_storm =
         world.calls.written.values().filter(|written| written.saved().is_ok()).count() as u64;
     cures.into_iter().for_each(|(_, cure)| cure.apply(&mut world));
@@ -97,18 +98,39 @@ pub fn run(seed: u64, detail: Detail) -> Result<Summary, Failure> {
 
 struct Storm {
     world: World,
+    faults: Faults,
     cures: Vec<(Duration, Cure)>,
+    injected: u64,
+    /// The chance that a fault follows at once on an election, a birth, a departure or a catch-up.
+    ambush_chance: f64,
+    dice: Dice,
 }
 
 impl Storm {
-    /// Lets time pass, and ends the faults that are due.
+    fn inject(&mut self, target: Option<usize>) {
+        let (cures, now) = (self.faults.inject(&mut self.world, target), self.world.now);
+        self.cures.extend(cures.into_iter().map(|(wait, cure)| (now + wait, cure)));
+        self.injected += 1;
+    }
+
+    /// Lets about `span` pass, springs ambushes, and ends the faults that are due.
     fn pass(&mut self, span: Duration) -> Result<(), Failure> {
         let end = self.world.now + span;
-        self.cures.sort_by_key(|(due, _)| std::cmp::Reverse(*due));
-        while let Some((due, cure)) = self.cures.pop_if(|(due, _)| *due <= end) {
-            self.world.run_for(due - self.world.now)?;
-            cure.apply(&mut self.world);
+        while self.world.now < end {
+            let next = self.cures.iter().map(|(due, _)| *due).fold(end, Duration::min);
+            self.world.stirred = None;
+            self.world.run_until(next.saturating_sub(self.world.now), |world| world.stirred.is_some())?;
+            let stirred = self.world.stirred;
+            if stirred.is_some() && self.injected < MAX_FAULTS && self.dice.chance(self.ambush_chance) {
+                self.world.run_for(self.dice.scale(us(10), ms(20)))?;
+                let target = stirred.filter(|_| self.dice.chance(0.6));
+                self.inject(target);
+            }
+            let now = self.world.now;
+            self.cures
+                .extract_if(.., |(due, _)| *due <= now)
+                .for_each(|(_, cure)| cure.apply(&mut self.world));
         }
-        self.world.run_for(end - self.world.now)
+        Ok(())
     }
 }

@@ -75,6 +75,8 @@ pub struct World {
     pub(crate) record: Record,
     pub(crate) is_healed: bool,
     pub(crate) events: u64,
+    /// The node that last told of a change in a committee.
+    pub(crate) stirred: Option<usize>,
     /// The latest verdicts that any node has sent.
     pub last_verdicts: Option<Verdicts>,
     keys: Vec<PublicKey>,
@@ -131,6 +133,7 @@ impl World {
             record: Record::default(),
             is_healed: false,
             events: 0,
+            stirred: None,
             last_verdicts: None,
             agenda: BTreeMap::new(),
             asked: BTreeMap::new(),
