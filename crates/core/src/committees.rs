@@ -177,9 +177,13 @@ impl Committees {
             message if seated => self.touch(&committee).expect("it is seated").receive(from, message, host),
             MemberMessage::Raft(_) | MemberMessage::Offer(_) => {
                 if let Some(parent) = self.bearer(committee) {
-                    let parent = self.replicas.get_mut(&parent).expect("it was listed");
-                    if parent.carved.is_pending(&committee) || self.unborn.contains_key(&committee) {
+                    let is_unborn = self.unborn.contains_key(&committee);
+                    let parent = self.touch(&parent).expect("it was listed");
+                    if parent.carved.is_pending(&committee) || is_unborn {
                         parent.early.insert(committee, (envelope, message));
+                    } else {
+                        // The parent is behind, perhaps because it has been removed and not told.
+                        parent.remind_leader(host.now.elapsed);
                     }
                 } else if self.has_left(&committee, to) {
                     host.out.notify(from.node, Notice::Chain(committee));

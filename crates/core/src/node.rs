@@ -238,7 +238,16 @@ impl Node {
             Message::Answer { session, reply } => gateway.answer(from, session, reply, host),
             Message::Leads { committee, term } => gateway.leads(from, committee, term, host),
             Message::Reask(committee) => gateway.distrust(from, Some(committee), host),
-            Message::ReaskAll => gateway.distrust(from, None, host),
+            Message::ReaskAll => {
+                gateway.distrust(from, None, host);
+                committees.visit(|replica| {
+                    let follows = replica.raft.leader().is_some_and(|leader| leader.node == from);
+                    if follows {
+                        replica.remind_leader(host.now.elapsed);
+                    }
+                    follows
+                });
+            }
             Message::Live(page) => gateway.live(from, &page, host),
             Message::Ended { ns, readers } => gateway.ended(from, ns, &readers, host),
         }

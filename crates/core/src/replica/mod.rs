@@ -331,6 +331,13 @@ impl Replica {
         led || (reset && !members.is_empty())
     }
 
+    /// Makes the leader say so if it leads no more, or no longer wants this member.
+    pub fn remind_leader(&mut self, now: Duration) {
+        if let Some(leader) = self.raft.leader().filter(|leader| *leader != self.seat.member) {
+            self.raft.link_reset(now, leader);
+        }
+    }
+
     pub fn checkpoint(&mut self, host: &mut Host) {
         let checkpoint = Checkpoint {
             seat: self.seat,
