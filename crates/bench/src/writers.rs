@@ -19,7 +19,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 /// A stream gets one more pacer for each this many writes in its busiest second.
-const WRITES_PER_PACER: usize = 100_000;
+const WRITES_PER_PACER: usize = 10_000;
 const MOST_PACERS: usize = 8;
 /// How soon an application tries again after `not_yet`.
 const RETRY_AFTER: Duration = Duration::from_millis(10);

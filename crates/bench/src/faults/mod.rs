@@ -96,7 +96,7 @@ impl<'a> Injector<'a> {
             Err(error) => return self.note(clock, format!("aim {:?}", fault.act), || Err(error)),
         };
         let (names, (strike, undo)) = (self.names(&targets), verbs(fault));
-        let role = if targets == [seats.leader()] { "the leader, " } else { "" };
+        let role = if targets == [seats.leader()] { self.leadership(fault, &seats) } else { String::new() };
         self.note(clock, format!("{strike} {role}{names}"), || self.strike(nth, &targets, &seats));
         if let Some(undo) = undo {
             let from = clock.now();
@@ -283,6 +283,21 @@ impl<'a> Injector<'a> {
 
     fn backup(&self, nth: usize, at: usize) -> std::path::PathBuf {
         self.cluster.devnet.nodes()[at].data.with_file_name(format!("backup{nth}"))
+    }
+
+    /// Says which neighbours share the leader, since a busy namespace may have left them by now.
+    fn leadership(&self, fault: &Fault, seats: &Seats) -> String {
+        let neighbours = self
+            .cast
+            .groups
+            .iter()
+            .filter(|group| group.spec.beside.is_some() && group.ids[0] != self.ns(fault));
+        let led = neighbours
+            .filter(|group| self.seats(group.ids[0]).is_ok_and(|theirs| theirs.leader() == seats.leader()));
+        format!(
+            "the leader{}, ",
+            led.map(|group| format!(" (also of {})", group.spec.name)).collect::<String>()
+        )
     }
 
     fn names(&self, targets: &[usize]) -> String {
