@@ -111,7 +111,8 @@ pub(crate) struct Auction {
 impl Auction {
     pub fn workload(&self, seconds: f64) -> Result<Workload> {
         let Self { rate, bidders, payload, nodes, gateways, readers, quiet_namespaces: quiet, .. } = *self;
-        ensure!(seconds.is_finite() && rate > 0, "--seconds and --rate must be above 0");
+        ensure!(seconds.is_finite() && seconds > 0.0, "--seconds must be above 0");
+        ensure!(rate > 0 && bidders > 0, "--rate and --bidders must be at least 1");
         let connections = self.connections.unwrap_or(gateways.max(FEWEST_CONNECTIONS));
         let mut text = format!(
             "about = 'The auction'

@@ -1,0 +1,37 @@
+# Faults on real processes, with no hooks in the node
+
+## The problem
+
+The simulator can't show that sockets, signals, files and the restart note behave as it assumes. Real runs need partitions, slow and full disks and
+clock steps, on hosts with no `netem` and no root. And a node that 70 operators run must not have a switch that makes it lie about its disk or clock.
+
+## Partitions
+
+| Option | Verdict |
+|---|---|
+| `iptables`, network namespaces | Needs privileges that a developer's machine or CI may not give |
+| A drop list inside the node | A hook in production code, and it skips the sockets under test |
+| **A TCP proxy on each advertised address** | Chosen |
+
+The proxy sees only TLS, so it can't tell who is calling. Each node therefore listens on a loopback address of its own and dials from it,
+which a host with several interfaces needs anyway. A cut link holds its bytes and closes nothing. Closing would be the easy case, since a closed
+connection starts an election at once, and a real partition is silent.
+
+Its timers are good to about a millisecond, and it adds a hop to every link, so it is used only by workloads that ask for delays or partitions.
+
+## Disks and clocks
+
+`LD_PRELOAD` would need unsafe code and a second artefact, and FUSE needs privileges. The node already takes its disk and wall clock as values.
+The benchmark starts the same node through a subcommand of its own, with both wrapped. Only the journal is slowed or filled, not the index.
+
+## Aiming by role
+
+A fault names "the leader" or "the leader's operator", looked up when it strikes. A fault that fails to take effect fails the run.
+T5 needs 5,000 namespaces on one leader, and an ID is a hash, so the benchmark tries names until each ID falls under the auction's committee.
+A busy namespace may leave its neighbours before the fault, so the report says whether the leader still had them.
+
+## What these runs can't show
+
+- `reboot` deletes the note, but the page cache survives. Losing unflushed writes takes the simulator, or machines whose power can be cut.
+- In the small forms that the tests run, seven nodes hold every committee. Killing a majority of one stops most others too, so those forms show that
+  nothing is lost or misnumbered, and only the full forms show that other namespaces go on.
