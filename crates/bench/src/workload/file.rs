@@ -65,7 +65,7 @@ fn parse(path: &Path, text: &str, depth: usize) -> Result<(Workload, Table)> {
         Some(table) => own
             .get(section)
             .and_then(Value::as_array)
-            .and_then(|own| own.iter().rposition(|own| own == table)),
+            .and_then(|own| own.iter().rposition(|own| own.to_string() == table.to_string())),
     };
     Err(match own_nth {
         Some(nth) => anyhow!("{}: `{key}` {cure}", place(offset(text, section, nth, key))),
