@@ -4,11 +4,16 @@ use futures::TryStreamExt;
 use keelway_client::format::{Action, Body, Write, WriteId};
 use keelway_client::{Client, Options, Read, Written, network_of, new_key};
 use rayon::prelude::*;
-use std::{sync::Arc, time::Instant};
+use rustix::time::{ClockId, clock_gettime};
+use std::{sync::Arc, time::Duration, time::Instant};
 use tokio::sync::Semaphore;
 
 const CONNECTIONS: usize = 4;
 const OPEN_WRITES: u32 = 16_384;
+
+fn cpu() -> Duration {
+    clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default()
+}
 
 #[tokio::main]
 async fn main() -> Result<(), Box<dyn std::error::Error>> {
@@ -16,8 +21,12 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     let url = args.next().ok_or("usage: speed URL [WRITES] [PAYLOAD_BYTES]")?;
     let count: u64 = args.next().map_or(Ok(500_000), |text| text.parse())?;
     let payload = bytes::Bytes::from(vec![b'x'; args.next().map_or(Ok(256), |text| text.parse())?]);
-    let report = |what: &str, count: u64, start: Instant| {
-        println!("{what:<22} {:>9.0} a second", count as f64 / start.elapsed().as_secs_f64());
+    let report = |what: &str, count: u64, (start, cpu_before): (Instant, Duration)| {
+        let cpu_us = (cpu() - cpu_before).as_secs_f64() * 1e6 / count as f64;
+        println!(
+            "{what:<22} {:>9.0} a second, {cpu_us:.1} µs of CPU each",
+            count as f64 / start.elapsed().as_secs_f64()
+        );
     };
     let must_be_saved = |written: Written| assert!(written.saved().is_ok(), "{}", written.outcome);
 
@@ -26,7 +35,7 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     let (ns, created) = client.create(&key, "speed");
     created.await.saved()?;
 
-    let (start, writer) = (Instant::now(), client.writer(ns, &key));
+    let (start, writer) = ((Instant::now(), cpu()), client.writer(ns, &key));
     for _ in 0..count {
         writer.append_with(Action::data(payload.clone()), must_be_saved).await;
     }
@@ -42,7 +51,7 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     let sign =
         |nonce| Body::new(ns, WriteId::Auto { deadline, nonce }, Action::data(payload.clone())).sign(&key);
     let writes: Vec<Write> = (0..count).into_par_iter().map(sign).collect();
-    let (start, window) = (Instant::now(), Arc::new(Semaphore::new(OPEN_WRITES as usize)));
+    let (start, window) = ((Instant::now(), cpu()), Arc::new(Semaphore::new(OPEN_WRITES as usize)));
     for (write, client) in writes.into_iter().zip(clients.iter().cycle()) {
         let room = window.clone().acquire_owned().await?;
         client.submit_with(write, move |written| {
@@ -53,7 +62,7 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     drop(window.acquire_many(OPEN_WRITES).await?);
     report("writes signed ahead", count, start);
 
-    let (start, mut read) = (Instant::now(), 0);
+    let (start, mut read) = ((Instant::now(), cpu()), 0);
     let mut reader = client.read(Read::new(ns).key(&key)).await?;
     while let Some(entry) = reader.try_next().await? {
         read += 1;

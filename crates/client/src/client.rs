@@ -135,11 +135,10 @@ impl Client {
     }
 
     /// Moves to the node that leads `ns`, which saves a hop, and goes back to the leader after each
-    /// lost connection. It returns once the move is made, or is found to be needless or impossible.
+    /// lost connection. If a hand-over leaves the node alive, call this again.
     pub async fn dial_leader(&self, ns: NsId) -> Result<(), ReadError> {
         self.command(self.id(), Command::DialLeader(ns), None);
-        // The machine asks first, so this answer comes after its own, and if it moves, from there.
-        self.locate(ns).await?;
+        // The machine asks first. If it moves, this is answered from the new node.
         self.locate(ns).await.map(drop)
     }
 

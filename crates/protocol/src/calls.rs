@@ -20,6 +20,12 @@ pub(crate) enum Stage {
     Answered,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Owed {
+    pub since: Duration,
+    pub tag: Tag,
+}
+
 pub(crate) struct Call<T> {
     pub what: T,
     pub doubt: Doubt,
@@ -155,9 +161,9 @@ impl<T> Calls<T> {
         self.owed > 0
     }
 
-    /// Since when the oldest call has waited on the present node.
-    pub fn owed_since(&self) -> Duration {
-        self.open.values().find_map(|call| call.since).unwrap_or(NEVER)
+    /// The oldest call that waits on the present node.
+    pub fn oldest(&self) -> Option<Owed> {
+        self.open.iter().find_map(|(tag, call)| Some(Owed { since: call.since?, tag: *tag }))
     }
 
     pub fn deadline(&self) -> Duration {

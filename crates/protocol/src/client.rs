@@ -20,6 +20,8 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 const PARKED_BYTES: usize = 64 << 20;
 /// How often a reply may wait for its charter. The first answer can be older than the reply.
 const PARKINGS: u8 = 3;
+/// After this, a client that wanted the leader makes do with the node that it has.
+const LEADER_SEARCH: Duration = Duration::from_secs(15);
 
 /// Feed it all waiting input with [`Client::handle`], call [`Client::poll`], and do as it says. Poll
 /// again after more input, or at [`Client::deadline`].
@@ -31,8 +33,8 @@ pub struct Client {
     /// Replies from committees whose charters are being asked for, each with its count of waits.
     parked: BTreeMap<Prefix, Vec<(Reply, u8)>>,
     parked_bytes: usize,
-    /// The namespace whose leader to stay with, and whether to look for it on this connection.
-    leader_of: Option<(NsId, bool)>,
+    /// The namespace whose leader to stay with.
+    leader_of: Option<NsId>,
 }
 
 impl Client {
@@ -91,12 +93,6 @@ impl Client {
                 _ => {}
             }
         }
-        if let Some((ns, look @ true)) = &mut self.leader_of {
-            *look = false;
-            let (open, give_up) =
-                (locate(Asker::Dialler, *ns), self.link.after(self.link.tuning.patience * 8));
-            self.reads.queries.ask(&mut self.link, open, give_up);
-        }
         self.writes.poll(&mut self.link);
         self.reads.audit(&mut self.link);
         self.reads.queries.send_queued(&mut self.link, &self.reads.view);
@@ -121,13 +117,11 @@ impl Client {
         } else {
             Need::Watching
         };
-        self.link.poll(need, || writes.owed_since().min(queries.owed_since()))
+        self.link.poll(need, || writes.oldest().into_iter().chain(queries.oldest()).min())
     }
 
     fn leave(&mut self, fault: Fault) {
-        if let Some((_, look)) = &mut self.leader_of {
-            *look |= fault != Fault::Moved;
-        }
+        let lost = fault != Fault::Moved;
         self.link.leave(fault);
         self.parked.clear();
         self.parked_bytes = 0;
@@ -143,6 +137,16 @@ impl Client {
         self.policies.clear();
         self.writes.rewind();
         self.reads.rewind();
+        if lost {
+            self.look_for_leader();
+        }
+    }
+
+    fn look_for_leader(&mut self) {
+        if let Some(ns) = self.leader_of {
+            let give_up = self.link.after(LEADER_SEARCH);
+            self.reads.queries.ask(&mut self.link, locate(Asker::Dialler, ns), give_up);
+        }
     }
 
     fn command(&mut self, id: Id, command: Command) -> Result<(), Fault> {
@@ -169,7 +173,10 @@ impl Client {
                 self.reads.close(link, id);
                 self.writes.close_writer(id);
             }
-            Command::DialLeader(ns) => self.leader_of = Some((ns, true)),
+            Command::DialLeader(ns) => {
+                self.leader_of = Some(ns);
+                self.look_for_leader();
+            }
             Command::SwitchNode => return Err(Fault::Moved),
         }
         Ok(())

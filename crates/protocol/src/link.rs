@@ -3,9 +3,10 @@
 //! A node is left when it closes the connection, misses a ping, is caught in a lie, or keeps a
 //! request waiting for too long. Each node in a row that is left for being slow doubles the time
 //! that the next one gets, so an overloaded network is not also hit by a storm of reconnections.
+//! The limits also stretch to fit slow pings, which is what a large page on a thin link causes.
 
 use crate::api::{Config, Conn, Event, Now, Output, Tuning};
-use crate::calls::NEVER;
+use crate::calls::{NEVER, Owed};
 use crate::job::{Job, Work};
 use crate::trust::Trust;
 use keelway_format::wire::{self, Location, Request, Tag};
@@ -24,6 +25,10 @@ const LONGEST_BACKOFF: Duration = Duration::from_secs(1);
 const DIAL_FACTOR: u32 = 2;
 /// A request may wait this many times `patience` on a node that is answering others.
 const BUSY_NODE_FACTOR: u32 = 3;
+/// Time limits are at least this many times the slowest recent ping.
+const LAG_FACTOR: u32 = 3;
+/// That ping counts for one second less after each this many seconds.
+const LAG_DECAY: u32 = 16;
 /// A follow that had entries this recently is watched almost as closely as a waiting request.
 const LIVELY: Duration = Duration::from_secs(10);
 
@@ -98,7 +103,10 @@ pub(crate) struct Link {
     quiet_since: Duration,
     progress_at: Duration,
     pinged_at: Option<Duration>,
+    lag: Duration,
     stall_check_at: Duration,
+    /// The oldest open request at the last check for a stall, and since when it has been the oldest.
+    front: (Tag, Duration),
 }
 
 impl Link {
@@ -122,7 +130,9 @@ impl Link {
             quiet_since: Duration::ZERO,
             progress_at: Duration::ZERO,
             pinged_at: None,
+            lag: Duration::ZERO,
             stall_check_at: NEVER,
+            front: (0, Duration::ZERO),
         }
     }
 
@@ -172,7 +182,10 @@ impl Link {
     }
 
     pub fn heard(&mut self) {
-        (self.quiet_since, self.pinged_at) = (self.now.elapsed, None);
+        let now = self.now.elapsed;
+        let remembered = self.lag.saturating_sub(now.saturating_sub(self.quiet_since) / LAG_DECAY);
+        self.lag = remembered.max(self.pinged_at.map_or(Duration::ZERO, |at| now.saturating_sub(at)));
+        (self.quiet_since, self.pinged_at) = (now, None);
     }
 
     /// The node has given an answer that was proved.
@@ -253,8 +266,8 @@ impl Link {
         }
     }
 
-    /// Dials, pings, and finds a node at fault. `owed_since` gives the oldest request's wait.
-    pub fn poll(&mut self, need: Need, owed_since: impl FnOnce() -> Duration) -> Result<(), Fault> {
+    /// Dials, pings, and finds a node at fault. `oldest` gives the request that has waited longest.
+    pub fn poll(&mut self, need: Need, oldest: impl Fn() -> Option<Owed>) -> Result<(), Fault> {
         let now = self.now.elapsed;
         if need != Need::Answers {
             self.stall_check_at = NEVER;
@@ -262,9 +275,14 @@ impl Link {
             (self.quiet_since, self.stall_check_at) = (now, self.after(self.tuning.patience));
         }
         self.need = need;
-        if now < self.deadline() {
-            return Ok(());
+        while self.deadline() <= now {
+            self.do_what_is_due(&oldest)?;
         }
+        Ok(())
+    }
+
+    fn do_what_is_due(&mut self, oldest: impl FnOnce() -> Option<Owed>) -> Result<(), Fault> {
+        let now = self.now.elapsed;
         match self.state {
             State::Down { .. } => {
                 self.conn.0 += 1;
@@ -273,10 +291,15 @@ impl Link {
             }
             State::Dialling { .. } => return Err(Fault::Silent),
             State::Up { .. } if self.stall_check_at <= now => {
-                let patience = self.tuning.patience * (1 << self.slow);
+                let patience = self.stretch(self.tuning.patience);
                 let serves_others = now < self.progress_at + patience && self.failures == 0;
                 let allowed = if serves_others { patience * BUSY_NODE_FACTOR } else { patience };
-                if owed_since().saturating_add(allowed) <= now {
+                // Time spent behind requests that have since been answered does not count.
+                let Owed { since, tag } = oldest().unwrap_or(Owed { since: now, tag: 0 });
+                if tag != self.front.0 {
+                    self.front = (tag, since.max(self.progress_at));
+                }
+                if self.front.1.max(since) + allowed <= now {
                     return Err(Fault::Stalled);
                 }
                 self.stall_check_at = self.after(self.tuning.patience / 4);
@@ -290,9 +313,13 @@ impl Link {
         Ok(())
     }
 
+    fn stretch(&self, limit: Duration) -> Duration {
+        (limit * (1 << self.slow)).max(self.lag * LAG_FACTOR).min(limit * (1 << DOUBLINGS))
+    }
+
     pub fn deadline(&self) -> Duration {
         let Tuning { ping_after, idle_ping_after, answer_within, .. } = self.tuning;
-        let answer_within = answer_within * (1 << self.slow);
+        let answer_within = self.stretch(answer_within);
         match self.state {
             State::Down { until } => until,
             State::Dialling { since, .. } => since + answer_within * DIAL_FACTOR,

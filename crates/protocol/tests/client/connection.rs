@@ -80,3 +80,29 @@ fn a_client_on_tls_dials_no_plain_url() {
     world.command(Command::DialLeader(world.ns));
     assert_eq!((world.bid(), &*world.url), (Outcome::Saved(2), "https://gateway"));
 }
+
+#[test]
+fn a_slow_link_is_learned_and_then_left_alone() {
+    let mut world = World::new(&["one", "other"]);
+    world.crossing = Duration::from_secs(3);
+    world.others_write(350);
+    let id = world.command(Command::Read(Read::new(world.ns).key(&world.owner)));
+    world.run_for(Duration::from_secs(1000));
+    assert!(world.entries(id) == world.log());
+    assert_eq!(world.faults(), [Fault::Silent, Fault::Silent]);
+}
+
+#[test]
+fn a_long_queue_that_keeps_moving_is_no_reason_to_leave() {
+    let mut world = World::new(&["one", "other"]);
+    world.crossing = Duration::from_millis(200);
+    let mut last = None;
+    for _ in 0..100 {
+        last = Some(
+            world.command(Command::Write { draft: world.draft("bid"), timeout: Duration::from_secs(25) }),
+        );
+        world.run_for(Duration::from_millis(5));
+    }
+    world.run();
+    assert_eq!((world.written(last.unwrap()).outcome, world.faults()), (Outcome::Saved(101), vec![]));
+}

@@ -7,7 +7,7 @@ use crate::committee::{Committee, key};
 use keelway_format::wire::{self, Query, Reply, Request, Tag};
 use keelway_format::*;
 use keelway_protocol::*;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 pub const YEAR_MS: u64 = 365 * 86_400_000;
@@ -34,6 +34,8 @@ pub struct World {
     pub intercept: Intercept,
     /// Whether batches are consumed as they come.
     pub consuming: bool,
+    /// How long each page or verdict takes to cross the link. They go one at a time.
+    pub crossing: Duration,
     pub events: Vec<Event>,
     pub requests: Vec<Request>,
     pub url: String,
@@ -41,6 +43,7 @@ pub struct World {
     conn: Option<Conn>,
     follows: BTreeMap<Tag, NsId>,
     inputs: Vec<Input>,
+    wire: VecDeque<(Duration, Input)>,
     last_id: u64,
 }
 
@@ -68,6 +71,8 @@ impl World {
             tamper: Box::new(|reply| vec![reply]),
             intercept: Box::new(|_| None),
             consuming: true,
+            crossing: Duration::ZERO,
+            wire: VecDeque::new(),
             events: Vec::new(),
             requests: Vec::new(),
             url: String::new(),
@@ -116,7 +121,8 @@ impl World {
         while self.elapsed < end {
             self.step();
             let idle_until = self.client.deadline().filter(|_| self.inputs.is_empty()).unwrap_or_default();
-            self.elapsed = idle_until.min(end).max(self.elapsed + HOP);
+            let arrival = self.wire.front().map_or(end, |(at, _)| *at);
+            self.elapsed = idle_until.min(arrival).min(end).max(self.elapsed + HOP);
         }
     }
 
@@ -183,6 +189,9 @@ impl World {
         let ms = self.elapsed.as_millis() as u64;
         let (now, mut outputs) = (Now { elapsed: self.elapsed, wall: self.wall.plus_ms(ms) }, Vec::new());
         self.committee.time = self.log_time.plus_ms(ms);
+        while let Some((_, input)) = self.wire.pop_front_if(|(at, _)| *at <= self.elapsed) {
+            self.inputs.push(input);
+        }
         std::mem::take(&mut self.inputs).into_iter().for_each(|input| self.client.handle(now, input));
         self.client.poll(now, &mut outputs);
         assert!(self.client.deadline() > Some(self.elapsed), "a poll leaves nothing due");
@@ -192,6 +201,7 @@ impl World {
                 Output::Connect(conn, url) => {
                     (self.conn, self.url) = (Some(conn), url);
                     self.follows.clear();
+                    self.wire.clear();
                     self.serve(Request::Ping, &mut writes);
                 }
                 Output::Send(conn, request) if self.conn == Some(conn) => {
@@ -261,7 +271,12 @@ impl World {
     pub fn reply(&mut self, reply: Reply) {
         let Some(conn) = self.conn else { return };
         let replies = if self.url.starts_with("bad") { (self.tamper)(reply) } else { vec![reply] };
-        self.inputs.extend(replies.into_iter().map(|reply| Input::Reply(conn, reply)));
+        for reply in replies {
+            let start = self.wire.back().map_or(self.elapsed, |(at, _)| *at);
+            let is_bulky = matches!(reply, Reply::Page { .. } | Reply::Verdicts(_));
+            self.wire
+                .push_back((if is_bulky { start + self.crossing } else { start }, Input::Reply(conn, reply)));
+        }
     }
 
     pub fn end_follows(&mut self, why: Decline) {
