@@ -4,6 +4,7 @@
 //! Run one with `--nocapture` to read its story.
 
 mod certificates;
+mod found;
 mod moves;
 mod outcomes;
 mod promises;

@@ -160,7 +160,7 @@ fn trap_33_catch_up_lists_a_namespace_that_is_not_indexed_yet() {
 
 #[test]
 fn trap_33_a_named_id_outlasts_a_trim_and_a_move() {
-    holds(|| {
+    needs("store.remains_keep_named_ids", "keeps its number", || {
         let mut stage = Stage::new()?;
         let order = |stage: &Stage| {
             let id = WriteId::from_text("order 7", stage.time().plus_ms(1_000));
@@ -169,7 +169,11 @@ fn trap_33_a_named_id_outlasts_a_trim_and_a_move() {
         let first = order(&stage);
         expect(stage.offer(A, &first)? == Outcome::Saved(3), "the order is saved")?;
         stage.tell("the order is trimmed, and the committee moves to nodes that never held it");
-        stage.change(Change::Trim { floor: 4 })?;
+        // The store drops entries in whole tiles of 64.
+        for _ in 0..130 {
+            stage.bid(A, "later")?;
+        }
+        stage.change(Change::Trim { floor: 130 })?;
         stage.run_for(ms(10_000))?;
         stage.move_to(root(), &[D, E, F])?;
         let again = order(&stage);
