@@ -6,8 +6,8 @@
 use crate::accept::{Before, Decision, Known};
 use crate::policy::Policy;
 use keelway_format::{
-    Bucket, Entry, Fingerprint, Hash, Hashed, IdKey, NotYet, NsId, Refusal, Seq, Time, Verdict, WriteId,
-    check_writes, leaf_hash, limits, next_policy_hash,
+    Action, Bucket, Entry, Fingerprint, Hash, Hashed, IdKey, NotYet, NsId, Payload, Refusal, Seq, Time,
+    Verdict, WriteId, check_writes, leaf_hash, limits, next_policy_hash,
 };
 use std::collections::BTreeMap;
 
@@ -46,7 +46,10 @@ pub enum Fault {
 pub(crate) struct Prepared {
     pub seq: Seq,
     pub time: Time,
+    /// Without its payload, which the worker that made it has freed.
     pub write: Hashed,
+    /// Whether it came with its payload, if it has one.
+    pub is_whole: bool,
     pub leaf: Hash,
     /// Of the write that `after` names.
     predecessor: Option<IdKey>,
@@ -58,11 +61,17 @@ pub(crate) fn prepare(entries: impl IntoIterator<Item = Entry>) -> Vec<Prepared>
     let hash = |Entry { seq, time, write }| {
         let write = Hashed::new(write);
         let predecessor = write.body.after.map(|id| id.key(write.author()));
-        Prepared { seq, time, leaf: leaf_hash(seq, time, &write.hash), write, predecessor, form: Ok(()) }
+        let (leaf, is_whole) = (leaf_hash(seq, time, &write.hash), !write.is_stripped());
+        Prepared { seq, time, write, is_whole, leaf, predecessor, form: Ok(()) }
     };
     let mut prepared: Vec<Prepared> = entries.into_iter().map(hash).collect();
     let forms = check_writes(prepared.iter().map(|entry| &entry.write));
-    prepared.iter_mut().zip(forms).for_each(|(entry, form)| entry.form = form);
+    for (entry, form) in prepared.iter_mut().zip(forms) {
+        entry.form = form;
+        if let Action::Data { payload, .. } = &mut entry.write.write.body.action {
+            *payload = Payload::Hash(entry.write.content);
+        }
+    }
     prepared
 }
 

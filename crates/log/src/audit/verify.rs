@@ -272,7 +272,7 @@ impl Export {
             return Err(BadEntry { seq: first, fault: Fault::OutOfOrder }.into());
         }
         for entry in &page.entries {
-            if entry.write.is_stripped() {
+            if !entry.is_whole {
                 return Err(BadEntry { seq: entry.seq, fault: Fault::NoPayload }.into());
             }
             self.replay.step(entry)?;
