@@ -1,0 +1,146 @@
+//! Targets that need no running node.
+
+use crate::support;
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use keelway_core::{Batch, PeerMessage};
+use keelway_format::json::EntryJson;
+use keelway_format::wire::{Reply, Request};
+use keelway_format::*;
+use keelway_log::audit::{self, Chunk, Evidence, Fork};
+use keelway_log::{Decision, Known, Log, PolicyTrail};
+use keelway_protocol::{Cursor, Trust};
+use serde_json::Value;
+use std::sync::LazyLock;
+use std::{fmt::Debug, fmt::Display, str::FromStr};
+
+static DIRECTORY: LazyLock<Directory> = LazyLock::new(support::directory);
+
+/// Whatever decodes has no second spelling.
+fn canonical<T: BorshSerialize + BorshDeserialize>(bytes: &[u8]) -> Vec<T> {
+    let Ok(values) = decode_all::<T>(bytes) else { return Vec::new() };
+    assert_eq!(values.iter().flat_map(encode).collect::<Vec<u8>>(), bytes);
+    values
+}
+
+/// A client's message. Its writes go to one log as if their signatures held, so that the fuzzer
+/// reaches the accept function.
+pub fn request(bytes: &[u8]) {
+    let mut log: Option<Log> = None;
+    for request in canonical::<Request>(bytes) {
+        let Request::Write { write, .. } = request else { continue };
+        let write = Hashed::new(write);
+        assert_eq!(write.stripped().hash(), write.hash);
+        let log = log.get_or_insert_with(|| Log::new(DIRECTORY.network(), write.body.ns));
+        let time = write.body.id.deadline();
+        if write.check_form().is_ok()
+            && write.body.ns == log.ns()
+            && log.judge(&write, time, Known::NEW) == Decision::Accept
+        {
+            log.append(&write, time, |_, _| {});
+        }
+        let entry = Entry { seq: log.size(), time, write: write.write };
+        serde_json::to_string(&EntryJson::new(&entry)).unwrap();
+    }
+}
+
+/// A node's message, with every proof in it checked.
+pub fn reply(bytes: &[u8]) {
+    let mut directory = DIRECTORY.clone();
+    for reply in canonical::<Reply>(bytes) {
+        match reply {
+            Reply::Founding(founding) => {
+                drop(Directory::new(founding).map(|new| new.owner(new.network()).clone()))
+            }
+            Reply::Verdicts(judged) => {
+                let leaves = judged.verdicts.iter().map(|one| (one.position, Hash::default())).collect();
+                let _ = (judged.proof.root(leaves), directory.verify(&judged.certificate));
+            }
+            Reply::Page { page, .. } | Reply::Live(page) => {
+                if let Ok((entries, tree)) = page.open() {
+                    assert_eq!(
+                        (page.first() + entries.len() as u64, tree.size()),
+                        (page.last() + 1, page.last())
+                    );
+                    let fork = Fork(Evidence::page(&page).unwrap(), Evidence::head(page.head.clone()));
+                    assert!(!matches!(fork.check(&directory), Ok(Some(_))));
+                }
+            }
+            Reply::Policy { page, .. } => {
+                let _ = PolicyTrail::new(directory.network(), page.head.item.ns).add(&page, &directory);
+            }
+            Reply::Located { location, .. } => {
+                location.chain.iter().for_each(|handover| drop(directory.learn(handover)));
+            }
+            _ => {}
+        }
+    }
+}
+
+/// Everything that is parsed from a URL, a flag or a file of settings.
+pub fn text(bytes: &[u8]) {
+    fn prints_as_it_parses<T: FromStr + Display + PartialEq + Debug>(text: &str) {
+        if let Ok(value) = text.parse::<T>() {
+            assert_eq!(value.to_string().parse::<T>().ok(), Some(value));
+        }
+    }
+    let Ok(text) = str::from_utf8(bytes) else { return };
+    prints_as_it_parses::<Token>(text);
+    prints_as_it_parses::<Prefix>(text);
+    prints_as_it_parses::<PublicKey>(text);
+    prints_as_it_parses::<DiskId>(text);
+    prints_as_it_parses::<Cursor>(text);
+    if let id @ WriteId::Auto { .. } = WriteId::from_text(text, Time(0)) {
+        assert_eq!(id.to_string(), text.to_lowercase());
+    }
+}
+
+/// An export, a receipt, evidence of a fork, or a client's cache of handovers.
+pub fn file(bytes: &[u8]) {
+    let check_all = |chunks: Vec<Chunk>| chunks.into_iter().map(Chunk::check).collect();
+    let _ = audit::verify(DIRECTORY.network(), bytes, check_all, drop).map_err(|error| error.to_string());
+    let _ = Trust::new(DIRECTORY.network()).load(bytes);
+}
+
+/// A message between nodes, or the batch inside one.
+pub fn peer(bytes: &[u8]) {
+    for message in canonical::<PeerMessage>(bytes) {
+        let _ = (message.is_bulk(), message.live_ns());
+    }
+    is_batch(bytes);
+}
+
+pub fn is_batch(bytes: &[u8]) -> bool {
+    Batch::parse(Bytes::copy_from_slice(bytes)).is_ok_and(|batch| batch.decode_writes().is_ok())
+}
+
+/// The `bytes` of each element of one list in the published vectors.
+fn vectors(file: &str, list: &str, field: &str) -> Vec<Vec<u8>> {
+    let text = std::fs::read(format!("{}/../vectors/{file}.json", env!("CARGO_MANIFEST_DIR"))).unwrap();
+    let all: Value = serde_json::from_slice(&text).unwrap();
+    let bytes = |one: &Value| hex::decode(one.pointer(field).and_then(Value::as_str).unwrap()).unwrap();
+    all[list].as_array().unwrap().iter().map(bytes).collect()
+}
+
+/// One namespace's life, with every kind of write.
+pub fn published_writes() -> Vec<Write> {
+    vectors("writes", "entries", "/write/bytes").iter().map(|bytes| decode(bytes).unwrap()).collect()
+}
+
+pub fn seeds() -> Vec<(&'static str, Vec<u8>)> {
+    let lists = [("request", "wire", "requests"), ("reply", "wire", "replies"), ("file", "files", "files")];
+    let listed =
+        |(target, file, list)| vectors(file, list, "/bytes").into_iter().map(move |bytes| (target, bytes));
+    let mut seeds: Vec<_> = lists.into_iter().flat_map(listed).collect();
+
+    let life = published_writes().into_iter().flat_map(|write| encode(&Request::Write { tag: 1, write }));
+    seeds.push(("request", life.collect()));
+    seeds.push(("file", encode(&(DIRECTORY.founding(), support::move_away(DIRECTORY.network()).to_vec()))));
+    let (ns, key) = (DIRECTORY.network(), support::key(1));
+    let auto = WriteId::Auto { deadline: Time(1), nonce: 2 };
+    let texts: [&dyn Display; 5] =
+        [&Token::sign(&key, ns, Time(1)), &Prefix::of(ns, 13), &ns, &DiskId([7; 16]), &auto];
+    seeds.extend(texts.map(|text| ("text", text.to_string().into_bytes())));
+    seeds.push(("text", Cursor { ns, seq: 7, root: Some(Hash([7; 32])) }.to_string().into_bytes()));
+    seeds
+}
