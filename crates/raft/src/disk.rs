@@ -8,7 +8,7 @@ use crate::log::Log;
 use crate::{Base, Effect, Entry, Index, Member, Raft};
 
 /// A base beyond this is nonsense, and would let indexes overflow.
-const MAX_BASE_INDEX: Index = 1 << 62;
+pub(crate) const MAX_BASE_INDEX: Index = 1 << 62;
 
 /// How far the saves have got, in tickets.
 #[derive(Clone, Debug, Default)]

@@ -29,9 +29,15 @@ impl<M: Member> Entry<M> {
 /// A committed position that the log starts after.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Base<M> {
+    #[borsh(deserialize_with = "decode_base_index")]
     pub index: Index,
     pub term: Term,
     pub config: Config<M>,
+}
+
+fn decode_base_index(reader: &mut impl std::io::Read) -> std::io::Result<Index> {
+    let index = Index::deserialize_reader(reader)?;
+    if index <= crate::disk::MAX_BASE_INDEX { Ok(index) } else { Err(std::io::ErrorKind::InvalidData.into()) }
 }
 
 /// The base of an empty replica, which follows and votes but needs a catch-up.

@@ -33,7 +33,7 @@ impl Extent {
     }
 
     pub(crate) fn last(&self) -> Seq {
-        self.first + Seq::from(self.count) - 1
+        self.first.saturating_add(self.count.into()).saturating_sub(1)
     }
 
     pub(crate) fn end(&self) -> Pos {
