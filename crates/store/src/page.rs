@@ -153,7 +153,8 @@ impl<'a> Reader<'a> {
                 let next_known = (seq..=end).find(|seq| self.known.contains_key(&(*seq, 0)));
                 self.compute_leaves(seq, next_known.map_or(end, |next| next - 1))?;
             }
-            tree.push_subtree(0, self.known[&(seq, 0)], |subtree, hash| {
+            let leaf = self.known.get(&(seq, 0)).copied().ok_or_else(|| self.lost("entries"))?;
+            tree.push_subtree(0, leaf, |subtree, hash| {
                 self.known.insert(tile_key(subtree), *hash);
             });
         }
