@@ -56,7 +56,7 @@ impl Pos {
 
     #[must_use]
     pub fn plus(self, bytes: u32) -> Self {
-        Self(self.0 + u64::from(bytes))
+        Self(self.0.saturating_add(bytes.into()))
     }
 
     pub(crate) fn read(self, disk: &Disk, len: u32) -> Result<Bytes> {
