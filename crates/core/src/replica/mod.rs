@@ -119,7 +119,9 @@ impl Replica {
 
     pub fn receive(&mut self, from: Member, message: MemberMessage, host: &mut Host) {
         let now = host.now.elapsed;
-        if !self.knows(from, host) {
+        // A leader may have been removed since it was last heard, and must still be able to say so.
+        let resigns = matches!(message, MemberMessage::Raft(keelway_raft::Message::Resign { .. }));
+        if !(self.knows(from, host) || (resigns && self.raft.leader() == Some(from))) {
             return self.on_stranger(from, message, host);
         }
         match message {
