@@ -125,6 +125,9 @@ impl World {
                 });
                 say!(self, Story, "n{node} starts");
                 self.poll(node);
+                if self.is_healed {
+                    self.vouch_if_needed();
+                }
             }
             Err(error) if host.may_stop => {
                 host.needs_new_disk = host.is_damaged && matches!(error, StoreError::Damaged(_));
@@ -168,9 +171,6 @@ impl World {
         keelway_store::init(&host.disk, DiskId(self.dice.bytes()))
             .expect("an empty disk can be made a node's");
         (host.is_damaged, host.needs_new_disk, host.has_new_disk) = (true, false, true);
-        if self.is_healed {
-            self.vouch_if_needed();
-        }
     }
 
     /// Kills the node, and has it run on another machine's disk and notes. Returns those that it had.
