@@ -45,6 +45,7 @@ pub struct Connection(Mutex<Option<Client>>);
 
 impl Connection {
     fn client(&self) -> PyResult<Client> {
+        check_process()?;
         self.0.lock().expect("no holder panics").clone().ok_or_else(closed)
     }
 }

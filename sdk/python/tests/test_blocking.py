@@ -162,9 +162,13 @@ def test_threads_share_a_client_and_closing_it_ends_their_reads(client: Client) 
 
 def test_ctrl_c_interrupts_a_follow_and_loses_nothing(client: Client) -> None:
     reader = client.read("room", "next", follow=True)
-    threading.Timer(0.1, signal.raise_signal, [signal.SIGINT]).start()
-    with pytest.raises(KeyboardInterrupt):
+
+    def wait() -> None:
+        threading.Timer(0.1, signal.raise_signal, [signal.SIGINT]).start()
         next(reader)
+
+    with pytest.raises(KeyboardInterrupt):
+        wait()
     assert client.write("room", "bid").seq == next(reader).seq
 
 
