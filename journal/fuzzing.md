@@ -20,10 +20,11 @@ The first five targets ran for a minute each on one core, and found nothing. Nor
 | `peer` | 7.6 million | 2,554 |
 | `node` | 1.0 million | over 8,500 |
 
-The two disk targets found four faults, all now fixed:
+The two disk targets found five faults, all now fixed:
 
 - A read looped for ever on an index row whose extent held no entries.
 - An extent's first number, and its place in the journal, each overflowed a sum.
+- So did the count of index updates, when a node started.
 - A Raft base's index was bounded when it came from a peer, and not when it came from the disk.
 
 Each needs wrong bytes under a sound checksum, so it would take a bug or bad memory, not a failing disk. Only the loop showed in the first minute.

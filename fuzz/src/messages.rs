@@ -86,6 +86,7 @@ pub fn text(bytes: &[u8]) {
     }
     let Ok(text) = str::from_utf8(bytes) else { return };
     prints_as_it_parses::<Token>(text);
+    prints_as_it_parses::<Invitation>(text);
     prints_as_it_parses::<Prefix>(text);
     prints_as_it_parses::<PublicKey>(text);
     prints_as_it_parses::<DiskId>(text);
@@ -141,6 +142,7 @@ pub fn seeds() -> Vec<(&'static str, Vec<u8>)> {
     let texts: [&dyn Display; 5] =
         [&Token::sign(&key, ns, Time(1)), &Prefix::of(ns, 13), &ns, &DiskId([7; 16]), &auto];
     seeds.extend(texts.map(|text| ("text", text.to_string().into_bytes())));
+    seeds.push(("text", Invitation::sign(&key, ns, key.public(), true, Time(1)).to_string().into_bytes()));
     seeds.push(("text", Cursor { ns, seq: 7, root: Some(Hash([7; 32])) }.to_string().into_bytes()));
     seeds
 }

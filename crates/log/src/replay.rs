@@ -51,8 +51,6 @@ pub(crate) struct Prepared {
     /// Whether it came with its payload, if it has one.
     pub is_whole: bool,
     pub leaf: Hash,
-    /// Of the write that `after` names.
-    predecessor: Option<IdKey>,
     form: Result<(), Refusal>,
 }
 
@@ -60,9 +58,8 @@ pub(crate) struct Prepared {
 pub(crate) fn prepare(entries: impl IntoIterator<Item = Entry>) -> Vec<Prepared> {
     let hash = |Entry { seq, time, write }| {
         let write = Hashed::new(write);
-        let predecessor = write.body.after.map(|id| id.key(write.author()));
         let (leaf, is_whole) = (leaf_hash(seq, time, &write.hash), !write.is_stripped());
-        Prepared { seq, time, write, is_whole, leaf, predecessor, form: Ok(()) }
+        Prepared { seq, time, write, is_whole, leaf, form: Ok(()) }
     };
     let mut prepared: Vec<Prepared> = entries.into_iter().map(hash).collect();
     let forms = check_writes(prepared.iter().map(|entry| &entry.write));
@@ -152,7 +149,7 @@ impl Replay {
         if let Some(of) = self.find(write.id_key()) {
             return Err(Fault::Duplicate { of });
         }
-        let seen = entry.predecessor.is_none_or(|key| self.find(key).is_some());
+        let seen = write.after.is_none_or(|key| self.find(key).is_some());
         let unseen = !seen && write.body.after.is_some_and(|id| self.may_have_missed(id));
         self.unseen_predecessors += u64::from(unseen);
         let before = Before { network: self.network, size: seq - 1, policy: self.policy.as_deref() };

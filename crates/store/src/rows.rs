@@ -236,9 +236,16 @@ impl Budget {
 
 impl State {
     pub const FIRST_STEP: u64 = 1;
+    /// No disk gets this far, and adding to a count up to here cannot overflow.
+    const MAX_COUNT: u64 = 1 << 62;
 
     pub fn find(view: &dyn View) -> Result<Option<Self>> {
-        get(view, Key::state())
+        match get::<Self>(view, Key::state())? {
+            Some(state) if state.step.max(state.epoch).max(state.shelves) > Self::MAX_COUNT => {
+                Err(StoreError::Damaged("the index's own row has an impossible count".into()))
+            }
+            state => Ok(state),
+        }
     }
 }
 
