@@ -20,6 +20,7 @@ const YEAR_MS: i64 = 365 * 86_400_000;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Fault {
     Kill,
+    KillTwice,
     CutPower,
     Blackout,
     Freeze,
@@ -50,8 +51,9 @@ enum Fault {
     RogueUser,
 }
 
-const MIX: [(Fault, u32); 29] = [
+const MIX: [(Fault, u32); 30] = [
     (Fault::Kill, 6),
+    (Fault::KillTwice, 2),
     (Fault::CutPower, 6),
     (Fault::Blackout, 2),
     (Fault::Freeze, 3),
@@ -202,6 +204,25 @@ impl Faults {
         cures.into_iter().map(|cure| (self.dice.scale(ms(3), self.span), cure)).collect()
     }
 
+    /// Fails the victims until the next healing, each in its own way. The others are still a majority.
+    pub fn give_up_victims(&mut self, world: &mut World) {
+        world.tell("a minority fails for good");
+        for (node, _) in &self.victims {
+            let (node, others) = (*node, world.nodes().filter(|other| other != node).map(Party::Node));
+            world.hosts[node].is_given_up = true;
+            match self.dice.below(7) {
+                0 => world.kill(node),
+                1 => world.cut_power(node),
+                2 => world.freeze(node),
+                3 => world.isolate(&[node]),
+                4 => others.for_each(|other| world.cut_one_way(other, Party::Node(node))),
+                5 => others.for_each(|other| world.cut_one_way(Party::Node(node), other)),
+                _ => world.hold(node, self.dice.pick(&[Lane::Journal, Lane::Index, Lane::Read, Lane::Cpu])),
+            }
+        }
+        world.vouch_if_needed();
+    }
+
     /// The victims forget what `stranded` has missed, and are left alone with it.
     fn betray(&mut self, world: &mut World, stranded: usize) -> Vec<(Duration, Cure)> {
         let side: Vec<usize> = self.victims.iter().map(|(node, _)| *node).chain([stranded]).collect();
@@ -219,6 +240,16 @@ impl Faults {
         say!(world, Story, "{fault:?} at n{node}");
         let host = &mut world.hosts[node];
         match fault {
+            Fault::KillTwice => {
+                host.may_stop = true;
+                if self.dice.chance(0.5) {
+                    world.kill(node)
+                } else {
+                    world.cut_power(node)
+                }
+                // The second time comes during the recovery, or soon after it.
+                world.hosts[node].memory.crash_after(self.dice.within(0..=10) as u32);
+            }
             Fault::CutPower => world.cut_power(node),
             Fault::Blackout => {
                 world.nodes().for_each(|node| world.cut_power(node));

@@ -1,26 +1,20 @@
-//! A machine: its disk, its clock, and the node's process, which it drives as the real driver does.
-//!
-//! A job takes effect at some moment after its issue, and the node hears of it later still.
-//! The journal's and the index's jobs each run in order. All others overtake each other freely.
+//! A machine: its disk, its clock and the node's process, and what operators and faults do to them.
 
-use crate::dice::{ms, us};
-use crate::net::{Party, Socket};
+use crate::dice::ms;
+use crate::driver::{Process, is_ordered};
+use crate::net::Party;
 use crate::trace::say;
 use crate::witness::Witness;
 use crate::world::{Event, Failure, World};
-use keelway_core::{Command, Config, Input, Job, Lane, Node, Now, Output, PeerMessage, Session, Status};
-use keelway_format::wire::Request;
-use keelway_format::{DiskId, PublicKey, SecretKey, Time, decode, encode};
+use keelway_core::{Command, Config, Job, Lane, Node, Now, Status};
+use keelway_format::{DiskId, SecretKey, Time};
 use keelway_store::memory::{Backup, Memory};
 use keelway_store::{Disk, StoreError};
-use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-/// A node that asks to be polled at once waits this long, so that time passes.
-const LEAST_SLEEP: Duration = us(20);
 /// How long a supervisor takes to start a node that has stopped itself.
-const RESTART_WAIT: Duration = ms(100);
+pub const RESTART_WAIT: Duration = ms(100);
 
 pub struct Host {
     pub key: SecretKey,
@@ -35,33 +29,16 @@ pub struct Host {
     pub(crate) may_stop: bool,
     /// The disk has lost or changed what was flushed, so nobody may vouch for it.
     pub(crate) is_damaged: bool,
-    needs_new_disk: bool,
+    pub(crate) needs_new_disk: bool,
     pub(crate) has_new_disk: bool,
+    /// The others must go on without it.
+    pub(crate) is_given_up: bool,
     /// A rule that this node's build leaves out.
     pub lacks: Option<&'static str>,
-    held: Vec<Lane>,
+    pub(crate) held: Vec<Lane>,
     lives: u32,
-}
-
-/// One run of one node's process.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Life {
-    pub node: usize,
-    number: u32,
-}
-
-pub struct Process {
-    node: Node,
-    life: Life,
-    /// Inputs that wait for a frozen process.
-    frozen: Option<Vec<Input>>,
-    poll_at: Option<Duration>,
-    /// Jobs that have not run yet, in the order of their issue.
-    jobs: BTreeMap<u64, (Duration, Job)>,
-    jobs_issued: u64,
-    peers: BTreeSet<PublicKey>,
-    /// By peer, by whether it is for catch-up, and by whether this end dialled.
-    links: BTreeMap<(usize, bool, bool), Socket>,
+    /// The origin of its monotonic clock.
+    started_at: Duration,
 }
 
 impl Host {
@@ -83,14 +60,15 @@ impl Host {
             is_damaged,
             needs_new_disk,
             has_new_disk: false,
+            is_given_up: false,
             lacks: None,
             held,
             lives,
+            started_at: Duration::ZERO,
         }
     }
 }
 
-/// What an operator or a fault does to a machine.
 impl World {
     pub fn is_running(&self, node: usize) -> bool {
         self.hosts[node].process.is_some()
@@ -104,6 +82,7 @@ impl World {
         if self.hosts[node].needs_new_disk {
             self.wipe(node);
         }
+        self.hosts[node].started_at = self.now;
         let (now, host) = (self.clock(node), &mut self.hosts[node]);
         let config = Config {
             key: host.key.clone(),
@@ -113,16 +92,7 @@ impl World {
         match Node::open(config, &host.disk, self.dice.bytes(), now) {
             Ok(core) => {
                 host.lives += 1;
-                host.process = Some(Process {
-                    node: core,
-                    life: Life { node, number: host.lives },
-                    frozen: None,
-                    poll_at: None,
-                    jobs: BTreeMap::new(),
-                    jobs_issued: 0,
-                    peers: BTreeSet::new(),
-                    links: BTreeMap::new(),
-                });
+                host.process = Some(Process::new(core, node, host.lives));
                 say!(self, Story, "n{node} starts");
                 self.poll(node);
                 if self.is_healed {
@@ -235,7 +205,10 @@ impl World {
     }
 
     pub fn clock(&self, node: usize) -> Now {
-        Now { elapsed: self.now, wall: Time(self.time().0.saturating_add_signed(self.hosts[node].clock_ms)) }
+        Now {
+            elapsed: self.now - self.hosts[node].started_at,
+            wall: Time(self.time().0.saturating_add_signed(self.hosts[node].clock_ms)),
+        }
     }
 
     /// A job that was changing the disk may be left half done.
@@ -250,169 +223,5 @@ impl World {
             drop(job.run(&host.disk));
         }
         self.unplug(Party::Node(node), is_silent);
-    }
-}
-
-fn is_ordered(lane: Lane) -> bool {
-    matches!(lane, Lane::Journal | Lane::Index)
-}
-
-/// The driver.
-impl World {
-    pub(crate) fn is_alive(&self, life: Life) -> bool {
-        self.hosts[life.node].process.as_ref().is_some_and(|process| process.life == life)
-    }
-
-    pub(crate) fn feed(&mut self, node: usize, input: Input) {
-        let now = self.clock(node);
-        let Some(process) = &mut self.hosts[node].process else { return };
-        match &mut process.frozen {
-            Some(inputs) => inputs.push(input),
-            None => {
-                process.node.handle(now, input);
-                let busy = self.dice.up_to(self.plan.busy);
-                self.wake(node, busy);
-            }
-        }
-    }
-
-    fn wake(&mut self, node: usize, wait: Duration) {
-        let Some(process) = &mut self.hosts[node].process else { return };
-        if process.poll_at.is_none_or(|at| self.now + wait < at) {
-            process.poll_at = Some(self.now + wait);
-            let life = process.life;
-            self.after(wait, Event::Poll(life));
-        }
-    }
-
-    pub(crate) fn poll_if_due(&mut self, node: usize) {
-        let Some(process) = &mut self.hosts[node].process else { return };
-        if process.poll_at.take_if(|at| *at <= self.now).is_some() && process.frozen.is_none() {
-            self.poll(node);
-        }
-    }
-
-    fn poll(&mut self, node: usize) {
-        let (now, mut outputs) = (self.clock(node), Vec::new());
-        let Host { process: Some(process), lacks, .. } = &mut self.hosts[node] else { return };
-        match lacks {
-            Some(rule) => keelway_marks::without_rule(rule, || process.node.poll(now, &mut outputs)),
-            None => process.node.poll(now, &mut outputs),
-        }
-        if let Some(deadline) = process.node.deadline() {
-            self.wake(node, deadline.saturating_sub(self.now).max(LEAST_SLEEP));
-        }
-        outputs.into_iter().for_each(|output| self.carry_out(node, output));
-    }
-
-    fn carry_out(&mut self, node: usize, output: Output) {
-        let host = &mut self.hosts[node];
-        let Some(process) = &mut host.process else { return };
-        match output {
-            Output::Reply(session, reply) => {
-                say!(self, Messages, "n{node} > s{} {reply:?}", session.0);
-                self.transmit(Socket { connection: session.0, is_dialler: false }, encode(&reply));
-                self.watch_reply(node, session, reply);
-            }
-            Output::Peer(key, message) => self.send_to_peer(node, key, &message),
-            Output::Job(job) => {
-                let usual = match job.lane() {
-                    Lane::Journal => host.flush,
-                    Lane::Index => self.plan.index,
-                    Lane::Read => self.plan.read,
-                    Lane::Cpu => self.plan.cpu,
-                };
-                let (wait, life) = (self.dice.around(usual, self.plan.stray), process.life);
-                process.jobs_issued += 1;
-                process.jobs.insert(process.jobs_issued, (self.now + wait, job));
-                self.after(wait, Event::RunJobs(life));
-            }
-            Output::Nodes(nodes) => process.peers = nodes.iter().map(|info| info.key).collect(),
-            Output::Event(event) => {
-                say!(self, Story, "n{node}: {event}");
-                self.stirred = Some(node);
-            }
-            Output::Stop(why) if host.may_stop => {
-                host.needs_new_disk = host.is_damaged && why.contains("--new-disk");
-                say!(self, Story, "n{node} stops: {why}");
-                self.kill(node);
-                self.after(RESTART_WAIT, Event::Start(node));
-            }
-            Output::Stop(why) => self.fail(Failure::Stopped { node, why }),
-        }
-    }
-
-    /// Runs the jobs that are due, and that nothing holds back.
-    pub(crate) fn run_jobs(&mut self, node: usize) {
-        let host = &mut self.hosts[node];
-        let Some(process) = host.process.as_mut().filter(|process| process.frozen.is_none()) else { return };
-        let mut blocked = host.held.clone();
-        let is_due = |_: &u64, (due, job): &mut (Duration, Job)| {
-            let is_due = *due <= self.now && !blocked.contains(&job.lane());
-            blocked.extend((!is_due && is_ordered(job.lane())).then_some(job.lane()));
-            is_due
-        };
-        let (life, due) = (process.life, process.jobs.extract_if(.., is_due).collect::<Vec<_>>());
-        for (number, (_, job)) in due {
-            say!(self, Messages, "n{node} runs {:?} job {number}", job.lane());
-            let done = job.run(&self.hosts[node].disk);
-            let wait = self.dice.around(self.plan.cpu, self.plan.stray);
-            self.after(wait, Event::Done(life, Box::new(done)));
-        }
-    }
-
-    fn send_to_peer(&mut self, node: usize, key: PublicKey, message: &PeerMessage) {
-        let (peer, is_bulk) = (self.node_with(key), message.is_bulk());
-        let Some(process) = &self.hosts[node].process else { return };
-        let (Some(peer), true) = (peer, process.peers.contains(&key)) else {
-            return self.after(LEAST_SLEEP, Event::Unknown(process.life, key));
-        };
-        say!(self, Messages, "n{node} > n{peer} {message:?}");
-        let (link, bytes) = ((peer, is_bulk, true), encode(message));
-        let known = process.links.get(&link).copied();
-        let socket = known.unwrap_or_else(|| self.dial(Party::Node(node), Party::Node(peer), is_bulk));
-        if let Some(process) = &mut self.hosts[node].process {
-            process.links.insert(link, socket);
-        }
-        self.rogue.overhear_peer(&bytes);
-        self.transmit(socket, bytes);
-    }
-
-    /// Returns whether the node takes the connection. A peer's replaces its last.
-    pub(crate) fn accept(&mut self, node: usize, from: Party, socket: Socket, is_bulk: bool) -> bool {
-        let Party::Node(peer) = from else {
-            self.feed(node, Input::Request(Session(socket.connection), Request::Ping));
-            return self.is_running(node);
-        };
-        let (key, link) = (self.key_of(peer), (peer, is_bulk, false));
-        let Some(process) = &mut self.hosts[node].process else { return false };
-        if !process.peers.contains(&key) || process.links.get(&link).is_some_and(|last| *last > socket) {
-            return false;
-        }
-        if let Some(replaced) = process.links.insert(link, socket) {
-            self.hang_up(replaced);
-            self.feed(node, Input::PeerDown(key));
-        }
-        true
-    }
-
-    pub(crate) fn node_receives(&mut self, node: usize, from: Party, socket: Socket, bytes: &[u8]) {
-        let session = Session(socket.connection);
-        let input = match from {
-            Party::Node(peer) => decode(bytes).map(|message| Input::Peer(self.key_of(peer), message)),
-            Party::User(_) => decode(bytes).map(|request| self.watch_request(session, request)),
-        };
-        self.feed(node, input.expect("what was encoded decodes"));
-    }
-
-    pub(crate) fn node_loses(&mut self, node: usize, remote: Party, socket: Socket) {
-        let Party::Node(peer) = remote else {
-            return self.feed(node, Input::Closed(Session(socket.connection)));
-        };
-        say!(self, Messages, "n{node} loses a connection with n{peer}");
-        if let Some(process) = &mut self.hosts[node].process {
-            process.links.retain(|_, link| *link != socket);
-        }
-        self.feed(node, Input::PeerDown(self.key_of(peer)));
     }
 }

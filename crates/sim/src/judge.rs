@@ -16,13 +16,14 @@ const TRIES: usize = 5;
 const REST: Duration = ms(3_000);
 
 impl World {
-    /// Ends every fault. An operator vouches only if a disk was lost, and only for disks that
+    /// Ends every fault. An operator vouches only if a node or disk was lost, and only for disks that
     /// were never damaged.
     pub fn heal(&mut self) {
         self.tell("everything heals");
         self.rogue_hangs_up();
         [Cure::Mend, Cure::SetClocks].into_iter().for_each(|cure| cure.apply(self));
         for node in self.nodes() {
+            self.hosts[node].is_given_up = false;
             if self.hosts[node].lacks.take().is_some() {
                 Cure::Restart(node).apply(self);
             }
@@ -36,7 +37,9 @@ impl World {
 
     pub(crate) fn vouch_if_needed(&mut self) {
         for node in self.nodes() {
-            if self.hosts.iter().any(|host| host.has_new_disk) && !self.hosts[node].is_damaged {
+            if self.hosts.iter().any(|host| host.has_new_disk || host.is_given_up)
+                && !self.hosts[node].is_damaged
+            {
                 self.command(node, Command::Vouch);
             }
         }
@@ -109,7 +112,7 @@ impl World {
     }
 
     /// Creates the namespace if need be, and ends its retention, which even a closed one allows.
-    fn prove_progress(&mut self, user: usize, app: &App) -> Result<(), Failure> {
+    pub(crate) fn prove_progress(&mut self, user: usize, app: &App) -> Result<(), Failure> {
         let mut action = Action::change(Change::SetRetention(Retention::default()));
         let mut outcomes = Vec::new();
         while outcomes.len() < TRIES {

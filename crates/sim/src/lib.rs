@@ -9,6 +9,7 @@
 #![cfg(feature = "marks")]
 
 mod dice;
+mod driver;
 mod faults;
 mod host;
 mod judge;

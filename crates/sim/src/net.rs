@@ -6,6 +6,7 @@
 use crate::dice::ms;
 use crate::trace::say;
 use crate::world::{Event, World};
+use keelway_format::NsId;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fmt;
 use std::time::Duration;
@@ -43,8 +44,13 @@ impl Socket {
 
 #[derive(Debug)]
 enum Packet {
-    Open { is_bulk: bool },
-    Bytes(Vec<u8>),
+    Open {
+        is_bulk: bool,
+    },
+    /// With the namespace, if it is a live page.
+    Bytes(Vec<u8>, Option<NsId>),
+    /// A live page that a newer one has replaced.
+    Nothing,
     Close,
 }
 
@@ -95,9 +101,16 @@ impl World {
         socket
     }
 
-    pub(crate) fn transmit(&mut self, socket: Socket, bytes: Vec<u8>) {
+    pub(crate) fn transmit(&mut self, socket: Socket, bytes: Vec<u8>, live: Option<NsId>) {
         self.trace.absorb((self.now, socket, &bytes));
-        self.post(socket, Packet::Bytes(bytes));
+        if let Some(end) = live.and_then(|_| self.net.ends.get_mut(&socket.other())) {
+            for (_, packet) in &mut end.incoming {
+                if matches!(packet, Packet::Bytes(_, older) if *older == live) && self.dice.chance(0.3) {
+                    *packet = Packet::Nothing;
+                }
+            }
+        }
+        self.post(socket, Packet::Bytes(bytes, live));
     }
 
     /// Closes one end. What it has sent still arrives.
@@ -220,7 +233,7 @@ impl World {
                         self.hang_up(socket);
                     }
                 }
-                (Some(Packet::Bytes(bytes)), State::Open) => match party {
+                (Some(Packet::Bytes(bytes, _)), State::Open) => match party {
                     Party::Node(node) => self.node_receives(node, remote, socket, &bytes),
                     Party::User(user) => self.user_receives(user, socket, &bytes),
                 },

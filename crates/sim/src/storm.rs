@@ -80,10 +80,17 @@ pub fn run(seed: u64, detail: Detail) -> Result<Summary, Failure> {
         storm.pass(dice.scale(lull / 64, lull))?;
     }
 
-    let Storm { mut world, cures, injected, .. } = storm;
+    let Storm { mut world, mut faults, cures, injected, .. } = storm;
     let saved_in_storm =
         world.calls.written.values().filter(|written| written.saved().is_ok()).count() as u64;
     cures.into_iter().for_each(|(_, cure)| cure.apply(&mut world));
+    if dice.chance(0.4) {
+        world.heal();
+        world.run_for(dice.pick(&[ms(0), ms(20), ms(8_000)]))?;
+        faults.give_up_victims(&mut world);
+        let user = world.user(&dice.shuffled(world.nodes()), false);
+        workload.apps().iter().try_for_each(|app| world.prove_progress(user, app))?;
+    }
     let report = world.judge(&workload.apps())?;
     Ok(Summary {
         trace_hash: world.trace.hash(),

@@ -1,6 +1,6 @@
 //! Applications: real clients, whose every send, answer and read goes into the checker's record.
 
-use crate::dice::us;
+use crate::driver::LEAST_SLEEP;
 use crate::net::{Party, Socket};
 use crate::trace::say;
 use crate::world::{Event, Failure, World, url_of};
@@ -17,8 +17,6 @@ use std::time::Duration;
 /// The checker sees all users as one client. So no answer may be older than what any user had been
 /// told before it was asked for, which is more than each user's own view never going backward.
 pub(crate) const EVERYONE: ClientId = ClientId(0);
-
-const LEAST_SLEEP: Duration = us(20);
 
 pub struct User {
     client: Client,
@@ -193,7 +191,7 @@ impl World {
                     self.users[user].last_write = *tag;
                     self.record.sent(write);
                 }
-                self.transmit(socket, encode(&request));
+                self.transmit(socket, encode(&request), None);
                 self.rogue.overhear_user(request);
             }
             Output::Close(conn) => {

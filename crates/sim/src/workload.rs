@@ -174,7 +174,7 @@ impl Workload {
     /// A payload that no other write has.
     fn data(&mut self) -> Action {
         self.payloads += 1;
-        let len = self.dice.weighted(&[(8, 20), (200, 5), (5_000, 1)]);
+        let len = self.dice.weighted(&[(8, 2_000), (200, 500), (5_000, 100), (600_000, 1)]);
         Action::data(self.payloads.to_le_bytes().repeat(len / 8))
     }
 

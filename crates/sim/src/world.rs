@@ -1,7 +1,8 @@
 //! Everything that exists, and the agenda of what happens next.
 
 use crate::dice::{Dice, ms};
-use crate::host::{Host, Life};
+use crate::driver::Life;
+use crate::host::Host;
 use crate::net::{Net, Socket};
 use crate::plan::Plan;
 use crate::rogue::Rogue;
