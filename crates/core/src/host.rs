@@ -8,6 +8,7 @@ use crate::record::Row;
 use crate::spaces::Spaces;
 use crate::storage::Storage;
 use crate::upkeep::Upkeep;
+use crate::watchdog::Watchdog;
 use crate::{Counters, Event, Job, Now, Output, PeerMessage, Session, Tuning};
 use keelway_format::wire::{Reply, Tag};
 use keelway_format::{Decline, Directory, Handover, NodeInfo, Prefix, PublicKey, SecretKey};
@@ -36,6 +37,7 @@ pub(crate) struct Host {
     pub spaces: Spaces,
     pub reads: Reads,
     pub liveness: Liveness,
+    pub watchdog: Watchdog,
     pub upkeep: Upkeep,
     pub counters: Counters,
 }

@@ -47,7 +47,7 @@ pub(crate) enum Work {
     },
 }
 
-pub struct Done(pub(crate) Result<Outcome, StoreError>);
+pub struct Done(pub(crate) Result<Outcome, StoreError>, pub(crate) Lane);
 
 pub(crate) enum Outcome {
     Flushed(Pos),
@@ -85,7 +85,8 @@ impl Job {
 
     /// Does the work, blocking as long as that takes.
     pub fn run(self, disk: &Disk) -> Done {
-        Done(self.0.run(disk))
+        let lane = self.lane();
+        Done(self.0.run(disk), lane)
     }
 }
 

@@ -37,6 +37,7 @@ mod status;
 mod storage;
 mod tuning;
 mod upkeep;
+mod watchdog;
 
 pub use api::{Command, CommandError, Config, Event, Input, Now, Output, Session};
 pub use batch::Batch;

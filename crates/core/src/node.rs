@@ -64,6 +64,7 @@ impl Node {
             spaces: Default::default(),
             reads: Default::default(),
             liveness: Default::default(),
+            watchdog: Default::default(),
             upkeep,
             counters: Counters::default(),
         };
@@ -122,7 +123,10 @@ impl Node {
                 self.distrust(node, true);
             }
             Input::Done(done) => match done.0 {
-                Ok(outcome) => self.on_outcome(outcome),
+                Ok(outcome) => {
+                    self.host.watchdog.finished(done.1, now.elapsed);
+                    self.on_outcome(outcome);
+                }
                 Err(error) => {
                     self.stopped = true;
                     self.host.out.outputs = vec![Output::Stop(error.to_string())];
@@ -313,6 +317,10 @@ impl Node {
                 self.host.out.event(Event::Silent(node));
                 self.distrust(node, false);
             }
+            if self.host.watchdog.tick(now.elapsed) {
+                keelway_marks::mark("core.lane_hung");
+                self.committees.visit(|replica| replica.lead.is_some());
+            }
             self.committees.fire_timers(now.elapsed);
             while let Some(requests) = self.intake.pop() {
                 requests.into_iter().for_each(|checked| self.on_checked(checked));
@@ -320,6 +328,11 @@ impl Node {
             upkeep::dispatch(&mut self.committees, &mut self.host);
             while self.settle() {}
             self.dispatch();
+        }
+        for output in &self.host.out.outputs {
+            if let Output::Job(job) = output {
+                self.host.watchdog.issued(job.lane(), now.elapsed);
+            }
         }
         outputs.append(&mut self.host.out.outputs);
     }
@@ -375,6 +388,7 @@ impl Node {
             storage.deadline(tuning),
             spaces.deadline(tuning),
             upkeep::deadline(&self.host),
+            self.host.watchdog.deadline(),
         ]);
         all.flatten().min().filter(|_| !self.stopped)
     }

@@ -123,7 +123,8 @@ impl Lead {
         let now = host.now.elapsed;
         self.land(replica, host);
         let should_make_way = host.is_nearly_full() && self.majority_has_room(replica, host);
-        if should_make_way || host.draining || host.storage.flush_age(now) > HUNG_FLUSH {
+        let is_hung = host.watchdog.is_hung() || host.storage.flush_age(now) > HUNG_FLUSH;
+        if should_make_way || host.draining || is_hung {
             replica.raft.transfer(now, None);
         }
         while let Some((_, ns)) = self.warming.pop_front_if(|(at, _)| *at <= now) {

@@ -1,0 +1,46 @@
+//! Notices that a lane's jobs have stopped coming back. Such a node still answers pings, so no other
+//! would take its committees over.
+
+use crate::Lane;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+/// A lane that is merely overloaded finishes something in far less.
+const HUNG_AFTER: Duration = Duration::from_secs(5);
+
+/// The lanes with jobs out: how many, and when the lane last moved.
+#[derive(Default)]
+pub(crate) struct Watchdog {
+    lanes: BTreeMap<Lane, (usize, Duration)>,
+    is_hung: bool,
+}
+
+impl Watchdog {
+    pub fn issued(&mut self, lane: Lane, now: Duration) {
+        self.lanes.entry(lane).or_insert((0, now)).0 += 1;
+    }
+
+    pub fn finished(&mut self, lane: Lane, now: Duration) {
+        if let Some((out @ 2.., _)) = self.lanes.remove(&lane) {
+            self.lanes.insert(lane, (out - 1, now));
+        }
+    }
+
+    /// Returns whether a lane has just come to count as hung.
+    pub fn tick(&mut self, now: Duration) -> bool {
+        let is_hung = self.due().is_some_and(|due| due <= now);
+        !std::mem::replace(&mut self.is_hung, is_hung) && is_hung
+    }
+
+    pub fn is_hung(&self) -> bool {
+        self.is_hung
+    }
+
+    pub fn deadline(&self) -> Option<Duration> {
+        self.due().filter(|_| !self.is_hung)
+    }
+
+    fn due(&self) -> Option<Duration> {
+        self.lanes.values().map(|(_, moved_at)| *moved_at + HUNG_AFTER).min()
+    }
+}
