@@ -207,22 +207,23 @@ impl<M: Member> Raft<M> {
             && leader.verify_by.is_none()
         {
             leader.verify_by = Some(now + self.timing.step_down);
-            for peer in &mut leader.peers {
-                peer.answered = false;
-                peer.probe();
-            }
+            leader.peers.iter_mut().for_each(Peer::call_roll);
         }
     }
 
     pub(crate) fn tick_leader(&mut self, now: Duration) {
         let Role::Leader(leader) = &mut self.role else { return };
-        leader.peers.iter_mut().for_each(|peer| peer.tick(now));
+        let fell_silent = leader.peers.iter_mut().map(|peer| peer.tick(now)).filter(|fell| *fell).count() > 0;
         let stuck = leader.commit_by.is_some_and(|at| at <= now);
         let verify = leader.verify_by.take_if(|at| *at <= now).is_some();
         let gave_up = leader.transfer.take_if(|transfer| transfer.until <= now).is_some();
         if stuck || verify && !self.quorum_answered() || gave_up && self.is_removed() {
             mark("raft.stepped_down");
             self.resign(now);
+        } else if fell_silent || gave_up {
+            // It may be this leader that is deaf, while its questions keep the followers from electing.
+            // After a failed transfer, the answers also show who could take over.
+            self.verify_quorum(now);
         }
     }
 

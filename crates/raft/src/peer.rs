@@ -16,6 +16,9 @@ pub const MAX_IN_FLIGHT_BYTES: u64 = 16 << 20;
 /// The most bytes in one append, unless its only entry is larger.
 pub const MAX_APPEND_BYTES: u64 = 2 << 20;
 
+/// After this many unanswered questions in a row, a member counts as silent.
+const SILENCES: u8 = 4;
+
 /// What a leader knows of a member.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Progress {
@@ -99,13 +102,26 @@ impl<M: Member> Peer<M> {
         }
     }
 
-    pub fn tick(&mut self, now: Duration) {
-        if self.resend_at.take_if(|at| *at <= now).is_some() {
+    /// Returns whether it has just come to count as silent.
+    pub fn tick(&mut self, now: Duration) -> bool {
+        let is_overdue = self.resend_at.take_if(|at| *at <= now).is_some();
+        if is_overdue {
             self.probing |= self.silences > 0;
             self.silences = self.silences.saturating_add(1);
             self.ask();
         }
         if self.notice_at.take_if(|at| *at <= now).is_some() {
+            self.ask();
+        }
+        is_overdue && self.silences == SILENCES
+    }
+
+    /// Asks whether it is there. One that is silent is being asked already, and keeps its backoff.
+    pub fn call_roll(&mut self) {
+        self.answered = false;
+        if self.silences < SILENCES {
+            self.probe();
+        } else {
             self.ask();
         }
     }
@@ -127,7 +143,10 @@ impl<M: Member> Peer<M> {
     }
 
     pub fn on_ack(&mut self, now: Duration, standing: Standing, held: Index, acked: Index, commit: Index) {
+        let (resend_at, is_news) = (self.resend_at, acked > self.matched || held >= self.sent);
         self.heard(now, standing);
+        // Answers that bring nothing must not put off the question that would find the gap.
+        self.resend_at = resend_at.filter(|_| !is_news);
         self.lower_mark(acked);
         self.matched = self.matched.max(acked);
         self.settled = self.settled.max(acked);

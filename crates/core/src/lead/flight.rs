@@ -166,12 +166,8 @@ impl Lead {
         }
 
         for (position, item) in charters {
-            // A member that has just been born may not have the chain that its own charters hang on.
-            let mut chain = if item.committee == replica.committee {
-                host.directory.chain(&item.committee)
-            } else {
-                Vec::new()
-            };
+            // A member that is newly born, or replaying after a restart, may lack the chain that this hangs on.
+            let mut chain = host.directory.chain(&replica.committee);
             chain.push(Certified {
                 item,
                 position,

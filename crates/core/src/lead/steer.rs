@@ -75,8 +75,8 @@ impl Lead {
         self.certifying.retain(|one| *one != committee && replica.ledger.births.contains_key(one));
         for child in replica.ledger.births.keys() {
             match host.directory.handover(child, 0) {
-                Some(birth) if self.certifying.insert(*child) => {
-                    self.ops.push(Op::Record(vec![birth.clone()]))
+                Some(_) if self.certifying.insert(*child) => {
+                    self.ops.push(Op::Record(host.directory.chain(child)))
                 }
                 None if host.viable.contains(child) || !rule("core.child_commits_first") => {
                     self.certify(Charter { committee: *child, generation: 0, ..charter(committee, config) });
