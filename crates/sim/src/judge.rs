@@ -15,6 +15,12 @@ const TRIES: usize = 5;
 /// How long a network must go without a flush to count as idle.
 const REST: Duration = ms(3_000);
 
+/// What an entry says about retention by age, if anything.
+fn retains_by_age(entry: &Entry) -> Option<bool> {
+    let Action::Change(change) = &entry.write.body.action else { return None };
+    if let Change::SetRetention(retention) = **change { Some(retention.max_age_ms.is_some()) } else { None }
+}
+
 impl World {
     /// Ends every fault. An operator vouches only if a node or disk was lost, and only for disks that
     /// were never damaged.
@@ -90,7 +96,15 @@ impl World {
         }
         followers?;
         heads.iter().try_for_each(|head| self.await_members(head))?;
-        self.await_rest()?;
+        // Retention by age keeps log time moving, and a late write may have asked for it again.
+        let mut ages = false;
+        self.await_rest().or_else(|restless| {
+            for app in apps {
+                ages |=
+                    self.final_policy(user, app)?.entries.iter().rev().find_map(retains_by_age) == Some(true);
+            }
+            if ages { Ok(()) } else { Err(restless) }
+        })?;
         Ok(report)
     }
 
