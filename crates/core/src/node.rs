@@ -214,6 +214,13 @@ impl Node {
             Message::Chain(handovers) => host.learn(&handovers),
             Message::Ping => host.out.send(from, Message::Pong),
             Message::Pong => host.liveness.pong(from, host.now.elapsed, &host.tuning),
+            // A "busy" from a node that does not lead would keep the gateway from looking for the one that does.
+            Message::Ask { committee, .. }
+                if !self.intake.has_room(&host.tuning)
+                    && committees.get(&committee).is_none_or(|replica| replica.lead.is_none()) =>
+            {
+                host.out.notify(from, Notice::Reask(committee));
+            }
             Message::Ask { committee, session, request } => {
                 self.take_in(Asker { gateway: from, session }, Some(committee), request);
             }
