@@ -1,0 +1,185 @@
+//! From the roster's entries to its operators and nodes.
+//!
+//! The log has judged each entry's right to be there. The fold adds one rule: a record counts only if
+//! it is about its own signer, or its signer's own node. Any other is skipped, never an error.
+
+use crate::{Record, Standing};
+use borsh::{BorshDeserialize, BorshSerialize};
+use keelway_format::{
+    Action, Author, Change, Entry, Genesis, Handover, NodeInfo, PublicKey, Role, Seq, decode, limits,
+};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// Retired nodes count, since their keys are remembered.
+const NODES_PER_OPERATOR: usize = 4096;
+const URL_BYTES: usize = 1024;
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Listing {
+    pub info: NodeInfo,
+    pub standing: Standing,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Roster {
+    /// How many entries are folded in.
+    pub size: Seq,
+    /// The present operators' names.
+    pub operators: BTreeMap<PublicKey, String>,
+    pub nodes: BTreeMap<PublicKey, Listing>,
+}
+
+/// What one entry brought.
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct Folded {
+    /// The nodes whose listings it set.
+    pub nodes: Vec<PublicKey>,
+    /// Not checked yet.
+    pub handovers: Vec<Handover>,
+}
+
+/// Why a record does not count.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Ignored {
+    #[error("the key {0} is not an operator's: ask the stewards to run `keelway operator admit`")]
+    NotOperator(PublicKey),
+    #[error("the node is not in the roster: add it with `keelway node add`")]
+    NoSuchNode,
+    #[error("the node belongs to the operator {0}: sign with that key")]
+    OtherOperator(PublicKey),
+    #[error("the node is retired for good: set up a new one with `keelway node init`")]
+    Retired,
+    #[error("the name {0} is taken: choose another")]
+    NameTaken(String),
+    #[error("names, sites and addresses are 1 to 255 bytes and URLs 1 to {URL_BYTES}, all printable")]
+    BadText,
+    #[error("an operator may list {NODES_PER_OPERATOR} nodes in all: ask the stewards to admit another key")]
+    TooManyNodes,
+}
+
+impl Roster {
+    /// The roster before any entry. A founder with no seat starts as a spare.
+    pub fn founded(genesis: &Genesis) -> Self {
+        let seated: BTreeSet<u32> = genesis.committees.iter().flat_map(|(_, seats)| seats).copied().collect();
+        let listing = |(at, info): (u32, &NodeInfo)| {
+            let standing = if seated.contains(&at) { Standing::Serving } else { Standing::Spare };
+            (info.key, Listing { info: info.clone(), standing })
+        };
+        Self {
+            size: 0,
+            operators: genesis.operators.iter().map(|one| (one.key, one.name.clone())).collect(),
+            nodes: (0..).zip(&genesis.nodes).map(listing).collect(),
+        }
+    }
+
+    /// Folds in the next entry. One with any other number changes nothing.
+    pub fn fold(&mut self, entry: &Entry) -> Folded {
+        if entry.seq != self.size + 1 {
+            return Folded::default();
+        }
+        self.size = entry.seq;
+        let record = entry.write.payload().and_then(|payload| decode(payload).ok());
+        match (&entry.write.body.action, entry.write.author(), record) {
+            (Action::Change(change), ..) => Folded { nodes: self.change(change), ..Folded::default() },
+            (_, Author::Key(signer), Some(record)) if self.check(signer, &record).is_ok() => {
+                self.record(signer, record)
+            }
+            _ => Folded::default(),
+        }
+    }
+
+    /// Whether `record` would count as the next entry.
+    pub fn check(&self, signer: PublicKey, record: &Record) -> Result<(), Ignored> {
+        let demand = |holds: bool, why: Ignored| if holds { Ok(()) } else { Err(why) };
+        let is_operator = demand(self.operators.contains_key(&signer), Ignored::NotOperator(signer));
+        let is_own = |operator: PublicKey| demand(operator == signer, Ignored::OtherOperator(operator));
+        let listed = |node: &PublicKey| match self.nodes.get(node) {
+            None => Err(Ignored::NoSuchNode),
+            Some(Listing { standing: Standing::Retired, .. }) => Err(Ignored::Retired),
+            Some(listing) => Ok(listing.info.operator),
+        };
+        match record {
+            Record::Name(name) => {
+                is_operator?;
+                demand(is_text(name, limits::NAME_BYTES), Ignored::BadText)?;
+                let taken = self.operators.iter().any(|(key, other)| *key != signer && other == name);
+                demand(!taken, Ignored::NameTaken(name.clone()))
+            }
+            Record::Node(info) => {
+                is_own(info.operator)?;
+                is_operator?;
+                let short = [&info.name, &info.site, &info.address];
+                let fits = short.iter().all(|text| is_text(text, limits::NAME_BYTES));
+                demand(fits && is_text(&info.url, URL_BYTES), Ignored::BadText)?;
+                let taken = self.named(&info.name).is_some_and(|other| other.info.key != info.key);
+                demand(!taken, Ignored::NameTaken(info.name.clone()))?;
+                if self.nodes.contains_key(&info.key) {
+                    return is_own(listed(&info.key)?);
+                }
+                let held = self.nodes.values().filter(|one| one.info.operator == signer).count();
+                demand(held < NODES_PER_OPERATOR, Ignored::TooManyNodes)
+            }
+            Record::Standing(node, _) => is_own(listed(node)?),
+            Record::Disk(_) => listed(&signer).map(drop),
+            Record::Handovers(_) => Ok(()),
+        }
+    }
+
+    /// The node of this name, in any letter case, that is not retired.
+    pub fn named(&self, name: &str) -> Option<&Listing> {
+        let is_it = |one: &&Listing| one.info.name.eq_ignore_ascii_case(name);
+        self.nodes.values().filter(is_it).find(|one| one.standing != Standing::Retired)
+    }
+
+    fn record(&mut self, signer: PublicKey, record: Record) -> Folded {
+        let mut folded = Folded::default();
+        match record {
+            Record::Name(name) => drop(self.operators.insert(signer, name)),
+            Record::Node(info) => {
+                // Only the node knows its disk: the operator's copy of its card may be old.
+                let known = self.nodes.get(&info.key).map(|old| (old.info.disk, old.standing));
+                let (disk, standing) = known.unwrap_or((info.disk, Standing::Serving));
+                folded.nodes.push(info.key);
+                self.nodes.insert(info.key, Listing { info: NodeInfo { disk, ..*info }, standing });
+            }
+            Record::Standing(node, standing) => {
+                self.nodes.entry(node).and_modify(|listing| listing.standing = standing);
+                folded.nodes.push(node);
+            }
+            Record::Disk(disk) => {
+                self.nodes.entry(signer).and_modify(|listing| listing.info.disk = disk);
+                folded.nodes.push(signer);
+            }
+            Record::Handovers(handovers) => folded.handovers = handovers,
+        }
+        folded
+    }
+
+    /// Returns the nodes that it retires.
+    fn change(&mut self, change: &Change) -> Vec<PublicKey> {
+        let mut retired = Vec::new();
+        match change {
+            Change::Grant { role: Role::Inviter, keys } => {
+                for key in keys {
+                    self.operators.entry(*key).or_insert_with(|| format!("{key:?}"));
+                }
+            }
+            Change::Revoke { keys, .. } => {
+                let keys: BTreeSet<_> = keys.iter().collect();
+                self.operators.retain(|key, _| !keys.contains(key));
+                for Listing { info, standing } in self.nodes.values_mut() {
+                    if keys.contains(&info.key) || keys.contains(&info.operator) {
+                        *standing = Standing::Retired;
+                        retired.push(info.key);
+                    }
+                }
+            }
+            _ => {}
+        }
+        retired
+    }
+}
+
+fn is_text(text: &str, max_bytes: usize) -> bool {
+    (1..=max_bytes).contains(&text.len()) && !text.contains(char::is_control)
+}

@@ -1,0 +1,66 @@
+//! What the roster's entries say.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use keelway_format::{Action, Change, DiskId, Grants, Handover, NodeInfo, PublicKey, Role, encode};
+use std::fmt;
+
+/// The payload of a data entry. A build skips the kinds that it does not know, so new ones go last.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Record {
+    /// From an operator: what it is called.
+    Name(String),
+    /// From an operator: a new node of its own, or a new name, site or address for one.
+    Node(Box<NodeInfo>),
+    /// From a node's operator.
+    Standing(PublicKey, Standing),
+    /// From a node: the disk that it now runs on.
+    Disk(DiskId),
+    /// From any writer, oldest first. They prove themselves, and whoever uses them checks them.
+    Handovers(Vec<Handover>),
+}
+
+impl Record {
+    pub fn action(&self) -> Action {
+        Action::data(encode(self))
+    }
+}
+
+/// Whether a node is to hold seats.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Standing {
+    /// It takes its share.
+    Serving,
+    /// It takes a seat only when a committee needs one, and keeps those that it has.
+    Spare,
+    /// Its seats move to other nodes. It still serves clients.
+    Drained,
+    /// As drained, and for ever. Once it holds no seat, it is no peer.
+    Retired,
+}
+
+impl Standing {
+    pub fn may_sit(self) -> bool {
+        matches!(self, Self::Serving | Self::Spare)
+    }
+}
+
+impl fmt::Display for Standing {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(match self {
+            Self::Serving => "serving",
+            Self::Spare => "spare",
+            Self::Drained => "drained",
+            Self::Retired => "retired",
+        })
+    }
+}
+
+/// What the stewards sign to admit an operator.
+pub fn admission(operator: PublicKey) -> Change {
+    Change::Grant { role: Role::Inviter, keys: vec![operator] }
+}
+
+/// What the stewards sign to remove an operator, which retires all its nodes.
+pub fn dismissal(operator: PublicKey) -> Change {
+    Change::Revoke { keys: vec![operator], grants: Grants::Fall }
+}
