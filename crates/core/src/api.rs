@@ -3,7 +3,7 @@
 use crate::{Done, Job, PeerMessage, Tuning};
 use borsh::{BorshDeserialize, BorshSerialize};
 use keelway_format::wire::{Reply, Request};
-use keelway_format::{FirstPolicy, NodeInfo, Prefix, PublicKey, SecretKey, Time};
+use keelway_format::{Entry, FirstPolicy, Handover, NodeInfo, Prefix, PublicKey, SecretKey, Time};
 use std::{sync::Arc, time::Duration};
 
 #[derive(Clone, Copy, Debug)]
@@ -14,7 +14,7 @@ pub struct Now {
     pub wall: Time,
 }
 
-/// A client's connection. The driver never uses a number twice.
+/// A client's connection. The driver never uses a number twice, or one of 2^63 or more.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Session(pub u64);
 
@@ -52,7 +52,7 @@ pub enum Command {
     Drain,
     /// The operator's word that this disk was never restored from a copy.
     Vouch,
-    /// Make these nodes the committee's members.
+    /// Make these nodes the committee's members, and keep them so for as long as they are all fit.
     Move {
         committee: Prefix,
         nodes: Vec<PublicKey>,
@@ -64,6 +64,12 @@ pub enum Command {
     Transfer {
         committee: Prefix,
         to: Option<PublicKey>,
+    },
+    /// The roster's next entries, which the driver has read and verified as a client, and the handovers that
+    /// it met. This is how a node finds peers when it knows none that are alive.
+    Join {
+        entries: Vec<Entry>,
+        handovers: Vec<Handover>,
     },
 }
 
@@ -102,4 +108,12 @@ pub enum Event {
     ClockAhead(PublicKey),
     #[error("node {0} has gone silent")]
     Silent(PublicKey),
+    #[error("changing the members of committee {committee}: {why}")]
+    Moving { committee: Prefix, why: &'static str },
+    #[error("giving {prefix} a committee of its own: {why}")]
+    Carving { prefix: Prefix, why: &'static str },
+    #[error("handing over committee {committee}: {why}")]
+    HandingOver { committee: Prefix, why: &'static str },
+    #[error("could not write to the roster, and will try again: {0}")]
+    NotPosted(String),
 }

@@ -102,6 +102,18 @@ pub(crate) enum Op {
     Certify(Charter),
     /// Gives every member these handovers to keep.
     Record(Vec<Handover>),
+    /// An operator chose the last aim, so it is not changed for evenness.
+    Pin,
+}
+
+impl Op {
+    /// The version that brought in this kind. A leader uses it only once every member has that version.
+    pub fn since(&self) -> u16 {
+        match self {
+            Self::Pin => 2,
+            _ => 1,
+        }
+    }
 }
 
 #[derive(Clone, Debug, Default)]

@@ -5,6 +5,8 @@ use crate::liveness::Liveness;
 use crate::message::{Envelope, MemberMessage, Message};
 use crate::reads::Reads;
 use crate::record::Row;
+use crate::repair::{Meter, Reports};
+use crate::roster::{self, Folded};
 use crate::spaces::Spaces;
 use crate::storage::Storage;
 use crate::upkeep::Upkeep;
@@ -29,7 +31,11 @@ pub(crate) struct Host {
     pub learned: BTreeSet<Prefix>,
     /// Newborn committees that have committed an entry, and whose births can now be certified.
     pub viable: BTreeSet<Prefix>,
+    /// The address book.
     pub nodes: BTreeMap<PublicKey, NodeInfo>,
+    pub folded: Folded,
+    pub reports: Reports,
+    pub meter: Meter,
     pub draining: bool,
     pub vouched: bool,
     pub out: Outbox,
@@ -52,6 +58,7 @@ impl Host {
                     self.storage.put(Row::handover(charter), handover);
                     self.viable.remove(&charter.committee);
                     self.learned.insert(charter.committee);
+                    self.folded.news = true;
                 }
                 Ok(false) => {}
                 Err(_) => return mark("core.handover_refused"),
@@ -108,6 +115,8 @@ pub(crate) struct Outbox {
     pub outputs: Vec<Output>,
     /// What this node has sent to itself, as a gateway does that also leads.
     pub loopback: VecDeque<Message>,
+    /// Replies to the session through which the node follows the roster.
+    pub own_replies: Vec<(Session, Reply)>,
     notices: BTreeSet<(PublicKey, Notice)>,
     tokens: u64,
 }
@@ -119,6 +128,7 @@ impl Outbox {
             me,
             outputs: Vec::new(),
             loopback: VecDeque::new(),
+            own_replies: Vec::new(),
             notices: BTreeSet::new(),
             tokens: first_token,
         }
@@ -151,7 +161,11 @@ impl Outbox {
 
     /// Answers a client of this node.
     pub fn reply(&mut self, session: Session, reply: Reply) {
-        self.outputs.push(Output::Reply(session, reply));
+        if roster::is_own(session) {
+            self.own_replies.push((session, reply));
+        } else {
+            self.outputs.push(Output::Reply(session, reply));
+        }
     }
 
     pub fn job(&mut self, work: Work) {

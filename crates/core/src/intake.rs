@@ -100,6 +100,11 @@ impl Intake {
         self.bytes < tuning.intake_bytes
     }
 
+    /// Whether so much waits that every request is delayed noticeably.
+    pub fn is_behind(&self, tuning: &Tuning) -> bool {
+        self.bytes > tuning.intake_bytes / 16
+    }
+
     pub fn push(&mut self, request: Unchecked) {
         self.bytes += request.bytes;
         self.waiting.push_back(request);

@@ -11,6 +11,8 @@
 //! 4. `replica` replicates the batch, which followers check in `candidate` and `storage` flushes;
 //! 5. `lead` gathers the members' signatures, and sends out receipts and pages.
 //!
+//! Beside that path, `roster` keeps the address book, and `repair` mends and balances committees.
+//!
 //! # What the driver owes
 //! Messages to a peer arrive in order, or else both ends get [`Input::PeerDown`], before any message
 //! of a later connection. Silence is noticed here.
@@ -31,7 +33,9 @@ mod node;
 mod reads;
 mod record;
 mod recovery;
+mod repair;
 mod replica;
+mod roster;
 mod spaces;
 mod status;
 mod storage;
@@ -46,4 +50,4 @@ pub use keelway_store::{Disk, StoreError};
 pub use message::PeerMessage;
 pub use node::Node;
 pub use status::{Counters, ReplicaStatus, Status};
-pub use tuning::Tuning;
+pub use tuning::{Repair, Tuning, VERSION};

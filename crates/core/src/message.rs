@@ -1,6 +1,7 @@
 //! What nodes say to each other. The driver authenticates the sender, and nothing else is trusted.
 
 use crate::Session;
+use crate::repair::Report;
 use crate::replica::Ledger;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -39,6 +40,8 @@ pub(crate) enum Message {
     Chain(Vec<Handover>),
     Ping,
     Pong,
+    HowAreYou,
+    Report(Report),
 
     // From a gateway to a committee.
     Ask {

@@ -9,7 +9,9 @@ use crate::message::{Got, MemberMessage, Message};
 use crate::reads::Served;
 use crate::record::Seat;
 use crate::recovery::recover;
+use crate::repair::{Report, Reviewer};
 use crate::replica::{Birth, Replica};
+use crate::roster::{self, Folded, Follower};
 use crate::storage::Storage;
 use crate::upkeep::{self, Upkeep};
 use crate::{Command, CommandError, Config, Counters, Event, Input, Now, Output, Session, Status};
@@ -29,6 +31,8 @@ pub struct Node {
     intake: Intake,
     gateway: Gateway,
     committees: Committees,
+    follower: Follower,
+    reviewer: Reviewer,
     /// The peers whose links have broken, and who have not been heard from since.
     broken: BTreeSet<PublicKey>,
     stopped: bool,
@@ -42,7 +46,9 @@ impl Node {
             Directory::new(config.founding).map_err(|error| StoreError::Damaged(error.to_string()))?;
         let fresh_start = random.random();
         let opened = keelway_store::open(disk, fresh_start)?;
-        let recovered = recover(disk, opened.epoch, &opened.meta, opened.records, &mut directory)?;
+        let mut folded = Folded::new(directory.genesis());
+        let recovered =
+            recover(disk, opened.epoch, &opened.meta, opened.records, &mut directory, &mut folded)?;
         // Nodes that start together do not scrub together.
         let first_scrub = config.tuning.first_scrub.mul_f64(1.0 + random.random::<f64>());
         let upkeep = Upkeep::new(recovered.retained, now.elapsed + first_scrub);
@@ -53,7 +59,10 @@ impl Node {
             tuning: config.tuning,
             now,
             random,
-            nodes: directory.genesis().nodes.iter().map(|node| (node.key, node.clone())).collect(),
+            nodes: folded.book(&directory),
+            folded,
+            reports: Default::default(),
+            meter: Default::default(),
             learned: recovered.replicas.keys().copied().collect(),
             directory,
             viable: Default::default(),
@@ -68,13 +77,15 @@ impl Node {
             upkeep,
             counters: Counters::default(),
         };
-        host.out.outputs.push(Output::Nodes(host.nodes.values().cloned().collect()));
+        host.announce_book();
         let committees = Committees::new(opened.disk_id, recovered.replicas, recovered.tombstones, &mut host);
         let mut node = Self {
             host,
             intake: Intake::default(),
             gateway: Gateway::default(),
             committees,
+            follower: Follower::new(),
+            reviewer: Reviewer::default(),
             broken: BTreeSet::new(),
             stopped: false,
         };
@@ -120,6 +131,7 @@ impl Node {
             }
             Input::PeerDown(node) => {
                 self.broken.extend(self.host.nodes.contains_key(&node).then_some(node));
+                self.host.reports.link_broke(node);
                 self.distrust(node, true);
             }
             Input::Done(done) => match done.0 {
@@ -145,7 +157,7 @@ impl Node {
             }
             Request::Founding => host.out.reply(session, Reply::Founding(host.directory.founding().clone())),
             request => {
-                host.counters.requests += 1;
+                host.counters.requests += u64::from(!roster::is_own(session));
                 self.take_in(Asker { gateway: self.host.out.me, session }, None, request);
             }
         }
@@ -214,6 +226,11 @@ impl Node {
             Message::Chain(handovers) => host.learn(&handovers),
             Message::Ping => host.out.send(from, Message::Pong),
             Message::Pong => host.liveness.pong(from, host.now.elapsed, &host.tuning),
+            Message::HowAreYou => {
+                let report = Report::own(committees, host);
+                host.out.send(from, Message::Report(report));
+            }
+            Message::Report(report) => host.reports.heard(from, report, host.now.elapsed),
             // A "busy" from a node that does not lead would keep the gateway from looking for the one that does.
             Message::Ask { committee, .. }
                 if !self.intake.has_room(&host.tuning)
@@ -277,6 +294,7 @@ impl Node {
         match outcome {
             Outcome::Flushed(to) => {
                 host.counters.flushes += 1;
+                host.meter.flushed(host.storage.flush_age(host.now.elapsed));
                 host.storage.on_flushed(to);
                 committees.disk_done();
             }
@@ -333,6 +351,7 @@ impl Node {
                 requests.into_iter().for_each(|checked| self.on_checked(checked));
             }
             upkeep::dispatch(&mut self.committees, &mut self.host);
+            self.reviewer.poll(&mut self.committees, &mut self.follower, &mut self.host);
             while self.settle() {}
             self.dispatch();
         }
@@ -348,6 +367,9 @@ impl Node {
     fn settle(&mut self) -> bool {
         while let Some(message) = self.host.out.loopback.pop_front() {
             self.on_message(self.host.out.me, message);
+        }
+        for input in self.follower.poll(&mut self.host) {
+            self.handle(self.host.now, input);
         }
         let Self { host, gateway, committees, .. } = self;
         let learned = std::mem::take(&mut host.learned);
@@ -370,7 +392,10 @@ impl Node {
         let Self { host, committees, .. } = self;
         committees.drive(host);
         host.send_notices();
-        !host.out.loopback.is_empty() || !host.learned.is_empty() || committees.is_dirty()
+        !host.out.loopback.is_empty()
+            || !host.out.own_replies.is_empty()
+            || !host.learned.is_empty()
+            || committees.is_dirty()
     }
 
     fn dispatch(&mut self) {
@@ -381,6 +406,7 @@ impl Node {
             host.storage.seal(committees.iter().filter_map(Replica::pinned).min());
         }
         host.storage.dispatch(now, &mut host.out);
+        host.meter.intake_is_behind = intake.is_behind(&host.tuning);
         intake.dispatch(&host.tuning, &mut host.out);
         host.spaces.dispatch(host.directory.network(), &mut host.out);
         host.reads.dispatch(host.storage.indexed, &mut host.out);
@@ -391,7 +417,8 @@ impl Node {
     pub fn deadline(&self) -> Option<Duration> {
         let Host { liveness, storage, spaces, tuning, .. } = &self.host;
         let own = [self.committees.deadline(), self.gateway.deadline(), liveness.deadline()];
-        let all = own.into_iter().chain([
+        let background = [self.follower.deadline(), Some(self.reviewer.deadline(&self.host))];
+        let all = own.into_iter().chain(background).chain([
             storage.deadline(tuning),
             spaces.deadline(tuning),
             upkeep::deadline(&self.host),
@@ -404,12 +431,19 @@ impl Node {
         let host = &self.host;
         let serves = |replica: &Replica| replica.raft.leader().is_some() && !replica.raft.gated();
         let votes = |replica: &&Replica| replica.raft.config().is_voter(replica.seat.member);
+        let listed = host.nodes.contains_key(&host.out.me);
         Status {
+            listed,
+            roster_size: host.folded.roster.size,
+            version: host.tuning.version,
             node: host.out.me,
-            ready: !self.stopped && !host.draining && self.committees.iter().filter(votes).all(serves),
+            ready: listed
+                && !self.stopped
+                && !host.draining
+                && self.committees.iter().filter(votes).all(serves),
             draining: host.draining,
             namespaces_awake: host.spaces.len(),
-            sessions: self.gateway.sessions(),
+            sessions: self.gateway.sessions() - usize::from(self.follower.is_open()),
             disk_free_bytes: host.upkeep.free_bytes,
             journal_bytes: host.storage.end().0,
             flush_age_ms: host.storage.flush_age(now.elapsed).as_millis() as u64,
@@ -436,6 +470,11 @@ impl Node {
                 });
                 return Ok(());
             }
+            Command::Join { entries, handovers } => {
+                host.learn(handovers);
+                host.fold_roster(entries);
+                return Ok(());
+            }
             Command::Move { committee, .. } | Command::Transfer { committee, .. } => *committee,
             Command::Carve { prefix } if committees.get(prefix).is_some() => {
                 return Err(CommandError::AlreadyCarved);
@@ -447,7 +486,7 @@ impl Node {
         let replica = committees.touch(&committee).ok_or(CommandError::NotLeader)?;
         let mut lead = replica.lead.take().ok_or(CommandError::NotLeader)?;
         let result = match command {
-            Command::Move { nodes, .. } => lead.aim(&nodes, replica, host),
+            Command::Move { nodes, .. } => lead.aim(&nodes, replica, host).map(|()| lead.pin(replica, host)),
             Command::Carve { prefix } => lead.carve(prefix, replica),
             Command::Transfer { to, .. } => {
                 let member =
@@ -460,7 +499,7 @@ impl Node {
                     }
                 }
             }
-            Command::Drain | Command::Vouch => Ok(()),
+            Command::Drain | Command::Vouch | Command::Join { .. } => Ok(()),
         };
         replica.lead = Some(lead);
         result

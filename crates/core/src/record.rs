@@ -5,7 +5,7 @@
 
 use crate::replica::Ledger;
 use borsh::{BorshDeserialize, BorshSerialize};
-use keelway_format::{Charter, Member, NsId, Prefix};
+use keelway_format::{Charter, Member, NsId, Prefix, PublicKey};
 use keelway_raft::{Base, Config, Index, Term, Vote};
 use keelway_store::Pos;
 
@@ -65,6 +65,12 @@ pub(crate) enum Row {
     Tombstone(Prefix),
     /// The generation is big-endian, so that handovers are read in order.
     Handover(Prefix, [u8; 8]),
+    /// How many of the roster's entries are folded in, and its operators.
+    Roster,
+    /// A node that the roster has added or changed since the founding.
+    Listing(PublicKey),
+    /// The committee's latest generation that the roster holds.
+    Posted(Prefix),
     /// The retention of a namespace that has one.
     Retained(NsId),
 }

@@ -5,6 +5,7 @@
 
 use crate::record::{Checkpoint, Origin, Record, Row, Step};
 use crate::replica::Saved;
+use crate::roster::Folded;
 use crate::storage::Placed;
 use borsh::BorshDeserialize;
 use bytes::Bytes;
@@ -30,6 +31,7 @@ pub(crate) fn recover(
     rows: &[(Vec<u8>, Vec<u8>)],
     records: Vec<(Pos, Bytes)>,
     directory: &mut Directory,
+    folded: &mut Folded,
 ) -> Result<Recovered, StoreError> {
     let mut recovered = Recovered::default();
     // Keys sort by kind, so each replica's row comes before its other rows.
@@ -51,6 +53,9 @@ pub(crate) fn recover(
             }
             Row::Retained(ns) => {
                 recovered.retained.insert(ns, decode(value).map_err(damaged)?);
+            }
+            row @ (Row::Roster | Row::Listing(_) | Row::Posted(_)) => {
+                folded.restore(row, value).map_err(damaged)?
             }
             Row::Handover(..) => directory.restore(decode(value).map_err(damaged)?),
         }

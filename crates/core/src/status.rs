@@ -9,6 +9,10 @@ pub struct Status {
     /// Whether every committee on which this node votes has a leader, and has let it rejoin.
     pub ready: bool,
     pub draining: bool,
+    /// Whether this node's copy of the roster has it as a peer, and how many entries that copy holds.
+    pub listed: bool,
+    pub roster_size: u64,
+    pub version: u16,
     pub namespaces_awake: usize,
     pub sessions: usize,
     pub disk_free_bytes: Option<u64>,
@@ -29,6 +33,8 @@ pub struct ReplicaStatus {
     pub leads: bool,
     pub gated: bool,
     pub catching_up: bool,
+    /// Whether an operator chose its members.
+    pub pinned: bool,
     pub members: Vec<PublicKey>,
     /// The former members, while they are being changed.
     pub outgoing: Vec<PublicKey>,

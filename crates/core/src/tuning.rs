@@ -3,8 +3,16 @@
 use keelway_raft::Timing;
 use std::time::Duration;
 
+/// The latest version of what committees' logs may hold. [`crate::batch::Op::since`] dates each kind.
+pub const VERSION: u16 = 2;
+
 #[derive(Clone, Debug)]
 pub struct Tuning {
+    /// The version that this node admits to and accepts. Holding it back keeps a way back to an older build.
+    pub version: u16,
+    pub repair: Repair,
+    /// The first wait before the roster is asked for again. It doubles with each failure.
+    pub roster_retry: Duration,
     pub raft: Timing,
     /// Signature jobs that may run at once, for requests and again for each committee's batches.
     pub workers: usize,
@@ -60,6 +68,9 @@ pub struct Tuning {
 impl Default for Tuning {
     fn default() -> Self {
         Self {
+            version: VERSION,
+            repair: Repair::default(),
+            roster_retry: Duration::from_millis(250),
             raft: Timing::default(),
             workers: 4,
             signatures_per_job: 128,
@@ -86,6 +97,43 @@ impl Default for Tuning {
             chore_gap: Duration::from_millis(25),
             retain_every: Duration::from_secs(5),
             first_scrub: Duration::from_secs(3600),
+        }
+    }
+}
+
+/// How a node looks after the committees that it leads.
+#[derive(Clone, Copy, Debug)]
+pub struct Repair {
+    /// How often members are asked how they are, and load is measured.
+    pub review_every: Duration,
+    /// How long a member may be silent before it is replaced.
+    pub dead_after: Duration,
+    /// Whether to split, carve out and move for the sake of load alone.
+    pub balance: bool,
+    /// How long crowding, or writers at another site, must last before anything is done about it.
+    pub lasting: Duration,
+    /// A committee with this many writes is not disturbed for evenness.
+    pub busy_writes_per_s: u32,
+    /// How much later than at best a hot namespace's neighbours must be answered to count as crowded.
+    pub crowding_delay: Duration,
+}
+
+impl Repair {
+    /// The gap between reviews while there is work.
+    pub(crate) fn soon(&self) -> Duration {
+        self.review_every / 16
+    }
+}
+
+impl Default for Repair {
+    fn default() -> Self {
+        Self {
+            review_every: Duration::from_secs(10),
+            dead_after: Duration::from_secs(300),
+            balance: true,
+            lasting: Duration::from_secs(30),
+            busy_writes_per_s: 1000,
+            crowding_delay: Duration::from_millis(50),
         }
     }
 }

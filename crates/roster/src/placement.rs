@@ -42,7 +42,11 @@ pub struct Flaws {
 
 impl Flaws {
     /// The flaws of `members`, as the whole or a part of a committee of `size`.
-    pub fn of<'a>(members: impl Iterator<Item = &'a NodeInfo> + Clone, size: usize, sites: &[String]) -> Self {
+    pub fn of<'a>(
+        members: impl Iterator<Item = &'a NodeInfo> + Clone,
+        size: usize,
+        sites: &[String],
+    ) -> Self {
         let mut flaws = Self::default();
         for (at, node) in members.clone().enumerate() {
             let before = || members.clone().take(at);
@@ -100,11 +104,13 @@ pub fn plan(members: &[Seat], candidates: &[Seat], wishes: Wishes) -> Option<Pla
     heaviest_first.sort_by_key(|at| std::cmp::Reverse(draft.seats[*at].load));
     for at in heaviest_first {
         let (flaws, load) = (draft.flaws(None, None), draft.seats[at].load);
-        let is_lighter = |other: &Seat| wishes.load_gap.is_some_and(|gap| other.load.saturating_add(gap) <= load);
+        let is_lighter =
+            |other: &Seat| wishes.load_gap.is_some_and(|gap| other.load.saturating_add(gap) <= load);
         let may_gain = (wishes.spread && flaws != Flaws::default()) || candidates.iter().any(is_lighter);
         if may_gain && !draft.newcomers.contains(&draft.seats[at].node.key) {
             draft.fill(at, |other, after| {
-                !other.reluctant && ((wishes.spread && after < flaws) || (after <= flaws && is_lighter(other)))
+                !other.reluctant
+                    && ((wishes.spread && after < flaws) || (after <= flaws && is_lighter(other)))
             });
         }
     }
@@ -132,11 +138,13 @@ impl<'a> Draft<'a> {
     /// Gives seat `at`, which may be a new one at the end, to the best candidate that `suits`.
     fn fill(&mut self, at: usize, suits: impl Fn(&Seat, Flaws) -> bool) -> bool {
         let holder = self.seats.get(at).filter(|seat| !seat.reluctant).map(|seat| seat.node);
-        let is_free = |one: &&Seat| self.others(Some(at)).chain(holder).all(|other| other.key != one.node.key);
-        let judged = self.candidates.iter().filter(is_free).map(|one| (self.flaws(Some(at), Some(one.node)), one));
-        let best = judged
-            .filter(|(flaws, one)| suits(one, *flaws))
-            .min_by_key(|(flaws, one)| (*flaws, one.reluctant, one.load, scramble(self.wishes.salt, one.node.key)));
+        let is_free =
+            |one: &&Seat| self.others(Some(at)).chain(holder).all(|other| other.key != one.node.key);
+        let judged =
+            self.candidates.iter().filter(is_free).map(|one| (self.flaws(Some(at), Some(one.node)), one));
+        let best = judged.filter(|(flaws, one)| suits(one, *flaws)).min_by_key(|(flaws, one)| {
+            (*flaws, one.reluctant, one.load, scramble(self.wishes.salt, one.node.key))
+        });
         let Some((_, &best)) = best else { return false };
         self.newcomers.push(best.node.key);
         self.seats.splice(at..self.seats.len().min(at + 1), [Seat { reluctant: false, ..best }]);

@@ -10,8 +10,8 @@ use crate::replica::{Replica, charter};
 use crate::spaces::Tip;
 use keelway_format::wire::{Judged, Query};
 use keelway_format::{
-    Action, Change, Decline, Hash, Hashed, Item, ItemTree, NotYet, NsId, Prefix, Receipt, Time, Verdict,
-    limits,
+    Action, Change, Decline, Hash, Hashed, Item, ItemTree, NotYet, NsId, Placement, Prefix, Receipt, Time,
+    Verdict, limits,
 };
 use keelway_log::Decision;
 use keelway_marks::{mark, rule};
@@ -77,9 +77,10 @@ impl Lead {
                     || host.spaces.prepare(ns, committee, queue.writes().take(LOOKUP_AHEAD)));
             if let Some(tip) = host.spaces.tip(ns).filter(|_| ready) {
                 self.section(&mut draft, ns, &mut queue, room / (turns - turn), committee, tip);
-                let own = |policy: &keelway_log::Policy| policy.placement().own_committee;
+                let placement = tip.log.policy().map(|policy| policy.placement());
                 let everyone = host.directory.genesis().settings.own_committees;
-                if tip.log.policy().is_some_and(|policy| everyone || own(policy)) {
+                if placement.is_some_and(|asked| everyone || *asked != Placement::default()) {
+                    placement.inspect(|asked| self.care.saw(committee, asked));
                     self.carve_if_possible(Prefix::whole(ns), replica);
                 }
             }
@@ -88,7 +89,7 @@ impl Lead {
 
         let index = replica.raft.last_index() + 1;
         for op in self.ops.drain(..self.ops.len().min(MAX_OPS)).collect::<Vec<_>>() {
-            let Ok(leaf) = replica.check_op(&op, index) else {
+            let Ok(leaf) = replica.check_op(&op, index, host.tuning.version) else {
                 mark("core.op_overtaken");
                 continue;
             };
@@ -100,7 +101,7 @@ impl Lead {
                     let followers = self.audience.take(prefix.ids());
                     self.park(followers.into_iter());
                 }
-                Op::Aim(_) | Op::Record(_) => {}
+                Op::Aim(_) | Op::Record(_) | Op::Pin => {}
             }
             draft.leaves.extend(leaf);
             draft.header.ops.push(op);

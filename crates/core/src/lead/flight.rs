@@ -125,6 +125,9 @@ impl Lead {
     }
 
     fn deliver(&mut self, flight: Flight, certificate: Arc<Certificate>, replica: &Replica, host: &mut Host) {
+        let took = (host.now.elapsed + PATIENCE).saturating_sub(flight.expires_at);
+        let gateway = flight.answers.verdicts.last().map(|(asker, _)| asker.gateway);
+        self.care.certified(&flight.batch.header.sections, took, gateway, host);
         let Flight { batch, tree, answers: Answers { mut verdicts, declines, heads, charters }, .. } = flight;
         let sections: Vec<_> = if heads.is_empty() { Vec::new() } else { batch.sections().collect() };
         for stated in heads {

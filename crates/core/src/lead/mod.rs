@@ -15,6 +15,7 @@ use crate::batch::Op;
 use crate::host::{Host, Notice};
 use crate::intake::Ask;
 use crate::message::MemberMessage;
+use crate::repair::Care;
 use crate::replica::{Replica, charter};
 use crate::spaces::Woken;
 use audience::Audience;
@@ -34,6 +35,7 @@ const BUSY_RETRY_MS: u32 = 50;
 
 pub(crate) struct Lead {
     pub term: Term,
+    pub care: Care,
     queues: Queues,
     /// For the next batch.
     ops: Vec<Op>,
@@ -51,9 +53,10 @@ pub(crate) struct Lead {
 }
 
 impl Lead {
-    pub fn new(term: Term) -> Self {
+    pub fn new(term: Term, now: Duration) -> Self {
         Self {
             term,
+            care: Care::new(now),
             queues: Queues::default(),
             ops: Vec::new(),
             flights: VecDeque::new(),
@@ -76,6 +79,9 @@ impl Lead {
     }
 
     pub fn woken(&mut self, woken: &Woken, replica: &Replica, host: &mut Host) {
+        if let Some(policy) = host.spaces.tip(woken.ns).and_then(|tip| tip.log.policy()) {
+            self.care.saw(replica.committee, policy.placement());
+        }
         if !woken.large {
             return self.queues.unblock(woken.ns);
         }

@@ -57,6 +57,22 @@ impl Lead {
         Ok(())
     }
 
+    /// Keeps the members that an operator has just aimed at, if the committee is ready for that kind of entry.
+    pub fn pin(&mut self, replica: &Replica, host: &Host) {
+        let version = |node| {
+            if node == host.out.me {
+                Some(host.tuning.version)
+            } else {
+                host.reports.latest(&node).map(|report| report.version)
+            }
+        };
+        let all_know =
+            replica.raft.config().members().all(|member| version(member.node) >= Some(Op::Pin.since()));
+        if all_know || !rule("core.new_kinds_wait_for_all") {
+            self.ops.push(Op::Pin);
+        }
+    }
+
     /// Remembers to send these gateways on once the committees that now own these namespaces are on record.
     pub(super) fn park(&mut self, waiting: impl Iterator<Item = (PublicKey, NsId)>) {
         for one in waiting {
@@ -110,8 +126,7 @@ impl Lead {
 /// Takes the next step toward the aim, if it can be taken now.
 fn move_on(replica: &mut Replica, host: &mut Host) -> bool {
     let (now, config, aim) = (host.now.elapsed, replica.raft.config(), &replica.ledger.aim);
-    let arrived = aim.len() == config.voters.len() && aim.iter().all(|member| config.voters.contains(member));
-    if !config.is_joint() && (aim.is_empty() || arrived) && config.learners.is_empty() {
+    if !replica.is_moving() {
         return false;
     }
     // The applied aim may be stale while another is on its way, and name members that have left.

@@ -18,11 +18,20 @@ pub(crate) struct Ledger {
     pub time: Time,
     /// The members that it works toward. Empty if it has never been asked to move.
     pub aim: Vec<Member>,
+    /// Whether an operator chose that aim.
+    pub pinned: bool,
     /// Higher than any member's number so far.
     pub next_number: u32,
     /// The children whose births are not recorded yet. Until then the parent changes no members, and
     /// its catch-up carries their namespaces, since a majority of them may not have started.
     pub births: BTreeMap<Prefix, Birth>,
+}
+
+impl Ledger {
+    /// The version that a newcomer needs in order to understand this state.
+    pub fn version(&self) -> u16 {
+        if self.pinned { Op::Pin.since() } else { 1 }
+    }
 }
 
 /// What a child starts from.
@@ -155,14 +164,27 @@ impl Replica {
         self.carved.has(child) && !self.carved.is_pending(child) && self.import.is_none()
     }
 
+    /// The members that the committee has, or is on its way to.
+    pub fn aimed_at(&self) -> &[Member] {
+        if self.ledger.aim.is_empty() { &self.raft.config().voters } else { &self.ledger.aim }
+    }
+
+    pub fn is_moving(&self) -> bool {
+        let (config, aim) = (self.raft.config(), self.aimed_at());
+        let arrived =
+            aim.len() == config.voters.len() && aim.iter().all(|member| config.voters.contains(member));
+        config.is_joint() || !arrived || !config.learners.is_empty()
+    }
+
     pub fn can_carve(&self, prefix: &Prefix, index: Index) -> bool {
         self.committee.is_above(prefix) && !self.carved.has(prefix) && !self.raft.config_at(index).is_joint()
     }
 
     /// Checks an op of the entry at `index`, and brings it into the tip. Returns its item, if it has one.
-    pub fn check_op(&mut self, op: &Op, index: Index) -> Result<Option<Hash>, &'static str> {
+    pub fn check_op(&mut self, op: &Op, index: Index, version: u16) -> Result<Option<Hash>, &'static str> {
         let own = || charter(self.committee, self.raft.config_at(index));
         match op {
+            _ if op.since() > version => Err("it holds a kind of entry that this version does not know"),
             Op::Carve(prefix) if self.can_carve(prefix, index) => {
                 self.carved.all.insert(*prefix, ());
                 self.carved.pending.push(*prefix);
@@ -176,7 +198,7 @@ impl Replica {
             {
                 Ok(Some(stated.leaf()))
             }
-            Op::Record(_) => Ok(None),
+            Op::Record(_) | Op::Pin => Ok(None),
             _ => Err("it makes a change that the committee cannot make"),
         }
     }
@@ -200,8 +222,9 @@ impl Replica {
             Op::Aim(members) => {
                 let after = members.iter().map(|member| member.number.saturating_add(1));
                 self.ledger.next_number = after.fold(self.ledger.next_number, u32::max);
-                self.ledger.aim = members.clone();
+                (self.ledger.aim, self.ledger.pinned) = (members.clone(), false);
             }
+            Op::Pin => self.ledger.pinned = true,
             Op::Certify(_) => {}
             Op::Record(handovers) => {
                 host.learn(handovers);

@@ -258,7 +258,8 @@ impl Replica {
         let mut lead = self.lead.take().unwrap_or_else(|| {
             host.counters.terms_led += 1;
             host.out.event(Event::Leading { committee: self.committee, term });
-            Box::new(Lead::new(term))
+            host.folded.news = true;
+            Box::new(Lead::new(term, host.now.elapsed))
         });
         for gateway in std::mem::take(&mut self.askers) {
             host.out.send(gateway, Message::Leads { committee: self.committee, term });
@@ -376,6 +377,7 @@ impl Replica {
             leads: self.raft.is_leader(),
             gated: self.raft.gated(),
             catching_up: self.import.is_some() || self.applied == 0,
+            pinned: self.ledger.pinned,
             members: nodes(&config.voters),
             outgoing: nodes(&config.outgoing),
             learners: nodes(&config.learners),

@@ -155,7 +155,7 @@ impl Replica {
             other => return other,
         };
         for op in candidate.batch.header.ops.clone() {
-            match self.check_op(&op, index) {
+            match self.check_op(&op, index, host.tuning.version) {
                 Ok(leaf) => effects.leaves.iter_mut().for_each(|leaves| leaves.extend(leaf)),
                 Err(why) => return Check::Invalid(why),
             }

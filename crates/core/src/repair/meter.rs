@@ -1,0 +1,170 @@
+//! Measures load, at the cost of a few additions for each batch and none for each write.
+
+use super::is_shared;
+use crate::Repair;
+use crate::batch::Section;
+use crate::host::Host;
+use keelway_format::{NsId, Placement, Prefix, PublicKey};
+use std::time::Duration;
+
+/// How many batches' gateways say where a committee's writers are.
+const GATEWAY_SAMPLES: usize = 16;
+
+/// The whole node's load. Totals are for the period that is running, rates for the one before.
+#[derive(Default)]
+pub(crate) struct Meter {
+    began: Duration,
+    applied_before: u64,
+    pub applied_per_s: u32,
+    /// The quickest flush of the last period that had any, which a pause or a burst does not raise.
+    pub flush: Duration,
+    quickest_flush: Option<Duration>,
+    /// Whether requests are queueing for their signature checks.
+    pub intake_is_behind: bool,
+    /// Numbered here, and the Boyer-Moore vote for a namespace that has most of them.
+    writes: u64,
+    vote: (NsId, u64),
+    /// The last period's winner, whose writes are counted exactly.
+    hot: NsId,
+    hot_writes: u64,
+    /// The batches that other namespaces waited for, and the late ones among them.
+    waits: u32,
+    late_waits: u32,
+    /// For how long `hot` has been most of the load, while most of the others' waits were late.
+    crowded_for: Duration,
+}
+
+impl Meter {
+    pub fn flushed(&mut self, took: Duration) {
+        self.quickest_flush = Some(self.quickest_flush.map_or(took, |quickest| quickest.min(took)));
+    }
+
+    /// Ends the period, if it has lasted long enough.
+    pub fn roll(&mut self, now: Duration, applied: u64, repair: &Repair) {
+        let span = now.saturating_sub(self.began);
+        if span < repair.review_every {
+            return;
+        }
+        let is_hot =
+            2 * self.hot_writes > self.writes && per_s(self.hot_writes, span) >= repair.busy_writes_per_s;
+        let crowded = is_hot && 2 * self.late_waits > self.waits && self.vote.0 == self.hot;
+        *self = Self {
+            began: now,
+            applied_before: applied,
+            applied_per_s: per_s(applied - self.applied_before, span),
+            flush: self.quickest_flush.unwrap_or(self.flush),
+            hot: self.vote.0,
+            crowded_for: if crowded { self.crowded_for + span } else { Duration::ZERO },
+            ..Self::default()
+        };
+    }
+
+    /// The namespace that has been delaying the others for `lasting`.
+    pub fn crowder(&self, lasting: Duration) -> Option<NsId> {
+        (!self.crowded_for.is_zero() && self.crowded_for >= lasting).then_some(self.hot)
+    }
+
+    /// Something has been done about it, so the evidence starts afresh.
+    pub fn relieved(&mut self) {
+        self.crowded_for = Duration::ZERO;
+    }
+}
+
+fn per_s(count: u64, span: Duration) -> u32 {
+    u32::try_from(u128::from(count) * 1_000_000 / span.as_micros().max(1)).unwrap_or(u32::MAX)
+}
+
+/// What a leader knows of its own committee's load.
+#[derive(Default)]
+pub(crate) struct Care {
+    pub leads_since: Duration,
+    /// Since when a majority has answered this leader's questions.
+    pub steady_since: Duration,
+    /// What the namespace asks for, if the committee is one namespace's own and the leader has seen its policy.
+    pub placement: Option<Placement>,
+    began: Duration,
+    writes: u64,
+    last_writes_per_s: u32,
+    /// The quickest that a batch has been certified, which is the price of distance and disks.
+    quickest: Option<Duration>,
+    gateways: Vec<PublicKey>,
+    batches: usize,
+    /// The site that most writers have come through, and since when.
+    pub writers: Option<(String, Duration)>,
+    /// Since when this leader's disk has been much slower than a follower's.
+    pub slow_since: Option<Duration>,
+}
+
+impl Care {
+    pub fn new(now: Duration) -> Self {
+        Self { leads_since: now, steady_since: now, began: now, ..Self::default() }
+    }
+
+    /// A batch is certified `took` after it was made. `gateway` brought one of its writes.
+    pub fn certified(
+        &mut self,
+        sections: &[Section],
+        took: Duration,
+        gateway: Option<PublicKey>,
+        host: &mut Host,
+    ) {
+        let meter = &mut host.meter;
+        let mut others_waited = false;
+        for Section { ns, accepted, .. } in sections {
+            let count = u64::from(accepted.count);
+            self.writes += count;
+            meter.writes += count;
+            meter.hot_writes += if *ns == meter.hot { count } else { 0 };
+            others_waited |= *ns != meter.hot;
+            meter.vote = match meter.vote {
+                (leader, lead) if leader == *ns => (leader, lead + count),
+                (leader, lead) if lead >= count => (leader, lead - count),
+                (_, lead) => (*ns, count - lead),
+            };
+        }
+        let quickest = *self.quickest.insert(self.quickest.map_or(took, |quickest| quickest.min(took)));
+        let is_late = took > quickest + host.tuning.repair.crowding_delay || meter.intake_is_behind;
+        meter.waits += u32::from(others_waited);
+        meter.late_waits += u32::from(others_waited && is_late);
+        if let Some(gateway) = gateway {
+            match self.gateways.len() {
+                GATEWAY_SAMPLES => self.gateways[self.batches % GATEWAY_SAMPLES] = gateway,
+                _ => self.gateways.push(gateway),
+            }
+            self.batches += 1;
+        }
+    }
+
+    /// Notes the policy of a namespace that is awake, if the committee is its own.
+    pub fn saw(&mut self, committee: Prefix, placement: &Placement) {
+        if !is_shared(committee) && self.placement.as_ref() != Some(placement) {
+            self.placement = Some(placement.clone());
+        }
+    }
+
+    /// Ends the period, if it has lasted long enough.
+    pub fn roll(&mut self, committee: Prefix, host: &mut Host) {
+        let (now, ns) = (host.now.elapsed, *committee.ids().start());
+        if !is_shared(committee)
+            && let Some(policy) = host.spaces.tip(ns).and_then(|tip| tip.log.policy())
+        {
+            self.saw(committee, policy.placement());
+        }
+        let span = now.saturating_sub(self.began);
+        if span < host.tuning.repair.review_every {
+            return;
+        }
+        (self.last_writes_per_s, self.writes, self.began) = (per_s(self.writes, span), 0, now);
+        let gateways = std::mem::take(&mut self.gateways);
+        let sites = || gateways.iter().filter_map(|gateway| host.nodes.get(gateway)).map(|node| &node.site);
+        let most =
+            sites().find(|site| 4 * sites().filter(|other| other == site).count() > 3 * GATEWAY_SAMPLES);
+        if self.writers.as_ref().map(|(site, _)| site) != most {
+            self.writers = most.map(|site| (site.clone(), now));
+        }
+    }
+
+    pub fn writes_per_s(&self, repair: &Repair) -> u32 {
+        self.last_writes_per_s.max(per_s(self.writes, repair.review_every))
+    }
+}

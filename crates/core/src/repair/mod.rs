@@ -1,0 +1,212 @@
+//! Self-repair, with no master: each leader reviews its own committees.
+//!
+//! A review comes every few seconds, and sooner while there is work. It asks the members how they are
+//! (`reports`), looks at the load (`meter`), and takes at most one step for each committee: in `seats` a
+//! split, a carve-out or a change of members, in `leaders` a change of leader. Every step is one that an
+//! operator could have commanded, so a wrong one costs time and never a promise.
+//!
+//! Needs are always met: a member that is dead, drained or on a new disk, and a namespace's placement.
+//! Mere evenness waits while a member is silent, and never disturbs a busy committee.
+
+mod leaders;
+mod meter;
+mod reports;
+mod seats;
+
+pub(crate) use meter::{Care, Meter};
+pub(crate) use reports::{Report, Reports};
+
+use crate::committees::Committees;
+use crate::host::Host;
+use crate::lead::Lead;
+use crate::replica::Replica;
+use crate::roster::Follower;
+use keelway_format::{Prefix, PublicKey};
+use keelway_roster::placement::{prefix_bits, salt, scramble};
+use keelway_roster::{Record, Standing};
+use rand::RngExt;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+/// Keeps a review short on a node that leads a committee for each of many namespaces.
+const COMMITTEES_PER_REVIEW: usize = 256;
+const HANDOVERS_PER_POST: usize = 32;
+/// The emptiest nodes that a review considers, and how many more from each site and operator.
+const SHORTLIST: usize = 24;
+const SHORTLIST_PER_GROUP: usize = 2;
+const SHORTLIST_GROUPS: usize = 16;
+/// How many nodes are asked in order to tell a few deaths from a partition.
+const WITNESSES: usize = 16;
+
+/// What the roster and the directory say of the whole network.
+#[derive(Default)]
+struct Census {
+    /// Each node's seats on shared committees.
+    shares: BTreeMap<PublicKey, u32>,
+    /// The nodes that may take a seat, emptiest first.
+    by_shares: Vec<PublicKey>,
+    witnesses: Vec<PublicKey>,
+    prefix_bits: u16,
+}
+
+impl Census {
+    fn take(host: &Host) -> Self {
+        let mut shares = BTreeMap::new();
+        for charter in host.directory.charters().filter(|charter| is_shared(charter.committee)) {
+            charter.members.iter().for_each(|member| *shares.entry(member.node).or_default() += 1);
+        }
+        let (listings, salt) = (host.folded.roster.nodes.values(), salt(&host.out.me.0));
+        let serving = listings.clone().filter(|one| one.standing == Standing::Serving).count();
+        let mut by_shares: Vec<_> =
+            listings.filter(|one| one.standing.may_sit()).map(|one| one.info.key).collect();
+        by_shares.sort_by_key(|node| scramble(salt, *node));
+        let witnesses = by_shares.iter().copied().take(WITNESSES).collect();
+        by_shares.sort_by_cached_key(|node| shares.get(node).copied().unwrap_or(0));
+        let prefix_bits = prefix_bits(serving, host.directory.genesis().settings.members.into());
+        Self { shares, by_shares, witnesses, prefix_bits }
+    }
+
+    /// A few nodes among which a good newcomer is likely: the emptiest, and the emptiest of each group.
+    fn shortlist(&self, host: &Host) -> Vec<PublicKey> {
+        fn has_room<K: Ord>(groups: &mut BTreeMap<K, usize>, group: K, max_groups: usize) -> bool {
+            (groups.len() < max_groups || groups.contains_key(&group))
+                && *groups.entry(group).and_modify(|count| *count += 1).or_insert(1) <= SHORTLIST_PER_GROUP
+        }
+        let (mut sites, mut operators, mut shortlist) = (BTreeMap::new(), BTreeMap::new(), Vec::new());
+        for node in self.by_shares.iter().filter(|node| !host.reports.is_silent(node, host)) {
+            let info = &host.folded.roster.nodes[node].info;
+            let stands_for_group = has_room(&mut sites, &info.site, SHORTLIST_GROUPS)
+                | has_room(&mut operators, info.operator, SHORTLIST_GROUPS);
+            shortlist.extend((stands_for_group || shortlist.len() < SHORTLIST).then_some(*node));
+        }
+        shortlist
+    }
+}
+
+fn is_shared(committee: Prefix) -> bool {
+    committee.bit_len() < Prefix::WHOLE_ID_BITS
+}
+
+/// One review's view, and what it has decided so far.
+struct Review<'a> {
+    census: &'a Census,
+    shortlist: Vec<PublicKey>,
+    /// The committees led here that are changing their members.
+    moving: usize,
+    /// The members, who are asked how they are once in each period.
+    members: BTreeSet<PublicKey>,
+    /// The nodes whose word a step waits for.
+    awaited: BTreeSet<PublicKey>,
+    /// Whether the next review should come soon.
+    unfinished: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct Reviewer {
+    /// None if the roster or the directory has changed since it was taken.
+    census: Option<Census>,
+    /// Where the last review stopped.
+    cursor: Prefix,
+    /// Whether any review since the cursor last came round has had work.
+    sweep_had_work: bool,
+    due: Duration,
+}
+
+impl Reviewer {
+    pub fn deadline(&self, host: &Host) -> Duration {
+        let after_news = host.now.elapsed + host.tuning.repair.soon();
+        if host.folded.news { self.due.min(after_news) } else { self.due }
+    }
+
+    pub fn poll(&mut self, committees: &mut Committees, follower: &mut Follower, host: &mut Host) {
+        let (now, repair) = (host.now.elapsed, host.tuning.repair);
+        self.due = self.deadline(host);
+        if now < self.due {
+            return;
+        }
+        let colleagues = committees.iter().flat_map(|replica| replica.raft.config().members());
+        host.review_retired(colleagues.map(|member| member.node));
+        if std::mem::take(&mut host.folded.news) {
+            self.census = None;
+        }
+        host.meter.roll(now, host.counters.entries_applied, &repair);
+        host.reports.forget(now, &repair);
+        Report::own(committees, host);
+
+        let leads = || committees.iter().filter(|replica| replica.lead.is_some());
+        let mut led: Vec<Prefix> =
+            leads().map(|replica| replica.committee).filter(|one| *one >= self.cursor).collect();
+        let moving = leads().filter(|replica| replica.is_moving()).count();
+        self.cursor = led.get(COMMITTEES_PER_REVIEW).copied().unwrap_or_default();
+        led.truncate(COMMITTEES_PER_REVIEW);
+        post(&led, committees, follower, host);
+        let had_work = !led.is_empty() && self.review(&led, moving, committees, host);
+        self.sweep_had_work |= had_work;
+        let hurry = self.sweep_had_work;
+        self.sweep_had_work &= self.cursor != Prefix::default();
+        let wait = if hurry { repair.soon() } else { repair.review_every };
+        self.due = now + wait + host.random.random_range(Duration::ZERO..=wait / 8);
+    }
+
+    fn review(
+        &mut self,
+        led: &[Prefix],
+        moving: usize,
+        committees: &mut Committees,
+        host: &mut Host,
+    ) -> bool {
+        let census = &*self.census.get_or_insert_with(|| Census::take(host));
+        let (members, awaited) = Default::default();
+        let shortlist = census.shortlist(host);
+        let mut review = Review { census, shortlist, moving, members, awaited, unfinished: false };
+        for committee in led {
+            let Some(replica) = committees.touch(committee) else { continue };
+            let Some(mut lead) = replica.lead.take() else { continue };
+            review.committee(&mut lead, replica, host);
+            replica.lead = Some(lead);
+        }
+        let repair = host.tuning.repair;
+        for (nodes, every) in [(&review.members, repair.review_every), (&review.awaited, repair.soon())] {
+            nodes.iter().for_each(|node| host.reports.ask(*node, every, host.now.elapsed, &mut host.out));
+        }
+        review.unfinished || !review.awaited.is_empty()
+    }
+}
+
+impl Review<'_> {
+    fn committee(&mut self, lead: &mut Lead, replica: &mut Replica, host: &mut Host) {
+        let (now, config) = (host.now.elapsed, replica.raft.config());
+        lead.care.roll(replica.committee, host);
+        self.members.extend(config.members().map(|member| member.node));
+        if config.members().any(|member| host.reports.is_silent(&member.node, host)) {
+            self.members.extend(&self.census.witnesses);
+        }
+        // A leader that hears too few may be the one that is cut off, and what it has missed counts for nothing.
+        let answers = config.voters.iter().filter(|member| !host.reports.is_silent(&member.node, host));
+        if 2 * answers.count() <= config.voters.len() {
+            lead.care.steady_since = now;
+        } else if replica.raft.can_propose() && host.directory.latest(&replica.committee).is_some() {
+            self.unfinished |= self.seats(lead, replica, host) || self.leaders(lead, replica, host);
+        }
+    }
+}
+
+/// Tells the roster of this node's new disk, and of the handovers of the committees that it leads.
+fn post(led: &[Prefix], committees: &Committees, follower: &mut Follower, host: &Host) {
+    let listing = host.folded.roster.nodes.get(&host.out.me);
+    let Some(listing) = listing.filter(|one| one.standing != Standing::Retired && follower.can_post(host))
+    else {
+        return;
+    };
+    if listing.info.disk != committees.disk {
+        return follower.post(&Record::Disk(committees.disk), host);
+    }
+    let mut seen = BTreeSet::new();
+    let unposted = led.iter().flat_map(|committee| host.folded.unposted(*committee, &host.directory));
+    let distinct =
+        unposted.filter(|handover| seen.insert((handover.item.committee, handover.item.generation)));
+    let handovers: Vec<_> = distinct.take(HANDOVERS_PER_POST).collect();
+    if !handovers.is_empty() {
+        follower.post(&Record::Handovers(handovers), host);
+    }
+}

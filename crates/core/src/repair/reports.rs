@@ -1,0 +1,159 @@
+//! What other nodes say of themselves when asked, and which of them say nothing.
+//!
+//! Silence is counted in questions that this node has asked and that have gone unanswered, never in
+//! time alone. So a node that has just started, or was itself frozen, takes nobody for dead.
+
+use super::is_shared;
+use crate::Repair;
+use crate::committees::Committees;
+use crate::host::{Host, Outbox};
+use crate::message::Message;
+use borsh::{BorshDeserialize, BorshSerialize};
+use keelway_format::{DiskId, PublicKey};
+use keelway_marks::rule;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+/// When many nodes are silent at once, each gets this many times as long.
+const PARTITION_PATIENCE: u32 = 6;
+
+/// A node's own word. It steers placement, and nothing else.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Report {
+    /// See [`crate::Tuning::version`].
+    pub version: u16,
+    pub disk: DiskId,
+    pub seats: u32,
+    /// Its seats on shared committees, and how many of those it leads.
+    pub shares: u32,
+    pub leads: u32,
+    pub catching_up: u32,
+    pub writes_per_s: u32,
+    pub flush_us: u32,
+    pub draining: bool,
+}
+
+impl Report {
+    /// This node's, which is filed with the others. Counting takes time, so a very recent one is used again.
+    pub fn own(committees: &Committees, host: &mut Host) -> Self {
+        let (me, now) = (host.out.me, host.now.elapsed);
+        if let Some(recent) = host.reports.within(&me, host.tuning.repair.soon() / 8, now) {
+            return *recent;
+        }
+        let mut report = Self {
+            version: host.tuning.version,
+            disk: committees.disk,
+            seats: 0,
+            shares: 0,
+            leads: 0,
+            catching_up: 0,
+            writes_per_s: host.meter.applied_per_s,
+            flush_us: host.meter.flush.max(host.storage.flush_age(host.now.elapsed)).as_micros() as u32,
+            draining: host.draining,
+        };
+        for replica in committees.iter() {
+            let shared = is_shared(replica.committee);
+            report.seats += 1;
+            report.shares += u32::from(shared);
+            report.leads += u32::from(shared && replica.lead.is_some());
+            report.catching_up += u32::from(replica.applied == 0);
+        }
+        host.reports.heard(me, report, now);
+        report
+    }
+}
+
+#[derive(Default)]
+struct Neighbour {
+    /// Its last report, and when that came. A broken link voids it: the node may have been replaced.
+    report: Option<(Report, Duration)>,
+    asked_at: Option<Duration>,
+    /// The first question that is still unanswered.
+    owes_since: Option<Duration>,
+    /// The time between unanswered questions, each gap counted as two periods at most.
+    silence: Duration,
+}
+
+#[derive(Default)]
+pub(crate) struct Reports {
+    nodes: BTreeMap<PublicKey, Neighbour>,
+}
+
+impl Reports {
+    /// Asks `node`, unless it was asked less than `every` ago.
+    pub fn ask(&mut self, node: PublicKey, every: Duration, now: Duration, out: &mut Outbox) {
+        let neighbour = self.nodes.entry(node).or_default();
+        let gap = neighbour.asked_at.map(|at| now.saturating_sub(at));
+        if node == out.me || gap.is_some_and(|gap| gap < every) {
+            return;
+        }
+        if neighbour.owes_since.is_some() {
+            neighbour.silence += gap.unwrap_or_default().min(2 * every);
+        }
+        neighbour.owes_since.get_or_insert(now);
+        neighbour.asked_at = Some(now);
+        out.send(node, Message::HowAreYou);
+    }
+
+    pub fn heard(&mut self, node: PublicKey, report: Report, now: Duration) {
+        let neighbour = self.nodes.entry(node).or_default();
+        (neighbour.report, neighbour.owes_since, neighbour.silence) =
+            (Some((report, now)), None, Duration::ZERO);
+    }
+
+    pub fn link_broke(&mut self, node: PublicKey) {
+        self.nodes.entry(node).and_modify(|neighbour| neighbour.report = None);
+    }
+
+    /// Forgets the nodes that have not been asked for long, which gives a silent one another chance.
+    pub fn forget(&mut self, now: Duration, repair: &Repair) {
+        let keep_for = repair.dead_after.max(4 * repair.review_every);
+        self.nodes.retain(|_, neighbour| neighbour.asked_at.is_some_and(|at| now < at + keep_for));
+    }
+
+    /// Its last report, if that is at most `age` old.
+    pub fn within(&self, node: &PublicKey, age: Duration, now: Duration) -> Option<&Report> {
+        let (report, at) = self.nodes.get(node)?.report.as_ref()?;
+        (now.saturating_sub(*at) <= age).then_some(report)
+    }
+
+    pub fn latest(&self, node: &PublicKey) -> Option<&Report> {
+        self.within(node, Duration::MAX, Duration::ZERO)
+    }
+
+    /// Counts a step that this node has just taken into what `node` last reported.
+    pub fn expect(&mut self, node: &PublicKey, change: impl FnOnce(&mut Report)) {
+        if let Some((report, _)) = self.nodes.get_mut(node).and_then(|neighbour| neighbour.report.as_mut()) {
+            change(report);
+        }
+    }
+
+    /// Whether it has been asked, and its answer is overdue.
+    pub fn is_silent(&self, node: &PublicKey, host: &Host) -> bool {
+        let since = self.nodes.get(node).and_then(|neighbour| neighbour.owes_since);
+        since.is_some_and(|since| host.now.elapsed >= since + 4 * host.tuning.repair.soon())
+    }
+
+    /// Whether it has been silent for long enough to be replaced, all of it since `steady_since`. If over a
+    /// quarter of the `witnesses` are silent too, that is more likely a partition, which will heal.
+    pub fn is_dead(
+        &self,
+        node: &PublicKey,
+        witnesses: &[PublicKey],
+        steady_since: Duration,
+        host: &Host,
+    ) -> bool {
+        if !rule("core.only_counted_silence_is_death") {
+            return self.latest(node).is_none();
+        }
+        let silence = self.nodes.get(node).map_or(Duration::ZERO, |neighbour| neighbour.silence);
+        let silence = silence.min(host.now.elapsed.saturating_sub(steady_since));
+        let dead_after = host.tuning.repair.dead_after;
+        if silence.is_zero() || silence < dead_after {
+            return false;
+        }
+        let silent = witnesses.iter().filter(|node| self.is_silent(node, host)).count();
+        let is_wide = silent > 1 && 4 * silent > witnesses.len() && rule("core.wide_silence_waits");
+        !is_wide || silence >= PARTITION_PATIENCE * dead_after
+    }
+}

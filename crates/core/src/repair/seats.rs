@@ -1,0 +1,235 @@
+//! Which IDs a committee keeps, and which nodes it sits on.
+
+use super::{Review, is_shared};
+use crate::Event;
+use crate::host::Host;
+use crate::lead::Lead;
+use crate::replica::Replica;
+use keelway_format::{Member, Placement, Prefix, PublicKey};
+use keelway_marks::mark;
+use keelway_roster::Standing;
+use keelway_roster::placement::{self, Plan, Seat, Wishes};
+
+/// A node starts no move while it leads this many, or while the newcomer is copying this many.
+const MOVES_AT_ONCE: usize = 4;
+/// Committees of one namespace are mostly small, and can be very many.
+const OWN_MOVES_AT_ONCE: usize = 64;
+/// How many seats fewer a node must hold to be given one for evenness: of shared committees, and of any.
+const SHARES_GAP: u32 = 3;
+const SEATS_GAP: u32 = 64;
+/// Each move of a crowding namespace doubles the wait before its next, this many times at most.
+const ROOM_DOUBLINGS: u64 = 6;
+
+/// What a node's load is measured in.
+#[derive(Clone, Copy, PartialEq)]
+enum Scale {
+    Shares,
+    Seats,
+    /// Writes a second. The namespace brings this many, and a node with room has far fewer.
+    Room(u32),
+}
+
+impl Review<'_> {
+    /// Returns whether it has taken a step, or is about to.
+    pub(super) fn seats(&mut self, lead: &mut Lead, replica: &Replica, host: &mut Host) -> bool {
+        let (committee, repair) = (replica.committee, host.tuning.repair);
+        if replica.raft.config().is_joint() {
+            return true;
+        }
+        if !is_shared(committee) && lead.care.placement.is_none() {
+            let (ns, now) = (*committee.ids().start(), host.now.elapsed);
+            host.spaces.want(ns, committee, replica.clock.tip, now, &mut host.storage);
+        }
+        let is_calm = is_calm(lead, replica, host);
+        let split =
+            placement::next_split(committee, self.census.prefix_bits, |half| replica.carved.has(half));
+        let crowder = host.meter.crowder(repair.lasting).filter(|ns| repair.balance && replica.owns(*ns));
+        let carve = match crowder {
+            Some(ns) if is_shared(committee) => Some((Prefix::whole(ns), "it crowds its neighbours")),
+            _ => split.filter(|_| is_calm).map(|half| (half, "the network has grown")),
+        };
+        if let Some((prefix, why)) = carve.filter(|_| replica.ledger.births.is_empty())
+            && lead.carve(prefix, replica).is_ok()
+        {
+            mark(if is_shared(prefix) { "core.prefix_split" } else { "core.crowder_carved_out" });
+            host.out.event(Event::Carving { prefix, why });
+            crowder.inspect(|_| host.meter.relieved());
+            return true;
+        }
+        let moves = (replica.raft.config().generation / 2).min(ROOM_DOUBLINGS);
+        let needs_room = crowder.is_some() && host.meter.crowder(repair.lasting * (1 << moves)).is_some();
+        let scale = match is_shared(committee) {
+            true => Scale::Shares,
+            false if needs_room && !replica.ledger.pinned => Scale::Room(lead.care.writes_per_s(&repair)),
+            false => Scale::Seats,
+        };
+        // Splitting first means that each move copies only what will stay.
+        let tidy = is_calm && split.is_none() && !replica.ledger.pinned;
+        match self.plan(lead, replica, scale, tidy, host) {
+            Some((plan, why)) => self.carry_out(&plan, why, scale, lead, replica, host),
+            None => return false,
+        }
+        true
+    }
+
+    fn plan(
+        &self,
+        lead: &Lead,
+        replica: &Replica,
+        scale: Scale,
+        tidy: bool,
+        host: &Host,
+    ) -> Option<(Plan, &'static str)> {
+        let (roster, members) = (&host.folded.roster, replica.aimed_at());
+        let default = Placement::default();
+        let asked = lead.care.placement.as_ref().unwrap_or(&default);
+        let must_go = |member: &Member| {
+            let listing = roster.nodes.get(&member.node)?;
+            // This node's copy of the roster may be older than the one that the member was chosen from.
+            let runs_on = |disk| host.reports.latest(&member.node).is_some_and(|report| report.disk == disk);
+            if !listing.standing.may_sit() {
+                Some("a member is drained or retired")
+            } else if listing.info.disk != member.disk && runs_on(listing.info.disk) {
+                Some("a member has a new disk")
+            } else {
+                let (witnesses, since) = (&self.census.witnesses, lead.care.steady_since);
+                host.reports.is_dead(&member.node, witnesses, since, host).then_some("a member stays silent")
+            }
+        };
+        let seat = |member: &Member| {
+            let load =
+                if let Scale::Room(_) = scale { u32::MAX } else { self.load(&member.node, scale, host) };
+            Some(Seat {
+                node: &roster.nodes.get(&member.node)?.info,
+                load,
+                reluctant: must_go(member).is_some(),
+            })
+        };
+        let seats: Vec<Seat> = members.iter().map(seat).collect::<Option<_>>()?;
+
+        let preferred = |node: &&PublicKey| asked.sites.contains(&roster.nodes[*node].info.site);
+        let by_site = self.census.by_shares.iter().filter(|_| !asked.sites.is_empty()).filter(preferred);
+        let on_new_disk =
+            members.iter().filter(|member| must_go(member).is_some()).map(|member| &member.node);
+        let nodes = self.shortlist.iter().chain(by_site.take(super::SHORTLIST)).chain(on_new_disk);
+        let candidates: Vec<Seat> =
+            nodes.filter_map(|node| self.candidate(node, scale, replica, host)).collect();
+
+        let usual = usize::from(host.directory.genesis().settings.members);
+        let kept = if replica.ledger.pinned { members.len() } else { members.len().max(usual) };
+        let is_in_place = !replica.is_moving();
+        let wishes = Wishes {
+            size: asked.members.map_or(kept, usize::from),
+            sites: &asked.sites,
+            spread: tidy || (is_in_place && !asked.sites.is_empty() && !replica.ledger.pinned),
+            load_gap: match scale {
+                Scale::Shares => tidy.then_some(SHARES_GAP),
+                Scale::Seats => tidy.then(|| SEATS_GAP.max(self.load(&host.out.me, scale, host) / 4)),
+                Scale::Room(_) => is_in_place.then_some(1),
+            },
+            salt: placement::salt(&replica.committee.ids().end().0),
+        };
+        let plan = placement::plan(&seats, &candidates, wishes)?;
+        let why = members.iter().find_map(must_go).unwrap_or(match scale {
+            Scale::Room(_) => "its namespace needs room",
+            _ if plan.members.len() != members.len() || !asked.sites.is_empty() => {
+                "it is not placed as asked"
+            }
+            _ => "seats are uneven",
+        });
+        Some((plan, why))
+    }
+
+    /// By the node's own recent word, or else by the directory.
+    fn load(&self, node: &PublicKey, scale: Scale, host: &Host) -> u32 {
+        let report = host.reports.within(node, 2 * host.tuning.repair.review_every, host.now.elapsed);
+        let listed = self.census.shares.get(node).copied().unwrap_or(0);
+        match scale {
+            Scale::Shares => report.map_or(listed, |report| report.shares),
+            Scale::Seats => host.reports.latest(node).map_or(listed, |report| report.seats),
+            Scale::Room(_) => report.map_or(0, |report| report.writes_per_s),
+        }
+    }
+
+    /// A node that has not been asked yet is taken to be fit. It is asked before it is given a seat.
+    fn candidate<'h>(
+        &self,
+        node: &PublicKey,
+        scale: Scale,
+        replica: &Replica,
+        host: &'h Host,
+    ) -> Option<Seat<'h>> {
+        let (listing, load) = (host.folded.roster.nodes.get(node)?, self.load(node, scale, host));
+        let report = host.reports.within(node, 2 * host.tuning.repair.review_every, host.now.elapsed);
+        let is_fit = report.is_none_or(|report| {
+            !report.draining && report.disk == listing.info.disk && report.version >= replica.ledger.version()
+        });
+        let is_seated =
+            replica.aimed_at().iter().any(|one| (one.node, one.disk) == (*node, listing.info.disk));
+        let reluctant = match scale {
+            Scale::Room(brought) => load > brought / 4,
+            _ => listing.standing == Standing::Spare,
+        };
+        (is_fit && !is_seated && listing.standing.may_sit() && !host.reports.is_silent(node, host))
+            .then_some(Seat { node: &listing.info, load, reluctant })
+    }
+
+    /// Aims at the plan, once all its newcomers have just said that they can take it on.
+    fn carry_out(
+        &mut self,
+        plan: &Plan,
+        why: &'static str,
+        scale: Scale,
+        lead: &mut Lead,
+        replica: &Replica,
+        host: &mut Host,
+    ) {
+        let at_once = if scale == Scale::Seats { OWN_MOVES_AT_ONCE } else { MOVES_AT_ONCE };
+        let just_now = 3 * host.tuning.repair.soon();
+        let is_free = |node: &PublicKey| {
+            let report = host.reports.within(node, just_now, host.now.elapsed);
+            report.is_some_and(|report| (report.catching_up as usize) < at_once)
+        };
+        if self.moving >= at_once && !replica.is_moving() {
+            return;
+        }
+        self.awaited.extend(&plan.newcomers);
+        if !plan.newcomers.iter().all(is_free) || lead.aim(&plan.members, replica, host).is_err() {
+            return;
+        }
+        mark("core.repair_aimed");
+        host.out.event(Event::Moving { committee: replica.committee, why });
+        self.moving += 1;
+        let shared = u32::from(is_shared(replica.committee));
+        for node in &plan.newcomers {
+            host.reports.expect(node, |report| {
+                report.seats = report.seats.saturating_add(1);
+                report.shares = report.shares.saturating_add(shared);
+                report.catching_up += 1;
+            });
+        }
+        for member in replica.aimed_at().iter().filter(|member| !plan.members.contains(&member.node)) {
+            host.reports.expect(&member.node, |report| {
+                report.seats = report.seats.saturating_sub(1);
+                report.shares = report.shares.saturating_sub(shared);
+            });
+        }
+        if let Scale::Room(_) = scale {
+            host.meter.relieved();
+        }
+    }
+}
+
+/// Whether the committee may be disturbed for the sake of evenness.
+pub(super) fn is_calm(lead: &Lead, replica: &Replica, host: &Host) -> bool {
+    let (repair, now) = (&host.tuning.repair, host.now.elapsed);
+    let answers = |member: &Member| {
+        host.reports.within(&member.node, 2 * repair.review_every, now).is_some()
+            && !host.reports.is_silent(&member.node, host)
+    };
+    repair.balance
+        && now >= lead.care.leads_since + repair.review_every
+        && lead.care.writes_per_s(repair) < repair.busy_writes_per_s
+        && !replica.is_moving()
+        && replica.raft.config().voters.iter().all(answers)
+}

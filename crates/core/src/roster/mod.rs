@@ -1,0 +1,140 @@
+//! This node's copy of the roster, and the address book that comes of it.
+//!
+//! The copy is on disk and may be stale. Nothing waits for it: a write needs no more than the address
+//! book as it stands. A retired node stays in the book for as long as it is known to hold a seat.
+
+mod follower;
+
+pub(crate) use follower::{Follower, is_own};
+
+use crate::Output;
+use crate::host::Host;
+use crate::record::Row;
+use keelway_format::{DecodeError, Directory, Entry, Genesis, Handover, NodeInfo, Prefix, PublicKey, decode};
+use keelway_marks::{mark, rule};
+use keelway_roster::{Roster, Standing};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+pub(crate) struct Folded {
+    pub roster: Roster,
+    /// Each committee's latest generation that the roster holds.
+    posted: BTreeMap<Prefix, u64>,
+    /// The retired nodes in the book that hold no seat, and since when.
+    leaving: BTreeMap<PublicKey, Duration>,
+    /// Whether the roster or the directory has changed since the last review.
+    pub news: bool,
+}
+
+impl Folded {
+    pub fn new(genesis: &Genesis) -> Self {
+        Self {
+            roster: Roster::founded(genesis),
+            posted: BTreeMap::new(),
+            leaving: BTreeMap::new(),
+            news: true,
+        }
+    }
+
+    pub fn restore(&mut self, row: Row, value: &[u8]) -> Result<(), DecodeError> {
+        match row {
+            Row::Roster => (self.roster.size, self.roster.operators) = decode(value)?,
+            Row::Listing(node) => drop(self.roster.nodes.insert(node, decode(value)?)),
+            Row::Posted(committee) => drop(self.posted.insert(committee, decode(value)?)),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// The address book at a start.
+    pub fn book(&self, directory: &Directory) -> BTreeMap<PublicKey, NodeInfo> {
+        let seated: BTreeSet<PublicKey> = seated(directory).collect();
+        let is_peer = |standing, key| standing != Standing::Retired || seated.contains(key);
+        let listed = self.roster.nodes.iter().filter(|(key, listing)| is_peer(listing.standing, key));
+        listed.map(|(key, listing)| (*key, listing.info.clone())).collect()
+    }
+
+    /// The handovers that the roster lacks for `committee`. A namespace's own committee is left out until
+    /// it moves: there can be millions, and until then its parent's members answer for it.
+    pub fn unposted(&self, committee: Prefix, directory: &Directory) -> Vec<Handover> {
+        let is_posted =
+            |committee, generation| self.posted.get(&committee).is_some_and(|at| *at >= generation);
+        let is_due = directory.latest(&committee).is_some_and(|latest| {
+            let is_news = latest.generation > 0 || committee.bit_len() < Prefix::WHOLE_ID_BITS;
+            is_news && latest.outgoing.is_empty() && !is_posted(committee, latest.generation)
+        });
+        let mut chain = if is_due { directory.chain(&committee) } else { Vec::new() };
+        chain.retain(|handover| !is_posted(handover.item.committee, handover.item.generation));
+        chain
+    }
+}
+
+fn seated(directory: &Directory) -> impl Iterator<Item = PublicKey> {
+    directory.charters().flat_map(|charter| charter.everyone()).map(|member| member.node)
+}
+
+impl Host {
+    /// Folds in those of these verified entries that come next.
+    pub fn fold_roster(&mut self, entries: &[Entry]) {
+        let (before, mut book_changed) = (self.folded.roster.size, false);
+        for entry in entries {
+            let folded = self.folded.roster.fold(entry);
+            for node in folded.nodes {
+                let listing = &self.folded.roster.nodes[&node];
+                self.storage.put(Row::Listing(node), listing);
+                if listing.standing != Standing::Retired {
+                    book_changed |=
+                        self.nodes.insert(node, listing.info.clone()).as_ref() != Some(&listing.info);
+                }
+            }
+            self.learn(&folded.handovers);
+            for Handover { item, .. } in &folded.handovers {
+                let is_later = self.folded.posted.get(&item.committee).is_none_or(|at| *at < item.generation);
+                if is_later && self.directory.charter(&item.committee, item.generation) == Some(item) {
+                    self.folded.posted.insert(item.committee, item.generation);
+                    self.storage.put(Row::Posted(item.committee), &item.generation);
+                }
+            }
+        }
+        let roster = &self.folded.roster;
+        if roster.size > before {
+            self.storage.put(Row::Roster, &(roster.size, &roster.operators));
+            self.folded.news = true;
+        }
+        if book_changed {
+            self.announce_book();
+        }
+    }
+
+    pub fn announce_book(&mut self) {
+        self.out.outputs.push(Output::Nodes(self.nodes.values().cloned().collect()));
+    }
+
+    /// Drops from the book the retired nodes that have held no seat for a while, which is time for them to
+    /// hear so, and takes back any that turn out to hold one. `colleagues` sit with this node.
+    pub fn review_retired(&mut self, colleagues: impl Iterator<Item = PublicKey>) {
+        let Folded { roster, leaving, news, .. } = &mut self.folded;
+        let retired = || roster.nodes.values().filter(|listing| listing.standing == Standing::Retired);
+        if (!*news && leaving.is_empty()) || retired().next().is_none() {
+            return;
+        }
+        let (now, before) = (self.now.elapsed, self.nodes.len());
+        let seated: BTreeSet<PublicKey> = seated(&self.directory).chain(colleagues).collect();
+        let mut changed = false;
+        for info in retired().map(|listing| &listing.info) {
+            if seated.contains(&info.key) && rule("core.seated_nodes_stay_peers") {
+                leaving.remove(&info.key);
+                changed |= self.nodes.insert(info.key, info.clone()).is_none();
+            } else if self.nodes.contains_key(&info.key)
+                && now >= *leaving.entry(info.key).or_insert(now) + 2 * self.tuning.repair.review_every
+            {
+                mark("core.retired_node_forgotten");
+                leaving.remove(&info.key);
+                self.nodes.remove(&info.key);
+            }
+        }
+        if changed || self.nodes.len() != before {
+            self.announce_book();
+        }
+    }
+}
