@@ -68,6 +68,9 @@ impl Host {
 
     /// Takes in committed entries. Their extent is relative to `batch`, which stands at `at` in the journal.
     pub fn apply(&mut self, growth: Growth, batch: &[u8], at: Pos) {
+        if growth.ns == self.directory.network() {
+            self.folded.held_size = growth.tree.size();
+        }
         self.counters.entries_applied += u64::from(growth.extent.count);
         self.spaces.apply(&growth);
         self.upkeep.heed(growth.ns, &growth.policy, &mut self.storage);

@@ -40,7 +40,9 @@ pub(crate) enum Message {
     Chain(Vec<Handover>),
     Ping,
     Pong,
-    HowAreYou,
+    /// With the size of the sender's copy of the roster.
+    HowAreYou(Seq),
+    RosterSize(Seq),
     Report(Report),
 
     // From a gateway to a committee.

@@ -9,9 +9,9 @@ use crate::message::{Got, MemberMessage, Message};
 use crate::reads::Served;
 use crate::record::Seat;
 use crate::recovery::recover;
-use crate::repair::{Report, Reviewer};
+use crate::repair::{self, Reviewer};
 use crate::replica::{Birth, Replica};
-use crate::roster::{self, Folded, Follower};
+use crate::roster::{self, Errands, Folded};
 use crate::storage::Storage;
 use crate::upkeep::{self, Upkeep};
 use crate::{Command, CommandError, Config, Counters, Event, Input, Now, Output, Session, Status};
@@ -31,7 +31,7 @@ pub struct Node {
     intake: Intake,
     gateway: Gateway,
     committees: Committees,
-    follower: Follower,
+    errands: Errands,
     reviewer: Reviewer,
     /// The peers whose links have broken, and who have not been heard from since.
     broken: BTreeSet<PublicKey>,
@@ -46,7 +46,7 @@ impl Node {
             Directory::new(config.founding).map_err(|error| StoreError::Damaged(error.to_string()))?;
         let fresh_start = random.random();
         let opened = keelway_store::open(disk, fresh_start)?;
-        let mut folded = Folded::new(directory.genesis());
+        let mut folded = Folded::new(directory.genesis(), keelway_store::size(disk, directory.network())?);
         let recovered =
             recover(disk, opened.epoch, &opened.meta, opened.records, &mut directory, &mut folded)?;
         // Nodes that start together do not scrub together.
@@ -84,7 +84,7 @@ impl Node {
             intake: Intake::default(),
             gateway: Gateway::default(),
             committees,
-            follower: Follower::new(),
+            errands: Errands::default(),
             reviewer: Reviewer::default(),
             broken: BTreeSet::new(),
             stopped: false,
@@ -226,10 +226,8 @@ impl Node {
             Message::Chain(handovers) => host.learn(&handovers),
             Message::Ping => host.out.send(from, Message::Pong),
             Message::Pong => host.liveness.pong(from, host.now.elapsed, &host.tuning),
-            Message::HowAreYou => {
-                let report = Report::own(committees, host);
-                host.out.send(from, Message::Report(report));
-            }
+            Message::HowAreYou(roster_size) => repair::answer(from, roster_size, committees, host),
+            Message::RosterSize(size) => host.folded.hear_of(size),
             Message::Report(report) => host.reports.heard(from, report, host.now.elapsed),
             // A "busy" from a node that does not lead would keep the gateway from looking for the one that does.
             Message::Ask { committee, .. }
@@ -351,7 +349,7 @@ impl Node {
                 requests.into_iter().for_each(|checked| self.on_checked(checked));
             }
             upkeep::dispatch(&mut self.committees, &mut self.host);
-            self.reviewer.poll(&mut self.committees, &mut self.follower, &mut self.host);
+            self.reviewer.poll(&mut self.committees, &mut self.errands, &mut self.host);
             while self.settle() {}
             self.dispatch();
         }
@@ -368,7 +366,7 @@ impl Node {
         while let Some(message) = self.host.out.loopback.pop_front() {
             self.on_message(self.host.out.me, message);
         }
-        for input in self.follower.poll(&mut self.host) {
+        for input in self.errands.poll(&mut self.host) {
             self.handle(self.host.now, input);
         }
         let Self { host, gateway, committees, .. } = self;
@@ -417,7 +415,7 @@ impl Node {
     pub fn deadline(&self) -> Option<Duration> {
         let Host { liveness, storage, spaces, tuning, .. } = &self.host;
         let own = [self.committees.deadline(), self.gateway.deadline(), liveness.deadline()];
-        let background = [self.follower.deadline(), Some(self.reviewer.deadline(&self.host))];
+        let background = [self.errands.deadline(&self.host), Some(self.reviewer.deadline(&self.host))];
         let all = own.into_iter().chain(background).chain([
             storage.deadline(tuning),
             spaces.deadline(tuning),
@@ -443,7 +441,7 @@ impl Node {
                 && self.committees.iter().filter(votes).all(serves),
             draining: host.draining,
             namespaces_awake: host.spaces.len(),
-            sessions: self.gateway.sessions() - usize::from(self.follower.is_open()),
+            sessions: self.gateway.sessions() - usize::from(self.errands.is_open()),
             disk_free_bytes: host.upkeep.free_bytes,
             journal_bytes: host.storage.end().0,
             flush_age_ms: host.storage.flush_age(now.elapsed).as_millis() as u64,

@@ -11,7 +11,7 @@ pub struct Tuning {
     /// The version that this node admits to and accepts. Holding it back keeps a way back to an older build.
     pub version: u16,
     pub repair: Repair,
-    /// The first wait before the roster is asked for again. It doubles with each failure.
+    /// The first wait after a failure to read or write the roster. It doubles with each failure.
     pub roster_retry: Duration,
     pub raft: Timing,
     /// Signature jobs that may run at once, for requests and again for each committee's batches.

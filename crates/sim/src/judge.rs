@@ -76,6 +76,8 @@ impl World {
         for (at, app) in apps.iter().enumerate() {
             self.prove_progress(at % self.users.len(), app)?;
         }
+        let roster = self.roster.clone();
+        self.prove_progress(user, &roster)?;
         let mut heads = Vec::new();
         for app in apps {
             heads.push(self.final_policy(user, app)?.head.item);
@@ -83,11 +85,18 @@ impl World {
         let followers = self.await_followers(&heads);
 
         // A stray copy of a write may yet land, so the record ends before the logs are read.
-        let checker = Checker::new(self.network, self.record.clone());
+        let (mut record, roster_log) = (self.record.clone(), self.final_log(user, &roster)?);
+        let is_a_nodes =
+            |entry: &&Entry| entry.write.signatures().all(|(key, _)| self.node_with(key).is_some());
+        roster_log.iter().filter(is_a_nodes).for_each(|entry| record.sent(&entry.write));
+        let checker = Checker::new(self.network, record);
+        checker.whole_log(roster.ns, roster_log);
         for app in apps {
             checker.whole_log(app.ns, self.final_log(user, app)?);
         }
-        for ns in checker.record().namespaces().filter(|ns| apps.iter().all(|app| app.ns != *ns)) {
+        for ns in
+            checker.record().namespaces().filter(|ns| apps.iter().chain([&roster]).all(|app| app.ns != *ns))
+        {
             checker.whole_log(ns, []);
         }
         let report = checker.finish();

@@ -1,7 +1,7 @@
 //! The shape of a cluster, the speed of its parts and its limits.
 
 use crate::dice::{Dice, ms, us};
-use keelway_core::Tuning;
+use keelway_core::{Repair, Tuning};
 use std::time::Duration;
 
 #[derive(Clone, Debug)]
@@ -34,7 +34,7 @@ impl Plan {
             nodes,
             committees: committees.iter().map(|seats| seats.to_vec()).collect(),
             own_committees: false,
-            tuning: Tuning::default(),
+            tuning: Tuning { repair: Repair { balance: false, ..Repair::default() }, ..Tuning::default() },
             client: keelway_protocol::Tuning::default(),
             segment_bytes: 64 << 10,
             link_delay: us(500),
@@ -116,6 +116,14 @@ fn node_limits(dice: &mut Dice) -> Tuning {
         first_scrub: [ms(300)],
     }
     limits.reserve_bytes = dice.pick(&[0, 4 << 10, 32 << 10]);
+    let repair = &mut limits.repair;
+    shrink! { dice, repair:
+        review_every: [ms(300), ms(1000)],
+        dead_after: [ms(500), ms(2000)],
+        lasting: [ms(1)],
+        busy_writes_per_s: [5],
+        crowding_delay: [us(0)],
+    }
     limits.log_window_bytes = dice.pick(&[0, 1 << 10, 8 << 10, limits.log_window_bytes]);
     limits
 }

@@ -5,7 +5,8 @@ use crate::faults::{Cure, Faults};
 use crate::plan::Plan;
 use crate::trace::{Detail, say};
 use crate::workload::Workload;
-use crate::world::{Failure, World};
+use crate::world::{Failure, PATIENCE, World};
+use keelway_protocol::Draft;
 use std::fmt;
 use std::time::Duration;
 
@@ -59,8 +60,11 @@ pub fn run(seed: u64, detail: Detail) -> Result<Summary, Failure> {
     let mut workload = Workload::new(&mut world, dice.fork());
     let faults = Faults::new(&mut world, workload.apps(), dice.fork());
     let ambush_chance = dice.pick(&[0.0, 0.1, 0.4]);
+    if dice.chance(0.7) {
+        let creation = Draft::new(world.network, &world.roster.owner, world.roster.creation());
+        world.send(0, creation, PATIENCE);
+    }
     let mut storm = Storm { world, faults, cures: Vec::new(), injected: 0, ambush_chance, dice: dice.fork() };
-
     let (lull, fault_chance) =
         (dice.pick(&[ms(20), ms(200), ms(200), ms(2_000)]), dice.pick(&[0.2, 0.4, 0.6]));
     let mut requests = 0;

@@ -6,6 +6,7 @@ use crate::host::Host;
 use crate::net::{Net, Socket};
 use crate::plan::Plan;
 use crate::rogue::Rogue;
+use crate::script::App;
 use crate::trace::{Detail, Trace, say};
 use crate::user::{Calls, EVERYONE, User};
 use keelway_check::{Record, Report};
@@ -13,7 +14,7 @@ use keelway_core::{Done, Input, Session};
 use keelway_format::wire::{Reply, Request, Tag, Verdicts};
 use keelway_format::{
     Change, DiskId, FirstPolicy, Genesis, Network, NetworkSettings, NodeInfo, NsId, Operator, Owners, Prefix,
-    PublicKey, SecretKey, Time, Verdict, Write,
+    PublicKey, Role, SecretKey, Time, Verdict, Write,
 };
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -64,6 +65,10 @@ pub(crate) enum Event {
 pub struct World {
     pub plan: Plan,
     pub hosts: Vec<Host>,
+    /// It does not exist until somebody creates it.
+    pub roster: App,
+    /// Each node has an operator of its own.
+    pub operator_keys: Vec<SecretKey>,
     pub(crate) now: Duration,
     pub(crate) dice: Dice,
     pub(crate) trace: Trace,
@@ -91,11 +96,12 @@ impl World {
     /// Founds a network and starts its nodes. Its roster has one more node, the rogue, with no seat.
     pub fn new(plan: Plan, seed: u64, detail: Detail) -> Self {
         let mut dice = Dice::new(seed);
-        let steward = SecretKey::from_seed(dice.bytes()).public();
+        let (steward, mut operator_keys) = (SecretKey::from_seed(dice.bytes()), Vec::new());
         let (mut hosts, mut nodes, mut operators) = (Vec::new(), Vec::new(), Vec::new());
         for node in 0..=plan.nodes {
             let (key, disk, name) = (SecretKey::from_seed(dice.bytes()), DiskId(dice.bytes()), url_of(node));
-            let operator = SecretKey::from_seed(dice.bytes()).public();
+            operator_keys.push(SecretKey::from_seed(dice.bytes()));
+            let operator = operator_keys[node].public();
             operators.push(Operator { key: operator, name: name.clone() });
             let (site, address, url) = (name.clone(), name.clone(), name.clone());
             nodes.push(NodeInfo { key: key.public(), disk, name, operator, site, address, url });
@@ -112,11 +118,15 @@ impl World {
             tickets: false,
         };
         let committees = (0..).zip(&plan.committees).map(committee).collect();
+        let inviters =
+            Change::Grant { role: Role::Inviter, keys: operators.iter().map(|one| one.key).collect() };
+        let writers =
+            Change::Grant { role: Role::Writer, keys: hosts.iter().map(|one| one.key.public()).collect() };
         let founding = FirstPolicy {
             network: Network::Founding(Box::new(Genesis { settings, operators, nodes, committees })),
             name: "simulation".into(),
-            owners: Owners::one(steward),
-            changes: vec![Change::SetPublic(true)],
+            owners: Owners::one(steward.public()),
+            changes: vec![Change::SetPublic(true), inviters, writers],
         };
         let mut world = Self {
             plan,
@@ -126,6 +136,8 @@ impl World {
             dice,
             trace: Trace::new(detail),
             network: founding.id(),
+            roster: App::new(steward, founding.clone()),
+            operator_keys,
             founding: Arc::new(founding),
             net: Net::default(),
             users: Vec::new(),

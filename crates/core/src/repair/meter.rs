@@ -9,6 +9,8 @@ use std::time::Duration;
 
 /// How many batches' gateways say where a committee's writers are.
 const GATEWAY_SAMPLES: usize = 16;
+/// Fewer flushes than this in a period say nothing about a disk.
+const MIN_FLUSHES: u32 = 8;
 
 /// The whole node's load. Totals are for the period that is running, rates for the one before.
 #[derive(Default)]
@@ -16,9 +18,10 @@ pub(crate) struct Meter {
     began: Duration,
     applied_before: u64,
     pub applied_per_s: u32,
-    /// The quickest flush of the last period that had any, which a pause or a burst does not raise.
+    /// The quickest flush of the last period that had several, which a pause or a burst does not raise.
     pub flush: Duration,
     quickest_flush: Option<Duration>,
+    flushes: u32,
     /// Whether requests are queueing for their signature checks.
     pub intake_is_behind: bool,
     /// Numbered here, and the Boyer-Moore vote for a namespace that has most of them.
@@ -36,6 +39,7 @@ pub(crate) struct Meter {
 
 impl Meter {
     pub fn flushed(&mut self, took: Duration) {
+        self.flushes += 1;
         self.quickest_flush = Some(self.quickest_flush.map_or(took, |quickest| quickest.min(took)));
     }
 
@@ -52,7 +56,7 @@ impl Meter {
             began: now,
             applied_before: applied,
             applied_per_s: per_s(applied - self.applied_before, span),
-            flush: self.quickest_flush.unwrap_or(self.flush),
+            flush: self.quickest_flush.filter(|_| self.flushes >= MIN_FLUSHES).unwrap_or(self.flush),
             hot: self.vote.0,
             crowded_for: if crowded { self.crowded_for + span } else { Duration::ZERO },
             ..Self::default()

@@ -14,13 +14,13 @@ mod reports;
 mod seats;
 
 pub(crate) use meter::{Care, Meter};
-pub(crate) use reports::{Report, Reports};
+pub(crate) use reports::{Report, Reports, answer};
 
 use crate::committees::Committees;
 use crate::host::Host;
 use crate::lead::Lead;
 use crate::replica::Replica;
-use crate::roster::Follower;
+use crate::roster::Errands;
 use keelway_format::{Prefix, PublicKey};
 use keelway_roster::placement::{prefix_bits, salt, scramble};
 use keelway_roster::{Record, Standing};
@@ -37,6 +37,8 @@ const SHORTLIST_PER_GROUP: usize = 2;
 const SHORTLIST_GROUPS: usize = 16;
 /// How many nodes are asked in order to tell a few deaths from a partition.
 const WITNESSES: usize = 16;
+/// How many of them every node asks all the time, so that news of the roster reaches nodes with no seat.
+const GOSSIPS: usize = 2;
 
 /// What the roster and the directory say of the whole network.
 #[derive(Default)]
@@ -93,7 +95,7 @@ struct Review<'a> {
     shortlist: Vec<PublicKey>,
     /// The committees led here that are changing their members.
     moving: usize,
-    /// The members, who are asked how they are once in each period.
+    /// The members and witnesses, who are asked how they are once in each period.
     members: BTreeSet<PublicKey>,
     /// The nodes whose word a step waits for.
     awaited: BTreeSet<PublicKey>,
@@ -118,7 +120,7 @@ impl Reviewer {
         if host.folded.news { self.due.min(after_news) } else { self.due }
     }
 
-    pub fn poll(&mut self, committees: &mut Committees, follower: &mut Follower, host: &mut Host) {
+    pub fn poll(&mut self, committees: &mut Committees, errands: &mut Errands, host: &mut Host) {
         let (now, repair) = (host.now.elapsed, host.tuning.repair);
         self.due = self.deadline(host);
         if now < self.due {
@@ -139,8 +141,8 @@ impl Reviewer {
         let moving = leads().filter(|replica| replica.is_moving()).count();
         self.cursor = led.get(COMMITTEES_PER_REVIEW).copied().unwrap_or_default();
         led.truncate(COMMITTEES_PER_REVIEW);
-        post(&led, committees, follower, host);
-        let had_work = !led.is_empty() && self.review(&led, moving, committees, host);
+        post(&led, committees, errands, host);
+        let had_work = self.review(&led, moving, committees, host);
         self.sweep_had_work |= had_work;
         let hurry = self.sweep_had_work;
         self.sweep_had_work &= self.cursor != Prefix::default();
@@ -157,17 +159,25 @@ impl Reviewer {
     ) -> bool {
         let census = &*self.census.get_or_insert_with(|| Census::take(host));
         let (members, awaited) = Default::default();
-        let shortlist = census.shortlist(host);
+        let shortlist = if led.is_empty() { Vec::new() } else { census.shortlist(host) };
         let mut review = Review { census, shortlist, moving, members, awaited, unfinished: false };
+        // Those that are silent are asked too, so that they are found again.
+        let mut answering = 0;
+        for node in census.witnesses.iter().filter(|node| **node != host.out.me) {
+            review.members.extend((answering < GOSSIPS).then_some(*node));
+            answering += usize::from(!host.reports.is_silent(node, host));
+        }
         for committee in led {
             let Some(replica) = committees.touch(committee) else { continue };
             let Some(mut lead) = replica.lead.take() else { continue };
             review.committee(&mut lead, replica, host);
             replica.lead = Some(lead);
         }
-        let repair = host.tuning.repair;
+        let (repair, size) = (host.tuning.repair, host.folded.roster.size);
         for (nodes, every) in [(&review.members, repair.review_every), (&review.awaited, repair.soon())] {
-            nodes.iter().for_each(|node| host.reports.ask(*node, every, host.now.elapsed, &mut host.out));
+            nodes
+                .iter()
+                .for_each(|node| host.reports.ask(*node, every, size, host.now.elapsed, &mut host.out));
         }
         review.unfinished || !review.awaited.is_empty()
     }
@@ -192,14 +202,14 @@ impl Review<'_> {
 }
 
 /// Tells the roster of this node's new disk, and of the handovers of the committees that it leads.
-fn post(led: &[Prefix], committees: &Committees, follower: &mut Follower, host: &Host) {
+fn post(led: &[Prefix], committees: &Committees, errands: &mut Errands, host: &mut Host) {
     let listing = host.folded.roster.nodes.get(&host.out.me);
-    let Some(listing) = listing.filter(|one| one.standing != Standing::Retired && follower.can_post(host))
+    let Some(listing) = listing.filter(|one| one.standing != Standing::Retired && errands.can_post(host))
     else {
         return;
     };
     if listing.info.disk != committees.disk {
-        return follower.post(&Record::Disk(committees.disk), host);
+        return errands.post(&Record::Disk(committees.disk), host);
     }
     let mut seen = BTreeSet::new();
     let unposted = led.iter().flat_map(|committee| host.folded.unposted(*committee, &host.directory));
@@ -207,6 +217,6 @@ fn post(led: &[Prefix], committees: &Committees, follower: &mut Follower, host: 
         unposted.filter(|handover| seen.insert((handover.item.committee, handover.item.generation)));
     let handovers: Vec<_> = distinct.take(HANDOVERS_PER_POST).collect();
     if !handovers.is_empty() {
-        follower.post(&Record::Handovers(handovers), host);
+        errands.post(&Record::Handovers(handovers), host);
     }
 }

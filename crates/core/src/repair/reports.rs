@@ -9,7 +9,7 @@ use crate::committees::Committees;
 use crate::host::{Host, Outbox};
 use crate::message::Message;
 use borsh::{BorshDeserialize, BorshSerialize};
-use keelway_format::{DiskId, PublicKey};
+use keelway_format::{DiskId, PublicKey, Seq};
 use keelway_marks::rule;
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -63,11 +63,24 @@ impl Report {
     }
 }
 
+/// Says how this node is, and compares its copy of the roster with the asker's.
+pub(crate) fn answer(asker: PublicKey, roster_size: Seq, committees: &Committees, host: &mut Host) {
+    let report = Report::own(committees, host);
+    host.out.send(asker, Message::Report(report));
+    host.reports.nodes.entry(asker).or_default().met_at = host.now.elapsed;
+    host.folded.hear_of(roster_size);
+    if roster_size < host.folded.roster.size {
+        host.out.send(asker, Message::RosterSize(host.folded.roster.size));
+    }
+}
+
 #[derive(Default)]
 struct Neighbour {
     /// Its last report, and when that came. A broken link voids it: the node may have been replaced.
     report: Option<(Report, Duration)>,
     asked_at: Option<Duration>,
+    /// When either last asked the other.
+    met_at: Duration,
     /// The first question that is still unanswered.
     owes_since: Option<Duration>,
     /// The time between unanswered questions, each gap counted as two periods at most.
@@ -81,7 +94,14 @@ pub(crate) struct Reports {
 
 impl Reports {
     /// Asks `node`, unless it was asked less than `every` ago.
-    pub fn ask(&mut self, node: PublicKey, every: Duration, now: Duration, out: &mut Outbox) {
+    pub fn ask(
+        &mut self,
+        node: PublicKey,
+        every: Duration,
+        roster_size: Seq,
+        now: Duration,
+        out: &mut Outbox,
+    ) {
         let neighbour = self.nodes.entry(node).or_default();
         let gap = neighbour.asked_at.map(|at| now.saturating_sub(at));
         if node == out.me || gap.is_some_and(|gap| gap < every) {
@@ -91,8 +111,8 @@ impl Reports {
             neighbour.silence += gap.unwrap_or_default().min(2 * every);
         }
         neighbour.owes_since.get_or_insert(now);
-        neighbour.asked_at = Some(now);
-        out.send(node, Message::HowAreYou);
+        (neighbour.asked_at, neighbour.met_at) = (Some(now), now);
+        out.send(node, Message::HowAreYou(roster_size));
     }
 
     pub fn heard(&mut self, node: PublicKey, report: Report, now: Duration) {
@@ -101,14 +121,19 @@ impl Reports {
             (Some((report, now)), None, Duration::ZERO);
     }
 
+    /// The neighbours that owe no answer.
+    pub fn answering(&self) -> impl Iterator<Item = PublicKey> {
+        self.nodes.iter().filter(|(_, neighbour)| neighbour.owes_since.is_none()).map(|(node, _)| *node)
+    }
+
     pub fn link_broke(&mut self, node: PublicKey) {
         self.nodes.entry(node).and_modify(|neighbour| neighbour.report = None);
     }
 
-    /// Forgets the nodes that have not been asked for long, which gives a silent one another chance.
+    /// Forgets the nodes that have not been met for long, which gives a silent one another chance.
     pub fn forget(&mut self, now: Duration, repair: &Repair) {
         let keep_for = repair.dead_after.max(4 * repair.review_every);
-        self.nodes.retain(|_, neighbour| neighbour.asked_at.is_some_and(|at| now < at + keep_for));
+        self.nodes.retain(|_, neighbour| now < neighbour.met_at + keep_for);
     }
 
     /// Its last report, if that is at most `age` old.

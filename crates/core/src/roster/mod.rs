@@ -2,15 +2,21 @@
 //!
 //! The copy is on disk and may be stale. Nothing waits for it: a write needs no more than the address
 //! book as it stands. A retired node stays in the book for as long as it is known to hold a seat.
+//!
+//! No node keeps watch on the roster. The members of its committee see it grow, and read it. A node that
+//! has read tells its neighbours the new size, and they read in turn. Reviews repeat what was missed.
 
-mod follower;
+mod errands;
 
-pub(crate) use follower::{Follower, is_own};
+pub(crate) use errands::{Errands, is_own};
 
 use crate::Output;
 use crate::host::Host;
+use crate::message::Message;
 use crate::record::Row;
-use keelway_format::{DecodeError, Directory, Entry, Genesis, Handover, NodeInfo, Prefix, PublicKey, decode};
+use keelway_format::{
+    DecodeError, Directory, Entry, Genesis, Handover, NodeInfo, Prefix, PublicKey, Seq, decode,
+};
 use keelway_marks::{mark, rule};
 use keelway_roster::{Roster, Standing};
 use std::collections::{BTreeMap, BTreeSet};
@@ -20,6 +26,9 @@ pub(crate) struct Folded {
     pub roster: Roster,
     /// Each committee's latest generation that the roster holds.
     posted: BTreeMap<Prefix, u64>,
+    /// The roster's size by other nodes' word, and by what this node has applied as one of its members.
+    rumoured_size: Seq,
+    pub held_size: Seq,
     /// The retired nodes in the book that hold no seat, and since when.
     leaving: BTreeMap<PublicKey, Duration>,
     /// Whether the roster or the directory has changed since the last review.
@@ -27,9 +36,11 @@ pub(crate) struct Folded {
 }
 
 impl Folded {
-    pub fn new(genesis: &Genesis) -> Self {
+    pub fn new(genesis: &Genesis, held_size: Seq) -> Self {
         Self {
             roster: Roster::founded(genesis),
+            rumoured_size: 0,
+            held_size,
             posted: BTreeMap::new(),
             leaving: BTreeMap::new(),
             news: true,
@@ -44,6 +55,10 @@ impl Folded {
             _ => {}
         }
         Ok(())
+    }
+
+    pub fn hear_of(&mut self, size: Seq) {
+        self.rumoured_size = self.rumoured_size.max(size);
     }
 
     /// The address book at a start.
@@ -100,6 +115,7 @@ impl Host {
         if roster.size > before {
             self.storage.put(Row::Roster, &(roster.size, &roster.operators));
             self.folded.news = true;
+            self.reports.answering().for_each(|node| self.out.send(node, Message::RosterSize(roster.size)));
         }
         if book_changed {
             self.announce_book();

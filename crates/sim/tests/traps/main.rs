@@ -8,5 +8,6 @@ mod found;
 mod moves;
 mod outcomes;
 mod promises;
+mod repair;
 mod restarts;
 mod stage;

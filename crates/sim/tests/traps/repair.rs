@@ -1,0 +1,247 @@
+//! Trap 32, and the rest of what committees do for themselves.
+
+use crate::stage::*;
+use keelway_core::{Command, ReplicaStatus};
+use keelway_format::{Action, Change, Placement, Prefix};
+use keelway_roster::{Record, Standing};
+use keelway_sim::{Failure, Plan, ms};
+use std::time::Duration;
+
+const DEAD_AFTER: Duration = ms(5_000);
+const MOVED: &str = "the members stay";
+
+/// A network with a roster, that reviews its committees every second.
+fn stage(mut plan: Plan) -> Result<Stage, Failure> {
+    let repair = &mut plan.tuning.repair;
+    (repair.review_every, repair.dead_after, repair.lasting) = (ms(1_000), DEAD_AFTER, ms(3_000));
+    let mut stage = Stage::with(plan)?;
+    stage.create(A, &stage.roster.clone())?;
+    stage.run_for(ms(3_000))?;
+    Ok(stage)
+}
+
+impl Stage {
+    fn led(&self, committee: Prefix) -> Option<ReplicaStatus> {
+        self.replica(self.leader(committee)?, committee)
+    }
+
+    fn members(&self, committee: Prefix) -> Vec<usize> {
+        let settled = self.led(committee).filter(|replica| replica.outgoing.is_empty());
+        let keys = settled.into_iter().flat_map(|replica| replica.members);
+        let mut nodes: Vec<_> = keys.filter_map(|key| self.node_with(key)).collect();
+        nodes.sort_unstable();
+        nodes
+    }
+
+    fn await_members(&mut self, committee: Prefix, fit: impl Fn(&[usize]) -> bool) -> Verdict {
+        let end = self.time().plus_ms(60_000);
+        while !fit(&self.members(committee)) {
+            expect(self.time() < end, "the committee reaches the members that it should have")?;
+            self.run_for(ms(50))?;
+        }
+        self.run_for(ms(500))
+    }
+
+    fn has_never_moved(&self) -> bool {
+        let replicas = self.nodes().filter_map(|node| self.status(node)).flat_map(|status| status.replicas);
+        replicas.into_iter().all(|replica| replica.generation == 0 && replica.learners.is_empty())
+    }
+
+    fn set(&mut self, node: usize, standing: Standing) -> Verdict {
+        let (user, key) = (self.via(A), self.operator_keys[node].clone());
+        let (roster, record) = (self.roster.ns, Record::Standing(self.key_of(node), standing));
+        self.save(user, roster, &key, record.action()).map(drop)
+    }
+}
+
+#[test]
+fn a_member_that_stays_dead_is_replaced_and_the_committee_can_lose_another() {
+    holds(|| {
+        let mut stage = stage(plan())?;
+        stage.kill(C);
+        stage.await_members(root(), |members| members.len() == 3 && !members.contains(&C))?;
+        stage.kill(A);
+        stage.bid(B, "with two of the three founders dead")?;
+        stage.end()
+    });
+}
+
+#[test]
+fn a_committee_with_nobody_to_turn_to_keeps_its_dead_member() {
+    holds(|| {
+        let mut stage = stage(Plan::calm(3, &[&[A, B, C]]))?;
+        stage.kill(C);
+        stage.run_for(10 * DEAD_AFTER)?;
+        expect(stage.has_never_moved(), MOVED)?;
+        stage.end()
+    });
+}
+
+#[test]
+fn a_node_with_a_new_disk_gets_its_seat_back_by_itself() {
+    holds(|| {
+        let mut stage = stage(Plan::calm(3, &[&[A, B, C]]))?;
+        stage.wipe(C);
+        stage.start(C);
+        stage.run_for(DEAD_AFTER / 2)?;
+        stage.kill(A);
+        stage.bid(C, "B and the new C are a majority")?;
+        stage.end()
+    });
+}
+
+#[test]
+fn trap_32_a_member_is_not_shed_for_a_restart_or_for_its_leaders_own_absence() {
+    needs("core.only_counted_silence_is_death", MOVED, || {
+        let mut stage = stage(plan())?;
+        stage.tell("C is away for less than it takes to count as dead");
+        stage.kill(C);
+        stage.run_for(DEAD_AFTER / 2)?;
+        stage.start(C);
+        stage.run_for(ms(2_000))?;
+        stage.tell("no member hears anybody for a long time, and C is the last to be heard again");
+        [A, B, C].into_iter().for_each(|node| stage.isolate(&[node]));
+        stage.run_for(3 * DEAD_AFTER)?;
+        stage.isolate_instead(&[C]);
+        stage.run_for(DEAD_AFTER / 2)?;
+        stage.mend();
+        stage.run_for(ms(2_000))?;
+        stage.tell("everything is frozen for a long time");
+        stage.nodes().for_each(|node| stage.freeze(node));
+        stage.run_for(3 * DEAD_AFTER)?;
+        stage.nodes().for_each(|node| stage.thaw(node));
+        stage.run_for(DEAD_AFTER)?;
+        expect(stage.has_never_moved(), MOVED)?;
+        stage.end()
+    });
+}
+
+#[test]
+fn trap_32_committees_sit_out_a_partition_and_move_only_if_it_lasts() {
+    needs("core.wide_silence_waits", MOVED, || {
+        let mut stage = stage(Plan::calm(12, &[&[A, B, 8], &[C, D, 9], &[E, F, 10], &[G, 7, 11]]))?;
+        stage.tell("a third of the nodes are cut off, and with them a member of every committee");
+        stage.isolate(&[8, 9, 10, 11]);
+        stage.run_for(4 * DEAD_AFTER)?;
+        expect(stage.has_never_moved(), MOVED)?;
+        stage.bid(A, "during the partition")?;
+        for committee in (0..4).map(|at| Prefix::nth(at, 2)) {
+            stage.await_members(committee, |members| members.len() == 3 && members[2] < 8)?;
+        }
+        stage.end()
+    });
+}
+
+#[test]
+fn a_retired_node_gives_up_its_seat_and_its_lead_and_is_then_shut_out() {
+    holds(|| {
+        let mut stage = stage(plan())?;
+        stage.set(A, Standing::Retired)?;
+        stage.await_members(root(), |members| members.len() == 3 && !members.contains(&A))?;
+        stage.run_for(ms(5_000))?;
+        expect(stage.status(A).is_some_and(|status| status.replicas.is_empty()), "A has let go")?;
+        stage.restart(B);
+        stage.bid(B, "without A")?;
+        expect(stage.try_bid(A, "through A")?.to_string().contains("unknown"), "no node talks to A")
+    });
+}
+
+#[test]
+fn retired_nodes_stay_peers_while_a_committee_needs_them() {
+    needs("core.seated_nodes_stay_peers", STUCK, || {
+        let mut stage = stage(Plan::calm(3, &[&[A, B, C]]))?;
+        stage.set(B, Standing::Retired)?;
+        stage.set(C, Standing::Retired)?;
+        stage.run_for(4 * DEAD_AFTER)?;
+        stage.bid(A, "a majority is retired, and nobody can take their seats")?;
+        stage.restart(A);
+        stage.end()
+    });
+}
+
+#[test]
+fn with_the_rosters_committee_down_the_others_create_fail_over_and_repair() {
+    holds(|| {
+        let mut stage = stage(Plan::calm(11, &[&[A, B, C], &[D, E, F]]))?;
+        let halves = [(Prefix::nth(0, 1), [A, B, C]), (Prefix::nth(1, 1), [D, E, F])];
+        let down = usize::from(halves[1].0.covers(stage.roster.ns));
+        let (committee, [first, second, _]) = halves[1 - down];
+        halves[down].1[..2].iter().for_each(|node| stage.kill(*node));
+        let app = stage.app_under(committee);
+        stage.create(G, &app)?;
+        stage.kill(first);
+        stage.await_members(committee, |members| members.len() == 3 && !members.contains(&first))?;
+        stage.kill(second);
+        let user = stage.via(G);
+        stage.save(
+            user,
+            app.ns,
+            &app.owner,
+            Action::data("after a repair that the roster has not heard of"),
+        )?;
+        let apps = [app, stage.app.clone()];
+        stage.judge(&apps).map(drop)
+    });
+}
+
+#[test]
+fn a_namespace_gets_the_size_and_the_sites_that_it_asks_for() {
+    holds(|| {
+        let mut stage = stage(plan())?;
+        let child = stage.child();
+        stage.change(Change::SetPlacement(Placement { members: Some(5), ..Placement::default() }))?;
+        stage.await_members(child, |members| members.len() == 5)?;
+        let sites = [E, F, G].map(|node| format!("n{node}")).into();
+        [E, F, G].into_iter().try_for_each(|node| stage.set(node, Standing::Serving))?;
+        stage.change(Change::SetPlacement(Placement { own_committee: true, members: Some(3), sites }))?;
+        stage.await_members(child, |members| members == [E, F, G])?;
+        stage.end()
+    });
+}
+
+#[test]
+fn leadership_leaves_a_slow_disk_and_follows_the_writers() {
+    holds(|| {
+        let mut plan = Plan::calm(3, &[&[A, B, C]]);
+        plan.tuning.repair.balance = true;
+        let mut stage = stage(plan)?;
+        let bid_through = |stage: &mut Stage, node| {
+            let (user, ns, bidder, end) =
+                (stage.via(node), stage.app.ns, stage.bidder.clone(), stage.time().plus_ms(8_000));
+            while stage.time() < end {
+                stage.save(user, ns, &bidder, Action::data("bid"))?;
+                stage.run_for(ms(20))?;
+            }
+            Ok(stage.leader(root()))
+        };
+        expect(bid_through(&mut stage, C)? == Some(C), "the leader is where the writers are")?;
+        stage.hosts[C].flush = ms(30);
+        expect(bid_through(&mut stage, C)? != Some(C), "the leader leaves a slow disk")?;
+        let term = stage.led(root()).map(|replica| replica.term);
+        bid_through(&mut stage, C)?;
+        expect(stage.led(root()).map(|replica| replica.term) == term, "and does not go back")?;
+        stage.end()
+    });
+}
+
+#[test]
+fn a_new_kind_of_entry_waits_until_every_member_knows_it() {
+    needs("core.new_kinds_wait_for_all", "no member rejects", || {
+        let mut stage = stage(Plan::calm(3, &[&[A, B, C]]))?;
+        let nodes = [A, B, C].map(|node| stage.key_of(node)).into();
+        let pin = Command::Move { committee: root(), nodes };
+        for version in [1, 2] {
+            stage.plan.tuning.version = version;
+            stage.restart(C);
+            stage.run_for(ms(3_000))?;
+            stage.command(A, pin.clone());
+            stage.bid(A, "after the command")?;
+            stage.run_for(ms(500))?;
+            let rejected = stage.status(C).map(|status| status.counters.batches_rejected);
+            expect(rejected == Some(0), "no member rejects a batch")?;
+            let pinned = stage.replica(C, root()).map(|replica| replica.pinned);
+            expect(pinned == Some(version == 2), "the new kind is used once all know it")?;
+        }
+        stage.end()
+    });
+}
