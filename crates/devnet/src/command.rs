@@ -23,6 +23,9 @@ pub struct Args {
     /// The size of a committee [default: 5 where there are five operators, else 3]
     #[arg(long, value_parser = PossibleValuesParser::new(["3", "5", "7"]).try_map(|size| size.parse::<u8>()))]
     members: Option<u8>,
+    /// Give every namespace a committee of its own
+    #[arg(long)]
+    own_committees: bool,
     /// Return once writes work, and leave the nodes running
     #[arg(long)]
     detach: bool,
@@ -39,6 +42,11 @@ enum Verb {
         /// Give it an empty disk, in place of any data that it has
         #[arg(long)]
         new_disk: bool,
+    },
+    /// Add nodes, each with a new operator, and leave them running. Committees then spread over them
+    Add {
+        #[arg(value_name = "N", default_value = "1")]
+        count: NonZeroUsize,
     },
     /// Stop all nodes and keep their data
     Stop,
@@ -63,6 +71,13 @@ pub fn run(
                 devnet.start_node(at, *new_disk)?;
             }
             report(&devnet, json, &format!("{name} is running"))
+        }
+        Some(Verb::Add { count }) => {
+            let mut devnet = attach()?;
+            let added = devnet.add(count.get())?;
+            on_ready(&devnet)?;
+            let names: Vec<_> = devnet.nodes()[added].iter().map(|node| &*node.name).collect();
+            report(&devnet, json, &format!("added {}", names.join(", ")))
         }
         Some(Verb::Stop) if !Devnet::exists(folder) => Ok(()),
         Some(Verb::Stop) => {
@@ -93,7 +108,12 @@ fn start(
              Leave the flags out to reopen it, or run `keelway dev stop` and delete that folder",
             folder.display()
         );
-        let running = (0..nodes).any(|at| existing.pid(at).is_some());
+        ensure!(
+            !args.own_committees || genesis.settings.own_committees,
+            "the network in {} was made without --own-committees. Run `keelway dev stop` and delete that folder",
+            folder.display()
+        );
+        let running = (0..existing.nodes().len()).any(|at| existing.pid(at).is_some());
         ensure!(args.detach || !running, "the network is running already: see `keelway dev status`");
     }
     let default = Spec::default();
@@ -102,7 +122,14 @@ fn start(
     let devnet = Devnet::start(
         folder,
         binary,
-        &Spec { nodes, operators, members: args.members, detach: args.detach, ..default },
+        &Spec {
+            nodes,
+            operators,
+            members: args.members,
+            own_committees: args.own_committees,
+            detach: args.detach,
+            ..default
+        },
     )?;
     on_ready(&devnet)?;
     let how_to_stop = if args.detach { "`keelway dev stop`" } else { "Ctrl-C" };

@@ -21,17 +21,17 @@ const CALL_PATIENCE: Duration = Duration::from_secs(5);
 const LOG_TAIL_LINES: usize = 3;
 
 pub struct Devnet {
-    folder: PathBuf,
+    pub(crate) folder: PathBuf,
     binary: PathBuf,
     run_args: Vec<String>,
     directory: Directory,
-    nodes: Vec<DevNode>,
+    pub(crate) nodes: Vec<DevNode>,
     pub(crate) http: ureq::Agent,
     /// The nodes that this process started, which it must reap.
     children: Mutex<BTreeMap<usize, Child>>,
     /// Present if the network ends with this value.
     janitor: Option<Janitor>,
-    claims: Vec<TcpListener>,
+    pub(crate) claims: Vec<TcpListener>,
 }
 
 impl Devnet {
@@ -66,9 +66,7 @@ impl Devnet {
         );
         let folder = folder.canonicalize()?;
         let directory = founding::read(&folder.join(NETWORK_FILE))?;
-        let genesis = directory.genesis();
-        let nodes =
-            genesis.nodes.iter().map(|info| DevNode::read(&folder, genesis, info)).collect::<Result<_>>()?;
+        let nodes = DevNode::read_all(&folder, directory.genesis())?;
         let http = ureq::Agent::config_builder()
             .proxy(None)
             .http_status_as_error(false)

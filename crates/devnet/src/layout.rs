@@ -4,14 +4,15 @@ use crate::ports;
 use anyhow::{Context, Result, ensure};
 use keelway_format::{DiskId, Genesis, NetworkSettings, NodeInfo, Operator, Owners, PublicKey, encode};
 use keelway_node::founding::{self, Founders};
-use keelway_node::{Config, keyfile};
+use keelway_node::{Config, config::Repair, keyfile};
+use keelway_ops::Card;
 use std::fs;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::path::{Path, PathBuf};
 
 pub const NETWORK_FILE: &str = "network.bin";
 pub const STEWARD: &str = "steward";
-const DEFAULT_MAX_OPERATORS: usize = 70;
+pub const DEFAULT_MAX_OPERATORS: usize = 70;
 /// How many nodes are set up, started or asked at a time.
 const THREADS: usize = 16;
 
@@ -26,6 +27,8 @@ pub struct Spec {
     /// How many of the nodes, the last ones, start without a seat.
     pub seatless: usize,
     pub own_committees: bool,
+    /// For every node's file.
+    pub repair: Repair,
     /// Whether the nodes outlive the [`crate::Devnet`] and its process.
     pub detach: bool,
     /// Gives each node an IP address of its own for peers, and leaves the address that it
@@ -44,6 +47,7 @@ impl Default for Spec {
             sites: 1,
             seatless: 0,
             own_committees: false,
+            repair: Repair::default(),
             detach: false,
             proxied: false,
             run_args: vec!["node".into(), "run".into()],
@@ -70,13 +74,25 @@ pub struct DevNode {
 }
 
 impl DevNode {
-    pub(crate) fn read(folder: &Path, genesis: &Genesis, info: &NodeInfo) -> Result<Self> {
+    /// The founders, and then the nodes that have joined.
+    pub(crate) fn read_all(folder: &Path, genesis: &Genesis) -> Result<Vec<Self>> {
+        let founder = |info: &NodeInfo| {
+            let operator = genesis.operators.iter().find(|operator| operator.key == info.operator);
+            Self::read(folder, &operator.context("a node's operator is not a founder")?.name, info)
+        };
+        let cards = (genesis.nodes.len()..).map(|at| folder.join(node_name(at)).join(Card::FILE));
+        let joiner = |file: PathBuf| {
+            Card::read(&file).and_then(|card| Self::read(folder, &card.operator_name, &card.info()))
+        };
+        genesis.nodes.iter().map(founder).chain(cards.take_while(|file| file.exists()).map(joiner)).collect()
+    }
+
+    pub(crate) fn read(folder: &Path, operator: &str, info: &NodeInfo) -> Result<Self> {
         let beside = |file| folder.join(&info.name).join(file);
         let config = Config::read(&beside("node.toml"))?;
-        let operator = genesis.operators.iter().find(|operator| operator.key == info.operator);
         Ok(Self {
             name: info.name.clone(),
-            operator: operator.context("a node's operator is not a founder")?.name.clone(),
+            operator: operator.into(),
             site: info.site.clone(),
             key: info.key,
             url: config.url()?,
@@ -94,6 +110,36 @@ impl DevNode {
 
 pub fn key_file(folder: &Path, name: &str) -> PathBuf {
     folder.join("keys").join(format!("{name}.key"))
+}
+
+pub fn node_name(at: usize) -> String {
+    format!("node{}", at + 1)
+}
+
+pub fn site_name(at: usize, sites: usize) -> String {
+    format!("site{}", at % sites + 1)
+}
+
+/// Saves a node's settings, with the first three of `ports`, and returns them as the node will read them.
+pub fn write_config(
+    folder: &Path,
+    at: usize,
+    mut config: Config,
+    ports: &[u16],
+    proxied: bool,
+) -> Result<Config> {
+    let address = |which: usize| SocketAddr::from((Ipv4Addr::LOCALHOST, ports[which]));
+    (config.clients.listen, config.admin.listen) = (address(0), address(2));
+    config.peers = keelway_node::config::Peers { listen: address(1), ..Default::default() };
+    if proxied {
+        let own = Ipv4Addr::from_bits(Ipv4Addr::new(127, 1, 0, 1).to_bits() + at as u32).into();
+        config.peers.listen.set_ip(own);
+        (config.peers.dial_from, config.peers.advertise) = (Some(own), Some(address(1).to_string()));
+    }
+    let file = folder.join(node_name(at)).join("node.toml");
+    fs::create_dir_all(file.with_file_name(""))?;
+    fs::write(&file, toml::to_string(&config)?)?;
+    Config::read(&file)
 }
 
 /// Founds a network in `folder`. Returns the claims on its ports.
@@ -120,25 +166,15 @@ pub fn create(folder: &Path, spec: &Spec) -> Result<Vec<TcpListener>> {
     let runs = share_out(spec.nodes, operators.len());
     let notes = Config::default().notes.join(format!("keelway-dev-{steward:?}{:08x}", rand::random::<u32>()));
     let node = |at: usize| {
-        let name = format!("node{}", at + 1);
-        let address = |which: usize| SocketAddr::from((Ipv4Addr::LOCALHOST, ports[3 * at + which]));
-        let mut config = Config { notes: notes.clone(), ..Config::default() };
-        config.network_file = Path::new("..").join(NETWORK_FILE);
-        (config.clients.listen, config.peers.listen, config.admin.listen) =
-            (address(0), address(1), address(2));
-        if spec.proxied {
-            let own = Ipv4Addr::from_bits(Ipv4Addr::new(127, 1, 0, 1).to_bits() + at as u32).into();
-            config.peers.listen.set_ip(own);
-            (config.peers.dial_from, config.peers.advertise) = (Some(own), Some(address(1).to_string()));
-        }
-        let file = folder.join(&name).join("node.toml");
-        fs::create_dir_all(folder.join(&name))?;
-        fs::write(&file, toml::to_string(&config)?)?;
-        let config = Config::read(&file)?;
+        let network_file = Path::new("..").join(NETWORK_FILE);
+        let config =
+            Config { notes: notes.clone(), network_file, repair: spec.repair.clone(), ..Config::default() };
+        let (name, config) =
+            (node_name(at), write_config(folder, at, config, &ports[3 * at..], spec.proxied)?);
         let (key, disk) = (key(&config.key_file)?, DiskId(rand::random()));
         remove_folder(&config.data)?;
         keelway_node::init_disk(&config, key, disk)?;
-        let (operator, site) = (operators[runs[at]].key, format!("site{}", at % spec.sites + 1));
+        let (operator, site) = (operators[runs[at]].key, site_name(at, spec.sites));
         Ok(NodeInfo { key, disk, name, operator, site, address: config.address()?, url: config.url()? })
     };
     let nodes = in_parallel(spec.nodes, node).inspect_err(|_| _ = remove_folder(&notes))?;
@@ -150,7 +186,7 @@ pub fn create(folder: &Path, spec: &Spec) -> Result<Vec<TcpListener>> {
 }
 
 /// A founding that was interrupted may have left the key already.
-fn key(path: &Path) -> Result<PublicKey> {
+pub fn key(path: &Path) -> Result<PublicKey> {
     Ok(if path.exists() { keyfile::read(path) } else { keyfile::create(path) }?.public())
 }
 

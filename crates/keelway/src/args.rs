@@ -1,6 +1,7 @@
 //! The top of the command tree, and the flags that every command takes.
 
-use crate::{commands::UserCommand, home::Label};
+use crate::commands::{UserCommand, operate};
+use crate::home::Label;
 use keelway_format::NsId;
 use std::{path::PathBuf, time::Duration};
 
@@ -36,7 +37,17 @@ pub enum Command {
     Bench(Box<keelway_bench::Args>),
     /// Run and operate a node
     #[command(subcommand)]
-    Node(keelway_node::Command),
+    Node(Node),
+    #[command(flatten)]
+    Operate(operate::Command),
+}
+
+#[derive(clap::Subcommand)]
+pub enum Node {
+    #[command(flatten)]
+    Run(keelway_node::Command),
+    #[command(flatten)]
+    Operate(Box<operate::NodeCommand>),
 }
 
 // The IDs differ from the long names so that a command can have a KEY or a NODE of its own.

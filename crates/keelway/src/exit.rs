@@ -55,6 +55,8 @@ impl Exit {
     pub fn of(error: &anyhow::Error) -> Self {
         if let Some(failure) = error.downcast_ref::<Failure>() {
             failure.exit
+        } else if let Some(outcome) = error.downcast_ref::<Outcome>() {
+            (*outcome).into()
         } else if let Some(error) = error.downcast_ref::<ReadError>() {
             error.into()
         } else if let Some(error) = error.downcast_ref::<ConnectError>() {

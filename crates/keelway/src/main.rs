@@ -13,7 +13,7 @@ mod print;
 mod report;
 mod values;
 
-use args::{Cli, Command};
+use args::{Cli, Command, Global, Node};
 use clap::Parser;
 use context::Context;
 use exit::Exit;
@@ -39,29 +39,41 @@ fn main() -> ExitCode {
 
 fn run(Cli { global, command }: Cli) -> anyhow::Result<Exit> {
     match command {
-        Command::Node(command) => keelway_node::run(command).map(|()| Exit::Done),
+        Command::Node(node) => match node {
+            Node::Run(command) => keelway_node::run(command).map(|()| Exit::Done),
+            Node::Operate(command) => {
+                with_context(global, async |context, out| command.run(context, out).await)
+            }
+        },
         Command::Dev(args) => commands::dev(args, &global),
         Command::Demo(args) => Exit::of_run(keelway_bench::demo(args, global.json)),
         Command::Bench(args) => Exit::of_run(keelway_bench::run(*args, global.network, global.json)),
-        Command::User(command) => {
-            let mut out = Out::new(global.json);
-            let context = std::sync::Arc::new(Context::new(global)?);
-            let threads = std::thread::available_parallelism()?.get().min(MAX_THREADS);
-            let runtime =
-                tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
-            let result = runtime.block_on(command.run(&context, &mut out));
-            if result.as_ref().map_or_else(Exit::of, |exit| *exit) == Exit::Unknown
-                && let Some(trouble) = runtime.block_on(context.trouble())
-            {
-                print::note(trouble);
-            }
-            // A read of standard input may still be waiting, and cannot be cancelled.
-            runtime.shutdown_background();
-            let result = context.finish(result);
-            match out.flush() {
-                Err(error) if Exit::of(&error) != Exit::Done => Err(error),
-                _ => result,
-            }
+        Command::User(command) => with_context(global, async |context, out| command.run(context, out).await),
+        Command::Operate(command) => {
+            with_context(global, async |context, out| command.run(context, out).await)
         }
+    }
+}
+
+fn with_context(
+    global: Global,
+    work: impl AsyncFnOnce(&std::sync::Arc<Context>, &mut Out) -> anyhow::Result<Exit>,
+) -> anyhow::Result<Exit> {
+    let mut out = Out::new(global.json);
+    let context = std::sync::Arc::new(Context::new(global)?);
+    let threads = std::thread::available_parallelism()?.get().min(MAX_THREADS);
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
+    let result = runtime.block_on(work(&context, &mut out));
+    if result.as_ref().map_or_else(Exit::of, |exit| *exit) == Exit::Unknown
+        && let Some(trouble) = runtime.block_on(context.trouble())
+    {
+        print::note(trouble);
+    }
+    // A read of standard input may still be waiting, and cannot be cancelled.
+    runtime.shutdown_background();
+    let result = context.finish(result);
+    match out.flush() {
+        Err(error) if Exit::of(&error) != Exit::Done => Err(error),
+        _ => result,
     }
 }

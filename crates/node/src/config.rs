@@ -1,12 +1,18 @@
 //! A node's settings: a TOML file, which flags override.
 
 use anyhow::{Context, Result, anyhow, ensure};
-use keelway_format::PublicKey;
+use keelway_core::{Tuning, VERSION};
+use keelway_format::{NsId, PublicKey};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
+const DEFAULT_FILE: &str = "node.toml";
+/// The bounds on each of the waits in [`Repair`].
+const REPAIR_WAITS: std::ops::RangeInclusive<Duration> =
+    Duration::from_millis(1)..=Duration::from_secs(365 * 86_400);
 /// Enough for a leader at full load. They sleep while there is nothing to do.
 const IO_THREADS: NonZeroUsize = NonZeroUsize::new(4).unwrap();
 
@@ -15,6 +21,11 @@ const IO_THREADS: NonZeroUsize = NonZeroUsize::new(4).unwrap();
 pub struct Config {
     pub key_file: PathBuf,
     pub network_file: PathBuf,
+    /// The network's ID, and nodes' URLs from which to fetch the network file and the roster.
+    pub network: Option<NsId>,
+    pub join: Vec<String>,
+    /// Holds the node to an earlier version of what committees' logs may hold.
+    pub version: Option<u16>,
     pub data: PathBuf,
     /// A folder that a reboot empties and that no backup holds.
     pub notes: PathBuf,
@@ -23,6 +34,23 @@ pub struct Config {
     pub clients: Clients,
     pub admin: Admin,
     pub log: Log,
+    pub repair: Repair,
+}
+
+/// [`keelway_core::Repair`] has the meanings and the defaults.
+#[derive(Clone, Debug, Default, Deserialize, Serialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Repair {
+    #[serde(with = "humantime_serde")]
+    pub review_every: Option<Duration>,
+    #[serde(with = "humantime_serde")]
+    pub dead_after: Option<Duration>,
+    pub balance: Option<bool>,
+    #[serde(with = "humantime_serde")]
+    pub lasting: Option<Duration>,
+    pub busy_writes_per_s: Option<u32>,
+    #[serde(with = "humantime_serde")]
+    pub crowding_delay: Option<Duration>,
 }
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
@@ -76,6 +104,10 @@ impl Default for Config {
         Self {
             key_file: "node.key".into(),
             network_file: "network.bin".into(),
+            network: None,
+            join: Vec::new(),
+            version: None,
+            repair: Repair::default(),
             data: "data".into(),
             notes: "/dev/shm".into(),
             io_threads: IO_THREADS,
@@ -130,6 +162,28 @@ impl Config {
         Ok(config)
     }
 
+    pub fn tuning(&self) -> Result<Tuning> {
+        let (mut tuning, given) = (Tuning::default(), &self.repair);
+        tuning.version = self.version.unwrap_or(VERSION);
+        ensure!(
+            (1..=VERSION).contains(&tuning.version),
+            "this build knows versions 1 to {VERSION}: correct `version`"
+        );
+        let repair = &mut tuning.repair;
+        repair.balance = given.balance.unwrap_or(repair.balance);
+        repair.busy_writes_per_s = given.busy_writes_per_s.unwrap_or(repair.busy_writes_per_s);
+        for (name, wait, given) in [
+            ("review_every", &mut repair.review_every, given.review_every),
+            ("dead_after", &mut repair.dead_after, given.dead_after),
+            ("lasting", &mut repair.lasting, given.lasting),
+            ("crowding_delay", &mut repair.crowding_delay, given.crowding_delay),
+        ] {
+            *wait = given.unwrap_or(*wait);
+            ensure!(REPAIR_WAITS.contains(wait), "set repair.{name} to between 1ms and 1 year");
+        }
+        Ok(tuning)
+    }
+
     /// Where this node's restart note is kept.
     pub fn note_folder(&self, node: PublicKey) -> PathBuf {
         self.notes.join(format!("keelway-{node}"))
@@ -180,6 +234,9 @@ pub struct Flags {
     /// The network's founding policy [default: network.bin]
     #[arg(long, value_name = "FILE")]
     network_file: Option<PathBuf>,
+    /// A running node's URL, from which a new node fetches the network file and the roster
+    #[arg(long, value_name = "URL", value_delimiter = ',')]
+    join: Vec<String>,
     /// The data folder [default: data]
     #[arg(long, value_name = "FOLDER")]
     data: Option<PathBuf>,
@@ -208,7 +265,39 @@ pub struct Flags {
 
 impl Flags {
     pub fn load(self) -> Result<Config> {
-        let mut config = self.config.as_deref().map(Config::read).transpose()?.unwrap_or_default();
+        let config = self.config.as_deref().map(Config::read).transpose()?.unwrap_or_default();
+        self.over(config)
+    }
+
+    /// The file that [`Flags::save`] writes.
+    pub fn file(&self) -> PathBuf {
+        self.config.clone().unwrap_or(DEFAULT_FILE.into())
+    }
+
+    /// Puts the flags and `network` in the file, and returns what it then says. It is rewritten only if they change it.
+    pub fn save(mut self, network: Option<NsId>) -> Result<Config> {
+        let file = self.file();
+        for path in [&mut self.key_file, &mut self.network_file, &mut self.data, &mut self.notes]
+            .into_iter()
+            .flatten()
+        {
+            *path = std::path::absolute(&path)?;
+        }
+        let old: Option<Config> = file.exists().then(|| read_toml(&file)).transpose()?;
+        let mut config = self.over(old.clone().unwrap_or_default())?;
+        config.network = network.or(config.network);
+        let text = toml::to_string(&config)?;
+        if old.map(|old| toml::to_string(&old)).transpose()?.as_ref() != Some(&text) {
+            let save = || {
+                std::fs::create_dir_all(file.with_file_name("")).and_then(|()| std::fs::write(&file, text))
+            };
+            save().with_context(|| format!("cannot write {}", file.display()))?;
+        }
+        Config::read(&file)
+    }
+
+    fn over(self, mut config: Config) -> Result<Config> {
+        config.join = if self.join.is_empty() { config.join } else { self.join };
         config.key_file = self.key_file.unwrap_or(config.key_file);
         config.network_file = self.network_file.unwrap_or(config.network_file);
         config.data = self.data.unwrap_or(config.data);

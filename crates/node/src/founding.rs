@@ -11,9 +11,6 @@ use keelway_format::{
 use std::collections::BTreeSet;
 use std::{fs, path::Path, sync::Arc};
 
-/// Rounding the committees up to a power of two gives a node up to twice as many.
-const MIN_SEATS_PER_NODE: usize = 4;
-
 pub struct Founders {
     /// The roster's owners, who admit operators.
     pub stewards: Owners,
@@ -44,11 +41,12 @@ pub fn found(founders: Founders) -> Result<FirstPolicy> {
     let committees = lay_out(&nodes[..nodes.len() - seatless], settings.members.into());
     let inviters =
         Change::Grant { role: Role::Inviter, keys: operators.iter().map(|each| each.key).collect() };
+    let writers = Change::Grant { role: Role::Writer, keys: nodes.iter().map(|each| each.key).collect() };
     Ok(FirstPolicy {
         network: Network::Founding(Box::new(Genesis { settings, operators, nodes, committees })),
         name: "roster".into(),
         owners: stewards,
-        changes: vec![Change::SetPublic(true), inviters],
+        changes: vec![Change::SetPublic(true), inviters, writers],
     })
 }
 
@@ -67,7 +65,7 @@ pub fn lay_out(nodes: &[NodeInfo], members: usize) -> Vec<(Prefix, Vec<u32>)> {
     if nodes.len() <= members {
         return vec![(Prefix::default(), (0..nodes.len() as u32).collect())];
     }
-    let count = (MIN_SEATS_PER_NODE * nodes.len()).div_ceil(members).next_power_of_two();
+    let count = 1usize << keelway_roster::placement::prefix_bits(nodes.len(), members);
     let leader = |committee: usize| committee % nodes.len();
     let mut seats = vec![0; nodes.len()];
     (0..count).for_each(|committee| seats[leader(committee)] += 1);

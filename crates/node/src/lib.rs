@@ -10,11 +10,13 @@ mod driver;
 pub mod founding;
 mod http;
 mod inbox;
+mod join;
 pub mod keyfile;
 mod metrics;
 mod outbox;
 mod peers;
 mod process;
+pub mod seats;
 mod sessions;
 mod tcp;
 

@@ -2,7 +2,7 @@
 
 use crate::config::{self, Config};
 use crate::driver::{Clock, Driver};
-use crate::{admin, founding, http, keyfile, peers, tcp};
+use crate::{admin, http, join, keyfile, peers, tcp};
 use anyhow::{Context, Result, bail};
 use keelway_core::{Command, Node};
 use keelway_format::{DiskId, PublicKey, Time};
@@ -46,14 +46,15 @@ pub fn run_with(config: Config, new_disk: bool, host: Host) -> Result<()> {
         std::process::abort();
     }));
     rlimit::increase_nofile_limit(u64::MAX).context("cannot raise the limit on open files")?;
-    let (key, directory) = (keyfile::read(&config.key_file)?, founding::read(&config.network_file)?);
-    let (node, network, founding) = (key.public(), directory.network(), directory.founding().clone());
-    drop(directory);
+    let (key, tuning) = (keyfile::read(&config.key_file)?, config.tuning()?);
 
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(config.io_threads.get())
         .enable_all()
         .build()?;
+    let directory = runtime.block_on(join::network(&config))?;
+    let (node, network, founding) = (key.public(), directory.network(), directory.founding().clone());
+    drop(directory);
     let _entered = runtime.enter();
     // TLS takes about 50 ms to seed its generator. Better now, beside recovery, than in a handshake.
     runtime.spawn_blocking(|| rustls::crypto::aws_lc_rs::default_provider().secure_random.fill(&mut [0]));
@@ -62,7 +63,7 @@ pub fn run_with(config: Config, new_disk: bool, host: Host) -> Result<()> {
     let open = || {
         let disk = (host.wrap_disk)(keelway_disk::open(&config.data, &config.note_folder(node))?);
         let (key, founding) = (key.clone(), founding.clone());
-        let config = keelway_core::Config { key, founding, tuning: Default::default() };
+        let config = keelway_core::Config { key, founding, tuning: tuning.clone() };
         Ok((Node::open(config, &disk, rand::random(), clock.now())?, disk))
     };
     if new_disk {
@@ -76,6 +77,9 @@ pub fn run_with(config: Config, new_disk: bool, host: Host) -> Result<()> {
     let for_admin = tcp::bind(config.admin.listen, "admin.listen")?;
     let signals = [signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?];
     let driver = Driver::start(core, clock, disk, peers, runtime.handle().clone())?;
+    if !config.join.is_empty() {
+        runtime.spawn(join::roster(driver.clone(), config.join.clone(), founding.clone()));
+    }
     let clients = http::server(driver.clone(), &config.clients, founding, node)?;
     runtime.spawn(peers::serve(driver.clone(), for_peers));
     runtime.spawn(clients.serve(for_clients));

@@ -20,7 +20,7 @@ pub struct Listing {
     pub standing: Standing,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Roster {
     /// How many entries are folded in.
     pub size: Seq,

@@ -7,6 +7,7 @@ mod fate;
 mod key;
 mod lines;
 mod ns;
+pub mod operate;
 mod profile;
 mod proof;
 mod proposal;

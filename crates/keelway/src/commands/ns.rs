@@ -48,6 +48,8 @@ pub enum Command {
     Rotate(Handing),
     /// Take over a namespace, as the keys that `ns set --recovery` named
     Recover(Handing),
+    /// Put a namespace on chosen nodes, as the operator of the node that leads it
+    Move(super::operate::relocate::Args),
     /// Make a name stand for somebody else's namespace, in this profile
     Alias { name: String, ns: NsId },
 }
@@ -180,6 +182,7 @@ impl Command {
         let new_owners = |keys: &[String], threshold| owners(&context.home, keys, threshold, "--threshold");
         let (target, change) = match self {
             Self::Create(args) => return args.run(context, out).await,
+            Self::Move(args) => return args.run(context, out).await,
             Self::Show { ns } => return show(context, out, context.ns(&ns)?).await,
             Self::Policy { ns, keys } => return policy(context, out, context.ns(&ns)?, keys).await,
             Self::Set { ns, settings, delivery } => {

@@ -3,6 +3,7 @@
 use super::extract::{Namespace, Params, Span, access};
 use super::local::Local;
 use super::{Api, Problem};
+use crate::seats::Seats;
 use axum::{Json, extract::State, http::HeaderMap};
 use keelway_format::{Head, NodeInfo, wire};
 use keelway_protocol::{Access, Answer, Question, ReadError};
@@ -44,6 +45,10 @@ pub async fn nodes(
     let describe = |node: &Arc<NodeInfo>| json!({ "name": node.name, "key": node.key, "operator": node.operator, "site": node.site, "url": node.url });
     let sample: Value = nodes.iter().take(limit.unwrap_or(DEFAULT_NODES)).map(describe).collect();
     Json(json!({ "nodes": sample, "total": nodes.len() }))
+}
+
+pub async fn seats(State(api): State<Arc<Api>>) -> Json<Seats> {
+    Json(Seats::of(api.driver.status(), api.driver.clock.now().wall))
 }
 
 pub async fn namespace(

@@ -48,6 +48,7 @@ pub fn server(
     let router = Router::new()
         .route("/v1/network", get(lookups::network))
         .route("/v1/nodes", get(lookups::nodes))
+        .route("/v1/seats", get(lookups::seats))
         .route("/v1/ns/{id}", get(lookups::namespace))
         .route("/v1/ns/{id}/head", get(lookups::head))
         .route("/v1/ns/{id}/entries", get(entries::get))

@@ -1,0 +1,99 @@
+//! The commands of those who run a network. `keelway-ops` does the work.
+
+mod network;
+mod node;
+pub mod relocate;
+mod status;
+
+pub use node::Command as NodeCommand;
+
+use super::change::Delivery;
+use crate::{context::Context, exit::Exit, print::Out};
+use anyhow::{Context as _, Result};
+use keelway_ops::{Http, roster};
+use std::time::Duration;
+
+/// A node that takes longer than this to say how it is counts as down.
+const HTTP_PATIENCE: Duration = Duration::from_secs(5);
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Say which nodes answer, and name any committee that has no quorum
+    Status(status::Args),
+    /// Found a network
+    #[command(subcommand)]
+    Network(network::Command),
+    /// Admit and remove operators, as a steward
+    #[command(subcommand)]
+    Operator(Operator),
+}
+
+#[derive(clap::Subcommand)]
+pub enum Operator {
+    /// Let a key add nodes
+    Admit(Target),
+    /// Bar an operator for ever, and retire all its nodes
+    Remove(Target),
+    /// List the operators
+    List,
+}
+
+#[derive(clap::Args)]
+pub struct Target {
+    /// A public key, a local key's name, or for `remove` the operator's name
+    #[arg(value_name = "KEY")]
+    operator: String,
+    #[command(flatten)]
+    delivery: Delivery,
+}
+
+impl Command {
+    pub async fn run(self, context: &Context, out: &mut Out) -> Result<Exit> {
+        match self {
+            Self::Status(args) => args.run(context, out).await,
+            Self::Network(command) => command.run(context, out).await,
+            Self::Operator(command) => command.run(context, out).await,
+        }
+    }
+}
+
+impl Operator {
+    async fn run(self, context: &Context, out: &mut Out) -> Result<Exit> {
+        let (delivery, change) = match self {
+            Self::Admit(Target { operator, delivery }) => {
+                (delivery, keelway_roster::admission(context.home.public_key(&operator)?))
+            }
+            Self::Remove(Target { operator, delivery }) => {
+                let operators = roster::read(context.client()?).await?.operators;
+                // A key goes before a name, since operators name themselves.
+                let by_key =
+                    context.home.public_key(&operator).ok().filter(|key| operators.contains_key(key));
+                let by_name = operators.iter().find(|(_, name)| **name == operator).map(|(key, _)| *key);
+                let key = by_key
+                    .or(by_name)
+                    .with_context(|| format!("{operator} is not in `keelway operator list`"))?;
+                (delivery, keelway_roster::dismissal(key))
+            }
+            Self::List => {
+                let roster = roster::read(context.client()?).await?;
+                for (key, name) in &roster.operators {
+                    let is_own = |one: &&keelway_roster::Listing| one.info.operator == *key;
+                    let nodes = roster
+                        .nodes
+                        .values()
+                        .filter(is_own)
+                        .filter(|one| one.standing != keelway_roster::Standing::Retired)
+                        .count();
+                    let json = serde_json::json!({"key": key, "name": name, "nodes": nodes});
+                    out.result(&json, format_args!("{key}  {nodes:4} nodes  {name}"))?;
+                }
+                return Ok(Exit::Done);
+            }
+        };
+        delivery.send(context, out, context.network()?, vec![change]).await
+    }
+}
+
+fn http(context: &Context) -> Http {
+    Http::new(context.global.timeout.min(HTTP_PATIENCE))
+}

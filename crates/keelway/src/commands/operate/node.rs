@@ -1,0 +1,185 @@
+//! `keelway node`, apart from `run`.
+
+use super::{http, status};
+use crate::{context::Context, exit::Exit, print, print::Out};
+use anyhow::{Context as _, Result, ensure};
+use keelway_format::Operator;
+use keelway_node::{config::Flags, seats::Seats};
+use keelway_ops::survey::Survey;
+use keelway_ops::{Card, doctor, roster};
+use keelway_roster::Standing;
+use serde_json::json;
+use std::{path::PathBuf, time::Duration};
+
+const GLANCE: Duration = Duration::from_millis(250);
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Make a node's settings, key, data folder and public card. Run it again to change them
+    Init(Init),
+    /// Put nodes in the roster, or change their names, sites and addresses, as their operator
+    Add {
+        /// What `node init` made
+        #[arg(value_name = "CARD", required = true)]
+        cards: Vec<PathBuf>,
+    },
+    /// Move all of a node's seats to other nodes, as its operator. It goes on serving clients
+    Drain {
+        #[command(flatten)]
+        target: Target,
+        /// Let it take seats again
+        #[arg(long, conflicts_with = "wait")]
+        undo: bool,
+    },
+    /// Drain a node for ever, and shut it out once it holds no seat
+    Retire(Target),
+    /// Say whether every committee would keep its quorum without these nodes
+    OkToStop {
+        #[arg(value_name = "NODE", required = true)]
+        nodes: Vec<String>,
+    },
+    /// Give your word that this node's disk was never restored from a copy, so that it counts at once
+    Vouch(Flags),
+    /// Check this node's settings, disk, clock, addresses and committees
+    Doctor(Flags),
+}
+
+#[derive(clap::Args)]
+pub struct Init {
+    /// What the node is called in the roster
+    #[arg(long)]
+    name: Option<String>,
+    /// Its data centre or zone: nodes that can fail together share a site
+    #[arg(long)]
+    site: Option<String>,
+    /// The operator's public key, or a local key's name
+    #[arg(long, value_name = "KEY")]
+    operator: Option<String>,
+    /// What the operator is called in the roster [default: the local key's name]
+    #[arg(long, value_name = "NAME")]
+    operator_name: Option<String>,
+    #[command(flatten)]
+    flags: Flags,
+}
+
+#[derive(clap::Args)]
+pub struct Target {
+    /// A node's name or key
+    #[arg(value_name = "NODE")]
+    name: String,
+    /// Return only once it holds no seat
+    #[arg(long)]
+    wait: bool,
+}
+
+impl Command {
+    pub async fn run(self, context: &Context, out: &mut Out) -> Result<Exit> {
+        match self {
+            Self::Init(args) => args.run(context, out),
+            Self::Add { cards } => {
+                let cards = cards.iter().map(|file| Card::read(file)).collect::<Result<Vec<_>>>()?;
+                let (client, signer) = (context.client()?, context.signer()?);
+                for card in cards {
+                    roster::add(client, &signer.key, &roster::read(client).await?, &card).await?;
+                    let json = json!({"name": card.name, "key": card.key});
+                    out.result(&json, format_args!("{} is in the roster", card.name))?;
+                }
+                Ok(Exit::Done)
+            }
+            Self::Drain { target, undo: false } => target.set(Standing::Drained, context, out).await,
+            Self::Drain { target, undo: true } => target.set(Standing::Serving, context, out).await,
+            Self::Retire(target) => target.set(Standing::Retired, context, out).await,
+            Self::OkToStop { nodes } => {
+                let survey = Survey::take(context.client()?, &http(context)).await?;
+                let keys = nodes.iter().map(|node| Ok(survey.find(node)?.key)).collect::<Result<Vec<_>>>()?;
+                let stalls = survey.stalls_without(&keys);
+                let verdict = if stalls.is_empty() { "ok to stop" } else { "not ok to stop" };
+                out.result(&json!({"ok": stalls.is_empty(), "stalled": stalls}), verdict)?;
+                status::list_stalls(out, &stalls, "would have")?;
+                Ok(if stalls.is_empty() { Exit::Done } else { Exit::NotYet })
+            }
+            Self::Vouch(flags) => {
+                let admin = flags.load()?.admin.listen.to_string();
+                let hint = "cannot reach the node: start it, or name its settings with --config";
+                http(context).post(&admin, "/vouch", json!({})).await.context(hint)?;
+                out.result(&json!({"vouched": true}), "vouched, until the node next starts")
+                    .map(|()| Exit::Done)
+            }
+            Self::Doctor(flags) => {
+                let findings = doctor::examine(&flags.load()?, context.global.timeout).await;
+                for finding @ doctor::Finding { check, ok, message } in &findings {
+                    out.result(
+                        finding,
+                        format_args!("{:5} {check:11} {message}", if *ok { "ok" } else { "WRONG" }),
+                    )?;
+                }
+                Ok(if findings.iter().all(|finding| finding.ok) { Exit::Done } else { Exit::Local })
+            }
+        }
+    }
+}
+
+impl Init {
+    fn run(self, context: &Context, out: &mut Out) -> Result<Exit> {
+        let settings = self.flags.file();
+        let file = settings.with_file_name(Card::FILE);
+        let old = file.exists().then(|| Card::read(&file)).transpose()?;
+        let need = |given: Option<String>, kept: fn(&Card) -> String, flag: &str| {
+            given
+                .or(old.as_ref().map(kept))
+                .ok_or_else(|| Exit::Usage.because(format!("a new node needs {flag}")))
+        };
+        let (name, site) = (
+            need(self.name, |old| old.name.clone(), "--name")?,
+            need(self.site, |old| old.site.clone(), "--site")?,
+        );
+        let operator = need(self.operator, |old| old.operator.to_string(), "--operator")?;
+        let key = context.home.public_key(&operator)?;
+        let local_name = operator.parse::<keelway_format::PublicKey>().is_err().then_some(operator);
+        let called = self.operator_name.or(old.as_ref().map(|old| old.operator_name.clone())).or(local_name);
+        let operator =
+            Operator { key, name: need(called, |old| old.operator_name.clone(), "--operator-name")? };
+
+        let config = self.flags.save(context.global.network)?;
+        let lacks_id = !config.join.is_empty() && config.network.is_none();
+        ensure!(!lacks_id, Exit::Usage.because("--join needs the network's ID: add --network ID"));
+        let card = Card::issue(&file, &config, &name, &site, &operator)?;
+        print::note(format_args!(
+            "{} holds no secret: give it to `keelway network found` or `keelway node add`. \
+             Start the node with `keelway node run --config {}`.",
+            file.display(),
+            settings.display()
+        ));
+        out.fields(&json!({"name": card.name, "key": card.key, "card": file, "config": settings}))?;
+        Ok(Exit::Done)
+    }
+}
+
+impl Target {
+    async fn set(self, standing: Standing, context: &Context, out: &mut Out) -> Result<Exit> {
+        let (client, signer) = (context.client()?, context.signer()?);
+        let roster = roster::read(client).await?;
+        let node = &roster::find(&roster, &self.name)?.info;
+        let others =
+            roster.nodes.values().filter(|one| one.standing.may_sit() && one.info.key != node.key).count();
+        let members = usize::from(context.directory()?.genesis().settings.members);
+        ensure!(
+            standing.may_sit() || others >= members,
+            Exit::NotYet.because(format!(
+                "committees have {members} members and only {others} other nodes take seats: add a node first"
+            ))
+        );
+        roster::set_standing(client, &signer.key, &roster, node.key, standing).await?;
+        if self.wait {
+            let (http, hint) =
+                (http(context), "the node does not answer: its committees replace it all the same");
+            while http.get::<Seats>(&node.url, "/v1/seats").await.context(hint)?.total > 0 {
+                tokio::time::sleep(GLANCE).await;
+            }
+        } else if !standing.may_sit() {
+            print::note("Keep it running until `keelway status --nodes` shows that it holds no seat.");
+        }
+        let json = json!({"name": node.name, "key": node.key, "standing": standing.to_string()});
+        out.result(&json, format_args!("{} is {standing}", node.name)).map(|()| Exit::Done)
+    }
+}

@@ -1,0 +1,110 @@
+//! `keelway status`.
+
+use crate::{context::Context, exit::Exit, print::Out};
+use anyhow::Result;
+use keelway_ops::survey::{Node, Stall, Survey};
+use serde_json::{Value, json};
+
+/// As text, so many stalled committees are named, and the rest counted.
+const STALLS_SHOWN: usize = 20;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// List every node too
+    #[arg(long)]
+    nodes: bool,
+    /// List every committee too
+    #[arg(long)]
+    committees: bool,
+}
+
+impl Args {
+    pub async fn run(self, context: &Context, out: &mut Out) -> Result<Exit> {
+        let survey = Survey::take(context.client()?, &super::http(context)).await?;
+        let mut nodes: Vec<&Node> = survey.nodes.values().collect();
+        nodes.sort_by_key(|node| (node.name.len(), &node.name));
+        let down: Vec<_> = nodes.iter().filter(|node| node.seats.is_none()).map(|node| &*node.name).collect();
+        let (stalls, degraded) = (survey.stalls(&[]), survey.degraded());
+        let exit = if stalls.is_empty() { Exit::Done } else { Exit::Unknown };
+        let rows: Vec<Value> = nodes.iter().map(|node| describe(node, &survey)).collect();
+        let names = |keys: &[_]| keys.iter().map(|key| survey.name(key)).collect::<Vec<_>>();
+        let leader = |key: Option<_>| key.map(|key| survey.name(&key));
+        if out.json {
+            let committees = survey.committees.iter().map(|(prefix, one)| {
+                json!({"committee": prefix, "generation": one.generation, "members": names(&one.members),
+                       "outgoing": names(&one.outgoing), "leader": leader(one.leader)})
+            });
+            out.json(
+                &json!({"network": context.network()?, "stalled": stalls, "degraded": degraded, "down": down,
+                             "roster_size": survey.roster.as_ref().map(|roster| roster.size),
+                             "nodes": rows, "committees": committees.collect::<Value>()}),
+            )?;
+            return Ok(exit);
+        }
+
+        let absent = if down.is_empty() { String::new() } else { format!(". Not: {}", down.join(", ")) };
+        out.text(format_args!("{} of {} nodes answer{absent}", nodes.len() - down.len(), nodes.len()))?;
+        let all = survey.committees.len();
+        out.text(format_args!(
+            "{} of {all} committees have a quorum, and {degraded} lack a member",
+            all - stalls.len()
+        ))?;
+        list_stalls(out, &stalls, "has")?;
+        if self.nodes {
+            const COLUMNS: [&str; 8] =
+                ["name", "operator", "site", "standing", "seats", "leads", "version", "url"];
+            let cell = |value: &Value| {
+                value.as_str().map_or_else(|| value.to_string().replace("null", "-"), Into::into)
+            };
+            let lines = rows.iter().map(|row| COLUMNS.map(|column| cell(&row[column])));
+            for [name, operator, site, standing, seats, leads, version, url] in
+                [COLUMNS.map(str::to_uppercase)].into_iter().chain(lines)
+            {
+                out.text(format_args!(
+                    "{name:12} {operator:12} {site:10} {standing:9} {seats:>6} {leads:>6} {version:>8}  {url}"
+                ))?;
+            }
+        }
+        for (prefix, one) in survey.committees.iter().filter(|_| self.committees) {
+            let leader = leader(one.leader).unwrap_or("nobody".into());
+            out.text(format_args!("{prefix:10} led by {leader}: {}", names(&one.members).join(", ")))?;
+        }
+        Ok(exit)
+    }
+}
+
+fn describe(node: &Node, survey: &Survey) -> Value {
+    let (roster, seats) = (survey.roster.as_ref(), node.seats.as_ref());
+    json!({
+        "name": node.name, "key": node.key, "site": node.site, "url": node.url, "answers": seats.is_some(),
+        "operator": roster.and_then(|roster| roster.operators.get(&node.operator)),
+        "standing": roster.and_then(|roster| roster.nodes.get(&node.key)).map(|one| one.standing.to_string()),
+        "seats": seats.map(|seats| seats.total),
+        "leads": seats.map(|seats| seats.leads),
+        "version": seats.map(|seats| seats.version),
+    })
+}
+
+/// Prints nothing as JSON.
+pub fn list_stalls(out: &mut Out, stalls: &[Stall], has: &str) -> Result<()> {
+    if out.json {
+        return Ok(());
+    }
+    for Stall { committee, waits_for, vouch } in stalls.iter().take(STALLS_SHOWN) {
+        out.text(format_args!(
+            "committee {committee} {has} no quorum: it waits for {}",
+            waits_for.join(", ")
+        ))?;
+        if !vouch.is_empty() {
+            out.text(format_args!(
+                "  {} restarted. If the others cannot come back, run `keelway node vouch` on each of these \
+                 whose disk was never restored from a copy",
+                vouch.join(", ")
+            ))?;
+        }
+    }
+    match stalls.len().saturating_sub(STALLS_SHOWN) {
+        0 => Ok(()),
+        more => out.text(format_args!("and {more} more, which --json lists")),
+    }
+}

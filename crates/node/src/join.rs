@@ -1,0 +1,76 @@
+//! How a node finds a network in which it knows nobody: as a client, from the network ID and a URL.
+//!
+//! The node behind that URL is trusted with nothing, since the founding policy hashes to the ID and
+//! the roster's entries are certified. Once the node has peers, it reads the roster through them.
+
+use crate::config::Config;
+use crate::driver::Driver;
+use crate::founding;
+use anyhow::{Context, Result, ensure};
+use keelway_client::{Client, Options, Read, Trust};
+use keelway_core::Command;
+use keelway_format::{Directory, FirstPolicy, encode};
+use std::{fs, sync::Arc, time::Duration};
+
+/// How long one reading of the roster may take.
+const PATIENCE: Duration = Duration::from_secs(20);
+/// The wait before another try, for a node that is not in the roster and for one that is.
+const RETRY_UNLISTED: Duration = Duration::from_secs(1);
+const RETRY_LISTED: Duration = Duration::from_secs(300);
+
+/// Reads the network file, after fetching it if it is missing and the settings say from where.
+pub async fn network(config: &Config) -> Result<Directory> {
+    let file = &config.network_file;
+    if let Some(network) = config.network.filter(|_| !file.exists() && !config.join.is_empty()) {
+        let client =
+            Client::connect(config.join.clone(), network).await.context("cannot join the network")?;
+        let directory = client.trust().directory().context("no node sent the founding policy")?;
+        let draft = file.with_added_extension("new");
+        let save = || {
+            fs::write(&draft, encode(directory.founding()))?;
+            fs::File::open(&draft)?.sync_all()?;
+            fs::rename(&draft, file)
+        };
+        save().with_context(|| format!("cannot write {}", file.display()))?;
+    }
+    let directory = founding::read(file)?;
+    let found = directory.network();
+    let file = file.display();
+    ensure!(
+        config.network.is_none_or(|id| id == found),
+        "{file} is of network {found}: delete it, or correct `network`"
+    );
+    Ok(directory)
+}
+
+/// Reads the roster from `urls` until the node is in it.
+pub async fn roster(driver: Arc<Driver>, urls: Vec<String>, founding: Arc<FirstPolicy>) {
+    loop {
+        let read = tokio::time::timeout(PATIENCE, read(&driver, &urls, &founding)).await;
+        let listed = driver.status().listed;
+        match read {
+            Ok(Ok(())) => return,
+            Ok(Err(error)) => tracing::warn!("cannot read the roster from the `join` nodes: {error:#}"),
+            Err(_) if listed => tracing::info!("the `join` nodes do not answer"),
+            Err(_) => {
+                tracing::warn!("this node is not in the roster yet: its operator runs `keelway node add`")
+            }
+        }
+        tokio::time::sleep(if listed { RETRY_LISTED } else { RETRY_UNLISTED }).await;
+    }
+}
+
+async fn read(driver: &Arc<Driver>, urls: &[String], founding: &Arc<FirstPolicy>) -> Result<()> {
+    let client = Client::start(Options::with_trust(urls.to_vec(), Trust::founded(founding.clone())?))?;
+    let mut status = driver.status();
+    let mut reader = client.read(Read::new(client.network()).from(status.roster_size + 1).follow()).await?;
+    let committee = reader.head().certificate.statement.committee;
+    let handovers = client.trust().directory().map(|directory| directory.chain(&committee));
+    driver.command(Command::Join { entries: Vec::new(), handovers: handovers.unwrap_or_default() })?;
+    while !status.listed || status.roster_size < reader.head().item.size {
+        let entries = reader.next_batch().await.context("the roster has ended")??.entries;
+        driver.command(Command::Join { entries, handovers: Vec::new() })?;
+        status = driver.status();
+    }
+    Ok(())
+}

@@ -1,0 +1,112 @@
+//! A node's public description, and a network founded on some of them.
+
+use anyhow::{Context, Result, ensure};
+use keelway_format::{DiskId, FirstPolicy, NetworkSettings, NodeInfo, Operator, Owners, PublicKey};
+use keelway_node::founding::{self, Founders};
+use keelway_node::{Config, config::read_toml, keyfile};
+use keelway_roster::{Record, Roster};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::{fs, path::Path};
+
+/// It holds no secret.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Card {
+    pub name: String,
+    pub site: String,
+    pub operator_name: String,
+    pub operator: PublicKey,
+    pub key: PublicKey,
+    pub disk: DiskId,
+    pub address: String,
+    pub url: String,
+}
+
+impl Card {
+    /// What a card is called, beside its node's settings.
+    pub const FILE: &str = "card.toml";
+
+    /// Gives the node with these settings a key and a data folder, and saves its card in `file`.
+    /// A node that has a card there keeps both, and only the card changes.
+    pub fn issue(file: &Path, config: &Config, name: &str, site: &str, operator: &Operator) -> Result<Self> {
+        let (address, url) = (config.address()?, config.url()?);
+        let old = file.exists().then(|| Self::read(file)).transpose()?;
+        let is_new = old.is_none() && !config.key_file.exists();
+        let key = if is_new { keyfile::create(&config.key_file) } else { keyfile::read(&config.key_file) }?
+            .public();
+        ensure!(
+            old.as_ref().is_none_or(|old| old.key == key),
+            "{} is another node's card: give each node a folder of its own",
+            file.display()
+        );
+        let card = Self {
+            name: name.into(),
+            site: site.into(),
+            operator_name: operator.name.clone(),
+            operator: operator.key,
+            key,
+            disk: old.as_ref().map_or_else(|| DiskId(rand::random()), |old| old.disk),
+            address,
+            url,
+        };
+        card.check(&Roster { operators: [(operator.key, String::new())].into(), ..Roster::default() })?;
+        if old.is_none() {
+            keelway_node::init_disk(config, key, card.disk)?;
+        }
+        fs::write(file, toml::to_string(&card)?)
+            .with_context(|| format!("cannot write {}", file.display()))?;
+        Ok(card)
+    }
+
+    pub fn read(file: &Path) -> Result<Self> {
+        read_toml(file)
+    }
+
+    pub fn info(&self) -> NodeInfo {
+        let Self { name, site, operator, key, disk, address, url, .. } = self.clone();
+        NodeInfo { key, disk, name, operator, site, address, url }
+    }
+
+    /// The records that list this node and name its operator.
+    pub fn records(&self) -> [Record; 2] {
+        [Record::Node(Box::new(self.info())), Record::Name(self.operator_name.clone())]
+    }
+
+    pub(crate) fn check(&self, roster: &Roster) -> Result<()> {
+        let checked = self.records().iter().try_for_each(|record| roster.check(self.operator, record));
+        checked.with_context(|| format!("node {}", self.name))
+    }
+}
+
+/// The same cards, in any order, give the same network ID. `members` defaults by the number of operators.
+pub fn found(
+    mut cards: Vec<Card>,
+    stewards: Owners,
+    members: Option<u8>,
+    own_committees: bool,
+) -> Result<FirstPolicy> {
+    cards.sort_by(|a, b| a.name.cmp(&b.name));
+    let operators: BTreeMap<_, _> =
+        cards.iter().map(|card| (card.operator, card.operator_name.clone())).collect();
+    let roster = Roster { operators, ..Roster::default() };
+    for (at, card) in cards.iter().enumerate() {
+        card.check(&roster)?;
+        if let Some(other) = cards[..at].iter().find(|other| other.address == card.address) {
+            anyhow::bail!(
+                "{} and {} are both at {}: set peers.advertise",
+                other.name,
+                card.name,
+                card.address
+            );
+        }
+    }
+    let members = members.unwrap_or(founding::default_members(roster.operators.len()));
+    founding::found(Founders {
+        stewards,
+        settings: NetworkSettings { members, own_committees, tickets: false },
+        operators: roster.operators.into_iter().map(|(key, name)| Operator { key, name }).collect(),
+        nodes: cards.iter().map(Card::info).collect(),
+        seatless: 0,
+    })
+}

@@ -1,0 +1,175 @@
+//! Looks for the mistakes that keep a node from doing its part, from the node's own machine.
+
+use crate::{Http, roster, survey::Survey};
+use anyhow::{Context, Result, bail, ensure};
+use keelway_client::{Client, Options, Trust};
+use keelway_format::{Directory, PublicKey};
+use keelway_node::{Config, founding, keyfile, seats::Seats};
+use keelway_roster::{Ignored, Standing};
+use serde::Serialize;
+use std::os::unix::fs::PermissionsExt;
+use std::time::{Duration, SystemTime};
+
+/// `statfs`'s numbers for tmpfs and ramfs.
+const MEMORY_FILE_SYSTEMS: [u32; 2] = [0x0102_1994, 0x8584_58f6];
+const MIN_FREE_BYTES: u64 = 2 << 30;
+/// Followers shun a leader whose clock is 5 s ahead.
+const MAX_CLOCK_SKEW: Duration = Duration::from_secs(2);
+/// How many other nodes' clocks are compared, and how many are tried as a way in.
+const SAMPLE: usize = 5;
+const URLS: usize = 16;
+
+#[derive(Debug, Serialize)]
+pub struct Finding {
+    pub check: &'static str,
+    pub ok: bool,
+    /// What was found, and if it is wrong, the cure.
+    pub message: String,
+}
+
+#[derive(Default)]
+struct Findings(Vec<Finding>);
+
+impl Findings {
+    fn note<T>(&mut self, check: &'static str, result: Result<(T, String)>) -> Option<T> {
+        let (value, message) =
+            result.map_or_else(|error| (None, format!("{error:#}")), |(value, text)| (Some(value), text));
+        self.0.push(Finding { check, ok: value.is_some(), message });
+        value
+    }
+}
+
+/// Leaves out the checks that depend on one that has failed.
+pub async fn examine(config: &Config, timeout: Duration) -> Vec<Finding> {
+    let (mut findings, http) = (Findings::default(), Http::new(timeout));
+    let node = findings.note("key", key(config));
+    findings.note("disk", disk(config));
+    findings.note("notes", notes(config));
+    findings.note("running", running(config, &http, node).await);
+    let network = founding::read(&config.network_file).map(|directory| {
+        let id = directory.network().to_string();
+        (directory, id)
+    });
+    if let Some((node, directory)) = node.zip(findings.note("network", network))
+        && let Some(client) = findings.note("reach", reach(config, &directory, timeout).await)
+    {
+        findings.note("roster", listed(config, &client, node).await);
+        match Survey::take(&client, &http).await {
+            Ok(survey) => {
+                findings.note("clock", clock(&survey, &http, node).await);
+                findings.note("peers", peers(&survey, node, timeout).await);
+                findings.note("committees", committees(&survey, node));
+            }
+            Err(error) => drop(findings.note::<()>("committees", Err(error))),
+        }
+    }
+    findings.0
+}
+
+fn key(config: &Config) -> Result<(PublicKey, String)> {
+    let (key, file) = (keyfile::read(&config.key_file)?.public(), config.key_file.display());
+    let is_private = config.key_file.metadata()?.permissions().mode() & 0o077 == 0;
+    ensure!(is_private, "others can read {file}: run `chmod 600` on it");
+    Ok((key, key.to_string()))
+}
+
+fn disk(config: &Config) -> Result<((), String)> {
+    let data = config.data.display();
+    let space =
+        rustix::fs::statvfs(&config.data).with_context(|| format!("cannot open {data}: is it mounted?"))?;
+    let free = space.f_bavail * space.f_frsize;
+    ensure!(free >= MIN_FREE_BYTES, "{data} has only {} MiB free: make room, or drain the node", free >> 20);
+    Ok(((), format!("{} GiB free", free >> 30)))
+}
+
+fn notes(config: &Config) -> Result<((), String)> {
+    let notes = config.notes.display();
+    let kind = rustix::fs::statfs(&config.notes).with_context(|| format!("cannot open {notes}"))?.f_type;
+    ensure!(
+        MEMORY_FILE_SYSTEMS.contains(&(kind as u32)),
+        "{notes} is on a disk, so a restored backup could pass for the present: set `notes` to a tmpfs"
+    );
+    Ok(((), format!("{notes} is in memory")))
+}
+
+async fn running(config: &Config, http: &Http, node: Option<PublicKey>) -> Result<((), String)> {
+    let url = config.url()?;
+    let seats: Seats = http.get(&url, "/v1/seats").await.context("start it, or correct clients.advertise")?;
+    ensure!(
+        node.is_none_or(|node| node == seats.node),
+        "another node answers at {url}: correct clients.advertise"
+    );
+    Ok(((), format!("at {url}, with {} seats", seats.total)))
+}
+
+async fn reach(config: &Config, directory: &Directory, timeout: Duration) -> Result<(Client, String)> {
+    let founders = directory.genesis().nodes.iter().map(|node| node.url.clone());
+    let urls: Vec<_> = config.join.iter().cloned().chain(config.url()).chain(founders).take(URLS).collect();
+    let options =
+        Options { timeout, ..Options::with_trust(urls, Trust::founded(directory.founding().clone())?) };
+    let client = Client::connect_with(options).await.context("set `join` to the URL of a node that runs")?;
+    let through = format!("through {}", client.url().unwrap_or_default());
+    Ok((client, through))
+}
+
+async fn listed(config: &Config, client: &Client, node: PublicKey) -> Result<((), String)> {
+    let roster = roster::read(client).await?;
+    let listing = roster.nodes.get(&node).ok_or(Ignored::NoSuchNode)?;
+    ensure!(listing.standing != Standing::Retired, Ignored::Retired);
+    for (listed, set) in [(&listing.info.address, config.address()?), (&listing.info.url, config.url()?)] {
+        ensure!(
+            *listed == set,
+            "the roster has {listed} and the settings {set}: run `node init`, then `node add`"
+        );
+    }
+    Ok(((), format!("{}, {}", listing.info.name, listing.standing)))
+}
+
+async fn clock(survey: &Survey, http: &Http, node: PublicKey) -> Result<((), String)> {
+    #[derive(serde::Deserialize)]
+    struct Network {
+        time: u64,
+    }
+    let mut skews = Vec::new();
+    for other in survey.nodes.values().filter(|other| other.key != node && other.seats.is_some()).take(SAMPLE)
+    {
+        let before = SystemTime::UNIX_EPOCH.elapsed()?;
+        let Ok(Network { time }) = http.get(&other.url, "/v1/network").await else { continue };
+        let (theirs, after) = (Duration::from_millis(time), SystemTime::UNIX_EPOCH.elapsed()?);
+        skews.push(before.saturating_sub(theirs).max(theirs.saturating_sub(after)));
+    }
+    skews.sort_unstable();
+    let Some(skew) = skews.get(skews.len() / 2) else {
+        return Ok(((), "no other node to compare with".into()));
+    };
+    ensure!(*skew <= MAX_CLOCK_SKEW, "this machine is {} ms from the other nodes: run NTP", skew.as_millis());
+    Ok(((), format!("within {} ms of the others", skew.as_millis() + 1)))
+}
+
+/// Dials the peer ports of the running nodes that sit with this one, and its own.
+async fn peers(survey: &Survey, node: PublicKey, timeout: Duration) -> Result<((), String)> {
+    let roster = survey.roster.as_ref().context("the roster cannot be read")?;
+    let shared = survey.committees.values().filter(|committee| committee.members.contains(&node));
+    let mut keys: Vec<_> = shared.flat_map(|committee| committee.members.clone()).chain([node]).collect();
+    keys.sort_unstable();
+    keys.dedup();
+    keys.retain(|key| survey.nodes.get(key).is_some_and(|node| node.seats.is_some()));
+    let dial = async |key: &PublicKey| {
+        let info = &roster.nodes.get(key)?.info;
+        let dialled = tokio::time::timeout(timeout, tokio::net::TcpStream::connect(&info.address)).await;
+        (!matches!(dialled, Ok(Ok(_)))).then(|| format!("{} ({})", info.name, info.address))
+    };
+    let closed: Vec<_> =
+        futures::future::join_all(keys.iter().map(dial)).await.into_iter().flatten().collect();
+    ensure!(closed.is_empty(), "cannot dial {}: check firewalls and peers.advertise", closed.join(", "));
+    Ok(((), format!("{} peer ports answer", keys.len())))
+}
+
+fn committees(survey: &Survey, node: PublicKey) -> Result<((), String)> {
+    let mut stalls = survey.stalls(&[]);
+    stalls.retain(|stall| survey.committees[&stall.committee].members.contains(&node));
+    match stalls.len() {
+        0 => Ok(((), "each has a quorum".into())),
+        count => bail!("{count} of this node's have no quorum: `keelway status` says whom they wait for"),
+    }
+}

@@ -1,0 +1,62 @@
+//! JSON calls to nodes' client and admin ports.
+
+use anyhow::{Context, Result, bail};
+use serde::de::DeserializeOwned;
+use serde_json::Value;
+use std::{sync::Arc, time::Duration};
+use ureq::tls::{Certificate, RootCerts, TlsConfig};
+
+/// An admin port's status lists every replica.
+const ANSWER_BYTES: u64 = 256 << 20;
+
+#[derive(Clone)]
+pub struct Http(ureq::Agent);
+
+impl Http {
+    pub fn new(timeout: Duration) -> Self {
+        let roots = rustls_native_certs::load_native_certs().certs;
+        let tls = TlsConfig::builder()
+            .unversioned_rustls_crypto_provider(Arc::new(rustls::crypto::aws_lc_rs::default_provider()))
+            .root_certs(RootCerts::from(roots.iter().map(|root| Certificate::from_der(root).to_owned())));
+        let config = ureq::Agent::config_builder().proxy(None).max_redirects(0).http_status_as_error(false);
+        Self(
+            config
+                .max_idle_connections(0)
+                .timeout_global(Some(timeout))
+                .tls_config(tls.build())
+                .build()
+                .into(),
+        )
+    }
+
+    pub async fn get<T: DeserializeOwned + Send + 'static>(&self, node: &str, path: &str) -> Result<T> {
+        self.call(node, path, None).await
+    }
+
+    pub async fn post(&self, node: &str, path: &str, body: Value) -> Result<()> {
+        self.call::<Value>(node, path, Some(body)).await.map(drop)
+    }
+
+    async fn call<T: DeserializeOwned + Send + 'static>(
+        &self,
+        node: &str,
+        path: &str,
+        body: Option<Value>,
+    ) -> Result<T> {
+        let node = node.trim_end_matches('/');
+        let url = match node.split_once("://") {
+            Some((scheme, rest)) => format!("{}://{rest}{path}", scheme.replace("ws", "http")),
+            None => format!("http://{node}{path}"),
+        };
+        let agent = self.0.clone();
+        let call = move || {
+            let mut answer =
+                body.map_or_else(|| agent.get(&url).call(), |body| agent.post(&url).send_json(body))?;
+            if !answer.status().is_success() {
+                bail!("{}", answer.body_mut().read_to_string()?);
+            }
+            Ok(answer.body_mut().with_config().limit(ANSWER_BYTES).read_json()?)
+        };
+        tokio::task::spawn_blocking(call).await?.with_context(|| node.to_owned())
+    }
+}

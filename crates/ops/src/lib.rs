@@ -1,0 +1,14 @@
+//! What operators and stewards do, for the `keelway` command and for test networks.
+//!
+//! Secret keys never leave their machines: nodes are described by public [`Card`]s, and all else that
+//! one operator needs from another is in the roster or on the client port.
+
+mod card;
+pub mod doctor;
+mod http;
+pub mod relocate;
+pub mod roster;
+pub mod survey;
+
+pub use card::{Card, found};
+pub use http::Http;

@@ -1,0 +1,68 @@
+//! Moves one namespace to chosen nodes, through the admin port of the node that leads it.
+
+use crate::Http;
+use anyhow::{Context, Result, bail};
+use keelway_client::{Client, ReadError};
+use keelway_format::{NsId, Prefix, PublicKey};
+use serde::Deserialize;
+use serde_json::json;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+const GLANCE: Duration = Duration::from_millis(100);
+/// How many commands in a row the leader may turn away. It does so while another change is under way.
+const REFUSALS: usize = 100;
+
+/// Gives `ns` a committee of its own if it has none, and returns once that has exactly `nodes` as members.
+/// `admins` are the admin ports that may be used. The move goes on if this is cancelled after it has begun.
+pub async fn to(
+    client: &Client,
+    http: &Http,
+    admins: &[String],
+    ns: NsId,
+    nodes: &[PublicKey],
+) -> Result<()> {
+    #[derive(Deserialize)]
+    struct Status {
+        node: PublicKey,
+    }
+    let mut ports = BTreeMap::new();
+    for admin in admins {
+        ports.extend(http.get::<Status>(admin, "/status").await.ok().map(|status| (status.node, admin)));
+    }
+    let (committee, wanted) = (Prefix::whole(ns), BTreeSet::from_iter(nodes.iter().copied()));
+    let (mut begun, mut refusals) = (None, 0);
+    loop {
+        let location = client.locate(ns).await?;
+        anyhow::ensure!(location.size > 0, ReadError::NotFound);
+        let charter = client.trust().directory().context("no node has been reached")?.owner(ns).clone();
+        let members: BTreeSet<_> = charter.members.iter().map(|member| member.node).collect();
+        let is_own = charter.committee == committee;
+        if is_own && charter.outgoing.is_empty() && members == wanted {
+            return Ok(());
+        }
+        let step = match is_own {
+            true => ("/move", json!({ "committee": committee, "nodes": nodes })),
+            false => ("/carve", json!({ "prefix": committee })),
+        };
+        // A leader that takes over before the command has committed must be told again.
+        let is_told = begun == Some((step.0, location.leader));
+        match ports.get(&location.leader) {
+            Some(_) if is_told => {}
+            Some(admin) => match http.post(admin, step.0, step.1).await {
+                Ok(()) => (begun, refusals) = (Some((step.0, location.leader)), 0),
+                Err(error) if refusals == REFUSALS => return Err(error),
+                Err(_) => refusals += 1,
+            },
+            None if begun.is_some_and(|(path, _)| path == step.0) => {}
+            None => {
+                let leader = location.members.iter().find(|member| member.key == location.leader);
+                let leader = leader.map_or_else(|| location.leader.to_string(), |leader| leader.name.clone());
+                bail!(
+                    "{leader} leads the namespace: run this on its machine, or give its admin port with --admin"
+                );
+            }
+        }
+        tokio::time::sleep(GLANCE).await;
+    }
+}

@@ -1,0 +1,72 @@
+//! Reading the roster, and an operator's changes to it. Each change is safe to repeat.
+
+use crate::Card;
+use anyhow::{Context, Result};
+use keelway_client::{Client, Draft, Read, ReadError};
+use keelway_format::{PublicKey, Role, SecretKey};
+use keelway_roster::{Ignored, Listing, Record, Roster, Standing};
+
+/// The roster as it is now. The client's trust learns the handovers in it.
+pub async fn read(client: &Client) -> Result<Roster> {
+    let mut reader = match client.read(Read::new(client.network())).await {
+        Err(error @ ReadError::NotFound) => {
+            return Err(error)
+                .context("the roster has no entry yet: the stewards run `keelway network open`");
+        }
+        reader => reader.context("cannot read the roster")?,
+    };
+    let mut roster =
+        Roster::founded(client.trust().directory().context("no node has been reached")?.genesis());
+    while let Some(batch) = reader.next_batch().await {
+        for entry in batch?.entries {
+            // Any node may post handovers, and those that do not check are worth nothing.
+            let _ = client.trust().learn(&roster.fold(&entry).handovers);
+        }
+    }
+    Ok(roster)
+}
+
+/// The node with this name or key.
+pub fn find<'a>(roster: &'a Roster, text: &str) -> Result<&'a Listing> {
+    let retired = || roster.nodes.values().find(|listing| listing.info.name.eq_ignore_ascii_case(text));
+    let by_key = text.parse().ok().and_then(|key| roster.nodes.get(&key));
+    let found = by_key.or(roster.named(text)).or_else(retired);
+    found.with_context(|| format!("no node is named {text}: `keelway status --nodes` lists them"))
+}
+
+/// Lists a node of `operator`'s, or brings its name, site and addresses up to date.
+pub async fn add(client: &Client, operator: &SecretKey, roster: &Roster, card: &Card) -> Result<()> {
+    if card.operator != operator.public() {
+        return Err(Ignored::OtherOperator(card.operator).into());
+    }
+    card.check(roster)?;
+    if !roster.nodes.contains_key(&card.key) {
+        // A node posts its own new disks, and its committees' handovers.
+        client.grant(client.network(), operator, Role::Writer, &[card.key]).await.saved()?;
+    }
+    let [node, name] = card.records();
+    if roster.operators.get(&card.operator) != Some(&card.operator_name) {
+        publish(client, operator, &name).await?;
+    }
+    publish(client, operator, &node).await
+}
+
+pub async fn set_standing(
+    client: &Client,
+    operator: &SecretKey,
+    roster: &Roster,
+    node: PublicKey,
+    standing: Standing,
+) -> Result<()> {
+    if roster.nodes.get(&node).is_some_and(|listing| listing.standing == standing) {
+        return Ok(());
+    }
+    let record = Record::Standing(node, standing);
+    roster.check(operator.public(), &record)?;
+    publish(client, operator, &record).await
+}
+
+async fn publish(client: &Client, key: &SecretKey, record: &Record) -> Result<()> {
+    client.send(Draft::new(client.network(), key, record.action())).await.saved()?;
+    Ok(())
+}
