@@ -1,0 +1,116 @@
+//! Who can change what in the roster.
+
+use keelway_format::*;
+use keelway_roster::{Ignored, Record, Roster, Standing, admission, dismissal};
+
+const STEWARD: u8 = 1;
+const ACME: u8 = 2;
+const BOLT: u8 = 3;
+
+fn key(seed: u8) -> SecretKey {
+    SecretKey::from_seed([seed; 32])
+}
+
+fn node(seed: u8, operator: u8) -> NodeInfo {
+    NodeInfo {
+        key: key(seed).public(),
+        disk: DiskId([seed; 16]),
+        name: format!("node{seed}"),
+        operator: key(operator).public(),
+        site: "site".into(),
+        address: "host:1".into(),
+        url: "http://host".into(),
+    }
+}
+
+/// Acme has nodes 10 and 11, and only the first has a seat.
+fn founded() -> Roster {
+    Roster::founded(&Genesis {
+        settings: NetworkSettings { members: 3, own_committees: false, tickets: false },
+        operators: vec![Operator { key: key(ACME).public(), name: "acme".into() }],
+        nodes: vec![node(10, ACME), node(11, ACME)],
+        committees: vec![(Prefix::default(), vec![0])],
+    })
+}
+
+fn entry(seq: Seq, signer: u8, action: Action) -> Entry {
+    let id = WriteId::Auto { deadline: Time(0), nonce: seq };
+    Entry { seq, time: Time(0), write: Body::new(NsId::default(), id, action).sign(&key(signer)) }
+}
+
+fn append(roster: &mut Roster, signer: u8, action: Action) -> Vec<PublicKey> {
+    roster.fold(&entry(roster.size + 1, signer, action)).nodes
+}
+
+fn listing(info: NodeInfo) -> Record {
+    Record::Node(Box::new(info))
+}
+
+#[track_caller]
+fn is_ignored(roster: &mut Roster, signer: u8, record: Record, why: Ignored) {
+    assert_eq!(roster.check(key(signer).public(), &record), Err(why));
+    let expected = Roster { size: roster.size + 1, ..roster.clone() };
+    append(roster, signer, record.action());
+    assert_eq!(*roster, expected);
+}
+
+#[test]
+fn an_operator_lists_nodes_only_between_its_admission_and_its_removal() {
+    let (mut roster, bolt, new) = (founded(), key(BOLT).public(), node(20, BOLT));
+    is_ignored(&mut roster, BOLT, listing(new.clone()), Ignored::NotOperator(bolt));
+    append(&mut roster, STEWARD, Action::change(admission(bolt)));
+    assert_eq!(append(&mut roster, BOLT, listing(new.clone()).action()), [new.key]);
+    assert_eq!(roster.nodes[&new.key].standing, Standing::Serving);
+
+    assert_eq!(append(&mut roster, STEWARD, Action::change(dismissal(bolt))), [new.key]);
+    assert_eq!(roster.nodes[&new.key].standing, Standing::Retired);
+    assert_eq!(roster.nodes[&key(10).public()].standing, Standing::Serving);
+    is_ignored(&mut roster, BOLT, listing(node(21, BOLT)), Ignored::NotOperator(bolt));
+}
+
+#[test]
+fn nobody_changes_another_operators_node_or_takes_its_name() {
+    let (mut roster, acme, ten) = (founded(), key(ACME).public(), key(10).public());
+    append(&mut roster, STEWARD, Action::change(admission(key(BOLT).public())));
+    is_ignored(&mut roster, BOLT, listing(node(10, BOLT)), Ignored::OtherOperator(acme));
+    is_ignored(&mut roster, BOLT, listing(node(20, ACME)), Ignored::OtherOperator(acme));
+    is_ignored(&mut roster, BOLT, Record::Standing(ten, Standing::Retired), Ignored::OtherOperator(acme));
+    is_ignored(&mut roster, 10, Record::Standing(ten, Standing::Drained), Ignored::OtherOperator(acme));
+    is_ignored(&mut roster, BOLT, Record::Name("acme".into()), Ignored::NameTaken("acme".into()));
+    let twin = NodeInfo { name: "NODE10".into(), ..node(20, BOLT) };
+    is_ignored(&mut roster, BOLT, listing(twin), Ignored::NameTaken("NODE10".into()));
+    is_ignored(&mut roster, BOLT, listing(NodeInfo { site: "a\nb".into(), ..node(20, BOLT) }), Ignored::BadText);
+}
+
+#[test]
+fn only_a_node_says_which_disk_it_has_and_a_new_address_changes_nothing_else() {
+    let (mut roster, spare, disk) = (founded(), key(11).public(), DiskId([99; 16]));
+    is_ignored(&mut roster, ACME, Record::Disk(disk), Ignored::NoSuchNode);
+    append(&mut roster, 11, Record::Disk(disk).action());
+    let moved = NodeInfo { address: "elsewhere:1".into(), ..node(11, ACME) };
+    append(&mut roster, ACME, listing(moved.clone()).action());
+    assert_eq!(roster.nodes[&spare].info, NodeInfo { disk, ..moved });
+    assert_eq!(roster.nodes[&spare].standing, Standing::Spare);
+}
+
+#[test]
+fn retirement_is_for_ever_but_frees_the_name() {
+    let (mut roster, ten) = (founded(), key(10).public());
+    append(&mut roster, ACME, Record::Standing(ten, Standing::Retired).action());
+    is_ignored(&mut roster, ACME, Record::Standing(ten, Standing::Serving), Ignored::Retired);
+    is_ignored(&mut roster, ACME, listing(node(10, ACME)), Ignored::Retired);
+    let heir = NodeInfo { name: "node10".into(), ..node(12, ACME) };
+    append(&mut roster, ACME, listing(heir.clone()).action());
+    assert_eq!(roster.named("node10").map(|one| &one.info), Some(&heir));
+}
+
+#[test]
+fn unknown_records_are_skipped_and_entries_out_of_turn_are_not_folded() {
+    let mut roster = founded();
+    append(&mut roster, ACME, Action::data(vec![200, 1, 2]));
+    assert_eq!(roster, Roster { size: 1, ..founded() });
+    for seq in [1, 3] {
+        roster.fold(&entry(seq, ACME, listing(node(12, ACME)).action()));
+    }
+    assert_eq!(roster, Roster { size: 1, ..founded() });
+}
