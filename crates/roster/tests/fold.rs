@@ -79,7 +79,12 @@ fn nobody_changes_another_operators_node_or_takes_its_name() {
     is_ignored(&mut roster, BOLT, Record::Name("acme".into()), Ignored::NameTaken("acme".into()));
     let twin = NodeInfo { name: "NODE10".into(), ..node(20, BOLT) };
     is_ignored(&mut roster, BOLT, listing(twin), Ignored::NameTaken("NODE10".into()));
-    is_ignored(&mut roster, BOLT, listing(NodeInfo { site: "a\nb".into(), ..node(20, BOLT) }), Ignored::BadText);
+    is_ignored(
+        &mut roster,
+        BOLT,
+        listing(NodeInfo { site: "a\nb".into(), ..node(20, BOLT) }),
+        Ignored::BadText,
+    );
 }
 
 #[test]

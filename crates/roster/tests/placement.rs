@@ -20,7 +20,13 @@ fn nodes(shapes: impl IntoIterator<Item = (u8, u8)>) -> Vec<NodeInfo> {
 }
 
 /// The positions of the new members. Every node that is not a member is a candidate.
-fn replan(nodes: &[NodeInfo], loads: &[u32], members: &[usize], dead: &[usize], wishes: Wishes) -> Option<Vec<usize>> {
+fn replan(
+    nodes: &[NodeInfo],
+    loads: &[u32],
+    members: &[usize],
+    dead: &[usize],
+    wishes: Wishes,
+) -> Option<Vec<usize>> {
     let seat = |at: usize| Seat { node: &nodes[at], load: loads[at], reluctant: dead.contains(&at) };
     let seats: Vec<_> = members.iter().copied().map(seat).collect();
     let free = (0..nodes.len()).filter(|at| !members.contains(at) && !dead.contains(at));

@@ -1,0 +1,10 @@
+//! What operators do, and what committees do for themselves, on real node processes.
+//!
+//! `KEELWAY_FULL_SIZE=1` grows the network to 100 nodes.
+
+mod commands;
+mod load;
+mod repair;
+#[allow(dead_code, reason = "the client commands' tests use the rest")]
+#[path = "../cli/shell.rs"]
+mod shell;
