@@ -152,6 +152,11 @@ impl Client {
         self.command(self.id(), Command::SwitchNode, None);
     }
 
+    /// Shows an operator's ticket to every node that this client uses, so that its app may create namespaces.
+    pub fn use_ticket(&self, ticket: keelway_format::Ticket) {
+        self.command(self.id(), Command::UseTicket(ticket.into()), None);
+    }
+
     pub(crate) fn tuning(&self) -> &Tuning {
         &self.shared.tuning
     }

@@ -18,6 +18,15 @@ pub struct Now {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Session(pub u64);
 
+impl Session {
+    /// Sessions above this number are the node's own, which may fetch any namespace's policy entries.
+    pub const FIRST_OWN: u64 = 1 << 63;
+
+    pub(crate) fn is_own(self) -> bool {
+        self.0 >= Self::FIRST_OWN
+    }
+}
+
 #[derive(Clone, Debug)]
 pub struct Config {
     pub key: SecretKey,
@@ -52,6 +61,11 @@ pub enum Command {
     Drain,
     /// The operator's word that this disk was never restored from a copy.
     Vouch,
+    /// Stop taking an app's writes, or take them again.
+    Block {
+        app: PublicKey,
+        blocked: bool,
+    },
     /// Make these nodes the committee's members, and keep them so for as long as they are all fit.
     Move {
         committee: Prefix,

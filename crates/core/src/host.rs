@@ -1,5 +1,6 @@
 //! What every part of a node shares.
 
+use crate::admission::Apps;
 use crate::job::Work;
 use crate::liveness::Liveness;
 use crate::message::{Envelope, MemberMessage, Message};
@@ -13,7 +14,7 @@ use crate::upkeep::Upkeep;
 use crate::watchdog::Watchdog;
 use crate::{Counters, Event, Job, Now, Output, PeerMessage, Session, Tuning};
 use keelway_format::wire::{Reply, Tag};
-use keelway_format::{Decline, Directory, Handover, NodeInfo, Prefix, PublicKey, SecretKey};
+use keelway_format::{Decline, Directory, Handover, NodeInfo, Prefix, PublicKey, SecretKey, Ticket};
 use keelway_marks::mark;
 use keelway_raft::StartId;
 use keelway_store::{Growth, Pos};
@@ -45,6 +46,7 @@ pub(crate) struct Host {
     pub liveness: Liveness,
     pub watchdog: Watchdog,
     pub upkeep: Upkeep,
+    pub apps: Apps,
     pub counters: Counters,
 }
 
@@ -73,8 +75,32 @@ impl Host {
         }
         self.counters.entries_applied += u64::from(growth.extent.count);
         self.spaces.apply(&growth);
+        if self.apps.has_tickets()
+            && let Some(policy) = self.spaces.tip(growth.ns).and_then(|tip| tip.log.policy())
+        {
+            self.apps.charge(policy.creator(), growth.extent.first == 1, growth.extent.len);
+        }
         self.upkeep.heed(growth.ns, &growth.policy, &mut self.storage);
         self.storage.grow(growth, batch, at);
+    }
+
+    /// Keeps a ticket if it is news, and an operator's. Returns false if checking it was work wasted.
+    pub fn show_ticket(&mut self, ticket: Ticket) -> bool {
+        /// A ticket from further ahead could not be replaced by the next one.
+        const AHEAD_MS: u64 = 600_000;
+        let is_timely = ticket.issued <= self.now.wall.plus_ms(AHEAD_MS);
+        if !(is_timely && self.apps.is_news(&ticket) && self.is_operator(&ticket.operator)) {
+            return true;
+        }
+        let holds = ticket.claim(self.directory.network()).holds();
+        if holds {
+            self.apps.keep(ticket, &mut self.storage);
+        }
+        holds
+    }
+
+    fn is_operator(&self, key: &PublicKey) -> bool {
+        self.folded.roster.operators.contains_key(key)
     }
 
     pub fn is_nearly_full(&self) -> bool {

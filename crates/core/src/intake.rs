@@ -12,7 +12,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 /// What a request costs in memory beyond its payload.
-const OVERHEAD_BYTES: usize = 512;
+pub(crate) const OVERHEAD_BYTES: usize = 512;
 const JOB_BYTES: usize = 1 << 20;
 
 /// A request whose signatures hold.
@@ -147,7 +147,7 @@ pub(crate) fn check(requests: Vec<Unchecked>) -> Vec<Checked> {
                 (tag, What::Query(Arc::new(Question { ns, token, query })))
             }
             Request::Cancel { tag } => return Some(Checked::Cancel(asker, tag)),
-            Request::Founding | Request::Ping => return None,
+            Request::Founding | Request::Ping | Request::Ticket(_) => return None,
         };
         Some(Checked::Ask { ask: Ask { asker, tag, bytes, what }, committee, validity: Ok(()) })
     };

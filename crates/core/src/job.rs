@@ -28,6 +28,7 @@ pub(crate) enum Work {
         ticket: u64,
         requests: Vec<Unchecked>,
     },
+    CheckSuspects(Vec<Unchecked>),
     CheckBatch {
         committee: Prefix,
         batch: Batch,
@@ -53,6 +54,7 @@ pub(crate) enum Outcome {
     Flushed(Pos),
     Updated,
     CheckedRequests { ticket: u64, requests: Vec<Checked> },
+    CheckedSuspects(Vec<Checked>),
     CheckedBatch { committee: Prefix, part: Part, writes: Option<Vec<Hashed>> },
     Loaded(Vec<Loaded>),
     Served(Box<Served>),
@@ -66,7 +68,7 @@ impl Job {
             Work::Flush(_) => Lane::Journal,
             Work::Update(_) => Lane::Index,
             Work::Chore(chore) if chore.writes() => Lane::Index,
-            Work::CheckRequests { .. } | Work::CheckBatch { .. } => Lane::Cpu,
+            Work::CheckRequests { .. } | Work::CheckSuspects(_) | Work::CheckBatch { .. } => Lane::Cpu,
             Work::Load { .. } | Work::Read(_) | Work::Chore(_) | Work::Compare { .. } => Lane::Read,
         }
     }
@@ -77,6 +79,8 @@ impl Job {
         const BYTES_PER_SIGNATURE: usize = 32 << 10;
         let (count, bytes) = match &self.0 {
             Work::CheckRequests { requests, .. } => (requests.len(), requests.iter().map(|r| r.bytes).sum()),
+            // Never worth a turn of the node's own thread.
+            Work::CheckSuspects(_) => (usize::MAX, 0),
             Work::CheckBatch { batch, part, .. } => (batch.write_count().div_ceil(part.of), batch.data.len()),
             _ => (0, 0),
         };
@@ -98,6 +102,7 @@ impl Work {
             Self::CheckRequests { ticket, requests } => {
                 Outcome::CheckedRequests { ticket, requests: intake::check(requests) }
             }
+            Self::CheckSuspects(requests) => Outcome::CheckedSuspects(intake::check(requests)),
             Self::CheckBatch { committee, batch, part } => {
                 Outcome::CheckedBatch { committee, part, writes: candidate::verify(&batch, part) }
             }

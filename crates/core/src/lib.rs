@@ -17,6 +17,7 @@
 //! Messages to a peer arrive in order, or else both ends get [`Input::PeerDown`], before any message
 //! of a later connection. Silence is noticed here.
 
+mod admission;
 mod api;
 mod batch;
 mod candidate;
@@ -43,6 +44,7 @@ mod tuning;
 mod upkeep;
 mod watchdog;
 
+pub use admission::{AppStatus, Rate};
 pub use api::{Command, CommandError, Config, Event, Input, Now, Output, Session};
 pub use batch::Batch;
 pub use job::{Done, Job, Lane};

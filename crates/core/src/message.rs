@@ -1,12 +1,13 @@
 //! What nodes say to each other. The driver authenticates the sender, and nothing else is trusted.
 
 use crate::Session;
+use crate::gateway::RelayMessage;
 use crate::repair::Report;
 use crate::replica::Ledger;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use keelway_format::wire::{Reply, Request};
-use keelway_format::{Handover, Member, NsId, Page, Prefix, PublicKey, Seq, Signature, Time};
+use keelway_format::{Handover, Member, NsId, Page, Prefix, PublicKey, Seq, Signature, Ticket, Time};
 use keelway_raft::{Base, Index, Term};
 use keelway_store::{Remains, RemainsCursor};
 use std::sync::Arc;
@@ -27,7 +28,7 @@ impl PeerMessage {
     /// The namespace of a live page, which a later one for that namespace makes dispensable.
     pub fn live_ns(&self) -> Option<NsId> {
         match &self.0 {
-            Message::Live(page) => Some(page.head.item.ns),
+            Message::Live(page) | Message::Relay(RelayMessage::Page(page)) => Some(page.head.item.ns),
             _ => None,
         }
     }
@@ -82,6 +83,10 @@ pub(crate) enum Message {
         ns: NsId,
         readers: Vec<Option<PublicKey>>,
     },
+
+    Relay(RelayMessage),
+    /// From a gateway before a creation, and from a leader to its followers after one.
+    Ticket(Box<Ticket>),
 }
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]

@@ -1,5 +1,6 @@
 //! The node: hands each input to the part that it concerns, and runs the parts in order.
 
+use crate::admission::{Apps, Quarantine};
 use crate::committees::Committees;
 use crate::gateway::{Gateway, NAMESPACES_PER_SEEK};
 use crate::host::{Asker, Host, Notice, Outbox};
@@ -14,9 +15,9 @@ use crate::replica::{Birth, Replica};
 use crate::roster::{self, Errands, Folded};
 use crate::storage::Storage;
 use crate::upkeep::{self, Upkeep};
-use crate::{Command, CommandError, Config, Counters, Event, Input, Now, Output, Session, Status};
+use crate::{AppStatus, Command, CommandError, Config, Counters, Event, Input, Now, Output, Session, Status};
 use keelway_format::wire::{Reply, Request, VERSION};
-use keelway_format::{Decline, Directory, Prefix, PublicKey, Time};
+use keelway_format::{Decline, Directory, NotYet, Prefix, PublicKey, Refusal, Ticket, Time};
 use keelway_marks::rule;
 use keelway_raft::StartId;
 use keelway_store::{Disk, StoreError};
@@ -25,10 +26,13 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 const BUSY_RETRY_MS: u32 = 100;
+/// For those who are being slowed down.
+const SUSPECT_RETRY_MS: u32 = 500;
 
 pub struct Node {
     host: Host,
     intake: Intake,
+    quarantine: Quarantine,
     gateway: Gateway,
     committees: Committees,
     errands: Errands,
@@ -52,6 +56,7 @@ impl Node {
         // Nodes that start together do not scrub together.
         let first_scrub = config.tuning.first_scrub.mul_f64(1.0 + random.random::<f64>());
         let upkeep = Upkeep::new(recovered.retained, now.elapsed + first_scrub);
+        let apps = Apps::new(directory.network(), directory.genesis().settings.tickets, recovered.apps);
         let mut host = Host {
             out: Outbox::new(config.key.public(), random.next_u64()),
             key: config.key,
@@ -75,6 +80,7 @@ impl Node {
             liveness: Default::default(),
             watchdog: Default::default(),
             upkeep,
+            apps,
             counters: Counters::default(),
         };
         host.announce_book();
@@ -82,6 +88,7 @@ impl Node {
         let mut node = Self {
             host,
             intake: Intake::default(),
+            quarantine: Quarantine::default(),
             gateway: Gateway::default(),
             committees,
             errands: Errands::default(),
@@ -156,6 +163,17 @@ impl Node {
                 host.out.reply(session, Reply::Hello { version: VERSION, network, node, time });
             }
             Request::Founding => host.out.reply(session, Reply::Founding(host.directory.founding().clone())),
+            Request::Ticket(ticket) => {
+                self.show_ticket(Asker { gateway: self.host.out.me, session }, *ticket)
+            }
+            Request::Write { tag, write } if !self.gateway.barred.admits(&write, host.now.elapsed) => {
+                host.counters.busy_answers += 1;
+                let why = Decline::Busy { retry_ms: SUSPECT_RETRY_MS };
+                host.out.reply(session, Reply::Declined { tag, why });
+            }
+            Request::Write { tag, write } if host.apps.turns_away(&write) => {
+                host.out.reply(session, Reply::Declined { tag, why: Decline::NotYet(NotYet::Blocked) });
+            }
             request => {
                 host.counters.requests += u64::from(!roster::is_own(session));
                 self.take_in(Asker { gateway: self.host.out.me, session }, None, request);
@@ -163,7 +181,34 @@ impl Node {
         }
     }
 
+    fn show_ticket(&mut self, asker: Asker, ticket: Ticket) {
+        let (me, now) = (self.host.out.me, self.host.now.elapsed);
+        let has_room = !self.quarantine.holds(asker, me, now) || self.quarantine.has_room(asker, me, now);
+        if has_room && !self.host.show_ticket(ticket) {
+            self.quarantine.accuse(asker, me, now);
+        }
+    }
+
+    fn take_in_suspect(&mut self, asker: Asker, committee: Option<Prefix>, request: Request) {
+        let Self { host, quarantine, .. } = self;
+        match request {
+            _ if quarantine.has_room(asker, host.out.me, host.now.elapsed) => {
+                host.counters.quarantined_requests += 1;
+                quarantine.push(Unchecked::new(asker, committee, request));
+            }
+            Request::Write { tag, .. } | Request::Query { tag, .. } => {
+                host.counters.busy_answers += 1;
+                self.decline(asker, committee, tag, Decline::Busy { retry_ms: SUSPECT_RETRY_MS });
+            }
+            Request::Cancel { tag } => self.on_checked(Checked::Cancel(asker, tag)),
+            Request::Founding | Request::Ping | Request::Ticket(_) => {}
+        }
+    }
+
     fn take_in(&mut self, asker: Asker, committee: Option<Prefix>, request: Request) {
+        if self.quarantine.holds(asker, self.host.out.me, self.host.now.elapsed) {
+            return self.take_in_suspect(asker, committee, request);
+        }
         match request {
             Request::Write { tag, .. } | Request::Query { tag, .. }
                 if !self.intake.has_room(&self.host.tuning) =>
@@ -194,6 +239,9 @@ impl Node {
             Checked::Cancel(..) => {}
             Checked::Ask { ask, committee, validity: Err(why) } => {
                 self.host.counters.invalid_requests += 1;
+                if why == Refusal::BadSignature {
+                    self.quarantine.accuse(ask.asker, self.host.out.me, self.host.now.elapsed);
+                }
                 self.decline(ask.asker, committee, ask.tag, Decline::Invalid(why));
             }
             Checked::Ask { ask, committee: None, .. } => self.gateway.ask(ask, &mut self.host),
@@ -274,7 +322,11 @@ impl Node {
                     follows
                 });
             }
-            Message::Live(page) => gateway.live(from, &page, host),
+            Message::Live(page) => drop(gateway.live(from, &page, host)),
+            Message::Relay(message) => gateway.relay(from, message, host),
+            Message::Ticket(ticket) => {
+                self.show_ticket(Asker { gateway: from, session: Session(0) }, *ticket)
+            }
             Message::Ended { ns, readers } => gateway.ended(from, ns, &readers, host),
         }
     }
@@ -304,6 +356,7 @@ impl Node {
                 committees.disk_done();
             }
             Outcome::CheckedRequests { ticket, requests } => self.intake.done(ticket, requests),
+            Outcome::CheckedSuspects(requests) => self.quarantine.done(requests),
             Outcome::CheckedBatch { committee, part, writes } => {
                 if let Some(replica) = committees.touch(&committee) {
                     replica.verified(part, writes);
@@ -348,6 +401,7 @@ impl Node {
             while let Some(requests) = self.intake.pop() {
                 requests.into_iter().for_each(|checked| self.on_checked(checked));
             }
+            std::mem::take(&mut self.quarantine.checked).into_iter().for_each(|one| self.on_checked(one));
             upkeep::dispatch(&mut self.committees, &mut self.host);
             self.reviewer.poll(&mut self.committees, &mut self.errands, &mut self.host);
             while self.settle() {}
@@ -401,11 +455,13 @@ impl Node {
         let now = host.now.elapsed;
         if host.storage.is_update_due(now, &host.tuning) {
             committees.checkpoint(host);
+            host.apps.checkpoint(&mut host.storage);
             host.storage.seal(committees.iter().filter_map(Replica::pinned).min());
         }
         host.storage.dispatch(now, &mut host.out);
         host.meter.intake_is_behind = intake.is_behind(&host.tuning);
         intake.dispatch(&host.tuning, &mut host.out);
+        self.quarantine.dispatch(&mut host.out);
         host.spaces.dispatch(host.directory.network(), &mut host.out);
         host.reads.dispatch(host.storage.indexed, &mut host.out);
         host.spaces.sweep(now, &host.tuning);
@@ -450,6 +506,11 @@ impl Node {
         }
     }
 
+    /// What each app has put on this node.
+    pub fn apps(&self) -> Vec<AppStatus> {
+        self.host.apps.status()
+    }
+
     /// Starts on an operator's command. Poll afterward.
     pub fn command(&mut self, now: Now, command: Command) -> Result<(), CommandError> {
         self.host.now = now;
@@ -471,6 +532,10 @@ impl Node {
             Command::Join { entries, handovers } => {
                 host.learn(handovers);
                 host.fold_roster(entries);
+                return Ok(());
+            }
+            Command::Block { app, blocked } => {
+                host.apps.block(*app, *blocked, &mut host.storage);
                 return Ok(());
             }
             Command::Move { committee, .. } | Command::Transfer { committee, .. } => *committee,
@@ -497,7 +562,7 @@ impl Node {
                     }
                 }
             }
-            Command::Drain | Command::Vouch | Command::Join { .. } => Ok(()),
+            Command::Drain | Command::Vouch | Command::Join { .. } | Command::Block { .. } => Ok(()),
         };
         replica.lead = Some(lead);
         result

@@ -73,6 +73,8 @@ pub(crate) enum Row {
     Posted(Prefix),
     /// The retention of a namespace that has one.
     Retained(NsId),
+    /// An app's use, ticket and block.
+    App(PublicKey),
 }
 
 impl Row {

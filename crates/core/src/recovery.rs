@@ -3,13 +3,14 @@
 //! Nothing is applied here. Each replica comes back with an unchecked tail, and takes it through the
 //! same pipeline as entries from a leader.
 
+use crate::admission::Standing;
 use crate::record::{Checkpoint, Origin, Record, Row, Step};
 use crate::replica::Saved;
 use crate::roster::Folded;
 use crate::storage::Placed;
 use borsh::BorshDeserialize;
 use bytes::Bytes;
-use keelway_format::{Directory, NsId, Prefix, Retention, decode};
+use keelway_format::{Directory, NsId, Prefix, PublicKey, Retention, decode};
 use keelway_raft::{Entry, Index, Vote};
 use keelway_store::{Disk, Pos, StoreError};
 use std::collections::BTreeMap;
@@ -19,6 +20,7 @@ pub(crate) struct Recovered {
     pub replicas: BTreeMap<Prefix, Saved>,
     pub tombstones: BTreeMap<Prefix, u32>,
     pub retained: BTreeMap<NsId, Retention>,
+    pub apps: Vec<(PublicKey, Standing)>,
 }
 
 fn damaged(why: impl std::fmt::Display) -> StoreError {
@@ -57,6 +59,7 @@ pub(crate) fn recover(
             row @ (Row::Roster | Row::Listing(_) | Row::Posted(_)) => {
                 folded.restore(row, value).map_err(damaged)?
             }
+            Row::App(app) => recovered.apps.push((app, decode(value).map_err(damaged)?)),
             Row::Handover(..) => directory.restore(decode(value).map_err(damaged)?),
         }
     }

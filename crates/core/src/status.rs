@@ -54,6 +54,15 @@ pub struct Counters {
     pub requests: u64,
     pub invalid_requests: u64,
     pub busy_answers: u64,
+    /// Checked apart from the rest, because their senders had sent a bad signature.
+    pub quarantined_requests: u64,
+    /// Kept at this gateway for a while, so as not to swamp their leader.
+    pub writes_held: u64,
+    /// Sent to leaders for all the waiting readers of a public namespace at once.
+    pub crowd_queries: u64,
+    /// Received from a relay, and found good.
+    pub relayed_pages: u64,
+    pub relays_replaced: u64,
     /// Made while leading.
     pub batches: u64,
     /// Numbered while leading.

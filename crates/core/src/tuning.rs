@@ -1,5 +1,6 @@
 //! Limits and waits. None of them bears on safety, and the simulator shrinks them to prove it.
 
+use crate::Rate;
 use keelway_raft::Timing;
 use std::time::Duration;
 
@@ -28,6 +29,17 @@ pub struct Tuning {
     pub committee_queue_bytes: usize,
     /// Requests that wait for a batch, in one namespace.
     pub namespace_queue_bytes: usize,
+    /// With more answers than this owed by a committee, a gateway gives each namespace a window of this size.
+    pub window_writes: usize,
+    /// What a leader certifies beside new entries. Each term starts with a whole burst, so the retries after
+    /// a failover all pass.
+    pub duplicates: Rate,
+    pub refusals: Rate,
+    pub restated_heads: Rate,
+    /// How many nodes get a public namespace's pages from one source. At least 2.
+    pub fan_out: usize,
+    /// How long relays have to pass a page on.
+    pub pulse_every: Duration,
     pub batch_bytes: usize,
     /// Batches that wait for their certificates, in one committee.
     pub batches_in_flight: usize,
@@ -79,6 +91,12 @@ impl Default for Tuning {
             gateway_bytes: 256 << 20,
             committee_queue_bytes: 64 << 20,
             namespace_queue_bytes: 16 << 20,
+            window_writes: 128,
+            duplicates: Rate::new(50_000, 500_000),
+            refusals: Rate::new(10_000, 40_000),
+            restated_heads: Rate::new(50_000, 200_000),
+            fan_out: 32,
+            pulse_every: Duration::from_millis(500),
             batch_bytes: 1 << 20,
             batches_in_flight: 16,
             pace: Duration::from_micros(500),

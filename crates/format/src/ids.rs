@@ -125,6 +125,7 @@ pub(crate) enum Domain {
     Owners = 13,
     Name = 14,
     Weights = 15,
+    Ticket = 16,
 }
 
 impl Hash {

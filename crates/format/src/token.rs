@@ -53,4 +53,5 @@ macro_rules! as_text {
 }
 
 as_text!(Token);
+as_text!(crate::ticket::Ticket);
 as_text!(crate::policy::Invitation);

@@ -13,6 +13,7 @@ use crate::outcome::{Decline, Verdict};
 use crate::page::{Page, PolicyPage};
 use crate::policy::FirstPolicy;
 use crate::proof::Proof;
+use crate::ticket::Ticket;
 use crate::token::Token;
 use crate::write::Write;
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -45,6 +46,8 @@ pub enum Request {
     Founding,
     /// Answered by [`Reply::Hello`].
     Ping,
+    /// Shows the node a ticket, for the creations that follow. It has no answer.
+    Ticket(Box<Ticket>),
 }
 
 /// Every query is answered from a head that was certified after the query reached the leader.

@@ -8,6 +8,7 @@ use keelway_format::{
 #[derive(Clone, Debug)]
 pub struct Policy {
     name: String,
+    creator: PublicKey,
     owners: Owners,
     recovery: Option<Hash>,
     pub(crate) keys: Keys,
@@ -25,6 +26,11 @@ impl Policy {
     /// The name in the first policy.
     pub fn name(&self) -> &str {
         &self.name
+    }
+
+    /// The first key that signed entry 1. Nodes count use by it, and it has no rights for that.
+    pub fn creator(&self) -> PublicKey {
+        self.creator
     }
 
     pub fn owners(&self) -> &Owners {
@@ -135,7 +141,7 @@ impl Policy {
     pub(crate) fn fold(policy: &mut Option<Box<Self>>, write: &Write, seq: Seq) {
         match (&write.body.action, policy.as_deref_mut()) {
             (Action::Create(first), None) => {
-                let policy = policy.insert(Box::new(Self::bare(first)));
+                let policy = policy.insert(Box::new(Self::bare(first, write)));
                 first.changes.iter().for_each(|change| policy.change(change, write, seq));
             }
             (Action::Change(change), Some(policy)) => policy.change(change, write, seq),
@@ -152,9 +158,10 @@ impl Policy {
         }
     }
 
-    fn bare(first: &FirstPolicy) -> Self {
+    fn bare(first: &FirstPolicy, write: &Write) -> Self {
         Self {
             name: first.name.clone(),
+            creator: write.signatures().next().map(|(key, _)| key).unwrap_or_default(),
             owners: first.owners.clone(),
             recovery: None,
             keys: Keys::default(),

@@ -8,7 +8,8 @@ use crate::read::{Access, Batch, Read, ReadError};
 use bytes::Bytes;
 use keelway_format::wire::{Location, Reply, Request};
 use keelway_format::{
-    Action, Certified, Head, Invitation, NsId, PolicyPage, PublicKey, SecretKey, Seq, Time, Write, limits,
+    Action, Certified, Head, Invitation, NsId, PolicyPage, PublicKey, SecretKey, Seq, Ticket, Time, Write,
+    limits,
 };
 use std::{sync::Arc, time::Duration};
 
@@ -161,6 +162,8 @@ pub enum Command {
     DialLeader(NsId),
     /// Moves to the next node.
     SwitchNode,
+    /// Shows a ticket to this node and to every later one. It replaces any other for the same app.
+    UseTicket(Box<Ticket>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -177,6 +177,7 @@ impl Client {
                 self.leader_of = Some(ns);
                 self.look_for_leader();
             }
+            Command::UseTicket(ticket) => link.use_ticket(*ticket),
             Command::SwitchNode => return Err(Fault::Moved),
         }
         Ok(())

@@ -10,7 +10,7 @@ use crate::calls::{NEVER, Owed};
 use crate::job::{Job, Work};
 use crate::trust::Trust;
 use keelway_format::wire::{self, Location, Request, Tag};
-use keelway_format::{NsId, PublicKey};
+use keelway_format::{NsId, PublicKey, Ticket};
 use rand::{Rng, SeedableRng, rngs::ChaCha20Rng};
 use std::time::Duration;
 
@@ -89,6 +89,7 @@ pub(crate) struct Link {
     pub out: Vec<Output>,
     urls: Vec<String>,
     discover: bool,
+    tickets: Vec<Ticket>,
     /// The node in use, or the next to try.
     at: usize,
     conn: Conn,
@@ -119,6 +120,7 @@ impl Link {
             out: Vec::new(),
             urls: config.urls,
             discover: config.discover,
+            tickets: Vec::new(),
             at: 0,
             conn: Conn(0),
             state: State::Down { until: Duration::ZERO },
@@ -173,6 +175,12 @@ impl Link {
         }
     }
 
+    pub fn use_ticket(&mut self, ticket: Ticket) {
+        self.tickets.retain(|held| held.app != ticket.app);
+        self.tickets.push(ticket);
+        self.send(Request::Ticket(ticket.into()));
+    }
+
     pub fn emit(&mut self, event: Event) {
         self.out.push(Output::Event(event));
     }
@@ -219,6 +227,7 @@ impl Link {
             && self.trust.is_founded()
         {
             self.state = State::Up { node };
+            self.tickets.clone().into_iter().for_each(|ticket| self.send(Request::Ticket(ticket.into())));
             self.emit(Event::Connected { url: self.urls[self.at].clone(), node });
         }
     }

@@ -160,7 +160,12 @@ impl World {
             return self.after(LEAST_SLEEP, Event::Unknown(process.life, key));
         };
         say!(self, Messages, "n{node} > n{peer} {message:?}");
-        let (link, bytes) = ((peer, is_bulk, true), encode(message));
+        let (link, mut bytes) = ((peer, is_bulk, true), encode(message));
+        if let Some((real, forged)) = self.hosts[node].forges.filter(|_| message.live_ns().is_some())
+            && let Some(at) = memchr::memmem::find(&bytes, real)
+        {
+            bytes.splice(at..at + real.len(), forged.iter().copied());
+        }
         let known = process.links.get(&link).copied();
         let socket = known.unwrap_or_else(|| self.dial(Party::Node(node), Party::Node(peer), is_bulk));
         if let Some(process) = &mut self.hosts[node].process {

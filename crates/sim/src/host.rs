@@ -35,6 +35,8 @@ pub struct Host {
     pub(crate) is_given_up: bool,
     /// A rule that this node's build leaves out.
     pub lacks: Option<&'static str>,
+    /// In the live pages that it sends to other nodes, it puts the second bytes in place of the first.
+    pub forges: Option<(&'static [u8], &'static [u8])>,
     pub(crate) held: Vec<Lane>,
     lives: u32,
     /// The origin of its monotonic clock.
@@ -62,6 +64,7 @@ impl Host {
             has_new_disk: false,
             is_given_up: false,
             lacks: None,
+            forges: None,
             held,
             lives,
             started_at: Duration::ZERO,

@@ -1,7 +1,7 @@
 //! The shape of a cluster, the speed of its parts and its limits.
 
 use crate::dice::{Dice, ms, us};
-use keelway_core::{Repair, Tuning};
+use keelway_core::{Rate, Repair, Tuning};
 use std::time::Duration;
 
 #[derive(Clone, Debug)]
@@ -95,6 +95,12 @@ fn node_limits(dice: &mut Dice) -> Tuning {
         gateway_bytes: [8 << 10, 32 << 10],
         committee_queue_bytes: [4 << 10, 16 << 10],
         namespace_queue_bytes: [2 << 10, 8 << 10],
+        window_writes: [1, 4],
+        duplicates: [Rate::new(50, 2)],
+        refusals: [Rate::new(50, 1)],
+        restated_heads: [Rate::new(200, 4)],
+        fan_out: [2],
+        pulse_every: [ms(5), ms(100)],
         batch_bytes: [1, 2 << 10, 8 << 10],
         batches_in_flight: [1, 2, 4],
         pace: [us(0), ms(5)],

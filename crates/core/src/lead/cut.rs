@@ -2,21 +2,25 @@
 
 use super::Lead;
 use super::flight::{Answers, Flight, Stated};
-use super::queue::{Queue, is_revocation};
+use super::queue::Queue;
+use crate::Tuning;
+use crate::admission::{Apps, frees_or_guards, is_revocation};
 use crate::batch::{Batch, Header, Op, Section, Writes};
 use crate::host::Host;
 use crate::intake::{Ask, Question, What};
+use crate::message::Message;
 use crate::replica::{Replica, charter};
 use crate::spaces::Tip;
 use keelway_format::wire::{Judged, Query};
 use keelway_format::{
-    Action, Change, Decline, Hash, Hashed, Item, ItemTree, NotYet, NsId, Placement, Prefix, Receipt, Time,
+    Action, Decline, Hash, Hashed, Item, ItemTree, NotYet, NsId, Placement, Prefix, Receipt, Ticket, Time,
     Verdict, limits,
 };
-use keelway_log::Decision;
+use keelway_log::{Decision, Policy};
 use keelway_marks::{mark, rule};
 use keelway_store::Growth;
 use std::sync::Arc;
+use std::time::Duration;
 
 const MAX_SECTIONS: usize = 1024;
 const MAX_OPS: usize = 256;
@@ -34,6 +38,20 @@ struct Draft {
     answers: Answers,
     /// Whether only changes of policy are taken, for want of disk.
     nearly_full: bool,
+    /// Of the apps that it creates namespaces for, whose limits the next leader must know.
+    tickets: Vec<Ticket>,
+}
+
+/// One namespace's turn in a batch.
+struct Turn<'a> {
+    ns: NsId,
+    committee: Prefix,
+    /// About how many bytes of requests to take.
+    share: usize,
+    tip: &'a mut Tip,
+    apps: &'a mut Apps,
+    tuning: &'a Tuning,
+    now: Duration,
 }
 
 impl Draft {
@@ -59,7 +77,7 @@ impl Lead {
         let nearly_full = host.is_nearly_full() || !self.majority_has_room(replica, host);
         let mut draft = Draft { nearly_full, ..Draft::default() };
         draft.header.time = replica.clock.read(host.now);
-        let turns = self.queues.ready_count().min(MAX_SECTIONS);
+        let turns = self.queues.start_round().min(MAX_SECTIONS);
         for turn in 0..turns {
             let Some(room) = host.tuning.batch_bytes.checked_sub(draft.bytes) else { break };
             let (ns, mut queue) = self.queues.take_turn().expect("it was counted");
@@ -76,7 +94,8 @@ impl Lead {
                 && (host.spaces.prepare(ns, committee, queue.writes().take(1))
                     || host.spaces.prepare(ns, committee, queue.writes().take(LOOKUP_AHEAD)));
             if let Some(tip) = host.spaces.tip(ns).filter(|_| ready) {
-                self.section(&mut draft, ns, &mut queue, room / (turns - turn), committee, tip);
+                let (share, apps, tuning) = (room / (turns - turn), &mut host.apps, &host.tuning);
+                self.section(&mut draft, &mut queue, Turn { ns, committee, share, tip, apps, tuning, now });
                 let placement = tip.log.policy().map(|policy| policy.placement());
                 let everyone = host.directory.genesis().settings.own_committees;
                 if placement.is_some_and(|asked| everyone || *asked != Placement::default()) {
@@ -114,6 +133,11 @@ impl Lead {
     }
 
     fn propose(&mut self, mut draft: Draft, replica: &mut Replica, host: &mut Host) {
+        for ticket in draft.tickets {
+            for member in replica.raft.config().members() {
+                host.out.send(member.node, Message::Ticket(Box::new(ticket)));
+            }
+        }
         let batch = Batch::new(draft.header, draft.writes);
         for growth in &mut draft.growths {
             growth.extent.at.0 += batch.writes_at as u64;
@@ -130,17 +154,10 @@ impl Lead {
         self.flights.push_back(Flight::new(statement, signers, batch, tree, draft.answers, host));
     }
 
-    /// Takes about `share` bytes of one namespace's requests. It must state the same items, in the
+    /// Takes a share of one namespace's requests. It must state the same items, in the
     /// same order, as a follower's `candidate::repeat`.
-    fn section(
-        &mut self,
-        draft: &mut Draft,
-        ns: NsId,
-        queue: &mut Queue,
-        share: usize,
-        committee: Prefix,
-        tip: &mut Tip,
-    ) {
+    fn section(&mut self, draft: &mut Draft, queue: &mut Queue, turn: Turn<'_>) {
+        let Turn { ns, committee, share, tip, apps, tuning, now } = turn;
         let (time, start, until) = (draft.header.time, draft.writes.len(), draft.bytes + share);
         let mut section = Section::new(ns, tip.log.size() + 1, time);
         let left = tip.log.tree().clone();
@@ -163,13 +180,28 @@ impl Lead {
                     draft.decline(&ask, Decline::NotYet(NotYet::DiskFull));
                 }
                 Decision::Accept => {
+                    let app = growing.tip.log.policy().map(Policy::creator);
+                    if let Err(why) = apps.admit(app, write, time, now) {
+                        draft.decline(&ask, Decline::NotYet(why));
+                        continue;
+                    }
+                    draft
+                        .tickets
+                        .extend(apps.ticket_for(write).filter(|one| draft.tickets.last() != Some(one)));
                     draft.writes.push(write, &mut section.accepted);
                     has_change |= matches!(write.body.action, Action::Change(_));
                     has_other |= !is_revocation(write);
                     let seq = growing.append(write);
                     draft.settle(&ask, write, Verdict::Saved(seq));
                 }
-                Decision::Final(_) => judged.push((ask.clone(), write.clone())),
+                // The first is free, so that one namespace's flood cannot deny the others their answers.
+                Decision::Final(verdict) if judged.is_empty() || self.affords(verdict, tuning, now) => {
+                    judged.push((ask.clone(), write.clone()));
+                }
+                Decision::Final(_) => {
+                    mark("core.verdict_over_budget");
+                    draft.decline(&ask, Decline::Busy { retry_ms: super::BUSY_RETRY_MS });
+                }
                 Decision::NotYet(why) => draft.decline(&ask, Decline::NotYet(why)),
             }
         }
@@ -190,13 +222,20 @@ impl Lead {
         };
         let expelled = if has_change { self.audience.expel(ns, may_read) } else { Vec::new() };
         let audience = if section.accepted.count > 0 { self.audience.of(ns) } else { Vec::new() };
+        let is_public = may_read(&None);
+        let pulses = is_public && section.accepted.count > 0 && self.audience.far_of(ns).next().is_some();
         let mut queries = Vec::new();
         for ask in queue.take_queries() {
             let What::Query(question) = &ask.what else { unreachable!("writes have their own list") };
-            match permit(question, tip, time) {
+            match permit(question, ask.asker.session.is_own(), tip, time) {
                 Ok(()) => {
-                    if question.query == Query::Follow {
-                        self.audience.add(ask.asker.gateway, ns, question.token.map(|token| token.key));
+                    let (gateway, reader) = (ask.asker.gateway, question.token.map(|token| token.key));
+                    match question.query {
+                        Query::Follow if is_public => {
+                            self.audience.add_public(gateway, ns, reader, tuning.fan_out)
+                        }
+                        Query::Follow => self.audience.add_private(gateway, ns, reader),
+                        _ => {}
                     }
                     queries.push((ask.asker, ask.tag, question.query));
                 }
@@ -205,7 +244,7 @@ impl Lead {
         }
         let head = tip.log.head(time);
         let position = draft.state(&head);
-        if !(expelled.is_empty() && audience.is_empty() && queries.is_empty()) {
+        if pulses || !(expelled.is_empty() && audience.is_empty() && queries.is_empty()) {
             let (section, tree) = (draft.header.sections.len(), tip.log.tree().clone());
             draft.answers.heads.push(Stated {
                 section,
@@ -215,20 +254,25 @@ impl Lead {
                 tree,
                 expelled,
                 audience,
+                is_public,
+                pulses,
                 queries,
             });
         }
         draft.header.sections.push(section);
     }
+
+    /// Whether there is room for a verdict that adds no entry, and that every follower must check.
+    fn affords(&mut self, verdict: Verdict, tuning: &Tuning, now: Duration) -> bool {
+        match verdict {
+            Verdict::Saved(_) => self.duplicates.take(tuning.duplicates, now),
+            Verdict::Refused(_) => self.refusals.take(tuning.refusals, now),
+        }
+    }
 }
 
-/// Whether a write is worth a disk's last room.
-fn frees_or_guards(write: &Hashed) -> bool {
-    matches!(&write.body.action, Action::Change(change) if !matches!(**change, Change::Grant { .. }))
-}
-
-/// Whether a query may be answered.
-fn permit(question: &Question, tip: &Tip, now: Time) -> Result<(), Decline> {
+/// Whether a query may be answered. Privacy covers data, so a node needs no token for policy entries.
+fn permit(question: &Question, is_nodes_own: bool, tip: &Tip, now: Time) -> Result<(), Decline> {
     let Some(policy) = tip.log.policy() else {
         return if question.query == Query::Follow {
             Err(Decline::NotYet(NotYet::NoNamespace))
@@ -236,7 +280,7 @@ fn permit(question: &Question, tip: &Tip, now: Time) -> Result<(), Decline> {
             Ok(())
         };
     };
-    if question.query == Query::Locate {
+    if question.query == Query::Locate || (is_nodes_own && matches!(question.query, Query::Policy { .. })) {
         return Ok(());
     }
     let is_current = |expires: Time| now <= expires && expires <= now.plus_ms(limits::TOKEN_AHEAD_MS);

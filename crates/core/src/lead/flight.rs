@@ -3,6 +3,7 @@
 use super::Lead;
 use super::audience::Reader;
 use crate::batch::{Batch, Op};
+use crate::gateway::RelayMessage;
 use crate::host::{Asker, Host, Notice};
 use crate::message::Message;
 use crate::reads::Reading;
@@ -39,6 +40,9 @@ pub(super) struct Stated {
     pub tree: Frontier,
     pub expelled: Vec<(PublicKey, Vec<Reader>)>,
     pub audience: Vec<PublicKey>,
+    pub is_public: bool,
+    /// Whether the section has entries that some gateways get from relays.
+    pub pulses: bool,
     pub queries: Vec<(Asker, Tag, Query)>,
 }
 
@@ -114,6 +118,11 @@ impl Lead {
                 flight
                     .gateways()
                     .for_each(|gateway| host.out.notify(gateway, Notice::Reask(replica.committee)));
+                for stated in flight.answers.heads.iter().filter(|stated| stated.pulses) {
+                    for gateway in self.audience.far_of(stated.head.ns) {
+                        host.out.notify(gateway, Notice::Reask(replica.committee));
+                    }
+                }
                 for (_, charter) in &flight.answers.charters {
                     self.certifying.remove(&charter.committee);
                 }
@@ -145,12 +154,20 @@ impl Lead {
                 let (section, at) = sections[stated.section];
                 let runs = vec![batch.run(section.time, at, section.accepted)];
                 let page = Arc::new(Page { left: stated.left, runs, right: Vec::new(), head: head.clone() });
-                stated
-                    .audience
-                    .into_iter()
-                    .for_each(|gateway| host.out.send(gateway, Message::Live(page.clone())));
+                let message = if stated.is_public {
+                    Message::Relay(RelayMessage::Page(page))
+                } else {
+                    Message::Live(page)
+                };
+                stated.audience.into_iter().for_each(|gateway| host.out.send(gateway, message.clone()));
+            }
+            if stated.pulses {
+                self.audience.grown(head.clone(), stated.tree.clone(), host);
             }
             for (asker, tag, query) in stated.queries {
+                if stated.is_public && query == Query::Follow {
+                    self.audience.direct(asker.gateway, head.item.ns, host);
+                }
                 answer(asker, tag, query, head.clone(), &stated.tree, replica, host);
             }
         }

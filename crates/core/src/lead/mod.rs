@@ -11,6 +11,7 @@ mod queue;
 mod steer;
 
 use crate::Event;
+use crate::admission::Budget;
 use crate::batch::Op;
 use crate::host::{Host, Notice};
 use crate::intake::Ask;
@@ -42,6 +43,8 @@ pub(crate) struct Lead {
     flights: VecDeque<Flight>,
     last_cut_at: Duration,
     audience: Audience,
+    duplicates: Budget,
+    refusals: Budget,
     /// Large namespaces that the followers are loading, and when each may go on.
     warming: VecDeque<(Duration, NsId)>,
     /// Requests for children whose births are not recorded yet.
@@ -62,6 +65,8 @@ impl Lead {
             flights: VecDeque::new(),
             last_cut_at: Duration::ZERO,
             audience: Audience::default(),
+            duplicates: Budget::default(),
+            refusals: Budget::default(),
             warming: VecDeque::new(),
             parked: Vec::new(),
             certifying: BTreeSet::new(),
@@ -71,7 +76,9 @@ impl Lead {
 
     /// Queues a request for a namespace that the committee covers.
     pub fn ask(&mut self, ask: Ask, host: &mut Host) {
-        if let Err(ask) = self.queues.push(ask, &host.tuning) {
+        let ns = ask.ns();
+        let app = || Some(host.spaces.tip(ns)?.log.policy()?.creator());
+        if let Err(ask) = self.queues.push(ask, app, &host.tuning, host.now.elapsed) {
             mark("core.leader_busy");
             host.counters.busy_answers += 1;
             host.out.decline(ask.asker, ask.tag, Decline::Busy { retry_ms: BUSY_RETRY_MS });
@@ -138,6 +145,7 @@ impl Lead {
         }
 
         self.propose_all(replica, host);
+        self.audience.pulse(host).into_iter().for_each(|at| replica.wake_by(at));
         let warmed_at = self.warming.front().map(|(at, _)| *at);
         warmed_at
             .into_iter()

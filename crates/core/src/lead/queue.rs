@@ -1,23 +1,29 @@
 //! Requests that wait for a batch.
 //!
-//! Namespaces take turns, so a hot one cannot starve a quiet one, and one that waits for the disk
-//! holds up nobody else. Within a namespace, order of arrival is kept, except that a revocation goes
+//! Apps take turns, and so do an app's namespaces, so a hot one cannot starve a quiet one, and one that
+//! waits for the disk holds up nobody else.
+//! Within a namespace, order of arrival is kept, except that a revocation goes
 //! first. Once a queue is long, no key may have more than its share of it.
 
 use crate::Tuning;
+use crate::admission::{Budget, is_urgent};
 use crate::intake::{Ask, What};
 use foldhash::HashMap;
-use keelway_format::{Action, Author, Change, Hashed, NsId, PublicKey};
+use keelway_format::{Author, Hashed, NsId, PublicKey};
 use keelway_marks::rule;
 use std::collections::VecDeque;
+use std::time::Duration;
 
 /// Revocations have this much room of their own in each namespace, whatever else is full.
 const REVOCATION_BYTES: usize = 2 << 20;
 /// A queue with fewer bytes than its limit over this is short, and takes requests from anybody.
 const SHORT_QUEUE_DIVISOR: usize = 4;
+/// An app with more queues than this has no part in the last quarter of the room.
+const FEW_QUEUES: usize = 64;
 
 #[derive(Default)]
 pub(super) struct Queue {
+    app: PublicKey,
     revocations: VecDeque<Ask>,
     revocation_bytes: usize,
     writes: VecDeque<Ask>,
@@ -52,30 +58,58 @@ impl Queue {
     }
 }
 
-pub(super) fn is_revocation(write: &Hashed) -> bool {
-    matches!(&write.body.action, Action::Change(change) if matches!(**change, Change::Revoke { .. }))
+/// The key whose turn a sleeping namespace takes, since its app is not known until it is loaded.
+fn stand_in(ask: &Ask) -> PublicKey {
+    let key = match &ask.what {
+        What::Write(write) => write.signatures().next().map(|(key, _)| key),
+        What::Query(asked) => asked.token.map(|token| token.key),
+    };
+    key.unwrap_or(ask.asker.gateway)
+}
+
+#[derive(Default)]
+struct App {
+    queues: usize,
+    /// Those that are neither blocked nor served in this round.
+    ready: VecDeque<NsId>,
 }
 
 #[derive(Default)]
 pub(super) struct Queues {
     queues: HashMap<NsId, Queue>,
-    /// The queues that are not blocked.
-    rota: VecDeque<NsId>,
+    apps: HashMap<PublicKey, App>,
+    /// The apps that have a queue ready.
+    rota: VecDeque<PublicKey>,
+    ready: usize,
+    /// The queues that are ready for the next round.
+    next: Vec<(PublicKey, NsId)>,
     bytes: usize,
+    restated_heads: Budget,
 }
 
 impl Queues {
-    /// Gives the request back if there is no room for it.
-    pub fn push(&mut self, ask: Ask, tuning: &Tuning) -> Result<(), Ask> {
+    /// Gives the request back if there is no room for it. `app` looks up the namespace's app.
+    pub fn push(
+        &mut self,
+        ask: Ask,
+        app: impl FnOnce() -> Option<PublicKey>,
+        tuning: &Tuning,
+        now: Duration,
+    ) -> Result<(), Ask> {
         let (ns, bytes) = (ask.ns(), ask.bytes);
         let queue = self.queues.get_mut(&ns);
         let (held, revocation_bytes) =
             queue.as_ref().map_or((0, 0), |queue| (queue.bytes, queue.revocation_bytes));
+        let (is_new, app) = match &queue {
+            Some(queue) => (false, queue.app),
+            None if rule("core.apps_take_turns") => (true, app().unwrap_or_else(|| stand_in(&ask))),
+            None => (true, PublicKey::default()),
+        };
         let write = match &ask.what {
             What::Write(write) => Some(write),
             What::Query(_) => None,
         };
-        let urgent = write.is_some_and(|write| is_revocation(write) && write.body.after.is_none())
+        let urgent = is_urgent(&ask)
             && revocation_bytes < REVOCATION_BYTES
             && self.bytes < 2 * tuning.committee_queue_bytes;
         let short = tuning.namespace_queue_bytes / SHORT_QUEUE_DIVISOR;
@@ -87,16 +121,22 @@ impl Queues {
             }
             _ => true,
         };
-        // The last quarter of the committee's room is for namespaces with little waiting.
-        let room = tuning.committee_queue_bytes
-            - if held < short / 64 { 0 } else { tuning.committee_queue_bytes / 4 };
-        if !(urgent || (is_fair && held < tuning.namespace_queue_bytes && self.bytes < room)) {
+        // The last quarter of the committee's room is for apps and namespaces with little waiting.
+        let room = tuning.committee_queue_bytes;
+        let is_light = || held < short / 64 && self.apps.get(&app).is_none_or(|app| app.queues <= FEW_QUEUES);
+        let has_room = self.bytes < room - room / 4 || (self.bytes < room && is_light());
+        if !(urgent || (is_fair && held < tuning.namespace_queue_bytes && has_room)) {
+            return Err(ask);
+        }
+        // A query that joins a queue shares a head that would be stated anyway.
+        if is_new && write.is_none() && !self.restated_heads.take(tuning.restated_heads, now) {
             return Err(ask);
         }
 
         let queue = self.queues.entry(ns).or_insert_with(|| {
-            self.rota.push_back(ns);
-            Queue::default()
+            self.apps.entry(app).or_default().queues += 1;
+            self.next.push((app, ns));
+            Queue { app, ..Queue::default() }
         });
         if held < short {
             queue.added.clear();
@@ -115,16 +155,30 @@ impl Queues {
     }
 
     pub fn has_ready(&self) -> bool {
-        !self.rota.is_empty()
+        self.ready + self.next.len() > 0
     }
 
-    pub fn ready_count(&self) -> usize {
-        self.rota.len()
+    /// Returns how many turns may be taken. No namespace gets two in a round.
+    pub fn start_round(&mut self) -> usize {
+        self.ready += self.next.len();
+        for (key, ns) in self.next.drain(..) {
+            let app = self.apps.get_mut(&key).expect("an app stays while it has queues");
+            self.rota.extend(app.ready.is_empty().then_some(key));
+            app.ready.push_back(ns);
+        }
+        self.ready
     }
 
     /// Takes the queue whose turn it is. It goes back by [`Queues::put_back`].
     pub fn take_turn(&mut self) -> Option<(NsId, Queue)> {
-        let ns = self.rota.pop_front()?;
+        let key = self.rota.pop_front()?;
+        let app = self.apps.get_mut(&key).expect("the rota lists apps");
+        let ns = app.ready.pop_front().expect("the rota lists apps with a queue ready");
+        self.rota.extend((!app.ready.is_empty()).then_some(key));
+        (app.queues, self.ready) = (app.queues - 1, self.ready - 1);
+        if app.queues == 0 {
+            self.apps.remove(&key);
+        }
         let queue = self.queues.remove(&ns).expect("the rota lists queues");
         self.bytes -= queue.bytes;
         Some((ns, queue))
@@ -134,14 +188,17 @@ impl Queues {
         if queue.asks().next().is_some() {
             queue.blocked = blocked;
             self.bytes += queue.bytes;
-            self.rota.extend((!blocked).then_some(ns));
+            self.apps.entry(queue.app).or_default().queues += 1;
+            self.next.extend((!blocked).then_some((queue.app, ns)));
             self.queues.insert(ns, queue);
         }
     }
 
     pub fn unblock(&mut self, ns: NsId) {
-        if self.queues.get_mut(&ns).is_some_and(|queue| std::mem::take(&mut queue.blocked)) {
-            self.rota.push_back(ns);
+        if let Some(queue) = self.queues.get_mut(&ns)
+            && std::mem::take(&mut queue.blocked)
+        {
+            self.next.push((queue.app, ns));
         }
     }
 

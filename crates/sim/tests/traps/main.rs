@@ -4,9 +4,11 @@
 //! Run one with `--nocapture` to read its story.
 
 mod certificates;
+mod crowds;
 mod found;
 mod moves;
 mod outcomes;
+mod overload;
 mod promises;
 mod repair;
 mod restarts;

@@ -1,0 +1,208 @@
+//! Tickets, quotas and blocks. An app is the key that signed a namespace's first entry.
+//!
+//! Where the network has tickets, every member counts what each app has put on its own disk, and the
+//! leader holds its count against the app's latest ticket. No node asks another, so a limit is for each
+//! node. The counts go to disk with the entries that they count.
+
+use crate::record::Row;
+use crate::storage::Storage;
+use borsh::{BorshDeserialize, BorshSerialize};
+use foldhash::HashMap;
+use keelway_format::{Action, Change, NotYet, NsId, PublicKey, Ticket, Time, Write};
+use keelway_marks::mark;
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+
+/// By now whatever a leader has let through is either counted or lost.
+const SETTLES_IN: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
+struct Use {
+    namespaces: u64,
+    bytes: u64,
+}
+
+/// What a node keeps on disk about an app.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Standing {
+    used: Use,
+    ticket: Option<Box<Ticket>>,
+    blocked: bool,
+}
+
+#[derive(Default)]
+struct App {
+    key: PublicKey,
+    standing: Standing,
+    /// Its use once the batches in flight commit, and until when that holds.
+    promised: (Use, Duration),
+    is_unsaved: bool,
+}
+
+/// One app on one node, for its operator.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AppStatus {
+    pub app: PublicKey,
+    /// Created on this node, or copied to it. Neither count ever falls.
+    pub namespaces: u64,
+    pub bytes: u64,
+    /// From the latest ticket that this node has seen.
+    pub max_namespaces: Option<u64>,
+    pub max_bytes: Option<u64>,
+    pub operator: Option<PublicKey>,
+    pub blocked: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct Apps {
+    /// The roster, which needs no ticket. None if no namespace does.
+    ticketed: Option<NsId>,
+    apps: Vec<App>,
+    places: HashMap<PublicKey, usize>,
+    /// The place that was looked up last. Writes come in runs, so most need no look-up.
+    last: usize,
+    unsaved: Vec<usize>,
+}
+
+/// Whether a write is worth a disk's last room, or an app's.
+pub(crate) fn frees_or_guards(write: &Write) -> bool {
+    matches!(&write.body.action, Action::Change(change) if !matches!(**change, Change::Grant { .. }))
+}
+
+/// The app that a write would create a namespace for.
+fn creator(write: &Write) -> Option<PublicKey> {
+    matches!(write.body.action, Action::Create(_)).then(|| Some(write.signatures().next()?.0))?
+}
+
+impl Apps {
+    pub fn new(network: NsId, has_tickets: bool, saved: Vec<(PublicKey, Standing)>) -> Self {
+        let places = saved.iter().enumerate().map(|(at, (key, _))| (*key, at)).collect();
+        let apps = saved.into_iter().map(|(key, standing)| App { key, standing, ..App::default() }).collect();
+        Self { ticketed: has_tickets.then_some(network), apps, places, ..Self::default() }
+    }
+
+    fn find(&mut self, key: PublicKey) -> Option<&mut App> {
+        if self.apps.get(self.last)?.key != key {
+            self.last = *self.places.get(&key)?;
+        }
+        self.apps.get_mut(self.last)
+    }
+
+    fn change(&mut self, key: PublicKey) -> &mut Standing {
+        if self.find(key).is_none() {
+            self.last = self.apps.len();
+            self.places.insert(key, self.last);
+            self.apps.push(App { key, ..App::default() });
+        }
+        let app = &mut self.apps[self.last];
+        if !std::mem::replace(&mut app.is_unsaved, true) {
+            self.unsaved.push(self.last);
+        }
+        &mut app.standing
+    }
+
+    pub fn has_tickets(&self) -> bool {
+        self.ticketed.is_some()
+    }
+
+    pub fn ticket(&mut self, app: PublicKey) -> Option<Ticket> {
+        self.find(app)?.standing.ticket.as_deref().copied()
+    }
+
+    /// The ticket that a leader needs to see before this write.
+    pub fn ticket_for(&mut self, write: &Write) -> Option<Ticket> {
+        self.ticket(creator(write)?)
+    }
+
+    /// Whether a ticket would replace the one that is held, if it is genuine.
+    pub fn is_news(&mut self, ticket: &Ticket) -> bool {
+        self.has_tickets() && self.ticket(ticket.app).is_none_or(|held| held.issued < ticket.issued)
+    }
+
+    /// Takes a ticket that has been checked.
+    pub fn keep(&mut self, ticket: Ticket, storage: &mut Storage) {
+        self.change(ticket.app).ticket = Some(Box::new(ticket));
+        storage.touch();
+    }
+
+    pub fn block(&mut self, app: PublicKey, blocked: bool, storage: &mut Storage) {
+        self.change(app).blocked = blocked;
+        storage.sync();
+    }
+
+    /// Whether a gateway should turn away a write for its signer's sake.
+    pub fn turns_away(&mut self, write: &Write) -> bool {
+        creator(write).and_then(|app| self.find(app)).is_some_and(|app| app.standing.blocked)
+    }
+
+    /// The leader's word on a write that its namespace would accept. `app` is None if that is new.
+    pub fn admit(
+        &mut self,
+        app: Option<PublicKey>,
+        write: &Write,
+        time: Time,
+        now: Duration,
+    ) -> Result<(), NotYet> {
+        let ticketed = self.ticketed;
+        if (ticketed.is_none() && self.apps.is_empty())
+            || ticketed == Some(write.body.ns)
+            || frees_or_guards(write)
+        {
+            return Ok(());
+        }
+        let creates = app.is_none();
+        let unticketed = if creates && ticketed.is_some() { Err(NotYet::NoTicket) } else { Ok(()) };
+        let Some(app) = app.or_else(|| creator(write)).and_then(|key| self.find(key)) else {
+            return unticketed;
+        };
+        let Standing { used, ticket, blocked } = &app.standing;
+        if *blocked {
+            return Err(NotYet::Blocked);
+        }
+        let Some(ticket) = ticket.as_ref().filter(|ticket| !creates || time <= ticket.expires) else {
+            return unticketed;
+        };
+        let promised = if now < app.promised.1 { app.promised.0 } else { *used };
+        let namespaces = promised.namespaces.max(used.namespaces) + u64::from(creates);
+        let size = write.payload().map_or_else(|| write.encoded_len(), |payload| payload.len());
+        let bytes = promised.bytes.max(used.bytes) + size as u64;
+        if (creates && namespaces > ticket.max_namespaces) || bytes > ticket.max_bytes {
+            mark("core.over_quota");
+            return Err(NotYet::OverQuota);
+        }
+        app.promised = (Use { namespaces, bytes }, now + SETTLES_IN);
+        Ok(())
+    }
+
+    /// Counts committed entries.
+    pub fn charge(&mut self, app: PublicKey, creates: bool, bytes: u32) {
+        let used = &mut self.change(app).used;
+        used.namespaces += u64::from(creates);
+        used.bytes += u64::from(bytes);
+    }
+
+    /// Adds what has changed to the next index update.
+    pub fn checkpoint(&mut self, storage: &mut Storage) {
+        for at in self.unsaved.drain(..) {
+            let app = &mut self.apps[at];
+            app.is_unsaved = false;
+            storage.put(Row::App(app.key), &app.standing);
+        }
+    }
+
+    /// The heaviest first.
+    pub fn status(&self) -> Vec<AppStatus> {
+        let status = |App { key, standing: Standing { used, ticket, blocked }, .. }: &App| AppStatus {
+            app: *key,
+            namespaces: used.namespaces,
+            bytes: used.bytes,
+            max_namespaces: ticket.as_ref().map(|ticket| ticket.max_namespaces),
+            max_bytes: ticket.as_ref().map(|ticket| ticket.max_bytes),
+            operator: ticket.as_ref().map(|ticket| ticket.operator),
+            blocked: *blocked,
+        };
+        let mut apps: Vec<_> = self.apps.iter().map(status).collect();
+        apps.sort_unstable_by_key(|app| (std::cmp::Reverse(app.bytes), app.app));
+        apps
+    }
+}

@@ -1,0 +1,99 @@
+//! The keys that leaders have lately turned away, whose further writes go on at a trickle.
+//!
+//! A gateway's view may be stale, and a revoked key's retry may be of a write that was saved. So it
+//! never answers for the leader: some writes go on, and the rest are told that the node is busy.
+
+use super::{Budget, Rate, is_revocation};
+use foldhash::HashMap;
+use keelway_format::{Decline, NotYet, NsId, PublicKey, Refusal, Signers, Verdict, Write};
+use keelway_marks::{mark, rule};
+use std::time::Duration;
+
+/// For each key and namespace.
+const TRICKLE: Rate = Rate::new(10, 16);
+/// All are forgotten after this long, or when there are this many. A flood is known again in a round trip.
+const MEMORY: Duration = Duration::from_secs(10);
+const KEYS: usize = 4096;
+
+struct Bar {
+    budget: Budget,
+    /// Whether a saved write proves nothing, since it can only be a duplicate.
+    is_for_ever: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct Barred {
+    /// A bit for each value of a key's first two bytes, so that other keys cost no look-up. Empty at rest.
+    sieve: Vec<u64>,
+    bars: HashMap<(NsId, PublicKey), Bar>,
+    since: Duration,
+}
+
+fn bit(key: &PublicKey) -> (usize, u64) {
+    let bits = usize::from(u16::from_le_bytes([key.0[0], key.0[1]]));
+    (bits / 64, 1 << (bits % 64))
+}
+
+impl Barred {
+    /// Where the write's bar is filed, if it may have one.
+    fn sift(&self, write: &Write) -> Option<(NsId, PublicKey)> {
+        let Signers::Key(key, _) = &write.signers else { return None };
+        let (word, mask) = bit(key);
+        (self.sieve.get(word)? & mask != 0).then_some((write.body.ns, *key))
+    }
+
+    /// Whether to go on with a write, whose signature need not be checked yet.
+    pub fn admits(&mut self, write: &Write, now: Duration) -> bool {
+        let Some(filed) = self.sift(write) else { return true };
+        self.age(now);
+        let is_spared = |bar: &Bar| !bar.is_for_ever && is_revocation(write);
+        self.bars.get_mut(&filed).is_none_or(|bar| bar.budget.take(TRICKLE, now) || is_spared(bar))
+            || !rule("core.barred_keys_trickle")
+    }
+
+    /// Takes note of a verdict. Returns whether it bars a new key.
+    pub fn judged(&mut self, write: &Write, verdict: Verdict, now: Duration) -> bool {
+        match verdict {
+            Verdict::Saved(_) => {
+                if let Some(filed) = self.sift(write)
+                    && self.bars.get(&filed).is_some_and(|bar| !bar.is_for_ever)
+                {
+                    self.bars.remove(&filed);
+                }
+                false
+            }
+            Verdict::Refused(Refusal::Revoked { .. }) => self.bar(write, true, now),
+            Verdict::Refused(Refusal::IssuerRevoked { .. }) => self.bar(write, false, now),
+            Verdict::Refused(_) => false,
+        }
+    }
+
+    /// Takes note of a decline. Returns whether it bars a new key.
+    pub fn declined(&mut self, write: &Write, why: Decline, now: Duration) -> bool {
+        use NotYet::{Blocked, NoTicket, NotEntitled, NotWriter, OverQuota};
+        matches!(why, Decline::NotYet(NotWriter | NotEntitled | NoTicket | OverQuota | Blocked))
+            && self.bar(write, false, now)
+    }
+
+    fn bar(&mut self, write: &Write, is_for_ever: bool, now: Duration) -> bool {
+        // Owners have no one key to bar, so each such write counts against its connection.
+        let Signers::Key(key, _) = &write.signers else { return true };
+        self.age(now);
+        if self.sieve.is_empty() {
+            (self.sieve, self.since) = (vec![0; (1 << 16) / 64], now);
+        }
+        let (word, mask) = bit(key);
+        self.sieve[word] |= mask;
+        let known = self.bars.len();
+        let bar = self.bars.entry((write.body.ns, *key));
+        bar.or_insert(Bar { budget: Budget::default(), is_for_ever }).is_for_ever |= is_for_ever;
+        mark("core.key_barred");
+        self.bars.len() > known
+    }
+
+    fn age(&mut self, now: Duration) {
+        if now >= self.since + MEMORY || self.bars.len() >= KEYS {
+            *self = Self::default();
+        }
+    }
+}

@@ -1,0 +1,56 @@
+//! A token bucket that needs no timer: it keeps only the time at which it will be full again.
+
+use std::time::Duration;
+
+/// A steady rate, and how many may come at once after a rest.
+#[derive(Clone, Copy, Debug)]
+pub struct Rate {
+    gap: Duration,
+    burst: Duration,
+}
+
+impl Rate {
+    /// Neither may be 0.
+    pub const fn new(per_s: u64, burst: u64) -> Self {
+        let gap_ns = 1_000_000_000 / per_s;
+        Self { gap: Duration::from_nanos(gap_ns), burst: Duration::from_nanos(gap_ns * (burst - 1)) }
+    }
+}
+
+/// It starts full.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Budget {
+    full_at: Duration,
+}
+
+impl Budget {
+    pub fn is_spent(self, rate: Rate, now: Duration) -> bool {
+        self.full_at > now + rate.burst
+    }
+
+    /// Pays for what has happened already. The debt is at most one more burst.
+    pub fn spend(&mut self, rate: Rate, now: Duration) {
+        self.full_at = (self.full_at.max(now) + rate.gap).min(now + 2 * rate.burst + rate.gap);
+    }
+
+    /// Pays for one, if there is anything left.
+    pub fn take(&mut self, rate: Rate, now: Duration) -> bool {
+        let has_some = !self.is_spent(rate, now);
+        if has_some {
+            self.spend(rate, now);
+        }
+        has_some
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn it_gives_a_burst_and_then_the_rate() {
+        let (rate, mut budget) = (Rate::new(100, 5), Budget::default());
+        let mut taken_at = |ms| (0..50).filter(|_| budget.take(rate, Duration::from_millis(ms))).count();
+        assert_eq!([taken_at(0), taken_at(9), taken_at(30), taken_at(60_000)], [5, 0, 3, 5]);
+    }
+}

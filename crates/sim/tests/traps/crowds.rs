@@ -1,0 +1,167 @@
+//! Many readers of a public namespace: one subscription a node, and a tree of relays.
+
+use crate::overload::counters;
+use crate::stage::*;
+use keelway_format::Change;
+use keelway_protocol::{Command, Id, Read, ReadError};
+use keelway_sim::{Failure, Plan, ms};
+use std::ops::Range;
+
+/// With two nodes to a source, these make three levels or more.
+const GATEWAYS: Range<usize> = 3..15;
+
+fn public(fan_out: usize) -> Result<Stage, Failure> {
+    let mut plan = Plan::calm(GATEWAYS.end, &[&[A, B, C]]);
+    plan.tuning.fan_out = fan_out;
+    let mut stage = Stage::with(plan)?;
+    stage.change(Change::SetPublic(true))?;
+    Ok(stage)
+}
+
+fn follow(stage: &mut Stage, node: usize) -> Id {
+    let (user, read) = (stage.via(node), Read::new(stage.app.ns).follow());
+    stage.call(user, Command::Read(read))
+}
+
+/// One reader on each gateway. D and E come first, and so get their pages from the leader.
+fn tree(fan_out: usize) -> Result<(Stage, Vec<Id>), Failure> {
+    grow(public(fan_out)?)
+}
+
+fn grow(mut stage: Stage) -> Result<(Stage, Vec<Id>), Failure> {
+    let mut readers = Vec::new();
+    for node in GATEWAYS {
+        readers.push(follow(&mut stage, node));
+        stage.run_for(ms(50))?;
+    }
+    Ok((stage, readers))
+}
+
+/// Whether a bid reaches all the readers far sooner than a pulse would bring it.
+fn is_live(stage: &mut Stage, readers: &[Id]) -> Result<bool, Failure> {
+    let seq = stage.bid(A, "a price")?;
+    stage.run_for(ms(50))?;
+    Ok(readers.iter().all(|reader| stage.reading(*reader).at == seq))
+}
+
+fn keep_bidding(stage: &mut Stage) -> Verdict {
+    (0..30).try_for_each(|_| stage.bid(A, "a price").and_then(|_| stage.run_for(ms(200))))
+}
+
+fn relayed(stage: &Stage) -> usize {
+    GATEWAYS.filter(|node| counters(stage, *node).relayed_pages > 0).count()
+}
+
+#[test]
+fn a_leader_with_room_serves_every_node_itself() {
+    holds(|| {
+        let (mut stage, readers) = tree(32)?;
+        expect(is_live(&mut stage, &readers)? && relayed(&stage) == 0, "no page takes a second hop")?;
+        stage.end()
+    });
+}
+
+#[test]
+fn a_full_leader_grows_a_tree_that_outlives_a_relay_and_the_leader() {
+    holds(|| {
+        let (mut stage, readers) = tree(2)?;
+        expect(is_live(&mut stage, &readers)?, "pages come down the tree")?;
+        expect(relayed(&stage) == GATEWAYS.len() - 2, "the leader serves two nodes")?;
+        stage.kill(D);
+        stage.run_for(ms(100))?;
+        expect(is_live(&mut stage, &readers[1..])?, "the orphans find other relays at once")?;
+        stage.restart(A);
+        keep_bidding(&mut stage)?;
+        expect(is_live(&mut stage, &readers[1..])?, "the tree forms again under a new leader")?;
+        stage.end()
+    });
+}
+
+#[test]
+fn a_relay_that_keeps_pages_back_is_replaced() {
+    needs("core.relays_have_pulses", "the tree heals", || {
+        let (mut stage, readers) = tree(2)?;
+        stage.tell("D stays up, and passes nothing on");
+        stage.cut(&[D], &Vec::from_iter(E..GATEWAYS.end));
+        expect(!is_live(&mut stage, &readers)?, "some readers depend on D")?;
+        keep_bidding(&mut stage)?;
+        expect(is_live(&mut stage, &readers)?, "the tree heals")?;
+        stage.end()
+    });
+}
+
+#[test]
+fn a_relay_that_forges_pages_is_replaced_before_a_reader_sees_one() {
+    needs("core.relays_are_checked", "do not match", || {
+        let (mut stage, readers) = tree(2)?;
+        stage.hosts[D].forges = Some((b"a price", b"a fraud"));
+        keep_bidding(&mut stage)?;
+        expect(is_live(&mut stage, &readers)?, "the tree heals")?;
+        expect(
+            GATEWAYS.map(|node| counters(&stage, node).relays_replaced).sum::<u64>() > 0,
+            "D was found out",
+        )?;
+        stage.end()
+    });
+}
+
+#[test]
+fn a_gateway_grants_a_crowd_with_few_queries() {
+    holds(|| {
+        let mut stage = public(32)?;
+        let mut readers = vec![follow(&mut stage, D)];
+        let users = Vec::from_iter((0..200).map(|_| stage.via(D)));
+        stage.run_for(ms(100))?;
+        let read = Read::new(stage.app.ns).follow();
+        readers.extend(users.iter().map(|user| stage.call(*user, Command::Read(read.clone()))));
+        stage.run_for(ms(100))?;
+        expect((1..10).contains(&counters(&stage, D).crowd_queries), "200 readers share a few queries")?;
+        expect(is_live(&mut stage, &readers)?, "all are granted")?;
+        stage.end()
+    });
+}
+
+#[test]
+fn a_rider_never_starts_from_a_head_that_was_fetched_before_it_came() {
+    needs("core.riders_get_fresh_heads", "the late reader starts at the bid", || {
+        let mut stage = public(32)?;
+        follow(&mut stage, D);
+        stage.run_for(ms(100))?;
+        stage.tell("the answer to D's scout is held up while a bid is saved and another reader comes");
+        stage.cut_one_way(keelway_sim::Party::Node(A), keelway_sim::Party::Node(D));
+        follow(&mut stage, D);
+        stage.run_for(ms(20))?;
+        let (seq, late) = (stage.bid(A, "a price")?, follow(&mut stage, D));
+        stage.run_for(ms(20))?;
+        stage.mend();
+        stage.run_for(ms(500))?;
+        let head = stage.reading(late).head.as_ref().map(|head| head.item.size);
+        expect(head == Some(seq), "the late reader starts at the bid")?;
+        stage.end()
+    });
+}
+
+#[test]
+fn a_namespace_that_turns_private_leaves_the_tree_and_its_riders() {
+    needs("core.riders_end_with_publicity", "only the owner reads on", || {
+        let mut stage = public(2)?;
+        stage.tell("at B the owner comes first, and the bidder, who is no reader, rides on its subscription");
+        let [owner, rider] = [stage.app.owner.clone(), stage.bidder.clone()].map(|key| {
+            let (user, read) = (stage.via(B), Read::new(stage.app.ns).key(&key).follow());
+            let reader = stage.call(user, Command::Read(read));
+            stage.run_for(ms(100)).map(|()| reader)
+        });
+        let owner = owner?;
+        let (mut stage, mut readers) = grow(stage)?;
+        readers.push(rider?);
+        let private = stage.change(Change::SetPublic(false))?;
+        stage.run_for(ms(100))?;
+        let is_shut_out = |stage: &Stage, reader: &Id| {
+            let reading = stage.reading(*reader);
+            reading.at <= private && matches!(reading.end, Some(Err(ReadError::NotReader)))
+        };
+        let is_private = is_live(&mut stage, &[owner])? && readers.iter().all(|one| is_shut_out(&stage, one));
+        expect(is_private, "only the owner reads on")?;
+        stage.end()
+    });
+}

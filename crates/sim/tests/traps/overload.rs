@@ -1,0 +1,139 @@
+//! Floods and herds: who is slowed down, and that no answer is false meanwhile.
+
+use crate::stage::*;
+use keelway_core::{Counters, Rate};
+use keelway_format::{Action, Change, FirstPolicy, Grants, Refusal, SecretKey, Signers, Write};
+use keelway_protocol::{Draft, Id, Outcome};
+use keelway_sim::{App, Failure, ms};
+
+pub fn counters(stage: &Stage, node: usize) -> Counters {
+    stage.status(node).expect("the node runs").counters
+}
+
+fn outcomes(stage: &mut Stage, writes: Vec<Id>) -> Result<Vec<Outcome>, Failure> {
+    writes.into_iter().map(|write| stage.await_outcome(write)).collect()
+}
+
+fn revoke(key: &SecretKey) -> Change {
+    Change::Revoke { keys: vec![key.public()], grants: Grants::Stand }
+}
+
+#[test]
+fn a_forger_is_checked_apart_and_slowly() {
+    needs("core.forgers_are_kept_apart", "few forgeries are checked", || {
+        let mut stage = Stage::new()?;
+        let forge = |stage: &mut Stage| {
+            let mut write: Write = stage.signed_bid("forged", 30_000);
+            let Signers::Key(_, signature) = &mut write.signers else { unreachable!("a bid has one signer") };
+            signature.0[7] ^= 1;
+            stage.plant(D, &write);
+        };
+        for _ in 0..500 {
+            forge(&mut stage);
+            stage.run_for(ms(1))?;
+        }
+        stage.bid(D, "honest")?;
+        let gateway = counters(&stage, D);
+        expect(gateway.invalid_requests < 100, "few forgeries are checked")?;
+        expect(
+            gateway.invalid_requests == gateway.quarantined_requests + 1,
+            "only the first is among others",
+        )?;
+        expect(counters(&stage, A).invalid_requests == 0, "none reaches the leader")?;
+        stage.end()
+    });
+}
+
+#[test]
+fn a_revoked_keys_flood_is_thinned_and_its_saved_write_is_never_called_refused() {
+    needs("core.barred_keys_trickle", "most of the flood stops at the gateway", || {
+        let mut stage = Stage::new()?;
+        let saved = stage.signed_bid("in time", 60_000);
+        expect(stage.offer(D, &saved)? == Outcome::Saved(3), "the first bid is saved")?;
+        stage.change(revoke(&stage.bidder))?;
+        let revoked = Outcome::Refused(Refusal::Revoked { at: 4 });
+        expect(stage.try_bid(D, "late")? == revoked, "the next is refused")?;
+        let (user, draft) = (stage.via(D), Draft::data(stage.app.ns, &stage.bidder, "flood"));
+        let flood = (0..300).map(|_| stage.send(user, draft.clone(), ms(300))).collect();
+        let flood = outcomes(&mut stage, flood)?;
+        let unknown = flood.iter().filter(|outcome| matches!(outcome, Outcome::Unknown(_))).count();
+        let refused = flood.iter().filter(|outcome| **outcome == revoked).count();
+        expect(unknown > 250 && unknown + refused == 300, "most of the flood stops at the gateway")?;
+        expect(stage.offer(D, &saved)? == Outcome::Saved(3), "a retry still learns its number")?;
+        stage.end()
+    });
+}
+
+#[test]
+fn a_leader_short_of_room_for_refusals_still_answers_every_duplicate() {
+    holds(|| {
+        let mut plan = plan();
+        plan.tuning.refusals = Rate::new(1, 5);
+        let mut stage = Stage::with(plan)?;
+        let (user, bids) =
+            (stage.via(D), Vec::from_iter((0..100).map(|_| stage.signed_bid("a bid", 60_000))));
+        let offer = |stage: &mut Stage, bids: &[Write], wait| {
+            let writes = bids.iter().map(|bid| stage.submit(user, bid, wait)).collect();
+            outcomes(stage, writes)
+        };
+        let first = offer(&mut stage, &bids, ms(5_000))?;
+        stage.change(Change::Close)?;
+        let late = Vec::from_iter((0..100).map(|_| stage.signed_bid("too late", 60_000)));
+        let late = offer(&mut stage, &late, ms(30))?;
+        let count = |is: fn(&Outcome) -> bool| late.iter().filter(|outcome| is(outcome)).count();
+        let (refused, unknown) = (
+            count(|one| matches!(one, Outcome::Refused(_))),
+            count(|one| matches!(one, Outcome::Unknown(_))),
+        );
+        expect((5..50).contains(&refused) && refused + unknown == 100, "the excess is unknown")?;
+        expect(offer(&mut stage, &bids, ms(30))? == first, "every duplicate is answered at once")?;
+        stage.end()
+    });
+}
+
+#[test]
+fn a_herd_waits_at_its_gateways_even_when_it_is_sent_again() {
+    needs("core.writes_have_windows", "no leader is swamped", || {
+        let mut plan = plan();
+        (plan.tuning.window_writes, plan.tuning.batch_bytes) = (8, 1 << 10);
+        (plan.tuning.namespace_queue_bytes, plan.tuning.pace) = (512 << 10, ms(2));
+        let mut stage = Stage::with(plan)?;
+        stage.change(Change::SetOpen(true))?;
+        let users = [D, E, F].map(|node| stage.via(node));
+        stage.run_for(ms(100))?;
+        let mut herd = Vec::new();
+        for user in users.into_iter().cycle().take(1500) {
+            let draft = Draft::data(stage.app.ns, &stage.new_key(), "mine");
+            herd.push(stage.send(user, draft, ms(20_000)));
+        }
+        stage.run_for(ms(100))?;
+        let mut busy_answers = counters(&stage, A).busy_answers;
+        stage.restart(A);
+        let herd = outcomes(&mut stage, herd)?;
+        expect(herd.iter().all(|outcome| matches!(outcome, Outcome::Saved(_))), "all are saved")?;
+        busy_answers += [A, B, C].iter().map(|node| counters(&stage, *node).busy_answers).sum::<u64>();
+        expect(busy_answers == 0, "no leader is swamped")?;
+        stage.end()
+    });
+}
+
+#[test]
+fn an_app_with_many_namespaces_gets_one_apps_share() {
+    needs("core.apps_take_turns", "the bid overtakes", || {
+        let mut plan = plan();
+        (plan.tuning.batch_bytes, plan.tuning.pace) = (1 << 10, ms(5));
+        let mut stage = Stage::with(plan)?;
+        let (owner, user) = (stage.new_key(), stage.via(A));
+        let app =
+            |n| App::new(owner.clone(), FirstPolicy::plain(stage.network(), owner.public(), &format!("{n}")));
+        let mut apps: Vec<App> = (0..100).map(app).collect();
+        let create = |app: &App| stage.send(user, Draft::new(app.ns, &owner, app.creation()), ms(20_000));
+        let creations: Vec<_> = apps.iter().map(create).collect();
+        stage.run_for(ms(20))?;
+        stage.world.save(user, stage.app.ns, &stage.bidder, Action::data("a bid"))?;
+        let waiting = creations.iter().filter(|write| stage.outcome(**write).is_none()).count();
+        expect(waiting > 50, "the bid overtakes most of the other app's writes")?;
+        apps.push(stage.app.clone());
+        stage.judge(&apps).map(drop)
+    });
+}
