@@ -14,6 +14,8 @@ use std::sync::Arc;
 /// What a request costs in memory beyond its payload.
 pub(crate) const OVERHEAD_BYTES: usize = 512;
 const JOB_BYTES: usize = 1 << 20;
+/// A larger batch saves little more for each signature, and holds up all that are behind it.
+const JOB_REQUESTS: usize = 512;
 
 /// A request whose signatures hold.
 #[derive(Clone)]
@@ -93,6 +95,7 @@ pub(crate) struct Intake {
     /// The jobs from `first_ticket` on: the bytes of each, and its result once it is back.
     jobs: VecDeque<(usize, Option<Vec<Checked>>)>,
     first_ticket: u64,
+    running: usize,
 }
 
 impl Intake {
@@ -111,9 +114,11 @@ impl Intake {
     }
 
     pub fn dispatch(&mut self, tuning: &Tuning, out: &mut Outbox) {
-        while !self.waiting.is_empty() && self.jobs.len() < tuning.workers {
-            let share =
-                (self.waiting.len() / (tuning.workers - self.jobs.len())).max(tuning.signatures_per_job);
+        while !self.waiting.is_empty() && self.running < tuning.workers {
+            let jobs =
+                self.waiting.len().div_ceil(tuning.signatures_per_job).min(tuning.workers - self.running);
+            let share = self.waiting.len().div_ceil(jobs).min(JOB_REQUESTS);
+            self.running += 1;
             let (mut requests, mut bytes) = (Vec::with_capacity(share.min(self.waiting.len())), 0);
             while requests.len() < share && bytes < JOB_BYTES {
                 let Some(request) = self.waiting.pop_front() else { break };
@@ -126,6 +131,7 @@ impl Intake {
     }
 
     pub fn done(&mut self, ticket: u64, requests: Vec<Checked>) {
+        self.running -= 1;
         self.jobs[(ticket - self.first_ticket) as usize].1 = Some(requests);
     }
 

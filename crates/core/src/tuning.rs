@@ -43,7 +43,8 @@ pub struct Tuning {
     pub batch_bytes: usize,
     /// Batches that wait for their certificates, in one committee.
     pub batches_in_flight: usize,
-    /// The least gap between batches while one is in flight.
+    /// While a batch is in flight, the next waits for half of the time that certificates have lately
+    /// taken, but no longer than this.
     pub pace: Duration,
     /// How much of its Raft log a replica holds for members that lag. Past it they catch up by namespace.
     pub log_window_bytes: usize,
@@ -85,7 +86,7 @@ impl Default for Tuning {
             roster_retry: Duration::from_millis(250),
             raft: Timing::default(),
             workers: 4,
-            signatures_per_job: 128,
+            signatures_per_job: 16,
             intake_bytes: 32 << 20,
             session_bytes: 32 << 20,
             gateway_bytes: 256 << 20,
@@ -99,7 +100,7 @@ impl Default for Tuning {
             pulse_every: Duration::from_millis(500),
             batch_bytes: 1 << 20,
             batches_in_flight: 16,
-            pace: Duration::from_micros(500),
+            pace: Duration::from_millis(2),
             log_window_bytes: 64 << 20,
             index_every: Duration::from_millis(250),
             index_backlog_entries: 1 << 20,

@@ -129,6 +129,8 @@ impl Lead {
             }
             let Some((_, certificate)) = certified else { return };
             let flight = self.flights.pop_front().expect("the certified one");
+            let took = (host.now.elapsed + PATIENCE).saturating_sub(flight.expires_at);
+            self.flight_time = (7 * self.flight_time + took) / 8;
             self.deliver(flight, Arc::new(certificate), replica, host);
         }
     }

@@ -32,6 +32,8 @@ use std::time::Duration;
 const HUNG_FLUSH: Duration = Duration::from_millis(500);
 /// The head start that followers get on loading a large namespace.
 pub(crate) const WARMING: Duration = Duration::from_millis(100);
+/// How soon a leader whose disk or followers are behind looks again, if nothing wakes it first.
+const HELD_UP_WAIT: Duration = Duration::from_millis(4);
 const BUSY_RETRY_MS: u32 = 50;
 
 pub(crate) struct Lead {
@@ -42,6 +44,8 @@ pub(crate) struct Lead {
     ops: Vec<Op>,
     flights: VecDeque<Flight>,
     last_cut_at: Duration,
+    /// A running mean of the time from a batch to its certificate.
+    flight_time: Duration,
     audience: Audience,
     duplicates: Budget,
     refusals: Budget,
@@ -64,6 +68,7 @@ impl Lead {
             ops: Vec::new(),
             flights: VecDeque::new(),
             last_cut_at: Duration::ZERO,
+            flight_time: Duration::ZERO,
             audience: Audience::default(),
             duplicates: Budget::default(),
             refusals: Budget::default(),
@@ -162,10 +167,14 @@ impl Lead {
         }
         self.steer(replica, host);
         while replica.is_checked() && (self.queues.has_ready() || !self.ops.is_empty()) {
-            let due = if self.flights.is_empty() { now } else { self.last_cut_at + host.tuning.pace };
+            let due = if self.flights.is_empty() {
+                now
+            } else {
+                self.last_cut_at + (self.flight_time / 2).min(host.tuning.pace)
+            };
             if self.flights.len() >= host.tuning.batches_in_flight || host.storage.is_backlogged(&host.tuning)
             {
-                replica.wake_by(now + 4 * host.tuning.pace.max(Duration::from_millis(1)));
+                replica.wake_by(now + HELD_UP_WAIT);
                 break;
             }
             if now < due {
