@@ -8,6 +8,7 @@
 
 use crate::inbox::Inbox;
 use crate::metrics::Metrics;
+use crate::outbox::Writer;
 use crate::peers::Peers;
 use crate::sessions::Sessions;
 use keelway_core::{Command, CommandError, Input, Job, Lane, Node, Now, Output, Status};
@@ -16,12 +17,14 @@ use keelway_store::Disk;
 use parking_lot::Mutex;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, mpsc};
-use std::task::Waker;
+
 use std::time::{Duration, Instant};
 use tokio::runtime::Handle;
 
 /// Checking this many signatures takes about as long as waking a worker and being woken by it.
 const IN_PLACE_SIGNATURES: usize = 2;
+/// Writing to this many sockets takes about as long as waking another thread to do it.
+const IN_PLACE_WRITERS: usize = 4;
 /// The last writer that a Tokio thread wakes waits for that same thread, which so must soon return.
 const SOCKET_PATIENCE: Duration = Duration::from_micros(100);
 /// Anybody may ask whether the node is ready, and the answer takes the core's time.
@@ -64,7 +67,7 @@ pub struct Driver {
 /// What a turn leaves to do once the core is free again: all that takes a system call.
 #[derive(Default)]
 struct Errands {
-    writers: Vec<Waker>,
+    writers: Vec<Writer>,
     jobs: Vec<Job>,
 }
 
@@ -149,13 +152,15 @@ impl Driver {
     fn take_turns(self: &Arc<Self>, caller: Caller) {
         let began = Instant::now();
         loop {
-            let Some((Errands { writers, mut jobs }, more)) = self.take_turn() else { return };
+            let Some((Errands { mut writers, mut jobs }, more)) = self.take_turn() else { return };
             let has_time = began.elapsed() < caller.patience();
             let is_free = !more && has_time;
             let kept =
                 jobs.iter().position(|job| is_free && self.suits(job, caller)).map(|at| jobs.remove(at));
-            writers.into_iter().for_each(Waker::wake);
+            let here = if more || writers.len() > IN_PLACE_WRITERS { 0 } else { writers.len() };
+            writers.drain(here..).for_each(Writer::wake);
             jobs.into_iter().for_each(|job| self.start_job(job));
+            writers.into_iter().for_each(Writer::run_here);
             match kept {
                 Some(job) => {
                     self.cpu_jobs.fetch_add(1, Relaxed);

@@ -6,11 +6,15 @@
 
 use borsh::BorshSerialize;
 use foldhash::HashSet;
+use futures::FutureExt;
+use futures::future::{BoxFuture, MaybeDone, maybe_done};
 use keelway_core::PeerMessage;
 use keelway_format::{NsId, wire::Reply};
 use parking_lot::Mutex;
 use std::collections::VecDeque;
-use std::task::{Poll, Waker};
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, Waker};
 
 /// Past this, live pages that a later one supersedes are dropped.
 const LIVE_BYTES: usize = 4 << 20;
@@ -21,7 +25,7 @@ const OVERHEAD_BYTES: usize = 128;
 /// How much one write gathers, unless a single message is larger.
 const WRITE_BYTES: usize = 256 << 10;
 
-pub trait Message: BorshSerialize {
+pub trait Message: BorshSerialize + Send + 'static {
     /// The namespace, if this is a live page.
     fn live_ns(&self) -> Option<NsId>;
 }
@@ -51,12 +55,78 @@ struct Queue<T> {
     sweep_at_bytes: usize,
     overflowed: bool,
     writer: Option<Waker>,
+    pump: Option<Arc<Pump>>,
+    /// How many more times it may be taken from while another thread stands in for the writer.
+    takes_left: Option<u8>,
+}
+
+/// A connection's sending loop, where any thread can run it.
+type Pump = Mutex<Option<MaybeDone<BoxFuture<'static, anyhow::Error>>>>;
+
+/// The task's hold on a sending loop. The loop holds the socket, so it ends when this is dropped.
+pub struct Pumping(Arc<Pump>);
+
+impl Future for Pumping {
+    type Output = anyhow::Error;
+    fn poll(self: Pin<&mut Self>, context: &mut Context) -> Poll<anyhow::Error> {
+        let mut sending = self.0.lock();
+        let mut sending = Pin::new(sending.as_mut().expect("it is taken only on drop"));
+        sending.as_mut().poll(context).map(|()| sending.take_output().expect("it is done"))
+    }
+}
+
+impl Drop for Pumping {
+    fn drop(&mut self) {
+        self.0.lock().take();
+    }
+}
+
+/// A sleeping writer that now has something to send.
+pub struct Writer(Waker, Option<Arc<dyn StandIn>>);
+
+trait StandIn: Send + Sync {
+    /// False if the writer's own task has to go on.
+    fn write_once(&self, task: &Waker) -> bool;
+}
+
+impl Writer {
+    pub fn wake(self) {
+        self.0.wake();
+    }
+
+    /// Sends what waits from this thread, which saves waking another. It never blocks.
+    pub fn run_here(self) {
+        if !self.1.is_some_and(|outbox| outbox.write_once(&self.0)) {
+            self.0.wake();
+        }
+    }
+}
+
+impl<T: Message> StandIn for Outbox<T> {
+    fn write_once(&self, task: &Waker) -> bool {
+        let Some(pump) = self.queue.lock().pump.clone() else { return false };
+        let Some(mut sending) = pump.try_lock() else { return false };
+        self.queue.lock().takes_left = Some(1);
+        let goes_on = sending
+            .as_mut()
+            .is_some_and(|sending| sending.poll_unpin(&mut Context::from_waker(task)).is_pending());
+        self.queue.lock().takes_left = None;
+        goes_on
+    }
 }
 
 impl<T> Default for Outbox<T> {
     fn default() -> Self {
         let messages = VecDeque::new();
-        let queue = Queue { messages, bytes: 0, sweep_at_bytes: LIVE_BYTES, overflowed: false, writer: None };
+        let queue = Queue {
+            messages,
+            bytes: 0,
+            sweep_at_bytes: LIVE_BYTES,
+            overflowed: false,
+            writer: None,
+            pump: None,
+            takes_left: None,
+        };
         Self { queue: Mutex::new(queue), overflow: Default::default() }
     }
 }
@@ -64,7 +134,7 @@ impl<T> Default for Outbox<T> {
 impl<T: Message> Outbox<T> {
     /// Returns the writer if it sleeps, for the caller to wake once it holds no lock.
     #[must_use]
-    pub fn push(&self, message: T) -> Option<Waker> {
+    pub fn push(self: &Arc<Self>, message: T) -> Option<Writer> {
         let len = borsh::object_length(&message).expect("a message has a length");
         let mut queue = self.queue.lock();
         if queue.overflowed {
@@ -79,7 +149,16 @@ impl<T: Message> Outbox<T> {
                 self.overflow.notify_one();
             }
         }
-        queue.writer.take()
+        let stand_in = || queue.pump.is_some().then(|| self.clone() as Arc<dyn StandIn>);
+        let writer = queue.writer.is_some().then(stand_in)?;
+        queue.writer.take().map(|task| Writer(task, writer))
+    }
+
+    /// Runs `sending`, a loop around [`Outbox::take`], so that [`Writer::run_here`] can run it too.
+    pub fn pump(&self, sending: impl Future<Output = anyhow::Error> + Send + 'static) -> Pumping {
+        let pump = Arc::new(Mutex::new(Some(maybe_done(sending.boxed()))));
+        self.queue.lock().pump = Some(pump.clone());
+        Pumping(pump)
     }
 
     /// Waits for messages, and takes one write's worth with their encoded lengths.
@@ -91,6 +170,11 @@ impl<T: Message> Outbox<T> {
                 queue.writer = Some(context.waker().clone());
                 return Poll::Pending;
             }
+            if queue.takes_left == Some(0) {
+                context.waker().wake_by_ref();
+                return Poll::Pending;
+            }
+            queue.takes_left = queue.takes_left.map(|left| left - 1);
             let (mut taken, mut bytes) = (Vec::new(), 0);
             while let Some(next) =
                 queue.messages.pop_front_if(|next| bytes == 0 || bytes + next.1 <= WRITE_BYTES)
@@ -127,7 +211,6 @@ impl<T: Message> Queue<T> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use futures::FutureExt;
 
     #[derive(BorshSerialize)]
     struct Numbered(u32, Option<NsId>, Vec<u8>);
@@ -138,7 +221,7 @@ mod tests {
         }
     }
 
-    fn push(outbox: &Outbox<Numbered>, number: u32, live: Option<u8>) {
+    fn push(outbox: &Arc<Outbox<Numbered>>, number: u32, live: Option<u8>) {
         drop(outbox.push(Numbered(number, live.map(|ns| NsId([ns; 32])), vec![0; 100_000])));
     }
 
@@ -148,7 +231,7 @@ mod tests {
 
     #[test]
     fn a_slow_reader_keeps_its_answers_and_each_namespaces_latest_page_in_order() {
-        let outbox = Outbox::default();
+        let outbox = Arc::default();
         push(&outbox, 0, Some(1));
         push(&outbox, 1, None);
         (2..1000).for_each(|number| push(&outbox, number, Some(2)));
@@ -159,7 +242,7 @@ mod tests {
 
     #[test]
     fn nothing_follows_a_lost_answer() {
-        let outbox = Outbox::default();
+        let outbox = Arc::default();
         (0..1000).for_each(|number| push(&outbox, number, None));
         assert_eq!(outbox.overflowed().now_or_never(), Some(()));
         assert_eq!(drain(&outbox), [0; 0]);

@@ -13,6 +13,9 @@ use std::time::{Duration, Instant, SystemTime};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tracing_subscriber::{Layer, filter::Targets, layer::SubscriberExt, util::SubscriberInitExt};
 
+/// Enough to check more signatures than the core's one thread can number.
+const MAX_WORKERS: usize = 8;
+
 /// How long a stopping node waits for others to take over its committees.
 const DRAIN: Duration = Duration::from_secs(2);
 const DRAIN_CHECK: Duration = Duration::from_millis(10);
@@ -60,6 +63,8 @@ pub fn run_with(config: Config, new_disk: bool, host: Host) -> Result<()> {
     runtime.spawn_blocking(|| rustls::crypto::aws_lc_rs::default_provider().secure_random.fill(&mut [0]));
     let peers = peers::Peers::new(&key, network, config.peers.dial_from)?;
     let clock = Clock { origin: Instant::now(), wall: host.wall };
+    let cores = std::thread::available_parallelism().context("cannot count the processors")?.get();
+    let tuning = keelway_core::Tuning { workers: (cores / 2).clamp(2, MAX_WORKERS), ..Default::default() };
     let open = || {
         let disk = (host.wrap_disk)(keelway_disk::open(&config.data, &config.note_folder(node))?);
         let (key, founding) = (key.clone(), founding.clone());

@@ -2,7 +2,7 @@
 
 use crate::driver::Driver;
 use crate::inbox::Source;
-use crate::outbox::Outbox;
+use crate::outbox::{Outbox, Writer};
 use borsh::BorshDeserialize;
 use foldhash::HashMap;
 use keelway_core::{Input, Session};
@@ -11,7 +11,6 @@ use keelway_format::{DecodeError, encode_into};
 use parking_lot::Mutex;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::task::Waker;
 
 /// A message is fed in parts, since 8 MiB of one-byte requests would take gigabytes once decoded.
 const PART_REQUESTS: usize = 512;
@@ -24,7 +23,7 @@ pub struct Sessions {
 
 impl Sessions {
     /// Returns the writer to wake. A reply to a session that has closed is dropped.
-    pub fn send(&self, session: Session, reply: Reply) -> Option<Waker> {
+    pub fn send(&self, session: Session, reply: Reply) -> Option<Writer> {
         self.outboxes.lock().get(&session.0)?.push(reply)
     }
 }

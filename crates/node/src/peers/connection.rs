@@ -5,10 +5,12 @@ use super::tls::Stream;
 use super::{Channel, Link, LinkId};
 use crate::driver::Driver;
 use crate::inbox::Source;
+use crate::outbox::Outbox;
 use crate::tcp::{self, Admission};
 use anyhow::{Context, Result, anyhow, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
-use keelway_core::Input;
+
+use keelway_core::{Input, PeerMessage};
 use keelway_format::limits::MESSAGE_BYTES;
 use keelway_format::{PublicKey, decode, encode, encode_into};
 use std::convert::Infallible;
@@ -146,6 +148,16 @@ impl Connection<'_> {
     async fn carry(&self, mut stream: Stream, sends: bool, dialled: bool) -> Result<()> {
         Greeting { link: self.link.id, channel: self.channel }.write(&mut stream).await?;
         let (mut reader, writer) = tokio::io::split(stream);
+        let outbox = &self.link.way(self.channel).outbox;
+        let sending = send(self.driver.clone(), outbox.clone(), writer);
+        let sending = async {
+            outbox
+                .pump(async {
+                    let Err(error) = sending.await;
+                    error
+                })
+                .await
+        };
         let receive = async {
             if dialled {
                 ensure!(self.link.meets(Greeting::read(&mut reader).await?.link), "it has started afresh");
@@ -154,24 +166,9 @@ impl Connection<'_> {
         };
         tokio::select! {
             biased;
-            Err(error) = self.send(writer), if sends => Err(error),
+            error = sending, if sends => Err(error),
             Err(error) = receive => Err(error),
-            () = self.link.way(self.channel).outbox.overflowed(), if sends => Err(anyhow!("it is too far behind")),
-        }
-    }
-
-    async fn send(&self, mut writer: impl AsyncWrite + Unpin) -> Result<Infallible> {
-        loop {
-            let messages = self.link.way(self.channel).outbox.take().await;
-            let mut frames = Vec::with_capacity(messages.iter().map(|(_, len)| LENGTH_BYTES + len).sum());
-            for (message, len) in messages {
-                ensure!(len <= MESSAGE_BYTES, "a message to it has {len} bytes, which is over the limit");
-                frames.extend_from_slice(&(len as u32).to_le_bytes());
-                encode_into(&message, &mut frames);
-            }
-            writer.write_all(&frames).await?;
-            writer.flush().await?;
-            self.driver.metrics.peer_sent_bytes.inc_by(frames.len() as u64);
+            () = outbox.overflowed(), if sends => Err(anyhow!("it is too far behind")),
         }
     }
 
@@ -204,6 +201,25 @@ impl Connection<'_> {
             }
             driver.drive();
         }
+    }
+}
+
+async fn send(
+    driver: Arc<Driver>,
+    outbox: Arc<Outbox<PeerMessage>>,
+    mut writer: impl AsyncWrite + Unpin,
+) -> Result<Infallible> {
+    loop {
+        let messages = outbox.take().await;
+        let mut frames = Vec::with_capacity(messages.iter().map(|(_, len)| LENGTH_BYTES + len).sum());
+        for (message, len) in messages {
+            ensure!(len <= MESSAGE_BYTES, "a message to it has {len} bytes, which is over the limit");
+            frames.extend_from_slice(&(len as u32).to_le_bytes());
+            encode_into(&message, &mut frames);
+        }
+        writer.write_all(&frames).await?;
+        writer.flush().await?;
+        driver.metrics.peer_sent_bytes.inc_by(frames.len() as u64);
     }
 }
 

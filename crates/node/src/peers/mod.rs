@@ -15,7 +15,7 @@ pub use connection::serve;
 
 use crate::driver::Driver;
 use crate::inbox::Inbox;
-use crate::outbox::Outbox;
+use crate::outbox::{Outbox, Writer};
 use anyhow::Result;
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
@@ -25,7 +25,7 @@ use parking_lot::{Mutex, RwLock};
 use std::net::IpAddr;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
-use std::task::Waker;
+
 use std::time::{Duration, Instant};
 use tokio_util::sync::CancellationToken;
 
@@ -74,7 +74,7 @@ struct Link {
 
 #[derive(Default)]
 struct Way {
-    outbox: Outbox<PeerMessage>,
+    outbox: Arc<Outbox<PeerMessage>>,
     dialled: AtomicBool,
     accepted: AtomicBool,
     /// Set by the one connection that sends for this channel.
@@ -103,7 +103,7 @@ impl Peers {
     }
 
     /// Queues a message and dials if need be. Returns the writer to wake.
-    pub fn send(&self, driver: &Arc<Driver>, peer: PublicKey, message: PeerMessage) -> Option<Waker> {
+    pub fn send(&self, driver: &Arc<Driver>, peer: PublicKey, message: PeerMessage) -> Option<Writer> {
         let channel = if message.is_bulk() { Channel::Bulk } else { Channel::Main };
         let link = self.table.lock().link(peer);
         let way = link.way(channel);
