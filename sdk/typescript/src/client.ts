@@ -1,0 +1,332 @@
+/** The calls that an application makes. All share one connection, which moves between nodes as needed. */
+
+import { decode, encode, toBytes } from "./format/codec.js";
+import { toHex } from "./format/hash.js";
+import { type Entry, policyEntries, policyHash } from "./format/page.js";
+import { type Action, type Change, FirstPolicy, type Grants, type Invitation } from "./format/types.js";
+import { LIMITS, type NodeInfo, type Role, Write } from "./format/types.js";
+import { namespaceId, payloadOf, type Signer } from "./format/write.js";
+import type { Span } from "./feed.js";
+import { parseInvitation, parseToken } from "./key.js";
+import { Lane } from "./lane.js";
+import type { Status } from "./link.js";
+import { ReadError, saved, type Written } from "./outcome.js";
+import type { Access } from "./queries.js";
+import { parseCursor, Reader } from "./reader.js";
+import { Session } from "./session.js";
+import { Outbox, type Store } from "./store.js";
+import { Writer } from "./writer.js";
+
+const TIMEOUT_MS = 30_000;
+const LIFETIME_MS = 30_000;
+/** The most that `policy` fetches. */
+const POLICY_BYTES = 256 << 20;
+const ID = /^[0-9a-f]{64}$/i;
+
+export interface Options {
+  /** Nodes to try, in order. */
+  urls: string | string[];
+  /** The network's ID. Every proof is checked against it. */
+  network: string;
+  /** Signs unless a call names another. A namespace's name stands for this key's namespace of that name. */
+  key?: Signer;
+  /** Keeps the outbox and saved cursors. */
+  store?: Store;
+  /** How long connecting, a write or one page may take. The default is 30 s. */
+  timeoutMs?: number;
+  /** Whether to fail over also to the nodes that `locate` and handovers reveal. The default is true. */
+  discover?: boolean;
+  onStatus?: (status: Status) => void;
+}
+
+export interface WriteOptions {
+  /** A list signs as the owners, acting together. */
+  key?: Signer | Signer[];
+  /** A name, or the `id` of an earlier outcome. Of one key's writes with one ID, at most one is ever saved. */
+  id?: string;
+  /** The write takes this number or none. */
+  expectSeq?: number;
+  /** How long after signing the write may still land. The default is 30 s. */
+  lifetimeMs?: number;
+  timeoutMs?: number;
+}
+
+export interface AccessOptions {
+  key?: Signer;
+  /** A reader's token, in place of a key. */
+  token?: string;
+  timeoutMs?: number;
+}
+
+export interface ReadOptions extends AccessOptions {
+  /** The first entry: 1 by default. `next` is the one after the last. */
+  from?: number | "last" | "next";
+  /** The last entry wanted. */
+  to?: number;
+  /** Goes on past the present end. */
+  follow?: boolean;
+  /** Waits for the namespace to be created. */
+  wait?: boolean;
+  /** A reader's cursor. Where it has a place in a namespace, that replaces `from`. */
+  resume?: string;
+  /** As `resume`, with the cursor that `Reader.save` last stored under this name. */
+  savedAs?: string;
+}
+
+export interface Recovered {
+  ns: string;
+  /** The payload, unless it is a change of policy. */
+  data: Uint8Array | undefined;
+  written: Promise<Written>;
+}
+
+export class Client {
+  readonly network: string;
+  /** The writes that an earlier run left in the outbox, oldest first. They have been sent again. */
+  recovered: Recovered[] = [];
+  private readonly session: Session;
+
+  private constructor(
+    private readonly options: Options,
+    onStatus: (status: Status) => void,
+    outbox: Outbox | undefined,
+  ) {
+    this.network = options.network;
+    const { urls, discover = true } = options;
+    this.session = new Session([urls].flat(), this.network, { outbox, discover, onStatus });
+  }
+
+  /** Resolves once a node of the network has answered. */
+  static async connect(given: Options): Promise<Client> {
+    const options = { ...given, network: given.network.trim().toLowerCase() };
+    if (!ID.test(options.network)) throw new TypeError("a network's ID is 64 hexadecimal digits");
+    const outbox = options.store && new Outbox(options.store, options.network);
+    const left = (await outbox?.load()) ?? [];
+    let trouble = "no node answered";
+    let connected = () => {};
+    const onStatus = (status: Status) => {
+      if (status.connected) connected();
+      else trouble = `${status.url}: ${status.why}`;
+      options.onStatus?.(status);
+    };
+    const client = new Client(options, onStatus, outbox);
+    try {
+      await new Promise<void>((resolve, reject) => {
+        const timer = setTimeout(() => reject(new Error(`cannot connect: ${trouble}`)), client.timeout({}));
+        connected = () => (clearTimeout(timer), resolve());
+      });
+      const { writes } = client.session;
+      client.recovered = left.map(({ name, write }) => {
+        const { ns, action } = decode(Write, write);
+        return { ns, data: payloadOf(action), written: writes.submit(write, client.timeout({}), name) };
+      });
+    } catch (error) {
+      client.close();
+      throw error;
+    }
+    return client;
+  }
+
+  /** The node in use, if one is connected. */
+  get url(): string | undefined {
+    return this.session.link.isUp ? this.session.link.url : undefined;
+  }
+
+  /** The network's time, in milliseconds since the Unix epoch. Set expiries by it, not by the local clock. */
+  time(): number {
+    return this.session.writes.clock.time();
+  }
+
+  /** The ID of the namespace that the public key `owner` creates under `name`. It needs no node. */
+  namespace(name: string, owner = this.signer({}).public): string {
+    return namespaceId(encode(FirstPolicy, this.firstPolicy(name, owner)));
+  }
+
+  /** Creates a private namespace and returns its ID. It is safe to repeat. Throws `WriteError`. */
+  async create(name: string, options: { key?: Signer; timeoutMs?: number } = {}): Promise<string> {
+    const owner = this.signer(options).public;
+    const ns = this.namespace(name, owner);
+    saved(await this.send(ns, { kind: "create", policy: this.firstPolicy(name, owner) }, options));
+    return ns;
+  }
+
+  /** Writes one entry. Here and below, `ns` is an ID or a name. */
+  write(
+    ns: string,
+    data: string | Uint8Array,
+    options: WriteOptions & { invitation?: string } = {},
+  ): Promise<Written> {
+    return this.send(ns, dataAction(data, invitationOf(options)), options);
+  }
+
+  /** Sends an outcome's `write` again, as the same bytes. It gets its first number if it had one. */
+  submit(write: Uint8Array, options: { timeoutMs?: number } = {}): Promise<Written> {
+    return this.session.writes.submit(write, this.timeout(options));
+  }
+
+  /** Opens a pipeline of ordered writes. An invitation rides with them until one is saved. */
+  writer(ns: string, options: Omit<WriteOptions, "id" | "expectSeq"> & { invitation?: string } = {}): Writer {
+    const [id, lane] = [this.id(ns), new Lane(this.session.link)];
+    const { key, lifetimeMs, timeoutMs } = options;
+    const send = (data: string | Uint8Array, invitation: Invitation | null) =>
+      this.send(id, dataAction(data, invitation), { key, lifetimeMs, timeoutMs }, lane);
+    return new Writer(send, invitationOf(options));
+  }
+
+  /** Makes any change of policy, such as `{kind: "set_public", public: true}` or `{kind: "close"}`. */
+  change(ns: string, change: Change, options: WriteOptions = {}): Promise<Written> {
+    return this.send(ns, { kind: "change", change: structuredClone(change) }, options);
+  }
+
+  /** Gives a role to any number of public keys. The outcome is the first failure, or else the last entry. */
+  grant(ns: string, keys: string | string[], options: Bulk & { role?: Role } = {}): Promise<Written> {
+    const { role = "writer" } = options;
+    return this.inParts(ns, keys, (keys) => ({ kind: "grant", role, keys }), options);
+  }
+
+  /** Revokes public keys for ever. The grants that they made stand unless `grants` says otherwise. */
+  revoke(ns: string, keys: string | string[], options: Bulk & { grants?: Grants } = {}): Promise<Written> {
+    const { grants = { kind: "stand" } } = options;
+    return this.inParts(ns, keys, (keys) => ({ kind: "revoke", keys, grants }), options);
+  }
+
+  /** Reads one namespace or several, with no gap or repeat. Resolves once the range is fixed. Throws `ReadError`. */
+  async read(ns: string | string[], options: ReadOptions = {}): Promise<Reader> {
+    const { from = 1, to = Infinity, follow = false, wait = false, resume = "", savedAs } = options;
+    const isNumber = (seq: unknown) => Number.isSafeInteger(seq) && (seq as number) >= 0;
+    if (!(isNumber(from) || from === "last" || from === "next") || !(isNumber(to) || to === Infinity)) {
+      throw new RangeError('`from` and `to` are whole numbers, and `from` may be "last" or "next"');
+    }
+    const { store } = this.options;
+    if (savedAs !== undefined && !store) throw new TypeError("`savedAs` needs a store: connect with one");
+    const keptIn = store && savedAs !== undefined ? { store, name: `cursor-${savedAs}` } : undefined;
+    const kept = await keptIn?.store.get(keptIn.name);
+    const places = kept
+      ? parseCursor(new TextDecoder().decode(kept), keptIn!.name)
+      : parseCursor(resume, "the cursor");
+    const start = typeof from === "number" ? { seq: Math.max(0, from - 1), root: undefined } : from;
+    const spans = new Map<string, Span>();
+    for (const id of [ns].flat().map((ns) => this.id(ns))) {
+      spans.set(id, { from: places.get(id) ?? start, to, follow, wait, timeoutMs: this.timeout(options) });
+    }
+    return Reader.open(this.session.queries, spans, this.access(options), keptIn);
+  }
+
+  /** The namespace's state, certified after this call began. `lastSeq` is 0 if it does not exist. */
+  async head(
+    ns: string,
+    options: AccessOptions = {},
+  ): Promise<{ ns: string; lastSeq: number; root: string; time: number }> {
+    const query = { kind: "read", from: 1, limit: 0 } as const;
+    const { head } = await this.session.queries.ask(
+      this.id(ns),
+      query,
+      this.access(options),
+      this.timeout(options),
+    );
+    return { ns: head.ns, lastSeq: head.size, root: toHex(head.root), time: head.time };
+  }
+
+  /** Every entry that bears on who may do what, without payloads, and proved to be all. */
+  async policy(ns: string, options: AccessOptions = {}): Promise<Entry[]> {
+    const { link, queries } = this.session;
+    const [id, giveUpAt] = [this.id(ns), performance.now() + this.timeout(options)];
+    while (performance.now() < giveUpAt) {
+      let entries: Entry[] = [];
+      for (let bytes = 0; bytes < POLICY_BYTES && performance.now() < giveUpAt;) {
+        const query = { kind: "policy", from: (entries.at(-1)?.seq ?? 0) + 1 } as const;
+        const page = await queries.ask(id, query, this.access(options), giveUpAt - performance.now());
+        if (page.head.item.size === 0) throw new ReadError("no_namespace", id);
+        entries = entries.concat(policyEntries(page));
+        bytes = page.entries.reduce((sum, { write }) => sum + write.length, bytes);
+        if (page.more) continue;
+        if (policyHash(entries) === page.head.item.policyHash) return entries;
+        break;
+      }
+      link.blame("its policy entries do not match the head");
+    }
+    throw new ReadError("timeout", id);
+  }
+
+  /** Who orders a namespace, on the node's word. */
+  async locate(
+    ns: string,
+    options: { timeoutMs?: number } = {},
+  ): Promise<{ leader: NodeInfo | undefined; members: NodeInfo[] }> {
+    const { leader, members } = await this.session.queries.ask(
+      this.id(ns),
+      { kind: "locate" },
+      {},
+      this.timeout(options),
+    );
+    return { leader: members.find(({ key }) => key === leader), members };
+  }
+
+  /** Open writes become `unknown` and stay in the outbox. Open reads throw. */
+  close(): void {
+    this.session.close();
+  }
+
+  private id(ns: string): string {
+    return ID.test(ns) ? ns.toLowerCase() : this.namespace(ns);
+  }
+
+  private firstPolicy(name: string, owner: string): FirstPolicy {
+    return {
+      network: { kind: "id", id: this.network },
+      name,
+      owners: { threshold: 1, keys: [owner] },
+      changes: [],
+    };
+  }
+
+  private signer<S extends Signer | Signer[] = Signer>(options: { key?: S }): S | Signer {
+    const key = options.key ?? this.options.key;
+    if (!key) throw new TypeError("writes and names of namespaces need a key: connect with one");
+    return key;
+  }
+
+  private access({ key = this.options.key, token }: AccessOptions): Access {
+    return { key, token: token === undefined ? undefined : parseToken(token) };
+  }
+
+  private timeout({ timeoutMs }: { timeoutMs?: number }): number {
+    return timeoutMs ?? this.options.timeoutMs ?? TIMEOUT_MS;
+  }
+
+  private send(ns: string, action: Action, options: WriteOptions, lane?: Lane): Promise<Written> {
+    const { id, expectSeq = null, lifetimeMs = LIFETIME_MS } = options;
+    const draft = { key: this.signer(options), action, id, expectSeq, lifetimeMs };
+    return this.session.writes.draft(this.id(ns), draft, this.timeout(options), lane);
+  }
+
+  private async inParts(
+    ns: string,
+    keys: string | string[],
+    change: (keys: string[]) => Change,
+    options: Bulk,
+  ): Promise<Written> {
+    const rest = [keys].flat();
+    for (;;) {
+      const written = await this.change(ns, change(rest.splice(0, LIMITS.keysPerChange)), options);
+      if (written.outcome !== "saved" || rest.length === 0) return written;
+    }
+  }
+}
+
+type Bulk = Omit<WriteOptions, "id" | "expectSeq">;
+
+const invitationOf = ({ invitation }: { invitation?: string }): Invitation | null =>
+  invitation === undefined ? null : parseInvitation(invitation);
+
+/** Bytes are copied, so that the caller may reuse its buffer. */
+function dataAction(data: string | Uint8Array, invitation: Invitation | null): Action {
+  if (typeof data !== "string" && !(data instanceof Uint8Array)) {
+    throw new TypeError("a payload is a string or a Uint8Array: use JSON.stringify for other values");
+  }
+  const bytes = typeof data === "string" ? toBytes(data) : new Uint8Array(data);
+  return { kind: "data", payload: { kind: "bytes", bytes }, invitation };
+}
+
+/** Connects to the first of `options.urls` that answers for `options.network`. */
+export const connect = (options: Options): Promise<Client> => Client.connect(options);

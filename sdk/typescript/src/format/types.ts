@@ -1,0 +1,244 @@
+/** The types of docs/formats.md. A variant's `kind` is the word that the command line and HTTP use for it. */
+
+import { bool, bytes, type Codec, DecodeError, encoded, exactU64, fixed, hash, hex } from "./codec.js";
+import { list, oneOf, option, string, struct, u16, u32, u64, u8, type Value, variants } from "./codec.js";
+
+export const LIMITS = {
+  payloadBytes: 1 << 20,
+  writeBytes: (1 << 20) + 8192,
+  messageBytes: 8 << 20,
+  pageBytes: 1 << 20,
+  keysPerChange: 16_384,
+  owners: 32,
+  firstChanges: 16,
+  nameBytes: 255,
+  members: 7,
+} as const;
+
+export const NsId = hex(32, "a namespace's ID");
+const keyBytes = hex(32, "a public key");
+export const PublicKey: Codec<string> = {
+  read: (input) => (input.choice(1), keyBytes.read(input)),
+  write: (output, key) => output.u8(0).put(keyBytes, key),
+};
+const DiskId = hex(16, "a disk's ID");
+const Signature = fixed(64);
+
+/** The first `length` bits of an ID, as a string of 0 and 1. */
+export function bitsOf(id: string, length: number): string {
+  let bits = "";
+  for (let at = 0; bits.length < length; at++) bits += parseInt(id[at]!, 16).toString(2).padStart(4, "0");
+  return bits.slice(0, length);
+}
+
+export const Prefix: Codec<string> = {
+  read(input) {
+    const length = u16.read(input);
+    const bits = Array.from(input.take(Math.ceil(length / 8)), (byte) =>
+      byte.toString(2).padStart(8, "0"),
+    ).join("");
+    if (length > 256 || bits.includes("1", length)) throw new DecodeError("a prefix has spare bits");
+    return bits.slice(0, length);
+  },
+  write(output, bits) {
+    output.put(u16, bits.length);
+    for (let at = 0; at < bits.length; at += 8) output.u8(parseInt(bits.slice(at, at + 8).padEnd(8, "0"), 2));
+  },
+};
+
+export const Owners = struct({ threshold: u8, keys: list(PublicKey) });
+export type Owners = Value<typeof Owners>;
+export const Role = oneOf("reader", "writer", "inviter", "admin");
+export type Role = Value<typeof Role>;
+export const Grants = variants({ stand: {}, fall: {}, fall_after: { seq: u64 } });
+export type Grants = Value<typeof Grants>;
+export const Change = variants({
+  grant: { role: Role, keys: list(PublicKey) },
+  revoke: { keys: list(PublicKey), grants: Grants },
+  set_public: { public: bool },
+  set_open: { open: bool },
+  set_owners: { owners: Owners },
+  set_recovery: { commitment: option(hex(32, "a commitment")) },
+  recover: { owners: Owners },
+  close: {},
+  close_at: { time: option(u64) },
+  trim: { floor: u64 },
+  delete: {},
+  set_retention: { maxAgeMs: option(u64), maxBytes: option(u64) },
+  set_placement: { ownCommittee: bool, members: option(u8), sites: list(string) },
+});
+export type Change = Value<typeof Change>;
+
+export const NodeInfo = struct({
+  key: PublicKey,
+  disk: DiskId,
+  name: string,
+  operator: PublicKey,
+  site: string,
+  address: string,
+  url: string,
+});
+export type NodeInfo = Value<typeof NodeInfo>;
+export const FirstPolicy = struct({
+  network: variants({
+    id: { id: NsId },
+    founding: {
+      settings: struct({ members: u8, ownCommittees: bool, tickets: bool }),
+      operators: list(struct({ key: PublicKey, name: string })),
+      nodes: list(NodeInfo),
+      committees: list(struct({ prefix: Prefix, seats: list(u32) })),
+    },
+  }),
+  name: string,
+  owners: Owners,
+  changes: list(Change),
+});
+export type FirstPolicy = Value<typeof FirstPolicy>;
+
+export const Invitation = struct({ issuer: PublicKey, mayRead: bool, expires: u64, signature: Signature });
+export type Invitation = Value<typeof Invitation>;
+export const Token = struct({ key: PublicKey, expires: u64, signature: Signature });
+export type Token = Value<typeof Token>;
+
+export const WriteId = variants({
+  auto: { deadline: u64, nonce: exactU64 },
+  named: { deadline: u64, name: hex(16, "a write's name") },
+});
+export type WriteId = Value<typeof WriteId>;
+export const Action = variants({
+  data: { payload: variants({ bytes: { bytes }, hash: { hash } }), invitation: option(Invitation) },
+  create: { policy: FirstPolicy },
+  change: { change: Change },
+});
+export type Action = Value<typeof Action>;
+const share = { key: PublicKey, signature: Signature };
+export const Signers = variants({ key: share, owners: { shares: list(struct(share)) } });
+export const Write = struct({
+  ns: NsId,
+  id: WriteId,
+  after: option(WriteId),
+  expectSeq: option(u64),
+  action: Action,
+  signers: Signers,
+});
+export type Write = Value<typeof Write>;
+export type Body = Omit<Write, "signers">;
+
+export const Refusal = variants({
+  malformed: {},
+  too_large: {},
+  bad_signature: {},
+  wrong_network: {},
+  revoked: { at: u64 },
+  issuer_revoked: { at: u64 },
+  names_revoked_key: { at: u64 },
+  invitation_expired: {},
+  closed: {},
+  deleted: { at: u64 },
+  conflict: { at: u64 },
+  seq_passed: { lastSeq: u64 },
+  expired: { now: u64 },
+  predecessor_lost: {},
+});
+export type Refusal = Value<typeof Refusal>;
+export const NotYet = variants({
+  no_namespace: {},
+  not_writer: {},
+  not_entitled: {},
+  seq_ahead: { lastSeq: u64 },
+  predecessor_missing: {},
+  deadline_too_far: { now: u64 },
+  no_ticket: {},
+  over_quota: {},
+  blocked: {},
+  disk_full: {},
+});
+export type NotYet = Value<typeof NotYet>;
+export const Verdict = variants({ saved: { seq: u64 }, refused: { why: Refusal } });
+export const Decline = variants({
+  invalid: { why: Refusal },
+  not_yet: { why: NotYet },
+  busy: { retryMs: u32 },
+  unavailable: {},
+  not_reader: {},
+  token_time: { now: u64 },
+  trimmed: { floor: u64 },
+  deleted: { at: u64 },
+});
+export type Decline = Value<typeof Decline>;
+
+export const Proof = struct({ items: u32, siblings: list(hash) });
+export type Proof = Value<typeof Proof>;
+export const Statement = struct({ committee: Prefix, generation: u64, term: u64, index: u64, root: hash });
+export const Certificate = struct({
+  statement: Statement,
+  signatures: list(struct({ member: u32, signature: Signature })),
+});
+export type Certificate = Value<typeof Certificate>;
+export interface Certified<T> {
+  item: T;
+  position: number;
+  proof: Proof;
+  certificate: Certificate;
+}
+export const certified = <T>(item: Codec<T>): Codec<Certified<T>> =>
+  struct({ item, position: u32, proof: Proof, certificate: Certificate });
+
+export const Head = struct({ ns: NsId, size: u64, root: hash, policyHash: hash, time: u64 });
+export type Head = Value<typeof Head>;
+export const Receipt = struct({ ns: NsId, write: hash, verdict: Verdict });
+export type Receipt = Value<typeof Receipt>;
+const Members = list(struct({ number: u32, node: PublicKey, disk: DiskId }));
+export const Charter = struct({ committee: Prefix, generation: u64, members: Members, outgoing: Members });
+export type Charter = Value<typeof Charter>;
+export const Handover = certified(Charter);
+export type Handover = Certified<Charter>;
+
+export const Edge = struct({ size: u64, hashes: list(hash) });
+export type Edge = Value<typeof Edge>;
+export const Page = struct({
+  left: Edge,
+  runs: list(struct({ time: u64, count: u32, writes: bytes })),
+  right: list(hash),
+  head: certified(Head),
+});
+export type Page = Value<typeof Page>;
+export const PolicyPage = struct({
+  entries: list(struct({ seq: u64, time: u64, write: encoded(Write) })),
+  more: bool,
+  head: certified(Head),
+});
+export type PolicyPage = Value<typeof PolicyPage>;
+
+export const VERSION = 1;
+export const Query = variants({
+  read: { from: u64, limit: u32 },
+  follow: {},
+  policy: { from: u64 },
+  locate: {},
+});
+export type Query = Value<typeof Query>;
+export const Request = variants({
+  write: { tag: u64, write: encoded(Write) },
+  query: { tag: u64, ns: NsId, token: option(Token), query: Query },
+  cancel: { tag: u64 },
+  founding: {},
+  ping: {},
+});
+export type Request = Value<typeof Request>;
+export const Reply = variants({
+  hello: { version: u16, network: NsId, node: PublicKey, time: u64 },
+  founding: { policy: encoded(FirstPolicy) },
+  verdicts: {
+    verdicts: list(struct({ tag: u64, position: u32, verdict: Verdict })),
+    proof: Proof,
+    certificate: Certificate,
+  },
+  declined: { tag: u64, why: Decline },
+  page: { tag: u64, page: Page },
+  live: { page: Page },
+  policy: { tag: u64, page: PolicyPage },
+  located: { tag: u64, chain: list(Handover), leader: PublicKey, members: list(NodeInfo), size: u64 },
+});
+export type Reply = Value<typeof Reply>;
+export type ReplyOf<Kind extends Reply["kind"]> = Extract<Reply, { kind: Kind }>;

@@ -1,0 +1,205 @@
+/**
+ * A write's hashes, taken straight from its encoding. Reading is bound by this code, so it makes no
+ * objects for a data write's fields. `Write` in `types.ts` decodes them for whoever asks.
+ */
+
+import { bool, decode, encode, hash, type Hash, Input, string, toBytes, u64 } from "./codec.js";
+import { Domain, hashing, toHex } from "./hash.js";
+import { isUsable, message, type Purpose, verify } from "./signature.js";
+import { Action, type Body, type Change, FirstPolicy, Invitation, LIMITS, NsId } from "./types.js";
+import { type Owners, PublicKey, type Refusal, Write, type WriteId } from "./types.js";
+
+const KEY_BYTES = 33;
+const SIGNATURE_BYTES = 64;
+
+/** Whatever holds a secret key. */
+export interface Signer {
+  readonly public: string;
+  /** Signs with Ed25519. */
+  sign(message: Uint8Array<ArrayBuffer>): Promise<Uint8Array>;
+}
+
+/** Where a write's parts are, and what its signers sign. */
+export interface Layout {
+  digest: Hash;
+  /** Where the payload's bytes are. Both are -1 if there are none. */
+  payloadAt: number;
+  payloadEnd: number;
+  isStripped: boolean;
+  signersAt: number;
+  end: number;
+}
+
+const skipId = (input: Input): number => input.skip(input.choice(2) === 0 ? 16 : 24);
+
+/** Passes over one write. */
+export function scan(input: Input): Layout {
+  const { bytes } = input;
+  const start = input.skip(32);
+  skipId(input);
+  if (input.choice(2)) skipId(input);
+  if (input.choice(2)) input.skip(8);
+  const actionAt = input.at;
+  let content: Hash;
+  let payloadAt = -1;
+  let payloadEnd = -1;
+  let invitationAt = -1;
+  let isStripped = false;
+  if (input.choice(3) === 0) {
+    isStripped = input.choice(2) === 1;
+    if (isStripped) {
+      content = hash.read(input);
+    } else {
+      payloadAt = input.skip(input.u32());
+      payloadEnd = input.at;
+      content = hashing(Domain.Payload)
+        .raw(bytes, payloadAt - 4, payloadEnd)
+        .digest();
+    }
+    if (input.choice(2)) {
+      invitationAt = input.at - 1;
+      Invitation.read(input);
+    }
+  } else {
+    input.at = actionAt;
+    Action.read(input);
+    content = hashing(Domain.Action).raw(bytes, actionAt, input.at).digest();
+  }
+  const signersAt = input.at;
+  const byOwners = input.choice(2) === 1;
+  for (let shares = byOwners ? input.u32() : 1; shares > 0; shares--) {
+    input.choice(1);
+    input.skip(32 + SIGNATURE_BYTES);
+  }
+  // An `Author` is encoded as the start of its `Signers` is.
+  const digest = hashing(Domain.WriteDigest)
+    .raw(bytes, start, start + 32)
+    .raw(bytes, signersAt, signersAt + (byOwners ? 1 : 1 + KEY_BYTES))
+    .raw(bytes, start + 32, actionAt)
+    .hash(content);
+  if (invitationAt < 0) digest.u8(0);
+  else digest.raw(bytes, invitationAt, signersAt);
+  return { digest: digest.digest(), payloadAt, payloadEnd, isStripped, signersAt, end: input.at };
+}
+
+export const writeHash = (bytes: Uint8Array, { digest, signersAt, end }: Layout): Hash =>
+  hashing(Domain.Write).hash(digest).raw(bytes, signersAt, end).digest();
+
+export interface Signed {
+  bytes: Uint8Array;
+  hash: Hash;
+}
+
+const BLANK = new Uint8Array(SIGNATURE_BYTES);
+
+/** Signs as one key, or as the owners if given a list. The body is encoded before this returns. */
+export function sign(body: Body, by: Signer | Signer[]): Promise<Signed> {
+  const keys = Array.isArray(by) ? by.toSorted((a, b) => (a.public < b.public ? -1 : 1)) : [by];
+  const shares = keys.map((key) => ({ key: key.public, signature: BLANK }));
+  const signers: Write["signers"] = Array.isArray(by)
+    ? { kind: "owners", shares }
+    : { kind: "key", ...shares[0]! };
+  const bytes = encode(Write, { ...body, signers });
+  const layout = scan(new Input(bytes));
+  const signed = message("write", layout.digest);
+  return Promise.all(keys.map((key) => key.sign(signed))).then((signatures) => {
+    signatures.reverse().forEach((signature, fromEnd) => {
+      bytes.set(signature, bytes.length - SIGNATURE_BYTES - fromEnd * (KEY_BYTES + SIGNATURE_BYTES));
+    });
+    return { bytes, hash: writeHash(bytes, layout) };
+  });
+}
+
+export const namespaceId = (policy: Uint8Array): string =>
+  toHex(hashing(Domain.Namespace).raw(policy).digest());
+
+export const invitationDigest = (ns: string, guest: string, mayRead: boolean, expires: number): Hash =>
+  hashing(Domain.Invitation)
+    .put(NsId, ns)
+    .put(PublicKey, guest)
+    .put(bool, mayRead)
+    .put(u64, expires)
+    .digest();
+
+export const tokenDigest = (ns: string, expires: number): Hash =>
+  hashing(Domain.Token).put(NsId, ns).put(u64, expires).digest();
+
+/** The ID that `text` stands for: an automatic ID as it was printed, or else a name. */
+export function parseId(text: string, deadline: number): WriteId {
+  const printed = /^auto-([0-9a-fA-F]{16})([0-9a-fA-F]{16})$/.exec(text);
+  if (printed) return { kind: "auto", deadline: parseInt(printed[1]!, 16), nonce: BigInt(`0x${printed[2]}`) };
+  return {
+    kind: "named",
+    deadline,
+    name: toHex(hashing(Domain.Name).put(string, text).digest()).slice(0, 32),
+  };
+}
+
+export function printId(id: WriteId): string {
+  const digits = (value: number | bigint) => value.toString(16).padStart(16, "0");
+  return id.kind === "named" ? `named-${id.name}` : `auto-${digits(id.deadline)}${digits(id.nonce)}`;
+}
+
+export const payloadOf = (action: Action): Uint8Array | undefined =>
+  action.kind === "data" && action.payload.kind === "bytes" ? action.payload.bytes : undefined;
+
+export const isTooLarge = (action: Action, encodedBytes: number): boolean =>
+  encodedBytes > LIMITS.writeBytes || (payloadOf(action)?.length ?? 0) > LIMITS.payloadBytes;
+
+/** What is wrong with a write whatever the namespace holds, if anything. */
+export async function flaw(bytes: Uint8Array, network: string): Promise<Refusal | undefined> {
+  const { ns, action, signers } = decode(Write, bytes);
+  const { digest, isStripped, signersAt } = scan(new Input(bytes));
+  if (isTooLarge(action, bytes.length)) return { kind: "too_large" };
+  const shares = signers.kind === "key" ? [signers] : signers.shares;
+  const invitation = action.kind === "data" ? action.invitation : null;
+  const signersFit =
+    within(shares, LIMITS.owners) &&
+    ascending(shares.map(({ key }) => key)) &&
+    (signers.kind === "key" || !invitation);
+  if (isStripped || !signersFit || !actionFits(action, ns)) return { kind: "malformed" };
+  if (action.kind === "create" && ns !== network) {
+    const named = action.policy.network;
+    if (named.kind !== "id" || named.id !== network) return { kind: "wrong_network" };
+  }
+  const holds = (key: string, purpose: Purpose, signed: Hash, signature: Uint8Array) =>
+    verify(key, message(purpose, signed), signature);
+  const checks = shares.map(({ key, signature }) => holds(key, "write", digest, signature));
+  if (invitation) {
+    // The terms are hashed from their bytes, as an expiry may be past what a number holds.
+    const termsEnd = signersAt - SIGNATURE_BYTES;
+    const invited = hashing(Domain.Invitation).put(NsId, ns).put(PublicKey, shares[0]!.key);
+    const terms = invited.raw(bytes, termsEnd - 9, termsEnd).digest();
+    checks.push(holds(invitation.issuer, "invitation", terms, invitation.signature));
+  }
+  return (await Promise.all(checks)).includes(false) ? { kind: "bad_signature" } : undefined;
+}
+
+const within = (values: unknown[], most: number): boolean => values.length >= 1 && values.length <= most;
+const ascending = (keys: string[]): boolean => keys.every((key, at) => at === 0 || keys[at - 1]! < key);
+const nameFits = (name: string): boolean => toBytes(name).length <= LIMITS.nameBytes;
+
+function actionFits(action: Action, ns: string): boolean {
+  if (action.kind !== "create") return action.kind === "data" || changeFits(action.change);
+  const { name, owners, changes } = action.policy;
+  return (
+    namespaceId(encode(FirstPolicy, action.policy)) === ns &&
+    nameFits(name) &&
+    ownersFit(owners) &&
+    changes.length <= LIMITS.firstChanges &&
+    changes.every(changeFits)
+  );
+}
+
+function ownersFit({ threshold, keys }: Owners): boolean {
+  const reachable = threshold >= 1 && threshold <= keys.length;
+  return reachable && within(keys, LIMITS.owners) && ascending(keys) && keys.every(isUsable);
+}
+
+function changeFits(change: Change): boolean {
+  if ("keys" in change) return within(change.keys, LIMITS.keysPerChange) && change.keys.every(isUsable);
+  if ("owners" in change) return ownersFit(change.owners);
+  if (change.kind !== "set_placement") return true;
+  const { members, sites } = change;
+  return [null, 3, 5, 7].includes(members) && sites.length <= LIMITS.members && sites.every(nameFits);
+}

@@ -1,0 +1,20 @@
+/** Keelway's client for browsers and Node. Keys and stores that last are in `keelway/browser` and `keelway/node`. */
+
+export {
+  type AccessOptions,
+  type Client,
+  connect,
+  type Options,
+  type ReadOptions,
+  type Recovered,
+  type WriteOptions,
+} from "./client.js";
+export type { Entry } from "./format/page.js";
+export type { Change, Grants, NodeInfo, Owners, Role, Write } from "./format/types.js";
+export type { Signer } from "./format/write.js";
+export { invite, Key, type Terms, token } from "./key.js";
+export type { Status } from "./link.js";
+export { type Outcome, ReadError, saved, WriteError, type Written } from "./outcome.js";
+export type { Reader } from "./reader.js";
+export type { Store } from "./store.js";
+export type { Writer } from "./writer.js";

@@ -1,0 +1,77 @@
+/** Secret keys, and what a key can sign with no network: invitations and tokens. */
+
+import { ed25519 } from "@noble/curves/ed25519.js";
+import { bytesToHex, concatBytes, hexToBytes } from "@noble/hashes/utils.js";
+import { base64urlnopad } from "@scure/base";
+import { type Codec, decode, encode } from "./format/codec.js";
+import { message } from "./format/signature.js";
+import { Invitation, Token } from "./format/types.js";
+import { invitationDigest, type Signer, tokenDigest } from "./format/write.js";
+
+/** What comes before the seed in an Ed25519 key's PKCS #8 form. */
+const PKCS8 = hexToBytes("302e020100300506032b657004220420");
+
+/** An Ed25519 key that WebCrypto holds. Code can sign with it, and cannot read it. */
+export class Key implements Signer {
+  /** The public key, as 64 hexadecimal digits. */
+  readonly public: string;
+
+  /** `secret` can be stored in IndexedDB or sent to a worker, and stays unreadable there. */
+  constructor(
+    readonly secret: CryptoKey,
+    publicKey: string,
+  ) {
+    this.public = publicKey.toLowerCase();
+  }
+
+  static async generate(): Promise<Key> {
+    const pair = await crypto.subtle.generateKey("Ed25519", false, ["sign", "verify"]);
+    const { privateKey, publicKey } = pair;
+    return new Key(privateKey, bytesToHex(new Uint8Array(await crypto.subtle.exportKey("raw", publicKey))));
+  }
+
+  /** `seed` is 32 bytes, or their hexadecimal digits as a key file holds them. */
+  static async fromSeed(seed: Uint8Array | string): Promise<Key> {
+    const digits = typeof seed === "string" ? seed.trim() : bytesToHex(seed);
+    if (!/^[0-9a-f]{64}$/i.test(digits))
+      throw new TypeError("a seed is 64 hexadecimal digits and nothing else");
+    const pkcs8 = new Uint8Array(concatBytes(PKCS8, hexToBytes(digits)));
+    const secret = await crypto.subtle.importKey("pkcs8", pkcs8, "Ed25519", false, ["sign"]);
+    return new Key(secret, bytesToHex(ed25519.getPublicKey(hexToBytes(digits))));
+  }
+
+  async sign(signed: Uint8Array<ArrayBuffer>): Promise<Uint8Array> {
+    return new Uint8Array(await crypto.subtle.sign("Ed25519", this.secret, signed));
+  }
+}
+
+export interface Terms {
+  /** Milliseconds since the Unix epoch, by the network's clock: see `Client.time`. */
+  expires: number;
+  /** Whether the guest may also read. */
+  mayRead?: boolean;
+}
+
+/** Lets `guest` into the namespace with this ID at its first write. `issuer` must rank as an inviter then. */
+export async function invite(issuer: Signer, ns: string, guest: string, terms: Terms): Promise<string> {
+  const { expires, mayRead = false } = terms;
+  const signature = await issuer.sign(message("invitation", invitationDigest(ns, guest, mayRead, expires)));
+  return base64urlnopad.encode(encode(Invitation, { issuer: issuer.public, mayRead, expires, signature }));
+}
+
+/** Lets its holder read the namespace with this ID as `reader`, until `expires`: at most an hour ahead. */
+export async function token(reader: Signer, ns: string, expires: number): Promise<string> {
+  const signature = await reader.sign(message("token", tokenDigest(ns, expires)));
+  return base64urlnopad.encode(encode(Token, { key: reader.public, expires, signature }));
+}
+
+function parse<T>(codec: Codec<T>, text: string, what: string): T {
+  try {
+    return decode(codec, base64urlnopad.decode(text.trim()));
+  } catch (cause) {
+    throw new TypeError(`this is not ${what}: copy all of it, as it was issued`, { cause });
+  }
+}
+
+export const parseInvitation = (text: string): Invitation => parse(Invitation, text, "an invitation");
+export const parseToken = (text: string): Token => parse(Token, text, "a token");

@@ -1,0 +1,70 @@
+/** The command line's keys and profiles, and a store in a folder. */
+
+import { mkdir, readdir, readFile, rm } from "node:fs/promises";
+import { homedir } from "node:os";
+import { join } from "node:path";
+import pLimit from "p-limit";
+import { parse } from "smol-toml";
+import writeAtomically from "write-file-atomic";
+import { Key } from "./key.js";
+import type { Store } from "./store.js";
+
+const defaultHome = (): string => process.env.KEELWAY_HOME ?? join(homedir(), ".keelway");
+
+/** Parses a file that a person may have saved, and names it and the cure if that fails. */
+async function load<T>(path: string, cure: string, parser: (text: string) => T | Promise<T>): Promise<T> {
+  try {
+    return await parser(new TextDecoder().decode(await readFile(path)));
+  } catch (cause) {
+    throw new Error(`cannot use ${path}: ${(cause as Error).message}. ${cure}`, { cause });
+  }
+}
+
+/** The key in a file that `keelway key new` made. */
+export const keyFile = (path: string): Promise<Key> =>
+  load(path, "Make a key with `keelway key new NAME`", (text) => Key.fromSeed(text));
+
+/** The command line's key of that name. */
+export const homeKey = (name: string, home = defaultHome()): Promise<Key> =>
+  keyFile(join(home, "keys", `${name}.key`));
+
+/** The command line's profile, or its current one, as options for `connect`. */
+export async function profile(
+  name = process.env.KEELWAY_PROFILE,
+  home = defaultHome(),
+): Promise<{ urls: string[]; network: string; key?: Key }> {
+  const cure = "Start a network with `keelway dev --detach`, or see `keelway profile list`";
+  name ??= await load(join(home, "profile"), cure, (text) => text.trim());
+  const { key, ...options } = await load(join(home, "profiles", `${name}.toml`), cure, (text) => {
+    const { network, nodes, key } = parse(text);
+    if (typeof network !== "string" || !Array.isArray(nodes))
+      throw new Error("it needs `network` and `nodes`");
+    return { network, urls: nodes.filter((url) => typeof url === "string"), key };
+  });
+  return typeof key === "string" ? { ...options, key: await homeKey(key, home) } : options;
+}
+
+/** The most files that a store writes at once. */
+const FILES_OPEN = 64;
+const SUFFIX = ".keelway";
+
+/** A file for each value, flushed and then renamed into place. */
+export function folderStore(folder: string): Store {
+  const path = (name: string) => join(folder, encodeURIComponent(name) + SUFFIX);
+  const made = () => mkdir(folder, { recursive: true, mode: 0o700 });
+  const limit = pLimit(FILES_OPEN);
+  return {
+    get: (name) =>
+      readFile(path(name)).catch((error: NodeJS.ErrnoException) => {
+        if (error.code !== "ENOENT") throw error;
+        return undefined;
+      }),
+    set: (name, value) => limit(() => made().then(() => writeAtomically(path(name), Buffer.from(value)))),
+    delete: (name) => rm(path(name), { force: true }),
+    async names() {
+      await made();
+      const files = (await readdir(folder)).filter((file) => file.endsWith(SUFFIX));
+      return files.map((file) => decodeURIComponent(file.slice(0, -SUFFIX.length)));
+    },
+  };
+}

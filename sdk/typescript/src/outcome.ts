@@ -1,0 +1,107 @@
+/** What became of a write, and why a read ended. */
+
+import type { NotYet, Refusal } from "./format/types.js";
+
+/** A variant as `{reason, ...values}`. */
+type Reason<T> = T extends { kind: infer Kind } ? { reason: Kind } & Omit<T, "kind"> : never;
+
+/** The last thing that stood between a request and its answer. */
+export type Doubt = "timeout" | "busy" | "unavailable";
+
+export type Outcome =
+  /** In the log at `seq`, for good. */
+  | { outcome: "saved"; seq: number }
+  /** Not in the log, and these bytes never will be. */
+  | ({ outcome: "refused" } & Reason<Refusal>)
+  /** Turned away now, on a node's word. A copy could still land before the deadline. */
+  | ({ outcome: "not_yet" } & Reason<NotYet>)
+  /** No answer that can be trusted. Submit the same write again to find out. */
+  | { outcome: "unknown"; reason: Doubt };
+
+export type Written = Outcome & {
+  /** The write's ID. It and `write` are absent if nothing was signed, and so nothing was sent. */
+  id?: string;
+  /** The signed bytes that the outcome is about, for `Client.submit`. */
+  write?: Uint8Array;
+  /** If a committee judged the write: its proof, as a file that `keelway verify` checks offline. */
+  receipt?: () => Uint8Array;
+};
+
+export const refused = ({ kind, ...values }: Refusal) =>
+  ({ outcome: "refused", reason: kind, ...values }) as Outcome;
+export const notYet = ({ kind, ...values }: NotYet) =>
+  ({ outcome: "not_yet", reason: kind, ...values }) as Outcome;
+
+const EXPLANATIONS: Record<Exclude<Outcome, { outcome: "saved" }>["reason"], string> = {
+  malformed: "the write breaks a rule of form, such as a weak key or an empty list of keys",
+  too_large: "a payload holds at most 1 MiB: split it",
+  bad_signature: "a signature is wrong: an invitation works only for its own guest and namespace",
+  wrong_network: "the first policy names another network",
+  revoked: "the key was revoked: use a new key",
+  issuer_revoked: "the invitation's issuer was revoked: ask for a new invitation",
+  names_revoked_key: "the change names a revoked key: leave it out",
+  invitation_expired: "the invitation has expired: ask for a new one",
+  closed: "the namespace is closed",
+  deleted: "the namespace was deleted",
+  conflict: "this ID was already saved with other content: use a new ID",
+  seq_passed: "another entry took the expected number: read it, then write again",
+  expired: "the deadline passed: send a new write",
+  predecessor_lost: "an earlier write of this writer failed: open a new writer",
+  no_namespace: "there is no such namespace: create it, then submit the same write",
+  not_writer: "the key may not write here: grant it, then submit the same write",
+  not_entitled: "the key lacks the rank for this: see the namespace's policy",
+  seq_ahead: "the namespace has not reached the expected number: submit the same write later",
+  predecessor_missing: "an earlier write of this writer is not saved: submit both again, in order",
+  deadline_too_far: "the deadline is over 300 s ahead: use a shorter lifetime, or a named ID",
+  no_ticket: "the network wants an operator's ticket for this owner",
+  over_quota: "the owner is over quota: submit the same write later",
+  blocked: "an operator has blocked the namespace",
+  disk_full: "the committee's disks are full: submit the same write later",
+  timeout: "no answer came in time: submit the same write to find out",
+  busy: "the node or this client has too many open writes: submit the same write to find out",
+  unavailable: "the namespace's committee lacks a majority: submit the same write to find out",
+};
+
+export class WriteError extends Error {
+  override name = "WriteError";
+  constructor(readonly written: Exclude<Written, { outcome: "saved" }>) {
+    super(`${written.outcome}: ${EXPLANATIONS[written.reason]}`);
+  }
+}
+
+/** A write's number. Throws `WriteError` for any other outcome. */
+export function saved(written: Written): number {
+  if (written.outcome !== "saved") throw new WriteError(written);
+  return written.seq;
+}
+
+const READ_ERRORS = {
+  no_namespace: "there is no such namespace: create it, or read with `wait`",
+  not_reader: "the namespace is private: read with a key or token that may read it",
+  token_expired: "the token has expired, or expires over an hour ahead: get a new one",
+  trimmed: "the entries were trimmed: read from `floor`",
+  deleted: "the namespace was deleted",
+  broken_promise: "the committee certified two different histories",
+  diverged: "the cursor is from another history than this namespace's",
+  timeout: "no answer came in time: check the nodes' URLs",
+  busy: "the node stayed busy: try again",
+  unavailable: "the namespace's committee lacks a majority: try again later",
+  stopped: "the client or reader was closed",
+};
+
+export class ReadError extends Error {
+  override name = "ReadError";
+  /** With `trimmed`, the first entry that can be read. */
+  readonly floor: number | undefined;
+  /** With `deleted` and `diverged`, the entry at which it happened. */
+  readonly at: number | undefined;
+
+  constructor(
+    readonly code: keyof typeof READ_ERRORS,
+    readonly ns: string,
+    values: { floor?: number; at?: number } = {},
+  ) {
+    super(`cannot read ${ns}: ${READ_ERRORS[code]}`);
+    ({ floor: this.floor, at: this.at } = values);
+  }
+}

@@ -1,0 +1,48 @@
+/** What outlives a reload or a restart: the outbox and saved cursors. */
+
+import { bytesToHex } from "@noble/hashes/utils.js";
+
+/** Bytes under names. `keelway/browser` and `keelway/node` each have one. */
+export interface Store {
+  get(name: string): Promise<Uint8Array | undefined>;
+  /** Replaces the value whole, and resolves once it is stored. */
+  set(name: string, value: Uint8Array): Promise<void>;
+  delete(name: string): Promise<void>;
+  names(): Promise<string[]>;
+}
+
+/** Signed writes whose fate nobody has been told. Sending them again is always safe. */
+export class Outbox {
+  private readonly prefix: string;
+  /** Sorts after earlier runs, and differs from another tab's. */
+  private readonly run = `${Date.now()}-${bytesToHex(crypto.getRandomValues(new Uint8Array(8)))}`;
+
+  constructor(
+    private readonly store: Store,
+    network: string,
+  ) {
+    this.prefix = `outbox-${network}-`;
+  }
+
+  /** Returns the name under which the write is kept. */
+  async keep(order: number, write: Uint8Array): Promise<string> {
+    const name = `${this.prefix}${this.run}-${String(order).padStart(16, "0")}`;
+    await this.store.set(name, write);
+    return name;
+  }
+
+  /** Never fails: a write that stays is sent once more, and gets the same answer. */
+  drop(name: string): Promise<void> {
+    return this.store.delete(name).catch(() => undefined);
+  }
+
+  /** The writes that earlier runs left, oldest first. */
+  async load(): Promise<{ name: string; write: Uint8Array }[]> {
+    const left = [];
+    for (const name of (await this.store.names()).filter((name) => name.startsWith(this.prefix)).sort()) {
+      const write = await this.store.get(name);
+      if (write) left.push({ name, write });
+    }
+    return left;
+  }
+}

@@ -1,0 +1,169 @@
+/** The node that a client talks to is not trusted. */
+
+import assert from "node:assert/strict";
+import { join } from "node:path";
+import { test, type TestContext } from "node:test";
+import { connect, type Options, saved, type Status } from "keelway";
+import { folderStore } from "keelway/node";
+import type { Reply } from "../src/format/types.js";
+import { client, dev, gateway, home, type Meddler, numbers, texts } from "./network.js";
+
+/** A client that starts on a meddling gateway, with an honest node to fall back on. */
+async function behind(t: TestContext, meddler: Meddler, options: Partial<Options> = {}) {
+  const ns = await (await client(t)).create(t.name);
+  const left: string[] = [];
+  const onStatus = (status: Status) => void (status.connected || left.push(status.why));
+  const bus = await client(t, { urls: [await gateway(t, meddler), dev.urls[1]!], onStatus, ...options });
+  return { bus, ns, left };
+}
+
+const lies: Record<string, Meddler> = {
+  "a changed verdict": {
+    reply(reply) {
+      if (reply.kind === "verdicts")
+        reply.verdicts[0]!.verdict = { kind: "refused", why: { kind: "closed" } };
+      return [reply];
+    },
+  },
+  "a certificate without a majority": {
+    reply(reply) {
+      if (reply.kind === "verdicts") reply.certificate.signatures.length = 1;
+      return [reply];
+    },
+  },
+  "a forged signature": {
+    reply(reply) {
+      if (reply.kind === "verdicts") reply.certificate.signatures[0]!.signature[40]! ^= 1;
+      return [reply];
+    },
+  },
+  "a certificate from an unknown charter": {
+    reply(reply) {
+      if (reply.kind === "verdicts") reply.certificate.statement.generation += 99;
+      return [reply];
+    },
+  },
+  "a refusal of a write that it forwards": {
+    request(request, answer) {
+      if (request.kind === "write")
+        answer({
+          kind: "declined",
+          tag: request.tag,
+          why: { kind: "invalid", why: { kind: "bad_signature" } },
+        });
+      return [request];
+    },
+  },
+  "a changed payload": {
+    reply(reply) {
+      const writes = reply.kind === "page" ? reply.page.runs.at(-1)?.writes : undefined;
+      if (writes) writes[writes.length - 100]! ^= 1;
+      return [reply];
+    },
+  },
+};
+
+for (const [lie, meddler] of Object.entries(lies)) {
+  test(`${lie} is caught, and the write lands once`, async (t) => {
+    const { bus, ns, left } = await behind(t, meddler);
+    assert.equal(saved(await bus.write(ns, "bid")), 2);
+    assert.deepEqual(await texts(bus.read(ns)), ["bid"]);
+    assert.match(left[0]!, /something false/);
+  });
+}
+
+test("an old head is not shown", async (t) => {
+  let old: Reply | undefined;
+  const { bus, ns, left } = await behind(t, {
+    reply: (reply) => (reply.kind === "page" ? [{ ...(old ??= reply), tag: reply.tag } as Reply] : [reply]),
+  });
+  assert.equal((await bus.head(ns)).lastSeq, 1);
+  saved(await bus.write(ns, "bid"));
+  assert.equal((await bus.head(ns)).lastSeq, 2);
+  assert.match(left[0]!, /showed 1 entries where there are 2/);
+});
+
+test("a node that swallows answers is left", async (t) => {
+  const { bus, ns, left } = await behind(t, { reply: (reply) => (reply.kind === "verdicts" ? [] : [reply]) });
+  const writer = bus.writer(ns);
+  await Promise.all(numbers(50).map((text) => writer.write(text).then(saved)));
+  assert.deepEqual(await texts(bus.read(ns)), numbers(50));
+  assert.match(left[0]!, /waiting too long/);
+});
+
+test("order holds when writes are turned away, and live pages are dropped or doubled", async (t) => {
+  let [writes, pages] = [0, 0];
+  const { bus, ns } = await behind(t, {
+    request(request, answer) {
+      if (request.kind !== "write" || ++writes % 70 !== 0) return [request];
+      answer({ kind: "declined", tag: request.tag, why: { kind: "busy", retryMs: 1 } });
+      return [];
+    },
+    reply: (reply) => (reply.kind !== "live" ? [reply] : ++pages < 3 ? [] : [reply, reply]),
+  });
+  const following = texts(await bus.read(ns, { follow: true }), 302);
+  const writer = bus.writer(ns);
+  await Promise.all(numbers(300).map((text) => writer.write(text).then(saved)));
+  for (const text of ["300", "301"]) saved(await writer.write(text));
+  assert.deepEqual(await following, numbers(302));
+});
+
+const HOUR_MS = 3_600_000;
+
+for (const [whose, skewMs] of [
+  ["local", HOUR_MS],
+  ["local", -HOUR_MS],
+  ["node's", HOUR_MS],
+  ["node's", -HOUR_MS],
+] as const) {
+  test(`the ${whose} clock is ${skewMs} ms off`, async (t) => {
+    const { bus, ns } = await behind(t, {
+      reply: (reply) => [
+        reply.kind === "hello" && whose !== "local" ? { ...reply, time: reply.time + skewMs } : reply,
+      ],
+    });
+    const { now } = Date;
+    if (whose === "local") t.mock.method(Date, "now", () => now() + skewMs);
+    const writer = bus.writer(ns);
+    await Promise.all(numbers(20).map((text) => writer.write(text).then(saved)));
+    assert.deepEqual(await texts(bus.read(ns)), numbers(20));
+  });
+}
+
+test("the outbox settles what a run left unknown, sent or not", async (t) => {
+  const store = folderStore(join(home, "outbox"));
+  let [seen, allSeen] = [0, () => {}];
+  const { bus, ns } = await behind(
+    t,
+    {
+      request(request) {
+        if (request.kind === "write" && ++seen === 4) allSeen();
+        return request.kind === "write" && seen > 2 ? [] : [request];
+      },
+      reply: (reply) => (reply.kind === "verdicts" ? [] : [reply]),
+    },
+    { store },
+  );
+  const writer = bus.writer(ns);
+  const pending = Promise.all(numbers(4).map((text) => writer.write(text)));
+  await new Promise<void>((resolve) => (allSeen = resolve));
+  bus.close();
+  assert.deepEqual(
+    (await pending).map(({ outcome }) => outcome),
+    Array(4).fill("unknown"),
+  );
+
+  const next = await client(t, { store });
+  assert.deepEqual(
+    next.recovered.map(({ data }) => new TextDecoder().decode(data)),
+    numbers(4),
+  );
+  assert.deepEqual(await Promise.all(next.recovered.map(({ written }) => written.then(saved))), [2, 3, 4, 5]);
+  assert.deepEqual(await texts(next.read(ns)), numbers(4));
+  while ((await store.names()).length > 0) await next.head(ns);
+});
+
+test("a node of another network is not used", async () => {
+  const elsewhere = connect({ ...dev, network: "ab".repeat(32), timeoutMs: 2000 });
+  await assert.rejects(elsewhere, /belongs to another network/);
+});

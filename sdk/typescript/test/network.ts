@@ -1,0 +1,75 @@
+/** A real network for one test file, and a node in the middle that the test controls. */
+
+import { execFileSync } from "node:child_process";
+import { once } from "node:events";
+import { mkdtempSync, rmSync } from "node:fs";
+import type { AddressInfo } from "node:net";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { after, type TestContext } from "node:test";
+import { connect, type Entry, type Options, type Reader } from "keelway";
+import { profile } from "keelway/node";
+import WebSocket, { WebSocketServer } from "ws";
+import { type Codec, encode, Input } from "../src/format/codec.js";
+import { Reply, Request } from "../src/format/types.js";
+
+export const home = mkdtempSync(join(tmpdir(), "keelway-ts-"));
+
+export const cli = (...args: string[]): string =>
+  execFileSync(process.env.KEELWAY_BIN ?? "keelway", args, {
+    env: { ...process.env, KEELWAY_HOME: home },
+    encoding: "utf8",
+    stdio: "pipe",
+  });
+
+cli("dev", "--detach", "--nodes", "3");
+after(() => {
+  cli("dev", "stop");
+  rmSync(home, { recursive: true });
+});
+
+export const dev = await profile("dev", home);
+export const owner = dev.key!;
+
+export async function client(t: TestContext, options: Partial<Options> = {}) {
+  const client = await connect({ ...dev, ...options });
+  t.after(() => client.close());
+  return client;
+}
+
+/** The payloads of a reader's data entries, up to `count`. */
+export async function texts(reader: Reader | Promise<Reader>, count = Infinity): Promise<string[]> {
+  const all: Entry[] = [];
+  for await (const entry of await reader) if (entry.kind === "data" && all.push(entry) === count) break;
+  return all.map((entry) => entry.text);
+}
+
+export const numbers = (count: number): string[] => Array.from({ length: count }, (_, at) => String(at));
+
+export interface Meddler {
+  /** What to pass on in place of each message. `answer` speaks to the client in the node's name. */
+  request?(request: Request, answer: (reply: Reply) => void): Request[];
+  reply?(reply: Reply): Reply[];
+}
+
+/** Starts a gateway in front of the first node, and returns its URL. */
+export async function gateway(t: TestContext, meddler: Meddler): Promise<string> {
+  const server = new WebSocketServer({ host: "127.0.0.1", port: 0 });
+  const relay = <T>(from: WebSocket, to: WebSocket, codec: Codec<T>, meddle: (message: T) => T[]) => {
+    from.on("error", () => to.terminate()).on("close", () => to.terminate());
+    from.on("message", (data: Buffer) => {
+      for (const input = new Input(data); !input.isEmpty;) {
+        for (const message of meddle(codec.read(input))) to.send(encode(codec, message));
+      }
+    });
+  };
+  server.on("connection", (near) => {
+    const far = new WebSocket(`${dev.urls[0]}/v1/socket`);
+    const answer = (reply: Reply) => near.send(encode(Reply, reply));
+    relay(near, far, Request, (request) => meddler.request?.(request, answer) ?? [request]);
+    relay(far, near, Reply, (reply) => meddler.reply?.(reply) ?? [reply]);
+  });
+  t.after(() => server.close());
+  await once(server, "listening");
+  return `ws://127.0.0.1:${(server.address() as AddressInfo).port}`;
+}

@@ -1,0 +1,272 @@
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { test } from "node:test";
+import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
+import { bytes, type Codec, decode, DecodeError, encode, encoded, hash, Input } from "../src/format/codec.js";
+import { checkCovers, checkHead, Directory, headLeaf, receiptLeaf } from "../src/format/directory.js";
+import { toHex } from "../src/format/hash.js";
+import { Entry, OpenPage, policyEntries, policyHash } from "../src/format/page.js";
+import { isUsable, message, verify } from "../src/format/signature.js";
+import { climb, Frontier, ProofError, subtrees } from "../src/format/tree.js";
+import * as types from "../src/format/types.js";
+import { flaw, namespaceId, parseId, printId, scan, sign } from "../src/format/write.js";
+import { invite, Key, parseInvitation, token } from "../src/key.js";
+import { sha256 as webSha256 } from "../src/platform/web.js";
+import { sha256 as nodeSha256 } from "../src/platform/node.js";
+
+type Named = { name: string; bytes: string };
+type Judged = Named & { error: string | null };
+type Texts<Names extends string> = Record<Names, string>;
+
+const vectors = <T>(name: string) =>
+  JSON.parse(readFileSync(new URL(`../../../../vectors/${name}.json`, import.meta.url), "utf8")) as T;
+const read = <T>(codec: Codec<T>, hex: string) => decode(codec, hexToBytes(hex));
+const snake = (name: string) =>
+  /^\w+/
+    .exec(name)![0]
+    .replace(/\B[A-Z]/g, "_$&")
+    .toLowerCase();
+
+/** Decodes a value, and checks that it encodes to the same bytes. */
+function roundTrip<T>(codec: Codec<T>, hex: string): T {
+  const value = read(codec, hex);
+  assert.equal(bytesToHex(encode(codec, value)), hex);
+  return value;
+}
+
+async function judge({ name, error }: Judged, check: () => unknown): Promise<void> {
+  const found = await Promise.resolve()
+    .then(check)
+    .then(
+      () => null,
+      (thrown: unknown) => (thrown instanceof ProofError ? thrown.code : thrown),
+    );
+  assert.equal(found, error && snake(error), name);
+}
+
+const ids = vectors<{
+  keys: Texts<"public" | "seed">[];
+  network: Texts<"bytes" | "id">;
+  first_policies: Texts<"bytes" | "id" | "name">[];
+  write_ids: (Texts<"bytes" | "printed" | "text"> & { id: { deadline: number } })[];
+}>("ids");
+const keys = await Promise.all(ids.keys.map(({ seed }) => Key.fromSeed(seed)));
+const keyOf = (key: string) => keys.find((held) => held.public === key)!;
+const { entries, invalid } = vectors<{
+  entries: (Texts<"leaf" | "root" | "policy_hash"> & {
+    seq: number;
+    time: number;
+    stripped_bytes: string | null;
+    write: Texts<"bytes" | "digest" | "hash" | "message"> & {
+      action: { kind: string; change?: { kind: string } };
+    };
+  })[];
+  invalid: Judged[];
+}>("writes");
+
+test("keys, namespaces and write IDs", () => {
+  assert.deepEqual(
+    keys.map((key) => key.public),
+    ids.keys.map((key) => key.public),
+  );
+  for (const { bytes, id } of [ids.network, ...ids.first_policies]) {
+    roundTrip(types.FirstPolicy, bytes);
+    assert.equal(namespaceId(hexToBytes(bytes)), id);
+  }
+  for (const { bytes, printed, text, id } of ids.write_ids) {
+    assert.deepEqual(parseId(text, id.deadline), roundTrip(types.WriteId, bytes));
+    assert.equal(printId(parseId(text, id.deadline)), printed);
+  }
+});
+
+test("both platforms hash alike", () => {
+  for (const { write } of entries)
+    assert.equal(webSha256(hexToBytes(write.bytes)), nodeSha256(hexToBytes(write.bytes)));
+});
+
+test("exactly the signatures that ZIP-215 accepts from usable keys", async () => {
+  const { cases, unusable_keys } = vectors<{
+    cases: (Texts<"name" | "key" | "message" | "signature"> & { valid: boolean })[];
+    unusable_keys: string[];
+  }>("signatures");
+  for (const { name, key, message, signature, valid } of cases) {
+    assert.equal(await verify(key, new Uint8Array(hexToBytes(message)), hexToBytes(signature)), valid, name);
+  }
+  assert.deepEqual(unusable_keys.filter(isUsable), []);
+});
+
+test("every kind of write is signed and hashed to the same tree", async () => {
+  const [tree, policy] = [new Frontier(), [] as Entry[]];
+  for (const { seq, time, leaf, root, policy_hash, stripped_bytes, write } of entries) {
+    const { signers, ...body } = roundTrip(types.Write, write.bytes);
+    const by =
+      signers.kind === "key" ? keyOf(signers.key) : signers.shares.map(({ key }) => keyOf(key)).reverse();
+    const signed = await sign(body, by);
+    assert.deepEqual([bytesToHex(signed.bytes), toHex(signed.hash)], [write.bytes, write.hash]);
+    assert.equal(bytesToHex(message("write", scan(new Input(signed.bytes)).digest)), write.message);
+    assert.equal(await flaw(signed.bytes, ids.network.id), undefined);
+
+    const entry = new Entry(body.ns, seq, time, new Input(hexToBytes(stripped_bytes ?? write.bytes)));
+    assert.equal(entry.kind, snake((write.action.change ?? write.action).kind));
+    assert.equal(entry.signer, [by].flat().at(-1)!.public);
+    tree.push(entry.leaf());
+    if (body.action.kind !== "data" || body.action.invitation) policy.push(entry);
+    assert.deepEqual([entry.leaf(), tree.root(), policyHash(policy)].map(toHex), [leaf, root, policy_hash]);
+  }
+});
+
+test("invalid writes", async () => {
+  for (const { name, bytes, error } of invalid) {
+    const checking = flaw(hexToBytes(bytes), ids.network.id);
+    if (error === "Undecodable") await assert.rejects(checking, DecodeError, name);
+    else assert.equal((await checking)?.kind, snake(error!), name);
+  }
+});
+
+test("invitations and tokens", async () => {
+  const { invitations, tokens } = vectors<{
+    invitations: (Texts<"ns" | "guest"> & {
+      invitation: Texts<"bytes" | "issuer"> & { expires: number; may_read: boolean };
+    })[];
+    tokens: (Texts<"ns" | "key" | "text"> & { expires: number })[];
+  }>("capabilities");
+  for (const { ns, guest, invitation } of invitations) {
+    const terms = { expires: invitation.expires, mayRead: invitation.may_read };
+    const text = await invite(keyOf(invitation.issuer), ns, guest, terms);
+    assert.equal(bytesToHex(encode(types.Invitation, parseInvitation(text))), invitation.bytes);
+  }
+  for (const { ns, key, expires, text } of tokens) assert.equal(await token(keyOf(key), ns, expires), text);
+});
+
+test("trees and proofs", () => {
+  const file = vectors<{
+    leaves: string[];
+    trees: (Texts<"bytes" | "root"> & { size: number })[];
+    spans: { from: number; to: number; subtrees: { level: number }[] }[];
+    proofs: (Texts<"bytes" | "root"> & { positions: number[] })[];
+  }>("trees");
+  const leaves = file.leaves.map((leaf) => read(hash, leaf));
+  for (const { size, bytes, root } of file.trees) {
+    const tree = new Frontier();
+    for (const leaf of leaves.slice(0, size)) tree.push(leaf);
+    assert.deepEqual([bytesToHex(encode(types.Edge, tree)), toHex(tree.root())], [bytes, root]);
+  }
+  for (const span of file.spans)
+    assert.deepEqual(
+      subtrees(span.from, span.to),
+      span.subtrees.map(({ level }) => 2 ** level),
+    );
+  for (const { bytes, root, positions } of file.proofs) {
+    const known = positions.map((position) => ({ position, hash: leaves[position]! }));
+    for (const leaf of known) {
+      const all = climb(roundTrip(types.Proof, bytes), known, leaf.position);
+      assert.deepEqual([all.root, climb(all.proof, [leaf]).root].map(toHex), [root, root]);
+    }
+  }
+});
+
+test("handovers, then heads", async () => {
+  const file = vectors<{ founding: string; handovers: Judged[]; heads: (Judged & { leaf: string })[] }>(
+    "certificates",
+  );
+  const directory = new Directory(hexToBytes(file.founding));
+  assert.equal(directory.network, ids.network.id);
+  for (const handover of file.handovers)
+    await judge(handover, () => directory.learn(roundTrip(types.Handover, handover.bytes)));
+  for (const vector of file.heads) {
+    const head = roundTrip(types.certified(types.Head), vector.bytes);
+    assert.equal(toHex(headLeaf(head.item)), vector.leaf);
+    await judge(vector, () => (checkHead(head), directory.verify(head.certificate)));
+  }
+});
+
+const pages = vectors<{
+  pages: (Judged & { first: number; last: number })[];
+  policy_pages: (Named & { valid: boolean })[];
+}>("pages");
+
+test("pages", async () => {
+  for (const vector of pages.pages) {
+    await judge(vector, () => {
+      const page = new OpenPage(roundTrip(types.Page, vector.bytes));
+      assert.deepEqual([page.first, page.end.size], [vector.first, vector.last]);
+      for (const { seq } of page.entries) assert.equal(toHex(page.rootAt(seq)), entries[seq - 1]!.root);
+    });
+  }
+  for (const { name, bytes, valid } of pages.policy_pages) {
+    const page = roundTrip(types.PolicyPage, bytes);
+    assert.equal(policyHash(policyEntries(page)) === page.head.item.policyHash, valid, name);
+  }
+});
+
+test("no damaged page shows other entries", () => {
+  const sound = hexToBytes(pages.pages[1]!.bytes);
+  const shown = (bytes: Uint8Array) =>
+    new OpenPage(decode(types.Page, bytes)).entries.map((e) => [e.seq, e.time, e.write]);
+  const truth = shown(sound);
+  sound.forEach((byte, at) => {
+    try {
+      assert.deepEqual(shown(sound.with(at, byte ^ 0x81)), truth);
+    } catch (error) {
+      if (!(error instanceof ProofError || error instanceof DecodeError)) throw error;
+    }
+  });
+});
+
+test("requests, replies and reasons", () => {
+  const { requests, replies, outcomes, verdicts } = vectors<{
+    requests: Named[];
+    replies: Named[];
+    outcomes: Record<"declines" | "not_yets" | "refusals", Named[]>;
+    verdicts: { bytes: string; receipts: Texts<"leaf" | "ns" | "write_hash">[] };
+  }>("wire");
+  const kinds = <T extends { kind: string }>(codec: Codec<T>, all: Named[]) =>
+    all.map(({ bytes }) => roundTrip(codec, bytes).kind);
+  const names = (all: Named[]) => all.map(({ name }) => snake(name));
+  assert.equal(kinds(types.Request, requests).join(), "write,query,query,query,query,cancel,founding,ping");
+  assert.equal(kinds(types.Reply, replies).join(), "hello,founding,declined,page,live,policy,located");
+  assert.deepEqual(kinds(types.Decline, outcomes.declines), names(outcomes.declines));
+  assert.deepEqual(kinds(types.NotYet, outcomes.not_yets), names(outcomes.not_yets));
+  assert.deepEqual(kinds(types.Refusal, outcomes.refusals), names(outcomes.refusals));
+
+  const reply = roundTrip(types.Reply, verdicts.bytes);
+  assert(reply.kind === "verdicts");
+  const leaves = reply.verdicts.map(({ position, verdict }, at) => {
+    const { ns, write_hash } = verdicts.receipts[at]!;
+    return { position, hash: receiptLeaf({ ns, write: read(hash, write_hash), verdict }) };
+  });
+  assert.deepEqual(
+    leaves.map(({ hash }) => toHex(hash)),
+    verdicts.receipts.map(({ leaf }) => leaf),
+  );
+  checkCovers(reply.certificate, reply.proof, [verdicts.receipts[0]!.ns], leaves);
+});
+
+test("the receipt's file is proved and made again, and exports' pages open", async () => {
+  const checked = { receipts: 0, pages: 0 };
+  for (const file of vectors<{ files: Named[] }>("files").files) {
+    const input = new Input(hexToBytes(file.bytes), 10);
+    const directory = new Directory(bytes.read(input).subarray(1));
+    while (!input.isEmpty) {
+      const record = new Input(bytes.read(input));
+      const kind = record.u8();
+      if (kind === 1) await directory.learn(types.Handover.read(record));
+      if (kind === 4) {
+        const page = types.Page.read(record);
+        await directory.verify(page.head.certificate);
+        checked.pages += Math.sign(new OpenPage(page).entries.length);
+      }
+      if (kind === 5) {
+        const receipt = types.certified(types.Receipt).read(record);
+        await directory.verify(receipt.certificate);
+        record.skip(1);
+        assert.equal(
+          bytesToHex(directory.receiptFile(receipt, encoded(types.Write).read(record))),
+          file.bytes,
+        );
+        checked.receipts++;
+      }
+    }
+  }
+  assert(checked.receipts > 0 && checked.pages > 0);
+});
