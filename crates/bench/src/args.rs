@@ -63,6 +63,12 @@ pub struct Options {
     /// Read back every namespace that was only created, and not a sample of 10,000
     #[arg(long, global = true)]
     pub check_all: bool,
+    /// Print each stage on stderr as it begins, with the time, for scripts
+    #[arg(long, global = true)]
+    pub stages: bool,
+    /// Split a run on a running network in two, with one seed: its setup, and later the rest
+    #[arg(long, global = true, requires_all = ["url", "seed"])]
+    pub setup: Option<SetupPhase>,
     /// Load the running network that has these nodes, and start none
     #[arg(long, global = true, value_delimiter = ',')]
     pub url: Vec<String>,
@@ -72,6 +78,14 @@ pub struct Options {
     /// Send this share of the load, as in 2/4. Run every share with the same seed; the first reports
     #[arg(long, global = true, requires_all = ["url", "seed"], value_name = "N/OF")]
     pub part: Option<Part>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum SetupPhase {
+    /// Create, grant and fill, and then stop
+    Only,
+    /// That has been done
+    Done,
 }
 
 #[derive(Debug, clap::Args)]

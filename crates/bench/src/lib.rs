@@ -82,7 +82,7 @@ fn play(workload: &Workload, options: &Options, narrate: bool) -> Result<Option<
     for path in options.page.iter().chain(&options.record) {
         std::fs::File::create(path).with_context(|| format!("cannot write {}", path.display()))?;
     }
-    let progress = Progress::new(narrate);
+    let progress = Progress::new(narrate, options.stages);
     let report = run::run(workload, options, &progress);
     progress.finish();
     if let (Ok(Some(report)), Some(path)) = (&report, &options.page) {

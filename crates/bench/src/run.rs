@@ -1,6 +1,6 @@
 //! One run, in the order of its story: start a network, set up, connect, sign, load, heal, check.
 
-use crate::args::Options;
+use crate::args::{Options, SetupPhase};
 use crate::cast::{Cast, Seed};
 use crate::cluster::Cluster;
 use crate::faults::Injector;
@@ -51,7 +51,10 @@ pub struct Run<'a> {
 /// Returns the report, unless this is a part other than the first.
 pub fn run(workload: &Workload, options: &Options, progress: &Progress) -> Result<Option<Report>> {
     let seed = options.seed.or(workload.seed).map_or_else(Seed::fresh, Seed);
-    let part = options.part.unwrap_or(Part { index: 0, count: workload.processes });
+    let setup_only = options.setup == Some(SetupPhase::Only);
+    ensure!(!setup_only || options.part.is_none(), "one process sets up: drop --part");
+    let count = if setup_only { 1 } else { workload.processes };
+    let part = options.part.unwrap_or(Part { index: 0, count });
     allow_open_files(workload, part)?;
     let (runtime, started) = (crate::runtime("writers")?, Instant::now());
     let cluster = if options.url.is_empty() {
@@ -97,11 +100,15 @@ impl Run<'_> {
         let Self { workload, progress, cast, net, runtime, part, window, .. } = self;
         let mut meet = |message: &[u8]| runtime.block_on(meeting.meet(message));
         let empty = sample(cluster);
-        let mut setup = if part.is_first() {
+        let mut setup = if part.is_first() && self.options.setup != Some(SetupPhase::Done) {
             Setup::run(workload, cast, net, runtime.handle(), progress)?
         } else {
             Setup::default()
         };
+        if self.options.setup == Some(SetupPhase::Only) {
+            observed.setup = setup.steps;
+            return Ok(Tally::default());
+        }
         meet(&[])?;
 
         progress.stage("connecting", 0);
@@ -174,6 +181,10 @@ impl Run<'_> {
             let (gateways, connections) =
                 writes.map_or((1, 1), |writes| (writes.gateways, writes.connection_count()));
             let entrance = self.net.entrance(stream.namespaces().ids[0], gateways).await?;
+            if at == 0 && self.options.stages {
+                let seats = self.net.entrance(stream.namespaces().ids[0], 0).await?;
+                self.progress.log(&format!("the first stream's leader is {}", seats.url(0)));
+            }
             gateway.get_or_insert_with(|| entrance.url(0).to_owned());
             let numbers = self.part.share(connections.max(self.part.count));
             let timeout = if stream.expect == Expect::AllSaved { PATIENCE } else { SHORT_PATIENCE };

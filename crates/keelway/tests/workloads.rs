@@ -67,7 +67,7 @@ macro_rules! workloads {
             let tested = [$(stringify!($name),)* $(stringify!($other)),*].map(|name| name.replace('_', "-") + ".toml");
             for file in std::fs::read_dir(folder()).unwrap() {
                 let name = file.unwrap().file_name().into_string().unwrap();
-                assert!(tested.contains(&name), "add {name} to the list in {}", file!());
+                assert!(!name.ends_with(".toml") || tested.contains(&name), "add {name} to the list in {}", file!());
             }
         }
     };
@@ -76,7 +76,8 @@ macro_rules! workloads {
 workloads!(
     auction, three_sites, neighbours, kill_leader, freeze_leader, cut_off_leader, lose_operator, move_committee,
     kill_in_mid_move, rolling_restart, revocation_race, no_majority, roster_down, power_cuts, partitions, bad_disks,
-    lost_disk, bad_hosts, herd, flooders, idle, catch_up, crowd, recovery, spread, own_committees, handovers, tidewell;
+    lost_disk, bad_hosts, herd, flooders, idle, catch_up, crowd, recovery, spread, own_committees, handovers, everyday,
+    tidewell;
     misbehaving
 );
 
