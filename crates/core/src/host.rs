@@ -1,6 +1,7 @@
 //! What every part of a node shares.
 
 use crate::admission::Apps;
+use crate::hottest::Hottest;
 use crate::job::Work;
 use crate::liveness::Liveness;
 use crate::message::{Envelope, MemberMessage, Message};
@@ -48,6 +49,7 @@ pub(crate) struct Host {
     pub upkeep: Upkeep,
     pub apps: Apps,
     pub counters: Counters,
+    pub hottest: Hottest,
 }
 
 impl Host {

@@ -82,6 +82,7 @@ impl Node {
             upkeep,
             apps,
             counters: Counters::default(),
+            hottest: Default::default(),
         };
         host.announce_book();
         let committees = Committees::new(opened.disk_id, recovered.replicas, recovered.tombstones, &mut host);
@@ -502,6 +503,8 @@ impl Node {
             journal_bytes: host.storage.end().0,
             flush_age_ms: host.storage.flush_age(now.elapsed).as_millis() as u64,
             counters: host.counters,
+            traffic: host.hottest.report(now.elapsed, &host.spaces),
+            operators: host.folded.roster.operators.clone(),
             replicas: self.committees.iter().map(Replica::status).collect(),
         }
     }

@@ -246,6 +246,14 @@ impl Spaces {
         }
     }
 
+    /// The policy at the tip, if the namespace is awake.
+    pub fn policy(&self, ns: NsId) -> Option<&keelway_log::Policy> {
+        match &self.spaces.get(&ns)?.state {
+            State::Awake(tip) => tip.log.policy(),
+            _ => None,
+        }
+    }
+
     /// Whether the namespace can judge all of `writes`. If not, this looks up the IDs that it lacks,
     /// and `committee` is woken in turn.
     pub fn prepare<'a>(

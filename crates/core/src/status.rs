@@ -2,6 +2,7 @@
 
 use keelway_format::PublicKey;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Status {
@@ -20,7 +21,27 @@ pub struct Status {
     /// How long the flush that is out has taken so far.
     pub flush_age_ms: u64,
     pub counters: Counters,
+    pub traffic: Traffic,
+    /// The operators' names, by this node's copy of the roster.
+    pub operators: BTreeMap<PublicKey, String>,
     pub replicas: Vec<ReplicaStatus>,
+}
+
+/// What this node certified as a leader in the last whole second. Anybody may be shown it.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Traffic {
+    pub writes_per_s: u64,
+    pub hottest: Vec<Hot>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Hot {
+    /// A private namespace has only the start of its ID here, and no name.
+    pub id: String,
+    pub name: Option<String>,
+    pub writes_per_s: u32,
+    /// From a write's numbering to its certificate.
+    pub p99_us: u32,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

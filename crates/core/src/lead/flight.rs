@@ -139,6 +139,7 @@ impl Lead {
         let took = (host.now.elapsed + PATIENCE).saturating_sub(flight.expires_at);
         let gateway = flight.answers.verdicts.last().map(|(asker, _)| asker.gateway);
         self.care.certified(&flight.batch.header.sections, took, gateway, host);
+        host.hottest.certified(&flight.batch.header.sections, took, host.now.elapsed);
         let Flight { batch, tree, answers: Answers { mut verdicts, declines, heads, charters }, .. } = flight;
         let sections: Vec<_> = if heads.is_empty() { Vec::new() } else { batch.sections().collect() };
         for stated in heads {
