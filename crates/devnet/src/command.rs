@@ -134,7 +134,9 @@ fn start(
     on_ready(&devnet)?;
     let how_to_stop = if args.detach { "`keelway dev stop`" } else { "Ctrl-C" };
     let (count, url) = (devnet.nodes().len(), &devnet.nodes()[0].url);
-    let ready = format!("ready: {count} nodes, the first at {url}. {how_to_stop} stops them");
+    let ready = format!(
+        "ready: {count} nodes, the first at {url}. {how_to_stop} stops them\nconsole: {url}/console/"
+    );
     if args.detach {
         return report(&devnet, json, &ready);
     }

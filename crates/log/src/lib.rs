@@ -11,6 +11,7 @@ mod log;
 mod policy;
 mod replay;
 mod rights;
+mod summary;
 mod table;
 mod trail;
 
@@ -19,4 +20,5 @@ pub use grants::{GRANTS_PER_ROLE, Right};
 pub use log::Log;
 pub use policy::Policy;
 pub use replay::{BadEntry, Fault};
+pub use summary::{Holder, Summary};
 pub use trail::{MayWrite, PolicyTrail, TrailError};

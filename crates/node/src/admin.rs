@@ -10,8 +10,6 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use keelway_core::Command;
 use keelway_format::{Prefix, PublicKey};
-use prometheus_client::metrics::{counter::ConstCounter, gauge::ConstGauge};
-use prometheus_client::registry::Registry;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use std::sync::Arc;
@@ -85,32 +83,6 @@ async fn refuse_web_pages(request: Request, next: Next) -> Response {
 }
 
 async fn metrics(State(driver): Node) -> impl IntoResponse {
-    let mut registry = Registry::with_prefix("keelway");
-    driver.metrics.register(&mut registry);
-    let status = driver.status();
-    let count = |holds: &dyn Fn(&keelway_core::ReplicaStatus) -> bool| {
-        status.replicas.iter().filter(|each| holds(each)).count()
-    };
-    for (name, help, value) in [
-        ("ready", "Whether /readyz answers 200", usize::from(status.ready)),
-        ("replicas", "Committees that this node holds a replica of", status.replicas.len()),
-        ("replicas_leaderless", "Replicas that know no leader", count(&|replica| replica.leader.is_none())),
-        ("replicas_gated", "Replicas behind the restart gate", count(&|replica| replica.gated)),
-        ("replicas_leading", "Committees that this node leads", count(&|replica| replica.leads)),
-        ("replicas_catching_up", "Replicas that are copying data", count(&|replica| replica.catching_up)),
-        ("namespaces_awake", "Namespaces in memory", status.namespaces_awake),
-        ("flush_age_ms", "How long the flush under way has taken", status.flush_age_ms as usize),
-        ("sessions", "Open client sessions", status.sessions),
-        ("links", "Links to other nodes", driver.peers.link_count()),
-    ] {
-        registry.register(name, help, ConstGauge::new(value as i64));
-    }
-    for (name, value) in json!(status.counters).as_object().into_iter().flatten() {
-        if let Some(value) = value.as_u64() {
-            registry.register(name, "The counter of this name in /status", ConstCounter::new(value));
-        }
-    }
-    let mut text = String::new();
-    prometheus_client::encoding::text::encode(&mut text, &registry).expect("a string takes any text");
+    let text = driver.metrics.encode(&driver.status(), driver.peers.link_count());
     ([(header::CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], text)
 }

@@ -74,6 +74,8 @@ pub struct Clients {
     pub max_connections_per_address: usize,
     /// The web origins whose pages may call the HTTP API. Empty means all.
     pub origins: Vec<String>,
+    /// Whether to serve the console.
+    pub console: bool,
     pub tls: Option<Tls>,
 }
 
@@ -133,6 +135,7 @@ impl Default for Clients {
             max_connections: 16_000,
             max_connections_per_address: 256,
             origins: Vec::new(),
+            console: true,
             tls: None,
         }
     }

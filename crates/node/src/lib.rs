@@ -4,8 +4,10 @@
 //! to wake as few threads as it can on the way: `driver.rs` says how.
 
 mod admin;
+mod caller;
 mod command;
 pub mod config;
+mod console;
 mod driver;
 pub mod founding;
 mod http;
@@ -18,8 +20,10 @@ mod peers;
 mod process;
 pub mod seats;
 mod sessions;
+pub mod survey;
 mod tcp;
 
+pub use caller::Http;
 pub use command::{Command, RunArgs, run};
 pub use config::Config;
 pub use process::{Host, init_disk, run_with};

@@ -1,7 +1,8 @@
 //! Prometheus metrics. None is labelled by namespace, so their number never grows with use.
 
-use keelway_core::Lane;
-use prometheus_client::metrics::counter::Counter;
+use keelway_core::{Lane, ReplicaStatus, Status};
+use prometheus_client::metrics::counter::{ConstCounter, Counter};
+use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 
@@ -49,7 +50,16 @@ impl Metrics {
         }
     }
 
-    pub fn register(&self, registry: &mut Registry) {
+    /// Everything, as OpenMetrics text.
+    pub fn encode(&self, status: &Status, links: usize) -> String {
+        let (mut registry, mut text) = (Registry::with_prefix("keelway"), String::new());
+        self.register(&mut registry);
+        register_status(status, links, &mut registry);
+        prometheus_client::encoding::text::encode(&mut text, &registry).expect("a string takes any text");
+        text
+    }
+
+    fn register(&self, registry: &mut Registry) {
         for (name, help, histogram) in [
             ("turn_seconds", "Runs of the state machine, one at a time", &self.turn_seconds),
             ("flush_seconds", "Writes and flushes of the journal", &self.flush_seconds),
@@ -68,6 +78,35 @@ impl Metrics {
             ("slow_clients", "Clients dropped for not reading their replies", &self.slow_clients),
         ] {
             registry.register(name, help, counter.clone());
+        }
+    }
+}
+
+fn register_status(status: &Status, links: usize, registry: &mut Registry) {
+    let count =
+        |holds: fn(&ReplicaStatus) -> bool| status.replicas.iter().filter(|one| holds(one)).count() as u64;
+    let gauges = [
+        ("ready", "Whether /readyz answers 200", status.ready.into()),
+        ("draining", "Whether it has been told to hand over all leadership", status.draining.into()),
+        ("listed", "Whether its copy of the roster has it as a peer", status.listed.into()),
+        ("roster_size", "Entries in its copy of the roster", status.roster_size),
+        ("replicas", "Committees that this node holds a replica of", count(|_| true)),
+        ("replicas_leaderless", "Replicas that know no leader", count(|one| one.leader.is_none())),
+        ("replicas_gated", "Replicas behind the restart gate", count(|one| one.gated)),
+        ("replicas_leading", "Committees that this node leads", count(|one| one.leads)),
+        ("replicas_catching_up", "Replicas that are copying data", count(|one| one.catching_up)),
+        ("namespaces_awake", "Namespaces in memory", status.namespaces_awake as u64),
+        ("flush_age_ms", "How long the flush under way has taken", status.flush_age_ms),
+        ("sessions", "Open client sessions", status.sessions as u64),
+        ("links", "Links to other nodes", links as u64),
+    ];
+    let free = status.disk_free_bytes.map(|free| ("disk_free_bytes", "Room on the data folder's disk", free));
+    for (name, help, value) in gauges.into_iter().chain(free) {
+        registry.register(name, help, ConstGauge::new(i64::try_from(value).unwrap_or(i64::MAX)));
+    }
+    for (name, value) in serde_json::json!(status.counters).as_object().into_iter().flatten() {
+        if let Some(value) = value.as_u64() {
+            registry.register(name, "The counter of this name in /status", ConstCounter::new(value));
         }
     }
 }

@@ -1,11 +1,11 @@
 //! What a node tells anybody about its committees, so that one operator can see another's part in a quorum.
 
-use keelway_core::{ReplicaStatus, Status};
+use keelway_core::{ReplicaStatus, Status, Traffic};
 use keelway_format::{Prefix, PublicKey, Time};
 use serde::{Deserialize, Serialize};
 
 /// A node can hold a seat for each of very many namespaces.
-const LISTED_SEATS: usize = 2048;
+pub(crate) const LISTED_SEATS: usize = 2048;
 
 /// The answer to `GET /v1/seats`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -16,6 +16,7 @@ pub struct Seats {
     pub roster_size: u64,
     pub total: usize,
     pub leads: usize,
+    pub traffic: Traffic,
     /// If they do not all fit, those in trouble come first, and then the shared committees.
     pub seats: Vec<Seat>,
 }
@@ -30,28 +31,49 @@ pub struct Seat {
     /// Whether it holds the committee's state as a member, and is not just learning it.
     pub votes: bool,
     pub gated: bool,
+    /// The members whose answers it lacks.
+    pub waits_for: Vec<PublicKey>,
 }
 
 impl Seats {
     pub fn of(status: Status, time: Time) -> Self {
-        let Status { node, version, roster_size, mut replicas, .. } = status;
+        let Status { node, version, roster_size, traffic, mut replicas, .. } = status;
         let (total, leads) = (replicas.len(), replicas.iter().filter(|replica| replica.leads).count());
         replicas.sort_by_key(|replica| (replica.leader.is_some() && !replica.gated, replica.committee.len()));
-        let seat =
-            |ReplicaStatus { committee, generation, members, outgoing, learners, leads, gated, .. }| {
-                let votes =
-                    !learners.contains(&node) && members.iter().chain(&outgoing).any(|one| *one == node);
-                Some(Seat {
-                    committee: committee.parse().ok()?,
-                    generation,
-                    members,
-                    outgoing,
-                    leads,
-                    votes,
-                    gated,
-                })
-            };
+        let seat = |ReplicaStatus {
+                        committee,
+                        generation,
+                        members,
+                        outgoing,
+                        learners,
+                        leads,
+                        gated,
+                        waits_for,
+                        ..
+                    }| {
+            let votes = !learners.contains(&node) && members.iter().chain(&outgoing).any(|one| *one == node);
+            Some(Seat {
+                committee: committee.parse().ok()?,
+                generation,
+                members,
+                outgoing,
+                leads,
+                votes,
+                gated,
+                waits_for,
+            })
+        };
         let seats = replicas.into_iter().take(LISTED_SEATS).filter_map(seat).collect();
-        Self { node, time: time.0, version, roster_size, total, leads, seats }
+        Self { node, time: time.0, version, roster_size, total, leads, traffic, seats }
+    }
+
+    /// The same, with no more than `limit` seats listed.
+    #[must_use]
+    pub fn first(&self, limit: usize) -> Self {
+        Self {
+            seats: self.seats.iter().take(limit).cloned().collect(),
+            traffic: self.traffic.clone(),
+            ..*self
+        }
     }
 }

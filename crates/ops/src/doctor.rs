@@ -1,6 +1,7 @@
 //! Looks for the mistakes that keep a node from doing its part, from the node's own machine.
 
-use crate::{Http, roster, survey::Survey};
+use crate::survey::{self, Survey};
+use crate::{Http, roster};
 use anyhow::{Context, Result, bail, ensure};
 use keelway_client::{Client, Options, Trust};
 use keelway_format::{Directory, PublicKey};
@@ -54,7 +55,7 @@ pub async fn examine(config: &Config, timeout: Duration) -> Vec<Finding> {
         && let Some(client) = findings.note("reach", reach(config, &directory, timeout).await)
     {
         findings.note("roster", listed(config, &client, node).await);
-        match Survey::take(&client, &http).await {
+        match survey::take(&client, &http).await {
             Ok(survey) => {
                 findings.note("clock", clock(&survey, &http, node).await);
                 findings.note("peers", peers(&survey, node, timeout).await);

@@ -5,10 +5,9 @@
 
 mod card;
 pub mod doctor;
-mod http;
 pub mod relocate;
 pub mod roster;
 pub mod survey;
 
 pub use card::{Card, found};
-pub use http::Http;
+pub use keelway_node::Http;

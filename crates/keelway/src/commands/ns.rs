@@ -244,15 +244,11 @@ async fn policy(context: &Context, out: &mut Out, ns: NsId, list_keys: bool) -> 
     let trail = context.trail(ns).await?;
     let (policy, head) = trail.policy().zip(trail.head()).ok_or(ReadError::NotFound)?;
     if list_keys {
-        let others = policy.keys().filter(|key| !policy.is_owner(key));
-        for key in policy.owners().keys.iter().chain(others) {
-            let mut roles: Vec<_> = policy.rights(key).map(|right| right.role.name()).collect();
-            roles.extend(policy.is_owner(key).then_some("owner"));
-            roles.sort_unstable();
-            roles.dedup();
-            let revoked_at = policy.revoked_at(key);
-            let text = revoked_at.map_or_else(|| roles.join(" "), |at| format!("revoked at {at}"));
-            let json = json!({"key": key, "roles": roles, "revoked_at": revoked_at});
+        for key in policy.holders() {
+            let holder = policy.holder(key);
+            let text =
+                holder.revoked_at.map_or_else(|| holder.roles.join(" "), |at| format!("revoked at {at}"));
+            let json = json!(holder);
             out.result(
                 &json,
                 format_args!("{key}  # {}", if text.is_empty() { "no rights" } else { &text }),
@@ -260,25 +256,6 @@ async fn policy(context: &Context, out: &mut Out, ns: NsId, list_keys: bool) -> 
         }
         return Ok(Exit::Done);
     }
-    let (retention, placement) = (policy.retention(), policy.placement());
-    out.fields(&json!({
-        "ns": ns,
-        "name": policy.name(),
-        "last_seq": head.size,
-        "first_seq": policy.floor(),
-        "owners": policy.owners().keys,
-        "threshold": policy.owners().threshold,
-        "recovery": policy.recovery(),
-        "public": policy.is_public(),
-        "open": policy.is_open(),
-        "closed": policy.is_closed(head.time),
-        "close_at": policy.closing_time().map(|time| time.to_string()),
-        "deleted_at": policy.deleted_at(),
-        "max_age_ms": retention.max_age_ms,
-        "max_bytes": retention.max_bytes,
-        "own_committee": placement.own_committee,
-        "members": placement.members,
-        "sites": (!placement.sites.is_empty()).then_some(&placement.sites),
-    }))?;
+    out.fields(&json!(policy.summary(&head)))?;
     Ok(Exit::Done)
 }

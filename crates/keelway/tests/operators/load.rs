@@ -5,7 +5,10 @@ use keelway_client::{Client, Read, audit, new_key};
 use keelway_devnet::{Devnet, Spec};
 use keelway_format::{Change, FirstPolicy, NsId, Placement, SecretKey};
 use keelway_node::config::Repair;
-use keelway_ops::{Http, survey::Survey};
+use keelway_ops::{
+    Http,
+    survey::{self, Survey},
+};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 use tempfile::TempDir;
@@ -79,7 +82,7 @@ impl Load {
     pub async fn until(&self, what: &str, is_so: impl Fn(&Survey) -> bool) -> Survey {
         let (began, http) = (Instant::now(), Http::new(PATIENCE));
         loop {
-            match Survey::take(&self.client, &http).await {
+            match survey::take(&self.client, &http).await {
                 Ok(survey) if is_so(&survey) => {
                     println!("{what}: after {:.1?}", began.elapsed());
                     return survey;

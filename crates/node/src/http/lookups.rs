@@ -17,9 +17,9 @@ const DEFAULT_NODES: usize = 20;
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Asking {
-    token: Option<String>,
+    pub token: Option<String>,
     #[serde(default)]
-    timeout: Span,
+    pub timeout: Span,
 }
 
 #[derive(Deserialize)]
@@ -27,6 +27,12 @@ pub struct Asking {
 pub struct Sample {
     limit: Option<usize>,
     site: Option<String>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Listing {
+    limit: Option<usize>,
 }
 
 pub async fn network(State(api): State<Arc<Api>>) -> Json<Value> {
@@ -47,8 +53,9 @@ pub async fn nodes(
     Json(json!({ "nodes": sample, "total": nodes.len() }))
 }
 
-pub async fn seats(State(api): State<Arc<Api>>) -> Json<Seats> {
-    Json(Seats::of(api.driver.status(), api.driver.clock.now().wall))
+pub async fn seats(State(api): State<Arc<Api>>, Params(Listing { limit }): Params<Listing>) -> Json<Seats> {
+    let seats = api.glance().seats.first(limit.unwrap_or(usize::MAX));
+    Json(Seats { time: api.driver.clock.now().wall.0, ..seats })
 }
 
 pub async fn namespace(

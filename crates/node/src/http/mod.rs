@@ -8,16 +8,19 @@ mod entries;
 mod extract;
 mod local;
 mod lookups;
+mod policy;
 mod problem;
 mod server;
 mod socket;
 mod writes;
 
+pub use local::compute;
 pub use problem::Problem;
 pub use server::Server;
 
-use crate::config;
 use crate::driver::Driver;
+use crate::seats::Seats;
+use crate::{config, console};
 use anyhow::Context;
 use axum::Router;
 use axum::extract::State;
@@ -25,17 +28,45 @@ use axum::http::{Method, StatusCode, header};
 use axum::routing::{get, post};
 use keelway_format::{FirstPolicy, PublicKey, wire};
 use keelway_protocol::Trust;
-use std::{sync::Arc, time::Duration};
+use parking_lot::Mutex;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use tokio::sync::Semaphore;
 use tower_http::cors::{AllowHeaders, AllowOrigin, CorsLayer};
 
 const OPENAPI: &str = include_str!("openapi.json");
 const PREFLIGHT_CACHE: Duration = Duration::from_secs(7200);
+/// Anybody may ask for the seats, and listing them takes the core's time.
+const GLANCE_CACHE: Duration = Duration::from_millis(100);
 
 /// What the API's requests share.
-struct Api {
-    driver: Arc<Driver>,
-    trust: Trust,
-    node: PublicKey,
+pub struct Api {
+    pub driver: Arc<Driver>,
+    pub trust: Trust,
+    pub node: PublicKey,
+    glance: Mutex<Option<(Arc<Glance>, Instant)>>,
+    replays: Arc<Semaphore>,
+}
+
+/// The part of the core's status that anybody may see.
+pub struct Glance {
+    pub seats: Seats,
+    pub operators: BTreeMap<PublicKey, String>,
+}
+
+impl Api {
+    pub fn glance(&self) -> Arc<Glance> {
+        let take = || {
+            let mut status = self.driver.status();
+            let operators = std::mem::take(&mut status.operators);
+            let seats = Seats::of(status, self.driver.clock.now().wall);
+            (Arc::new(Glance { seats, operators }), Instant::now())
+        };
+        let mut last = self.glance.lock();
+        last.take_if(|(_, at)| at.elapsed() > GLANCE_CACHE);
+        last.get_or_insert_with(take).0.clone()
+    }
 }
 
 pub fn server(
@@ -44,17 +75,25 @@ pub fn server(
     founding: Arc<FirstPolicy>,
     node: PublicKey,
 ) -> anyhow::Result<Server> {
-    let api = Api { driver: driver.clone(), trust: Trust::founded(founding)?, node };
-    let router = Router::new()
+    let api = Arc::new(Api {
+        driver: driver.clone(),
+        trust: Trust::founded(founding)?,
+        node,
+        glance: Mutex::new(None),
+        replays: Arc::new(Semaphore::new(policy::REPLAYS_AT_ONCE)),
+    });
+    let router = if config.console { console::routes(api.clone()) } else { Router::new() };
+    let router = router
         .route("/v1/network", get(lookups::network))
         .route("/v1/nodes", get(lookups::nodes))
         .route("/v1/seats", get(lookups::seats))
         .route("/v1/ns/{id}", get(lookups::namespace))
         .route("/v1/ns/{id}/head", get(lookups::head))
+        .route("/v1/ns/{id}/policy", get(policy::get))
         .route("/v1/ns/{id}/entries", get(entries::get))
         .route("/v1/ns/{id}/writes", post(writes::post))
         .route("/v1/openapi.json", get(async || ([(header::CONTENT_TYPE, "application/json")], OPENAPI)))
-        .with_state(Arc::new(api))
+        .with_state(api)
         .route(wire::PATH, get(socket::upgrade))
         .merge(health())
         .fallback(async || Problem::no_route(StatusCode::NOT_FOUND, "no_such_path"))

@@ -5,7 +5,7 @@ use crate::{context::Context, exit::Exit, print, print::Out};
 use anyhow::{Context as _, Result, ensure};
 use keelway_format::Operator;
 use keelway_node::{config::Flags, seats::Seats};
-use keelway_ops::survey::Survey;
+use keelway_ops::survey;
 use keelway_ops::{Card, doctor, roster};
 use keelway_roster::Standing;
 use serde_json::json;
@@ -90,7 +90,7 @@ impl Command {
             Self::Drain { target, undo: true } => target.set(Standing::Serving, context, out).await,
             Self::Retire(target) => target.set(Standing::Retired, context, out).await,
             Self::OkToStop { nodes } => {
-                let survey = Survey::take(context.client()?, &http(context)).await?;
+                let survey = survey::take(context.client()?, &http(context)).await?;
                 let keys = nodes.iter().map(|node| Ok(survey.find(node)?.key)).collect::<Result<Vec<_>>>()?;
                 let stalls = survey.stalls_without(&keys);
                 let verdict = if stalls.is_empty() { "ok to stop" } else { "not ok to stop" };

@@ -2,7 +2,7 @@
 
 use crate::{context::Context, exit::Exit, print::Out};
 use anyhow::Result;
-use keelway_ops::survey::{Node, Stall, Survey};
+use keelway_ops::survey::{self, Node, Stall, Survey};
 use serde_json::{Value, json};
 
 /// As text, so many stalled committees are named, and the rest counted.
@@ -20,7 +20,7 @@ pub struct Args {
 
 impl Args {
     pub async fn run(self, context: &Context, out: &mut Out) -> Result<Exit> {
-        let survey = Survey::take(context.client()?, &super::http(context)).await?;
+        let survey = survey::take(context.client()?, &super::http(context)).await?;
         let mut nodes: Vec<&Node> = survey.nodes.values().collect();
         nodes.sort_by_key(|node| (node.name.len(), &node.name));
         let down: Vec<_> = nodes.iter().filter(|node| node.seats.is_none()).map(|node| &*node.name).collect();

@@ -10,7 +10,10 @@ use ureq::tls::{Certificate, RootCerts, TlsConfig};
 const ANSWER_BYTES: u64 = 256 << 20;
 
 #[derive(Clone)]
-pub struct Http(ureq::Agent);
+pub struct Http {
+    agent: ureq::Agent,
+    answer_bytes: u64,
+}
 
 impl Http {
     pub fn new(timeout: Duration) -> Self {
@@ -19,14 +22,14 @@ impl Http {
             .unversioned_rustls_crypto_provider(Arc::new(rustls::crypto::aws_lc_rs::default_provider()))
             .root_certs(RootCerts::from(roots.iter().map(|root| Certificate::from_der(root).to_owned())));
         let config = ureq::Agent::config_builder().proxy(None).max_redirects(0).http_status_as_error(false);
-        Self(
-            config
-                .max_idle_connections(0)
-                .timeout_global(Some(timeout))
-                .tls_config(tls.build())
-                .build()
-                .into(),
-        )
+        let agent =
+            config.max_idle_connections(0).timeout_global(Some(timeout)).tls_config(tls.build()).build();
+        Self { agent: agent.into(), answer_bytes: ANSWER_BYTES }
+    }
+
+    #[must_use]
+    pub fn reading_at_most(self, bytes: usize) -> Self {
+        Self { answer_bytes: bytes as u64, ..self }
     }
 
     pub async fn get<T: DeserializeOwned + Send + 'static>(&self, node: &str, path: &str) -> Result<T> {
@@ -48,14 +51,15 @@ impl Http {
             Some((scheme, rest)) => format!("{}://{rest}{path}", scheme.replace("ws", "http")),
             None => format!("http://{node}{path}"),
         };
-        let agent = self.0.clone();
+        let (agent, answer_bytes) = (self.agent.clone(), self.answer_bytes);
         let call = move || {
             let mut answer =
                 body.map_or_else(|| agent.get(&url).call(), |body| agent.post(&url).send_json(body))?;
-            if !answer.status().is_success() {
-                bail!("{}", answer.body_mut().read_to_string()?);
+            let (status, body) = (answer.status(), answer.body_mut().with_config().limit(answer_bytes));
+            if !status.is_success() {
+                bail!("{}", body.read_to_string()?);
             }
-            Ok(answer.body_mut().with_config().limit(ANSWER_BYTES).read_json()?)
+            Ok(body.read_json()?)
         };
         tokio::task::spawn_blocking(call).await?.with_context(|| node.to_owned())
     }

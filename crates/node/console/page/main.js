@@ -1,0 +1,88 @@
+// Picks the view from the address (`#` or `#ID/LAST`), and refreshes it for as long as the tab is in sight.
+
+import { get } from "./api.js";
+import { byId, field, show } from "./dom.js";
+import { record, showHottest } from "./hottest.js";
+import { NamespaceView } from "./namespace.js";
+import { showNetwork } from "./network.js";
+
+const REFRESH_MS = 1000;
+
+/** @type {import("./api.js").Overview | null} */
+let overview = null;
+/** @type {NamespaceView | null} */
+let namespace = null;
+
+function route() {
+  const [, id, until] = /^#([0-9a-f]{64})(?:\/(\d{1,15})?)?$/.exec(location.hash) ?? [];
+  if (namespace?.id !== id) {
+    namespace?.leave();
+    namespace = id ? new NamespaceView(id) : null;
+  }
+  if (namespace) namespace.until = until ? Number(until) : null;
+  byId("network").hidden = namespace !== null;
+  byId("namespace").hidden = namespace === null;
+  draw();
+  refreshNamespace();
+}
+
+function draw() {
+  if (!overview) return;
+  show("where", `Network ${overview.network.slice(0, 8)}, as ${overview.node} sees it`);
+  if (namespace) return;
+  showNetwork(overview);
+  showHottest(overview);
+}
+
+/**
+ * Runs `work` once a second, one run at a time. Returns a function that brings the next run forward.
+ * @param {() => Promise<void>} work
+ */
+function repeat(work) {
+  let hurry = () => {};
+  void (async () => {
+    for (;;) {
+      const due = new Promise((resolve) => {
+        hurry = () => resolve(null);
+        setTimeout(hurry, REFRESH_MS);
+      });
+      if (!document.hidden) await work().catch(console.warn);
+      await due;
+    }
+  })();
+  return () => hurry();
+}
+
+/** @param {boolean} lost */
+function setLost(lost) {
+  const since = overview ? ` This is how things stood at ${new Date(overview.time).toLocaleTimeString()}.` : "";
+  show("lost", `This node does not answer.${since} Every other node serves the same console.`);
+  byId("lost").hidden = !lost;
+  for (const view of ["network", "namespace"]) byId(view).classList.toggle("stale", lost);
+}
+
+repeat(async () => {
+  /** @type {typeof overview} */
+  const latest = await /** @type {Promise<typeof overview>} */ (get("console/overview.json")).catch(() => null);
+  setLost(!latest);
+  if (!latest || latest.time === overview?.time) return;
+  overview = latest;
+  record(latest);
+  draw();
+});
+const refreshNamespace = repeat(async () => namespace?.refresh());
+
+byId("open").addEventListener("submit", (event) => {
+  event.preventDefault();
+  location.hash = field("id").value.trim().toLowerCase();
+  field("id").value = "";
+});
+byId("unlock").addEventListener("submit", (event) => {
+  event.preventDefault();
+  namespace?.unlock(field("token").value.trim());
+  field("token").value = "";
+  refreshNamespace();
+});
+byId("filter").addEventListener("input", draw);
+addEventListener("hashchange", route);
+route();

@@ -1,0 +1,142 @@
+// Drives the console in headless Chromium, against five real nodes. The tests share them, and run in order.
+
+import assert from "node:assert/strict";
+import { spawnSync } from "node:child_process";
+import { mkdtempSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { after, test } from "node:test";
+import { chromium } from "playwright-core";
+
+const MARKUP = `<img src=x onerror="document.title='ran'"><script>document.title='ran'</script><b>bold</b>`;
+const NAME = "<i>lot</i> & 7";
+
+const home = mkdtempSync(join(tmpdir(), "keelway-console-"));
+
+/** Returns what the command printed. @type {(args: string[], input?: string | Buffer) => {out: string, err: string}} */
+function keelway(args, input) {
+  const { status, stdout, stderr } = spawnSync(process.env.KEELWAY_BIN ?? "keelway", ["--home", home, ...args], {
+    input,
+    encoding: "utf8",
+  });
+  assert.equal(status, 0, stderr);
+  return { out: stdout.trim(), err: stderr };
+}
+/** @param {string[]} args */
+const json = (...args) => JSON.parse(keelway(["--json", ...args]).out);
+
+const browser = await chromium.launch({ executablePath: process.env.CHROMIUM });
+after(async () => {
+  await browser.close();
+  keelway(["dev", "stop"]);
+  rmSync(home, { recursive: true });
+});
+const address =
+  /console: (\S+)/.exec(keelway(["dev", "--nodes", "5", "--detach"]).err)?.[1] ?? assert.fail("no address was printed");
+/** @type {{name: string, operator: string, pid: number}[]} */
+const nodes = json("dev", "status").nodes;
+const lot = json("ns", "create", NAME, "--public").ns;
+const vault = json("ns", "create", "secret-name").ns;
+keelway(["write", vault, "secret-payload"]);
+
+const page = await browser.newPage();
+/** @type {[string[], string[]]} */
+const [requests, errors] = [[], []];
+page.on("request", (request) => requests.push(request.url()));
+page.on("pageerror", (error) => errors.push(error.message));
+
+/** @type {(id: string, text: string | RegExp) => Promise<void>} */
+const sees = (id, text) => page.locator(`#${id}`, { hasText: text }).waitFor();
+
+test("it shows every node and a healthy committee", async () => {
+  await page.goto(address);
+  await sees("figures", "5 of 5");
+  await sees("committees", "Healthy");
+  for (const { name, operator } of nodes)
+    await page.locator("#nodes tr", { hasText: operator }).getByText(name).waitFor();
+});
+
+test("it plots hot namespaces, and names only public ones", async () => {
+  const writer = setInterval(
+    () => [lot, vault].forEach((ns) => keelway(["write", ns, "--lines"], "bid\n".repeat(40))),
+    400,
+  );
+  try {
+    await sees("hottest", NAME);
+    await sees("hottest", `${vault.slice(0, 8)} private`);
+    await page.locator("#hottest figure").last().locator("path[d*=L]").first().waitFor({ state: "attached" });
+    const overview = await (await fetch(`${address}overview.json`)).text();
+    assert.ok(!overview.includes(vault) && !overview.includes("secret"));
+  } finally {
+    clearInterval(writer);
+  }
+});
+
+test("names and payloads stay text", async () => {
+  await page.getByRole("link", { name: NAME }).click();
+  await sees("policy", "Anybody");
+  keelway(["write", lot, MARKUP]);
+  keelway(["write", lot, "pay \u202e001"]);
+  keelway(["write", lot], Buffer.from([0xff, 0xfe]));
+  for (const text of [MARKUP, "pay \\u{202e}001", "Base64: //4="]) await sees("entries", text);
+  assert.equal(await page.locator("h1").textContent(), NAME);
+  assert.equal(await page.locator("#namespace :is(img, script, b, h1 i)").count(), 0);
+  assert.equal(await page.title(), "Keelway console");
+});
+
+test("it pages back to entry 1, and follows a revocation", async () => {
+  await page.getByRole("link", { name: "First" }).click();
+  await sees("entries", "owned by");
+  await page.getByRole("link", { name: "Follow" }).click();
+  keelway(["key", "new", "alice"]);
+  await sees("policy", `revoked at ${json("revoke", lot, "alice").seq}`);
+});
+
+test("a private namespace needs a reader's token", async () => {
+  const unlock = async (/** @type {string} */ token) => {
+    await page.getByLabel("Reader's token").fill(token);
+    await page.getByRole("button", { name: "Read" }).click();
+  };
+  await page.getByLabel("Namespace ID").fill(` ${vault.toUpperCase()} `);
+  await page.getByRole("button", { name: "Open" }).click();
+  await sees("locked", "is private");
+  await unlock("not ä token");
+  await sees("locked", "not a token");
+  await unlock(keelway(["token", vault, "--key", "alice"]).out);
+  await sees("locked", "does not let you read");
+  assert.ok(!(await page.content()).includes("secret"));
+  assert.equal((await fetch(new URL(`/v1/ns/${vault}/policy`, address))).status, 403);
+
+  const token = keelway(["token", vault]).out;
+  await unlock(token);
+  await sees("title", "secret-name");
+  await page.getByRole("link", { name: "First" }).click();
+  await sees("entries", "secret-payload");
+  assert.ok(!requests.some((url) => url.includes(token)));
+  await page.goto(`${address}#${"0".repeat(64)}`);
+  await sees("policy", "no namespace");
+  assert.ok(!(await page.content()).includes("secret"));
+});
+
+test("it says who lacks a quorum, and whom it waits for", async () => {
+  await page.getByRole("link", { name: "Network" }).click();
+  const [serving, ...others] = nodes;
+  const [first, ...rest] = others.slice(1);
+  assert.ok(serving && first);
+  process.kill(first.pid, "SIGKILL");
+  await sees("committees", "Degraded");
+  await sees("nodes", `No answer from ${first.name}.`);
+  rest.forEach(({ pid }) => process.kill(pid, "SIGKILL"));
+  await sees("committees", "No quorum");
+  await sees("committees", `Waits for ${[first, ...rest].map(({ name }) => name).join(", ")}.`);
+  [first, ...rest].forEach(({ name }) => keelway(["dev", "start", name]));
+  await sees("committees", "Healthy");
+
+  process.kill(serving.pid, "SIGKILL");
+  await sees("lost", "does not answer");
+});
+
+test("it loaded nothing from elsewhere, and threw nothing", () => {
+  assert.deepEqual(new Set(requests.map((url) => new URL(url).origin)), new Set([new URL(address).origin]));
+  assert.deepEqual(errors, []);
+});

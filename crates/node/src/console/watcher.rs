@@ -1,0 +1,117 @@
+//! Asks every node for its seats, for as long as somebody is looking.
+//!
+//! All who look share one overview, so the calls that this node makes depend on the network's size and not
+//! on theirs. With nobody looking it makes none and keeps nothing. No round waits for a slow node.
+
+use super::overview;
+use crate::Http;
+use crate::http::Api;
+use crate::seats::{LISTED_SEATS, Seats};
+use bytes::Bytes;
+use keelway_format::{NodeInfo, PublicKey};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::sync::{Notify, Semaphore, watch};
+use tokio::task::JoinSet;
+use tokio::time::{self, MissedTickBehavior};
+
+const ROUND: Duration = Duration::from_secs(1);
+/// How long a round gathers answers. Later ones count in the next.
+const GATHER: Duration = Duration::from_millis(300);
+const UNWATCHED_ROUNDS: usize = 10;
+/// A larger network is asked in turns, though the leaders of the hottest namespaces are asked every round.
+const CALLS_PER_ROUND: usize = 128;
+const CALLS_AT_ONCE: usize = 64;
+const PATIENCE: Duration = Duration::from_secs(2);
+/// The seats that are kept in all, shared out among the nodes.
+const SEATS: usize = 32_768;
+/// The most that an answer may take for each seat, and beyond its seats.
+const SEAT_BYTES: usize = 2 << 10;
+const OTHER_BYTES: usize = 16 << 10;
+
+/// Each node's latest answer, or `None` if it gave none. One that has not been asked yet is left out.
+pub type Answers = BTreeMap<PublicKey, Option<Seats>>;
+
+#[derive(Clone)]
+pub struct Watcher {
+    wanted: Arc<Notify>,
+    latest: watch::Receiver<Option<Bytes>>,
+}
+
+impl Watcher {
+    pub fn start(api: Arc<Api>) -> Self {
+        let ((publish, latest), wanted) = (watch::channel(None), Arc::new(Notify::new()));
+        let watcher = Self { wanted: wanted.clone(), latest };
+        tokio::spawn(async move {
+            loop {
+                wanted.notified().await;
+                watch(&api, &wanted, &publish).await;
+                publish.send_replace(None);
+            }
+        });
+        watcher
+    }
+
+    /// The latest overview, as JSON.
+    pub async fn overview(mut self) -> Bytes {
+        self.wanted.notify_one();
+        let latest = self.latest.wait_for(Option::is_some).await.expect("the watcher's task never ends");
+        latest.clone().unwrap_or_default()
+    }
+}
+
+/// Returns once nobody has asked for a while.
+async fn watch(api: &Arc<Api>, wanted: &Notify, publish: &watch::Sender<Option<Bytes>>) {
+    let http = blocking(|| Http::new(PATIENCE)).await;
+    let turns = Arc::new(Semaphore::new(CALLS_AT_ONCE));
+    let (mut answers, mut calls, mut calling) = (Answers::new(), JoinSet::new(), BTreeSet::new());
+    let (mut rounds, mut last_wanted, mut hot) = (time::interval(ROUND), 0, BTreeSet::new());
+    rounds.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    for round in 0.. {
+        rounds.tick().await;
+        if futures::poll!(std::pin::pin!(wanted.notified())).is_ready() {
+            last_wanted = round;
+        } else if round > last_wanted + UNWATCHED_ROUNDS {
+            return;
+        }
+        let mut book = api.driver.peers.nodes();
+        book.sort_unstable_by_key(|node| node.key);
+        answers.retain(|key, _| book.binary_search_by_key(key, |node| node.key).is_ok());
+        let period = book.len().div_ceil(CALLS_PER_ROUND);
+        let seats = (SEATS / book.len().max(1)).min(LISTED_SEATS);
+        for (at, node) in book.iter().enumerate() {
+            let is_hot = hot.contains(&node.key);
+            let is_due = is_hot || at % period == round % period || !answers.contains_key(&node.key);
+            if is_due && calling.insert(node.key) {
+                let (api, http, node, turns) = (api.clone(), http.clone(), node.clone(), turns.clone());
+                calls.spawn(async move {
+                    let _turn = if is_hot { None } else { turns.acquire().await.ok() };
+                    (node.key, ask(&api, http, &node, seats).await)
+                });
+            }
+        }
+        let until = time::Instant::now() + GATHER;
+        while let Ok(Some(Ok((key, answer)))) = time::timeout_at(until, calls.join_next()).await {
+            calling.remove(&key);
+            answers.insert(key, answer);
+        }
+        hot = overview::hottest(&answers).into_iter().map(|(leader, _)| leader).collect();
+        let (api, answers) = (api.clone(), answers.clone());
+        publish.send_replace(Some(blocking(move || overview::render(&api, &book, answers)).await));
+    }
+}
+
+/// This node is not called, since it may be unable to reach its own public address.
+async fn ask(api: &Api, http: Http, node: &NodeInfo, limit: usize) -> Option<Seats> {
+    if node.key == api.node {
+        return Some(api.glance().seats.first(limit));
+    }
+    let http = http.reading_at_most(OTHER_BYTES + limit * SEAT_BYTES);
+    let seats: Seats = http.get(&node.url, &format!("/v1/seats?limit={limit}")).await.ok()?;
+    (seats.node == node.key).then(|| seats.first(limit))
+}
+
+async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    crate::http::compute(false, work).await
+}

@@ -1,0 +1,158 @@
+//! Which committees have a quorum, worked out from what each node says of its own seats.
+//!
+//! It needs one node that answers, and no committee at all. It shows what this machine can reach, so a
+//! partition between the nodes can hide from it.
+
+use crate::seats::Seats;
+use anyhow::{Context, Result};
+use keelway_format::{Charter, Member, Prefix, PublicKey};
+use keelway_roster::Roster;
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// A node in the address book.
+#[derive(Clone, Debug, Deserialize)]
+pub struct Node {
+    pub name: String,
+    pub key: PublicKey,
+    pub operator: PublicKey,
+    pub site: String,
+    pub url: String,
+    /// None if it did not answer.
+    #[serde(skip)]
+    pub seats: Option<Seats>,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Committee {
+    pub generation: u64,
+    pub members: Vec<PublicKey>,
+    pub outgoing: Vec<PublicKey>,
+    pub leader: Option<PublicKey>,
+    /// The members that have answered for it, and whether each is gated.
+    present: BTreeMap<PublicKey, bool>,
+    /// The members whose answers another member lacks.
+    pub(crate) unheard: BTreeSet<PublicKey>,
+}
+
+impl Committee {
+    /// The members and the outgoing members, each once.
+    pub fn everyone(&self) -> impl Iterator<Item = &PublicKey> {
+        self.members.iter().chain(self.outgoing.iter().filter(|old| !self.members.contains(old)))
+    }
+}
+
+pub struct Survey {
+    pub nodes: BTreeMap<PublicKey, Node>,
+    pub committees: BTreeMap<Prefix, Committee>,
+    /// None if it could not be read.
+    pub roster: Option<Roster>,
+}
+
+/// A committee that cannot commit.
+#[derive(Debug, PartialEq, Eq, Serialize)]
+pub struct Stall {
+    pub committee: Prefix,
+    /// The members that are absent.
+    pub waits_for: Vec<String>,
+    /// The members that have restarted. It is not empty only if vouching for them would restore the quorum.
+    pub vouch: Vec<String>,
+}
+
+impl Survey {
+    /// `charters` show the committees for which no node answers.
+    pub fn new<'a>(
+        nodes: Vec<Node>,
+        charters: impl Iterator<Item = &'a Charter>,
+        roster: Option<Roster>,
+    ) -> Self {
+        let keys = |members: &[Member]| members.iter().map(|member| member.node).collect();
+        let known = charters.map(|Charter { committee, generation, members, outgoing }| {
+            let (members, outgoing) = (keys(members), keys(outgoing));
+            (*committee, Committee { generation: *generation, members, outgoing, ..Committee::default() })
+        });
+        let mut committees: BTreeMap<Prefix, Committee> = known.collect();
+        for Seats { node, seats, .. } in nodes.iter().filter_map(|node| node.seats.as_ref()) {
+            for seat in seats.iter().filter(|seat| seat.votes) {
+                let committee = committees.entry(seat.committee).or_default();
+                if committee.members.is_empty() || seat.generation > committee.generation {
+                    committee.generation = seat.generation;
+                    (committee.members, committee.outgoing) = (seat.members.clone(), seat.outgoing.clone());
+                }
+                committee.present.insert(*node, seat.gated);
+                committee.unheard.extend(&seat.waits_for);
+                committee.leader = seat.leads.then_some(*node).or(committee.leader);
+            }
+        }
+        Self { nodes: nodes.into_iter().map(|node| (node.key, node)).collect(), committees, roster }
+    }
+
+    pub fn name(&self, node: &PublicKey) -> String {
+        self.nodes.get(node).map_or_else(|| node.to_string(), |node| node.name.clone())
+    }
+
+    pub fn find(&self, text: &str) -> Result<&Node> {
+        find(self.nodes.values(), text)
+    }
+
+    /// None if the member is absent. A node that lists only some of its seats lists those in trouble first.
+    pub(crate) fn is_gated(&self, committee: &Committee, member: &PublicKey) -> Option<bool> {
+        let seats = self.nodes.get(member)?.seats.as_ref()?;
+        committee.present.get(member).copied().or((seats.total > seats.seats.len()).then_some(false))
+    }
+
+    /// A leader with more seats than it lists may have left this one out.
+    pub(crate) fn is_leaderless(&self, committee: &Committee) -> bool {
+        let is_unlisted =
+            |member| !committee.present.contains_key(member) && self.is_gated(committee, member).is_some();
+        committee.leader.is_none() && !committee.everyone().any(is_unlisted)
+    }
+
+    /// How many committees lack a member.
+    pub fn degraded(&self) -> usize {
+        let lacks = |one: &&Committee| one.members.iter().any(|member| self.is_gated(one, member).is_none());
+        self.committees.values().filter(lacks).count()
+    }
+
+    /// The committees that have no quorum, or would have none without the `stopped` nodes.
+    pub fn stalls(&self, stopped: &[PublicKey]) -> Vec<Stall> {
+        let stall = |(prefix, committee): (&Prefix, &Committee)| {
+            let state =
+                |member: &PublicKey| self.is_gated(committee, member).filter(|_| !stopped.contains(member));
+            let halves =
+                || [&committee.members, &committee.outgoing].into_iter().filter(|half| !half.is_empty());
+            let has_quorum = |if_vouched: bool| {
+                halves().all(|half| {
+                    let ungated = half.iter().filter_map(state).filter(|gated| if_vouched || !gated).count();
+                    2 * ungated > half.len() || half.iter().all(|member| state(member).is_some())
+                })
+            };
+            let names = |wanted: Option<bool>| {
+                let members = halves().flatten().filter(|member| state(member) == wanted);
+                Vec::from_iter(members.map(|member| self.name(member)).collect::<BTreeSet<_>>())
+            };
+            let vouch = || if has_quorum(true) { names(Some(true)) } else { Vec::new() };
+            (!has_quorum(false)).then(|| Stall { committee: *prefix, waits_for: names(None), vouch: vouch() })
+        };
+        self.committees.iter().filter_map(stall).collect()
+    }
+
+    /// The stalls in which any of `nodes` would have a part, were they all stopped.
+    pub fn stalls_without(&self, nodes: &[PublicKey]) -> Vec<Stall> {
+        let mut stalls = self.stalls(nodes);
+        stalls.retain(|stall| {
+            let Committee { members, outgoing, .. } = &self.committees[&stall.committee];
+            members.iter().chain(outgoing).any(|member| nodes.contains(member))
+        });
+        stalls
+    }
+}
+
+/// The node with this name or key.
+pub fn find<'a>(nodes: impl IntoIterator<Item = &'a Node>, text: &str) -> Result<&'a Node> {
+    let is_it = |node: &&Node| node.name.eq_ignore_ascii_case(text) || text.parse() == Ok(node.key);
+    nodes
+        .into_iter()
+        .find(is_it)
+        .with_context(|| format!("no node is named {text}: `keelway status --nodes` lists them"))
+}
