@@ -57,7 +57,7 @@ export function showHottest({ time, hottest }) {
     ...hottest.map((hot) => [label(hot), hot.leader, count(hot.writes_per_s), `${(hot.p99_us / 1000).toFixed(1)} ms`]),
     ...paused.map(({ hot }) => [label(hot), "–", "–", "–"]),
   ];
-  const list = table([["Namespace"], ["Leader"], ["Entries/s", "number"], ["Commit p99", "number"]], rows);
+  const list = table([["Namespace"], ["Leader"], ["Entries/s", "number"], ["p99", "number"]], rows);
   show("hottest", html("div", { class: "pair" }, rates, waits), html("div", { class: "wide" }, list));
 }
 

@@ -59,7 +59,7 @@ function showFigures({ nodes, health, writes_per_s }) {
       `${distinct("operator")}, ${distinct("site")}`,
     ),
     figure(
-      "Committees serving",
+      "Committees up",
       all ? `${count(all - stalled)} of ${count(all)}` : "…",
       stalled ? "bad" : "",
       `${count(stalled)} without a quorum or a leader`,
@@ -122,7 +122,7 @@ function showCommittees({ committees, health, nodes }) {
   });
   show(
     "committees",
-    table([["Prefix"], ["Health", "tight"], ["Members, with the leader in bold"]], rows),
+    table([["Prefix"], ["Health", "tight"], ["Members, leader in bold"]], rows),
     rows.length < total(health) &&
       note(`Showing ${count(rows.length)} of ${count(total(health))}, those in trouble first.`),
   );
@@ -130,7 +130,7 @@ function showCommittees({ committees, health, nodes }) {
 
 /** @param {Committee} committee */
 function members({ members, leader, absent, gated, waits_for, vouch, moving }) {
-  const chips = members.map((name) => {
+  const chips = members.toSorted(natural).map((name) => {
     const [style, title] = absent.includes(name)
       ? ["bad", "absent"]
       : gated.includes(name)

@@ -1,8 +1,10 @@
-// A plot of the last two minutes, from zero up.
+// A plot of up to the last two minutes, from zero up.
 
 import { html, svg } from "./dom.js";
 
 export const SPAN_MS = 120_000;
+/** A page that has just opened plots less, so that its few samples can be read. */
+const SHORT_SPANS_MS = [30_000, 60_000];
 /** A line breaks where its samples are further apart than this. */
 const GAP_MS = 4_000;
 const compact = new Intl.NumberFormat("en-US", { notation: "compact", maximumSignificantDigits: 3 });
@@ -13,6 +15,8 @@ const compact = new Intl.NumberFormat("en-US", { notation: "compact", maximumSig
  * @param {number} now
  */
 export function plot(caption, lines, now) {
+  const age = now - Math.min(...lines.map(({ points }) => points[0]?.[0] ?? now));
+  const span = SHORT_SPANS_MS.find((span) => span >= age) ?? SPAN_MS;
   const highest = Math.max(1, ...lines.flatMap(({ points }) => points.map(([, value]) => value)));
   const decade = 10 ** Math.floor(Math.log10(highest));
   const top = decade * ([1, 2, 3, 4, 5, 6, 8].find((step) => step * decade >= highest) ?? 10);
@@ -21,13 +25,13 @@ export function plot(caption, lines, now) {
     svg("text", { x: -8, y: `${y}%`, dy: 4, "text-anchor": "end" }, compact.format(top * (1 - y / 100))),
   ]);
   const times = [
-    ["0%", "start", "2 min ago"],
-    ["50%", "middle", "1 min ago"],
+    ["0%", "start", `${span / 1000} s ago`],
+    ["50%", "middle", `${span / 2000} s ago`],
     ["100%", "end", "now"],
   ].map(([x = "", anchor = "", text]) => svg("text", { x, y: "100%", dy: 16, "text-anchor": anchor }, text));
   const paths = lines.map(({ style, points }) => {
     const steps = points.map(([time, value], at) => {
-      const place = `${(100 - (100 * (now - time)) / SPAN_MS).toFixed(2)} ${(100 - (100 * value) / top).toFixed(2)}`;
+      const place = `${(100 - (100 * (now - time)) / span).toFixed(2)} ${(100 - (100 * value) / top).toFixed(2)}`;
       return time - (points[at - 1]?.[0] ?? -Infinity) > GAP_MS ? `M${place}h0` : `L${place}`;
     });
     return svg("path", { class: style, d: steps.join("") });
