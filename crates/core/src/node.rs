@@ -117,8 +117,10 @@ impl Node {
             let config = keelway_raft::Config { voters: charter.members, rejoins, ..Default::default() };
             let origin = Birth { config, time: Time(0), next_number, carved: Vec::new() }.origin();
             let replica = committees.create(charter.committee, Seat { member, generation: 0 }, origin, host);
-            if let Some(replica) = replica.filter(|replica| member.number == 0 && !replica.raft.gated()) {
-                replica.raft.campaign(host.now.elapsed);
+            match replica.filter(|replica| !replica.raft.gated()) {
+                Some(replica) if member.number == 0 => replica.raft.campaign(host.now.elapsed),
+                Some(replica) => replica.defers_until = host.now.elapsed + host.tuning.head_start,
+                None => {}
             }
         }
     }

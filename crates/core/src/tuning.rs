@@ -15,6 +15,9 @@ pub struct Tuning {
     /// The first wait after a failure to read or write the roster. It doubles with each failure.
     pub roster_retry: Duration,
     pub raft: Timing,
+    /// How long a new network's committees wait for their first members to lead, which spreads the
+    /// leaders evenly however the nodes start.
+    pub head_start: Duration,
     /// Signature jobs that may run at once, for requests and again for each committee's batches.
     pub workers: usize,
     /// A batch with more signatures than this is shared among workers.
@@ -85,6 +88,7 @@ impl Default for Tuning {
             repair: Repair::default(),
             roster_retry: Duration::from_millis(250),
             raft: Timing::default(),
+            head_start: Duration::from_secs(10),
             workers: 4,
             signatures_per_job: 16,
             intake_bytes: 32 << 20,

@@ -34,7 +34,11 @@ impl Plan {
             nodes,
             committees: committees.iter().map(|seats| seats.to_vec()).collect(),
             own_committees: false,
-            tuning: Tuning { repair: Repair { balance: false, ..Repair::default() }, ..Tuning::default() },
+            tuning: Tuning {
+                head_start: ms(20),
+                repair: Repair { balance: false, ..Repair::default() },
+                ..Tuning::default()
+            },
             client: keelway_protocol::Tuning::default(),
             segment_bytes: 64 << 10,
             link_delay: us(500),
@@ -86,7 +90,7 @@ macro_rules! shrink {
 }
 
 fn node_limits(dice: &mut Dice) -> Tuning {
-    let mut limits = Tuning::default();
+    let mut limits = Tuning { head_start: ms(dice.pick(&[0, 20, 300])), ..Tuning::default() };
     shrink! { dice, limits:
         workers: [1, 2],
         signatures_per_job: [1, 3],

@@ -62,6 +62,8 @@ pub(crate) struct Replica {
     /// Voters that this replica's log does not show yet, on the word of a member that it knows.
     introduced: VecDeque<Member>,
     shunned: Option<(Member, Duration)>,
+    /// It does not campaign before this, unless it has had a leader.
+    pub defers_until: Duration,
     watched: Option<PublicKey>,
     /// When to be driven again, for reasons other than Raft's.
     wake_at: Option<Duration>,
@@ -107,6 +109,7 @@ impl Replica {
             early: BTreeMap::new(),
             introduced: VecDeque::new(),
             shunned: None,
+            defers_until: Duration::ZERO,
             watched: None,
             wake_at: None,
             timer: None,
@@ -235,7 +238,12 @@ impl Replica {
         while let Some((_, ticket)) = self.tickets.pop_front_if(|(end, _)| *end <= host.storage.flushed) {
             self.raft.flushed(now, ticket);
         }
-        self.raft.tick(now);
+        if self.raft.leader().is_some() {
+            self.defers_until = Duration::ZERO;
+        }
+        if self.defers_until <= now {
+            self.raft.tick(now);
+        }
         self.perform_effects(host);
         self.drive_import(host);
         if self.check(host) {
@@ -316,7 +324,7 @@ impl Replica {
     }
 
     pub fn deadline(&self) -> Option<Duration> {
-        self.raft.deadline().into_iter().chain(self.wake_at).min()
+        self.raft.deadline().map(|at| at.max(self.defers_until)).into_iter().chain(self.wake_at).min()
     }
 
     /// The link to `node` broke (`reset`), or the node has gone silent.
