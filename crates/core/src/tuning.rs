@@ -135,7 +135,7 @@ pub struct Repair {
     pub balance: bool,
     /// How long crowding, or writers at another site, must last before anything is done about it.
     pub lasting: Duration,
-    /// A committee with this many writes is not disturbed for evenness.
+    /// A committee in which one namespace has this many writes is not disturbed for evenness.
     pub busy_writes_per_s: u32,
     /// How much later than at best a hot namespace's neighbours must be answered to count as crowded.
     pub crowding_delay: Duration,

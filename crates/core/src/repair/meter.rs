@@ -12,6 +12,29 @@ const GATEWAY_SAMPLES: usize = 16;
 /// Fewer flushes than this in a period say nothing about a disk.
 const MIN_FLUSHES: u32 = 8;
 
+/// Finds the namespaces that have a large share of the writes (Misra and Gries). A count is never too
+/// high, and is too low by a fifth of all writes at most.
+#[derive(Default)]
+struct Tally([(NsId, u64); 4]);
+
+impl Tally {
+    fn add(&mut self, ns: NsId, count: u64) {
+        if let Some((_, counted)) = self.0.iter_mut().find(|(counted, _)| *counted == ns) {
+            *counted += count;
+            return;
+        }
+        let spent = self.0.iter().map(|(_, counted)| *counted).fold(count, u64::min);
+        self.0.iter_mut().for_each(|(_, counted)| *counted -= spent);
+        if let Some(free) = self.0.iter_mut().find(|(_, counted)| *counted == 0) {
+            *free = (ns, count - spent);
+        }
+    }
+
+    fn top(&self) -> (NsId, u64) {
+        self.0.into_iter().max_by_key(|(_, count)| *count).unwrap_or_default()
+    }
+}
+
 /// The whole node's load. Totals are for the period that is running, rates for the one before.
 #[derive(Default)]
 pub(crate) struct Meter {
@@ -24,9 +47,9 @@ pub(crate) struct Meter {
     flushes: u32,
     /// Whether requests are queueing for their signature checks.
     pub intake_is_behind: bool,
-    /// Numbered here, and the Boyer-Moore vote for a namespace that has most of them.
+    /// Numbered here.
     writes: u64,
-    vote: (NsId, u64),
+    tally: Tally,
     /// The last period's winner, whose writes are counted exactly.
     hot: NsId,
     hot_writes: u64,
@@ -51,13 +74,13 @@ impl Meter {
         }
         let is_hot =
             2 * self.hot_writes > self.writes && per_s(self.hot_writes, span) >= repair.busy_writes_per_s;
-        let crowded = is_hot && 2 * self.late_waits > self.waits && self.vote.0 == self.hot;
+        let crowded = is_hot && 2 * self.late_waits > self.waits && self.tally.top().0 == self.hot;
         *self = Self {
             began: now,
             applied_before: applied,
             applied_per_s: per_s(applied - self.applied_before, span),
             flush: self.quickest_flush.filter(|_| self.flushes >= MIN_FLUSHES).unwrap_or(self.flush),
-            hot: self.vote.0,
+            hot: self.tally.top().0,
             crowded_for: if crowded { self.crowded_for + span } else { Duration::ZERO },
             ..Self::default()
         };
@@ -87,7 +110,7 @@ pub(crate) struct Care {
     /// What the namespace asks for, if the committee is one namespace's own and the leader has seen its policy.
     pub placement: Option<Placement>,
     began: Duration,
-    writes: u64,
+    tally: Tally,
     last_writes_per_s: u32,
     /// The quickest that a batch has been certified, which is the price of distance and disks.
     quickest: Option<Duration>,
@@ -116,15 +139,11 @@ impl Care {
         let mut others_waited = false;
         for Section { ns, accepted, .. } in sections {
             let count = u64::from(accepted.count);
-            self.writes += count;
+            self.tally.add(*ns, count);
             meter.writes += count;
             meter.hot_writes += if *ns == meter.hot { count } else { 0 };
             others_waited |= *ns != meter.hot;
-            meter.vote = match meter.vote {
-                (leader, lead) if leader == *ns => (leader, lead + count),
-                (leader, lead) if lead >= count => (leader, lead - count),
-                (_, lead) => (*ns, count - lead),
-            };
+            meter.tally.add(*ns, count);
         }
         let quickest = *self.quickest.insert(self.quickest.map_or(took, |quickest| quickest.min(took)));
         let is_late = took > quickest + host.tuning.repair.crowding_delay || meter.intake_is_behind;
@@ -158,7 +177,7 @@ impl Care {
         if span < host.tuning.repair.review_every {
             return;
         }
-        (self.last_writes_per_s, self.writes, self.began) = (per_s(self.writes, span), 0, now);
+        (self.last_writes_per_s, self.began) = (per_s(std::mem::take(&mut self.tally).top().1, span), now);
         let gateways = std::mem::take(&mut self.gateways);
         let sites = || gateways.iter().filter_map(|gateway| host.nodes.get(gateway)).map(|node| &node.site);
         let most =
@@ -168,7 +187,8 @@ impl Care {
         }
     }
 
+    /// Of its busiest namespace.
     pub fn writes_per_s(&self, repair: &Repair) -> u32 {
-        self.last_writes_per_s.max(per_s(self.writes, repair.review_every))
+        self.last_writes_per_s.max(per_s(self.tally.top().1, repair.review_every))
     }
 }

@@ -6,7 +6,7 @@
 //! operator could have commanded, so a wrong one costs time and never a promise.
 //!
 //! Needs are always met: a member that is dead, drained or on a new disk, and a namespace's placement.
-//! Mere evenness waits while a member is silent, and never disturbs a busy committee.
+//! Mere evenness waits while a member is silent, and never disturbs a busy namespace.
 
 mod leaders;
 mod meter;

@@ -3,6 +3,7 @@
 use crate::stage::*;
 use keelway_core::{Command, ReplicaStatus};
 use keelway_format::{Action, Change, Placement, Prefix};
+use keelway_protocol::Draft;
 use keelway_roster::{Record, Standing};
 use keelway_sim::{Failure, Plan, ms};
 use std::time::Duration;
@@ -221,6 +222,36 @@ fn leadership_leaves_a_slow_disk_and_follows_the_writers() {
         bid_through(&mut stage, C)?;
         expect(stage.led(root()).map(|replica| replica.term) == term, "and does not go back")?;
         stage.end()
+    });
+}
+
+#[test]
+fn a_busy_namespace_that_harms_nobody_is_left_alone_and_many_quiet_ones_are_not() {
+    holds(|| {
+        let mut plan = plan();
+        (plan.tuning.repair.balance, plan.tuning.repair.busy_writes_per_s) = (true, 50);
+        let mut stage = stage(plan)?;
+        let (user, mut apps) = (stage.via(A), vec![stage.app.clone()]);
+        for _ in 0..15 {
+            apps.push(stage.app_under(root()));
+            stage.create(A, &apps[apps.len() - 1])?;
+        }
+        // For ten seconds, with the auction taking `share` of every ten writes.
+        let write = |stage: &mut Stage, share: usize| {
+            (0..1500).try_for_each(|at| {
+                let app = &apps[if at % 10 < share { 0 } else { at % apps.len() }];
+                stage.send(user, Draft::data(app.ns, &app.owner, "bid"), ms(10_000));
+                stage.run_for(ms(7))
+            })
+        };
+        write(&mut stage, 9)?;
+        [D, E, F, G].into_iter().try_for_each(|node| stage.set(node, Standing::Serving))?;
+        write(&mut stage, 9)?;
+        let seats = |stage: &Stage, node| stage.status(node).map_or(0, |status| status.replicas.len());
+        expect(seats(&stage, A) == 1 && stage.has_never_moved() && stage.leader(root()) == Some(A), MOVED)?;
+        write(&mut stage, 0)?;
+        expect([D, E, F, G].iter().all(|node| seats(&stage, *node) > 0), "the new nodes take their share")?;
+        stage.judge(&apps).map(drop)
     });
 }
 
