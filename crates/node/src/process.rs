@@ -64,7 +64,7 @@ pub fn run_with(config: Config, new_disk: bool, host: Host) -> Result<()> {
     let peers = peers::Peers::new(&key, network, config.peers.dial_from)?;
     let clock = Clock { origin: Instant::now(), wall: host.wall };
     let cores = std::thread::available_parallelism().context("cannot count the processors")?.get();
-    let tuning = keelway_core::Tuning { workers: (cores / 2).clamp(2, MAX_WORKERS), ..Default::default() };
+    let tuning = keelway_core::Tuning { workers: (cores / 2).clamp(2, MAX_WORKERS), ..tuning };
     let open = || {
         let disk = (host.wrap_disk)(keelway_disk::open(&config.data, &config.note_folder(node))?);
         let (key, founding) = (key.clone(), founding.clone());

@@ -53,7 +53,12 @@ fn an_empty_data_folder_starts_only_as_a_new_disk() {
     net.save(2, ns, Action::data("second"));
     assert_eq!(net.payloads(2, ns), ["first", "second"]);
 
+    let votes = |status: serde_json::Value| status["replicas"][0]["generation"] == 2 && status["ready"] == true;
+    while !votes(devnet.status(2).unwrap()) {
+        std::thread::sleep(std::time::Duration::from_millis(20));
+    }
     devnet.kill(1).unwrap();
+    net.save(2, ns, Action::data("on the new disk's vote"));
     let mut again = std::process::Command::new(BINARY);
     again.args(["node", "run", "--new-disk", "--config"]).arg(&devnet.nodes()[1].config);
     assert!(String::from_utf8(again.output().unwrap().stderr).unwrap().contains("holds this node's data"));
