@@ -1,0 +1,96 @@
+# The simulator
+
+## The problem
+
+The promises break, if they do, when several rare things meet: a crash between a send and a flush, during a move, with one disk restored. Real processes
+reach such states seldom and never twice. So the node, the client and the store are state machines with no I/O, and one thread runs them all from a seed.
+
+## Decisions
+
+**Short, dense runs.** A seed makes about 90 requests and meets about 16 faults. Signatures are real, which is most of what keeps runs short. A fake scheme would have
+put a test-only branch into the one function that must be the same everywhere.
+
+**Connections, not datagrams.** The node relies on a contract: messages arrive in order, or both ends hear that the link broke. A simulator that dropped single messages would
+report bugs that cannot happen, and miss those that come from the two ends hearing at different times. Bug 3 below is one of those.
+
+**Each seed leaves most things out.** It zeroes a random 20 to 80% of the kinds of fault and a quarter of the kinds of request, and shrinks a random part of the limits. Bugs 4, 7, 8
+and 9 needed a limit far from its default.
+
+**All clients are one client to the checker.** The promise is only that one client's view never goes back. But every answer comes from a head certified after its question, so the stronger
+check is free, and it is the one that would see a stale leader.
+
+**Verdicts are checked as they leave the node,** whether or not a client hears them, against a copy of every byte that each disk has made durable. A node that answers before its flush
+is caught in 120 of 200 seeds, with no need for a power cut at the right moment.
+
+**Only a fixed minority loses data.** Letting any node be restored once the last one has caught up would be stronger, but the simulator would have to know what "caught up" means, which is the thing under test.
+
+**The hooks stay out of the real node.** Cargo unifies features across a workspace, so a simulator that simply turned on `keelway-marks/sim` would put removable rules into `cargo build --release`.
+The whole crate is therefore behind a feature that is off by default.
+
+## Wrong guesses
+
+- **That the first runs would fail.** The first 300 seeds passed on a node that had never run, and 9 of the first 5,000 failed. No seed has lost, changed or doubled an entry with all rules in place.
+  Nearly every bug is one of liveness.
+- **That healing everything is the hard test of progress.** It is the easy one: a returning node shakes the others loose. Leaving a minority down for good found six bugs (15 to 20) in code where the last 40,000 seeds had found one.
+- **That random faults would test the restart gate.** With the gate removed, 1 seed in 200 failed. See below.
+
+## How sharp it is
+
+A rule was removed, and seeds 0 to 199 were run. The first column is the first version. The second adds faults that spring on elections, births and catch-up, the minority that stays down, and one planned
+sequence: strand a member, let it miss writes, then restore the victims and leave them alone with it.
+
+| Rule removed | Seeds that failed, first | Later |
+|---|---|---|
+| `core.flush_before_answer` | 120 | 123 |
+| `core.old_ids_are_looked_up` | 114 | 112 |
+| `core.policy_at_tip` | 80 | 74 |
+| `raft.every_member_is_a_quorum` | 44 | 51 |
+| `core.carve_at_tip` | 14 | 13 |
+| `raft.restart_gate` | 1 | 8 |
+| `store.note_counts_flushes` | 1 | 2 |
+| `core.tombstones` | 0 | 0 |
+| `raft.joint_needs_both_halves` | 0 | 0 |
+| `raft.vote_counts_unchecked_tail` | 0 | 0 |
+
+The first version was run against all 63 rules of the time, and 200 seeds noticed 27. Some of the others guard against lying nodes, or have a second guard behind them.
+
+Random runs are weak on the rules that need four or five exact steps. That is why every trap has a [script](traps.md), and why the model exists.
+
+## Bugs found
+
+A seed is that of the build in which it failed, and tells another story today. Each cause was read from the trace and fixed. A fix also changes the run, so the
+evidence that it holds is the later sweeps, and for 2, 4, 5, 8 and 14 a script.
+
+| | Seed | Where | What was seen | Cause |
+|---|---|---|---|---|
+| 1 | 477 | protocol | A client called an honest node a liar | The answer to a query's first sending met its second, and was older than the second's floor |
+| 2 | 2829 | core, protocol | **A reader got entries after losing its right** | Its connection also followed as another key, and live pages went to every follow on it |
+| 3 | 4684 | core | A follower got nothing more | The gateway saw a link break and followed again. The leader saw it 60 ms later, and dropped the new follow |
+| 4 | 7838 | core | Reads and writes were "busy" for ever | Open follows had used up the connection's room |
+| 5 | 1681 | core | One faulty leader stopped a healthy majority | Its rejected batch made its log the longest, so it won every election |
+| 6 | 1127 | protocol | A follower stayed behind | The fix for 2 ignored a live page that overtook its grant |
+| 7 | 5829 | core | A namespace took no more writes | A write needed two IDs from disk, and a sweep dropped each while the other was fetched |
+| 8 | 571 | core | A large namespace never woke | It fell asleep while its leader waited for the followers to load it |
+| 9 | 294 | core | A node spun | With no disk reserve, it measured free space without pause |
+| 10 | 6316 | core | **A member lacked a namespace that it was to order** | Catch-up skipped a child whose birth was pending, under a later child that was settled |
+| 11 | 4516 | core | A member never caught up | It followed a leader that had left the committee but answered pings |
+| 12 | 16132 | core | A node never joined a child | It had been removed from the parent and not told, and waited for the parent to make the child |
+| 13 | 12018 | core | As 11 | The former leader's resignation was dropped as a stranger's |
+| 14 | script | core | A healthy child could not be found while its parent was down | Gateways asked only after committees that they knew (trap 31) |
+| 15 | 986 | core | A committee stopped | Its leader's signature checks or reads hung, and it answered pings |
+| 16 | 35420 | raft | A committee stopped | An idle leader went deaf. Its probes were signs of life, and it had nothing to commit, so it never stepped down |
+| 17 | 33233 | raft | A hung leader never handed over | It chose the same deaf member each time |
+| 18 | 24004 | raft | A follower never got the entries that it lacked | Its empty answers, caused by the fix for 12, kept resetting the leader's timer |
+| 19 | 35131 | core | **A child's birth was lost for good** | After a restart, its record was replayed before the parent's own birth, failed to check, and was dropped |
+| 20 | 20139 | core | Gateways never found the new leader | The old one's intake was full, so it answered "busy" and not "ask another" |
+
+Two of the fixes made bugs of their own (6 and 18), and the next sweeps found both.
+
+## Where it stands
+
+| Build | Seeds | Failed |
+|---|---|---|
+| With the fixes above, before the roster, self-repair and admission control | 30,000 | 0 |
+| With those | 3,000 | 0 |
+
+A seed takes about 80 ms of one core (200 seeds in 16 s of CPU time, on a host with AVX-512 IFMA that was busy with other work). The goal of a million seeds, about 22 core-hours, has not been run.
