@@ -26,6 +26,9 @@ pub struct Args {
     /// Give every namespace a committee of its own
     #[arg(long)]
     own_committees: bool,
+    /// Make creating a namespace need an operator's ticket, as it does on other networks
+    #[arg(long)]
+    tickets: bool,
     /// Return once writes work, and leave the nodes running
     #[arg(long)]
     detach: bool,
@@ -113,6 +116,11 @@ fn start(
             "the network in {} was made without --own-committees. Run `keelway dev stop` and delete that folder",
             folder.display()
         );
+        ensure!(
+            genesis.settings.tickets || !args.tickets,
+            "the network in {} was made without --tickets: run `keelway dev stop` and delete that folder",
+            folder.display()
+        );
         let running = (0..existing.nodes().len()).any(|at| existing.pid(at).is_some());
         ensure!(args.detach || !running, "the network is running already: see `keelway dev status`");
     }
@@ -127,6 +135,7 @@ fn start(
             operators,
             members: args.members,
             own_committees: args.own_committees,
+            tickets: args.tickets,
             detach: args.detach,
             ..default
         },

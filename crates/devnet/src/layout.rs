@@ -27,6 +27,8 @@ pub struct Spec {
     /// How many of the nodes, the last ones, start without a seat.
     pub seatless: usize,
     pub own_committees: bool,
+    /// Whether creating a namespace needs an operator's ticket.
+    pub tickets: bool,
     /// For every node's file.
     pub repair: Repair,
     /// Whether the nodes outlive the [`crate::Devnet`] and its process.
@@ -47,6 +49,7 @@ impl Default for Spec {
             sites: 1,
             seatless: 0,
             own_committees: false,
+            tickets: false,
             repair: Repair::default(),
             detach: false,
             proxied: false,
@@ -178,7 +181,7 @@ pub fn create(folder: &Path, spec: &Spec) -> Result<Vec<TcpListener>> {
         Ok(NodeInfo { key, disk, name, operator, site, address: config.address()?, url: config.url()? })
     };
     let nodes = in_parallel(spec.nodes, node).inspect_err(|_| _ = remove_folder(&notes))?;
-    let settings = NetworkSettings { members, own_committees: spec.own_committees, tickets: false };
+    let settings = NetworkSettings { members, own_committees: spec.own_committees, tickets: spec.tickets };
     let founders =
         Founders { stewards: Owners::one(steward), settings, operators, nodes, seatless: spec.seatless };
     fs::write(folder.join(NETWORK_FILE), encode(&founding::found(founders)?))?;

@@ -1,6 +1,7 @@
 //! What the flags, the environment and the profile add up to, in that order of precedence.
 
 use crate::args::Global;
+use crate::commands::ticket;
 use crate::exit::Exit;
 use crate::files;
 use crate::home::{DEV, Home, Label, Profile};
@@ -110,6 +111,7 @@ impl Context {
         let trust = founding.map_or(Ok(Trust::new(network)), |founding| Trust::founded(founding.into()))?;
         let client =
             Client::start(Options { timeout: self.global.timeout, ..Options::with_trust(urls, trust) })?;
+        ticket::kept(&self.home, network)?.into_iter().for_each(|ticket| client.use_ticket(ticket));
         Ok(self.client.get_or_init(|| client))
     }
 

@@ -1,7 +1,7 @@
 //! The admin port: status, metrics and an operator's commands. Whoever can reach it is trusted.
 
 use crate::driver::Driver;
-use crate::http::{Problem, Server, health};
+use crate::http::{Problem, Server, health, may_write};
 use axum::extract::{Request, State};
 use axum::http::{StatusCode, header};
 use axum::middleware::{self, Next};
@@ -10,6 +10,7 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use keelway_core::Command;
 use keelway_format::{Prefix, PublicKey};
+use keelway_protocol::Trust;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use std::sync::Arc;
@@ -36,7 +37,14 @@ struct Transfer {
     to: Option<PublicKey>,
 }
 
-pub fn server(driver: Arc<Driver>) -> Server {
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Block {
+    app: PublicKey,
+    blocked: bool,
+}
+
+pub fn server(driver: Arc<Driver>, trust: Trust, node: PublicKey) -> Server {
     let router = Router::new()
         .route("/drain", post(async |node: Node| obey(node, Command::Drain)))
         .route("/vouch", post(async |node: Node| obey(node, Command::Vouch)))
@@ -56,9 +64,17 @@ pub fn server(driver: Arc<Driver>) -> Server {
                 obey(node, Command::Transfer { committee, to })
             }),
         )
+        .route(
+            "/block",
+            post(async |node: Node, Json(Block { app, blocked })| {
+                obey(node, Command::Block { app, blocked })
+            }),
+        )
+        .route("/may-write", may_write(driver.clone(), trust, node))
         .layer(middleware::from_fn(refuse_web_pages))
         .merge(health())
         .route("/status", get(async |State(driver): Node| Json(driver.status())))
+        .route("/apps", get(async |State(driver): Node| Json(driver.apps())))
         .route("/metrics", get(metrics));
     Server::for_admin(driver.clone(), router.with_state(driver))
 }

@@ -134,6 +134,10 @@ impl Driver {
         core.status(self.clock.now())
     }
 
+    pub fn apps(&self) -> Vec<keelway_core::AppStatus> {
+        self.core.lock().apps()
+    }
+
     pub fn is_ready(&self) -> bool {
         let mut last = self.ready.lock();
         last.take_if(|(_, at)| at.elapsed() > READY_CACHE);

@@ -26,4 +26,5 @@ mod tcp;
 pub use caller::Http;
 pub use command::{Command, RunArgs, run};
 pub use config::Config;
+pub use keelway_core::AppStatus;
 pub use process::{Host, init_disk, run_with};

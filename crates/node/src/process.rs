@@ -85,10 +85,11 @@ pub fn run_with(config: Config, new_disk: bool, host: Host) -> Result<()> {
     if !config.join.is_empty() {
         runtime.spawn(join::roster(driver.clone(), config.join.clone(), founding.clone()));
     }
+    let trust = keelway_protocol::Trust::founded(founding.clone())?;
     let clients = http::server(driver.clone(), &config.clients, founding, node)?;
     runtime.spawn(peers::serve(driver.clone(), for_peers));
     runtime.spawn(clients.serve(for_clients));
-    runtime.spawn(admin::server(driver.clone()).serve(for_admin));
+    runtime.spawn(admin::server(driver.clone(), trust, node).serve(for_admin));
     runtime.spawn(stop_on(signals, driver.clone()));
     let (peers, clients, admin) = (config.peers.listen, config.clients.listen, config.admin.listen);
     tracing::info!(%node, %network, %peers, %clients, %admin, "started");

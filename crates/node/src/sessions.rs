@@ -38,7 +38,17 @@ pub struct OpenSession {
 impl OpenSession {
     /// The first reply is the node's `Hello`.
     pub fn new(driver: Arc<Driver>) -> Self {
-        let (number, outbox) = (driver.sessions.opened.fetch_add(1, Relaxed), Arc::<Outbox<_>>::default());
+        Self::numbered_from(0, driver)
+    }
+
+    /// A session in the node's own name.
+    pub fn own(driver: Arc<Driver>) -> Self {
+        Self::numbered_from(Session::FIRST_OWN + 1, driver)
+    }
+
+    fn numbered_from(first: u64, driver: Arc<Driver>) -> Self {
+        let (number, outbox) =
+            (first + driver.sessions.opened.fetch_add(1, Relaxed), Arc::<Outbox<_>>::default());
         driver.sessions.outboxes.lock().insert(number, outbox.clone());
         driver.inbox.push(Input::Request(Session(number), Request::Ping));
         driver.drive();

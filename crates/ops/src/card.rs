@@ -85,6 +85,7 @@ pub fn found(
     stewards: Owners,
     members: Option<u8>,
     own_committees: bool,
+    tickets: bool,
 ) -> Result<FirstPolicy> {
     cards.sort_by(|a, b| a.name.cmp(&b.name));
     let operators: BTreeMap<_, _> =
@@ -104,7 +105,7 @@ pub fn found(
     let members = members.unwrap_or(founding::default_members(roster.operators.len()));
     founding::found(Founders {
         stewards,
-        settings: NetworkSettings { members, own_committees, tickets: false },
+        settings: NetworkSettings { members, own_committees, tickets },
         operators: roster.operators.into_iter().map(|(key, name)| Operator { key, name }).collect(),
         nodes: cards.iter().map(Card::info).collect(),
         seatless: 0,

@@ -174,6 +174,7 @@ impl Lead {
             let ask = queue.pop_write().expect("there is a next write");
             let What::Write(write) = &ask.what else { unreachable!("queries have their own list") };
             draft.bytes += ask.bytes;
+            draft.tickets.extend(apps.ticket_for(write).filter(|one| draft.tickets.last() != Some(one)));
             match growing.tip.judge(write, time) {
                 Decision::Accept if draft.nearly_full && !frees_or_guards(write) => {
                     mark("core.data_turned_away");
@@ -185,9 +186,6 @@ impl Lead {
                         draft.decline(&ask, Decline::NotYet(why));
                         continue;
                     }
-                    draft
-                        .tickets
-                        .extend(apps.ticket_for(write).filter(|one| draft.tickets.last() != Some(one)));
                     draft.writes.push(write, &mut section.accepted);
                     has_change |= matches!(write.body.action, Action::Change(_));
                     has_other |= !is_revocation(write);

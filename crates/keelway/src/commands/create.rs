@@ -5,7 +5,7 @@
 
 use super::change::{self, Proposing};
 use super::ns::{self, Settings};
-use super::{app, lines, proposal};
+use super::{app, lines, proposal, ticket};
 use crate::context::{Context, Signer};
 use crate::exit::{Exit, unknown_if_unheard};
 use crate::{print, print::Out, report::Report};
@@ -26,6 +26,9 @@ pub struct Args {
     /// List it in this app's catalog, which is created if need be
     #[arg(long, conflicts_with = "propose")]
     app: Option<String>,
+    /// An operator's ticket, or @FILE. It is kept for later commands
+    #[arg(long)]
+    ticket: Option<String>,
     #[command(flatten)]
     settings: Settings,
     /// The owners, with commas, who must then `keelway sign` the proposal [default: the key that signs]
@@ -62,6 +65,7 @@ struct Creator<'a> {
 impl Args {
     pub async fn run(self, context: &Context, out: &mut Out) -> Result<Exit> {
         let network = context.network()?;
+        self.ticket.as_ref().map(|text| ticket::keep(context, text)).transpose()?;
         let now =
             if self.settings.needs_time() { self.proposing.now(context, network).await? } else { Time(0) };
         let settings = self.settings.changes(&context.home, now, Default::default())?;

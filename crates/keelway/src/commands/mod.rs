@@ -14,6 +14,7 @@ mod proposal;
 mod proxy;
 mod read;
 mod rights;
+pub mod ticket;
 mod write;
 
 pub use profile::dev;
@@ -42,6 +43,9 @@ pub enum UserCommand {
     Invite(rights::Invite),
     /// Sign, offline, a short-lived token that lets its bearer read
     Token(rights::Token),
+    /// Issue or use a ticket, which a key needs to create namespaces
+    #[command(subcommand)]
+    Ticket(ticket::Command),
     /// Work on all of an app's namespaces, which its catalog lists
     #[command(subcommand)]
     App(app::Command),
@@ -77,6 +81,7 @@ impl UserCommand {
             Self::Revoke(args) => args.run(context, out).await,
             Self::Invite(args) => args.run(context, out),
             Self::Token(args) => args.run(context, out),
+            Self::Ticket(command) => command.run(context, out),
             Self::App(command) => command.run(context, out).await,
             Self::Sign(args) => args.run(context, out),
             Self::Submit(args) => args.run(context, out).await,

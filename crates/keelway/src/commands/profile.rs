@@ -1,10 +1,13 @@
 //! `keelway profile`, and the profile that `keelway dev` makes.
 
 use crate::home::{DEV, Home, Label, Profile};
-use crate::{args::Global, context::Context, exit::Exit, print, print::Out};
+use crate::{args::Global, context::Context, exit::Exit, files, print, print::Out};
 use anyhow::{Result, ensure};
 use keelway_devnet::Devnet;
 use serde_json::json;
+
+/// The local name of an operator's key, on a dev network that has tickets.
+const DEV_OPERATOR: &str = "dev-operator";
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -64,6 +67,12 @@ pub fn dev(args: keelway_devnet::Args, global: &Global) -> Result<Exit> {
     let on_ready = |devnet: &Devnet| {
         if !home.key_path(&name).exists() {
             home.new_key(&name)?;
+        }
+        if devnet.genesis().settings.tickets {
+            let operator = devnet.operator_key(&devnet.nodes()[0].operator)?;
+            let path = home.key_path(&DEV_OPERATOR.parse().map_err(anyhow::Error::msg)?);
+            files::replace(&path, format!("{}\n", hex::encode(operator.seed())))?;
+            print::note(format_args!("`keelway ticket issue {name} --key {DEV_OPERATOR}` makes a ticket"));
         }
         home.keep_founding(devnet.founding())?;
         home.edit_profile(&name, |old| {

@@ -5,4 +5,5 @@ mod auction_house;
 mod basics;
 mod input;
 mod shell;
+mod tickets;
 mod tutorial;

@@ -21,6 +21,7 @@ const ASK_AGAIN_AFTER: Duration = Duration::from_secs(5);
 
 pub struct Local {
     driver: Arc<Driver>,
+    is_admin: bool,
     client: Client,
     session: Option<(Conn, OpenSession)>,
     outputs: VecDeque<Output>,
@@ -38,7 +39,13 @@ impl Local {
         };
         let config = Config { urls: vec!["this node".into()], discover: false, tuning };
         let client = Client::new(config, api.trust.clone(), rand::random());
-        let mut local = Self { driver: api.driver.clone(), client, session: None, outputs: VecDeque::new() };
+        let mut local = Self {
+            driver: api.driver.clone(),
+            is_admin: api.is_admin,
+            client,
+            session: None,
+            outputs: VecDeque::new(),
+        };
         local.command(command);
         local
     }
@@ -77,7 +84,8 @@ impl Local {
             match output {
                 Output::Event(event) => return event,
                 Output::Connect(conn, _) => {
-                    self.session = Some((conn, OpenSession::new(self.driver.clone())))
+                    let open = if self.is_admin { OpenSession::own } else { OpenSession::new };
+                    self.session = Some((conn, open(self.driver.clone())));
                 }
                 Output::Close(_) => self.session = None,
                 Output::Send(_, request) => {

@@ -10,12 +10,14 @@ mod local;
 mod lookups;
 mod policy;
 mod problem;
+mod rights;
 mod server;
 mod socket;
 mod writes;
 
 pub use local::compute;
 pub use problem::Problem;
+pub use rights::may_write;
 pub use server::Server;
 
 use crate::driver::Driver;
@@ -45,6 +47,8 @@ pub struct Api {
     pub driver: Arc<Driver>,
     pub trust: Trust,
     pub node: PublicKey,
+    /// Whether the callers are the node's operator, for whom it asks in its own name.
+    is_admin: bool,
     glance: Mutex<Option<(Arc<Glance>, Instant)>>,
     replays: Arc<Semaphore>,
 }
@@ -56,6 +60,11 @@ pub struct Glance {
 }
 
 impl Api {
+    fn new(driver: Arc<Driver>, trust: Trust, node: PublicKey) -> Self {
+        let replays = Arc::new(Semaphore::new(policy::REPLAYS_AT_ONCE));
+        Self { driver, trust, node, is_admin: false, glance: Mutex::new(None), replays }
+    }
+
     pub fn glance(&self) -> Arc<Glance> {
         let take = || {
             let mut status = self.driver.status();
@@ -75,13 +84,7 @@ pub fn server(
     founding: Arc<FirstPolicy>,
     node: PublicKey,
 ) -> anyhow::Result<Server> {
-    let api = Arc::new(Api {
-        driver: driver.clone(),
-        trust: Trust::founded(founding)?,
-        node,
-        glance: Mutex::new(None),
-        replays: Arc::new(Semaphore::new(policy::REPLAYS_AT_ONCE)),
-    });
+    let api = Arc::new(Api::new(driver.clone(), Trust::founded(founding)?, node));
     let router = if config.console { console::routes(api.clone()) } else { Router::new() };
     let router = router
         .route("/v1/network", get(lookups::network))

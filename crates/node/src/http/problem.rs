@@ -132,7 +132,7 @@ impl From<NotYet> for Problem {
                 early("set deadlines from `now`, at most five minutes ahead").with("now", now.0)
             }
             NotYet::NoTicket => forbidden("ask an operator for a ticket"),
-            NotYet::OverQuota => new(StatusCode::TOO_MANY_REQUESTS, "send the same write later"),
+            NotYet::OverQuota => new(StatusCode::TOO_MANY_REQUESTS, "ask an operator for a larger ticket"),
             NotYet::Blocked => forbidden("ask the operator"),
             NotYet::DiskFull => new(StatusCode::INSUFFICIENT_STORAGE, "send the same write later"),
         }

@@ -35,6 +35,9 @@ pub struct Found {
     /// Give every namespace a committee of its own
     #[arg(long)]
     own_committees: bool,
+    /// Let anybody create namespaces, with no operator's ticket and no quota
+    #[arg(long)]
+    no_tickets: bool,
     #[arg(long, value_name = "FILE", default_value = "network.bin")]
     out: PathBuf,
 }
@@ -62,7 +65,8 @@ impl Found {
     fn run(self, context: &Context, out: &mut Out) -> Result<Exit> {
         let stewards = ns::owners(&context.home, &self.stewards, self.threshold, "--threshold")?;
         let cards = self.cards.iter().map(|file| Card::read(file)).collect::<Result<_>>()?;
-        let founding = keelway_ops::found(cards, stewards, self.members, self.own_committees)?;
+        let founding =
+            keelway_ops::found(cards, stewards, self.members, self.own_committees, !self.no_tickets)?;
         let (bytes, file, network) = (encode(&founding), self.out.display(), founding.id());
         let is_other = std::fs::read(&self.out).is_ok_and(|old| old != bytes);
         ensure!(!is_other, "{file} is another network's: pick another --out");

@@ -3,8 +3,9 @@
 use super::{http, status};
 use crate::{context::Context, exit::Exit, print, print::Out};
 use anyhow::{Context as _, Result, ensure};
+use bytesize::ByteSize;
 use keelway_format::Operator;
-use keelway_node::{config::Flags, seats::Seats};
+use keelway_node::{AppStatus, config::Flags, seats::Seats};
 use keelway_ops::survey;
 use keelway_ops::{Card, doctor, roster};
 use keelway_roster::Standing;
@@ -12,6 +13,7 @@ use serde_json::json;
 use std::{path::PathBuf, time::Duration};
 
 const GLANCE: Duration = Duration::from_millis(250);
+const NO_ADMIN: &str = "cannot reach the node: start it, or name its settings with --config";
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -40,6 +42,19 @@ pub enum Command {
     },
     /// Give your word that this node's disk was never restored from a copy, so that it counts at once
     Vouch(Flags),
+    /// List what each app has put on this node, the heaviest first
+    Apps(Flags),
+    /// Stop this node from taking an app's writes, apart from revocations and the like
+    Block {
+        /// The key that creates its namespaces, as `node apps` lists it
+        #[arg(value_name = "KEY")]
+        app: String,
+        /// Take them again
+        #[arg(long)]
+        undo: bool,
+        #[command(flatten)]
+        flags: Flags,
+    },
     /// Check this node's settings, disk, clock, addresses and committees
     Doctor(Flags),
 }
@@ -100,9 +115,26 @@ impl Command {
             }
             Self::Vouch(flags) => {
                 let admin = flags.load()?.admin.listen.to_string();
-                let hint = "cannot reach the node: start it, or name its settings with --config";
-                http(context).post(&admin, "/vouch", json!({})).await.context(hint)?;
+                http(context).post(&admin, "/vouch", json!({})).await.context(NO_ADMIN)?;
                 out.result(&json!({"vouched": true}), "vouched, until the node next starts")
+                    .map(|()| Exit::Done)
+            }
+            Self::Apps(flags) => {
+                let admin = flags.load()?.admin.listen.to_string();
+                for app in http(context).get::<Vec<AppStatus>>(&admin, "/apps").await.context(NO_ADMIN)? {
+                    let (size, note) = (ByteSize(app.bytes), if app.blocked { "  blocked" } else { "" });
+                    out.result(
+                        &app,
+                        format_args!("{}  {:8} namespaces  {size:>10}{note}", app.app, app.namespaces),
+                    )?;
+                }
+                Ok(Exit::Done)
+            }
+            Self::Block { app, undo, flags } => {
+                let (admin, app) = (flags.load()?.admin.listen.to_string(), context.home.public_key(&app)?);
+                let block = json!({"app": app, "blocked": !undo});
+                http(context).post(&admin, "/block", block.clone()).await.context(NO_ADMIN)?;
+                out.result(&block, if undo { "not blocked" } else { "blocked on this node" })
                     .map(|()| Exit::Done)
             }
             Self::Doctor(flags) => {

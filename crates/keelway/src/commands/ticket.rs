@@ -1,0 +1,95 @@
+//! `keelway ticket`. Tickets are kept in the home, one for each network and app, and shown to every node.
+
+use crate::values::{self, When};
+use crate::{context::Context, exit::Exit, files, home::Home, print::Out};
+use anyhow::{Context as _, Result, ensure};
+use bytesize::ByteSize;
+use keelway_format::{NsId, Ticket};
+use serde_json::{Value, json};
+use std::{fs, path::PathBuf};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Sign, offline and as an operator, a ticket that lets a key create namespaces
+    Issue {
+        /// The key that will create them: a public key, or a local key's name
+        #[arg(value_name = "KEY")]
+        app: String,
+        /// Its namespaces go on working afterwards
+        #[arg(long, value_name = "WHEN", default_value = "90d")]
+        expires: When,
+        /// On any one node
+        #[arg(long, value_name = "N", default_value_t = 100_000)]
+        max_namespaces: u64,
+        /// All that its namespaces may write to any one node
+        #[arg(long, value_name = "SIZE", default_value = "10GiB")]
+        max_size: ByteSize,
+    },
+    /// Keep a ticket, and show it whenever its key creates a namespace
+    Use {
+        /// The ticket, or @FILE
+        ticket: String,
+    },
+}
+
+impl Command {
+    pub fn run(self, context: &Context, out: &mut Out) -> Result<Exit> {
+        match self {
+            Self::Issue { app, expires, max_namespaces, max_size } => {
+                let (app, now) = (context.home.public_key(&app)?, values::local_time());
+                let draft = Ticket::draft(app, now, expires.time(now));
+                let ticket = Ticket { max_namespaces, max_bytes: max_size.as_u64(), ..draft }
+                    .signed(&context.signer()?.key, context.network()?);
+                out.result(&describe(&ticket), ticket)?;
+            }
+            Self::Use { ticket } => {
+                let ticket = keep(context, &ticket)?;
+                let text = format_args!("{} may create namespaces until {}", ticket.app, ticket.expires);
+                out.result(&describe(&ticket), text)?;
+            }
+        }
+        Ok(Exit::Done)
+    }
+}
+
+fn describe(ticket: &Ticket) -> Value {
+    let Ticket { operator, app, expires, max_namespaces, max_bytes, .. } = ticket;
+    json!({
+        "ticket": ticket.to_string(), "app": app, "operator": operator, "expires": expires.0,
+        "max_namespaces": max_namespaces, "max_bytes": max_bytes,
+    })
+}
+
+fn folder(home: &Home, network: NsId) -> Result<PathBuf> {
+    home.folder(&format!("tickets/{network}"))
+}
+
+/// Checks a ticket as far as that can be done offline, and saves it. Call it before the client starts.
+pub fn keep(context: &Context, text: &str) -> Result<Ticket> {
+    let (network, wrong) = (context.network()?, |why: &str| Exit::Usage.because(why.to_owned()));
+    let ticket: Ticket = (values::text_or_file(text)?.trim().parse())
+        .map_err(|_| wrong("that is not a ticket: pass it whole, as `keelway ticket issue` printed it"))?;
+    ensure!(ticket.claim(network).holds(), wrong("the ticket is damaged, or is for another network"));
+    ensure!(
+        values::local_time() <= ticket.expires,
+        wrong("the ticket has expired: ask its operator for another")
+    );
+    files::replace(
+        &folder(&context.home, network)?.join(format!("{}.ticket", ticket.app)),
+        ticket.to_string(),
+    )?;
+    Ok(ticket)
+}
+
+/// The tickets that are kept for a network.
+pub fn kept(home: &Home, network: NsId) -> Result<Vec<Ticket>> {
+    let mut tickets = Vec::new();
+    for file in fs::read_dir(folder(home, network)?)? {
+        let path = file?.path();
+        if path.extension().is_some_and(|extension| extension == "ticket") {
+            let ticket = files::read_text(&path)?.trim().parse();
+            tickets.push(ticket.with_context(|| format!("{} is not a ticket: delete it", path.display()))?);
+        }
+    }
+    Ok(tickets)
+}

@@ -1,0 +1,70 @@
+//! Tickets, quotas and blocks, and what a node's operator can ask of it.
+
+use crate::shell::{Shell, text};
+use serde_json::Value;
+
+const ISSUE: &str = "keelway ticket issue dev --key dev-operator";
+
+fn on_every_node(command: &str) -> String {
+    format!("for n in 1 2 3; do keelway node {command} --config $KEELWAY_HOME/dev/node$n/node.toml; done")
+}
+
+#[track_caller]
+fn not_yet(shell: &Shell, command: &str, reason: &str) {
+    assert_eq!(shell.json(5, command)["reason"], reason, "{command}");
+}
+
+#[test]
+fn an_app_needs_a_ticket_stays_within_it_and_can_be_blocked() {
+    let shell = Shell::offline();
+    shell.ok("keelway dev --detach --nodes 3 --tickets; keelway key new bidder; keelway key new other");
+    not_yet(&shell, "keelway ns create a", "no_ticket");
+    shell.fails(2, "keelway ticket use nonsense", "not a ticket");
+    shell.fails(2, &format!("keelway ticket use $({ISSUE} --expires 2020-01-01T00:00:00Z)"), "expired");
+    not_yet(&shell, "keelway ns create a --ticket $(keelway ticket issue dev --key other)", "no_ticket");
+
+    shell.ok(&format!(
+        "{ISSUE} --max-namespaces 2 --max-size 20KB > ticket; keelway ns create a --ticket @ticket"
+    ));
+    shell.ok("keelway ns create b; keelway ns create b; keelway grant a bidder --role writer");
+    not_yet(&shell, "keelway ns create c", "over_quota");
+    not_yet(&shell, "keelway ns create c --key other", "no_ticket");
+    let large = "keelway write a $(printf %012000d 0) --key bidder";
+    shell.ok(large);
+    not_yet(&shell, large, "over_quota");
+
+    // Every member has the count and the limits, and keeps them.
+    shell.ok(&format!("{}; keelway dev stop; keelway dev --detach", on_every_node("block other")));
+    not_yet(&shell, large, "over_quota");
+    let apps = shell.json_lines(0, "keelway node apps --config $KEELWAY_HOME/dev/node2/node.toml");
+    assert_eq!(text(&apps[0]["app"]), shell.ok("keelway key show dev").trim());
+    assert_eq!((&apps[0]["namespaces"], &apps[0]["max_bytes"]), (&2.into(), &20_000.into()));
+    assert!((12_000..20_000).contains(&apps[0]["bytes"].as_u64().unwrap()), "{apps:?}");
+    not_yet(&shell, "keelway ns create c --key other", "blocked");
+
+    shell.ok(&format!("keelway ticket use $({ISSUE}); keelway ns create c; {large}"));
+    shell.ok(&on_every_node("block dev"));
+    not_yet(&shell, "keelway write a bid --key bidder", "blocked");
+    shell.ok(&format!("keelway revoke a bidder; keelway read a; {}", on_every_node("block dev --undo")));
+    shell.ok("keelway write a again");
+}
+
+#[test]
+fn every_node_says_who_may_write_to_a_private_namespace_and_shows_no_data() {
+    let shell = Shell::with_network(5);
+    shell.ok("keelway key new bidder; keelway ns create lot; keelway grant lot bidder --role writer");
+    shell.ok("keelway write lot secret --key bidder; keelway revoke lot bidder");
+    let (ns, key) = (text(&shell.json(0, "keelway ns show lot")["ns"]), shell.ok("keelway key show bidder"));
+    for node in shell.nodes() {
+        let ask = |at: u64| -> Value {
+            let url = format!("{}/may-write?ns={ns}&key={}&at={at}", text(&node["admin"]), key.trim());
+            serde_json::from_str(&shell.ok(&format!("curl -sS '{url}'"))).unwrap()
+        };
+        assert_eq!(ask(2)["reason"], "not_writer");
+        assert_eq!(ask(3)["may_write"], true);
+        assert_eq!((&ask(5)["reason"], &ask(5)["since"]), (&"revoked".into(), &4.into()));
+        assert_eq!(ask(6)["code"], "bad_request");
+        let data = shell.ok(&format!("curl -sS {}/v1/ns/{ns}/entries", text(&node["url"])));
+        assert!(data.contains("not_reader"), "{data}");
+    }
+}

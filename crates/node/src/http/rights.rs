@@ -1,0 +1,67 @@
+//! Answers "may this key write at N?" on the admin port, for any namespace, from its policy entries alone.
+//!
+//! The node need not be on the committee, and trusts nobody: it checks every entry's signatures and rights,
+//! and their running hash against a certified head.
+
+use super::extract::{Params, Span};
+use super::local::{Local, compute};
+use super::{Api, Problem};
+use crate::driver::Driver;
+use axum::http::StatusCode;
+use axum::routing::{MethodRouter, get};
+use axum::{Json, extract::State};
+use keelway_format::{NsId, PublicKey, Seq};
+use keelway_log::{MayWrite, PolicyTrail};
+use keelway_protocol::{Access, Answer, Question, ReadError, Trust};
+use serde::Deserialize;
+use serde_json::{Value, json};
+use std::sync::Arc;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Asking {
+    ns: NsId,
+    key: PublicKey,
+    /// The next number, if none is given.
+    at: Option<Seq>,
+    #[serde(default)]
+    timeout: Span,
+}
+
+pub fn may_write<S>(driver: Arc<Driver>, trust: Trust, node: PublicKey) -> MethodRouter<S> {
+    get(answer).with_state(Arc::new(Api { is_admin: true, ..Api::new(driver, trust, node) }))
+}
+
+async fn answer(
+    State(api): State<Arc<Api>>,
+    Params(Asking { ns, key, at, timeout }): Params<Asking>,
+) -> Result<Json<Value>, Problem> {
+    let Answer::Policy(page) = Local::ask(&api, ns, Access::Public, Question::Policy, timeout.0).await?
+    else {
+        unreachable!("a policy was asked for")
+    };
+    let directory = api.trust.directory().expect("it has just verified a page");
+    let next = page.head.item.size + 1;
+    let at = at.unwrap_or(next);
+    let replay = move || {
+        let mut trail = PolicyTrail::new(directory.network(), ns);
+        trail.add(&page, &directory).map(|_| trail.may_write_at(&key, at)).map_err(ReadError::BadPolicy)
+    };
+    let Some(answer) = compute(false, replay).await? else {
+        let why = format!("the policy so far governs entries 2 to {next}");
+        return Err(Problem::new(StatusCode::BAD_REQUEST, "bad_request", why, "pick `at` among them"));
+    };
+    let (may_write, reason, detail) = match answer {
+        MayWrite::Yes => (true, None, None),
+        MayWrite::Before(time) => (true, Some("before_closing"), Some(("closes", time.0))),
+        MayWrite::NotWriter => (false, Some("not_writer"), None),
+        MayWrite::Revoked { at } => (false, Some("revoked"), Some(("since", at))),
+        MayWrite::Closed => (false, Some("closed"), None),
+        MayWrite::Deleted { at } => (false, Some("deleted"), Some(("since", at))),
+    };
+    let mut body = json!({ "may_write": may_write, "ns": ns, "key": key, "at": at, "reason": reason });
+    if let Some((name, value)) = detail {
+        body[name] = value.into();
+    }
+    Ok(Json(body))
+}
