@@ -26,8 +26,8 @@ pub struct Args {
     /// List it in this app's catalog, which is created if need be
     #[arg(long, conflicts_with = "propose")]
     app: Option<String>,
-    /// An operator's ticket, or @FILE. It is kept for later commands
-    #[arg(long)]
+    /// An operator's ticket, or its file. It is kept for later commands
+    #[arg(long, value_name = "TEXT|FILE", allow_hyphen_values = true)]
     ticket: Option<String>,
     #[command(flatten)]
     settings: Settings,

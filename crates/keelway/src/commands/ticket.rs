@@ -27,7 +27,8 @@ pub enum Command {
     },
     /// Keep a ticket, and show it whenever its key creates a namespace
     Use {
-        /// The ticket, or @FILE
+        /// The ticket, or the file that holds it
+        #[arg(allow_hyphen_values = true)]
         ticket: String,
     },
 }
@@ -67,7 +68,7 @@ fn folder(home: &Home, network: NsId) -> Result<PathBuf> {
 /// Checks a ticket as far as that can be done offline, and saves it. Call it before the client starts.
 pub fn keep(context: &Context, text: &str) -> Result<Ticket> {
     let (network, wrong) = (context.network()?, |why: &str| Exit::Usage.because(why.to_owned()));
-    let ticket: Ticket = (values::text_or_file(text)?.trim().parse())
+    let ticket: Ticket = (values::text_or_file(text)?.parse())
         .map_err(|_| wrong("that is not a ticket: pass it whole, as `keelway ticket issue` printed it"))?;
     ensure!(ticket.claim(network).holds(), wrong("the ticket is damaged, or is for another network"));
     ensure!(

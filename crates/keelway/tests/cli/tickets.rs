@@ -24,7 +24,7 @@ fn an_app_needs_a_ticket_stays_within_it_and_can_be_blocked() {
     not_yet(&shell, "keelway ns create a --ticket $(keelway ticket issue dev --key other)", "no_ticket");
 
     shell.ok(&format!(
-        "{ISSUE} --max-namespaces 2 --max-size 20KB > ticket; keelway ns create a --ticket @ticket"
+        "{ISSUE} --max-namespaces 2 --max-size 20KB > ticket; keelway ns create a --ticket ticket"
     ));
     shell.ok("keelway ns create b; keelway ns create b; keelway grant a bidder --role writer");
     not_yet(&shell, "keelway ns create c", "over_quota");

@@ -58,7 +58,11 @@ fn three_operators_found_a_network_and_two_of_three_stewards_admit_and_remove_a_
     shell.fails(1, &format!("{} node add dune/card.toml", by("acme")), "belongs to the operator");
     shell.ok(&add);
     let through_dune = by("dune").replace(&ip(0), &ip(3));
-    shell.ok(&format!("{through_dune} ns create inside && {through_dune} write inside hello"));
+    shell.fails(5, &format!("{through_dune} ns create inside"), "ticket use");
+    // An operator that came after the founding can issue tickets too.
+    shell.ok(&format!("{through_dune} ticket use $({through_dune} ticket issue dune)"));
+    eventually(&shell, &format!("{through_dune} ns create inside"));
+    shell.ok(&format!("{through_dune} write inside hello"));
     eventually(&shell, doctor);
 
     shell.ok(&format!("keelway --home dune node init --config dune/node.toml --site elsewhere && {add}"));

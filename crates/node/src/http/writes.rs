@@ -24,6 +24,7 @@ pub struct Writing {
     timeout: Span,
     #[serde(default)]
     receipt: bool,
+    ticket: Option<String>,
 }
 
 #[derive(Deserialize)]
@@ -47,7 +48,11 @@ pub async fn post(
         )));
     }
     let id = write.body.id;
+    let ticket = writing.ticket.map(|text| text.parse()).transpose();
+    let ticket =
+        ticket.map_err(|_| Problem::bad_request("that is not a ticket: pass it whole, as it was printed"))?;
     let mut local = Local::start(&api, Command::Submit { write, timeout: writing.timeout.0 });
+    ticket.into_iter().for_each(|ticket| local.command(Command::UseTicket(Box::new(ticket))));
     let written = loop {
         if let Event::Written(_, written) = local.next_event().await {
             break written;

@@ -121,7 +121,7 @@ fn a_herd_waits_at_its_gateways_even_when_it_is_sent_again() {
 fn an_app_with_many_namespaces_gets_one_apps_share() {
     needs("core.apps_take_turns", "the bid overtakes", || {
         let mut plan = plan();
-        (plan.tuning.batch_bytes, plan.tuning.pace) = (1 << 10, ms(5));
+        (plan.tuning.batch_bytes, plan.tuning.batches_in_flight) = (1 << 10, 1);
         let mut stage = Stage::with(plan)?;
         let (owner, user) = (stage.new_key(), stage.via(A));
         let app =
