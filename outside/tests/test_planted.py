@@ -1,0 +1,275 @@
+"""Each planted fault must be named as the promise that it breaks, and an honest record as none."""
+
+from collections.abc import Callable
+from dataclasses import replace
+
+import pytest
+from paper import ALICE, BOB, CHARTER, DESK, NODES, NS, OWNER, READER, STRANGER, Paper, certificate
+
+from witness import wire
+from witness.proofs import Entry
+from witness.record import Outage, Trouble
+from witness.wire import Cursor, Role
+
+Plant = Callable[[Paper], None]
+PLANTS: dict[Plant, str] = {}
+ROOT, MAJORITY = bytes(32), {0: NODES[0], 2: NODES[2]}
+
+
+def breaks(promise: str) -> Callable[[Plant], None]:
+    return lambda plant: PLANTS.update({plant: promise})
+
+
+def invited() -> bytes:
+    return wire.data(b"hello", DESK.invite(NS, STRANGER.public, 5000))
+
+
+@breaks("saved-is-kept")
+def lost_write(p: Paper) -> None:
+    p.tell(p.sign(ALICE), "saved", 7)
+
+
+@breaks("saved-is-kept")
+def number_given_twice(p: Paper) -> None:
+    p.save(p.sign(ALICE))
+    p.tell(p.sign(ALICE), "saved", 7)
+
+
+@breaks("saved-is-kept")
+def retry_gets_another_number(p: Paper) -> None:
+    p.tell(p.save(p.sign(ALICE)), "saved", 6)
+
+
+@breaks("saved-is-kept")
+def conflict_called_saved(p: Paper) -> None:
+    p.save(p.sign(ALICE, name="order"))
+    p.tell(p.sign(ALICE, name="order"), "saved", 7)
+
+
+@breaks("exactly-once")
+def doubled_under_a_new_deadline(p: Paper) -> None:
+    p.save(p.sign(ALICE, wire.data(b"bid"), "order"))
+    p.tell(again := p.sign(ALICE, wire.data(b"bid"), "order"), "unknown")
+    p.append(again)
+
+
+@breaks("exactly-once")
+def repeat_is_refused(p: Paper) -> None:
+    p.save(p.sign(ALICE, wire.data(b"bid"), "order"))
+    p.tell(p.sign(ALICE, wire.data(b"bid"), "order"), "refused", reason="expired")
+
+
+@breaks("refused-for-ever")
+def refused_write_lands(p: Paper) -> None:
+    p.tell(write := p.sign(ALICE), "refused", reason="expired")
+    p.save(write)
+
+
+@breaks("true-reasons")
+def refused_as_revoked_but_is_not(p: Paper) -> None:
+    p.tell(p.sign(ALICE), "refused", 6, "revoked")
+
+
+@breaks("true-reasons")
+def conflict_with_nothing(p: Paper) -> None:
+    p.tell(p.sign(ALICE, name="order"), "refused", 5, "conflict")
+
+
+@breaks("nothing-invented")
+def entry_that_nobody_sent(p: Paper) -> None:
+    p.append(p.sign(ALICE))
+
+
+@breaks("revoked")
+def write_after_revocation(p: Paper) -> None:
+    p.save(p.sign(BOB))
+
+
+@breaks("authorised")
+def write_by_a_stranger(p: Paper) -> None:
+    p.save(p.sign(STRANGER))
+
+
+@breaks("authorised")
+def grant_by_a_writer(p: Paper) -> None:
+    p.save(p.sign(ALICE, wire.grant(Role.WRITER, [STRANGER.public])))
+
+
+@breaks("authorised")
+def altered_payload(p: Paper) -> None:
+    p.save(wire.read_write(Cursor(p.sign(ALICE, wire.data(b"bid 100")).raw.replace(b"bid 100", b"bid 999"))))
+
+
+@breaks("authorised")
+def write_after_close(p: Paper) -> None:
+    p.save(p.sign(OWNER, wire.CLOSE))
+    p.save(p.sign(ALICE))
+
+
+@breaks("authorised")
+def invitation_of_a_revoked_key(p: Paper) -> None:
+    p.save(p.sign(OWNER, wire.revoke(DESK.public)))
+    p.save(p.sign(STRANGER, invited()))
+
+
+@breaks("authorised")
+def write_by_a_fallen_grant(p: Paper) -> None:
+    p.save(p.sign(STRANGER, invited()))
+    p.save(p.sign(OWNER, wire.revoke(DESK.public, grants_fall=True)))
+    p.save(p.sign(STRANGER))
+
+
+@breaks("expect-seq")
+def saved_at_another_number(p: Paper) -> None:
+    p.save(p.sign(ALICE, expect_seq=9))
+
+
+@breaks("in-order")
+def predecessor_missing(p: Paper) -> None:
+    p.save(p.sign(ALICE, after=p.sign(ALICE).id))
+
+
+@breaks("in-order")
+def hole_in_a_pipeline(p: Paper) -> None:
+    p.tell(p.sign(ALICE), "unknown", pipeline="lines")
+    p.tell(write := p.sign(ALICE), "saved", p.append(write), pipeline="lines")
+
+
+@breaks("time")
+def time_goes_back(p: Paper) -> None:
+    p.save(p.sign(ALICE), time=999)
+
+
+@breaks("time")
+def saved_past_its_deadline(p: Paper) -> None:
+    p.save(p.sign(ALICE), time=9001)
+
+
+@breaks("real-time")
+def later_write_is_ordered_first(p: Paper) -> None:
+    early, late = p.sign(ALICE), p.sign(ALICE)
+    late_seq = p.append(late)
+    p.save(early)
+    p.tell(late, "saved", late_seq)
+
+
+@breaks("gap-free")
+def reader_skips(p: Paper) -> None:
+    p.show(OWNER, 1, 2)
+    p.show(OWNER, 4)
+
+
+@breaks("gap-free")
+def reader_repeats(p: Paper) -> None:
+    p.show(OWNER, 1, 2, 2)
+
+
+@breaks("gap-free")
+def reader_starts_late(p: Paper) -> None:
+    p.show(OWNER, 4, start=3)
+
+
+@breaks("gap-free")
+def log_skips_a_number(p: Paper) -> None:
+    p.tell(write := p.sign(ALICE), "unknown")
+    p.log.append(Entry(8, 1000, write))
+
+
+@breaks("same-for-all")
+def reader_saw_another_entry(p: Paper) -> None:
+    p.tell(other := p.sign(ALICE), "unknown")
+    p.show(OWNER, p.append(p.sign(ALICE)), start=7)
+    p.log[-1] = replace(p.log[-1], write=other)
+
+
+@breaks("same-for-all")
+def head_of_another_history(p: Paper) -> None:
+    p.head(6, root=ROOT)
+
+
+@breaks("same-for-all")
+def two_roots_for_one_batch(p: Paper) -> None:
+    for root in (ROOT, b"x" * 32):
+        p.vouch(root, certificate(root, MAJORITY))
+
+
+@breaks("never-backward")
+def stale_head(p: Paper) -> None:
+    p.head(5)
+
+
+@breaks("private")
+def revoked_reader_reads_on(p: Paper) -> None:
+    p.save(p.sign(OWNER, wire.revoke(READER.public)))
+    p.save(p.sign(ALICE))
+    p.show(READER, 7, 8, start=7)
+
+
+@breaks("private")
+def writer_reads(p: Paper) -> None:
+    p.show(ALICE, 1)
+
+
+@breaks("certified")
+def signed_by_a_minority(p: Paper) -> None:
+    p.vouch(ROOT, certificate(ROOT, {0: NODES[0]}))
+
+
+@breaks("certified")
+def signed_by_an_impostor(p: Paper) -> None:
+    p.vouch(ROOT, certificate(ROOT, {0: NODES[0], 1: STRANGER}))
+
+
+@breaks("certified")
+def certificate_for_other_items(p: Paper) -> None:
+    p.vouch(b"x" * 32, certificate(ROOT, MAJORITY))
+
+
+@breaks("certified")
+def generation_with_no_handover(p: Paper) -> None:
+    p.vouch(ROOT, certificate(ROOT, MAJORITY, generation=1))
+
+
+@breaks("needs-majority")
+def saved_with_no_majority(p: Paper) -> None:
+    start = next(p.clock)
+    p.save(p.sign(ALICE))
+    p.events.append(Outage([CHARTER], [], start, next(p.clock)))
+
+
+@breaks("others-go-on")
+def bystander_stalls(p: Paper) -> None:
+    start = next(p.clock)
+    p.tell(p.sign(ALICE), "unknown")
+    p.events.append(Outage(["80/1@0"], [NS.hex()], start, next(p.clock)))
+
+
+@breaks("progress")
+def stuck_after_healing(p: Paper) -> None:
+    p.events.append(Trouble("progress", "a write never got a verdict"))
+
+
+@pytest.mark.parametrize("plant", PLANTS, ids=lambda plant: plant.__name__)
+def test_a_planted_fault_is_caught(plant: Plant) -> None:
+    plant(paper := Paper())
+    assert paper.broken() == {PLANTS[plant]}
+
+
+def test_an_honest_record_passes() -> None:
+    p = Paper()
+    p.tell(first := p.sign(ALICE, name="order"), "unknown")
+    p.save(first)
+    p.tell(first, "saved", 7)
+    p.tell(p.sign(ALICE, name="order"), "refused", 7, "conflict")
+    p.tell(p.sign(BOB), "refused", 6, "revoked")
+    p.tell(p.sign(STRANGER), "not_yet", reason="not_writer")
+    p.save(p.sign(ALICE, after=first.id, expect_seq=8))
+    p.tell(p.sign(ALICE, expect_seq=8), "refused", 8, "seq_passed")
+    p.save(p.sign(STRANGER, invited()))
+    p.save(p.sign(OWNER, wire.revoke(DESK.public)))
+    p.save(p.sign(STRANGER))
+    p.save(p.sign(OWNER, wire.revoke(READER.public)))
+    p.show(READER, *range(1, 13))
+    p.head(12)
+    p.vouch(ROOT, certificate(ROOT, MAJORITY))
+    assert p.broken() == set()

@@ -1,0 +1,121 @@
+"""Loads a Keelway network through faults, records what clients see, and judges that against the promises."""
+
+import argparse
+import asyncio
+import multiprocessing
+import os
+import secrets
+import shutil
+import signal
+import sys
+import tempfile
+from collections import Counter
+from pathlib import Path
+
+from .faults import KINDS, Faults
+from .judge import judge
+from .load.cast import SDKS
+from .load.client import Client, Stage
+from .network import Network
+from .play import Disturbance, play
+from .proofs import Directory
+from .record import load, now
+
+EXAMPLES_SHOWN = 3
+NEEDED = [
+    *(f"saved via {via}" for via in ("socket", "http", "cli")),
+    *(f"entries read via {via}" for via in ("socket", "http", "events", "cli")),
+    *(f"refused: {reason}" for reason in ("revoked", "conflict", "seq_passed", "closed")),
+    "not_yet: not_writer",
+]
+"""A run that lacks any of this evidence has not tested what it claims to."""
+
+
+def arguments() -> argparse.Namespace:
+    def words(text: str) -> list[str]:
+        return [word for word in text.split(",") if word]
+
+    parser = argparse.ArgumentParser(
+        "outside/run", description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
+    )
+    add = parser.add_argument
+    add("--binary", type=Path, default=os.environ.get("KEELWAY_BIN"), help="the keelway binary")
+    add("--seed", type=int, default=1, help="picks the faults' order, targets and lengths")
+    add("--rate", type=float, default=3000, help="steady writes a second, beside those of the races")
+    add("--sdks", type=words, default=",".join(SDKS), help="the SDKs to use too")
+    add("--record", type=Path, help="a new folder in which to keep the record; else only a failure's is kept")
+    add("--judge", type=Path, metavar="RECORD", help="only judge this record again")
+    add = parser.add_argument_group("on a network of its own").add_argument
+    add("--nodes", type=int, default=7, help="how many nodes")
+    add("--members", type=int, default=3, help="the size of a committee")
+    add("--faults", type=words, default=",".join(KINDS), help="the kinds of fault")
+    add("--rounds", type=int, default=2, help="how often each kind comes")
+    add("--hold", type=float, default=2.0, help="about how many seconds a fault lasts")
+    add = parser.add_argument_group("on a network that exists, where you cause the faults").add_argument
+    add("--network", help="its ID")
+    add("--urls", type=words, help="its nodes' URLs, with commas between")
+    add("--seconds", type=float, default=60, help="how long to load it; undo every fault by then")
+    args = parser.parse_args()
+    if unknown := {*args.faults} - {*KINDS} | {*args.sdks} - {*SDKS}:
+        parser.error(f"unknown: {', '.join(unknown)}; the faults are {list(KINDS)} and the SDKs {list(SDKS)}")
+    if not (args.judge or args.binary) or bool(args.network) != bool(args.urls):
+        parser.error("give --binary or KEELWAY_BIN, and --network and --urls together or not at all")
+    return args
+
+
+def record(args: argparse.Namespace, folder: Path) -> None:
+    def run(network: str, urls: list[str], disturb: Disturbance) -> None:
+        flag = multiprocessing.get_context("spawn").Event
+        binary, name = args.binary.resolve(), secrets.token_hex(8)
+        stage = Stage(network, urls, binary, folder, args.seed, name, args.rate, flag(), flag())
+        asyncio.run(play(stage, args.sdks, disturb))
+
+    if args.network:
+        return run(args.network, args.urls, lambda *_: asyncio.sleep(args.seconds))
+    network = Network(args.binary.resolve(), folder / "network", args.nodes, args.members)
+
+    async def disturb(client: Client, directory: Directory) -> None:
+        faults = Faults(client, network, directory, args.hold)
+        await faults.recover()
+        await faults.run(args.faults, args.rounds)
+
+    try:
+        run(network.id, [node.url for node in network.nodes], disturb)
+    finally:
+        network.close()
+
+
+def report(folder: Path, sdks: list[str]) -> bool:
+    verdict = judge(load(sorted(folder.glob("*.jsonl"))))
+    for name, count in sorted(verdict.counts.items()):
+        print(f"{count:>10,} {name}")
+    broken: Counter[str] = Counter()
+    for promise, what in verdict.violations:
+        broken[promise] += 1
+        if broken[promise] <= EXAMPLES_SHOWN:
+            print(f"VIOLATION of {promise}: {what}")
+    needed = NEEDED + [f"{what} via {sdk}" for sdk in sdks for what in ("saved", "entries read")]
+    if missing := [name for name in needed if not verdict.counts[name]]:
+        print(f"NO EVIDENCE of {', '.join(missing)}")
+    print(f"{broken.total()} violations", dict(broken) or "")
+    return not broken and not missing
+
+
+def main() -> int:
+    args, start = arguments(), now()
+    if args.judge:
+        return not report(args.judge, args.sdks)
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    folder = (args.record or Path(tempfile.mkdtemp(prefix="keelway-outside-"))).resolve()
+    folder.mkdir(parents=True, exist_ok=not args.record)
+    print(f"seed {args.seed}, recording in {folder}", flush=True)
+    record(args, folder)
+    passed = report(folder, args.sdks)
+    if passed and not args.record:
+        shutil.rmtree(folder)
+    print(f"{'passed' if passed else f'FAILED: see {folder}'}; seed {args.seed}, {now() - start:.0f} s")
+    return not passed
+
+
+if __name__ == "__main__":
+    sys.exit(main())

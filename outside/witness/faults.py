@@ -1,0 +1,236 @@
+"""The faults. Each is aimed at a busy committee, held for a while and undone; then the network must recover."""
+
+import asyncio
+import shutil
+import signal
+from collections.abc import Awaitable, Callable, Sequence
+from contextlib import suppress
+from typing import Any
+
+from .load.client import PROGRESS_LIMIT_S, ROOMS, STANDING, Client, Stuck
+from .load.http import BRIEFLY, BROKEN
+from .network import Network, Node
+from .proofs import Charter, Directory, bits, charter_name, prefix_text
+from .record import Fault, Outage, Trouble, now
+from .wire import data
+
+
+class Faults:
+    def __init__(self, client: Client, network: Network, directory: Directory, hold_s: float) -> None:
+        self.client, self.network, self.directory, self.hold_s = client, network, directory, hold_s
+        self.random, self.nodes = client.random, network.nodes
+        self.by_key = {node.key: node for node in self.nodes}
+
+    async def run(self, kinds: Sequence[str], rounds: int) -> None:
+        """Each round has every kind once, in an order that the seed picks."""
+        for _ in range(rounds):
+            for kind in self.random.sample(kinds, len(kinds)):
+                name = self.random.choice(["auction", "auction", "auction", "private", "door", "mixed"])
+                start, target = now(), await self.aim(self.client.stage.ns(name))
+                what = f"{kind} at {name} ({', '.join(node.name for node in target.members)})"
+                print(f"  {what}", end="", flush=True)
+                await KINDS[kind](self, target)
+                self.client.record(Fault(what, start, undone := now()))
+                await self.recover()
+                print(f": held {undone - start:.1f} s, whole again in {now() - undone:.1f} s", flush=True)
+
+    async def aim(self, ns: bytes) -> "Target":
+        async with asyncio.timeout(PROGRESS_LIMIT_S):
+            located = await self.client.insist("locating", lambda socket: socket.locate(ns))
+        first = next(c for c in self.directory.charters.values() if bits(ns).startswith(c.committee))
+        charter = located.chain[-1].charter if located.chain else first
+        members = self.random.sample(charter.nodes(), len(charter.members))
+        members.sort(key=lambda key: key != located.leader)
+        return Target(ns, charter, [self.by_key[key] for key in members])
+
+    async def hold(self) -> None:
+        await asyncio.sleep(self.hold_s * self.random.uniform(0.3, 1.5))
+
+    async def admin(self, node: Node, path: str, body: dict[str, Any] | None = None) -> Any:
+        method = "GET" if body is None else "POST"
+        with suppress(*BROKEN):
+            async with self.client.http.request(method, node.admin + path, json=body, timeout=BRIEFLY) as answer:
+                return await answer.json(content_type=None) if answer.ok and body is None else None
+        return None
+
+    async def recover(self) -> None:
+        """Waits until every seat of every committee is filled by a node that counts toward its majority."""
+        limit = now() + PROGRESS_LIMIT_S
+        while ailment := await self._ailment():
+            for node in self.nodes:
+                if (code := node.exit_code()) is not None:
+                    self.client.record(Trouble("no-crash", f"{node.name} ended by itself with {code}"))
+                    raise Stuck(f"{node.name} is down")
+            if now() > limit:
+                raise Stuck(f"{PROGRESS_LIMIT_S:.0f} s after the fault was undone, {ailment}")
+            await asyncio.sleep(0.2)
+
+    async def _ailment(self) -> str | None:
+        statuses = await asyncio.gather(*(self.admin(node, "/status") for node in self.nodes))
+        held = {(s["node"], r["committee"], r["generation"]) for s in statuses if s for r in s["replicas"]}
+        for node, status in zip(self.nodes, statuses, strict=True):
+            if not status or not status["ready"]:
+                return f"{node.name} is not ready"
+            for replica in status["replicas"]:
+                seats = [(key, replica["committee"], replica["generation"]) for key in replica["members"]]
+                changing = replica["outgoing"] or replica["learners"] or not held.issuperset(seats)
+                if replica["gated"] or replica["catching_up"] or changing:
+                    return f"{node.name} has {replica}"
+        return None
+
+    def others(self, nodes: Sequence[Node]) -> list[Node]:
+        return [node for node in self.nodes if node not in nodes]
+
+    def cut(self, senders: Sequence[Node], receivers: Sequence[Node], both_ways: bool = True) -> None:
+        self.network.links.cut([n.index for n in senders], [n.index for n in receivers])
+        if both_ways:
+            self.cut(receivers, senders, both_ways=False)
+
+
+class Target:
+    def __init__(self, ns: bytes, charter: Charter, members: list[Node]) -> None:
+        self.ns, self.charter, self.members = ns, charter, members
+        self.leader = members[0]
+        self.minority = members[: len(members) // 2]
+        self.majority = members[: len(members) // 2 + 1]
+
+
+async def _down(faults: Faults, nodes: Sequence[Node], reboot: bool = False) -> None:
+    for node in nodes:
+        node.freeze()  # So that they all stop at one moment.
+    for node in nodes:
+        node.stop()
+        if reboot:
+            node.forget_notes()
+    await faults.hold()
+    for node in faults.random.sample(nodes, len(nodes)):
+        node.start()
+        await faults.client.pause(0.2)
+
+
+async def _frozen(faults: Faults, nodes: Sequence[Node]) -> None:
+    for node in nodes:
+        node.freeze()
+    await faults.hold()
+    for node in nodes:
+        node.thaw()
+
+
+async def kill(faults: Faults, target: Target) -> None:
+    await _down(faults, target.minority)
+
+
+async def reboot(faults: Faults, target: Target) -> None:
+    await _down(faults, faults.random.choice([target.minority, target.majority]), reboot=True)
+
+
+async def blackout(faults: Faults, _: Target) -> None:
+    await _down(faults, faults.nodes, reboot=True)
+
+
+async def terminate(faults: Faults, target: Target) -> None:
+    for node in target.members:
+        await asyncio.to_thread(node.stop, signal.SIGTERM)
+        node.start()
+        await faults.client.pause(0.5)
+
+
+async def freeze(faults: Faults, target: Target) -> None:
+    await _frozen(faults, target.minority)
+
+
+async def cut(faults: Faults, target: Target) -> None:
+    """The leader's side loses the rest: wholly, in one direction, or only its fellow members."""
+    side, rest = target.minority, faults.others(target.minority)
+    fellows = [node for node in target.members if node not in side]
+    shapes = [(side, rest, True), (side, rest, False), (rest, side, False), (side, fellows, True)]
+    for shape in faults.random.sample(shapes, 2):
+        faults.cut(*shape)
+        await faults.hold()
+        faults.network.links.heal()
+
+
+async def restore(faults: Faults, target: Target) -> None:
+    """The leader goes back to an old copy of its disk, after saving writes that one member never got.
+
+    The two of them then meet, out of reach of the members that have those writes.
+    """
+    node, behind, copy = target.leader, target.members[-1], target.leader.folder / "copy"
+    node.freeze()
+    await asyncio.to_thread(shutil.copytree, node.data, copy)
+    node.thaw()
+    faults.cut([behind], faults.others([behind]))
+    await faults.hold()
+    node.stop()
+    await asyncio.to_thread(shutil.rmtree, node.data)
+    copy.rename(node.data)
+    if faults.random.random() < 0.5:
+        node.forget_notes()
+    faults.network.links.heal()
+    witnesses = target.members[1 : len(target.majority)]
+    faults.cut(witnesses, faults.others(witnesses))
+    node.start()
+    await asyncio.sleep(faults.hold_s * 1.5)
+    faults.network.links.heal()
+
+
+async def wipe(faults: Faults, target: Target) -> None:
+    target.leader.stop()
+    await asyncio.to_thread(shutil.rmtree, target.leader.data)
+    await faults.hold()
+    target.leader.start("--new-disk")
+
+
+async def move(faults: Faults, target: Target) -> None:
+    """Moves the committee to any nodes, and in half the cases kills its leader on the way."""
+    nodes = [node.key for node in faults.random.sample(faults.nodes, len(target.members))]
+    await faults.admin(target.leader, "/move", {"committee": prefix_text(target.charter.committee), "nodes": nodes})
+    await faults.client.pause(0.3)
+    await (_down(faults, [target.leader]) if faults.random.random() < 0.5 else faults.hold())
+
+
+async def carve(faults: Faults, _: Target) -> None:
+    """Splits a room's committee, and kills its leader at about that moment."""
+    target = await faults.aim(faults.client.stage.ns(faults.random.choice(ROOMS)))
+    prefix = bits(target.ns)[: len(target.charter.committee) + 1]
+    await faults.admin(target.leader, "/carve", {"prefix": prefix_text(prefix)})
+    await faults.client.pause(0.02)
+    await _down(faults, [target.leader])
+
+
+async def outage(faults: Faults, target: Target) -> None:
+    """Takes a majority away until every namespace that kept its own has saved a write."""
+    client, down = faults.client, {node.key for node in target.majority}
+    targets = [await faults.aim(client.stage.ns(name)) for name in STANDING]
+    lost = [t for t in targets if 2 * len(down & set(t.charter.nodes())) > len(t.members)]
+    spared = [t.ns for t in targets if t not in lost and not t.charter.outgoing]
+    for node in target.majority:
+        node.freeze()
+    start = now()
+    with suppress(TimeoutError):
+        async with asyncio.timeout(PROGRESS_LIMIT_S):
+            await asyncio.gather(*(client.change(ns, data(client.payload())) for ns in spared))
+    await asyncio.sleep(faults.hold_s)
+    client.record(Outage([charter_name(t.charter) for t in lost], [ns.hex() for ns in spared], start, now()))
+    for node in target.majority:
+        node.thaw()
+
+
+async def storm(faults: Faults, _: Target) -> None:
+    """Kills, reboots, freezes and cuts that overlap, with no regard for majorities."""
+
+    async def harass(node: Node) -> None:
+        for _ in range(2):
+            await faults.hold()
+            faults.cut([node], faults.random.sample(faults.others([node]), 2))
+            luck = faults.random.random()
+            await (_frozen(faults, [node]) if luck < 0.3 else _down(faults, [node], reboot=luck > 0.7))
+            faults.network.links.heal()
+
+    await asyncio.gather(*map(harass, faults.random.sample(faults.nodes, len(faults.nodes) // 2 + 1)))
+
+
+KINDS: dict[str, Callable[[Faults, Target], Awaitable[None]]] = {
+    fault.__name__: fault
+    for fault in (kill, reboot, blackout, terminate, freeze, cut, restore, wipe, move, carve, outage, storm)
+}

@@ -1,0 +1,102 @@
+"""Judges a record against the promises. It looks at nothing else, so a kept record can be judged again."""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+
+from ..proofs import Certificate, Directory, Handover, bits, charter_name
+from ..record import Attempt, Chain, Event, Fault, Founding, Head, Logged, Outage, Seen, Trouble, Vouched
+from ..wire import Cursor
+from .namespace import History, Namespace
+
+CERTIFICATES_PER_TASK = 2000
+
+
+@dataclass
+class Verdict:
+    violations: list[Trouble]
+    counts: Counter[str]
+    """How much of each kind of evidence there was."""
+
+
+def judge(events: Iterable[Event]) -> Verdict:
+    histories: dict[str, History] = defaultdict(History)
+    founding, found, outages = Founding("", ""), [], []
+    handovers: dict[str, None] = {}
+    vouched: dict[Vouched, None] = {}
+    counts: Counter[str] = Counter()
+    for event in events:
+        match event:
+            case Attempt():
+                histories[event.ns].attempts.append(event)
+                counts[f"{event.outcome} via {event.via}"] += 1
+                if event.outcome in ("refused", "not_yet"):
+                    counts[f"{event.outcome}: {event.reason}"] += 1
+            case Seen():
+                histories[event.ns].seen.append(event)
+                counts[f"entries read via {event.via}"] += len(event.entries)
+            case Head():
+                histories[event.ns].heads.append(event)
+                counts["heads"] += 1
+            case Logged():
+                histories[event.ns].logged.append(event)
+                counts["entries in final logs"] += 1
+            case Vouched():
+                vouched[event] = None
+            case Chain():
+                handovers |= dict.fromkeys(event.handovers)
+            case Founding():
+                founding = event
+            case Fault():
+                counts[f"fault: {event.what.split()[0]}"] += 1
+            case Outage():
+                outages.append(event)
+            case Trouble():
+                found.append(event)
+    counts.update(namespaces=len(histories), certificates=len(vouched), handovers=len(handovers))
+    found += _certificates(founding, handovers, list(vouched))
+    for ns, history in histories.items():
+        found += Namespace(founding.network, ns, history).judge()
+    for outage in outages:
+        found += _outage(outage, histories)
+    return Verdict(found, counts)
+
+
+def _certificates(founding: Founding, handovers: Iterable[str], vouched: list[Vouched]) -> Iterator[Trouble]:
+    directory = Directory(bytes.fromhex(founding.policy))
+    if directory.network.hex() != founding.network:
+        yield Trouble("certified", "the founding policy does not hash to the network ID")
+    for text in handovers:
+        if fault := directory.learn(Handover.read(Cursor(bytes.fromhex(text)))):
+            yield Trouble("certified", f"a handover is unsound: {fault}")
+    roots: dict[tuple[str, int], bytes] = {}
+
+    def faults_from(start: int) -> list[Trouble]:
+        found = []
+        for ns, root, text in vouched[start : start + CERTIFICATES_PER_TASK]:
+            certificate = Certificate.read(Cursor(bytes.fromhex(text)))
+            batch = f"batch {certificate.index} of {charter_name(certificate)}"
+            if not bits(bytes.fromhex(ns)).startswith(certificate.committee):
+                found.append(Trouble("certified", f"{batch} speaks for {ns[:12]}, which is not its own"))
+            elif fault := directory.fault_in(certificate, bytes.fromhex(root)):
+                found.append(Trouble("certified", f"{batch}: {fault}"))
+            elif roots.setdefault((certificate.committee, certificate.index), bytes.fromhex(root)).hex() != root:
+                found.append(Trouble("same-for-all", f"{batch} was certified with two roots"))
+        return found
+
+    with ThreadPoolExecutor(4) as pool:
+        for found in pool.map(faults_from, range(0, len(vouched), CERTIFICATES_PER_TASK)):
+            yield from found
+
+
+def _outage(outage: Outage, histories: dict[str, History]) -> Iterator[Trouble]:
+    for ns, history in histories.items():
+        attempts = [a for a in history.attempts if outage.start < a.sent and a.done < outage.end]
+        heads = [h for h in history.heads if h.asked and outage.start < h.asked and h.done < outage.end]
+        answers: list[Attempt | Head] = [*attempts, *heads]
+        for answer in answers:
+            if answer.charter in outage.charters:
+                yield Trouble("needs-majority", f"answered while most members were down: {answer}")
+        if ns in outage.spared and not any(a.outcome == "saved" for a in attempts):
+            yield Trouble("others-go-on", f"{ns[:12]} saved nothing while other committees were down")

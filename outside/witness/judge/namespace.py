@@ -1,0 +1,174 @@
+"""Judges everything that was recorded about one namespace against its final log."""
+
+from bisect import bisect_left
+from collections import defaultdict
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from itertools import accumulate
+
+from ..proofs import Entry, Tree
+from ..record import Attempt, Head, Logged, Seen, Trouble, glimpse_of
+from ..wire import Cursor, FirstPolicy, Write, holds, invitation_digest, read_write
+from .rights import Policy
+
+Identity = tuple[str, str]
+
+
+@dataclass
+class History:
+    attempts: list[Attempt] = field(default_factory=list)
+    seen: list[Seen] = field(default_factory=list)
+    heads: list[Head] = field(default_factory=list)
+    logged: list[Logged] = field(default_factory=list)
+
+
+def identity(write: Write) -> Identity:
+    return write.signer.hex(), write.id.identity()
+
+
+def signed_soundly(write: Write) -> bool:
+    if invitation := write.invitation:
+        signed = invitation_digest(write.ns, write.signer, invitation.may_read, invitation.expires)
+        if not holds(invitation.issuer, b"invit", signed, invitation.signature):
+            return False
+    return holds(write.signer, b"write", write.digest, write.signature)
+
+
+class Namespace:
+    def __init__(self, network: str, ns: str, history: History) -> None:
+        self.network, self.ns, self.history = network, ns, history
+        self.log = [Entry(e.seq, e.time, read_write(Cursor(bytes.fromhex(e.write)))) for e in history.logged]
+        self.policy = Policy()
+        self.seq_of: dict[Identity, int] = {}
+        self.tries: dict[Identity, list[Attempt]] = defaultdict(list)
+        for attempt in history.attempts:
+            self.tries[attempt.signer, attempt.id].append(attempt)
+        known = [(a.done, a.seq) for a in history.attempts if a.outcome == "saved" and a.seq]
+        known += [(s.done, s.entries[-1][0]) for s in history.seen if s.entries]
+        known = sorted(known + [(h.done, h.size) for h in history.heads])
+        self._times = [time for time, _ in known]
+        self._sizes = [0, *accumulate((size for _, size in known), max)]
+
+    def size_before(self, time: float) -> int:
+        """The highest number that any client had been told of by then."""
+        return self._sizes[bisect_left(self._times, time)]
+
+    def entry(self, seq: int | None) -> Entry | None:
+        return self.log[seq - 1] if seq and 1 <= seq <= len(self.log) else None
+
+    def judge(self) -> Iterator[Trouble]:
+        for check in (self._log, self._origins, self._outcomes, self._pipelines, self._reads, self._heads):
+            for promise, what in check():
+                yield Trouble(promise, f"{self.ns[:12]}: {what}")
+
+    def _log(self) -> Iterator[tuple[str, str]]:
+        time = 0
+        for place, entry in enumerate(self.log, 1):
+            write, name = entry.write, f"entry {entry.seq}"
+            if entry.seq != place:
+                yield "gap-free", f"the final log has {name} in place {place}"
+            network = write.action.network.hex() if isinstance(write.action, FirstPolicy) else self.network
+            if (write.ns.hex(), network) != (self.ns, self.network) or not signed_soundly(write):
+                yield "authorised", f"{name} is not signed for this namespace and network"
+            if write.signer in self.policy.revoked_at:
+                yield "revoked", f"{name} carries a key revoked at {self.policy.revoked_at[write.signer]}"
+            elif objection := self.policy.objection(entry):
+                yield "authorised", f"{name} is {objection}"
+            if write.expect_seq not in (None, entry.seq):
+                yield "expect-seq", f"{name} asked for number {write.expect_seq}"
+            if write.after and (write.signer.hex(), write.after.identity()) not in self.seq_of:
+                yield "in-order", f"{name} came before the write that it names as its predecessor"
+            if not time <= entry.time <= write.id.deadline:
+                yield "time", f"{name}'s time stamp goes back, or is past its deadline"
+            if (first := self.seq_of.setdefault(identity(write), entry.seq)) != entry.seq:
+                yield "exactly-once", f"{name} has the signer and ID of entry {first}"
+            time = entry.time
+            self.policy.apply(entry.seq, write)
+
+    def _origins(self) -> Iterator[tuple[str, str]]:
+        """Each entry was sent by somebody who was not told `refused`, and is after all that was known then."""
+        for entry in self.log:
+            content, whole = entry.write.content.hex(), entry.write.hash.hex()
+            tries = self.tries.get(identity(entry.write), [])
+            tries = [a for a in tries if a.content in ("", content) and a.hash in ("", whole)]
+            refused = [a for a in tries if a.outcome == "refused"]
+            if not tries:
+                yield "nothing-invented", f"nobody sent entry {entry.seq}"
+            elif any(a.hash for a in refused) or len(refused) == len(tries):
+                yield "refused-for-ever", f"entry {entry.seq} was refused: {refused[0]}"
+            elif entry.seq <= (known := self.size_before(min(a.sent for a in tries))):
+                yield "real-time", f"entry {entry.seq} was first sent after {known} was known"
+
+    def _outcomes(self) -> Iterator[tuple[str, str]]:
+        for attempt in self.history.attempts:
+            seq = self.seq_of.get((attempt.signer, attempt.id))
+            entry = self.entry(seq)
+            landed = entry is not None and attempt.content in ("", entry.write.content.hex())
+            if attempt.outcome == "saved":
+                if not landed or seq != attempt.seq:
+                    yield "saved-is-kept", f"the final log has it at {seq if landed else None}: {attempt}"
+                elif attempt.expect_seq not in (None, seq):
+                    yield "expect-seq", f"saved at another number: {attempt}"
+            elif attempt.outcome == "refused":
+                if landed and seq and seq <= self.size_before(attempt.sent):
+                    yield "exactly-once", f"a repeat of entry {seq} did not get its number: {attempt}"
+                elif not self._is_true(attempt, taken_by_other=None if landed else seq):
+                    yield "true-reasons", f"the log does not bear out the refusal: {attempt}"
+
+    def _is_true(self, refusal: Attempt, taken_by_other: int | None) -> bool:
+        def names(seq: int | None) -> bool:
+            return seq is not None and refusal.seq in (None, seq)
+
+        match refusal.reason:
+            case "revoked":
+                return names(self.policy.revoked_at.get(bytes.fromhex(refusal.signer)))
+            case "issuer_revoked":
+                return refusal.seq in self.policy.revoked_at.values()
+            case "conflict":
+                return names(taken_by_other)
+            case "closed":
+                return self.policy.closed_at is not None
+            case "seq_passed":
+                last = refusal.seq or len(self.log)
+                return refusal.expect_seq is not None and refusal.expect_seq <= last <= len(self.log)
+            case reason:
+                return reason in ("expired", "predecessor_lost")
+
+    def _pipelines(self) -> Iterator[tuple[str, str]]:
+        """The log holds a prefix of what an ordered writer was given."""
+        last: dict[str, int | None] = {}
+        for attempt in self.history.attempts:
+            if attempt.pipeline:
+                before, seq = last.get(attempt.pipeline, 0), self.seq_of.get((attempt.signer, attempt.id))
+                if seq is not None and (before is None or seq <= before):
+                    yield "in-order", f"entry {seq} follows a write that is at {before}: {attempt}"
+                last[attempt.pipeline] = seq
+
+    def _reads(self) -> Iterator[tuple[str, str]]:
+        truth = [glimpse_of(entry) for entry in self.log]
+        expected: dict[str, int] = {}
+        for seen in self.history.seen:
+            who = f"{seen.via} reader {seen.stream}"
+            allowed = self.policy.readable_up_to(bytes.fromhex(seen.reader))
+            for got in seen.entries:
+                seq = got[0]
+                if seq != (wanted := expected.get(seen.stream, seen.start or seq)):
+                    yield "gap-free", f"{who} got {seq} where {wanted} was due"
+                if not 1 <= seq <= len(truth) or tuple(got) != truth[seq - 1]:
+                    yield "same-for-all", f"{who} got {got}, which is not in the final log"
+                if seq > allowed:
+                    yield "private", f"{who} got {seq}, and may read up to {allowed}"
+                expected[seen.stream] = seq + 1
+
+    def _heads(self) -> Iterator[tuple[str, str]]:
+        tree, sizes = Tree(), {head.size for head in self.history.heads if head.root}
+        roots = {0: tree.root().hex()}
+        for entry in self.log:
+            tree.append(entry.write.leaf(entry.seq, entry.time))
+            if tree.size in sizes:
+                roots[tree.size] = tree.root().hex()
+        for head in self.history.heads:
+            if head.size > len(self.log) or head.root not in ("", roots.get(head.size)):
+                yield "same-for-all", f"the final log does not continue {head}"
+            if head.asked is not None and head.size < (known := self.size_before(head.asked)):
+                yield "never-backward", f"{known} was known before {head}"

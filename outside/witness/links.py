@@ -1,0 +1,71 @@
+"""A proxy on every link between nodes, in a process of its own, so that links can be cut one way or both.
+
+It listens at the address that the roster gives for each node, and knows the caller by its source address.
+"""
+
+import asyncio
+import multiprocessing
+from collections.abc import Iterable, Sequence
+from contextlib import suppress
+from typing import Any
+
+POLL_S = 0.02
+CHUNK_BYTES = 1 << 18
+
+
+def host_of(node: int) -> str:
+    """The loopback address that a node listens on and dials from."""
+    return f"127.0.1.{node + 1}"
+
+
+class Links:
+    def __init__(self, ports: Sequence[int]) -> None:
+        context = multiprocessing.get_context("spawn")
+        self._count = len(ports)
+        self._cut = context.RawArray("b", self._count**2)
+        self._process = context.Process(target=_main, args=(ports, self._cut), daemon=True)
+        self._process.start()
+
+    def cut(self, senders: Iterable[int], receivers: Sequence[int]) -> None:
+        """Holds back all bytes, silently, as a lost route does. They arrive late if the link outlives the cut."""
+        for sender in senders:
+            for receiver in receivers:
+                self._cut[sender * self._count + receiver] = 1
+
+    def heal(self) -> None:
+        self._cut[:] = [0] * self._count**2
+
+    def close(self) -> None:
+        self._process.kill()
+
+
+def _main(ports: Sequence[int], cut: Any) -> None:
+    async def carry(source: asyncio.StreamReader, sink: asyncio.StreamWriter, link: int) -> None:
+        with suppress(OSError):
+            while True:
+                chunk = await source.read(CHUNK_BYTES)
+                while cut[link]:
+                    await asyncio.sleep(POLL_S)
+                if not chunk:
+                    break
+                sink.write(chunk)
+                await sink.drain()
+        sink.close()
+
+    async def listen(callee: int) -> None:
+        async def accept(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+            with suppress(OSError, TypeError):
+                caller = int(writer.get_extra_info("peername")[0].rpartition(".")[2]) - 1
+                far_reader, far_writer = await asyncio.open_connection(host_of(callee), ports[callee])
+                await asyncio.gather(
+                    carry(reader, far_writer, caller * len(ports) + callee),
+                    carry(far_reader, writer, callee * len(ports) + caller),
+                )
+            writer.close()
+
+        await (await asyncio.start_server(accept, "127.0.0.1", ports[callee])).serve_forever()
+
+    async def serve() -> None:
+        await asyncio.gather(*map(listen, range(len(ports))))
+
+    asyncio.run(serve())

@@ -1,0 +1,1 @@
+"""Clients that put a network under load, and record all that they send and get back."""

@@ -1,0 +1,87 @@
+"""Who runs in which process."""
+
+import asyncio
+from collections.abc import Awaitable, Callable, Coroutine, Sequence
+from typing import Any
+
+from . import cli, http, readers, typescript_sdk, writers
+from .client import ROOMS, Client, Place, Stage, perform
+
+Part = Callable[[Client], list[Awaitable[None]]]
+Follower = Callable[[Client, bytes, Place], Coroutine[Any, Any, None]]
+
+
+def _follow(client: Client, name: str, follower: Follower) -> Awaitable[None]:
+    ns, at = client.stage.ns(name), Place()
+    return client.follow_to_end(ns, f"{follower.__module__} follower", follower(client, ns, at), at)
+
+
+def bids(client: Client) -> list[Awaitable[None]]:
+    return [
+        writers.steady(client, "auction", client.stage.rate * 0.6),
+        writers.revocations(client, "auction"),
+    ]
+
+
+def rooms(client: Client) -> list[Awaitable[None]]:
+    names = [*ROOMS, "private"]
+    return [writers.steady(client, name, client.stage.rate * 0.4 / len(names)) for name in names]
+
+
+def races(client: Client) -> list[Awaitable[None]]:
+    return [
+        *(writers.conflicts(client), writers.expected_numbers(client), writers.chains(client)),
+        *(writers.revocations(client, "door"), writers.lots(client), readers.expelled(client)),
+        *(readers.hopper(client), http.poster(client), cli.writer(client), cli.lines(client)),
+    ]
+
+
+def followers(client: Client) -> list[Awaitable[None]]:
+    def events(client: Client, ns: bytes, at: Place) -> Coroutine[Any, Any, None]:
+        return http.events(client, ns, client.owner, at)
+
+    return [
+        *(_follow(client, name, events) for name in ("auction", "private")),
+        *(_follow(client, name, http.ranges) for name in ("door", ROOMS[0])),
+        *(_follow(client, name, cli.follower) for name in ("auction", "private")),
+    ]
+
+
+def python_writers(client: Client) -> list[Awaitable[None]]:
+    from . import python_sdk
+
+    return [python_sdk.writers(client)]
+
+
+def python_followers(client: Client) -> list[Awaitable[None]]:
+    from . import python_sdk
+
+    return [_follow(client, name, python_sdk.follower) for name in ("auction", "mixed")]
+
+
+def typescript_writers(client: Client) -> list[Awaitable[None]]:
+    return [typescript_sdk.writers(client)]
+
+
+def typescript_followers(client: Client) -> list[Awaitable[None]]:
+    return [_follow(client, name, typescript_sdk.follower) for name in ("auction", "mixed")]
+
+
+SDKS: dict[str, tuple[Part, Part]] = {
+    "python": (python_writers, python_followers),
+    "typescript": (typescript_writers, typescript_followers),
+}
+
+
+def parts(sdks: Sequence[str]) -> tuple[list[Part], list[Part]]:
+    """The parts that end when the faults do, and those that then read on to the last entry."""
+    return [bids, rooms, races, *(SDKS[sdk][0] for sdk in sdks)], [followers, *(SDKS[sdk][1] for sdk in sdks)]
+
+
+def play(stage: Stage, part: Part) -> None:
+    """The whole life of one process."""
+
+    async def work(client: Client) -> None:
+        await asyncio.gather(*map(client.reporting, part(client)))
+
+    asyncio.run(perform(stage, part.__name__, work))

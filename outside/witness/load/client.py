@@ -1,0 +1,199 @@
+"""What every part of the load shares: the stage, and a client that sends until it has a verdict."""
+
+import asyncio
+import hashlib
+import itertools
+import os
+import random
+import time
+from collections.abc import Awaitable, Callable, Coroutine
+from dataclasses import dataclass
+from multiprocessing.synchronize import Event
+from pathlib import Path
+from typing import Any, TypeVar
+
+import aiohttp
+
+from .. import wire
+from ..record import Recorder, Trouble, now
+from ..wire import Key, Write, WriteId
+from .socket import Answer, Socket
+
+T = TypeVar("T")
+
+PROGRESS_LIMIT_S = 60.0
+"""How long anything may take once every fault has been undone."""
+DEADLINE_MS = 30_000
+TOKEN_LIFE_MS = 1_800_000
+WRITERS = 64
+ROOMS = [f"room-{number}" for number in range(6)]
+PUBLIC = ["auction", "contest", "door", "mixed", *ROOMS]
+STANDING = [*PUBLIC, "private"]
+
+
+@dataclass(frozen=True)
+class Stage:
+    """A network and the load's place in it. `run` keeps its keys, and so its namespaces, apart from others'."""
+
+    network: str
+    urls: list[str]
+    binary: Path
+    folder: Path
+    seed: int
+    run: str
+    rate: float
+    healed: Event
+    """Every fault has been undone: start nothing new, and finish what is open."""
+    written: Event
+    """The last write has its verdict: readers must now reach the end."""
+
+    def key(self, name: str) -> Key:
+        return Key(hashlib.sha256(f"{self.run} {name}".encode()).digest())
+
+    def policy(self, name: str) -> bytes:
+        return wire.first_policy(bytes.fromhex(self.network), name, self.key("owner").public)
+
+    def ns(self, name: str) -> bytes:
+        return wire.digest(2, self.policy(name))
+
+
+class Stuck(Exception):
+    """Something made no progress on a healthy network."""
+
+
+def clock_ms() -> int:
+    return int(time.time() * 1000)
+
+
+class Client:
+    def __init__(self, stage: Stage, name: str, http: aiohttp.ClientSession, record: Recorder) -> None:
+        self.stage, self.name, self.http, self.record = stage, name, http, record
+        self.random = random.Random(f"{stage.seed} {name}")
+        self.owner = stage.key("owner")
+        self.writers = [stage.key(f"writer-{number}") for number in range(WRITERS)]
+        self.sockets = [self.dial(url) for url in stage.urls]
+        self._numbers = itertools.count()
+        self._healed_at: float | None = None
+
+    def dial(self, url: str) -> Socket:
+        return Socket(self.http, url, self.record, self.name)
+
+    def any_socket(self) -> Socket:
+        return self.random.choice(self.sockets)
+
+    def any_url(self) -> str:
+        return self.random.choice(self.stage.urls)
+
+    def unique(self) -> str:
+        return f"{self.name}-{next(self._numbers)}"
+
+    def new_key(self) -> Key:
+        return self.stage.key(self.unique())
+
+    def payload(self) -> bytes:
+        """Never the same twice. Most are small text, and a few are large or not UTF-8."""
+        size = self.random.choices([0, 100, 5000, 300_000], [5000, 1000, 20, 1])[0]
+        return self.unique().encode() + self.random.randbytes(size)
+
+    def token(self, key: Key, ns: bytes) -> bytes:
+        return key.token(ns, clock_ms() + TOKEN_LIFE_MS)
+
+    def auto_id(self, life_ms: int = DEADLINE_MS) -> WriteId:
+        return WriteId(clock_ms() + life_ms, os.urandom(8))
+
+    def sign(self, key: Key, ns: bytes, action: bytes | None = None) -> Write:
+        return wire.sign(key, ns, self.auto_id(), action or wire.data(self.payload()))
+
+    def running(self) -> bool:
+        return not self.stage.healed.is_set()
+
+    def demand_progress(self, what: str) -> None:
+        """Raises once the network has been healthy for too long for `what` to be still open."""
+        if not self.running():
+            self._healed_at = self._healed_at or now()
+            if now() > self._healed_at + PROGRESS_LIMIT_S:
+                raise Stuck(what)
+
+    async def pause(self, most_s: float) -> None:
+        await asyncio.sleep(self.random.uniform(0, most_s))
+
+    async def settle(self, write: Write, socket: Socket | None = None, patient: bool = False) -> Answer:
+        """Sends the same bytes, to one node after another, until they get a verdict.
+
+        Unless `patient`, it also gives up at `not_yet`.
+        """
+        while True:
+            answer = await (socket or self.any_socket()).write(write)
+            if answer.outcome in ("saved", "refused") or (answer.outcome == "not_yet" and not patient):
+                return answer
+            self.demand_progress(f"write {write.id.identity()} to {write.ns.hex()[:12]} is {answer}")
+            socket = None
+            await self.pause(0.5)
+
+    async def change(self, ns: bytes, action: bytes) -> None:
+        """Returns once the owner's change is saved."""
+        while (answer := await self.settle(self.sign(self.owner, ns, action), patient=True)).outcome != "saved":
+            if answer.reason != "expired":
+                raise Stuck(f"the owner's change to {ns.hex()[:12]} is {answer}")
+
+    async def create(self, name: str) -> bytes:
+        """Makes a namespace that the usual writers may write to."""
+        ns, policy = self.stage.ns(name), self.stage.policy(name)
+        await self.change(ns, wire.create(policy))
+        await self.change(ns, wire.grant(wire.Role.WRITER, [key.public for key in self.writers]))
+        return ns
+
+    async def insist(self, what: str, ask: Callable[[Socket], Awaitable[T | None]]) -> T:
+        """Asks one node after another until one answers."""
+        while (answer := await ask(self.any_socket())) is None:
+            self.demand_progress(what)
+            await self.pause(0.2)
+        return answer
+
+    async def size(self, ns: bytes) -> int:
+        token = self.token(self.owner, ns)
+        return (await self.insist(f"the head of {ns.hex()[:12]}", lambda s: s.read(ns, 1, 0, token))).size
+
+    async def follow_to_end(self, ns: bytes, who: str, follower: Coroutine[Any, Any, None], at: "Place") -> None:
+        """Runs a follower until it has the last entry that the load wrote."""
+        async with asyncio.TaskGroup() as group:
+            task = group.create_task(follower)
+            while not self.stage.written.is_set():
+                await asyncio.sleep(0.1)
+            size, limit = await self.size(ns), now() + PROGRESS_LIMIT_S
+            while at.last < size:
+                if now() > limit:
+                    raise Stuck(f"the {who} of {ns.hex()[:12]} stopped at {at.last} of {size}")
+                await asyncio.sleep(0.1)
+            task.cancel()
+
+    async def reporting(self, work: Awaitable[None]) -> None:
+        try:
+            await work
+        except* Stuck as group:
+            error: BaseException = group
+            while isinstance(error, BaseExceptionGroup):
+                error = error.exceptions[0]
+            self.record(Trouble("progress", str(error)))
+
+
+@dataclass
+class Place:
+    """The last number that a reader was given."""
+
+    last: int = 0
+
+
+async def perform(stage: Stage, name: str, work: Callable[[Client], Awaitable[None]]) -> None:
+    """Gives `work` a client with its own connections and its own file in the record."""
+    record = Recorder(stage.folder, name)
+    timeout = aiohttp.ClientTimeout(total=None, sock_connect=2)
+    async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0), timeout=timeout) as http:
+        client = Client(stage, name, http, record)
+        try:
+            await client.reporting(work(client))
+        finally:
+            for socket in client.sockets:
+                socket.close()
+            await asyncio.sleep(0)
+    record.close()

@@ -1,0 +1,118 @@
+"""Writers on the binary protocol. Each runs until the faults end, then settles what it has open."""
+
+import asyncio
+
+from .. import wire
+from ..wire import Key, Role, Write, WriteId
+from .client import DEADLINE_MS, Client, clock_ms
+
+BURSTS_PER_S = 25
+OPEN_WRITES = 1500
+"""For each steady writer, so that one stalled namespace does not use up the process."""
+
+
+async def steady(client: Client, name: str, rate: float) -> None:
+    """Bursts through one node after another. Some writes go to several nodes at once, and some come again."""
+    ns, room = client.stage.ns(name), asyncio.Semaphore(OPEN_WRITES)
+
+    async def see_through(write: Write, first: int) -> None:
+        luck = client.random.random()
+        copies = [client.settle(write) for _ in range(2 if luck < 0.03 else 0)]
+        await asyncio.gather(client.settle(write, client.sockets[first]), *copies)
+        room.release()
+        if luck > 0.98:
+            await client.pause(5 if client.running() else 0)
+            await client.settle(write)
+
+    burst = max(1, round(rate / BURSTS_PER_S))
+    async with asyncio.TaskGroup() as group:
+        while client.running():
+            tick = asyncio.create_task(asyncio.sleep(burst / rate))
+            first = client.random.randrange(len(client.sockets))
+            for _ in range(burst):
+                await room.acquire()
+                group.create_task(see_through(client.sign(client.random.choice(client.writers), ns), first))
+            await tick
+
+
+async def conflicts(client: Client) -> None:
+    """One name with three payloads at once. Later each of them again, signed afresh as after a restart."""
+    ns = client.stage.ns("contest")
+    while client.running():
+        key, name = client.random.choice(client.writers), client.unique()
+        actions = [wire.data(client.payload()) for _ in range(3)]
+        for _ in range(2):
+            write_id = WriteId.named(name, clock_ms() + DEADLINE_MS)
+            await asyncio.gather(*(client.settle(wire.sign(key, ns, write_id, a)) for a in actions))
+            await client.pause(0.1)
+
+
+async def expected_numbers(client: Client) -> None:
+    """Three keys race for each of the next two numbers."""
+    ns = client.stage.ns("contest")
+    while client.running():
+        size = await client.size(ns)
+        writes = [
+            wire.sign(key, ns, client.auto_id(), wire.data(client.payload()), expect_seq=size + 1 + n % 2)
+            for n, key in enumerate(client.random.sample(client.writers, 6))
+        ]
+        await asyncio.gather(*map(client.settle, writes))
+        await client.pause(0.1)
+
+
+async def chains(client: Client) -> None:
+    """Chained writes, each through another node, with deadlines so near that some pass."""
+    ns = client.stage.ns("mixed")
+    while client.running():
+        key, writes = client.random.choice(client.writers), list[Write]()
+        for _ in range(5):
+            write_id = client.auto_id(client.random.choice([5, 300, 2000, 2000, 2000]))
+            after = writes[-1].id if writes else None
+            writes.append(wire.sign(key, ns, write_id, wire.data(client.payload()), after))
+        await asyncio.gather(*(client.settle(write, patient=True) for write in writes))
+
+
+async def _race(client: Client, ns: bytes, key: Key, change: bytes, invitation: bytes | None = None) -> None:
+    """The key writes through every node before, during and after the owner's change."""
+
+    async def change_soon() -> None:
+        await client.pause(0.2)
+        await client.change(ns, change)
+        await asyncio.sleep(0.1)
+
+    async with asyncio.TaskGroup() as group:
+        changing = group.create_task(change_soon())
+        for volley in range(OPEN_WRITES // len(client.sockets)):
+            for socket in client.sockets:
+                action = wire.data(client.payload(), invitation if volley % 2 == 0 else None)
+                group.create_task(client.settle(client.sign(key, ns, action), socket))
+            await asyncio.sleep(0.02)
+            if changing.done():
+                break
+
+
+async def revocations(client: Client, name: str) -> None:
+    """Revokes a busy writer, or the inviter of one. A key that was never granted tries too."""
+    ns = client.stage.ns(name)
+    while client.running():
+        key, inviter = client.new_key(), client.new_key()
+        await client.settle(client.sign(client.new_key(), ns))
+        if client.random.random() < 0.6:
+            await client.change(ns, wire.grant(Role.WRITER, [key.public]))
+            await _race(client, ns, key, wire.revoke(key.public))
+        else:
+            await client.change(ns, wire.grant(Role.INVITER, [inviter.public]))
+            invitation = inviter.invite(ns, key.public, clock_ms() + 600_000)
+            revocation = wire.revoke(inviter.public, grants_fall=client.random.random() < 0.7)
+            await _race(client, ns, key, revocation, invitation)
+        await client.pause(0.5)
+
+
+async def lots(client: Client) -> None:
+    """Short-lived namespaces, made in mid-fault and closed on a busy writer. Some get their own committee."""
+    while client.running():
+        ns = await client.create(f"lot-{client.unique()}")
+        if client.random.random() < 0.1:
+            await client.change(ns, wire.OWN_COMMITTEE)
+        await _race(client, ns, client.random.choice(client.writers), wire.CLOSE)
+        await client.pause(1.5)

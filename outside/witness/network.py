@@ -1,0 +1,85 @@
+"""A network that `keelway dev` founds, and whose nodes then run as children of this process, behind `Links`."""
+
+import json
+import os
+import shutil
+import signal
+import subprocess
+import tomllib
+from pathlib import Path
+from typing import Any
+
+from .links import Links, host_of
+
+
+class Node:
+    def __init__(self, binary: Path, index: int, status: dict[str, Any]) -> None:
+        self.binary, self.index = binary, index
+        self.name: str = status["name"]
+        self.key: str = status["key"]
+        self.url: str = status["url"]
+        self.admin: str = status["admin"]
+        self.data = Path(status["data"])
+        self.folder = self.data.parent
+        text = (self.folder / "node.toml").read_text()
+        config = tomllib.loads(text)
+        self.all_notes = Path(config["notes"])
+        self.notes = self.all_notes / self.name
+        address = config["peers"]["listen"]
+        self.port = int(address.rpartition(":")[2])
+        behind = f'listen = "{host_of(index)}:{self.port}"\nadvertise = "{address}"\ndial_from = "{host_of(index)}"'
+        (self.folder / "proxied.toml").write_text(text.replace(f'listen = "{address}"', behind))
+        self.process: subprocess.Popen[bytes] | None = None
+
+    def start(self, *flags: str) -> None:
+        self.notes.mkdir(parents=True, exist_ok=True)
+        config = self.folder / "proxied.toml"
+        words = [self.binary, "node", "run", "--config", config, "--notes", self.notes, *flags]
+        with (self.folder / "node.log").open("a") as log:
+            self.process = subprocess.Popen([str(word) for word in words], stdout=log, stderr=log)
+
+    def stop(self, how: signal.Signals = signal.SIGKILL) -> None:
+        if process := self.process:
+            self.process = None
+            process.send_signal(how)
+            process.wait()
+
+    def freeze(self) -> None:
+        """Returns once every thread has stopped."""
+        if self.process and self.process.poll() is None:
+            self.process.send_signal(signal.SIGSTOP)
+            os.waitid(os.P_PID, self.process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+
+    def thaw(self) -> None:
+        if self.process:
+            self.process.send_signal(signal.SIGCONT)
+
+    def forget_notes(self) -> None:
+        shutil.rmtree(self.notes, ignore_errors=True)
+
+    def exit_code(self) -> int | None:
+        """Not None only if the node ended by itself."""
+        return self.process.poll() if self.process else None
+
+
+class Network:
+    def __init__(self, binary: Path, home: Path, nodes: int, members: int) -> None:
+        self.home = home
+
+        def dev(*words: str) -> bytes:
+            command = [str(binary), "dev", *words, "--home", str(home), "--json"]
+            return subprocess.run(command, check=True, capture_output=True).stdout
+
+        status = json.loads(dev("--nodes", str(nodes), "--members", str(members), "--detach"))
+        dev("stop")
+        self.id: str = status["network"]
+        self.nodes = [Node(binary, index, node) for index, node in enumerate(status["nodes"])]
+        self.links = Links([node.port for node in self.nodes])
+        for node in self.nodes:
+            node.start()
+
+    def close(self) -> None:
+        for node in self.nodes:
+            node.stop()
+        self.links.close()
+        shutil.rmtree(self.nodes[0].all_notes, ignore_errors=True)

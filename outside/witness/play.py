@@ -1,0 +1,92 @@
+"""One run from start to end: make the namespaces, load them through the faults, heal, and read the final logs."""
+
+import asyncio
+import multiprocessing
+from collections.abc import Awaitable, Callable, Sequence
+from multiprocessing.process import BaseProcess
+
+from . import wire
+from .load import cast, cli
+from .load.client import PROGRESS_LIMIT_S, PUBLIC, STANDING, Client, Stage, Stuck, perform
+from .proofs import Directory
+from .record import Attempt, Founding, Logged, load
+
+Disturbance = Callable[[Client, Directory], Awaitable[None]]
+WARM_UP_S = 3.0
+"""For the clients' processes to connect. Only a follow that has begun is promised to outlast faults."""
+PAGE_ENTRIES = 2000
+
+
+async def play(stage: Stage, sdks: Sequence[str], disturb: Disturbance) -> None:
+    async def direct(client: Client) -> None:
+        async with asyncio.timeout(PROGRESS_LIMIT_S):
+            directory = await _prepare(client)
+        writers, followers = ([_spawn(stage, part) for part in parts] for parts in cast.parts(sdks))
+        try:
+            await asyncio.sleep(WARM_UP_S)
+            await client.reporting(disturb(client, directory))
+            stage.healed.set()
+            await _join(writers)
+            stage.written.set()
+            await _join(followers)
+        finally:
+            for process in (*writers, *followers):
+                process.kill()
+
+    await perform(stage, "director", direct)
+    await perform(stage, "final", _read_everything)
+
+
+async def _prepare(client: Client) -> Directory:
+    founding = await client.insist("the founding policy", lambda socket: socket.founding())
+    client.record(Founding(client.stage.network, founding.hex()))
+    await cli.make_profile(client)
+    await asyncio.gather(*map(client.create, STANDING))
+    await asyncio.gather(*(client.change(client.stage.ns(name), wire.MAKE_PUBLIC) for name in PUBLIC))
+    await client.change(client.stage.ns("auction"), wire.OWN_COMMITTEE)
+    return Directory(founding)
+
+
+def _spawn(stage: Stage, part: cast.Part) -> BaseProcess:
+    context = multiprocessing.get_context("spawn")
+    process = context.Process(target=cast.play, args=(stage, part), name=part.__name__, daemon=True)
+    process.start()
+    return process
+
+
+async def _join(processes: Sequence[BaseProcess]) -> None:
+    for process in processes:
+        await asyncio.to_thread(process.join, 3 * PROGRESS_LIMIT_S)
+        if process.exitcode != 0:
+            raise RuntimeError(f"the load's process `{process.name}` failed, so the record is not whole")
+
+
+async def _read_everything(client: Client) -> None:
+    stage = client.stage
+    written = {e.ns for e in load(sorted(stage.folder.glob("*.jsonl"))) if isinstance(e, Attempt)}
+    for ns in sorted(map(bytes.fromhex, written)):
+        await _read_log(client, ns)
+    for name in ("door", "private"):
+        await cli.audit(client, stage.ns(name))
+
+
+async def _read_log(client: Client, ns: bytes) -> None:
+    """Writes once more through every node, reads all, and fetches the handovers behind every certificate."""
+    name, token = ns.hex()[:12], client.token(client.owner, ns)
+    if ns in map(client.stage.ns, STANDING):
+        for socket in client.sockets:
+            write = client.sign(client.owner, ns)
+            while (answer := await socket.write(write)).outcome != "saved":
+                client.demand_progress(f"a write to {name} through {socket.url} is {answer}")
+                await client.pause(0.2)
+    start = 1
+    while True:
+        page = await client.insist(f"reading {name}", lambda s: s.read(ns, start, PAGE_ENTRIES, token))  # noqa: B023
+        for entry in page.entries:
+            client.record(Logged(ns.hex(), entry.seq, entry.time, entry.write.raw.hex()))
+        start += len(page.entries)
+        if start > page.size:
+            break
+        if not page.entries:
+            raise Stuck(f"a read of {name} from {start} of {page.size} is empty")
+    await client.insist(f"locating {name}", lambda socket: socket.locate(ns))

@@ -1,0 +1,145 @@
+"""The record of a run: what clients sent and got back. It is all that the judge sees.
+
+Each process appends JSON lines to a file of its own. Times are the host's monotonic clock, in seconds.
+Bytes are hexadecimal.
+"""
+
+import json
+import time
+from collections.abc import Iterable, Iterator, Sequence
+from pathlib import Path
+from typing import NamedTuple
+
+from .proofs import Entry
+from .wire import payload_hash
+
+now = time.monotonic
+
+
+class Attempt(NamedTuple):
+    """One sending of a write, and its outcome. What a client does not show is empty."""
+
+    via: str
+    ns: str
+    signer: str
+    id: str
+    content: str
+    sent: float
+    done: float
+    outcome: str
+    seq: int | None = None
+    """The number that it was saved at, or the one that its refusal names."""
+    reason: str = ""
+    hash: str = ""
+    expect_seq: int | None = None
+    charter: str = ""
+    pipeline: str = ""
+    """Names an ordered writer. Its attempts are recorded in the order in which they were given to it."""
+
+
+Glimpse = tuple[int, int, str, str]
+"""An entry as a reader saw it: number, time, signer and payload's hash, the last two cut short."""
+
+
+def glimpse(seq: int, time_ms: int, signer: str, payload: bytes | None) -> Glimpse:
+    return seq, time_ms, signer[:12], "" if payload is None else payload_hash(payload)[:8].hex()
+
+
+def glimpse_of(entry: Entry) -> Glimpse:
+    payload = entry.write.action if isinstance(entry.write.action, bytes) else None
+    return glimpse(entry.seq, entry.time, entry.write.signer.hex(), payload)
+
+
+class Seen(NamedTuple):
+    """Entries that were handed to a reader. One `stream` must run from `start` with no gap or repeat."""
+
+    via: str
+    ns: str
+    reader: str
+    stream: str
+    start: int | None
+    done: float
+    entries: Sequence[Glimpse]
+
+
+class Head(NamedTuple):
+    """A client was told a namespace's size. `asked` is None for a page that was pushed."""
+
+    via: str
+    ns: str
+    asked: float | None
+    done: float
+    size: int
+    root: str = ""
+    charter: str = ""
+
+
+class Vouched(NamedTuple):
+    """A certificate, and the root to which the answers that came with it lead."""
+
+    ns: str
+    root: str
+    certificate: str
+
+
+class Founding(NamedTuple):
+    network: str
+    policy: str
+
+
+class Chain(NamedTuple):
+    handovers: Sequence[str]
+
+
+class Logged(NamedTuple):
+    """An entry of the final log, read after everything has healed."""
+
+    ns: str
+    seq: int
+    time: int
+    write: str
+
+
+class Fault(NamedTuple):
+    what: str
+    start: float
+    end: float
+
+
+class Outage(NamedTuple):
+    """From `start` to `end`, these charters had no running majority, and the `spared` namespaces had one."""
+
+    charters: Sequence[str]
+    spared: Sequence[str]
+    start: float
+    end: float
+
+
+class Trouble(NamedTuple):
+    """A broken promise that shows only while running, such as a wait that never ended."""
+
+    promise: str
+    what: str
+
+
+Event = Attempt | Seen | Head | Vouched | Founding | Chain | Logged | Fault | Outage | Trouble
+KINDS = {k.__name__: k for k in Event.__args__}
+
+
+class Recorder:
+    def __init__(self, folder: Path, name: str) -> None:
+        self._file = (folder / f"{name}.jsonl").open("a")
+
+    def __call__(self, event: Event) -> None:
+        self._file.write(json.dumps([type(event).__name__, *event], separators=(",", ":")) + "\n")
+
+    def close(self) -> None:
+        self._file.close()
+
+
+def load(files: Iterable[Path]) -> Iterator[Event]:
+    for path in files:
+        with path.open() as lines:
+            for line in lines:
+                kind, *fields = json.loads(line)
+                yield KINDS[kind](*fields)

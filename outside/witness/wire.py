@@ -1,0 +1,304 @@
+"""Encoding, hashes, keys and writes, as docs/formats.md defines them."""
+
+import base64
+import hashlib
+import struct
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from enum import IntEnum
+from typing import TypeVar
+
+from nacl.bindings import crypto_sign, crypto_sign_open, crypto_sign_seed_keypair
+from nacl.exceptions import BadSignatureError
+
+T = TypeVar("T")
+
+
+class Malformed(Exception):
+    """Bytes that the format does not allow, or that nothing in this load could have produced."""
+
+
+class Role(IntEnum):
+    READER = 0
+    WRITER = 1
+    INVITER = 2
+
+
+class Change(IntEnum):
+    GRANT = 0
+    REVOKE = 1
+    SET_PUBLIC = 2
+    CLOSE = 7
+    SET_PLACEMENT = 12
+
+
+class Cursor:
+    """Reads Borsh values from the front of some bytes."""
+
+    def __init__(self, data: bytes) -> None:
+        self.data = data
+        self.at = 0
+
+    def take(self, count: int) -> bytes:
+        start, self.at = self.at, self.at + count
+        if self.at > len(self.data):
+            raise Malformed("the bytes end too soon")
+        return self.data[start : self.at]
+
+    def int(self, size: int) -> int:
+        return int.from_bytes(self.take(size), "little")
+
+    def blob(self) -> bytes:
+        return self.take(self.int(4))
+
+    def hash(self) -> bytes:
+        return self.take(32)
+
+    def key(self) -> bytes:
+        if self.int(1) != 0:
+            raise Malformed("unknown kind of key")
+        return self.take(32)
+
+    def many(self, one: Callable[[], T]) -> list[T]:
+        return [one() for _ in range(self.int(4))]
+
+    def maybe(self, one: Callable[[], T]) -> T | None:
+        return one() if self.int(1) else None
+
+    def more(self) -> bool:
+        return self.at < len(self.data)
+
+
+def u32(number: int) -> bytes:
+    return struct.pack("<I", number)
+
+
+def u64(number: int) -> bytes:
+    return struct.pack("<Q", number)
+
+
+def blob(data: bytes) -> bytes:
+    return u32(len(data)) + data
+
+
+def maybe(data: bytes | None) -> bytes:
+    return b"\0" if data is None else b"\1" + data
+
+
+def key_list(keys: Sequence[bytes]) -> bytes:
+    return u32(len(keys)) + b"".join(b"\0" + key for key in keys)
+
+
+def digest(domain: int, *parts: bytes) -> bytes:
+    return hashlib.sha256(bytes([domain]) + b"".join(parts)).digest()
+
+
+def payload_hash(payload: bytes) -> bytes:
+    return digest(3, blob(payload))
+
+
+def holds(key: bytes, label: bytes, signed: bytes, signature: bytes) -> bool:
+    """Stricter than ZIP-215, which makes no difference to signatures that were made honestly."""
+    try:
+        crypto_sign_open(signature + b"\x0ekeelway1 " + label + signed, key)
+    except BadSignatureError:
+        return False
+    return True
+
+
+class Key:
+    def __init__(self, seed: bytes) -> None:
+        self.seed = seed
+        self.public, self._secret = crypto_sign_seed_keypair(seed)
+
+    def sign(self, label: bytes, signed: bytes) -> bytes:
+        return crypto_sign(b"\x0ekeelway1 " + label + signed, self._secret)[:64]
+
+    def token(self, ns: bytes, expires: int) -> bytes:
+        return b"\0" + self.public + u64(expires) + self.sign(b"token", digest(12, ns, u64(expires)))
+
+    def invite(self, ns: bytes, guest: bytes, expires: int) -> bytes:
+        signature = self.sign(b"invit", invitation_digest(ns, guest, False, expires))
+        return b"\0" + self.public + b"\0" + u64(expires) + signature
+
+
+def token_text(token: bytes) -> str:
+    return base64.urlsafe_b64encode(token).decode().rstrip("=")
+
+
+def invitation_digest(ns: bytes, guest: bytes, may_read: bool, expires: int) -> bytes:
+    return digest(11, ns, b"\0", guest, bytes([may_read]), u64(expires))
+
+
+@dataclass(frozen=True, slots=True)
+class WriteId:
+    deadline: int
+    unique: bytes
+    """A nonce of 8 bytes, or a name of 16."""
+
+    @staticmethod
+    def named(text: str, deadline: int) -> "WriteId":
+        return WriteId(deadline, digest(14, blob(text.encode()))[:16])
+
+    @staticmethod
+    def read(cursor: Cursor) -> "WriteId":
+        size = 16 if cursor.int(1) else 8
+        return WriteId(cursor.int(8), cursor.take(size))
+
+    def encode(self) -> bytes:
+        return bytes([len(self.unique) == 16]) + u64(self.deadline) + self.unique
+
+    def identity(self) -> str:
+        """Equal for two IDs exactly when they are the same ID: a name under any deadline is."""
+        if len(self.unique) == 16:
+            return self.unique.hex()
+        return f"auto-{self.deadline:016x}{self.unique[::-1].hex()}"
+
+
+def identity_of(printed: str) -> str:
+    """The identity of an ID in the form that clients take and print."""
+    return printed if printed.startswith("auto-") else WriteId.named(printed, 0).identity()
+
+
+@dataclass(frozen=True, slots=True)
+class Invitation:
+    issuer: bytes
+    may_read: bool
+    expires: int
+    signature: bytes
+
+
+@dataclass(frozen=True, slots=True)
+class PolicyChange:
+    kind: Change
+    keys: Sequence[bytes] = ()
+    value: int | None = None
+    """A grant's role, a setting, or the number after which a revoked key's grants fall."""
+
+
+@dataclass(frozen=True, slots=True)
+class FirstPolicy:
+    id: bytes
+    network: bytes
+    owners: list[bytes]
+    changes: list[PolicyChange]
+
+
+@dataclass(frozen=True, slots=True)
+class Write:
+    raw: bytes
+    ns: bytes
+    id: WriteId
+    after: WriteId | None
+    expect_seq: int | None
+    action: bytes | FirstPolicy | PolicyChange
+    invitation: Invitation | None
+    content: bytes
+    signer: bytes
+    signature: bytes
+    digest: bytes
+    hash: bytes
+
+    def leaf(self, seq: int, time: int) -> bytes:
+        return digest(0, u64(seq), u64(time), self.hash)
+
+
+def _read_change(cursor: Cursor) -> PolicyChange:
+    match cursor.int(1):
+        case Change.GRANT:
+            role = cursor.int(1)
+            return PolicyChange(Change.GRANT, cursor.many(cursor.key), role)
+        case Change.REVOKE:
+            keys, grants = cursor.many(cursor.key), cursor.int(1)
+            return PolicyChange(Change.REVOKE, keys, cursor.int(8) if grants == 2 else (None, 0)[grants])
+        case Change.SET_PUBLIC:
+            return PolicyChange(Change.SET_PUBLIC, value=cursor.int(1))
+        case Change.CLOSE:
+            return PolicyChange(Change.CLOSE)
+        case Change.SET_PLACEMENT:
+            cursor.int(1), cursor.maybe(lambda: cursor.int(1)), cursor.many(cursor.blob)
+            return PolicyChange(Change.SET_PLACEMENT)
+        case other:
+            raise Malformed(f"a change of kind {other}, which this load never sends")
+
+
+def _read_first_policy(cursor: Cursor) -> FirstPolicy:
+    start = cursor.at
+    if cursor.int(1) != 0:
+        raise Malformed("a founding policy, which this load never sends")
+    network, _name, _threshold = cursor.hash(), cursor.blob(), cursor.int(1)
+    owners, changes = cursor.many(cursor.key), cursor.many(lambda: _read_change(cursor))
+    return FirstPolicy(digest(2, cursor.data[start : cursor.at]), network, owners, changes)
+
+
+def read_write(cursor: Cursor) -> Write:
+    data, start = cursor.data, cursor.at
+    ns, write_id = cursor.hash(), WriteId.read(cursor)
+    after, expect_seq = cursor.maybe(lambda: WriteId.read(cursor)), cursor.maybe(lambda: cursor.int(8))
+    action_at = cursor.at
+    action: bytes | FirstPolicy | PolicyChange
+    invitation, invitation_bytes = None, b"\0"
+    if (kind := cursor.int(1)) == 0:
+        if cursor.int(1) != 0:
+            raise Malformed("a hash in place of a payload")
+        action = cursor.blob()
+        content, invitation_at = payload_hash(action), cursor.at
+        if cursor.int(1):
+            invitation = Invitation(cursor.key(), bool(cursor.int(1)), cursor.int(8), cursor.take(64))
+            invitation_bytes = data[invitation_at : cursor.at]
+    else:
+        action = _read_first_policy(cursor) if kind == 1 else _read_change(cursor)
+        content = digest(6, data[action_at : cursor.at])
+    signers_at = cursor.at
+    if cursor.int(1) != 0:
+        raise Malformed("several signers, which this load never sends")
+    signer, signature = cursor.key(), cursor.take(64)
+    signed = digest(4, ns, b"\0\0", signer, data[start + 32 : action_at], content, invitation_bytes)
+    whole = digest(5, signed, data[signers_at : cursor.at])
+    return Write(
+        *(data[start : cursor.at], ns, write_id, after, expect_seq, action, invitation),
+        *(content, signer, signature, signed, whole),
+    )
+
+
+def sign(
+    key: Key,
+    ns: bytes,
+    write_id: WriteId,
+    action: bytes,
+    after: WriteId | None = None,
+    expect_seq: int | None = None,
+) -> Write:
+    unsigned = b"".join(
+        [
+            *(ns, write_id.encode(), maybe(after.encode() if after else None)),
+            *(maybe(None if expect_seq is None else u64(expect_seq)), action, b"\0\0", key.public),
+        ]
+    )
+    signed = read_write(Cursor(unsigned + bytes(64))).digest
+    return read_write(Cursor(unsigned + key.sign(b"write", signed)))
+
+
+def data(payload: bytes, invitation: bytes | None = None) -> bytes:
+    return b"\0\0" + blob(payload) + maybe(invitation)
+
+
+def first_policy(network: bytes, name: str, owner: bytes) -> bytes:
+    return b"\0" + network + blob(name.encode()) + b"\1" + key_list([owner]) + u32(0)
+
+
+def create(policy: bytes) -> bytes:
+    return b"\1" + policy
+
+
+def grant(role: Role, keys: Sequence[bytes]) -> bytes:
+    return bytes([2, Change.GRANT, role]) + key_list(keys)
+
+
+def revoke(key: bytes, grants_fall: bool = False) -> bytes:
+    return bytes([2, Change.REVOKE]) + key_list([key]) + bytes([grants_fall])
+
+
+MAKE_PUBLIC = bytes([2, Change.SET_PUBLIC, 1])
+CLOSE = bytes([2, Change.CLOSE])
+OWN_COMMITTEE = bytes([2, Change.SET_PLACEMENT, 1, 0]) + u32(0)
