@@ -187,7 +187,7 @@ class Socket:
             tag, position, start = cursor.int(8), cursor.int(4), cursor.at
             refused = cursor.int(1)
             reason, seq = _variant(cursor, REFUSALS, cursor.int(1)) if refused else ("", cursor.int(8))
-            write, sent = self._writes.pop(tag)
+            write, sent = self._writes[tag]
             leaves[position] = digest(9, b"\1", write.ns, write.hash, cursor.data[start : cursor.at])
             verdicts.append((tag, write, sent, "refused" if refused else "saved", reason, seq))
         root, certificate = read_proof(cursor, leaves), Certificate.read(cursor)
@@ -196,7 +196,7 @@ class Socket:
         charter = charter_name(certificate)
         for tag, write, sent, outcome, reason, seq in verdicts:
             answer = Answer(outcome, reason, seq, charter)
-            if tag not in self._waiting:  # It came too late for its sender, and is a promise all the same.
+            if tag not in self._waiting:  # It is late or a repeat, and a promise all the same.
                 self.record(attempt("socket", write, sent, answer))
             self._answer(tag, answer)
 
