@@ -1,0 +1,25 @@
+# promtool test rules alerts.test.yml
+rule_files: [alerts.yml]
+evaluation_interval: 15s
+tests:
+  - name: an election pages nobody, and a lost quorum does
+    interval: 15s
+    input_series:
+      - { series: 'keelway_replicas_leaderless{instance="electing"}', values: 0 0 0 3 0 0 }
+      - { series: 'keelway_replicas_leaderless{instance="stalled"}', values: 0 2 2 2 2 2 }
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 1m
+        exp_samples: [{ labels: '{alertname="KeelwayNoLeader", instance="stalled"}', value: 1 }]
+
+  - name: a long catch-up is a problem only if it copies nothing
+    interval: 1m
+    input_series:
+      - { series: 'keelway_replicas_catching_up{instance="copying"}', values: 1x30 }
+      - { series: 'keelway_catch_up_bytes_total{instance="copying"}', values: 0+1000000x30 }
+      - { series: 'keelway_replicas_catching_up{instance="stuck"}', values: 1x30 }
+      - { series: 'keelway_catch_up_bytes_total{instance="stuck"}', values: 5x30 }
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples: [{ labels: '{alertname="KeelwayCatchUpStalled", instance="stuck"}', value: 1 }]
