@@ -1,0 +1,74 @@
+/** The auction's rules. They depend on the log alone, so anybody who reads the bids reaches the same winner. */
+
+import type { Entry } from "keelway";
+import * as z from "zod/mini";
+
+export const NAME_LENGTH = 40;
+export const HIGHEST_AMOUNT = 1_000_000_000;
+const RECENT_LEADS = 6;
+
+/** What a bidder writes. Amounts are whole dollars. */
+export const Bid = z.object({
+  name: z.string().check(z.trim(), z.minLength(1), z.maxLength(NAME_LENGTH)),
+  amount: z.int().check(z.positive(), z.maximum(HIGHEST_AMOUNT)),
+});
+export type Bid = z.infer<typeof Bid>;
+
+export interface Lot {
+  title: string;
+  description: string;
+  opening: number;
+  step: number;
+  closesAt: number;
+}
+
+/** A bid that took the lead. The name is the bidder's own claim; the key is proved. */
+export interface Lead extends Bid {
+  key: string;
+  seq: number;
+}
+
+/** What the auctioneer writes. Each one is whole, so a page needs only the last. */
+export interface Price {
+  lot: Lot;
+  /** The last entry of the bids' namespace that this takes in. */
+  through: number;
+  bids: number;
+  /** The latest first. */
+  leads: Lead[];
+  closed: boolean;
+}
+
+/** What the server tells a page. */
+export interface Venue {
+  urls: string[];
+  network: string;
+  bids: string;
+  prices: string;
+}
+
+export const lowestBid = ({ lot, leads }: Price): number =>
+  leads[0] ? leads[0].amount + lot.step : lot.opening;
+
+/** A bidder can write any bytes, and those that are no bid are passed over. */
+export function parseBid(text: string): Bid | undefined {
+  try {
+    return Bid.parse(JSON.parse(text));
+  } catch {
+    return undefined;
+  }
+}
+
+/** Of two equal bids, the one with the lower number leads. */
+export function fold(price: Price, entry: Pick<Entry, "seq" | "kind" | "text" | "signer">): Price {
+  const next = { ...price, through: entry.seq, closed: price.closed || entry.kind === "close" };
+  const bid = entry.kind === "data" ? parseBid(entry.text) : undefined;
+  if (!bid) return next;
+  next.bids++;
+  if (bid.amount >= lowestBid(price)) {
+    next.leads = [{ ...bid, key: entry.signer, seq: entry.seq }, ...price.leads].slice(0, RECENT_LEADS);
+  }
+  return next;
+}
+
+export const dollars = (amount: number): string => `$${amount.toLocaleString("en-US")}`;

@@ -1,0 +1,146 @@
+/** The real page in headless Chromium, against real nodes. SCREENSHOTS names a folder for pictures of it. */
+
+import assert from "node:assert/strict";
+import { join } from "node:path";
+import { after, test, type TestContext } from "node:test";
+import { connect } from "keelway";
+import { chromium, type Page } from "playwright-core";
+import which from "which";
+import { startDevnet } from "../src/devnet.js";
+import { openHouse } from "../src/house.js";
+import { dollars, parseBid } from "../src/rules.js";
+
+const MARKUP = "<img src=x onerror=alert(1)><b>Bidder";
+
+const { options, nodes } = await startDevnet(7);
+const auditor = await connect(options);
+const browser = await chromium.launch({
+  executablePath: process.env.CHROMIUM ?? (await which("chromium")),
+  args: ["--disable-gpu", "--disable-quic"],
+});
+after(() => (auditor.close(), browser.close()));
+
+async function open(t: TestContext) {
+  const house = await openHouse(options, 600, 0);
+  t.after(() =>
+    house
+      .hammer()
+      .then(() => house.result)
+      .finally(house.close),
+  );
+  return house;
+}
+
+/** A person with a browser profile, and so a key, of their own. */
+async function visit(t: TestContext, url: string, name: string): Promise<Page> {
+  const page = await browser.newPage({ viewport: { width: 900, height: 720 } });
+  const troubles: unknown[] = [];
+  page
+    .on("pageerror", (error) => troubles.push(error))
+    .on("dialog", (dialog) => troubles.push(dialog.message()));
+  t.after(() => page.close().then(() => assert.deepEqual(troubles, [])));
+  await page.goto(url);
+  await page.getByLabel("Your name").fill(name);
+  return page;
+}
+
+async function bid(page: Page, amount: number): Promise<void> {
+  await page.getByLabel("Your bid").fill(String(amount));
+  await page.getByRole("button", { name: `Bid ${dollars(amount)}` }).click();
+}
+
+/** The number that the page shows for one of its own bids, once it does. */
+async function numberOf(page: Page, amount: number): Promise<number> {
+  const row = page.locator("#mine li", { hasText: dollars(amount) }).getByText("Saved as number");
+  return Number(/\d+/.exec(await row.innerText()));
+}
+
+async function loggedBids(ns: string): Promise<[number, number | undefined][]> {
+  const bids: [number, number | undefined][] = [];
+  for await (const entry of await auditor.read(ns))
+    if (entry.kind === "data") bids.push([entry.seq, parseBid(entry.text)?.amount]);
+  return bids;
+}
+
+async function picture(page: Page, name: string): Promise<void> {
+  if (process.env.SCREENSHOTS)
+    await page.screenshot({ path: join(process.env.SCREENSHOTS, `${name}.png`), fullPage: true });
+}
+
+test("a bid that is on its way survives a reload, with a wrong clock, and counts once", async (t) => {
+  const house = await open(t);
+  const page = await visit(t, house.url, "Bidder A");
+  await picture(page, "opening");
+  let isSwallowing = false;
+  await page.routeWebSocket(/socket/, (socket) => {
+    const node = socket.connectToServer();
+    node.onMessage((message) => isSwallowing || socket.send(message));
+  });
+  await page.clock.setFixedTime(Date.now() - 3_600_000);
+  await page.reload();
+  await page.getByLabel("Your name").fill("Bidder A");
+  await bid(page, 450);
+  const first = await numberOf(page, 450);
+  isSwallowing = true;
+  await bid(page, 500);
+  for await (const { text } of await auditor.read(house.room.bids, { follow: true }))
+    if (text.includes("500")) break;
+  assert.equal(await page.locator("#mine bdi").first().innerText(), "Sending…");
+  await page.goto("about:blank");
+  isSwallowing = false;
+  await page.goto(house.url);
+  assert.deepEqual(
+    [
+      [first, 450],
+      [await numberOf(page, 500), 500],
+    ],
+    await loggedBids(house.room.bids),
+  );
+  await page.getByText("You lead.").waitFor();
+});
+
+test("two bidders see one result though the leader and their gateways are killed", async (t) => {
+  const house = await open(t);
+  const pages = await Promise.all([visit(t, house.url, "Bidder A"), visit(t, house.url, MARKUP)]);
+  const shown: [number, number][] = [];
+  const round = async (amount: number, meanwhile = () => {}) => {
+    await Promise.all(pages.map((page) => page.getByLabel("Your bid").fill(String(amount))));
+    // Both click at one instant, so that neither page has yet heard of the other's bid.
+    const forms = await Promise.all(pages.map((page) => page.locator("form").elementHandle()));
+    const clicks = Promise.all(forms.map((form) => form.dispatchEvent("submit")));
+    meanwhile();
+    await clicks;
+    for (const page of pages) shown.push([await numberOf(page, amount), amount]);
+  };
+
+  await round(500);
+  const hosts = await Promise.all(
+    pages.map(async (page) => (await page.locator("#connection").innerText()).split(" ").at(-1)),
+  );
+  const { leader } = await auditor.locate(house.room.bids);
+  const doomed = nodes.filter(({ name, url }) => name === leader!.name || hosts.includes(new URL(url).host));
+  assert.equal(doomed.length, new Set([...hosts, new URL(leader!.url).host]).size);
+  await round(600, () => doomed.forEach(({ pid }) => process.kill(pid, "SIGKILL")));
+  await round(700);
+  await bid(pages[1], 800);
+  shown.push([await numberOf(pages[1], 800), 800]);
+  await pages[0].getByText("You are outbid").waitFor();
+  await pages[0].setViewportSize({ width: 375, height: 720 });
+  await picture(pages[0], "phone");
+  await house.hammer();
+
+  for (const page of pages) await page.getByText("Sold for").waitFor();
+  const texts = (selector: string) => Promise.all(pages.map((page) => page.locator(selector).innerText()));
+  assert.deepEqual(await texts("#price"), ["$800", "$800"]);
+  assert.deepEqual(await texts("#count"), ["7 bids in all", "7 bids in all"]);
+  assert.deepEqual(await texts("#standing"), [`\u2068${MARKUP}\u2069 won.`, "You won."]);
+  const [first, second] = (await texts("#leads")).map((text) => text.replaceAll(" (you)", ""));
+  assert.equal(first, second);
+  assert.deepEqual(
+    await loggedBids(house.room.bids),
+    shown.sort(([a], [b]) => a - b),
+  );
+  for (const page of pages) assert.equal(await page.locator("img, b").count(), 0);
+  await pages[1].emulateMedia({ colorScheme: "dark" });
+  await picture(pages[1], "sold");
+});

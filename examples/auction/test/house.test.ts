@@ -1,0 +1,64 @@
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { test } from "node:test";
+import { connect, Key, saved } from "keelway";
+import { conduct, hammer, openLot } from "../src/auctioneer.js";
+import { simulateCrowd } from "../src/crowd.js";
+import { startDevnet } from "../src/devnet.js";
+import { openHouse } from "../src/house.js";
+
+const { options } = await startDevnet(3);
+
+test("a lot closes by itself, and the crowd goes home", async (t) => {
+  const house = await openHouse(options, 3, 0);
+  t.after(house.close);
+  const wrong = await fetch(`${house.url}/signup`, { method: "POST", body: "me" });
+  assert.equal(wrong.status, 400);
+  await simulateCrowd(house.url, 3);
+  assert.equal((await house.result).closed, true);
+});
+
+test("a restarted auctioneer goes on from its last price, and passes over what is no bid", async (t) => {
+  const [client, doomed] = [await connect(options), await connect(options)];
+  t.after(() => client.close());
+  const lot = { title: "", description: "", opening: 100, step: 10, closesAt: client.time() + 600_000 };
+  const room = await openLot(client, "restart", lot, (await Key.generate()).public);
+  const bid = async (name: string, amount: unknown) =>
+    saved(await client.write(room.bids, JSON.stringify({ name, amount })));
+
+  const stopped = assert.rejects(conduct(doomed, room), { code: "stopped" });
+  const seq = await bid("first", 100);
+  for await (const { text } of await client.read(room.prices, { follow: true }))
+    if (text.includes(`"through":${seq},`)) break;
+  doomed.close();
+  await stopped;
+
+  for (const [name, amount] of [
+    ["second", 120],
+    ["tie", 120],
+    ["short", 125],
+    ["text", "999"],
+    ["part", 999.5],
+    [" ", 999],
+  ]) {
+    await bid(name as string, amount);
+  }
+  saved(await client.write(room.bids, new Uint8Array([0xff])));
+  await hammer(client, room);
+  const { leads, bids } = await conduct(client, room);
+  assert.deepEqual([bids, leads.map(({ name }) => name)], [4, ["second", "first"]]);
+});
+
+test("sealed bids open for the auctioneer, and a copy does not", () => {
+  assert.deepEqual(
+    execFileSync("npm", ["run", "--silent", "sealed"], { encoding: "utf8" }).trim().split("\n"),
+    [
+      "a late bid is refused",
+      "entry 3: 89 bytes, $500",
+      "entry 4: 89 bytes, $725",
+      "entry 5: 89 bytes, $610",
+      "entry 6: 89 bytes, does not open",
+      "entry 4 wins with $725",
+    ],
+  );
+});
