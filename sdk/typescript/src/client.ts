@@ -7,7 +7,7 @@ import { type Action, type Change, FirstPolicy, type Grants, type Invitation } f
 import { LIMITS, type NodeInfo, type Role, Write } from "./format/types.js";
 import { namespaceId, payloadOf, type Signer } from "./format/write.js";
 import type { Span } from "./feed.js";
-import { parseInvitation, parseToken } from "./key.js";
+import { parseInvitation, parseTicket, parseToken } from "./key.js";
 import { Lane } from "./lane.js";
 import type { Status } from "./link.js";
 import { ReadError, saved, type Written } from "./outcome.js";
@@ -30,6 +30,8 @@ export interface Options {
   network: string;
   /** Signs unless a call names another. A namespace's name stands for this key's namespace of that name. */
   key?: Signer;
+  /** Operators' tickets, on a network that wants one for each key that creates namespaces. */
+  tickets?: string[];
   /** Keeps the outbox and saved cursors. */
   store?: Store;
   /** How long connecting, a write or one page may take. The default is 30 s. */
@@ -93,7 +95,8 @@ export class Client {
   ) {
     this.network = options.network;
     const { urls, discover = true } = options;
-    this.session = new Session([urls].flat(), this.network, { outbox, discover, onStatus });
+    const tickets = (options.tickets ?? []).map(parseTicket);
+    this.session = new Session([urls].flat(), this.network, { outbox, discover, tickets, onStatus });
   }
 
   /** Resolves once a node of the network has answered. */

@@ -5,7 +5,7 @@ import { bytesToHex, concatBytes, hexToBytes } from "@noble/hashes/utils.js";
 import { base64urlnopad } from "@scure/base";
 import { type Codec, decode, encode } from "./format/codec.js";
 import { message } from "./format/signature.js";
-import { Invitation, Token } from "./format/types.js";
+import { Invitation, Ticket, Token } from "./format/types.js";
 import { invitationDigest, type Signer, tokenDigest } from "./format/write.js";
 
 /** What comes before the seed in an Ed25519 key's PKCS #8 form. */
@@ -75,3 +75,4 @@ function parse<T>(codec: Codec<T>, text: string, what: string): T {
 
 export const parseInvitation = (text: string): Invitation => parse(Invitation, text, "an invitation");
 export const parseToken = (text: string): Token => parse(Token, text, "a token");
+export const parseTicket = (text: string): Uint8Array => parse(Ticket, text, "a ticket");

@@ -34,6 +34,7 @@ export class Session implements Party {
     private readonly options: {
       outbox: Outbox | undefined;
       discover: boolean;
+      tickets: Uint8Array[];
       onStatus(status: Status): void;
     },
   ) {
@@ -50,6 +51,7 @@ export class Session implements Party {
   }
 
   status(status: Status): void {
+    for (const ticket of this.options.tickets) this.link.send({ kind: "ticket", ticket });
     for (const side of [this.writes, this.queries]) {
       if (status.connected) side.connected();
       else side.disconnected();

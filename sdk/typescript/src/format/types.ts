@@ -100,6 +100,19 @@ export type Invitation = Value<typeof Invitation>;
 export const Token = struct({ key: PublicKey, expires: u64, signature: Signature });
 export type Token = Value<typeof Token>;
 
+/** Held as its encoding: a client only passes it on, and its limits may be past what a number holds. */
+export const Ticket = encoded(
+  struct({
+    operator: PublicKey,
+    app: PublicKey,
+    issued: u64,
+    expires: u64,
+    maxNamespaces: u64,
+    maxBytes: u64,
+    signature: Signature,
+  }),
+);
+
 export const WriteId = variants({
   auto: { deadline: u64, nonce: exactU64 },
   named: { deadline: u64, name: hex(16, "a write's name") },
@@ -224,6 +237,7 @@ export const Request = variants({
   cancel: { tag: u64 },
   founding: {},
   ping: {},
+  ticket: { ticket: Ticket },
 });
 export type Request = Value<typeof Request>;
 export const Reply = variants({

@@ -1,0 +1,104 @@
+/** The TypeScript client behind the line protocol of conformance/README.md. */
+
+import { createInterface } from "node:readline";
+import { connect, type Entry, invite, Key, ReadError, type Reader, type ReadOptions, token } from "keelway";
+import type { Writer, Written } from "keelway";
+
+interface Call extends Pick<ReadOptions, "to" | "follow" | "resume" | "token"> {
+  op: string;
+  seed?: string;
+  key: Key;
+  ns: string;
+  name: string;
+  data: string & string[];
+  id?: string;
+  expect_seq?: number;
+  invitation?: string;
+  keys: string[];
+  guest: string;
+  expires: number;
+  start?: ReadOptions["from"];
+  count: number;
+}
+
+const READ_ERRORS: Partial<Record<ReadError["code"], string>> = {
+  token_expired: "not_reader",
+  diverged: "proof_failed",
+  broken_promise: "proof_failed",
+  busy: "timeout",
+  unavailable: "timeout",
+};
+
+const hex = (bytes: Uint8Array) => Buffer.from(bytes).toString("hex");
+
+async function outcome(pending: Promise<Written>) {
+  const written = await pending;
+  return written.outcome === "saved"
+    ? { outcome: "saved", seq: written.seq, id: written.id, receipt: hex(written.receipt!()) }
+    : { outcome: written.outcome, reason: written.reason, id: written.id ?? null };
+}
+
+const lines = createInterface({ input: process.stdin })[Symbol.asyncIterator]();
+const first = JSON.parse((await lines.next()).value as string) as {
+  urls: string[];
+  network: string;
+  timeout_ms: number;
+};
+const client = await connect({ ...first, timeoutMs: first.timeout_ms });
+const readers = new Map<string, { reader: Reader; entries: AsyncIterator<Entry> }>();
+const pending: Promise<Written>[] = [];
+let writer: Writer | undefined;
+
+const ops = {
+  url: () => ({ url: client.url ?? null }),
+  create: async ({ name, key }: Call) => ({ ns: await client.create(name, { key }) }),
+  write: (call: Call) =>
+    outcome(client.write(call.ns, Buffer.from(call.data, "hex"), { ...call, expectSeq: call.expect_seq })),
+  grant: ({ ns, keys, key }: Call) => outcome(client.grant(ns, keys, { key })),
+  revoke: ({ ns, keys, key }: Call) => outcome(client.revoke(ns, keys, { key })),
+  close: ({ ns, key }: Call) => outcome(client.change(ns, { kind: "close" }, { key })),
+  invite: async ({ key, ns, guest, expires }: Call) => ({
+    text: await invite(key, ns, guest, { expires, mayRead: true }),
+  }),
+  token: async ({ key, ns, expires }: Call) => ({ text: await token(key, ns, expires) }),
+  append({ ns, key, data }: Call) {
+    writer ??= client.writer(ns, { key });
+    for (const payload of data) pending.push(writer.write(Buffer.from(payload, "hex")));
+    return {};
+  },
+  async flush() {
+    writer = undefined;
+    return {
+      seqs: (await Promise.all(pending.splice(0))).map((written) =>
+        written.outcome === "saved" ? written.seq : null,
+      ),
+    };
+  },
+  async open(call: Call) {
+    const reader = await client.read(call.ns, { ...call, from: call.start });
+    readers.set(call.ns, { reader, entries: reader[Symbol.asyncIterator]() });
+    return {};
+  },
+  async take({ ns, count }: Call) {
+    const { reader, entries } = readers.get(ns)!;
+    const taken = [];
+    for (let next; taken.length < count && !(next = await entries.next()).done;) {
+      const { seq, time, kind, signer, data } = next.value;
+      taken.push({ seq, time, kind, signer, data: hex(data) });
+    }
+    return { entries: taken, cursor: reader.cursor() };
+  },
+};
+
+console.log("{}");
+for await (const line of lines) {
+  const call = JSON.parse(line) as Call;
+  if (call.seed) call.key = await Key.fromSeed(call.seed);
+  try {
+    console.log(JSON.stringify(await ops[call.op as keyof typeof ops](call)));
+  } catch (error) {
+    if (!(error instanceof ReadError)) throw error;
+    console.log(JSON.stringify({ error: READ_ERRORS[error.code] ?? error.code }));
+  }
+}
+client.close();
