@@ -43,7 +43,7 @@ fn successor(lead: &mut Lead, replica: &Replica, host: &Host) -> Option<(Member,
         let listing = host.folded.roster.nodes.get(&member.node).filter(|one| one.standing.may_sit())?;
         let report = host.reports.within(&member.node, 2 * repair.review_every, now)?;
         let is_ready = *member == me || replica.raft.is_caught_up(*member);
-        (is_ready && !report.draining && !host.reports.is_silent(&member.node, host)).then_some(Heir {
+        (is_ready && !report.declines && !host.reports.is_silent(&member.node, host)).then_some(Heir {
             member: *member,
             report,
             site: &listing.info.site,
@@ -69,7 +69,7 @@ fn successor(lead: &mut Lead, replica: &Replica, host: &Host) -> Option<(Member,
     let slow_since = is_slow(own).then(|| lead.care.slow_since.unwrap_or(now));
     lead.care.slow_since = slow_since;
     if let Some(since) = slow_since {
-        return best(&|_| now >= since + repair.review_every, "this node's disk is slow");
+        return best(&|_| now >= since + 2 * repair.review_every, "this node's disk is slow");
     }
     if !repair.balance || replica.is_moving() {
         return None;

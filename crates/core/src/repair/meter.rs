@@ -9,7 +9,7 @@ use std::time::Duration;
 
 /// How many batches' gateways say where a committee's writers are.
 const GATEWAY_SAMPLES: usize = 16;
-/// Fewer flushes than this in a period say nothing about a disk.
+/// Fewer flushes than this in a period say nothing about a disk, unless they took up half of it.
 const MIN_FLUSHES: u32 = 8;
 
 /// Finds the namespaces that have a large share of the writes (Misra and Gries). A count is never too
@@ -75,11 +75,12 @@ impl Meter {
         let is_hot =
             2 * self.hot_writes > self.writes && per_s(self.hot_writes, span) >= repair.busy_writes_per_s;
         let crowded = is_hot && 2 * self.late_waits > self.waits && self.tally.top().0 == self.hot;
+        let is_telling = |quickest: &Duration| self.flushes >= MIN_FLUSHES || 2 * self.flushes * *quickest >= span;
         *self = Self {
             began: now,
             applied_before: applied,
             applied_per_s: per_s(applied - self.applied_before, span),
-            flush: self.quickest_flush.filter(|_| self.flushes >= MIN_FLUSHES).unwrap_or(self.flush),
+            flush: self.quickest_flush.filter(is_telling).unwrap_or(self.flush),
             hot: self.tally.top().0,
             crowded_for: if crowded { self.crowded_for + span } else { Duration::ZERO },
             ..Self::default()

@@ -30,7 +30,8 @@ pub(crate) struct Report {
     pub catching_up: u32,
     pub writes_per_s: u32,
     pub flush_us: u32,
-    pub draining: bool,
+    /// It is stopping or nearly full, and wants no more seats and no lead.
+    pub declines: bool,
 }
 
 impl Report {
@@ -48,8 +49,8 @@ impl Report {
             leads: 0,
             catching_up: 0,
             writes_per_s: host.meter.applied_per_s,
-            flush_us: host.meter.flush.max(host.storage.flush_age(host.now.elapsed)).as_micros() as u32,
-            draining: host.draining,
+            flush_us: u32::try_from(host.meter.flush.as_micros()).unwrap_or(u32::MAX),
+            declines: host.draining || host.is_nearly_full(),
         };
         for replica in committees.iter() {
             let shared = is_shared(replica.committee);
