@@ -94,7 +94,11 @@ impl Committees {
         let (committee, replica) = self.replicas.longest(ns)?;
         let committee = *committee;
         let unborn = self.unborn.keys().any(|child| child.covers(ns));
-        if unborn || replica.owns(ns) || replica.carved.has_pending() { self.touch(&committee) } else { None }
+        if unborn || replica.owns(ns) || replica.carved.pending_count() > 0 {
+            self.touch(&committee)
+        } else {
+            None
+        }
     }
 
     /// The committees here under one that this node has left. None while a replica above it may still

@@ -7,6 +7,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use keelway_client::{Client, new_key};
 use keelway_devnet::{Devnet, Spec};
 use keelway_format::NsId;
+use keelway_node::seats::Seats;
+use keelway_ops::Http;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
@@ -46,7 +48,6 @@ async fn main() -> Result<()> {
     let write = async |ns: NsId| client.write(ns, &key, "bid").await.saved().map(|_| ns);
     let (empty_mib, _) = usage(&devnet)?;
 
-    // A committee of its own is born after the creation is answered, so the first write is counted too.
     let began = Instant::now();
     let create = async |at: usize| {
         let (ns, created) = client.create(&key, &at.to_string());
@@ -58,6 +59,12 @@ async fn main() -> Result<()> {
         "{count} {mode}: {:.0} created and written a second",
         count as f64 / began.elapsed().as_secs_f64()
     );
+
+    let (http, gateway) = (Http::new(PATIENCE), &devnet.nodes()[NODES - 1].url);
+    while spec.own_committees && http.get::<Seats>(gateway, "/v1/seats").await?.total < count {
+        tokio::time::sleep(began.elapsed() / 20).await;
+    }
+    println!("  placed after {:.1?}", began.elapsed());
 
     tokio::time::sleep(SETTLE).await;
     let (_, before) = usage(&devnet)?;

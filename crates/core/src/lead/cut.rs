@@ -100,7 +100,7 @@ impl Lead {
                 let everyone = host.directory.genesis().settings.own_committees;
                 if placement.is_some_and(|asked| everyone || *asked != Placement::default()) {
                     placement.inspect(|asked| self.care.saw(committee, asked));
-                    self.carve_if_possible(Prefix::whole(ns), replica);
+                    self.carve_in_turn(ns, replica);
                 }
             }
             self.queues.put_back(ns, queue, !ready);

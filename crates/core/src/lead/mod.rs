@@ -55,6 +55,8 @@ pub(crate) struct Lead {
     parked: Vec<(PublicKey, NsId)>,
     /// The committees whose charters are on their way to being recorded.
     certifying: BTreeSet<Prefix>,
+    /// The namespaces that wait to be carved out.
+    expectant: BTreeSet<NsId>,
     /// When each member last said that its disk was nearly full.
     nearly_full: BTreeMap<Member, Duration>,
 }
@@ -75,6 +77,7 @@ impl Lead {
             warming: VecDeque::new(),
             parked: Vec::new(),
             certifying: BTreeSet::new(),
+            expectant: BTreeSet::new(),
             nearly_full: BTreeMap::new(),
         }
     }

@@ -15,6 +15,10 @@ use keelway_marks::{mark, rule};
 
 /// Past this, a gateway's requests wait for its own time-out.
 const MAX_PARKED: usize = 65_536;
+/// A parent does work for each unfinished birth whenever it runs, so it starts only this many at once.
+const BIRTHS_AT_ONCE: usize = 128;
+/// Past this, a namespace is carved out after its next request.
+const MAX_EXPECTANT: usize = 1 << 17;
 
 impl Lead {
     pub fn carve(&mut self, prefix: Prefix, replica: &Replica) -> Result<(), CommandError> {
@@ -24,7 +28,27 @@ impl Lead {
         if self.carve_if_possible(prefix, replica) { Ok(()) } else { Err(CommandError::Busy) }
     }
 
-    pub(super) fn carve_if_possible(&mut self, prefix: Prefix, replica: &Replica) -> bool {
+    /// Gives `ns` a committee of its own, now or in its turn. Until then this one orders it.
+    pub(super) fn carve_in_turn(&mut self, ns: NsId, replica: &Replica) {
+        if replica.committee != Prefix::whole(ns) && self.expectant.len() < MAX_EXPECTANT {
+            self.expectant.insert(ns);
+            self.start_births(replica);
+        }
+    }
+
+    /// A change of members waits for all births, so none starts during one.
+    fn start_births(&mut self, replica: &Replica) {
+        let unfinished = replica.ledger.births.len() + replica.carved.pending_count();
+        while !self.expectant.is_empty()
+            && unfinished + self.ops.len() < BIRTHS_AT_ONCE
+            && !replica.is_moving()
+        {
+            let ns = self.expectant.pop_first().expect("it is not empty");
+            self.carve_if_possible(Prefix::whole(ns), replica);
+        }
+    }
+
+    fn carve_if_possible(&mut self, prefix: Prefix, replica: &Replica) -> bool {
         let possible = replica.can_carve(&prefix, replica.raft.last_index());
         self.ops.extend(possible.then_some(Op::Carve(prefix)));
         possible
@@ -100,7 +124,9 @@ impl Lead {
                 _ => {}
             }
         }
-        let carving = replica.carved.has_pending() || self.ops.iter().any(|op| matches!(op, Op::Carve(_)));
+        self.start_births(replica);
+        let carving =
+            replica.carved.pending_count() > 0 || self.ops.iter().any(|op| matches!(op, Op::Carve(_)));
         if replica.ledger.births.is_empty() && !carving && move_on(replica, host) {
             replica.wake_by(host.now.elapsed);
         }

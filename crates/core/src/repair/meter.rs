@@ -75,7 +75,8 @@ impl Meter {
         let is_hot =
             2 * self.hot_writes > self.writes && per_s(self.hot_writes, span) >= repair.busy_writes_per_s;
         let crowded = is_hot && 2 * self.late_waits > self.waits && self.tally.top().0 == self.hot;
-        let is_telling = |quickest: &Duration| self.flushes >= MIN_FLUSHES || 2 * self.flushes * *quickest >= span;
+        let is_telling =
+            |quickest: &Duration| self.flushes >= MIN_FLUSHES || 2 * self.flushes * *quickest >= span;
         *self = Self {
             began: now,
             applied_before: applied,

@@ -93,8 +93,8 @@ impl Carved {
         self.pending.iter().any(|pending| pending == prefix || pending.is_above(prefix))
     }
 
-    pub fn has_pending(&self) -> bool {
-        !self.pending.is_empty()
+    pub fn pending_count(&self) -> usize {
+        self.pending.len()
     }
 
     pub fn from(&self, start: Prefix) -> impl Iterator<Item = Prefix> {

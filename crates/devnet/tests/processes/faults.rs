@@ -53,7 +53,8 @@ fn an_empty_data_folder_starts_only_as_a_new_disk() {
     net.save(2, ns, Action::data("second"));
     assert_eq!(net.payloads(2, ns), ["first", "second"]);
 
-    let votes = |status: serde_json::Value| status["replicas"][0]["generation"] == 2 && status["ready"] == true;
+    let votes =
+        |status: serde_json::Value| status["replicas"][0]["generation"] == 2 && status["ready"] == true;
     while !votes(devnet.status(2).unwrap()) {
         std::thread::sleep(std::time::Duration::from_millis(20));
     }
