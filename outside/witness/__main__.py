@@ -12,7 +12,7 @@ import tempfile
 from collections import Counter
 from pathlib import Path
 
-from .faults import KINDS, Faults
+from .faults import KINDS, SURVIVABLE, Faults
 from .judge import judge
 from .load.cast import SDKS
 from .load.client import Client, Stage
@@ -48,7 +48,7 @@ def arguments() -> argparse.Namespace:
     add = parser.add_argument_group("on a network of its own").add_argument
     add("--nodes", type=int, default=7, help="how many nodes")
     add("--members", type=int, default=3, help="the size of a committee")
-    add("--faults", type=words, default=",".join(KINDS), help="the kinds of fault")
+    add("--faults", type=words, default=",".join(f.__name__ for f in SURVIVABLE), help="the kinds of fault")
     add("--rounds", type=int, default=2, help="how often each kind comes")
     add("--hold", type=float, default=2.0, help="about how many seconds a fault lasts")
     add = parser.add_argument_group("on a network that exists, where you cause the faults").add_argument

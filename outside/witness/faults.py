@@ -7,6 +7,7 @@ from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 from typing import Any
 
+from .load import cli
 from .load.client import PROGRESS_LIMIT_S, ROOMS, STANDING, Client, Stuck
 from .load.http import BRIEFLY, BROKEN
 from .network import Network, Node
@@ -181,12 +182,51 @@ async def wipe(faults: Faults, target: Target) -> None:
     target.leader.start("--new-disk")
 
 
+async def lose(faults: Faults, target: Target) -> None:
+    """The leader stays dead until its committee has replaced it. Then it returns, with what it had."""
+    target.leader.stop()
+    limit = now() + PROGRESS_LIMIT_S
+    while target.leader in (await faults.aim(target.ns)).members and now() < limit:
+        await asyncio.sleep(0.5)
+    if now() >= limit:
+        faults.client.record(Trouble("progress", f"{target.leader.name} was dead, and was not replaced"))
+    target.leader.start()
+
+
+async def vouch(faults: Faults, target: Target) -> None:
+    """Every member loses power and only a majority returns. Once it is vouched for, writes must work."""
+    absent = [node for node in target.members if node not in target.majority]
+    for node in absent:
+        node.stop()
+    await _down(faults, target.majority, reboot=True)
+    try:
+        async with asyncio.timeout(PROGRESS_LIMIT_S):
+            for node in target.majority:
+                while (await cli.run(faults.client, "node", "vouch", "--config", str(node.config)))[0] != 0:
+                    await asyncio.sleep(0.2)
+            await faults.client.change(target.ns, data(faults.client.payload()))
+    except TimeoutError:
+        faults.client.record(Trouble("progress", "a majority that was vouched for took no write"))
+    for node in absent:
+        node.start()
+
+
 async def move(faults: Faults, target: Target) -> None:
-    """Moves the committee to any nodes, and in half the cases kills its leader on the way."""
-    nodes = [node.key for node in faults.random.sample(faults.nodes, len(target.members))]
-    await faults.admin(target.leader, "/move", {"committee": prefix_text(target.charter.committee), "nodes": nodes})
-    await faults.client.pause(0.3)
-    await (_down(faults, [target.leader]) if faults.random.random() < 0.5 else faults.hold())
+    """Moves the namespace to any nodes, and in half the cases kills its leader on the way."""
+    to = ",".join(node.name for node in faults.random.sample(faults.nodes, len(target.members)))
+    admin = target.leader.admin.removeprefix("http://")
+    async with cli.started(faults.client, "ns", "move", target.ns.hex(), "--to", to, "--admin", admin):
+        await faults.client.pause(0.5)
+        await (_down(faults, [target.leader]) if faults.random.random() < 0.5 else faults.hold())
+
+
+async def shuffle(faults: Faults, _: Target) -> None:
+    """Moves every room's whole committee at once, and kills a node on the way."""
+    for name in ROOMS:
+        target = await faults.aim(faults.client.stage.ns(name))
+        nodes = [node.key for node in faults.random.sample(faults.nodes, len(target.members))]
+        await faults.admin(target.leader, "/move", {"committee": prefix_text(target.charter.committee), "nodes": nodes})
+    await _down(faults, [faults.random.choice(faults.nodes)])
 
 
 async def carve(faults: Faults, _: Target) -> None:
@@ -230,7 +270,24 @@ async def storm(faults: Faults, _: Target) -> None:
     await asyncio.gather(*map(harass, faults.random.sample(faults.nodes, len(faults.nodes) // 2 + 1)))
 
 
-KINDS: dict[str, Callable[[Faults, Target], Awaitable[None]]] = {
-    fault.__name__: fault
-    for fault in (kill, reboot, blackout, terminate, freeze, cut, restore, wipe, move, carve, outage, storm)
-}
+async def rollback(faults: Faults, _: Target) -> None:
+    """Restores every disk together with its restart note. No promise covers that, so the run must fail."""
+    places = [(place, node.folder / f"old-{place.name}") for node in faults.nodes for place in (node.data, node.notes)]
+    for back in (False, True):
+        for node in faults.nodes:
+            node.stop()
+        for place, copy in places:
+            source, destination = (copy, place) if back else (place, copy)
+            shutil.rmtree(destination, ignore_errors=True)
+            await asyncio.to_thread(shutil.copytree, source, destination)
+        for node in faults.nodes:
+            node.start()
+        await faults.recover()
+        await faults.hold()
+
+
+SURVIVABLE = [
+    *(kill, reboot, blackout, terminate, freeze, cut, restore, wipe),
+    *(lose, vouch, move, shuffle, carve, outage, storm),
+]
+KINDS: dict[str, Callable[[Faults, Target], Awaitable[None]]] = {f.__name__: f for f in (*SURVIVABLE, rollback)}

@@ -9,7 +9,12 @@ import tomllib
 from pathlib import Path
 from typing import Any
 
+import tomli_w
+
 from .links import Links, host_of
+
+REPAIR = {"review_every": "1s", "dead_after": "6s"}
+"""So short that self-repair runs in the midst of other faults."""
 
 
 class Node:
@@ -21,20 +26,19 @@ class Node:
         self.admin: str = status["admin"]
         self.data = Path(status["data"])
         self.folder = self.data.parent
-        text = (self.folder / "node.toml").read_text()
-        config = tomllib.loads(text)
+        config = tomllib.loads((self.folder / "node.toml").read_text())
         self.all_notes = Path(config["notes"])
         self.notes = self.all_notes / self.name
         address = config["peers"]["listen"]
         self.port = int(address.rpartition(":")[2])
-        behind = f'listen = "{host_of(index)}:{self.port}"\nadvertise = "{address}"\ndial_from = "{host_of(index)}"'
-        (self.folder / "proxied.toml").write_text(text.replace(f'listen = "{address}"', behind))
+        config["peers"] = {"listen": f"{host_of(index)}:{self.port}", "advertise": address, "dial_from": host_of(index)}
+        self.config = self.folder / "proxied.toml"
+        self.config.write_text(tomli_w.dumps(config | {"repair": REPAIR, "notes": str(self.notes)}))
         self.process: subprocess.Popen[bytes] | None = None
 
     def start(self, *flags: str) -> None:
         self.notes.mkdir(parents=True, exist_ok=True)
-        config = self.folder / "proxied.toml"
-        words = [self.binary, "node", "run", "--config", config, "--notes", self.notes, *flags]
+        words = [self.binary, "node", "run", "--config", self.config, *flags]
         with (self.folder / "node.log").open("a") as log:
             self.process = subprocess.Popen([str(word) for word in words], stdout=log, stderr=log)
 
