@@ -20,6 +20,7 @@ mod peers;
 mod process;
 pub mod seats;
 mod sessions;
+mod shards;
 pub mod survey;
 mod tcp;
 
