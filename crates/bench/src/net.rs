@@ -8,7 +8,6 @@ use keelway_format::{Directory, NsId, Time};
 use rand::seq::SliceRandom;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, SystemTime};
-use tokio::runtime::Handle;
 
 /// How many other nodes a client can turn to when its own fails.
 const SPARE_NODES: usize = 7;
@@ -89,26 +88,13 @@ impl Net {
         numbers: impl Iterator<Item = usize>,
         timeout: Duration,
     ) -> Result<Vec<Client>> {
-        self.connect_on(&[Handle::current()], entrance, numbers, timeout).await
-    }
-
-    /// The same, dealt out over `runtimes`.
-    pub async fn connect_on(
-        &self,
-        runtimes: &[Handle],
-        entrance: &Entrance,
-        numbers: impl Iterator<Item = usize>,
-        timeout: Duration,
-    ) -> Result<Vec<Client>> {
         let connect = async |nth: usize| {
             let in_turn = entrance.urls.iter().cycle().skip(nth % entrance.width);
             let urls: Vec<String> = in_turn.take(entrance.urls.len().min(1 + SPARE_NODES)).cloned().collect();
             let options = Options::with_trust(urls, self.trust.clone());
             let options = Options { timeout: PATIENCE, discover: entrance.leader_of.is_some(), ..options };
-            let client = runtimes[nth % runtimes.len()]
-                .spawn(Client::connect_with(options))
-                .await?
-                .with_context(|| format!("opening connection {nth}"))?;
+            let client =
+                Client::connect_with(options).await.with_context(|| format!("opening connection {nth}"))?;
             if let Some(ns) = entrance.leader_of {
                 client.dial_leader(ns).await.context("dialling the leader")?;
             }

@@ -43,8 +43,6 @@ pub struct Run<'a> {
     pub cast: Arc<Cast>,
     pub net: Net,
     pub runtime: Runtime,
-    /// A runtime for each thread that sends writes. A shared one would wake two threads for each write.
-    senders: Vec<Runtime>,
     options: &'a Options,
     part: Part,
     window: Window,
@@ -89,17 +87,7 @@ pub fn run(workload: &Workload, options: &Options, progress: &Progress) -> Resul
 
     progress.stage("making keys", 0);
     let cast = Arc::new(Cast::new(workload, seed, &net.founding()?));
-    let sender = |_| {
-        tokio::runtime::Builder::new_multi_thread()
-            .thread_name("senders")
-            .worker_threads(1)
-            .enable_all()
-            .build()
-    };
-    let senders =
-        (0..std::thread::available_parallelism()?.get().div_ceil(4)).map(sender).collect::<Result<_, _>>()?;
-    let run =
-        Run { workload, progress, cast, net, runtime, senders, options, part, window: Window::of(workload) };
+    let run = Run { workload, progress, cast, net, runtime, options, part, window: Window::of(workload) };
     let mut observed = Observed { seed: seed.0, nodes: run.net.node_count(), start_s, ..Observed::default() };
     observed.kept_in = cluster.as_ref().filter(|_| options.keep).map(|cluster| cluster.folder.path().into());
     let tally = run.go(cluster.as_ref(), meeting, &mut observed)?;
@@ -188,7 +176,6 @@ impl Run<'_> {
     /// Each stream's connections, and the URL of a node that the first stream enters by.
     async fn connect(&self, streams: &[Stream]) -> Result<(Vec<Outlet>, Option<String>)> {
         let (mut outlets, mut gateway) = (Vec::new(), None);
-        let senders: Vec<_> = self.senders.iter().map(|runtime| runtime.handle().clone()).collect();
         for (at, stream) in streams.iter().enumerate() {
             let writes = self.workload.writes.get(at);
             let (gateways, connections) =
@@ -203,7 +190,7 @@ impl Run<'_> {
             let timeout = if stream.expect == Expect::AllSaved { PATIENCE } else { SHORT_PATIENCE };
             outlets.push(match stream.conduct {
                 Conduct::HalfSent => Outlet::Half(HalfSender::new(&entrance, numbers)),
-                _ => Outlet::Clients(self.net.connect_on(&senders, &entrance, numbers, timeout).await?),
+                _ => Outlet::Clients(self.net.connect(&entrance, numbers, timeout).await?),
             });
         }
         Ok((outlets, gateway))

@@ -11,7 +11,6 @@ use crate::metrics::Metrics;
 use crate::outbox::Writer;
 use crate::peers::Peers;
 use crate::sessions::Sessions;
-use crate::shards::Shards;
 use keelway_core::{Command, CommandError, Input, Job, Lane, Node, Now, Output, Status};
 use keelway_format::Time;
 use keelway_store::Disk;
@@ -20,6 +19,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, mpsc};
 
 use std::time::{Duration, Instant};
+use tokio::runtime::Handle;
 
 /// Checking this many signatures takes about as long as waking a worker and being woken by it.
 const IN_PLACE_SIGNATURES: usize = 2;
@@ -55,7 +55,7 @@ pub struct Driver {
     pub sessions: Sessions,
     pub peers: Peers,
     pub metrics: Metrics,
-    pub shards: Shards,
+    pub runtime: Handle,
     pub clock: Clock,
     core: Mutex<Node>,
     disk: Disk,
@@ -89,7 +89,7 @@ impl Driver {
         clock: Clock,
         disk: Disk,
         peers: Peers,
-        shards: Shards,
+        runtime: Handle,
     ) -> std::io::Result<Arc<Self>> {
         let (journal, flushes) = mpsc::channel();
         let driver = Arc::new(Self {
@@ -97,7 +97,7 @@ impl Driver {
             sessions: Sessions::default(),
             peers,
             metrics: Metrics::default(),
-            shards,
+            runtime,
             clock,
             core: Mutex::new(core),
             disk,
@@ -225,7 +225,7 @@ impl Driver {
             Lane::Index | Lane::Read => {}
         }
         let this = self.clone();
-        self.shards.first().spawn_blocking(move || {
+        self.runtime.spawn_blocking(move || {
             this.run_job(job);
             this.take_turns(Caller::Worker);
         });

@@ -20,7 +20,6 @@ mod peers;
 mod process;
 pub mod seats;
 mod sessions;
-mod shards;
 pub mod survey;
 mod tcp;
 

@@ -2,7 +2,6 @@
 
 use crate::config::{self, Config};
 use crate::driver::{Clock, Driver};
-use crate::shards::Shards;
 use crate::{admin, http, join, keyfile, peers, tcp};
 use anyhow::{Context, Result, bail};
 use keelway_core::{Command, Node};
@@ -52,8 +51,10 @@ pub fn run_with(config: Config, new_disk: bool, host: Host) -> Result<()> {
     rlimit::increase_nofile_limit(u64::MAX).context("cannot raise the limit on open files")?;
     let (key, tuning) = (keyfile::read(&config.key_file)?, config.tuning()?);
 
-    let shards = Shards::new(config.io_threads)?;
-    let runtime = shards.first().clone();
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(config.io_threads.get())
+        .enable_all()
+        .build()?;
     let directory = runtime.block_on(join::network(&config))?;
     let (node, network, founding) = (key.public(), directory.network(), directory.founding().clone());
     drop(directory);
@@ -80,7 +81,7 @@ pub fn run_with(config: Config, new_disk: bool, host: Host) -> Result<()> {
     let for_clients = tcp::bind(config.clients.listen, "clients.listen")?;
     let for_admin = tcp::bind(config.admin.listen, "admin.listen")?;
     let signals = [signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?];
-    let driver = Driver::start(core, clock, disk, peers, shards)?;
+    let driver = Driver::start(core, clock, disk, peers, runtime.handle().clone())?;
     if !config.join.is_empty() {
         runtime.spawn(join::roster(driver.clone(), config.join.clone(), founding.clone()));
     }

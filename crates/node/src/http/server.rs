@@ -53,14 +53,15 @@ impl Server {
                 }
                 continue;
             };
-            let (tls, router) = (self.tls.clone(), self.router.clone());
-            self.driver.shards.serve(stream, |stream| async {
-                let stream = Admitted { stream, _pass: pass };
-                let Some(tls) = tls else { return converse(stream, router).await };
-                if let Ok(Ok(stream)) = tokio::time::timeout(PATIENCE, tls.accept(stream)).await {
-                    converse(stream, router).await;
-                }
-            });
+            let (stream, router) = (Admitted { stream, _pass: pass }, self.router.clone());
+            match self.tls.clone() {
+                None => tokio::spawn(converse(stream, router)),
+                Some(tls) => tokio::spawn(async move {
+                    if let Ok(Ok(stream)) = tokio::time::timeout(PATIENCE, tls.accept(stream)).await {
+                        converse(stream, router).await;
+                    }
+                }),
+            };
         }
     }
 }

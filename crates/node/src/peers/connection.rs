@@ -54,8 +54,8 @@ pub async fn serve(driver: Arc<Driver>, listener: TcpListener) {
     let admission = Admission::new(HANDSHAKES, HANDSHAKES_PER_ADDRESS);
     loop {
         let (stream, from) = tcp::accept(&listener).await;
-        let (shards, driver, pass) = (&driver.shards, driver.clone(), admission.admit(from.ip()));
-        shards.serve(stream, move |stream| async move {
+        let (driver, pass) = (driver.clone(), admission.admit(from.ip()));
+        tokio::spawn(async move {
             let greeted = async {
                 let _pass = pass.context("too many handshakes are under way")?;
                 timeout(HANDSHAKE, greet(&driver, stream)).await?

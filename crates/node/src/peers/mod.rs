@@ -110,7 +110,7 @@ impl Peers {
         let writer = way.outbox.push(message);
         if !way.claimed.load(Relaxed) && !way.dialled.swap(true, Relaxed) {
             let not_before = self.table.lock().backoffs.get(&peer).map(|backoff| backoff.1);
-            driver.shards.next().spawn(connection::dial(driver.clone(), link, channel, not_before));
+            driver.runtime.spawn(connection::dial(driver.clone(), link, channel, not_before));
         }
         writer
     }
