@@ -2,9 +2,11 @@
 
 use crate::overload::counters;
 use crate::stage::*;
-use keelway_format::Change;
-use keelway_protocol::{Command, Id, Read, ReadError};
+use keelway_format::{Action, Change};
+use keelway_protocol::{Command, Draft, Id, Read, ReadError};
 use keelway_sim::{Failure, Plan, ms};
+use rand::{RngExt, SeedableRng, rngs::ChaCha8Rng};
+use rayon::prelude::*;
 use std::ops::Range;
 
 /// With two nodes to a source, these make three levels or more.
@@ -163,5 +165,40 @@ fn a_namespace_that_turns_private_leaves_the_tree_and_its_riders() {
         let is_private = is_live(&mut stage, &[owner])? && readers.iter().all(|one| is_shut_out(&stage, one));
         expect(is_private, "only the owner reads on")?;
         stage.end()
+    });
+}
+
+/// Readers come and go, nodes die and links break, and the namespace turns private and back.
+#[test]
+fn random_trees_bring_every_reader_every_entry() {
+    (0..60).into_par_iter().for_each(|seed| {
+        let script = || {
+            let mut dice = ChaCha8Rng::seed_from_u64(seed);
+            let (mut stage, mut readers) = tree(2)?;
+            for _ in 0..80 {
+                let [node, other] = [(); 2].map(|()| dice.random_range(0..GATEWAYS.end));
+                let (user, app) =
+                    (dice.random_range(0..readers.len().min(GATEWAYS.len())), stage.app.clone());
+                let mut write = |action| stage.send(user, Draft::new(app.ns, &app.owner, action), ms(5_000));
+                match dice.random_range(0..20) {
+                    0 => drop(write(Action::change(Change::SetPublic(dice.random_bool(0.8))))),
+                    1..8 => drop(write(Action::data("a price"))),
+                    8..11 => readers.push(follow(&mut stage, node)),
+                    11..13 => {
+                        let user = stage.via(node);
+                        stage.call(user, Command::Read(Read::new(app.ns).key(&app.owner).follow()));
+                    }
+                    13..15 => stage.cancel(readers[dice.random_range(0..readers.len())]),
+                    15 => stage.restart(node),
+                    16 => stage.hosts[node.max(D)].forges = Some((b"a price", b"a fraud")),
+                    17 => stage.cut(&[node], &[other]),
+                    18 => stage.lose_waiting(),
+                    _ => stage.mend(),
+                }
+                stage.run_for(ms([0, 1, 5, 200][dice.random_range(0..4)]))?;
+            }
+            stage.end()
+        };
+        script().unwrap_or_else(|failure: Failure| panic!("seed {seed}: {failure}"));
     });
 }
