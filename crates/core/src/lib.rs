@@ -13,6 +13,8 @@
 //!
 //! Beside that path, `roster` keeps the address book, and `repair` mends and balances committees.
 //!
+//! `admission` decides what the gateway and the leader take on, and `docs/limits.md` lists its limits.
+//!
 //! # What the driver owes
 //! Messages to a peer arrive in order, or else both ends get [`Input::PeerDown`], before any message
 //! of a later connection. Silence is noticed here.

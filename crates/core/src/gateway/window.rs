@@ -14,10 +14,12 @@ use keelway_marks::{mark, rule};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-/// How much longer than the fastest an answer may take before the window shrinks.
+/// How much longer than twice the fastest an answer may take before the window shrinks.
 const SLACK: Duration = Duration::from_millis(20);
-/// A window never falls below its first size over this.
+/// Only a busy leader takes a window below its first size, and then to no less than that over this.
 const LEAST_DIVISOR: usize = 4;
+/// A delay that outlasts a small window is somebody else's, and in about this many rounds becomes the norm.
+const ROUNDS_TO_ADAPT: u32 = 16;
 
 struct Window {
     size: usize,
@@ -80,15 +82,18 @@ impl Windows {
         let Some((_, sent_at)) = window.timed.take_if(|(order, _)| *order == open.order) else { return };
         let took = host.now.elapsed.saturating_sub(sent_at);
         window.fastest = window.fastest.min(took);
-        let size = if std::mem::take(&mut window.was_busy) {
-            window.size / 2
-        } else if took > window.fastest + SLACK {
-            window.size * 3 / 4
+        let (first, is_slow) = (host.tuning.window_writes, took > 2 * window.fastest + SLACK);
+        window.size = if std::mem::take(&mut window.was_busy) {
+            (window.size / 2).max(first.div_ceil(LEAST_DIVISOR))
+        } else if is_slow && window.size > first {
+            (window.size * 3 / 4).max(first)
+        } else if is_slow {
+            window.fastest += (took - window.fastest) / ROUNDS_TO_ADAPT;
+            window.size
         } else {
             // Twice what is wanted leaves room for a spike.
             window.size.max(2 * window.size.min(window.out + window.held.len()))
         };
-        window.size = size.max(host.tuning.window_writes.div_ceil(LEAST_DIVISOR));
     }
 
     pub fn leave(&mut self, open: &Open, way: Way) {

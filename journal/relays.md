@@ -1,0 +1,36 @@
+# Relays carry pages, and nothing else
+
+## The problem
+A leader cannot send a hot namespace to 1,200 nodes, and should not hear of each of 50,000 readers. But a reader's first head must be current, a private
+namespace must stop at a revocation, and no node outside the committee is trusted.
+
+## Granting a crowd
+1. **The gateway answers from its latest page.** No query at all, but the head can be older than a receipt that the reader already holds. Not built.
+2. **Waiting readers share one query, sent after they came.** One is out at a time. Built. In the simulator 200 readers that come together cost fewer than 10 queries,
+   and a script fails if a late reader is given the earlier answer.
+
+## The tree
+1. **Relays grant follows too.** Then each must pass on changes of leader, carve-outs and ends of grants, and may lie about all of them. Not built.
+2. **The leader grants every node, and only the pages take the tree.** All the logic for failover and privacy stays as it was, for a short entry a node at the leader. Built.
+
+A page is marked as public by the leader, and only such pages are passed on, so a relay needs no view of the policy.
+
+A relay that keeps pages back looks like a quiet namespace. Polling the leader would cost idle traffic, so the leader pushes a pulse: a head that is half a
+second old, and only after the namespace has grown. My first sketch sent the newest head, which would overtake the relays' pages and send every reader to the leader for them.
+Pulses also end any loop that stale advice could make.
+
+A gateway checks relayed pages itself, on its one thread. Otherwise its clients would find the forgery and blame the gateway.
+
+## Measured
+500 readers of 10 entries a second on 60 nodes, one run each, dev profile, on a host at a load of 130 to 140:
+
+| Nodes with readers | Receipt p50 | Reader p50 | Reader p99 |
+|---|---|---|---|
+| 25, all served by the leader | 10.7 ms | 16.9 ms | 63 ms |
+| 50, of which 18 are past the leader's 32 | 10.8 ms | 22.4 ms | 76 ms |
+
+With 5,000 readers every entry arrived, but the p50 was 1.7 s, while the one load process got half a core. T11 needs a quiet host.
+The limit of 32 keeps the auction's 20 readers at one hop.
+
+## Parked readers
+The leader had a map of maps of sets, whose smallest nodes come to about 1 KiB for a namespace with one reader. Flat sets of short keys replaced it.
