@@ -59,7 +59,7 @@ Random runs are weak on the rules that need four or five exact steps. That is wh
 ## Bugs found
 
 A seed is that of the build in which it failed, and tells another story today. Each cause was read from the trace and fixed. A fix also changes the run, so the
-evidence that it holds is the later sweeps, and for 2, 4, 5, 8 and 14 a script.
+evidence that it holds is the later sweeps, and for 2, 4, 5, 8, 14 and 21 a script.
 
 | | Seed | Where | What was seen | Cause |
 |---|---|---|---|---|
@@ -83,6 +83,7 @@ evidence that it holds is the later sweeps, and for 2, 4, 5, 8 and 14 a script.
 | 18 | 24004 | raft | A follower never got the entries that it lacked | Its empty answers, caused by the fix for 12, kept resetting the leader's timer |
 | 19 | 35131 | core | **A child's birth was lost for good** | After a restart, its record was replayed before the parent's own birth, failed to check, and was dropped |
 | 20 | 20139 | core | Gateways never found the new leader | The old one's intake was full, so it answered "busy" and not "ask another" |
+| 21 | 4382 | core | As 16 | The deaf leader's other talk counted as life, so a ping that it never answered never timed out |
 
 Two of the fixes made bugs of their own (6 and 18), and the next sweeps found both.
 
@@ -90,7 +91,17 @@ Two of the fixes made bugs of their own (6 and 18), and the next sweeps found bo
 
 | Build | Seeds | Failed |
 |---|---|---|
-| With the fixes above, before the roster, self-repair and admission control | 30,000 | 0 |
-| With those | 3,000 | 0 |
+| With fixes 1 to 20, before the roster, self-repair and admission control | 30,000 | 0 |
+| With those | 25,000 | 3 (bug 21) |
+| With fix 21 | 2,500 | 0 |
+
+The sweep of 25,000 reached 93 marks and missed 12:
+
+| Missed | Why |
+|---|---|
+| `raft.append_contradicts_commit`, `raft.implausible_message`, `raft.malformed_append`, `core.relay_lied`, `protocol.fork` | They need a member or relay that lies |
+| `raft.backlog_full`, `core.relay_full` | They need more bytes or nodes than a seed has |
+| `core.over_quota`, `core.retired_node_forgotten` | The random workload sets no quotas and retires no nodes |
+| `core.namespace_contended`, `store.growth_overlaps`, `store.growth_repeated` | Not known. They may be unreachable |
 
 A seed takes about 80 ms of one core (200 seeds in 16 s of CPU time, on a host with AVX-512 IFMA that was busy with other work). The goal of a million seeds, about 22 core-hours, has not been run.

@@ -115,7 +115,7 @@ impl Intake {
 
     pub fn dispatch(&mut self, tuning: &Tuning, out: &mut Outbox) {
         let worth_a_worker = |running| if running == 0 { 1 } else { tuning.signatures_per_job.div_ceil(2) };
-while self.waiting.len() >= worth_a_worker(self.running) && self.running < tuning.workers {
+        while self.waiting.len() >= worth_a_worker(self.running) && self.running < tuning.workers {
             let jobs =
                 self.waiting.len().div_ceil(tuning.signatures_per_job).min(tuning.workers - self.running);
             let share = self.waiting.len().div_ceil(jobs).min(JOB_REQUESTS);

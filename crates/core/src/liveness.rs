@@ -2,7 +2,8 @@
 //! many committees they share.
 //!
 //! Any message shows life, so a busy pair sends no pings. After recent traffic a short silence earns
-//! a ping, and otherwise a long one does. A ping that goes unanswered makes the peer a suspect.
+//! a ping, and otherwise a long one does. A ping that goes unanswered makes the peer a suspect. So do
+//! several in a row from a peer that keeps talking, since it may be deaf.
 
 use crate::Tuning;
 use crate::host::Outbox;
@@ -13,6 +14,10 @@ use std::time::Duration;
 
 /// How long after traffic a peer counts as busy.
 const BUSY_FOR: Duration = Duration::from_secs(2);
+/// Other messages put off a ping's time-out by at most this.
+const MAX_REPRIEVE: Duration = Duration::from_secs(1);
+/// This many pings in a row without an answer make a suspect, whatever else is heard.
+const DEAF_AFTER_PINGS: u8 = 3;
 const MAX_ROUND_TRIP: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
@@ -21,6 +26,7 @@ struct Peer {
     heard_at: Duration,
     busy_until: Duration,
     pinged_at: Option<Duration>,
+    unanswered: u8,
     round_trip: Option<Duration>,
 }
 
@@ -28,7 +34,9 @@ impl Peer {
     fn deadline(&self, tuning: &Tuning) -> Option<Duration> {
         (self.watchers > 0).then(|| match self.pinged_at {
             Some(pinged_at) => {
-                pinged_at.max(self.heard_at) + tuning.ping_timeout + 4 * self.round_trip.unwrap_or_default()
+                self.heard_at.clamp(pinged_at, pinged_at + MAX_REPRIEVE)
+                    + tuning.ping_timeout
+                    + 4 * self.round_trip.unwrap_or_default()
             }
             None if self.heard_at < self.busy_until => self.heard_at + tuning.ping_busy,
             None => self.heard_at + tuning.ping_idle,
@@ -61,7 +69,7 @@ impl Liveness {
         if let Some(peer) = peer {
             self.change(peer, tuning, |peer| {
                 if peer.watchers == 0 {
-                    (peer.heard_at, peer.pinged_at) = (now, None);
+                    (peer.heard_at, peer.pinged_at, peer.unanswered) = (now, None, 0);
                 }
                 peer.watchers += 1;
             });
@@ -73,6 +81,17 @@ impl Liveness {
         self.change(peer, tuning, |peer| peer.busy_until = now + BUSY_FOR);
     }
 
+    /// Somebody cannot reach `peer`. Hearing from it is no proof that it hears, so it is pinged.
+    pub fn doubt(&mut self, key: PublicKey, now: Duration, tuning: &Tuning, out: &mut Outbox) {
+        self.expect(key, now, tuning);
+        self.change(key, tuning, |peer| {
+            if peer.watchers > 0 && peer.pinged_at.is_none() {
+                (peer.pinged_at, peer.unanswered) = (Some(now), 1);
+                out.send(key, Message::Ping);
+            }
+        });
+    }
+
     pub fn heard(&mut self, peer: PublicKey, now: Duration) {
         if let Some(peer) = self.peers.get_mut(&peer) {
             peer.heard_at = now;
@@ -81,6 +100,7 @@ impl Liveness {
 
     pub fn pong(&mut self, peer: PublicKey, now: Duration, tuning: &Tuning) {
         self.change(peer, tuning, |peer| {
+            peer.unanswered = 0;
             if let Some(sample) = peer.pinged_at.take().map(|at| now.saturating_sub(at).min(MAX_ROUND_TRIP)) {
                 peer.round_trip = Some(peer.round_trip.map_or(sample, |mean| (3 * mean + sample) / 4));
             }
@@ -98,8 +118,9 @@ impl Liveness {
         due.sort_unstable_by_key(|(key, _)| **key);
         let mut silent = Vec::new();
         for (key, peer) in due {
-            silent.extend(peer.pinged_at.filter(|pinged_at| peer.heard_at <= *pinged_at).map(|_| *key));
-            peer.pinged_at = Some(now);
+            let is_mute = peer.pinged_at.is_some_and(|pinged_at| peer.heard_at <= pinged_at);
+            silent.extend((is_mute || peer.unanswered >= DEAF_AFTER_PINGS).then_some(*key));
+            (peer.pinged_at, peer.unanswered) = (Some(now), peer.unanswered.saturating_add(1));
             out.send(*key, Message::Ping);
         }
         self.due = self.peers.values().filter_map(|peer| peer.deadline(tuning)).min();

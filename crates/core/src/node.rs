@@ -296,7 +296,7 @@ impl Node {
                     replica.askers.insert(from);
                     // The gateway may have noticed a silence that an idle follower has not.
                     if let Some(leader) = replica.raft.leader() {
-                        host.liveness.expect(leader.node, host.now.elapsed, &host.tuning);
+                        host.liveness.doubt(leader.node, host.now.elapsed, &host.tuning, &mut host.out);
                     }
                 }
             }

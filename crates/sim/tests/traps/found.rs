@@ -2,7 +2,7 @@
 
 use crate::stage::*;
 use keelway_format::{Change, Grants, PublicKey, Role};
-use keelway_protocol::{Command, Id, Read};
+use keelway_protocol::{Command, Id, Outcome, Read};
 use keelway_sim::{Party, ms};
 
 fn follow(stage: &mut Stage, user: usize, read: Read) -> Id {
@@ -53,6 +53,19 @@ fn a_large_namespace_stays_awake_while_its_followers_load_it() {
         stage.change(Change::Grant { role: Role::Reader, keys: keys.collect() })?;
         stage.run_for(ms(2_000))?;
         stage.bid(A, "wakes it")?;
+        stage.end()
+    });
+}
+
+#[test]
+fn an_idle_leader_that_talks_but_hears_nothing_is_replaced() {
+    holds(|| {
+        let mut plan = plan();
+        plan.tuning.repair.review_every = ms(100);
+        let mut stage = Stage::with(plan)?;
+        stage.tell("A hears no other node, and goes on asking its members how they are");
+        stage.nodes().for_each(|node| stage.cut_one_way(Party::Node(node), Party::Node(A)));
+        expect(stage.try_bid(D, "past a deaf leader")? == Outcome::Saved(3), "the bid is saved")?;
         stage.end()
     });
 }
