@@ -93,7 +93,7 @@ Two of the fixes made bugs of their own (6 and 18), and the next sweeps found bo
 |---|---|---|
 | With fixes 1 to 20, before the roster, self-repair and admission control | 30,000 | 0 |
 | With those | 25,000 | 3 (bug 21) |
-| With fix 21 | 2,500 | 0 |
+| With fix 21 | 10,000 | 0 |
 
 The sweep of 25,000 reached 93 marks and missed 12:
 
