@@ -1,0 +1,287 @@
+//! The node: hands each input to the part that it concerns, and runs the parts in order.
+
+mod open;
+mod operate;
+mod requests;
+
+use crate::admission::Quarantine;
+use crate::committees::Committees;
+use crate::gateway::{Gateway, NAMESPACES_PER_SEEK};
+use crate::host::{Asker, Host, Notice};
+use crate::intake::Intake;
+use crate::job::Outcome;
+use crate::message::{Got, MemberMessage, Message};
+use crate::reads::Served;
+use crate::repair::{self, Reviewer};
+use crate::replica::Replica;
+use crate::roster::Errands;
+use crate::upkeep::{self};
+use crate::{Event, Input, Now, Output, Session};
+use keelway_format::PublicKey;
+use rand::{Rng, RngExt, SeedableRng};
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+pub struct Node {
+    host: Host,
+    intake: Intake,
+    quarantine: Quarantine,
+    gateway: Gateway,
+    committees: Committees,
+    errands: Errands,
+    reviewer: Reviewer,
+    /// The peers whose links have broken, and who have not been heard from since.
+    broken: BTreeSet<PublicKey>,
+    stopped: bool,
+}
+
+impl Node {
+    /// Takes one input. It is cheap: feed all that are waiting, then [`Node::poll`] once.
+    pub fn handle(&mut self, now: Now, input: Input) {
+        self.host.now = now;
+        match input {
+            _ if self.stopped => {}
+            Input::Request(session, request) => self.on_request(session, request),
+            Input::Closed(session) => self.gateway.close(session, &mut self.host),
+            Input::Peer(from, message) => {
+                self.host.liveness.heard(from, now.elapsed);
+                if self.broken.remove(&from) {
+                    self.host.out.send(from, Message::ReaskAll);
+                }
+                self.on_message(from, message.0);
+            }
+            Input::PeerDown(node) => {
+                self.broken.extend(self.host.nodes.contains_key(&node).then_some(node));
+                self.host.reports.link_broke(node);
+                self.distrust(node, true);
+            }
+            Input::Done(done) => match done.0 {
+                Ok(outcome) => {
+                    self.host.watchdog.finished(done.1, now.elapsed);
+                    self.on_outcome(outcome);
+                }
+                Err(error) => {
+                    self.stopped = true;
+                    self.host.out.outputs = vec![Output::Stop(error.to_string())];
+                }
+            },
+        }
+    }
+
+    fn on_message(&mut self, from: PublicKey, message: Message) {
+        let Self { host, gateway, committees, .. } = self;
+        match message {
+            Message::Member(envelope, message) if envelope.from.node == from => {
+                committees.receive(envelope, message, host)
+            }
+            Message::Member(..) => {}
+            Message::Chain(handovers) => host.learn(&handovers),
+            Message::Ping => host.out.send(from, Message::Pong),
+            Message::Pong => host.liveness.pong(from, host.now.elapsed, &host.tuning),
+            Message::HowAreYou(roster_size) => repair::answer(from, roster_size, committees, host),
+            Message::RosterSize(size) => host.folded.hear_of(size),
+            Message::Report(report) => host.reports.heard(from, report, host.now.elapsed),
+            // A "busy" from a node that does not lead would keep the gateway from looking for the one that does.
+            Message::Ask { committee, .. }
+                if !self.intake.has_room(&host.tuning)
+                    && committees.get(&committee).is_none_or(|replica| replica.lead.is_none()) =>
+            {
+                host.out.notify(from, Notice::Reask(committee));
+            }
+            Message::Ask { committee, session, request } => {
+                self.take_in(Asker { gateway: from, session }, Some(committee), request);
+            }
+            Message::Who(committee) => {
+                host.out.notify(from, Notice::Chain(committee));
+                if let Some(replica) = committees.touch(&committee) {
+                    replica.askers.insert(from);
+                    // The gateway may have noticed a silence that an idle follower has not.
+                    if let Some(leader) = replica.raft.leader() {
+                        host.liveness.doubt(leader.node, host.now.elapsed, &host.tuning, &mut host.out);
+                    }
+                }
+            }
+            Message::Whose { committee, namespaces } => {
+                for ns in namespaces.into_iter().take(NAMESPACES_PER_SEEK) {
+                    let owner = host.directory.owner(ns).committee;
+                    if committee.is_above(&owner) {
+                        host.out.notify(from, Notice::Chain(owner));
+                    }
+                }
+            }
+            Message::Unfollow { committee, ns } => {
+                let lead = committees.touch(&committee).and_then(|replica| replica.lead.as_mut());
+                lead.into_iter().for_each(|lead| lead.unfollow(from, ns));
+            }
+            Message::Answer { session, reply } => gateway.answer(from, session, reply, host),
+            Message::Leads { committee, term } => gateway.leads(from, committee, term, host),
+            Message::Reask(committee) => gateway.distrust(from, Some(committee), host),
+            Message::ReaskAll => {
+                gateway.distrust(from, None, host);
+                committees.visit(|replica| {
+                    let follows = replica.raft.leader().is_some_and(|leader| leader.node == from);
+                    if follows {
+                        replica.remind_leader(host.now.elapsed);
+                    }
+                    follows
+                });
+            }
+            Message::Live(page) => drop(gateway.live(from, &page, host)),
+            Message::Relay(message) => gateway.relay(from, message, host),
+            Message::Ticket(ticket) => {
+                self.show_ticket(Asker { gateway: from, session: Session(0) }, *ticket)
+            }
+            Message::Ended { ns, readers } => gateway.ended(from, ns, &readers, host),
+        }
+    }
+
+    /// The link to `node` broke (`reset`), or the node has gone silent.
+    fn distrust(&mut self, node: PublicKey, reset: bool) {
+        let now = self.host.now.elapsed;
+        self.committees
+            .visit(|replica| replica.distrust(node, reset, now) | replica.abandon_import_from(node));
+        self.gateway.distrust(node, None, &mut self.host);
+    }
+
+    fn on_outcome(&mut self, outcome: Outcome) {
+        let Self { host, committees, .. } = self;
+        match outcome {
+            Outcome::Flushed(to) => {
+                host.counters.flushes += 1;
+                host.meter.flushed(host.storage.flush_age(host.now.elapsed));
+                host.storage.on_flushed(to);
+                committees.disk_done();
+            }
+            Outcome::Updated => {
+                host.storage
+                    .on_updated()
+                    .into_iter()
+                    .for_each(|(ns, size, time)| host.spaces.indexed(ns, size, time));
+                committees.disk_done();
+            }
+            Outcome::CheckedRequests { ticket, requests } => self.intake.done(ticket, requests),
+            Outcome::CheckedSuspects(requests) => self.quarantine.done(requests),
+            Outcome::CheckedBatch { committee, part, writes } => {
+                if let Some(replica) = committees.touch(&committee) {
+                    replica.verified(part, writes);
+                }
+            }
+            Outcome::Loaded(results) => host.spaces.loaded(results, host.now.elapsed),
+            Outcome::Compared { committee, token, lacking } => {
+                if let Some(replica) = committees.touch(&committee) {
+                    replica.compared(token, lacking);
+                }
+            }
+            Outcome::Finished(finished) => upkeep::finished(finished, host),
+            Outcome::Served(served) => {
+                host.reads.done();
+                match *served {
+                    Served::Reader(asker, reply) => host.out.answer(asker, reply),
+                    Served::Member(fetch, got) => {
+                        let stands = committees
+                            .get(&fetch.envelope.committee)
+                            .is_some_and(|one| one.stamp == fetch.stamp);
+                        let got = if stands { got } else { Got::Withdrawn };
+                        host.out.post(fetch.envelope, MemberMessage::Fetched { token: fetch.token, got });
+                    }
+                }
+            }
+        }
+    }
+
+    /// Does the work that the inputs and the time call for, and appends what the driver must do.
+    pub fn poll(&mut self, now: Now, outputs: &mut Vec<Output>) {
+        self.host.now = now;
+        if !self.stopped {
+            for node in self.host.liveness.tick(now.elapsed, &self.host.tuning, &mut self.host.out) {
+                self.host.out.event(Event::Silent(node));
+                self.distrust(node, false);
+            }
+            if self.host.watchdog.tick(now.elapsed) {
+                keelway_marks::mark("core.lane_hung");
+                self.committees.visit(|replica| replica.lead.is_some());
+            }
+            self.committees.fire_timers(now.elapsed);
+            while let Some(requests) = self.intake.pop() {
+                requests.into_iter().for_each(|checked| self.on_checked(checked));
+            }
+            std::mem::take(&mut self.quarantine.checked).into_iter().for_each(|one| self.on_checked(one));
+            upkeep::dispatch(&mut self.committees, &mut self.host);
+            self.reviewer.poll(&mut self.committees, &mut self.errands, &mut self.host);
+            while self.settle() {}
+            self.dispatch();
+        }
+        for output in &self.host.out.outputs {
+            if let Output::Job(job) = output {
+                self.host.watchdog.issued(job.lane(), now.elapsed);
+            }
+        }
+        outputs.append(&mut self.host.out.outputs);
+    }
+
+    /// Lets each part act once on what the others have left it. Returns whether there is more.
+    fn settle(&mut self) -> bool {
+        while let Some(message) = self.host.out.loopback.pop_front() {
+            self.on_message(self.host.out.me, message);
+        }
+        for input in self.errands.poll(&mut self.host) {
+            self.handle(self.host.now, input);
+        }
+        let Self { host, gateway, committees, .. } = self;
+        let learned = std::mem::take(&mut host.learned);
+        if !learned.is_empty() {
+            learned.iter().for_each(|committee| committees.learned(*committee, host));
+            gateway.learned(&learned, host);
+        }
+        gateway.poll(host);
+        for woken in std::mem::take(&mut host.spaces.woken) {
+            if let Some(replica) = committees.touch(&woken.committee)
+                && let Some(mut lead) = replica.lead.take()
+            {
+                lead.woken(&woken, replica, host);
+                replica.lead = Some(lead);
+            }
+        }
+        for (committee, ask) in std::mem::take(&mut gateway.local) {
+            self.lead(committee, ask);
+        }
+        let Self { host, committees, .. } = self;
+        committees.drive(host);
+        host.send_notices();
+        !host.out.loopback.is_empty()
+            || !host.out.own_replies.is_empty()
+            || !host.learned.is_empty()
+            || committees.is_dirty()
+    }
+
+    fn dispatch(&mut self) {
+        let Self { host, intake, committees, .. } = self;
+        let now = host.now.elapsed;
+        if host.storage.is_update_due(now, &host.tuning) {
+            committees.checkpoint(host);
+            host.apps.checkpoint(&mut host.storage);
+            host.storage.seal(committees.iter().filter_map(Replica::pinned).min());
+        }
+        host.storage.dispatch(now, &mut host.out);
+        host.meter.intake_is_behind = intake.is_behind(&host.tuning);
+        intake.dispatch(&host.tuning, &mut host.out);
+        self.quarantine.dispatch(&mut host.out);
+        host.spaces.dispatch(host.directory.network(), &mut host.out);
+        host.reads.dispatch(host.storage.indexed, &mut host.out);
+        host.spaces.sweep(now, &host.tuning);
+    }
+
+    /// When to poll again, as [`Now::elapsed`], if no input comes first.
+    pub fn deadline(&self) -> Option<Duration> {
+        let Host { liveness, storage, spaces, tuning, .. } = &self.host;
+        let own = [self.committees.deadline(), self.gateway.deadline(), liveness.deadline()];
+        let background = [self.errands.deadline(&self.host), Some(self.reviewer.deadline(&self.host))];
+        let all = own.into_iter().chain(background).chain([
+            storage.deadline(tuning),
+            spaces.deadline(tuning),
+            upkeep::deadline(&self.host),
+            self.host.watchdog.deadline(),
+        ]);
+        all.flatten().min().filter(|_| !self.stopped)
+    }
+}

@@ -1,0 +1,106 @@
+//! Opens a node from its disk.
+
+use super::Node;
+use crate::admission::{Apps, Quarantine};
+use crate::committees::Committees;
+use crate::gateway::Gateway;
+use crate::host::{Host, Outbox};
+use crate::intake::Intake;
+use crate::record::Seat;
+use crate::recovery::recover;
+use crate::repair::Reviewer;
+use crate::replica::Birth;
+use crate::roster::{Errands, Folded};
+use crate::storage::Storage;
+use crate::upkeep::Upkeep;
+use crate::{Config, Counters, Now};
+use keelway_format::{Directory, Time};
+use keelway_marks::rule;
+use keelway_raft::StartId;
+use keelway_store::{Disk, StoreError};
+use rand::{Rng, RngExt, SeedableRng, rngs::ChaCha8Rng};
+use std::collections::BTreeSet;
+
+impl Node {
+    /// Recovers from `disk`, blocking while it reads.
+    pub fn open(config: Config, disk: &Disk, entropy: [u8; 32], now: Now) -> Result<Self, StoreError> {
+        let mut random = ChaCha8Rng::from_seed(entropy);
+        let mut directory =
+            Directory::new(config.founding).map_err(|error| StoreError::Damaged(error.to_string()))?;
+        let fresh_start = random.random();
+        let opened = keelway_store::open(disk, fresh_start)?;
+        let mut folded = Folded::new(directory.genesis(), keelway_store::size(disk, directory.network())?);
+        let recovered =
+            recover(disk, opened.epoch, &opened.meta, opened.records, &mut directory, &mut folded)?;
+        // Nodes that start together do not scrub together.
+        let first_scrub = config.tuning.first_scrub.mul_f64(1.0 + random.random::<f64>());
+        let upkeep = Upkeep::new(recovered.retained, now.elapsed + first_scrub);
+        let apps = Apps::new(directory.network(), directory.genesis().settings.tickets, recovered.apps);
+        let mut host = Host {
+            out: Outbox::new(config.key.public(), random.next_u64()),
+            key: config.key,
+            start: StartId(opened.start),
+            tuning: config.tuning,
+            now,
+            random,
+            nodes: folded.book(&directory),
+            folded,
+            reports: Default::default(),
+            meter: Default::default(),
+            learned: recovered.replicas.keys().copied().collect(),
+            directory,
+            viable: Default::default(),
+            draining: false,
+            // Trap 18: a matching note keeps each gate as it was, open or closed.
+            vouched: opened.start != fresh_start && !rule("core.note_lifts_no_gate"),
+            storage: Storage::new(opened.journal, opened.epoch),
+            spaces: Default::default(),
+            reads: Default::default(),
+            liveness: Default::default(),
+            watchdog: Default::default(),
+            upkeep,
+            apps,
+            counters: Counters::default(),
+            hottest: Default::default(),
+        };
+        host.announce_book();
+        let committees = Committees::new(opened.disk_id, recovered.replicas, recovered.tombstones, &mut host);
+        let mut node = Self {
+            host,
+            intake: Intake::default(),
+            quarantine: Quarantine::default(),
+            gateway: Gateway::default(),
+            committees,
+            errands: Errands::default(),
+            reviewer: Reviewer::default(),
+            broken: BTreeSet::new(),
+            stopped: false,
+        };
+        node.take_founding_seats();
+        Ok(node)
+    }
+
+    /// A founder's first start ID is its disk identity, so a first start is ungated and no other is.
+    fn take_founding_seats(&mut self) {
+        let Self { host, committees, .. } = self;
+        let founded = host.directory.genesis().committees.iter();
+        let charters: Vec<_> =
+            founded.filter_map(|(prefix, _)| host.directory.charter(prefix, 0)).cloned().collect();
+        for charter in charters {
+            let is_me = |member: &&keelway_format::Member| {
+                (member.node, member.disk) == (host.out.me, committees.disk)
+            };
+            let Some(&member) = charter.members.iter().find(is_me) else { continue };
+            let rejoins = charter.members.iter().map(|member| (*member, StartId(member.disk.0))).collect();
+            let next_number = charter.members.len() as u32;
+            let config = keelway_raft::Config { voters: charter.members, rejoins, ..Default::default() };
+            let origin = Birth { config, time: Time(0), next_number, carved: Vec::new() }.origin();
+            let replica = committees.create(charter.committee, Seat { member, generation: 0 }, origin, host);
+            match replica.filter(|replica| !replica.raft.gated()) {
+                Some(replica) if member.number == 0 => replica.raft.campaign(host.now.elapsed),
+                Some(replica) => replica.defers_until = host.now.elapsed + host.tuning.head_start,
+                None => {}
+            }
+        }
+    }
+}

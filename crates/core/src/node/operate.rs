@@ -1,0 +1,96 @@
+//! What an operator sees of a node, and can ask of it.
+
+use super::Node;
+use crate::replica::Replica;
+use crate::{AppStatus, Command, CommandError, Now, Status};
+
+impl Node {
+    pub fn status(&self, now: Now) -> Status {
+        let host = &self.host;
+        let serves = |replica: &Replica| replica.raft.leader().is_some() && !replica.raft.gated();
+        let votes = |replica: &&Replica| replica.raft.config().is_voter(replica.seat.member);
+        let listed = host.nodes.contains_key(&host.out.me);
+        Status {
+            listed,
+            roster_size: host.folded.roster.size,
+            version: host.tuning.version,
+            node: host.out.me,
+            ready: listed
+                && !self.stopped
+                && !host.draining
+                && self.committees.iter().filter(votes).all(serves),
+            draining: host.draining,
+            namespaces_awake: host.spaces.len(),
+            sessions: self.gateway.sessions() - usize::from(self.errands.is_open()),
+            disk_free_bytes: host.upkeep.free_bytes,
+            journal_bytes: host.storage.end().0,
+            flush_age_ms: host.storage.flush_age(now.elapsed).as_millis() as u64,
+            counters: host.counters,
+            traffic: host.hottest.report(now.elapsed, &host.spaces),
+            operators: host.folded.roster.operators.clone(),
+            replicas: self.committees.iter().map(Replica::status).collect(),
+        }
+    }
+
+    /// What each app has put on this node.
+    pub fn apps(&self) -> Vec<AppStatus> {
+        self.host.apps.status()
+    }
+
+    /// Starts on an operator's command. Poll afterward.
+    pub fn command(&mut self, now: Now, command: Command) -> Result<(), CommandError> {
+        self.host.now = now;
+        let Self { host, committees, .. } = self;
+        let committee = match &command {
+            Command::Drain => {
+                host.draining = true;
+                committees.visit(|replica| replica.lead.is_some());
+                return Ok(());
+            }
+            Command::Vouch => {
+                host.vouched = true;
+                committees.visit(|replica| {
+                    replica.raft.vouch(now.elapsed);
+                    true
+                });
+                return Ok(());
+            }
+            Command::Join { entries, handovers } => {
+                host.learn(handovers);
+                host.fold_roster(entries);
+                return Ok(());
+            }
+            Command::Block { app, blocked } => {
+                host.apps.block(*app, *blocked, &mut host.storage);
+                return Ok(());
+            }
+            Command::Move { committee, .. } | Command::Transfer { committee, .. } => *committee,
+            Command::Carve { prefix } if committees.get(prefix).is_some() => {
+                return Err(CommandError::AlreadyCarved);
+            }
+            Command::Carve { prefix } => {
+                *committees.ancestors(*prefix).first().ok_or(CommandError::NotLeader)?
+            }
+        };
+        let replica = committees.touch(&committee).ok_or(CommandError::NotLeader)?;
+        let mut lead = replica.lead.take().ok_or(CommandError::NotLeader)?;
+        let result = match command {
+            Command::Move { nodes, .. } => lead.aim(&nodes, replica, host).map(|()| lead.pin(replica, host)),
+            Command::Carve { prefix } => lead.carve(prefix, replica),
+            Command::Transfer { to, .. } => {
+                let member =
+                    to.map(|node| replica.raft.config().voters.iter().copied().find(|one| one.node == node));
+                match member {
+                    Some(None) => Err(CommandError::BadMembers),
+                    _ => {
+                        replica.raft.transfer(now.elapsed, member.flatten());
+                        Ok(())
+                    }
+                }
+            }
+            Command::Drain | Command::Vouch | Command::Join { .. } | Command::Block { .. } => Ok(()),
+        };
+        replica.lead = Some(lead);
+        result
+    }
+}

@@ -1,0 +1,125 @@
+//! A request's way from a client or a gateway, through intake, to the gateway or the leader here.
+
+use super::Node;
+use crate::Session;
+use crate::host::{Asker, Notice};
+use crate::intake::{Ask, Checked, Unchecked};
+use crate::roster::{self};
+use keelway_format::wire::{Reply, Request, VERSION};
+use keelway_format::{Decline, NotYet, Prefix, Refusal, Ticket};
+
+const BUSY_RETRY_MS: u32 = 100;
+/// For those who are being slowed down.
+const SUSPECT_RETRY_MS: u32 = 500;
+
+impl Node {
+    pub(super) fn on_request(&mut self, session: Session, request: Request) {
+        let host = &mut self.host;
+        self.gateway.greet(session);
+        match request {
+            Request::Ping => {
+                let (network, node, time) = (host.directory.network(), host.out.me, host.now.wall);
+                host.out.reply(session, Reply::Hello { version: VERSION, network, node, time });
+            }
+            Request::Founding => host.out.reply(session, Reply::Founding(host.directory.founding().clone())),
+            Request::Ticket(ticket) => {
+                self.show_ticket(Asker { gateway: self.host.out.me, session }, *ticket)
+            }
+            Request::Write { tag, write } if !self.gateway.barred.admits(&write, host.now.elapsed) => {
+                host.counters.busy_answers += 1;
+                let why = Decline::Busy { retry_ms: SUSPECT_RETRY_MS };
+                host.out.reply(session, Reply::Declined { tag, why });
+            }
+            Request::Write { tag, write } if host.apps.turns_away(&write) => {
+                host.out.reply(session, Reply::Declined { tag, why: Decline::NotYet(NotYet::Blocked) });
+            }
+            request => {
+                host.counters.requests += u64::from(!roster::is_own(session));
+                self.take_in(Asker { gateway: self.host.out.me, session }, None, request);
+            }
+        }
+    }
+
+    pub(super) fn show_ticket(&mut self, asker: Asker, ticket: Ticket) {
+        let (me, now) = (self.host.out.me, self.host.now.elapsed);
+        let has_room = !self.quarantine.holds(asker, me, now) || self.quarantine.has_room(asker, me, now);
+        if has_room && !self.host.show_ticket(ticket) {
+            self.quarantine.accuse(asker, me, now);
+        }
+    }
+
+    fn take_in_suspect(&mut self, asker: Asker, committee: Option<Prefix>, request: Request) {
+        let Self { host, quarantine, .. } = self;
+        match request {
+            _ if quarantine.has_room(asker, host.out.me, host.now.elapsed) => {
+                host.counters.quarantined_requests += 1;
+                quarantine.push(Unchecked::new(asker, committee, request));
+            }
+            Request::Write { tag, .. } | Request::Query { tag, .. } => {
+                host.counters.busy_answers += 1;
+                self.decline(asker, committee, tag, Decline::Busy { retry_ms: SUSPECT_RETRY_MS });
+            }
+            Request::Cancel { tag } => self.on_checked(Checked::Cancel(asker, tag)),
+            Request::Founding | Request::Ping | Request::Ticket(_) => {}
+        }
+    }
+
+    pub(super) fn take_in(&mut self, asker: Asker, committee: Option<Prefix>, request: Request) {
+        if self.quarantine.holds(asker, self.host.out.me, self.host.now.elapsed) {
+            return self.take_in_suspect(asker, committee, request);
+        }
+        match request {
+            Request::Write { tag, .. } | Request::Query { tag, .. }
+                if !self.intake.has_room(&self.host.tuning) =>
+            {
+                self.host.counters.busy_answers += 1;
+                self.decline(asker, committee, tag, Decline::Busy { retry_ms: BUSY_RETRY_MS });
+            }
+            Request::Cancel { tag } if !self.intake.has_room(&self.host.tuning) => {
+                self.on_checked(Checked::Cancel(asker, tag))
+            }
+            request => self.intake.push(Unchecked::new(asker, committee, request)),
+        }
+    }
+
+    /// Turns away a request that no gateway or leader here has taken on.
+    fn decline(&mut self, asker: Asker, committee: Option<Prefix>, tag: u64, why: Decline) {
+        match committee {
+            Some(_) => self.host.out.decline(asker, tag, why),
+            None => self.host.out.reply(asker.session, Reply::Declined { tag, why }),
+        }
+    }
+
+    pub(super) fn on_checked(&mut self, checked: Checked) {
+        match checked {
+            Checked::Cancel(asker, tag) if asker.gateway == self.host.out.me => {
+                self.gateway.cancel(asker.session, tag, &mut self.host);
+            }
+            Checked::Cancel(..) => {}
+            Checked::Ask { ask, committee, validity: Err(why) } => {
+                self.host.counters.invalid_requests += 1;
+                if why == Refusal::BadSignature {
+                    self.quarantine.accuse(ask.asker, self.host.out.me, self.host.now.elapsed);
+                }
+                self.decline(ask.asker, committee, ask.tag, Decline::Invalid(why));
+            }
+            Checked::Ask { ask, committee: None, .. } => self.gateway.ask(ask, &mut self.host),
+            Checked::Ask { ask, committee: Some(committee), .. } => self.lead(committee, ask),
+        }
+    }
+
+    /// Gives a request to the leader here, or sends its gateway on.
+    pub(super) fn lead(&mut self, committee: Prefix, ask: Ask) {
+        let host = &mut self.host;
+        match self.committees.touch(&committee).and_then(|replica| replica.lead.as_mut()) {
+            Some(_) if !committee.covers(ask.ns()) => {
+                host.out.decline(ask.asker, ask.tag, Decline::Unavailable)
+            }
+            Some(lead) => lead.ask(ask, host),
+            None => {
+                host.out.notify(ask.asker.gateway, Notice::Chain(host.directory.owner(ask.ns()).committee));
+                host.out.notify(ask.asker.gateway, Notice::Reask(committee));
+            }
+        }
+    }
+}
