@@ -21,7 +21,7 @@ use crate::host::Host;
 use crate::lead::Lead;
 use crate::replica::Replica;
 use crate::roster::Errands;
-use keelway_format::{Prefix, PublicKey};
+use keelway_format::{Member, Prefix, PublicKey};
 use keelway_roster::placement::{prefix_bits, salt, scramble};
 use keelway_roster::{Record, Standing};
 use rand::RngExt;
@@ -188,6 +188,12 @@ impl Review<'_> {
         let (now, config) = (host.now.elapsed, replica.raft.config());
         lead.care.roll(replica.committee, host);
         self.members.extend(config.members().map(|member| member.node));
+        let may_have_new_disk = |member: &Member| {
+            host.nodes.get(&member.node).is_some_and(|listed| listed.disk != member.disk)
+                && host.reports.latest(&member.node).is_none()
+                && !host.reports.is_silent(&member.node, host)
+        };
+        self.awaited.extend(config.members().filter(may_have_new_disk).map(|member| member.node));
         if config.members().any(|member| host.reports.is_silent(&member.node, host)) {
             self.members.extend(&self.census.witnesses);
         }

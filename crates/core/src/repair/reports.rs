@@ -127,6 +127,13 @@ impl Reports {
         self.nodes.iter().filter(|(_, neighbour)| neighbour.owes_since.is_none()).map(|(node, _)| *node)
     }
 
+    /// The node has a new disk, so it was alive a moment ago, and what it said before is out of date.
+    pub fn renewed(&mut self, node: PublicKey, now: Duration) {
+        self.nodes
+            .entry(node)
+            .and_modify(|neighbour| *neighbour = Neighbour { met_at: now, ..Neighbour::default() });
+    }
+
     pub fn link_broke(&mut self, node: PublicKey) {
         self.nodes.entry(node).and_modify(|neighbour| neighbour.report = None);
     }

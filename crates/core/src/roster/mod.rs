@@ -97,6 +97,9 @@ impl Host {
             for node in folded.nodes {
                 let listing = &self.folded.roster.nodes[&node];
                 self.storage.put(Row::Listing(node), listing);
+                if self.nodes.get(&node).is_some_and(|known| known.disk != listing.info.disk) {
+                    self.reports.renewed(node, self.now.elapsed);
+                }
                 if listing.standing != Standing::Retired {
                     book_changed |=
                         self.nodes.insert(node, listing.info.clone()).as_ref() != Some(&listing.info);

@@ -1,7 +1,7 @@
 //! Trap 32, and the rest of what committees do for themselves.
 
 use crate::stage::*;
-use keelway_core::{Command, ReplicaStatus};
+use keelway_core::{Command, Repair, ReplicaStatus};
 use keelway_format::{Action, Change, Placement, Prefix};
 use keelway_protocol::Draft;
 use keelway_roster::{Record, Standing};
@@ -81,10 +81,13 @@ fn a_committee_with_nobody_to_turn_to_keeps_its_dead_member() {
 #[test]
 fn a_node_with_a_new_disk_gets_its_seat_back_by_itself() {
     holds(|| {
-        let mut stage = stage(Plan::calm(3, &[&[A, B, C]]))?;
+        let mut stage = Stage::with(Plan::calm(3, &[&[A, B, C]]))?;
+        stage.create(A, &stage.roster.clone())?;
+        stage.run_for(ms(2_000))?;
         stage.wipe(C);
         stage.start(C);
-        stage.run_for(DEAD_AFTER / 2)?;
+        stage.tell("it does not wait for the leader's next review");
+        stage.run_for(Repair::default().review_every / 3)?;
         stage.kill(A);
         stage.bid(C, "B and the new C are a majority")?;
         stage.end()
