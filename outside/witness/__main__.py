@@ -27,6 +27,7 @@ NEEDED = [
     *(f"entries read via {via}" for via in ("socket", "http", "events", "cli")),
     *(f"refused: {reason}" for reason in ("revoked", "conflict", "seq_passed", "closed")),
     "not_yet: not_writer",
+    "entries read by keys that were then revoked",
 ]
 """A run that lacks any of this evidence has not tested what it claims to."""
 
@@ -65,9 +66,20 @@ def arguments() -> argparse.Namespace:
 
 def record(args: argparse.Namespace, folder: Path) -> None:
     def run(network: str, urls: list[str], disturb: Disturbance) -> None:
-        flag = multiprocessing.get_context("spawn").Event
+        shared = multiprocessing.get_context("spawn")
         binary, name = args.binary.resolve(), secrets.token_hex(8)
-        stage = Stage(network, urls, binary, folder, args.seed, name, args.rate, flag(), flag())
+        stage = Stage(
+            network,
+            urls,
+            binary,
+            folder,
+            args.seed,
+            name,
+            args.rate,
+            shared.Semaphore(0),
+            shared.Event(),
+            shared.Event(),
+        )
         asyncio.run(play(stage, args.sdks, disturb))
 
     if args.network:

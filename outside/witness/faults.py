@@ -36,8 +36,11 @@ class Faults:
                 print(f": held {undone - start:.1f} s, whole again in {now() - undone:.1f} s", flush=True)
 
     async def aim(self, ns: bytes) -> "Target":
-        async with asyncio.timeout(PROGRESS_LIMIT_S):
-            located = await self.client.insist("locating", lambda socket: socket.locate(ns))
+        try:
+            async with asyncio.timeout(PROGRESS_LIMIT_S):
+                located = await self.client.insist("locating", lambda socket: socket.locate(ns))
+        except TimeoutError:
+            raise Stuck(f"no node could locate {ns.hex()[:12]}") from None
         first = next(c for c in self.directory.charters.values() if bits(ns).startswith(c.committee))
         charter = located.chain[-1].charter if located.chain else first
         members = self.random.sample(charter.nodes(), len(charter.members))

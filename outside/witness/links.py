@@ -40,6 +40,8 @@ class Links:
 
 
 def _main(ports: Sequence[int], cut: Any) -> None:
+    callers = {host_of(node): node for node in range(len(ports))}
+
     async def carry(source: asyncio.StreamReader, sink: asyncio.StreamWriter, link: int) -> None:
         with suppress(OSError):
             while True:
@@ -54,8 +56,8 @@ def _main(ports: Sequence[int], cut: Any) -> None:
 
     async def listen(callee: int) -> None:
         async def accept(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-            with suppress(OSError, TypeError):
-                caller = int(writer.get_extra_info("peername")[0].rpartition(".")[2]) - 1
+            with suppress(OSError):
+                caller = callers[writer.get_extra_info("peername")[0]]
                 far_reader, far_writer = await asyncio.open_connection(host_of(callee), ports[callee])
                 await asyncio.gather(
                     carry(reader, far_writer, caller * len(ports) + callee),

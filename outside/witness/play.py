@@ -23,6 +23,9 @@ async def play(stage: Stage, sdks: Sequence[str], disturb: Disturbance) -> None:
             directory = await _prepare(client)
         writers, followers = ([_spawn(stage, part) for part in parts] for parts in cast.parts(sdks))
         try:
+            for _ in (*writers, *followers):
+                if not await asyncio.to_thread(stage.arrivals.acquire, timeout=PROGRESS_LIMIT_S):
+                    raise RuntimeError("one of the load's processes did not start")
             await asyncio.sleep(WARM_UP_S)
             await client.reporting(disturb(client, directory))
             stage.healed.set()

@@ -57,7 +57,10 @@ def judge(events: Iterable[Event]) -> Verdict:
     counts.update(namespaces=len(histories), certificates=len(vouched), handovers=len(handovers))
     found += _certificates(founding, handovers, list(vouched))
     for ns, history in histories.items():
-        found += Namespace(founding.network, ns, history).judge()
+        namespace = Namespace(founding.network, ns, history)
+        found += namespace.judge()
+        expelled = (seen for seen in history.seen if bytes.fromhex(seen.reader) in namespace.policy.revoked_at)
+        counts["entries read by keys that were then revoked"] += sum(len(seen.entries) for seen in expelled)
     for outage in outages:
         found += _outage(outage, histories)
     return Verdict(found, counts)

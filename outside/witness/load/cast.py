@@ -82,6 +82,8 @@ def play(stage: Stage, part: Part) -> None:
     """The whole life of one process."""
 
     async def work(client: Client) -> None:
-        await asyncio.gather(*map(client.reporting, part(client)))
+        jobs = part(client)
+        stage.arrivals.release()
+        await asyncio.gather(*map(client.reporting, jobs))
 
     asyncio.run(perform(stage, part.__name__, work))

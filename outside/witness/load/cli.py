@@ -123,7 +123,7 @@ async def lines(client: Client) -> None:
 async def follower(client: Client, ns: bytes, at: Place) -> None:
     """One `read --follow` for the whole run, which must outlast every fault."""
     stream = client.unique()
-    async with started(client, "read", ns.hex(), "--follow", "--node", client.any_url()) as process:
+    async with started(client, "read", ns.hex(), "--follow", "--timeout", "60s", "--node", client.any_url()) as process:
         assert process.stdout
         async for line in process.stdout:
             entry = glimpse_of_json(json.loads(line))

@@ -8,7 +8,7 @@ import random
 import time
 from collections.abc import Awaitable, Callable, Coroutine
 from dataclasses import dataclass
-from multiprocessing.synchronize import Event
+from multiprocessing.synchronize import Event, Semaphore
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -42,6 +42,8 @@ class Stage:
     seed: int
     run: str
     rate: float
+    arrivals: Semaphore
+    """Released once by each of the load's processes, when it is about to connect."""
     healed: Event
     """Every fault has been undone: start nothing new, and finish what is open."""
     written: Event
