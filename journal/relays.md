@@ -34,3 +34,5 @@ The limit of 32 keeps the auction's 20 readers at one hop.
 
 ## Parked readers
 The leader had a map of maps of sets, whose smallest nodes come to about 1 KiB for a namespace with one reader. Flat sets of short keys replaced it.
+A counting allocator in the simulator shows 705 bytes freed for each follow that ends, gateway and leader together, with 2,500 private namespaces followed on one connection.
+A connection's own buffers come on top.

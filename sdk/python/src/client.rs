@@ -87,6 +87,11 @@ impl Connection {
         }))
     }
 
+    fn use_ticket(&self, ticket: &str) -> PyResult<()> {
+        self.client()?.use_ticket(parse(ticket)?);
+        Ok(())
+    }
+
     fn create(&self, name: &str, key: &Key) -> PyResult<Task> {
         let client = self.client()?;
         let (ns, pending) = client.create(&key.0, name);

@@ -90,6 +90,10 @@ class _Operations:
         """Moves to the node that leads the namespace, which saves a hop."""
         return self._connection.dial_leader(self._id(ns))
 
+    def use_ticket(self, ticket: str) -> None:
+        """Shows an operator's ticket to every node, so that its key may create namespaces."""
+        self._connection.use_ticket(ticket)
+
     def _create(self, name: str, *, key: Key | None = None) -> Task[str]:
         """Creates a private namespace and returns its ID. It is safe to repeat."""
         return self._connection.create(name, self._signer(key))
