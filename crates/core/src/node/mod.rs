@@ -18,7 +18,6 @@ use crate::roster::Errands;
 use crate::upkeep::{self};
 use crate::{Event, Input, Now, Output, Session};
 use keelway_format::PublicKey;
-use rand::{Rng, RngExt, SeedableRng};
 use std::collections::BTreeSet;
 use std::time::Duration;
 

@@ -4,6 +4,7 @@ mod apps;
 mod auction_house;
 mod basics;
 mod input;
+mod released;
 mod shell;
 mod tickets;
 mod tutorial;

@@ -1,0 +1,26 @@
+//! Data that a release has written opens, whole, in every later one.
+
+use crate::shell::Shell;
+use std::net::TcpListener;
+
+#[test]
+fn the_data_of_0_1_0_opens_whole() {
+    let shell = Shell::offline();
+    shell.ok(&format!("tar -xzf '{}/tests/released/0.1.0.tar.gz'", env!("CARGO_MANIFEST_DIR")));
+    // An address that nothing else here uses, so the port stays free.
+    let address = TcpListener::bind("127.0.1.1:0").unwrap().local_addr().unwrap();
+    shell.ok(&format!("sed -i 's|^nodes = .*|nodes = [\"http://{address}\"]|' home/profiles/dev.toml"));
+    let _node = shell.start(&format!(
+        "keelway node run --config home/dev/node1/node.toml --notes \"$PWD/notes\" --log-level warn \
+         --clients-listen {address} --peers-listen 127.0.0.1:0 --admin-listen 127.0.0.1:0"
+    ));
+    shell.ok(&format!("curl -sf --retry 60 --retry-delay 1 --retry-all-errors http://{address}/readyz"));
+
+    let read = r#"for read in auction "trimmed --from 80" own; do keelway read $read --json; done"#;
+    assert_eq!(shell.ok(read), shell.ok("cat entries.json"));
+    shell.fails(5, "keelway read trimmed --from 2", "80");
+    assert_eq!(shell.json(0, "keelway write auction first --key alice --id order-1")["seq"], 3);
+    assert_eq!(shell.json(3, "keelway write auction again --key alice")["outcome"], "refused");
+    assert_eq!(shell.json(0, "keelway write auction more --key bob")["seq"], 306);
+    shell.ok("keelway verify export && keelway verify receipt");
+}
