@@ -6,10 +6,15 @@ import { join } from "node:path";
 import pLimit from "p-limit";
 import { parse } from "smol-toml";
 import writeAtomically from "write-file-atomic";
-import { Key } from "./key.js";
+import { Key, parseTicket } from "./key.js";
 import type { Store } from "./store.js";
 
 const defaultHome = (): string => process.env.KEELWAY_HOME ?? join(homedir(), ".keelway");
+
+function ifAbsent(error: NodeJS.ErrnoException): undefined {
+  if (error.code !== "ENOENT") throw error;
+  return undefined;
+}
 
 /** Parses a file that a person may have saved, and names it and the cure if that fails. */
 async function load<T>(path: string, cure: string, parser: (text: string) => T | Promise<T>): Promise<T> {
@@ -32,7 +37,7 @@ export const homeKey = (name: string, home = defaultHome()): Promise<Key> =>
 export async function profile(
   name = process.env.KEELWAY_PROFILE,
   home = defaultHome(),
-): Promise<{ urls: string[]; network: string; key?: Key }> {
+): Promise<{ urls: string[]; network: string; tickets: string[]; key?: Key }> {
   const cure = "Start a network with `keelway dev --detach`, or see `keelway profile list`";
   name ??= await load(join(home, "profile"), cure, (text) => text.trim());
   const { key, ...options } = await load(join(home, "profiles", `${name}.toml`), cure, (text) => {
@@ -41,7 +46,11 @@ export async function profile(
       throw new Error("it needs `network` and `nodes`");
     return { network, urls: nodes.filter((url) => typeof url === "string"), key };
   });
-  return typeof key === "string" ? { ...options, key: await homeKey(key, home) } : options;
+  const folder = join(home, "tickets", options.network);
+  const files = ((await readdir(folder).catch(ifAbsent)) ?? []).filter((file) => file.endsWith(".ticket"));
+  const ticket = (file: string) => load(join(folder, file), "Delete it", (text) => (parseTicket(text), text));
+  const tickets = await Promise.all(files.map(ticket));
+  return { ...options, tickets, key: typeof key === "string" ? await homeKey(key, home) : undefined };
 }
 
 /** The most files that a store writes at once. */
@@ -54,11 +63,7 @@ export function folderStore(folder: string): Store {
   const made = () => mkdir(folder, { recursive: true, mode: 0o700 });
   const limit = pLimit(FILES_OPEN);
   return {
-    get: (name) =>
-      readFile(path(name)).catch((error: NodeJS.ErrnoException) => {
-        if (error.code !== "ENOENT") throw error;
-        return undefined;
-      }),
+    get: (name) => readFile(path(name)).catch(ifAbsent),
     set: (name, value) => limit(() => made().then(() => writeAtomically(path(name), Buffer.from(value)))),
     delete: (name) => rm(path(name), { force: true }),
     async names() {

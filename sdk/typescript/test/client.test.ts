@@ -23,6 +23,14 @@ test("names, keys and receipts are the command line's", async (t) => {
   assert.match(cli("write", "shared", "5", "--id", all[5]!.id!), new RegExp(`saved at ${saved(all[5]!)}`));
 });
 
+test("only a key with a ticket creates namespaces", async (t) => {
+  const key = await Key.generate();
+  await assert.rejects((await client(t, { key })).create("own"), /not_yet: .*ticket/);
+  const tickets = [cli("ticket", "issue", key.public, "--key", "dev-operator")];
+  const bus = await client(t, { key, tickets });
+  assert.equal(await bus.create("own"), bus.namespace("own"));
+});
+
 test("a guest writes in order by invitation, reads by token, and is revoked", async (t) => {
   const [bus, guest] = [await client(t), await Key.generate()];
   const ns = await bus.create("guests");

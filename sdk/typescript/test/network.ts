@@ -22,7 +22,8 @@ export const cli = (...args: string[]): string =>
     stdio: "pipe",
   });
 
-cli("dev", "--detach", "--nodes", "3");
+cli("dev", "--detach", "--nodes", "3", "--tickets");
+cli("ticket", "use", cli("ticket", "issue", "dev", "--key", "dev-operator").trim());
 after(() => {
   cli("dev", "stop");
   rmSync(home, { recursive: true });

@@ -1,0 +1,37 @@
+"""Each scenario runs once for each client, on a network of its own."""
+
+from collections.abc import Iterator
+from contextlib import ExitStack
+from pathlib import Path
+from shutil import rmtree
+
+import pytest
+
+from rig import ADAPTERS, Client, Connect, Network
+
+
+@pytest.fixture
+def network(tmp_path: Path) -> Iterator[Network]:
+    network = Network(tmp_path)
+    try:
+        network.start()
+        yield network
+    finally:
+        network.stop()
+        for data in tmp_path.glob("dev/*/data"):
+            rmtree(data)
+
+
+@pytest.fixture(params=ADAPTERS)
+def connect(request: pytest.FixtureRequest, network: Network) -> Iterator[Connect]:
+    with ExitStack() as clients:
+
+        def connect(
+            urls: list[str] = network.urls, timeout_ms: int = 30_000, language: str = request.param
+        ) -> Client:
+            client = Client(language)
+            clients.callback(client.stop)
+            client.send(urls=urls, network=network.id, timeout_ms=timeout_ms)
+            return client
+
+        yield connect

@@ -1,0 +1,114 @@
+"""The Python client behind the line protocol of ../README.md."""
+
+import json
+import sys
+from contextlib import suppress
+from itertools import islice
+from typing import Any
+
+import keelway
+
+Json = dict[str, Any]
+
+OUTCOMES = {keelway.Refused: "refused", keelway.NotYet: "not_yet", keelway.Unknown: "unknown"}
+READ_ERRORS = {
+    keelway.NotFound: "no_namespace",
+    keelway.NotReader: "not_reader",
+    keelway.Trimmed: "trimmed",
+    keelway.Deleted: "deleted",
+    keelway.ReadTimeout: "timeout",
+    keelway.ProofFailed: "proof_failed",
+}
+
+
+def outcome(saved: keelway.Saved) -> Json:
+    return {"outcome": "saved", "seq": saved.seq, "id": saved.id, "receipt": saved.receipt().hex()}
+
+
+def seq(pending: keelway.Pending | None) -> int | None:
+    with suppress(keelway.WriteError):
+        return pending.result().seq if pending else None
+    return None
+
+
+class Adapter:
+    def __init__(self, urls: list[str], network: str, timeout_ms: int) -> None:
+        self.client = keelway.connect(urls, network, timeout=timeout_ms / 1000)
+        self.writer: keelway.Writer | None = None
+        self.pending: list[keelway.Pending | None] = []
+        self.readers: dict[str, keelway.Reader] = {}
+
+    def url(self) -> Json:
+        return {"url": self.client.url}
+
+    def create(self, key: keelway.Key, name: str) -> Json:
+        return {"ns": self.client.create(name, key=key)}
+
+    def write(self, ns: str, data: str, **options: Any) -> Json:
+        return outcome(self.client.write(ns, bytes.fromhex(data), **options))
+
+    def grant(self, key: keelway.Key, ns: str, keys: list[str]) -> Json:
+        return outcome(self.client.grant(ns, keys, key=key))
+
+    def revoke(self, key: keelway.Key, ns: str, keys: list[str]) -> Json:
+        return outcome(self.client.revoke(ns, keys, key=key))
+
+    def close(self, key: keelway.Key, ns: str) -> Json:
+        return outcome(self.client.close_namespace(ns, key=key))
+
+    def invite(self, key: keelway.Key, ns: str, guest: str, expires: int) -> Json:
+        return {"text": key.invite(ns, guest, expires=expires / 1000, may_read=True)}
+
+    def token(self, key: keelway.Key, ns: str, expires: int) -> Json:
+        return {"text": key.token(ns, expires=expires / 1000)}
+
+    def append(self, key: keelway.Key, ns: str, data: list[str]) -> Json:
+        self.writer = self.writer or self.client.writer(ns, key=key)
+        for payload in data:
+            try:
+                self.pending.append(self.writer.write(bytes.fromhex(payload)))
+            except keelway.WriteError:
+                self.pending.append(None)
+        return {}
+
+    def flush(self) -> Json:
+        seqs = [seq(pending) for pending in self.pending]
+        self.writer, self.pending = None, []
+        return {"seqs": seqs}
+
+    def open(self, ns: str, **options: Any) -> Json:
+        self.readers[ns] = self.client.read(ns, **options)
+        return {}
+
+    def take(self, ns: str, count: int) -> Json:
+        entries = [
+            {
+                "seq": e.seq,
+                "time": round(e.time * 1000),
+                "kind": e.kind,
+                "signer": e.signer,
+                "data": e.data.hex(),
+            }
+            for e in islice(self.readers[ns], count)
+        ]
+        return {"entries": entries, "cursor": self.readers[ns].cursor}
+
+
+def main() -> None:
+    adapter = Adapter(**json.loads(input()))
+    print("{}", flush=True)
+    for line in sys.stdin:
+        call = json.loads(line)
+        if "seed" in call:
+            call["key"] = keelway.Key.from_seed(bytes.fromhex(call.pop("seed")))
+        try:
+            answer = getattr(adapter, call.pop("op"))(**call)
+        except keelway.WriteError as error:
+            answer = {"outcome": OUTCOMES[type(error)], "reason": error.reason, "id": error.id}
+        except keelway.ReadError as error:
+            answer = {"error": READ_ERRORS[type(error)]}
+        print(json.dumps(answer), flush=True)
+
+
+if __name__ == "__main__":
+    main()

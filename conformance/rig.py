@@ -1,0 +1,180 @@
+"""What a scenario works with: a real network, a client behind its adapter, and a gateway that meddles."""
+
+import base64
+import json
+import os
+import signal
+import socket
+import subprocess
+import sys
+import threading
+from collections.abc import Callable
+from contextlib import suppress
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+from urllib.parse import urlsplit
+
+Json = dict[str, Any]
+
+HERE = Path(__file__).parent
+BINARY = Path(os.environ["KEELWAY_BIN"])
+ADAPTERS = {
+    "rust": [str(BINARY.with_name("keelway-conformance"))],
+    "python": [sys.executable, str(HERE / "python/adapter.py")],
+    "typescript": ["node", str(HERE / "../sdk/typescript/dist/test/adapter.js")],
+}
+
+
+@dataclass(frozen=True)
+class Key:
+    seed: str
+    public: str
+
+
+OWNER, ALICE, BOB = (Key(**key) for key in json.loads((HERE / "../vectors/ids.json").read_text())["keys"][:3])
+
+
+class Network:
+    """Five nodes, all members of every committee. Its command line signs as OWNER."""
+
+    def __init__(self, home: Path) -> None:
+        self.home = home
+        self.frozen: list[int] = []
+
+    def start(self) -> None:
+        [status] = self.cli("dev", "--detach", "--nodes", "5", "--members", "5")
+        (self.home / "keys/dev.key").write_text(OWNER.seed)
+        self.id: str = status["network"]
+        self.urls: list[str] = [node["url"] for node in status["nodes"]]
+
+    def stop(self) -> None:
+        self.thaw()
+        self.cli("dev", "stop")
+
+    def cli(self, *args: str) -> list[Json]:
+        command = [str(BINARY), *args, "--json", "--home", str(self.home), "--timeout", "30s"]
+        done = subprocess.run(command, stdout=subprocess.PIPE, check=True)
+        return [json.loads(line) for line in done.stdout.splitlines()]
+
+    def nodes(self) -> list[Json]:
+        return list(self.cli("dev", "status")[0]["nodes"])
+
+    def leader(self, ns: str) -> str:
+        name = self.cli("ns", "show", ns)[0]["leader"]
+        return next(str(node["url"]) for node in self.nodes() if node["name"] == name)
+
+    def kill(self, *urls: str) -> None:
+        for node in self.nodes():
+            if node["url"] in urls:
+                os.kill(node["pid"], signal.SIGKILL)
+
+    def freeze(self, *urls: str) -> None:
+        for node in self.nodes():
+            if node["url"] in urls:
+                os.kill(node["pid"], signal.SIGSTOP)
+                self.frozen.append(node["pid"])
+
+    def thaw(self) -> None:
+        while self.frozen:
+            with suppress(ProcessLookupError):
+                os.kill(self.frozen.pop(), signal.SIGCONT)
+
+    def log(self, ns: str) -> list[Json]:
+        """The entries as the command line reads them, in an adapter's form."""
+
+        def payload(entry: Json) -> bytes:
+            if entry["kind"] != "data":
+                return b""
+            return base64.b64decode(entry["data_b64"]) if "data_b64" in entry else str(entry["data"]).encode()
+
+        return [
+            {name: entry[name] for name in ("seq", "time", "kind", "signer")} | {"data": payload(entry).hex()}
+            for entry in self.cli("read", ns)
+        ]
+
+    def payloads(self, ns: str) -> list[bytes]:
+        return [bytes.fromhex(entry["data"]) for entry in self.log(ns) if entry["kind"] == "data"]
+
+
+class Client:
+    """One client in a process of its own."""
+
+    def __init__(self, language: str) -> None:
+        self.process = subprocess.Popen(
+            ADAPTERS[language], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True
+        )
+
+    def stop(self) -> None:
+        with self.process:
+            self.process.kill()
+
+    def send(self, **request: Any) -> Json:
+        assert self.process.stdin
+        assert self.process.stdout
+        print(json.dumps(request, default=bytes.hex), file=self.process.stdin, flush=True)
+        return dict(json.loads(self.process.stdout.readline()))
+
+    def call(self, op: str, ns: str, key: Key | None = OWNER, **values: Any) -> Json:
+        return self.send(op=op, ns=ns, **values, **({"seed": key.seed} if key else {}))
+
+    def create(self, name: str = "room") -> str:
+        return str(self.send(op="create", seed=OWNER.seed, name=name)["ns"])
+
+    def write(self, ns: str, data: bytes, key: Key = OWNER, **options: Any) -> Json:
+        return self.call("write", ns, key, data=data, **options)
+
+    def flush(self) -> list[int | None]:
+        return list(self.send(op="flush")["seqs"])
+
+    def take(self, ns: str, count: int = 1_000_000) -> Json:
+        return self.send(op="take", ns=ns, count=count)
+
+    def read(self, ns: str, key: Key | None = OWNER, **options: Any) -> list[Json] | str:
+        """All of a range, or the error that ended it."""
+        answer = self.call("open", ns, key, **options) or self.take(ns)
+        return str(answer["error"]) if "error" in answer else list(answer["entries"])
+
+    def url(self) -> str:
+        return str(self.send(op="url")["url"])
+
+
+class Gateway:
+    """Relays one connection to a node. `meddle` changes the bytes that the node sends back."""
+
+    def __init__(self, url: str) -> None:
+        self.meddle: Callable[[bytes], bytes] = bytes
+        self.left = threading.Event()
+        listener = socket.create_server(("127.0.0.1", 0))
+        self.url = f"http://127.0.0.1:{listener.getsockname()[1]}"
+        threading.Thread(target=self._serve, args=(listener, urlsplit(url).port), daemon=True).start()
+
+    def _serve(self, listener: socket.socket, port: int) -> None:
+        with listener:
+            near, _ = listener.accept()
+        with near, socket.create_connection(("127.0.0.1", port)) as far:
+            threading.Thread(
+                target=_relay, args=(far, near, lambda data: self.meddle(data)), daemon=True
+            ).start()
+            _relay(near, far, bytes)
+        self.left.set()
+
+
+def _relay(source: socket.socket, sink: socket.socket, change: Callable[[bytes], bytes]) -> None:
+    with suppress(OSError):
+        while data := source.recv(1 << 20):
+            sink.sendall(change(data))
+
+
+Connect = Callable[..., Client]
+
+
+def fate(written: Json) -> int | str:
+    """A write's number, or its outcome and reason."""
+    return (
+        int(written["seq"]) if written["outcome"] == "saved" else f"{written['outcome']}: {written['reason']}"
+    )
+
+
+def numbered(first: int, end: int) -> list[bytes]:
+    return [b"payload %d" % number for number in range(first, end)]

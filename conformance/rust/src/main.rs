@@ -1,0 +1,193 @@
+//! The Rust client behind the line protocol of `conformance/README.md`.
+
+use anyhow::{Context, Result};
+use futures::StreamExt;
+use hex::FromHex;
+use keelway_client::format::{
+    Change, Entry, Grants, Invitation, NsId, PublicKey, Role, SecretKey, Time, Token,
+};
+use keelway_client::{
+    Client, Draft, Options, Outcome, Pending, Read, ReadError, Reader, Start, Writer, Written,
+};
+use serde::Deserialize;
+use serde_json::{Value, json};
+use std::{collections::HashMap, time::Duration};
+
+#[derive(Deserialize)]
+struct Connect {
+    urls: Vec<String>,
+    network: NsId,
+    timeout_ms: u64,
+}
+
+#[derive(Deserialize)]
+struct Call {
+    seed: Option<String>,
+    #[serde(default)]
+    ns: NsId,
+    #[serde(flatten)]
+    op: Op,
+}
+
+#[derive(Deserialize)]
+#[serde(tag = "op", rename_all = "snake_case")]
+enum Op {
+    Url,
+    Create {
+        name: String,
+    },
+    Write {
+        data: String,
+        id: Option<String>,
+        expect_seq: Option<u64>,
+        invitation: Option<String>,
+    },
+    Grant {
+        keys: Vec<PublicKey>,
+    },
+    Revoke {
+        keys: Vec<PublicKey>,
+    },
+    Close,
+    Invite {
+        guest: PublicKey,
+        expires: u64,
+    },
+    Token {
+        expires: u64,
+    },
+    Append {
+        data: Vec<String>,
+    },
+    Flush,
+    Open {
+        start: Option<Value>,
+        to: Option<u64>,
+        follow: Option<bool>,
+        resume: Option<String>,
+        token: Option<String>,
+    },
+    Take {
+        count: usize,
+    },
+}
+
+struct Adapter {
+    client: Client,
+    writer: Option<(Writer, Vec<Pending>)>,
+    readers: HashMap<NsId, Reader>,
+}
+
+#[tokio::main]
+async fn main() -> Result<()> {
+    let mut lines = std::io::stdin().lines();
+    let Connect { urls, network, timeout_ms } = serde_json::from_str(&lines.next().context("no input")??)?;
+    let options = Options { timeout: Duration::from_millis(timeout_ms), ..Options::new(urls, network) };
+    let mut adapter =
+        Adapter { client: Client::connect_with(options).await?, writer: None, readers: HashMap::new() };
+    println!("{{}}");
+    for line in lines {
+        let answer = adapter.call(serde_json::from_str(&line?)?).await;
+        println!("{}", answer.or_else(|error| error.downcast().map(|error| json!({"error": code(&error)})))?);
+    }
+    Ok(())
+}
+
+impl Adapter {
+    async fn call(&mut self, Call { seed, ns, op }: Call) -> Result<Value> {
+        let client = &self.client;
+        let given = seed.map(FromHex::from_hex).transpose()?.map(SecretKey::from_seed);
+        let key = || given.as_ref().context("this needs a seed");
+        Ok(match op {
+            Op::Url => json!({"url": client.url()}),
+            Op::Create { name } => {
+                let (ns, created) = client.create(key()?, &name);
+                created.await.saved()?;
+                json!({"ns": ns})
+            }
+            Op::Write { data, id, expect_seq, invitation } => {
+                let mut draft = Draft::data(ns, key()?, hex::decode(data)?);
+                if let Some(invitation) = invitation {
+                    draft = draft.invitation(invitation.parse()?);
+                }
+                (draft.id, draft.expect_seq) = (id, expect_seq);
+                self.outcome(&client.send(draft).await)
+            }
+            Op::Grant { keys } => self.outcome(&client.grant(ns, key()?, Role::Writer, &keys).await),
+            Op::Revoke { keys } => self.outcome(&client.revoke(ns, key()?, &keys, Grants::Stand).await),
+            Op::Close => self.outcome(&client.change(ns, key()?, Change::Close).await),
+            Op::Invite { guest, expires } => {
+                json!({"text": Invitation::sign(key()?, ns, guest, true, Time(expires)).to_string()})
+            }
+            Op::Token { expires } => json!({"text": Token::sign(key()?, ns, Time(expires)).to_string()}),
+            Op::Append { data } => {
+                let key = key()?;
+                let (writer, pending) =
+                    self.writer.get_or_insert_with(|| (client.writer(ns, key), Vec::new()));
+                for data in data {
+                    pending.push(writer.write(hex::decode(data)?).await);
+                }
+                json!({})
+            }
+            Op::Flush => {
+                let (_writer, pending) = self.writer.take().context("nothing was appended")?;
+                let all = futures::future::join_all(pending).await;
+                json!({"seqs": all.iter().map(|written| written.saved().ok()).collect::<Vec<_>>()})
+            }
+            Op::Open { start, to, follow, resume, token } => {
+                let start = match (resume, start) {
+                    (Some(cursor), _) => Start::After(cursor.parse()?),
+                    (_, Some(start)) if start == "last" => Start::Last,
+                    (_, Some(start)) if start == "next" => Start::Next,
+                    (_, start) => Start::At(start.and_then(|start| start.as_u64()).unwrap_or(1)),
+                };
+                let read = match (token, &given) {
+                    (Some(token), _) => Read::new(ns).token(token.parse()?),
+                    (_, Some(key)) => Read::new(ns).key(key),
+                    _ => Read::new(ns),
+                };
+                let read = Read { to, follow: follow.unwrap_or(false), ..read.start(start) };
+                self.readers.insert(ns, client.read(read).await?);
+                json!({})
+            }
+            Op::Take { count } => {
+                let reader = self.readers.get_mut(&ns).context("no reader is open")?;
+                let taken: Vec<_> = reader.by_ref().take(count).collect().await;
+                let entries =
+                    taken.into_iter().map(|taken| taken.map(entry)).collect::<Result<Vec<_>, _>>()?;
+                json!({"entries": entries, "cursor": reader.cursor().to_string()})
+            }
+        })
+    }
+
+    fn outcome(&self, written: &Written) -> Value {
+        let id = written.id().map(|id| id.to_string());
+        let (outcome, reason) = match written.outcome {
+            Outcome::Saved(seq) => {
+                let receipt = self.client.receipt_file(written).map(hex::encode);
+                return json!({"outcome": "saved", "seq": seq, "id": id, "receipt": receipt});
+            }
+            Outcome::Refused(why) => ("refused", why.code()),
+            Outcome::NotYet(why) => ("not_yet", why.code()),
+            Outcome::Unknown(why) => ("unknown", why.code()),
+        };
+        json!({"outcome": outcome, "reason": reason, "id": id})
+    }
+}
+
+fn entry(Entry { seq, time, write }: Entry) -> Value {
+    let signer = write.signatures().next().map(|(key, _)| key);
+    let data = write.payload().map(hex::encode).unwrap_or_default();
+    json!({"seq": seq, "time": time.0, "kind": write.body.action.kind(), "signer": signer, "data": data})
+}
+
+fn code(error: &ReadError) -> &'static str {
+    match error {
+        ReadError::NotFound => "no_namespace",
+        ReadError::NotReader | ReadError::TokenExpired => "not_reader",
+        ReadError::Trimmed { .. } => "trimmed",
+        ReadError::Deleted { .. } => "deleted",
+        ReadError::Timeout(_) | ReadError::Stopped => "timeout",
+        ReadError::Fork(_) | ReadError::Diverged { .. } | ReadError::BadPolicy(_) => "proof_failed",
+    }
+}
