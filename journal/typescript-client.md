@@ -40,7 +40,8 @@ asynchronous, and WebAssembly needs a looser content security policy.
 WebCrypto signs in 21 to 23 µs with 1,000 calls in flight, so a non-extractable key costs nothing against the target. One writer reached 20,700 writes a
 second, with 121 µs of CPU each over all threads.
 
-All figures are single runs on a 32-core host at a load average of 25 to 40.
+All figures are single runs on a 32-core host at a load average of 25 to 40. At a load average over 100, five runs gave 12,300 to 19,500 writes and 155,000
+to 243,000 entries a second, so neither target has room to spare on a starved host.
 
 ## A blocked thread is not a silent node
 In JavaScript a timer can fire before the socket is read: after a long computation, or when a hidden tab wakes. Judged by the wall clock, a healthy node

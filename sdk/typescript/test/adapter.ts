@@ -49,7 +49,7 @@ const readers = new Map<string, { reader: Reader; entries: AsyncIterator<Entry> 
 const pending: Promise<Written>[] = [];
 let writer: Writer | undefined;
 
-const ops = {
+const ops: Record<string, (call: Call) => unknown> = {
   url: () => ({ url: client.url ?? null }),
   create: async ({ name, key }: Call) => ({ ns: await client.create(name, { key }) }),
   write: (call: Call) =>
@@ -95,7 +95,7 @@ for await (const line of lines) {
   const call = JSON.parse(line) as Call;
   if (call.seed) call.key = await Key.fromSeed(call.seed);
   try {
-    console.log(JSON.stringify(await ops[call.op as keyof typeof ops](call)));
+    console.log(JSON.stringify(await ops[call.op]!(call)));
   } catch (error) {
     if (!(error instanceof ReadError)) throw error;
     console.log(JSON.stringify({ error: READ_ERRORS[error.code] ?? error.code }));
