@@ -8,6 +8,8 @@ use ureq::tls::{Certificate, RootCerts, TlsConfig};
 
 /// An admin port's status lists every replica.
 const ANSWER_BYTES: u64 = 256 << 20;
+/// Each way, for each call. A node makes many calls at once for its console.
+const BUFFER_BYTES: usize = 16 << 10;
 
 #[derive(Clone)]
 pub struct Http {
@@ -22,8 +24,13 @@ impl Http {
             .unversioned_rustls_crypto_provider(Arc::new(rustls::crypto::aws_lc_rs::default_provider()))
             .root_certs(RootCerts::from(roots.iter().map(|root| Certificate::from_der(root).to_owned())));
         let config = ureq::Agent::config_builder().proxy(None).max_redirects(0).http_status_as_error(false);
-        let agent =
-            config.max_idle_connections(0).timeout_global(Some(timeout)).tls_config(tls.build()).build();
+        let agent = config
+            .max_idle_connections(0)
+            .input_buffer_size(BUFFER_BYTES)
+            .output_buffer_size(BUFFER_BYTES)
+            .timeout_global(Some(timeout))
+            .tls_config(tls.build())
+            .build();
         Self { agent: agent.into(), answer_bytes: ANSWER_BYTES }
     }
 

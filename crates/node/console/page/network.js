@@ -85,13 +85,22 @@ function showNodes(nodes) {
     return html("span", { class: `chip ${style}`, title: `${name} at ${site}: ${state}` }, name);
   };
   const style = nodes.length > NAMED_NODES ? "chips dense" : "chips";
-  const rows = [...Map.groupBy(sorted, (node) => node.operator)].map(([operator, own]) => [
+  const isWhole = (/** @type {NodeRow[]} */ own) =>
+    nodes.length <= NAMED_NODES || own.every((node) => node.up !== false);
+  // In a list too long to see at once, the operators who lack a node come first.
+  const operators = [...Map.groupBy(sorted, (node) => node.operator)].sort(
+    ([, a], [, b]) => Number(isWhole(a)) - Number(isWhole(b)),
+  );
+  const rows = operators.map(([operator, own]) => [
     operator,
     ...columns.map((site) =>
       html("div", { class: style }, ...own.filter((node) => site === null || node.site === site).map(chip)),
     ),
   ]);
-  const down = sorted.filter((node) => node.up === false).map((node) => node.name);
+  const down = sorted
+    .filter((node) => node.up === false)
+    .map((node) => node.name)
+    .sort(natural);
   const more = down.length > NAMED_ABSENTEES ? ` and ${count(down.length - NAMED_ABSENTEES)} more` : "";
   show(
     "nodes",

@@ -22,7 +22,8 @@ const GATHER: Duration = Duration::from_millis(300);
 const UNWATCHED_ROUNDS: usize = 10;
 /// A larger network is asked in turns, though the leaders of the hottest namespaces are asked every round.
 const CALLS_PER_ROUND: usize = 128;
-const CALLS_AT_ONCE: usize = 64;
+/// Each call has a thread while it lasts.
+const CALLS_AT_ONCE: usize = 24;
 const PATIENCE: Duration = Duration::from_secs(2);
 /// The seats that are kept in all, shared out among the nodes.
 const SEATS: usize = 32_768;
