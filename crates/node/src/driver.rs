@@ -10,12 +10,13 @@ use crate::inbox::Inbox;
 use crate::metrics::Metrics;
 use crate::outbox::Writer;
 use crate::peers::Peers;
+use crate::rest;
 use crate::sessions::Sessions;
 use keelway_core::{Command, CommandError, Input, Job, Lane, Node, Now, Output, Status};
 use keelway_format::Time;
 use keelway_store::Disk;
 use parking_lot::Mutex;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, mpsc};
 
 use std::time::{Duration, Instant};
@@ -59,7 +60,10 @@ pub struct Driver {
     pub clock: Clock,
     core: Mutex<Node>,
     disk: Disk,
-    journal: mpsc::Sender<Job>,
+    /// `None` asks the thread to give its memory back.
+    journal: mpsc::Sender<Option<Job>>,
+    work: rest::Work,
+    standby_gives_back: AtomicBool,
     cpu_jobs: AtomicUsize,
     ready: Mutex<Option<(bool, Instant)>>,
 }
@@ -102,13 +106,15 @@ impl Driver {
             core: Mutex::new(core),
             disk,
             journal,
+            work: rest::Work::default(),
+            standby_gives_back: AtomicBool::new(false),
             cpu_jobs: AtomicUsize::new(0),
             ready: Mutex::new(None),
         });
         let this = driver.clone();
         std::thread::Builder::new().name("journal".into()).spawn(move || {
             for flush in flushes {
-                this.run_job(flush);
+                flush.map_or_else(rest::give_back, |flush| this.run_job(flush));
                 this.take_turns(Caller::Journal);
             }
         })?;
@@ -126,6 +132,21 @@ impl Driver {
         loop {
             self.inbox.stand_by();
             self.take_turns(Caller::Standby);
+            if self.standby_gives_back.swap(false, Relaxed) {
+                rest::give_back();
+            }
+        }
+    }
+
+    /// Has every lasting thread give its memory back after each busy stretch.
+    pub async fn rest(self: Arc<Self>) {
+        loop {
+            self.work.ebbed().await;
+            rest::give_back_on_each_thread(&self.runtime);
+            self.journal.send(None).expect("the journal's thread never ends");
+            self.standby_gives_back.store(true, Relaxed);
+            self.inbox.ask_for_poll();
+            self.inbox.hand_over();
         }
     }
 
@@ -188,7 +209,9 @@ impl Driver {
         drop(core);
         let mut errands = Errands::default();
         outputs.into_iter().for_each(|output| self.route(output, &mut errands));
-        self.metrics.turn_seconds.observe((self.clock.origin.elapsed() - began.elapsed).as_secs_f64());
+        let took = self.clock.origin.elapsed() - began.elapsed;
+        self.metrics.turn_seconds.observe(took.as_secs_f64());
+        self.work.add(took);
         Some((errands, self.inbox.end_turn(turn, deadline)))
     }
 
@@ -220,7 +243,7 @@ impl Driver {
     /// Tokio's blocking pool grows on demand, and the core bounds how many jobs are out.
     fn start_job(self: &Arc<Self>, job: Job) {
         match job.lane() {
-            Lane::Journal => return self.journal.send(job).expect("the journal's thread never ends"),
+            Lane::Journal => return self.journal.send(Some(job)).expect("the journal's thread never ends"),
             Lane::Cpu => _ = self.cpu_jobs.fetch_add(1, Relaxed),
             Lane::Index | Lane::Read => {}
         }

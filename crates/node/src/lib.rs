@@ -18,6 +18,7 @@ mod metrics;
 mod outbox;
 mod peers;
 mod process;
+mod rest;
 pub mod seats;
 mod sessions;
 pub mod survey;

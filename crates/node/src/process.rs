@@ -90,6 +90,7 @@ pub fn run_with(config: Config, new_disk: bool, host: Host) -> Result<()> {
     runtime.spawn(peers::serve(driver.clone(), for_peers));
     runtime.spawn(clients.serve(for_clients));
     runtime.spawn(admin::server(driver.clone(), trust, node).serve(for_admin));
+    runtime.spawn(driver.clone().rest());
     runtime.spawn(stop_on(signals, driver.clone()));
     let (peers, clients, admin) = (config.peers.listen, config.clients.listen, config.admin.listen);
     tracing::info!(%node, %network, %peers, %clients, %admin, "started");
