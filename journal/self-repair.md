@@ -28,7 +28,9 @@ A fit member is swapped only for fewer flaws, or a node with three seats fewer, 
   under 1,500 writes a second, spread over 300 namespaces, the one committee never split. The 12-node test had too little load to show it.
   Now only a busy *namespace* is spared, found with four counters for each committee.
 - **A flush under way as a sign of a slow disk.** With 100 nodes on one busy disk, leaders handed over for that 45 times in 40 s, though no disk was slower than another.
-  A disk is now judged by the quickest flush of a period, and must stay slow for two periods.
+  A disk is now judged by the quickest flush of a period, and must stay slow for two periods. The next run had no such handover.
+- **Waiting for the next review.** A leader replaces a member for its new disk only on that node's own word, since its copy of the roster may be the older one.
+  It asked every 10 s, and a wiped node took 23 s to regain its seat. The roster's entry now prompts the question: 2.2 s.
 
 ## Crowding
 Rate alone says nothing: an auction at 40,000 a second on nodes that keep up harms nobody, and a carve-out would cost it a pause. So the trigger is the harm. For 30 s,
@@ -37,18 +39,18 @@ are backed up. The cure comes in two steps, each on fresh evidence: a committee 
 move doubles the wait before the next. Neighbours are seen only in committees that the same node leads.
 
 ## Measured
-`KEELWAY_FULL_SIZE=1 cargo test -p keelway --test operators grows`: unoptimised build, 14 shared cores at a load average near 90, reviews every 0.8 s, `dead_after` 2 s.
+`KEELWAY_FULL_SIZE=1 cargo test -p keelway --test operators grows`: unoptimised build, 14 and then 32 shared cores at a load average near 90, reviews every 0.8 s, `dead_after` 2 s.
 300 namespaces each had a writer that paused 200 ms between writes.
 
-| | |
-|---|---|
-| From 1 committee on 3 nodes to 256 on 100 | 17 s, 255 splits |
-| Seats on a node then | 5 to 9, mean 7.7 |
-| Moves for evenness, in the whole run | 636, or 2.5 for each committee |
-| Each founder killed and wiped, until replaced everywhere | 3.8, 3.4 and 4.3 s |
-| Receipts checked against the logs, through a node that joined last | 30,491, with no violation and no failed write |
+| | First run | After the slow-disk fix |
+|---|---|---|
+| From 1 committee on 3 nodes to 256 on 100 | 17 s | 12 s |
+| Seats on a node then | 5 to 9 | 7 to 9 |
+| Moves for evenness, in the whole run | 636 | 257 |
+| Each founder killed and wiped, until replaced everywhere | 3.4 to 4.3 s | 3.9 to 4.8 s |
+| Receipts checked against the logs, through a node that joined last | 30,491 | 38,890 |
 
-With the default 10 s reviews, an earlier run had made 246 of the 255 splits after 90 s.
+Neither run had a violation or a failed write. With the default 10 s reviews, an earlier run had made 246 of the 255 splits after 90 s.
 
 ## Versions
 The report that answers a leader's question carries the node's version, and each kind of entry names the version that brought it in. There is no version entry

@@ -24,7 +24,7 @@ An empty node is 19 MiB.
 - **Idle time is no argument.** Raft here has no heartbeats, and liveness is one exchange for each pair of nodes, so 100,000 idle groups cost no more than one.
 - **Memory is a modest one:** 6 to 7 KiB more for each replica at the larger sizes, or about 110 MiB on a node with 17,000.
 - **Failover decides it.** A shared committee holds one election however many namespaces it has. With their own, the wait grows with the number that the dead node led.
-  At 100,000 (90,000 led by the dead node) the survivors' link overflowed 63 times, each reset undid what had been won, and over 10,000 elections were won and lost again.
+  At 100,000 (90,000 led by the dead node) the survivors' link overflowed 63 times, and over 10,000 elections were won and lost again.
   Elections are not paced, which might turn that collapse into a queue. It was not tried.
 
 In a real network a node leads a fifth of its seats, and shares them with many peers and not two. So the 1,000 and 10,000 rows bracket the 3,300 that a node would lead among 4 million namespaces.

@@ -55,7 +55,9 @@ fn an_empty_data_folder_starts_only_as_a_new_disk() {
 
     let votes =
         |status: serde_json::Value| status["replicas"][0]["generation"] == 2 && status["ready"] == true;
+    let began = std::time::Instant::now();
     while !votes(devnet.status(2).unwrap()) {
+        assert!(began.elapsed().as_secs() < 120, "the node never gets its seat back");
         std::thread::sleep(std::time::Duration::from_millis(20));
     }
     devnet.kill(1).unwrap();
