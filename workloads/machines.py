@@ -86,6 +86,7 @@ def init(args: argparse.Namespace) -> None:
         )
         flags = {
             "config": folder / "node.toml",
+            "notes": args.notes,
             "name": node.name,
             "site": node.site,
             "operator": node.operator_key,
@@ -163,6 +164,7 @@ def main() -> None:
         each[run].add_argument("--only", nargs="+", metavar="NODE|OPERATOR")
     each[init].add_argument("--cards", type=Path, default=Path("cards"))
     each[init].add_argument("--listen", default="0.0.0.0")
+    each[init].add_argument("--notes", type=Path, default=Path("/dev/shm"))
     each[start].add_argument("--network-file", type=Path, default=Path("network.bin"))
     each[usage].add_argument("--seconds", type=float, default=30)
     args = parser.parse_args()
