@@ -24,6 +24,7 @@ mod api;
 mod batch;
 mod candidate;
 mod committees;
+mod doubts;
 mod gateway;
 mod host;
 mod hottest;

@@ -6,6 +6,7 @@ mod requests;
 
 use crate::admission::Quarantine;
 use crate::committees::Committees;
+use crate::doubts::{Doubt, Doubts};
 use crate::gateway::{Gateway, NAMESPACES_PER_SEEK};
 use crate::host::{Asker, Host, Notice};
 use crate::intake::Intake;
@@ -27,6 +28,7 @@ pub struct Node {
     quarantine: Quarantine,
     gateway: Gateway,
     committees: Committees,
+    doubts: Doubts,
     errands: Errands,
     reviewer: Reviewer,
     /// The peers whose links have broken, and who have not been heard from since.
@@ -97,6 +99,9 @@ impl Node {
                     // The gateway may have noticed a silence that an idle follower has not.
                     if let Some(leader) = replica.raft.leader() {
                         host.liveness.doubt(leader.node, host.now.elapsed, &host.tuning, &mut host.out);
+                        if self.doubts.take_leader(committee, leader.node) {
+                            replica.doubt(Doubt::Leader, leader.node, host.now.elapsed);
+                        }
                     }
                 }
             }
@@ -136,9 +141,10 @@ impl Node {
 
     /// The link to `node` broke (`reset`), or the node has gone silent.
     fn distrust(&mut self, node: PublicKey, reset: bool) {
-        let now = self.host.now.elapsed;
-        self.committees
-            .visit(|replica| replica.distrust(node, reset, now) | replica.abandon_import_from(node));
+        self.committees.visit(|replica| {
+            replica.distrust(node, reset, &mut self.doubts);
+            replica.abandon_import_from(node)
+        });
         self.gateway.distrust(node, None, &mut self.host);
     }
 
@@ -199,6 +205,11 @@ impl Node {
             if self.host.watchdog.tick(now.elapsed) {
                 keelway_marks::mark("core.lane_hung");
                 self.committees.visit(|replica| replica.lead.is_some());
+            }
+            while let Some((doubt, committee, node)) = self.doubts.next(now.elapsed) {
+                if let Some(replica) = self.committees.touch(&committee) {
+                    replica.doubt(doubt, node, now.elapsed);
+                }
             }
             self.committees.fire_timers(now.elapsed);
             while let Some(requests) = self.intake.pop() {
@@ -273,7 +284,12 @@ impl Node {
     /// When to poll again, as [`Now::elapsed`], if no input comes first.
     pub fn deadline(&self) -> Option<Duration> {
         let Host { liveness, storage, spaces, tuning, .. } = &self.host;
-        let own = [self.committees.deadline(), self.gateway.deadline(), liveness.deadline()];
+        let own = [
+            self.committees.deadline(),
+            self.doubts.deadline(),
+            self.gateway.deadline(),
+            liveness.deadline(),
+        ];
         let background = [self.errands.deadline(&self.host), Some(self.reviewer.deadline(&self.host))];
         let all = own.into_iter().chain(background).chain([
             storage.deadline(tuning),

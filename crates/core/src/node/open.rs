@@ -71,6 +71,7 @@ impl Node {
             quarantine: Quarantine::default(),
             gateway: Gateway::default(),
             committees,
+            doubts: Default::default(),
             errands: Errands::default(),
             reviewer: Reviewer::default(),
             broken: BTreeSet::new(),

@@ -12,6 +12,7 @@ pub(crate) use ledger::{Birth, Ledger, charter};
 
 use crate::Event;
 use crate::batch::Batch;
+use crate::doubts::{Doubt, Doubts};
 use crate::host::Host;
 use crate::lead::Lead;
 use crate::message::{Envelope, MemberMessage, Message};
@@ -327,19 +328,31 @@ impl Replica {
         self.raft.deadline().map(|at| at.max(self.defers_until)).into_iter().chain(self.wake_at).min()
     }
 
-    /// The link to `node` broke (`reset`), or the node has gone silent.
-    pub fn distrust(&mut self, node: PublicKey, reset: bool, now: Duration) -> bool {
-        let members: Vec<Member> =
-            self.raft.config().members().filter(|member| member.node == node).collect();
-        let led = self.raft.leader().is_some_and(|leader| leader.node == node);
-        if led {
-            self.raft.suspect(now);
+    /// The link to `node` broke (`reset`), or the node has gone silent. Raft hears of it in its turn.
+    pub fn distrust(&mut self, node: PublicKey, reset: bool, doubts: &mut Doubts) {
+        if self.raft.leader().is_some_and(|leader| leader.node == node) {
+            doubts.add(Doubt::Leader, self.committee, node);
         }
         if reset {
-            members.iter().for_each(|member| self.raft.link_reset(now, *member));
             self.lead.iter_mut().for_each(|lead| lead.gateway_down(node));
+            if self.raft.config().members().any(|member| member.node == node) {
+                doubts.add(Doubt::Link, self.committee, node);
+            }
         }
-        led || (reset && !members.is_empty())
+    }
+
+    pub fn doubt(&mut self, doubt: Doubt, node: PublicKey, now: Duration) {
+        match doubt {
+            Doubt::Leader if self.raft.leader().is_some_and(|leader| leader.node == node) => {
+                self.raft.suspect(now)
+            }
+            Doubt::Leader => {}
+            Doubt::Link => {
+                let members: Vec<Member> =
+                    self.raft.config().members().filter(|one| one.node == node).collect();
+                members.into_iter().for_each(|member| self.raft.link_reset(now, member));
+            }
+        }
     }
 
     /// Makes the leader say so if it leads no more, or no longer wants this member.
