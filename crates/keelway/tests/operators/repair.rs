@@ -56,9 +56,8 @@ async fn a_network_can_give_every_namespace_a_committee_and_each_outlives_a_node
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_namespace_that_crowds_its_neighbours_is_carved_out_and_then_moved_to_nodes_with_room() {
-    // The thresholds are low, so that any machine can reach them.
-    let repair =
-        Repair { busy_writes_per_s: Some(100), crowding_delay: Some(Duration::from_millis(1)), ..quick() };
+    // Any delay counts: on a fast, idle machine this load costs its neighbours under a millisecond.
+    let repair = Repair { busy_writes_per_s: Some(100), crowding_delay: Some(Duration::ZERO), ..quick() };
     let mut load = Load::start(Spec { repair, seatless: 3, ..spec(6) }).await;
     let quiet = load.quiet(8).await;
     let hot = load.create("hot", Placement::default()).await;
