@@ -7,7 +7,8 @@ use crate::Tuning;
 use crate::host::{Asker, Outbox};
 use crate::job::Work;
 use keelway_format::wire::{Query, Request, Tag};
-use keelway_format::{Hashed, NsId, Prefix, Refusal, Token, check_writes, verify_each};
+use keelway_format::{Hashed, NsId, Prefix, Refusal, Signers, Token, check_writes, verify_each};
+use keelway_marks::rule;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
@@ -69,9 +70,11 @@ pub(crate) struct Unchecked {
 impl Unchecked {
     pub fn new(asker: Asker, committee: Option<Prefix>, request: Request) -> Self {
         let bytes = match &request {
-            Request::Write { write, .. } => {
-                write.payload().map_or_else(|| write.encoded_len(), |bytes| bytes.len())
-            }
+            Request::Write { write, .. } => match (&write.signers, write.payload()) {
+                (Signers::Key(..), Some(payload)) => payload.len(),
+                (_, Some(payload)) if !rule("core.signatures_take_room") => payload.len(),
+                _ => write.encoded_len(),
+            },
             _ => 0,
         };
         Self { asker, committee, request, bytes: bytes + OVERHEAD_BYTES }

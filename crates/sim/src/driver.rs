@@ -161,6 +161,9 @@ impl World {
         };
         say!(self, Messages, "n{node} > n{peer} {message:?}");
         let (link, mut bytes) = ((peer, is_bulk, true), encode(message));
+        if bytes.len() > keelway_format::limits::MESSAGE_BYTES {
+            return self.fail(Failure::Oversized { node, bytes: bytes.len() });
+        }
         if let Some((real, forged)) = self.hosts[node].forges.filter(|_| message.live_ns().is_some())
             && let Some(at) = memchr::memmem::find(&bytes, real)
         {

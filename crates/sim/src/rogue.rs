@@ -7,7 +7,7 @@ use crate::dice::Dice;
 use crate::trace::say;
 use crate::world::World;
 use keelway_core::{Input, Session};
-use keelway_format::wire::{Query, Request, Tag};
+use keelway_format::wire::{Query, Reply, Request, Tag};
 use keelway_format::{Hashed, PublicKey, Write, check_writes, decode, encode};
 
 /// How many messages of each kind it keeps.
@@ -22,6 +22,7 @@ pub struct Rogue {
     requests: Vec<Request>,
     session: Session,
     tags: Tag,
+    live_pages: usize,
 }
 
 impl Rogue {
@@ -33,6 +34,7 @@ impl Rogue {
             requests: Vec::new(),
             session: Session(FIRST_SESSION),
             tags: 0,
+            live_pages: 0,
         }
     }
 
@@ -44,6 +46,10 @@ impl Rogue {
 
     pub fn overhear_user(&mut self, request: Request) {
         keep(&mut self.dice, &mut self.requests, request);
+    }
+
+    pub fn hear(&mut self, session: Session, reply: &Reply) {
+        self.live_pages += usize::from(session == self.session && matches!(reply, Reply::Live(_)));
     }
 
     /// Flips a bit, or sets up to eight bytes to an extreme.
@@ -74,6 +80,19 @@ impl World {
         let request = Request::Write { tag: self.rogue.tags, write: write.clone() };
         let input = self.watch_request(self.rogue.session, request);
         self.feed(node, input);
+    }
+
+    /// Sends a request on a bare connection, with no client to hold back what comes of it.
+    pub fn request(&mut self, node: usize, request: Request) {
+        if let Request::Write { write, .. } = &request {
+            self.record.sent(write);
+        }
+        self.feed(node, Input::Request(self.rogue.session, request));
+    }
+
+    /// How many live pages that connection has been sent.
+    pub fn live_pages_on_bare_connection(&self) -> usize {
+        self.rogue.live_pages
     }
 
     pub(crate) fn rogue_peer(&mut self, node: usize) {

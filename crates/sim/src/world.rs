@@ -42,6 +42,8 @@ pub enum Failure {
     Stuck(String),
     #[error("n{node} stopped, with a sound disk: {why}")]
     Stopped { node: usize, why: String },
+    #[error("n{node} sends a message of {bytes} bytes, which is over the limit")]
+    Oversized { node: usize, bytes: usize },
     #[error("the script expected that {0}")]
     Unexpected(&'static str),
     #[error("a panic: {0}")]
@@ -266,6 +268,7 @@ impl World {
 
     /// Holds a node to each verdict at the moment when it gives it, whether or not a client hears.
     pub(crate) fn watch_reply(&mut self, node: usize, session: Session, reply: Reply) {
+        self.rogue.hear(session, &reply);
         let Reply::Verdicts(reply) = reply else { return };
         for judged in &reply.verdicts {
             let Some([write]) = self.asked.get(&(session, judged.tag)).map(Vec::as_slice) else { continue };

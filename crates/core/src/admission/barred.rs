@@ -51,11 +51,12 @@ impl Barred {
             || !rule("core.barred_keys_trickle")
     }
 
-    /// Takes note of a verdict. Returns whether it bars a new key.
-    pub fn judged(&mut self, write: &Write, verdict: Verdict, now: Duration) -> bool {
+    /// Takes note of a verdict. Returns whether it bars a new key. `write` is None if the verdict may be
+    /// for another.
+    pub fn judged(&mut self, write: Option<&Write>, verdict: Verdict, now: Duration) -> bool {
         match verdict {
             Verdict::Saved(_) => {
-                if let Some(filed) = self.sift(write)
+                if let Some(filed) = write.and_then(|write| self.sift(write))
                     && self.bars.get(&filed).is_some_and(|bar| !bar.is_for_ever)
                 {
                     self.bars.remove(&filed);
@@ -69,15 +70,15 @@ impl Barred {
     }
 
     /// Takes note of a decline. Returns whether it bars a new key.
-    pub fn declined(&mut self, write: &Write, why: Decline, now: Duration) -> bool {
+    pub fn declined(&mut self, write: Option<&Write>, why: Decline, now: Duration) -> bool {
         use NotYet::{Blocked, NoTicket, NotEntitled, NotWriter, OverQuota};
         matches!(why, Decline::NotYet(NotWriter | NotEntitled | NoTicket | OverQuota | Blocked))
             && self.bar(write, false, now)
     }
 
-    fn bar(&mut self, write: &Write, is_for_ever: bool, now: Duration) -> bool {
-        // Owners have no one key to bar, so each such write counts against its connection.
-        let Signers::Key(key, _) = &write.signers else { return true };
+    fn bar(&mut self, write: Option<&Write>, is_for_ever: bool, now: Duration) -> bool {
+        // With no one key to bar, each such write counts against its connection.
+        let Some(write @ Write { signers: Signers::Key(key, _), .. }) = write else { return true };
         self.age(now);
         if self.sieve.is_empty() {
             (self.sieve, self.since) = (vec![0; (1 << 16) / 64], now);

@@ -12,13 +12,13 @@ use crate::host::{Asker, Host};
 use crate::intake::{Ask, OVERHEAD_BYTES, Question, What};
 use crate::message::Message;
 use keelway_format::wire::{Query, Reply, Tag};
-use keelway_format::{NsId, Page, PublicKey};
+use keelway_format::{Head, NsId, Page, PublicKey};
 use keelway_marks::{mark, rule};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-/// The session under which a gateway asks for its crowds.
+/// The session under which a gateway asks for its crowds, and for every follow.
 pub(super) const SCOUT: Session = Session(Session::FIRST_OWN);
 
 /// This node's subscription to a public namespace.
@@ -111,7 +111,27 @@ impl Gateway {
         }
     }
 
-    pub(super) fn scout_returns(&mut self, from: PublicKey, reply: Reply, host: &mut Host) {
+    /// A client chooses its tags and may use one twice, so the page that answers one query could pass for
+    /// the grant of another. A follow therefore goes under its place in the order of arrival.
+    pub(super) fn send_follow(&mut self, leader: PublicKey, open: &Open, host: &mut Host) {
+        self.sent_follows.insert(open.order, (open.ask.asker.session, open.ask.tag));
+        let asker = Asker { session: SCOUT, gateway: host.out.me };
+        let ask = Ask { asker, tag: open.order, ..open.ask.clone() };
+        forward(leader, open.committee, &ask, &mut self.local, host);
+    }
+
+    pub(super) fn follow_returns(&mut self, from: PublicKey, mut reply: Reply, host: &mut Host) {
+        let (Reply::Page { tag, .. } | Reply::Declined { tag, .. }) = &mut reply else { return };
+        let Some(&call) = self.sent_follows.get(tag) else { return self.scout_returns(from, reply, host) };
+        *tag = call.1;
+        if !matches!(reply, Reply::Page { .. }) {
+            self.answer(from, call.0, reply, host);
+        } else if self.settle(from, call, Answer::Page, host) {
+            host.out.reply(call.0, reply);
+        }
+    }
+
+    fn scout_returns(&mut self, from: PublicKey, reply: Reply, host: &mut Host) {
         let (Reply::Page { tag, .. } | Reply::Declined { tag, .. }) = reply else { return };
         let Some(&ns) = self.scouts.get(&tag) else { return };
         let crowd = &self.crowds[&ns];
@@ -138,8 +158,23 @@ impl Gateway {
         }
     }
 
+    /// A private namespace's page. The follows whose tokens it has outlived are asked for again instead.
+    pub fn private(&mut self, from: PublicKey, page: &Arc<Page>, host: &mut Host) {
+        let Head { ns, time, .. } = page.head.item;
+        let has_expired = |open: &Open| {
+            let What::Query(asked) = &open.ask.what else { return false };
+            open.following
+                && open.sent_to == Some(from)
+                && asked.token.is_some_and(|token| token.expires < time)
+        };
+        if rule("core.follows_end_with_tokens") {
+            self.resend_follows(ns, has_expired, host);
+        }
+        self.live(from, page, host);
+    }
+
     /// A page from the leader. Returns whether it was wanted.
-    pub fn live(&mut self, from: PublicKey, page: &Arc<Page>, host: &mut Host) -> bool {
+    pub(super) fn live(&mut self, from: PublicKey, page: &Arc<Page>, host: &mut Host) -> bool {
         let (ns, committee) = (page.head.item.ns, page.head.certificate.statement.committee);
         if !self.is_followed(ns) {
             host.out.send(from, Message::Unfollow { committee, ns });

@@ -24,7 +24,7 @@ use feeds::{Crowd, SCOUT};
 use foldhash::HashMap;
 use keelway_format::wire::{Query, Reply, Tag};
 use keelway_format::{Decline, NsId, Prefix, PublicKey, Refusal, Verdict, limits};
-use keelway_marks::mark;
+use keelway_marks::{mark, rule};
 use routes::Route;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -73,6 +73,11 @@ impl Open {
         }
     }
 
+    /// Whether it goes to the leader under a tag of the gateway's choosing.
+    fn has_own_tag(&self) -> bool {
+        self.follower().is_some() && rule("core.follows_have_own_tags")
+    }
+
     /// What it counts for in the whole gateway.
     fn bytes(&self) -> usize {
         if self.follower().is_some() { 0 } else { self.ask.bytes }
@@ -97,6 +102,8 @@ struct Client {
     bytes: usize,
     follows: usize,
     strangers: Budget,
+    /// The highest tag that was given up unanswered. An answer under a tag up to this may be for another request.
+    abandoned: Option<Tag>,
 }
 
 #[derive(Default)]
@@ -116,6 +123,8 @@ pub(crate) struct Gateway {
     restless: BTreeSet<NsId>,
     /// The crowds that have asked, by the tags that they used.
     scouts: BTreeMap<Tag, NsId>,
+    /// The follows that went to a leader, by the tags that they went under.
+    sent_follows: HashMap<Tag, Call>,
     pub barred: Barred,
     /// Requests for the leaders on this node.
     pub local: Vec<(Prefix, Ask)>,
@@ -194,21 +203,32 @@ impl Gateway {
             What::Query(_) if open.follower().is_some() => self.join_crowd(open),
             _ => Way::Direct,
         };
-        if matches!(open.way, Way::Direct | Way::Windowed) {
-            forward(leader, open.committee, &open.ask, &mut self.local, host);
+        match open.way {
+            Way::Direct if open.has_own_tag() => self.send_follow(leader, open, host),
+            Way::Direct | Way::Windowed => forward(leader, open.committee, &open.ask, &mut self.local, host),
+            Way::Held | Way::Rides => {}
         }
     }
 
     /// Takes back what [`Gateway::send`] did.
     fn recall(&mut self, open: &mut Open) {
         match std::mem::replace(&mut open.way, Way::Direct) {
+            Way::Direct if open.has_own_tag() => drop(self.sent_follows.remove(&open.order)),
             Way::Direct => {}
             way @ (Way::Held | Way::Windowed) => self.windows.leave(open, way),
             Way::Rides => self.leave_crowd(open),
         }
     }
 
+    /// Gives up a request, whose answer may still come.
     pub fn cancel(&mut self, session: Session, tag: Tag, host: &mut Host) {
+        if let Some(client) = self.clients.get_mut(&session).filter(|client| client.open.contains_key(&tag)) {
+            client.abandoned = client.abandoned.max(Some(tag));
+            self.remove(session, tag, host);
+        }
+    }
+
+    fn remove(&mut self, session: Session, tag: Tag, host: &mut Host) {
         let Some(client) = self.clients.get_mut(&session) else { return };
         let Some(mut open) = client.open.remove(&tag) else { return };
         client.bytes -= open.session_bytes();
@@ -231,7 +251,7 @@ impl Gateway {
 
     pub fn answer(&mut self, from: PublicKey, session: Session, reply: Reply, host: &mut Host) {
         if session == SCOUT {
-            return self.scout_returns(from, reply, host);
+            return self.follow_returns(from, reply, host);
         }
         let wanted = match &reply {
             Reply::Verdicts(batch) => {
@@ -240,6 +260,7 @@ impl Gateway {
                 });
                 settled.count() > 0
             }
+            Reply::Page { tag, .. } if self.open((session, *tag)).is_some_and(Open::has_own_tag) => false,
             Reply::Page { tag, .. } => self.settle(from, (session, *tag), Answer::Page, host),
             // A leader finds fault only with what this node has passed, so one of the two is broken.
             Reply::Declined { why: Decline::Invalid(Refusal::BadSignature), .. } => false,
@@ -262,6 +283,9 @@ impl Gateway {
         };
         let (committee, now) = (open.committee, host.now.elapsed);
         if let What::Write(write) = &open.ask.what {
+            // Or a client could have another's key barred, by sending its write under the tag of a bad one.
+            let is_sure = client.abandoned < Some(tag) || !rule("core.reused_tags_bar_no_key");
+            let write = is_sure.then_some(&write.write);
             let is_new_stranger = match answer {
                 Answer::Verdict(verdict) => self.barred.judged(write, verdict, now),
                 Answer::Declined(why) => self.barred.declined(write, why, now),
@@ -275,7 +299,7 @@ impl Gateway {
             }
         }
         if !(matches!(answer, Answer::Page) && open.follower().is_some()) {
-            self.cancel(session, tag, host);
+            self.remove(session, tag, host);
         } else if !std::mem::replace(&mut open.following, true) {
             self.follows.insert((open.ask.ns(), (session, tag)), true);
             self.count(committee, 0, -1, host);

@@ -24,6 +24,8 @@ use std::time::Duration;
 
 const MAX_SECTIONS: usize = 1024;
 const MAX_OPS: usize = 256;
+/// A batch takes no further op past this. Each birth's record holds the committee's whole chain.
+const OPS_BYTES: usize = 1 << 20;
 /// How many of a namespace's writes have their IDs looked up together.
 const LOOKUP_AHEAD: usize = 4096;
 
@@ -107,7 +109,7 @@ impl Lead {
         }
 
         let index = replica.raft.last_index() + 1;
-        for op in self.ops.drain(..self.ops.len().min(MAX_OPS)).collect::<Vec<_>>() {
+        for op in self.take_ops() {
             let Ok(leaf) = replica.check_op(&op, index, host.tuning.version) else {
                 mark("core.op_overtaken");
                 continue;
@@ -130,6 +132,17 @@ impl Lead {
         if restates || !(draft.growths.is_empty() && draft.header.ops.is_empty()) {
             self.propose(draft, replica, host);
         }
+    }
+
+    fn take_ops(&mut self) -> Vec<Op> {
+        let mut bytes = 0;
+        let fits = |op: &&Op| {
+            let fits = bytes < OPS_BYTES || !rule("core.ops_are_bounded");
+            bytes += borsh::object_length(op).expect("an op has a length");
+            fits
+        };
+        let count = self.ops.iter().take(MAX_OPS).take_while(fits).count();
+        self.ops.drain(..count).collect()
     }
 
     fn propose(&mut self, mut draft: Draft, replica: &mut Replica, host: &mut Host) {

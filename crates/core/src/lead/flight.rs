@@ -10,8 +10,8 @@ use crate::reads::Reading;
 use crate::replica::Replica;
 use keelway_format::wire::{Judged, Location, Query, Reply, Tag, Verdicts};
 use keelway_format::{
-    Certificate, Certified, Charter, Claim, Decline, Frontier, Hash, Head, ItemTree, Member, Page, PublicKey,
-    Purpose, Signature, Statement,
+    Certificate, Certified, Charter, Claim, Decline, Frontier, Hash, Head, ItemTree, Member, NsId, Page,
+    PublicKey, Purpose, Signature, Statement,
 };
 use keelway_marks::{mark, rule};
 use keelway_raft::{Index, Term};
@@ -126,6 +126,12 @@ impl Lead {
                 for (_, charter) in &flight.answers.charters {
                     self.certifying.remove(&charter.committee);
                 }
+                // Notices wait for the end of the poll, and the next batch's pages do not.
+                for stated in
+                    flight.answers.heads.into_iter().filter(|_| rule("core.expelled_before_next_page"))
+                {
+                    end_readers(stated.head.ns, stated.expelled, host);
+                }
             }
             let Some((_, certificate)) = certified else { return };
             let flight = self.flights.pop_front().expect("the certified one");
@@ -150,9 +156,7 @@ impl Lead {
                 proof: tree.prove([position]),
                 certificate: certificate.clone(),
             };
-            for (gateway, readers) in stated.expelled {
-                host.out.send(gateway, Message::Ended { ns: head.item.ns, readers });
-            }
+            end_readers(head.item.ns, stated.expelled, host);
             if !stated.audience.is_empty() {
                 let (section, at) = sections[stated.section];
                 let runs = vec![batch.run(section.time, at, section.accepted)];
@@ -199,6 +203,12 @@ impl Lead {
             });
             self.ops.push(Op::Record(chain));
         }
+    }
+}
+
+fn end_readers(ns: NsId, expelled: Vec<(PublicKey, Vec<Reader>)>, host: &mut Host) {
+    for (gateway, readers) in expelled {
+        host.out.send(gateway, Message::Ended { ns, readers });
     }
 }
 

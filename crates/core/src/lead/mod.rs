@@ -169,7 +169,10 @@ impl Lead {
             return;
         }
         self.steer(replica, host);
-        while replica.is_checked() && (self.queues.has_ready() || !self.ops.is_empty()) {
+        while replica.is_checked()
+            && replica.raft.can_propose()
+            && (self.queues.has_ready() || !self.ops.is_empty())
+        {
             let due = if self.flights.is_empty() {
                 now
             } else {

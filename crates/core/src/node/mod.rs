@@ -130,7 +130,7 @@ impl Node {
                     follows
                 });
             }
-            Message::Live(page) => drop(gateway.live(from, &page, host)),
+            Message::Live(page) => gateway.private(from, &page, host),
             Message::Relay(message) => gateway.relay(from, message, host),
             Message::Ticket(ticket) => {
                 self.show_ticket(Asker { gateway: from, session: Session(0) }, *ticket)

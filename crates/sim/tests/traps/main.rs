@@ -3,6 +3,7 @@
 //! Each passes as the code stands, and must fail in the stated way once its rule is removed.
 //! Run one with `--nocapture` to read its story.
 
+mod bare;
 mod certificates;
 mod crowds;
 mod found;

@@ -2,7 +2,7 @@
 
 use crate::stage::*;
 use keelway_core::{Command, Lane};
-use keelway_format::{Action, Body, Change, WriteId};
+use keelway_format::{Action, Body, Change, Prefix, WriteId};
 use keelway_protocol::{Draft, Outcome};
 use keelway_sim::{Plan, ms};
 
@@ -11,6 +11,24 @@ fn no_log_window() -> Plan {
     let mut plan = plan();
     plan.tuning.log_window_bytes = 0;
     plan
+}
+
+#[test]
+fn many_births_after_many_moves_fit_their_messages() {
+    needs("core.ops_are_bounded", "over the limit", || {
+        let mut stage = Stage::new()?;
+        for third in [D, C].into_iter().cycle().take(80) {
+            stage.move_to(root(), &[A, B, third])?;
+        }
+        let children = (0..128).map(|n| Prefix::nth(n, 8));
+        for prefix in children.clone() {
+            stage.command_leader(root(), Command::Carve { prefix });
+        }
+        for child in children {
+            stage.insist("a birth", |world| world.leader(child).is_some())?;
+        }
+        stage.end()
+    });
 }
 
 #[test]
