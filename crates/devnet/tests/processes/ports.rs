@@ -59,6 +59,16 @@ fn a_client_that_asks_and_never_reads_is_dropped() {
 }
 
 #[test]
+fn pongs_that_are_never_read_do_not_pile_up() {
+    let net = Net::start(1);
+    let mut deaf = socket(&net).unwrap();
+    deaf.get_ref().set_write_timeout(Some(std::time::Duration::from_secs(1))).unwrap();
+    let ping = Message::Ping(vec![0; 125].into());
+    assert!((0..1 << 20).any(|_| deaf.write(ping.clone()).is_err()), "the node took 128 MiB of pings");
+    assert_eq!(net.save(0, net.create("still", true), Action::data("works")), 2);
+}
+
+#[test]
 fn a_connection_over_the_limit_is_told_so_until_another_closes() {
     let net = Net::start(1);
     net.reconfigure(0, |config| config.clients.max_connections = 2);

@@ -44,11 +44,23 @@ pub async fn upgrade(State(driver): State<Arc<Driver>>, mut request: Request) ->
 
 async fn converse(session: OpenSession, stream: Upgraded) {
     let limits = Limits::default().max_payload_len(Some(MESSAGE_BYTES));
-    let (mut sink, mut messages) = ServerBuilder::new().limits(limits).serve(TokioIo::new(stream)).split();
-    let send = async { while sink.send(Message::binary(session.next_message().await)).await.is_ok() {} };
+    let (sink, mut messages) = ServerBuilder::new().limits(limits).serve(TokioIo::new(stream)).split();
+    let sink = tokio::sync::Mutex::new(sink);
+    let send = async {
+        loop {
+            let message = Message::binary(session.next_message().await);
+            if sink.lock().await.send(message).await.is_err() {
+                break;
+            }
+        }
+    };
     let receive = async {
         while let Some(message) = messages.next().await {
             let message = message.ok()?;
+            // The library queues a pong for each ping, however many are unsent.
+            if message.is_ping() {
+                sink.lock().await.flush().await.ok()?;
+            }
             if message.is_text() {
                 return Some((CloseCode::UNSUPPORTED_DATA, "requests are binary messages"));
             }
@@ -69,6 +81,7 @@ async fn converse(session: OpenSession, stream: Upgraded) {
     };
     drop(session);
     let farewell = async {
+        let mut sink = sink.lock().await;
         if let Some((code, reason)) = complaint {
             sink.send(Message::close(Some(code), reason)).await?;
         }
