@@ -1,6 +1,7 @@
-//! Small files that are either whole or absent, whatever happens to the process.
+//! Small files that are either whole or absent, whatever happens to the process or the power.
 
 use anyhow::{Context, Result};
+use keelway_node::keyfile;
 use std::io::{self, Write};
 use std::{fs, path::Path};
 use tempfile::NamedTempFile;
@@ -13,8 +14,8 @@ pub fn draft(path: &Path) -> Result<NamedTempFile> {
 
 pub fn finish(draft: NamedTempFile, path: &Path) -> Result<()> {
     draft.as_file().sync_data()?;
-    draft.persist(path).with_context(|| format!("cannot write {}", path.display()))?;
-    Ok(())
+    let named = draft.persist(path).map_err(io::Error::from).and_then(|_| keyfile::sync_name(path));
+    named.with_context(|| format!("cannot write {}", path.display()))
 }
 
 pub fn replace(path: &Path, bytes: impl AsRef<[u8]>) -> Result<()> {

@@ -55,6 +55,8 @@ impl Card {
             keelway_node::init_disk(config, key, card.disk)?;
         }
         fs::write(file, toml::to_string(&card)?)
+            .and_then(|()| fs::File::open(file)?.sync_all())
+            .and_then(|()| keelway_node::keyfile::sync_name(file))
             .with_context(|| format!("cannot write {}", file.display()))?;
         Ok(card)
     }

@@ -5,8 +5,7 @@ use crate::context::{Context, Signer};
 use crate::values::{self, KeyList, RoleName, When};
 use crate::{exit::Exit, home::Home, print::Out};
 use anyhow::{Context as _, Result, bail, ensure};
-use base64::{Engine, engine::general_purpose::URL_SAFE_NO_PAD};
-use keelway_format::{Change, Grants, Invitation, NsId, decode, encode, limits};
+use keelway_format::{Change, Grants, Invitation, NsId, limits};
 use serde_json::json;
 
 #[derive(clap::Args)]
@@ -112,8 +111,7 @@ impl Invite {
         let (ns, issuer) = (context.ns(&self.ns)?, context.signer()?);
         let expires = self.expires.time(values::local_time());
         for guest in self.keys.read(&context.home)? {
-            let text =
-                URL_SAFE_NO_PAD.encode(encode(&Invitation::sign(&issuer.key, ns, guest, self.read, expires)));
+            let text = Invitation::sign(&issuer.key, ns, guest, self.read, expires).to_string();
             out.result(&json!({"ns": ns, "key": guest, "invitation": text, "expires": expires.0}), &text)?;
         }
         Ok(Exit::Done)
@@ -122,7 +120,7 @@ impl Invite {
 
 /// Tells a mix-up from a forgery before sending, where the network could say only "bad signature".
 pub fn read_invitation(text: &str, ns: NsId, guest: &Signer) -> Result<Invitation> {
-    let invitation: Invitation = (URL_SAFE_NO_PAD.decode(text).ok().and_then(|bytes| decode(&bytes).ok()))
+    let invitation: Invitation = (text.parse().ok())
         .context("--invitation is neither what `keelway invite` printed nor a file that holds it")?;
     let mix_up = format!(
         "refused: the invitation is not for {} in this namespace; check --key and the name",
