@@ -50,6 +50,7 @@ def arguments() -> argparse.Namespace:
     add("--nodes", type=int, default=7, help="how many nodes")
     add("--members", type=int, default=3, help="the size of a committee")
     add("--faults", type=words, default=",".join(f.__name__ for f in SURVIVABLE), help="the kinds of fault")
+    add("--power-cuts", action="store_true", help="as root: reboots also drop what was not flushed")
     add("--rounds", type=int, default=2, help="how often each kind comes")
     add("--hold", type=float, default=2.0, help="about how many seconds a fault lasts")
     add = parser.add_argument_group("on a network that exists, where you cause the faults").add_argument
@@ -84,7 +85,7 @@ def record(args: argparse.Namespace, folder: Path) -> None:
 
     if args.network:
         return run(args.network, args.urls, lambda *_: asyncio.sleep(args.seconds))
-    network = Network(args.binary.resolve(), folder / "network", args.nodes, args.members)
+    network = Network(args.binary.resolve(), folder / "network", args.nodes, args.members, args.power_cuts)
 
     async def disturb(client: Client, directory: Directory) -> None:
         faults = Faults(client, network, directory, args.hold)

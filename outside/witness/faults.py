@@ -102,10 +102,7 @@ class Target:
 async def _down(faults: Faults, nodes: Sequence[Node], reboot: bool = False) -> None:
     for node in nodes:
         node.freeze()  # So that they all stop at one moment.
-    for node in nodes:
-        node.stop()
-        if reboot:
-            node.forget_notes()
+    await asyncio.gather(*(asyncio.to_thread(node.lose_power if reboot else node.stop) for node in nodes))
     await faults.hold()
     for node in faults.random.sample(nodes, len(nodes)):
         node.start()
@@ -166,8 +163,7 @@ async def restore(faults: Faults, target: Target) -> None:
     faults.cut([behind], faults.others([behind]))
     await faults.hold()
     node.stop()
-    await asyncio.to_thread(shutil.rmtree, node.data)
-    copy.rename(node.data)
+    await asyncio.to_thread(node.put_data, copy)
     if faults.random.random() < 0.5:
         node.forget_notes()
     faults.network.links.heal()

@@ -11,6 +11,7 @@ from typing import Any
 
 import tomli_w
 
+from .disks import Disk
 from .links import Links, host_of
 
 REPAIR = {"review_every": "1s", "dead_after": "6s"}
@@ -18,7 +19,7 @@ REPAIR = {"review_every": "1s", "dead_after": "6s"}
 
 
 class Node:
-    def __init__(self, binary: Path, index: int, status: dict[str, Any]) -> None:
+    def __init__(self, binary: Path, index: int, status: dict[str, Any], power_cuts: bool) -> None:
         self.binary, self.index = binary, index
         self.name: str = status["name"]
         self.key: str = status["key"]
@@ -26,6 +27,10 @@ class Node:
         self.admin: str = status["admin"]
         self.data = Path(status["data"])
         self.folder = self.data.parent
+        self.disk = Disk(self.folder) if power_cuts else None
+        if self.disk:
+            founded, self.data = self.data, self.disk.root / "data"
+            self.put_data(founded)
         config = tomllib.loads((self.folder / "node.toml").read_text())
         self.all_notes = Path(config["notes"])
         self.notes = self.all_notes / self.name
@@ -33,7 +38,9 @@ class Node:
         self.port = int(address.rpartition(":")[2])
         config["peers"] = {"listen": f"{host_of(index)}:{self.port}", "advertise": address, "dial_from": host_of(index)}
         self.config = self.folder / "proxied.toml"
-        self.config.write_text(tomli_w.dumps(config | {"repair": REPAIR, "notes": str(self.notes)}))
+        self.config.write_text(
+            tomli_w.dumps(config | {"repair": REPAIR, "notes": str(self.notes), "data": str(self.data)})
+        )
         self.process: subprocess.Popen[bytes] | None = None
 
     def start(self, *flags: str) -> None:
@@ -58,6 +65,22 @@ class Node:
         if self.process:
             self.process.send_signal(signal.SIGCONT)
 
+    def lose_power(self) -> None:
+        """Without a `Disk`, what was not flushed survives, and only the restart note is lost."""
+        self.freeze()
+        if self.disk:
+            self.disk.cut_power()
+        self.stop()
+        self.forget_notes()
+        if self.disk:
+            self.disk.restore_power()
+
+    def put_data(self, folder: Path) -> None:
+        shutil.rmtree(self.data, ignore_errors=True)
+        shutil.move(folder, self.data)
+        if self.disk:
+            self.disk.sync()
+
     def forget_notes(self) -> None:
         shutil.rmtree(self.notes, ignore_errors=True)
 
@@ -67,7 +90,7 @@ class Node:
 
 
 class Network:
-    def __init__(self, binary: Path, home: Path, nodes: int, members: int) -> None:
+    def __init__(self, binary: Path, home: Path, nodes: int, members: int, power_cuts: bool) -> None:
         self.home = home
 
         def dev(*words: str) -> bytes:
@@ -77,7 +100,7 @@ class Network:
         status = json.loads(dev("--nodes", str(nodes), "--members", str(members), "--detach"))
         dev("stop")
         self.id: str = status["network"]
-        self.nodes = [Node(binary, index, node) for index, node in enumerate(status["nodes"])]
+        self.nodes = [Node(binary, index, node, power_cuts) for index, node in enumerate(status["nodes"])]
         self.links = Links([node.port for node in self.nodes])
         for node in self.nodes:
             node.start()
@@ -85,5 +108,7 @@ class Network:
     def close(self) -> None:
         for node in self.nodes:
             node.stop()
+            if node.disk:
+                node.disk.unmount()
         self.links.close()
         shutil.rmtree(self.nodes[0].all_notes, ignore_errors=True)

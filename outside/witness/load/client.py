@@ -195,7 +195,8 @@ async def perform(stage: Stage, name: str, work: Callable[[Client], Awaitable[No
         try:
             await client.reporting(work(client))
         finally:
-            for socket in client.sockets:
-                socket.close()
-            await asyncio.sleep(0)
+            leftovers = [task for task in asyncio.all_tasks() if task is not asyncio.current_task()]
+            for task in leftovers:
+                task.cancel()  # A write that is still open records itself as unknown.
+            await asyncio.gather(*leftovers, return_exceptions=True)
     record.close()
