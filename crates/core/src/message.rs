@@ -7,10 +7,14 @@ use crate::replica::Ledger;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use keelway_format::wire::{Reply, Request};
-use keelway_format::{Handover, Member, NsId, Page, Prefix, PublicKey, Seq, Signature, Ticket, Time};
+use keelway_format::{
+    Decline, Handover, Member, NsId, Page, Prefix, PublicKey, Seq, Signature, Ticket, Time,
+};
 use keelway_raft::{Base, Index, Term};
 use keelway_store::{Remains, RemainsCursor};
 use std::sync::Arc;
+
+const FULL_LINK_RETRY_MS: u32 = 100;
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct PeerMessage(pub(crate) Message);
@@ -23,6 +27,13 @@ impl PeerMessage {
             Message::Answer { reply: Reply::Page { page, .. }, .. } => !page.runs.is_empty(),
             _ => false,
         }
+    }
+
+    /// What may go in place of a reader's page when the link has no room for it.
+    pub fn busy_instead(&self) -> Option<Self> {
+        let Message::Answer { session, reply: Reply::Page { tag, .. } } = self.0 else { return None };
+        let reply = Reply::Declined { tag, why: Decline::Busy { retry_ms: FULL_LINK_RETRY_MS } };
+        Some(Self(Message::Answer { session, reply }))
     }
 
     /// The namespace of a live page, which a later one for that namespace makes dispensable.

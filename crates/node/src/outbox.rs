@@ -188,6 +188,11 @@ impl<T: Message> Outbox<T> {
         .await
     }
 
+    /// Whether only what cannot be asked for again should be added.
+    pub fn is_crowded(&self) -> bool {
+        self.queue.lock().bytes > QUEUE_BYTES * 3 / 4
+    }
+
     /// Resolves once a message has been lost. Nothing is taken after that.
     pub async fn overflowed(&self) {
         self.overflow.notified().await;

@@ -177,10 +177,6 @@ impl<M: Member> Raft<M> {
         }
     }
 
-    pub fn set_timing(&mut self, timing: Timing) {
-        self.timing = timing;
-    }
-
     pub fn me(&self) -> M {
         self.me
     }

@@ -11,15 +11,19 @@ use std::net::TcpStream;
 use std::sync::Arc;
 use tungstenite::{Message, WebSocket};
 
-fn dial(net: &Net) -> TcpStream {
-    let stream = TcpStream::connect(net.url(0, "").trim_start_matches("http://")).unwrap();
+fn dial(net: &Net, at: usize) -> TcpStream {
+    let stream = TcpStream::connect(net.url(at, "").trim_start_matches("http://")).unwrap();
     stream.set_read_timeout(Some(PATIENCE)).unwrap();
     stream
 }
 
 fn socket(net: &Net) -> Option<WebSocket<TcpStream>> {
+    socket_at(net, 0)
+}
+
+fn socket_at(net: &Net, at: usize) -> Option<WebSocket<TcpStream>> {
     let (mut socket, _) =
-        tungstenite::client(net.url(0, wire::PATH).replace("http", "ws"), dial(net)).ok()?;
+        tungstenite::client(net.url(at, wire::PATH).replace("http", "ws"), dial(net, at)).ok()?;
     let first = decode_all(&socket.read().unwrap().into_data()).unwrap();
     assert!(matches!(first[..], [Reply::Hello { network, .. }] if network == net.devnet.network()));
     Some(socket)
@@ -74,7 +78,7 @@ fn a_connection_over_the_limit_is_told_so_until_another_closes() {
     net.reconfigure(0, |config| config.clients.max_connections = 2);
     let (first, _second) = (socket(&net).unwrap(), socket(&net).unwrap());
     let mut answer = String::new();
-    dial(&net).read_to_string(&mut answer).unwrap();
+    dial(&net, 0).read_to_string(&mut answer).unwrap();
     assert!(answer.starts_with("HTTP/1.1 429") && answer.contains("too_many_connections"), "{answer}");
     drop(first);
     eventually("there is room", || socket(&net).is_some());
@@ -103,7 +107,7 @@ fn a_renewed_certificate_is_served_without_a_restart() {
             .with_no_client_auth();
         let client =
             rustls::ClientConnection::new(Arc::new(config), "localhost".try_into().unwrap()).unwrap();
-        let (mut stream, mut answer) = (rustls::StreamOwned::new(client, dial(&net)), String::new());
+        let (mut stream, mut answer) = (rustls::StreamOwned::new(client, dial(&net, 0)), String::new());
         _ = stream
             .write_all(b"GET /livez HTTP/1.0\r\n\r\n")
             .and_then(|()| stream.read_to_string(&mut answer));
@@ -131,4 +135,29 @@ fn the_admin_port_obeys_an_operator_and_no_web_page() {
     assert!(net.devnet.command(heir, "transfer", transfer.clone()).unwrap_err().to_string().contains("lead"));
     net.devnet.command(leader, "transfer", transfer).unwrap();
     eventually("the heir leads", || net.leader(0, ns) == heir);
+}
+
+/// A lost link starts an election, so readers must not be able to cause one.
+#[test]
+fn readers_who_ask_for_more_than_a_link_carries_do_not_break_it() {
+    const READS: u64 = 16;
+    let net = Net::start(3);
+    let ns = net.create("large", true);
+    net.save(0, ns, Action::data(vec![7; 1 << 20]));
+    let gateway = (net.leader(0, ns) + 1) % 3;
+    let query = wire::Query::Read { from: 2, limit: 1 };
+    let reads = (0..READS).flat_map(|tag| encode(&Request::Query { tag, ns, token: None, query }));
+    let reads = Message::binary(Vec::from_iter(reads));
+    let mut readers: Vec<_> = (0..16).map(|_| socket_at(&net, gateway).unwrap()).collect();
+    readers.iter_mut().for_each(|reader| reader.send(reads.clone()).unwrap());
+    for reader in &mut readers {
+        let mut answers = 0;
+        while answers < READS {
+            answers += decode_all::<Reply>(&reader.read().unwrap().into_data()).unwrap().len() as u64;
+        }
+    }
+    for node in net.devnet.nodes() {
+        let log = std::fs::read_to_string(&node.log).unwrap();
+        assert!(!log.contains("too far behind"), "{log}");
+    }
 }

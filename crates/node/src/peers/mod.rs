@@ -104,8 +104,11 @@ impl Peers {
 
     /// Queues a message and dials if need be. Returns the writer to wake.
     pub fn send(&self, driver: &Arc<Driver>, peer: PublicKey, message: PeerMessage) -> Option<Writer> {
-        let channel = if message.is_bulk() { Channel::Bulk } else { Channel::Main };
         let link = self.table.lock().link(peer);
+        // A disk is faster than a link, and readers must not be able to break one.
+        let is_crowded = message.is_bulk() && link.way(Channel::Bulk).outbox.is_crowded();
+        let message = is_crowded.then(|| message.busy_instead()).flatten().unwrap_or(message);
+        let channel = if message.is_bulk() { Channel::Bulk } else { Channel::Main };
         let way = link.way(channel);
         let writer = way.outbox.push(message);
         if !way.claimed.load(Relaxed) && !way.dialled.swap(true, Relaxed) {
