@@ -1,0 +1,53 @@
+# Scale
+
+The small forms of the workloads pass in seconds. The question here was what breaks when they grow. Each figure is from one run, not the three that the method asks for.
+
+## A resting node kept its busiest moment's memory
+
+Found while rehearsing: after 20,000 namespaces were created, each of 12 nodes held 115 MiB. The test from then on was `workloads/idle.toml` cut to 12 nodes and
+40,000 namespaces, which is T10's 17,000 replicas a node, and the figure is a node's anonymous memory at rest. The binary's own pages add 15 to 19 MiB, which all nodes of a host share.
+
+| Tried | At rest |
+|---|---|
+| As it was: mimalloc, release build | 50 MiB |
+| What is really live, by heaptrack (6 nodes, 20,000 namespaces) | 7.6 MB, a third of it the index's memtable |
+| glibc's allocator, in that run, with heaptrack's own overhead | 170 MiB |
+| `MIMALLOC_PURGE_DELAY=0` | 33 to 38 MiB |
+| jemalloc with a background thread, debug build | 26 to 30 MiB |
+| **`mi_collect` on each lasting thread once the node is quiet**, debug build | 31 to 33 MiB |
+| The same on 6 nodes: alone; with no purge delay; with no full pages retained | 34 to 37; 27; 29 to 33 MiB |
+
+I first guessed at a map that had not shrunk. The heap profile showed none. mimalloc frees pages only as a thread allocates, and a node's threads sleep.
+My second guess, that collecting would get close to the live size, was wrong too. What is left is probably pages that a few survivors pin, but I did not confirm that.
+
+`node/src/rest.rs` collects, because that costs nothing under load. A zero purge delay or another allocator would touch every busy second, and the host was too noisy to
+price them. It is the one `unsafe` call in the node. **T10's 30 MiB is still missed** by a node that has been this busy: 46 MiB resident, down from 57.
+
+Memory at rest grows little with the number of namespaces. On 6 nodes with committees of 3 (release build, with the fix):
+
+| Namespaces | Created | Resident a node, just after | At rest | CPU at rest, all 6 |
+|---|---|---|---|---|
+| 100,000 | 36,000/s | 331 MiB | 61 MiB | 0.001 cores |
+| 1,000,000 | 45,000/s | 815 MiB, largest 1,265 | 104 MiB | 0.001 cores |
+
+That is 102 bytes for each added replica, against T8's 100. Some of it is the index's cache filling to its cap of 16 MiB. Two points cannot say whether the rest levels off.
+
+## On one busy host
+
+32 cores and one disk, shared with other work: the load average is beside each run. So these say whether the promises hold, and little about speed.
+The command is `keelway bench workloads/NAME.toml` with the flags shown. No run broke a promise, and every write that had to be saved was.
+
+| Workload | Commit, load | What happened |
+|---|---|---|
+| `herd`, in full | c90ae95, 33 | 500,000 saved in 4.9 s. Neighbours' p99 was 1.3 s in the burst's second and 0.14 to 0.39 s in the next four, against T6's 50 ms. Largest node 811 MiB |
+| `kill-in-mid-move`, in full | c90ae95, 340 | 1,200,000 bids, p99 346 ms, longest 711 ms. The move took 10.1 s. 25.6 million reads checked |
+| `kill-in-mid-move --scale 0.2` | a7f15bf with the fix, 109 | p99 56 ms, longest 128 ms. The move took 1.3 s |
+| `flooders --scale 0.2 --seconds 15` | the same, 106 | Revocations' p99 117 ms, bids' 142 ms |
+| `crowd --scale 0.2 --seconds 10` | the same, 104 | 10,000 readers, p99 105 ms |
+| `catch-up --scale 0.2 --seconds 8` | the same, 87 | 1.42 million entries/s |
+| `recovery --scale 0.1 --seconds 40` | the same, 71 | With about 100 MB: restart 0.17 s, rebuild 0.8 s, writers' p99 12 ms |
+
+Two things are unexplained:
+
+- **The herd's neighbours wait.** They enter by other gateways, so the suspects are the leader's first-come intake and the generator, whose clients all share one runtime. Neither was profiled.
+- **40 leaders stepped down for "a slow disk"** in the full `kill-in-mid-move`, though all nodes shared one disk. It cost no write. The suspect is a quiet member's flush time, left over from the bulk creation.
