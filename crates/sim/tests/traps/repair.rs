@@ -1,7 +1,7 @@
 //! Trap 32, and the rest of what committees do for themselves.
 
 use crate::stage::*;
-use keelway_core::{Command, Repair, ReplicaStatus};
+use keelway_core::{Command, Lane, Repair, ReplicaStatus};
 use keelway_format::{Action, Change, Placement, Prefix};
 use keelway_protocol::Draft;
 use keelway_roster::{Record, Standing};
@@ -277,5 +277,32 @@ fn a_new_kind_of_entry_waits_until_every_member_knows_it() {
             expect(pinned == Some(version == 2), "the new kind is used once all know it")?;
         }
         stage.end()
+    });
+}
+
+#[test]
+fn a_busy_namespace_is_carved_out_only_once_its_neighbours_are_late() {
+    holds(|| {
+        let mut plan = plan();
+        (plan.tuning.repair.balance, plan.tuning.repair.busy_writes_per_s) = (true, 20);
+        let mut stage = stage(plan)?;
+        let (neighbour, user) = (stage.app_under(root()), stage.via(A));
+        stage.create(A, &neighbour)?;
+        let busy = Draft::data(stage.app.ns, &stage.bidder, "a bid");
+        let quiet = Draft::data(neighbour.ns, &neighbour.owner, "a note");
+        for (delay_ms, is_carved) in [(30, false), (70, true)] {
+            for _ in 0..100 {
+                [B, C].into_iter().for_each(|node| stage.hold(node, Lane::Journal));
+                for draft in [&busy; 4].into_iter().chain([&quiet]) {
+                    stage.send(user, draft.clone(), ms(10_000));
+                }
+                stage.run_for(ms(delay_ms))?;
+                [B, C].into_iter().for_each(|node| stage.release(node));
+                stage.run_for(ms(100 - delay_ms))?;
+            }
+            expect(stage.leader(stage.child()).is_some() == is_carved, "only 50 ms or more is crowding")?;
+        }
+        let apps = [stage.app.clone(), neighbour];
+        stage.judge(&apps).map(drop)
     });
 }
