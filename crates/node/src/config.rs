@@ -175,11 +175,12 @@ impl Config {
         let repair = &mut tuning.repair;
         repair.balance = given.balance.unwrap_or(repair.balance);
         repair.busy_writes_per_s = given.busy_writes_per_s.unwrap_or(repair.busy_writes_per_s);
+        repair.crowding_delay = given.crowding_delay.unwrap_or(repair.crowding_delay);
+        ensure!(repair.crowding_delay <= *REPAIR_WAITS.end(), "set repair.crowding_delay to 1 year at most");
         for (name, wait, given) in [
             ("review_every", &mut repair.review_every, given.review_every),
             ("dead_after", &mut repair.dead_after, given.dead_after),
             ("lasting", &mut repair.lasting, given.lasting),
-            ("crowding_delay", &mut repair.crowding_delay, given.crowding_delay),
         ] {
             *wait = given.unwrap_or(*wait);
             ensure!(REPAIR_WAITS.contains(wait), "set repair.{name} to between 1ms and 1 year");
