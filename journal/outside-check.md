@@ -14,16 +14,37 @@ So `outside/` was written by a model that read the brief, the docs, the vectors 
 | How order is judged | Against the final log, with the times of all clients on one clock | A search for a linearisation is needless when every entry has a number |
 | How fresh a head must be | As new as anything that **any** client had been told | The brief asks only that one client never goes back. The stronger rule holds, so it is checked |
 | How links are cut | A proxy at each node's roster address, which holds bytes back | Network namespaces need rights that CI lacks |
-| What passes | No violation, and some evidence of each kind | See below: a run whose command-line client never connected would otherwise look much like a good one |
+| What passes | No violation, and some evidence of each kind | A client that never connected breaks no promise |
 
 ## Does it catch anything?
 
 - Forty faults are planted in records, at least one for each kind of violation that the judge finds. Each must be reported as exactly the promise that it breaks.
 - `--faults rollback` plants one in a real network: all disks go back two seconds, with their restart notes. One run gave 10,299 violations of six kinds,
   among them 3,119 acknowledgements of writes that were gone, and batches certified with two roots.
+- With `fdatasync` made to do nothing, by a preloaded library, one blackout under `--power-cuts` left all three nodes refusing their data folders, and the run failed.
+  So the loop devices do drop what was not flushed.
 - On a build from before self-repair, `wipe` never ended: the node did not get its seats back.
 
+## The runs
+
+All on one 32-core host that other work kept busy, at times at a load above 100, and on builds that were still changing. The load offered is 3,000 writes a second,
+and less lands, since some committee is nearly always failing. Only runs with every client working are listed.
+
+| Flags | Faults | Entries in the final logs | Seconds | Violations |
+|---|---|---|---|---|
+| none | 30 | 331,400, with 64,378 certificates and 175 handovers | 194 | 0 |
+| `--seed 2 --rounds 1`, with 12 kinds of fault | 12 | 120,857 | 129 | 0 |
+| `--seed 4 --rounds 1 --nodes 9 --members 5` | 15 | not noted; 142,437 acknowledgements | 124 | 0 |
+| `--seed 11 --power-cuts --rounds 4 --hold 1 --faults blackout,reboot,vouch,storm,restore`, a release build | 20 | 205,460 | 125 | 0 |
+| `--seed 2 --power-cuts` | 11 | | 234 | Failed: see SIGHUP below |
+| `--seed 2 --power-cuts --rounds 1` | 15 | 171,202 | 104 | 0 |
+
+**Nothing was run on separate machines**, since none could be had. `--power-cuts` stands in for that, and is weaker: a node is frozen first, so a flush that
+has begun always ends, and no block is torn. `--network` was tried only against ten nodes of five operators on one host, founded as the operators' page says, with no faults.
+
 ## What the runs found
+
+No broken promise in the product.
 
 The formats page was enough. The first client written from it had its writes saved, and verified every page, certificate and handover, with no correction.
 
@@ -32,3 +53,4 @@ The formats page was enough. The first client written from it had its writes sav
 | A node sent a second verdict under a tag that it had answered | Nothing promises one. The check had assumed it, and now judges every verdict that comes |
 | The command line had no network | The check gave `profile add` several `--node` flags. It takes one a call, as its page shows |
 | A wiped node takes 14 to 16 s to regain its seats, against under 2 s to recover from other faults | Measured with the default review every 10 s. The check now reviews every second |
+| Two frozen nodes died of SIGHUP, and the run failed with 759,607 violations | The run was in the background, and its shell exited just then. A frozen `sleep` dies the same way. Their committees never came back, so the final logs were not read, and all that was recorded counted as lost. Read `no-crash` and `progress` first |
