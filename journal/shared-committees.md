@@ -25,7 +25,8 @@ An empty node is 19 MiB.
 - **Memory is a modest one:** 6 to 7 KiB more for each replica at the larger sizes, or about 110 MiB on a node with 17,000.
 - **Failover decides it.** A shared committee holds one election however many namespaces it has. With their own, the wait grows with the number that the dead node led.
   At 100,000 (90,000 led by the dead node) the survivors' link overflowed 63 times, and over 10,000 elections were won and lost again.
-  Elections are not paced, which might turn that collapse into a queue. It was not tried.
+  Pacing turned that collapse into a queue: a node now starts 128 elections every 40 ms, in the order of prefixes, and at once for a committee that a gateway asks about.
+  The same run then gave a longest wait of 1 s (once, at a load average over 40, with 658 MiB a node and all carved out after 62 s). The table is from before that.
 
 In a real network a node leads a fifth of its seats, and shares them with many peers and not two. So the 1,000 and 10,000 rows bracket the 3,300 that a node would lead among 4 million namespaces.
 
