@@ -46,7 +46,7 @@ pub struct Tuning {
     pub batch_bytes: usize,
     /// Batches that wait for their certificates, in one committee.
     pub batches_in_flight: usize,
-    /// While a batch is in flight, the next waits for half of the time that certificates have lately
+    /// While a batch is in flight, the next waits for most of the time that certificates have lately
     /// taken, but no longer than this.
     pub pace: Duration,
     /// How much of its Raft log a replica holds for members that lag. Past it they catch up by namespace.

@@ -1,9 +1,7 @@
 //! Segments and notes as files.
 //!
 //! Writes go through the page cache, so that readers who are catching up find them there. Space is
-//! reserved a little ahead, so that most flushes do not change the file's length. A small flush that
-//! enters new blocks also fills the next few with zeros. The flushes that land on those change no
-//! metadata, and take half as long.
+//! reserved a little ahead, so that most flushes do not change the file's length.
 
 use crate::{Lock, Result, at, locked, sync_folder, unless_missing};
 use bytes::Bytes;
@@ -19,9 +17,6 @@ use std::sync::{Arc, Mutex};
 
 /// A segment reserves as much again as it holds, within these bounds.
 const RESERVE_BYTES: (u64, u64) = (256 << 10, 8 << 20);
-/// Longer writes get no zeros ahead, which would cost more in bandwidth than they save in waiting.
-const SMALL_WRITE_BYTES: usize = 20 << 10;
-static ZEROS: [u8; 64 << 10] = [0; _];
 const OPEN_SEGMENTS: usize = 64;
 const EXTENSION: &str = ".segment";
 
@@ -36,14 +31,8 @@ pub struct Folder {
 struct Open {
     file: File,
     path: PathBuf,
-    space: Mutex<Space>,
-}
-
-struct Space {
     /// The file's length.
-    reserved: u64,
-    /// No byte from here on has been written.
-    written: u64,
+    reserved: Mutex<u64>,
 }
 
 impl Folder {
@@ -66,7 +55,7 @@ impl Folder {
         let path = self.path_of(segment);
         let file = File::options().read(true).write(true).open(&path)?;
         let len = file.metadata()?.len();
-        let open = Arc::new(Open { file, path, space: Mutex::new(Space { reserved: len, written: len }) });
+        let open = Arc::new(Open { file, path, reserved: Mutex::new(len) });
         if segments.len() == OPEN_SEGMENTS {
             segments.pop_first();
         }
@@ -82,22 +71,13 @@ impl Folder {
 
 impl Open {
     fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        let (mut space, end) = (locked(&self.space), offset + bytes.len() as u64);
-        let needs_zeros = end > space.written && bytes.len() <= SMALL_WRITE_BYTES;
-        let written = if needs_zeros { end.next_multiple_of(ZEROS.len() as u64) } else { end };
-        if written > space.reserved {
-            let reserved = (end + end.clamp(RESERVE_BYTES.0, RESERVE_BYTES.1)).min(SEGMENT_BYTES.into());
-            rustix::fs::fallocate(
-                &self.file,
-                FallocateFlags::empty(),
-                space.reserved,
-                reserved - space.reserved,
-            )?;
-            space.reserved = reserved;
+        let (mut reserved, end) = (locked(&self.reserved), offset + bytes.len() as u64);
+        if end > *reserved {
+            let len = (end + end.clamp(RESERVE_BYTES.0, RESERVE_BYTES.1)).min(SEGMENT_BYTES.into());
+            rustix::fs::fallocate(&self.file, FallocateFlags::empty(), *reserved, len - *reserved)?;
+            *reserved = len;
         }
-        space.written = space.written.max(written);
         self.file.write_all_at(bytes, offset)?;
-        self.file.write_all_at(&ZEROS[..(written - end) as usize], end)?;
         self.file.sync_data()
     }
 
@@ -166,7 +146,7 @@ impl Files for Folder {
 
     fn truncate(&self, segment: Segment, len: u32) -> Result<()> {
         self.change(segment, |open| {
-            *locked(&open.space) = Space { reserved: len.into(), written: len.into() };
+            *locked(&open.reserved) = len.into();
             open.file.set_len(len.into())
         })
     }

@@ -176,7 +176,7 @@ impl Lead {
             let due = if self.flights.is_empty() {
                 now
             } else {
-                self.last_cut_at + (self.flight_time / 2).min(host.tuning.pace)
+                self.last_cut_at + (self.flight_time * 5 / 6).min(host.tuning.pace)
             };
             if self.flights.len() >= host.tuning.batches_in_flight || host.storage.is_backlogged(&host.tuning)
             {
