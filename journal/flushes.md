@@ -15,7 +15,7 @@ for the first table and 20 or more for the others. A file system with a journal 
 | Buffered, over `fallocate` | 497, 575 | 879, 1006 | 739, 790 |
 | The same, padded to whole pages | 494, 526 | 857, 985 | 778, 827 |
 | `O_DIRECT` and `O_DSYNC`, over `fallocate` | 524, 529 | 846, 981 | 773, 825 |
-| **Buffered, zeros ahead to the next 64 KiB** | 282, 294 | 781, 864 | 555, 631 |
+| Buffered, zeros ahead to the next 64 KiB | 282, 294 | 781, 864 | 555, 631 |
 | Buffered, zeros to the next 128 KiB | 282, 297 | 765, 800 | 514, 555 |
 | Buffered, zeros to the next 256 KiB | 254, 324 | 933, 985 | 552, 649 |
 | `O_DIRECT`, zeros to the next 128 KiB | 302, 309 | 816, 839 | 685, 691 |
@@ -26,12 +26,17 @@ for the first table and 20 or more for the others. A file system with a journal 
 - Zeroing whole segments in the background was not tried: it is the same bytes in larger bursts, and an idle node would hold 64 MiB.
 - With flushes of 200 KB, zeros to 128 KiB made the median worse (1080 against 805 µs).
 
-So a flush of up to 20 KiB that enters new blocks writes zeros up to the next 64 KiB, and a longer one writes none. 64 and 128 KiB were too close to separate.
+So at first a flush of up to 20 KiB that entered new blocks wrote zeros up to the next 64 KiB. 64 and 128 KiB were too close to separate.
 The price is twice the bandwidth at middling rates. Under overload flushes grow, and the zeros stop.
 
 In the whole store (`workloads auction 12`, three alternating pairs, load average 35 to 52), the median wait with and without zeros was 0.55 and 0.92 ms,
 1.7 and 1.9 ms, and 0.83 and 1.1 ms. The p99 was 8 and 14 ms, 14 and 27 ms, and 16 and 14 ms. Whether the extra bandwidth ever costs more than it saves,
 on a disk that is throttled, is still open.
+
+**The zeros did not survive the real workload.** Five members of the auction flush 1,500 times a second each, and with zeros they wrote 310 MiB/s for 85 MB/s of entries,
+which is about all that the disk gives. Any other write then became a queue. On a quiet host, beside a million namespaces, reader p99 was 26 ms with zeros (worst second 113 ms)
+and 7.7 ms without (26 ms), at 107 MiB/s. That is one run each, and the second also spaced batches a little wider. Three members alone wait 0.2 ms longer without them.
+The zeros are gone; the commit that has them is "Write zeros ahead of small flushes".
 
 ## Bursts from the index
 

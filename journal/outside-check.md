@@ -3,7 +3,7 @@
 ## The problem
 
 The simulator and the benchmarks share one checker, and that checker shares the product's formats. A mistake common to them would pass every test.
-So `outside/` was written by a model that read the brief, the docs, the vectors and `--help`, and none of the source. It is in Python, so nothing can be linked by accident.
+So `outside/` was written from the four promises, the docs, the vectors and `--help`, with no sight of the source. It is in Python, so nothing can be linked by accident.
 
 ## Choices
 
@@ -12,7 +12,7 @@ So `outside/` was written by a model that read the brief, the docs, the vectors 
 | Which client carries the load | A bare socket client of its own: one request to one node | The SDKs retry, drop stale heads and hide repeats, so they would mask what a node said. They run beside it, as subjects |
 | When proofs are checked | Afterwards, from the record | Checking while loading slows the load, and a record could not be judged again or have faults planted in it |
 | How order is judged | Against the final log, with the times of all clients on one clock | A search for a linearisation is needless when every entry has a number |
-| How fresh a head must be | As new as anything that **any** client had been told | The brief asks only that one client never goes back. The stronger rule holds, so it is checked |
+| How fresh a head must be | As new as anything that **any** client had been told | The promise is only that one client never goes back. The stronger rule holds, so it is checked |
 | How links are cut | A proxy at each node's roster address, which holds bytes back | Network namespaces need rights that CI lacks |
 | What passes | No violation, and some evidence of each kind | A client that never connected breaks no promise |
 

@@ -4,7 +4,7 @@
 Temporary timers in the leader and one follower, at 40,000 writes/s on three members, on 18 cores of a busy host
 with AVX-512 IFMA. Medians in µs:
 
-| Stage | First version | Now |
+| Stage | First version | With the first changes below |
 |---|---|---|
 | The leader's signature check, from arrival to result | 292 | not timed again |
 | The gap between batches, of which a write waits half | 525 | 495 |
@@ -29,7 +29,7 @@ that is a 3 ms job, during which a larger batch gathers, and the wait settles hi
 With IFMA the same change took p99 from 4.8 to 4.2 ms. The setting is now 16: 8 cost 15% more processor time for no gain, and 32 was no worse at the auction's full size.
 
 **Compiling the arithmetic in one piece.** The IFMA code is generic, so it is compiled inside `keelway-format`. In an incremental build a
-signature cost about 40 µs in a batch, against 8.5. Half an hour's first profiles blamed the scheduler for that. The crate now has one code unit in every profile.
+signature cost about 40 µs in a batch, against 8.5. A first profile made with such a build was worthless. The crate now has one code unit in every profile.
 
 **A head start for first leaders.** The order in which nodes started picked the leaders, and balancing then moved 56 to 59 of 128 in the middle of a run. It now moves 0 or 1.
 
@@ -38,10 +38,22 @@ signature cost about 40 µs in a batch, against 8.5. Half an hour's first profil
 |---|---|---|
 | 100 µs, 500 µs, 1 ms | 17.2, 17.7, 18.3 ms | no IFMA, before batches were shared |
 | At most 300 µs | 4.0 ms | IFMA |
-| Half the time to a certificate (chosen) | 3.7 ms | IFMA |
+| Half the time to a certificate | 3.7 ms | IFMA |
+
+On a quiet IFMA host, the auction on 200 nodes (10 s, no quiet namespaces, one run each) then showed that wider is better still:
+
+| Gap, as a share of the time to a certificate | Zeros ahead of flushes | Reader p99 | Nodes' cores | Disk, MiB/s | Three members alone, p99 |
+|---|---|---|---|---|---|
+| 1/2 | yes | 7.5 ms | 17.7 | 316 | 3.3 ms |
+| 1/2 | no | 7.0 ms | 17.4 | 114 | 2.6 ms |
+| 5/6 | yes | 6.1 ms | 16.1 | 253 | 2.4 ms |
+| **5/6** | **no** | 6.7 ms | 16.0 | 107 | 2.6 ms |
+| 1 | no | | | | 2.8 ms |
+
+The row with zeros is quickest here, but sits near the disk's limit, where [the tail was far worse](flushes.md).
 
 Cutting batches at once does not help: each costs every member a flush and a signature, and the leader a send to each gateway and
-reader, and flushes that queue are merged anyway. Half the recent time to a certificate keeps two batches in flight whether that time is set by
+reader, and flushes that queue are merged anyway. A share of the recent time to a certificate keeps one or two batches in flight whether that time is set by
 the disk, the processor or the distance between sites, and needs no setting. It is capped at 2 ms. A write to an idle committee never waits.
 
 ## Trade-offs
@@ -58,8 +70,7 @@ and the default gave 54 and 269 ms in two runs, so only large differences count.
 | No zeros written ahead of flushes | 20.9 ms | 59 ms | 20.2 |
 
 Five members stay the default: with three, two operators down stall thousands of namespaces. The gateway's check stays: dropping it saves
-about 5%, and would let any stranger spoil the leader's batches. The last three were settings in a build that was not kept, and the
-gateway's was one skipped branch. Checking receipts only on request was not built. A client's whole share is under 4 of 17 cores, with the load generator.
+about 5%, and would let any stranger spoil the leader's batches. These variants were one-line settings in a build that was not kept. Checking receipts only on request was not built. A client's whole share is under 4 of 17 cores, with the load generator.
 
 ## Wrong guesses
 - **"Tokio wakes a second thread for every message, so give each thread its own runtime."** It does, but one runtime also lets a thread that is
