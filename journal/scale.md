@@ -62,3 +62,28 @@ addresses for machines: 12 nodes with two load processes and an operator killed 
 
 - Give each site's load process only that site's URLs, and a third of the gateways. Otherwise two bids in three cross between sites before they reach a gateway.
 - Readers' waits compare two machines' clocks, so measure their offset first. Waits for receipts use one clock.
+
+## 1,200 nodes on one host
+
+Commit `3edd363`, 32 cores with IFMA, nothing else running, one run each.
+
+**In full, it did not get through its set-up.** The 1,200 nodes started, and after four and a half minutes three sampled nodes each held 7,400 of their 16,700 namespaces.
+The processors were full (load average over 2,000), and committees had reached terms of 126 to 187. A leader that is starved for over 250 ms looks frozen, each
+election makes gateways send everything again, and that starves more leaders. So overload does cause needless elections, against T5. The time-out grows with the measured
+round trip, but only from pings that are answered, and only up to 2 s. Not tried: backing it off after each suspicion that proves false, and a bulk creator that slows down when answers do.
+
+**With 100,000 namespaces it ran.** Creation went at 6,500/s. For 30 s the auction took 40,000 bids/s beside 500 writes/s to quiet namespaces and 10,000 subscribers,
+and the largest operator's 77 nodes were killed half way. All 1,215,000 writes were saved, with no violation. Reader p99 was 391 ms, the longest wait for a receipt 952 ms,
+and there were 401 changes of leader. The nodes used 22 cores. In the 20 s afterwards they used 0.68 cores in all, and 39 MiB each.
+
+## Churn at full rate
+
+200 nodes, 40,000 bids/s, and 5,000 other namespaces on the same leader. One run each. Every write was saved and no promise broke.
+
+| Workload | Host | Longest wait for a receipt |
+|---|---|---|
+| `kill-leader`, 12 s | quiet | 67 ms |
+| `freeze-leader`, 12 s | quiet | 437 ms |
+| `lose-operator` | shared with a test run | 254 ms |
+| `move-committee` (the move took 6.2 s) | shared with a test run | 268 ms |
+| `kill-in-mid-move` (4.6 s) | shared with a test run | 114 ms |
