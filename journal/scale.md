@@ -87,3 +87,5 @@ and there were 401 changes of leader. The nodes used 22 cores. In the 20 s after
 | `lose-operator` | shared with a test run | 254 ms |
 | `move-committee` (the move took 6.2 s) | shared with a test run | 268 ms |
 | `kill-in-mid-move` (4.6 s) | shared with a test run | 114 ms |
+| `rolling-restart` of all 200, in 27 s | shared with a build | 967 ms |
+| `revocation-race`, 9.9 million entries in all | shared with a build | 447 ms |

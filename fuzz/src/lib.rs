@@ -10,7 +10,7 @@ mod support;
 
 pub use cluster::node;
 pub use disks::{disk, records};
-pub use messages::{file, peer, reply, request, text};
+pub use messages::{file, peer, reply, request, roster, text};
 
 use cluster::Step;
 use keelway_format::encode;

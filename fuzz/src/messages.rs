@@ -87,6 +87,7 @@ pub fn text(bytes: &[u8]) {
     let Ok(text) = str::from_utf8(bytes) else { return };
     prints_as_it_parses::<Token>(text);
     prints_as_it_parses::<Invitation>(text);
+    prints_as_it_parses::<Ticket>(text);
     prints_as_it_parses::<Prefix>(text);
     prints_as_it_parses::<PublicKey>(text);
     prints_as_it_parses::<DiskId>(text);
@@ -145,4 +146,20 @@ pub fn seeds() -> Vec<(&'static str, Vec<u8>)> {
     seeds.push(("text", Invitation::sign(&key, ns, key.public(), true, Time(1)).to_string().into_bytes()));
     seeds.push(("text", Cursor { ns, seq: 7, root: Some(Hash([7; 32])) }.to_string().into_bytes()));
     seeds
+}
+
+/// Roster records, each folded in as if every operator and node had signed it in turn.
+pub fn roster(bytes: &[u8]) {
+    let genesis = DIRECTORY.genesis();
+    let mut roster = keelway_roster::Roster::founded(genesis);
+    let signers = genesis.operators.iter().map(|one| one.key).chain(genesis.nodes.iter().map(|one| one.key));
+    for record in canonical::<keelway_roster::Record>(bytes) {
+        for signer in signers.clone() {
+            let id = WriteId::Auto { deadline: Time(0), nonce: roster.size };
+            let body = Body::new(DIRECTORY.network(), id, Action::data(encode(&record)));
+            let write = Write { body, signers: Signers::Key(signer, Signature([0; 64])) };
+            roster.fold(&Entry { seq: roster.size + 1, time: Time(0), write });
+        }
+    }
+    assert!(roster.nodes.iter().all(|(key, listing)| *key == listing.info.key));
 }
