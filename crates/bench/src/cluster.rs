@@ -2,12 +2,11 @@
 
 use crate::faults::host::Conditions;
 use crate::faults::proxy::Proxy;
+use crate::leaders::Census;
 use crate::usage::Sample;
 use crate::workload::Workload;
 use anyhow::{Context, Result};
 use keelway_devnet::{Devnet, Spec};
-use rayon::prelude::*;
-use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
 use tempfile::TempDir;
@@ -64,16 +63,8 @@ impl Cluster {
         Sample::take((0..self.devnet.nodes().len()).filter_map(|at| self.devnet.pid(at)))
     }
 
-    /// Each committee's highest term. A term that rises is an election.
-    pub fn terms(&self) -> BTreeMap<String, u64> {
-        let statuses: Vec<_> =
-            (0..self.devnet.nodes().len()).into_par_iter().flat_map(|at| self.devnet.status(at)).collect();
-        let mut terms = BTreeMap::new();
-        for replica in statuses.iter().filter_map(|status| status["replicas"].as_array()).flatten() {
-            let highest: &mut u64 = terms.entry(replica["committee"].to_string()).or_default();
-            *highest = replica["term"].as_u64().unwrap_or(0).max(*highest);
-        }
-        terms
+    pub fn census(&self) -> Census {
+        Census::take(&self.devnet)
     }
 
     fn clean_up_if_interrupted(&self, keep: bool, runtime: &Handle) -> Result<()> {

@@ -10,6 +10,7 @@ mod cluster;
 mod demo;
 mod faults;
 mod hecklers;
+mod leaders;
 mod net;
 mod parts;
 mod plan;

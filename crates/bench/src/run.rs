@@ -99,7 +99,7 @@ impl Run<'_> {
     fn go(&self, cluster: Option<&Cluster>, mut meeting: Meeting, observed: &mut Observed) -> Result<Tally> {
         let Self { workload, progress, cast, net, runtime, part, window, .. } = self;
         let mut meet = |message: &[u8]| runtime.block_on(meeting.meet(message));
-        let empty = sample(cluster);
+        let (empty, founded) = (sample(cluster), cluster.map(Cluster::census));
         let mut setup = if part.is_first() && self.options.setup != Some(SetupPhase::Done) {
             Setup::run(workload, cast, net, runtime.handle(), progress)?
         } else {
@@ -120,7 +120,8 @@ impl Run<'_> {
         meet(&[])?;
         let origin = self.sign(&mut streams);
         let sendings: Vec<_> = streams.into_iter().zip(outlets).map(Sending::new).collect();
-        let terms = cluster.map(Cluster::terms);
+        let set_up = cluster.map(Cluster::census);
+        observed.setup_leader_changes = set_up.as_ref().zip(founded).map(|(now, then)| now.since(&then));
         let start = meet(&[])?.map_or(wall_time(), |(time, _)| time).plus_ms(500 * part.count.min(3) as u64);
         ensure!(
             start <= origin.plus_ms(LATEST_START_MS),
@@ -132,13 +133,7 @@ impl Run<'_> {
         let (lags, usage) = self.load(&sendings, injector.as_ref(), cluster, clock);
         let (events, outages) = injector.map(Injector::finish).unwrap_or_default();
         (observed.usage, observed.events) = (usage, events);
-        observed.elections = terms.zip(cluster).map(|(before, cluster)| {
-            cluster
-                .terms()
-                .iter()
-                .filter_map(|(committee, term)| term.checked_sub(*before.get(committee)?))
-                .sum()
-        });
+        observed.leader_changes = cluster.zip(set_up).map(|(cluster, then)| cluster.census().since(&then));
         meet(&[])?;
 
         progress.stage("waiting for readers", 0);

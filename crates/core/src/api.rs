@@ -104,8 +104,8 @@ pub enum CommandError {
 /// Worth a line in the operator's log.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Event {
-    #[error("leading committee {committee} in term {term}")]
-    Leading { committee: Prefix, term: u64 },
+    #[error("leading committee {committee} in term {term}: {why}")]
+    Leading { committee: Prefix, term: u64, why: &'static str },
     #[error("no longer leading committee {0}")]
     SteppedDown(Prefix),
     #[error("joined committee {0}")]

@@ -13,7 +13,7 @@ use crate::spaces::Spaces;
 use crate::storage::Storage;
 use crate::upkeep::Upkeep;
 use crate::watchdog::Watchdog;
-use crate::{Counters, Event, Job, Now, Output, PeerMessage, Session, Tuning};
+use crate::{Counters, Event, Job, LeaderChanges, Now, Output, PeerMessage, Session, Tuning};
 use keelway_format::wire::{Reply, Tag};
 use keelway_format::{Decline, Directory, Handover, NodeInfo, Prefix, PublicKey, SecretKey, Ticket};
 use keelway_marks::mark;
@@ -49,6 +49,7 @@ pub(crate) struct Host {
     pub upkeep: Upkeep,
     pub apps: Apps,
     pub counters: Counters,
+    pub leader_changes: LeaderChanges,
     pub hottest: Hottest,
 }
 

@@ -55,5 +55,5 @@ pub use job::{Done, Job, Lane};
 pub use keelway_store::{Disk, StoreError};
 pub use message::PeerMessage;
 pub use node::Node;
-pub use status::{Counters, Hot, ReplicaStatus, Status, Traffic};
+pub use status::{Counters, Hot, LeaderChanges, ReplicaStatus, Status, Traffic};
 pub use tuning::{Repair, Tuning, VERSION};

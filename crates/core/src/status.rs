@@ -21,10 +21,21 @@ pub struct Status {
     /// How long the flush that is out has taken so far.
     pub flush_age_ms: u64,
     pub counters: Counters,
+    #[serde(default)]
+    pub leader_changes: LeaderChanges,
     pub traffic: Traffic,
     /// The operators' names, by this node's copy of the roster.
     pub operators: BTreeMap<PublicKey, String>,
     pub replicas: Vec<ReplicaStatus>,
+}
+
+/// Totals since the node started, by cause. Each change is counted on one node.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct LeaderChanges {
+    /// Won here, for want of a leader.
+    pub elections: BTreeMap<String, u64>,
+    /// Committees that this node gave to another member on purpose.
+    pub handovers: BTreeMap<String, u64>,
 }
 
 /// What this node certified as a leader in the last whole second. Anybody may be shown it.

@@ -22,6 +22,32 @@ enum Phase {
     Voting,
 }
 
+/// How a replica came to be without a leader. It explains an election, and steers nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Vacancy {
+    Start,
+    BrokenLink,
+    Silence,
+    Resignation,
+    Handover,
+    Rejection,
+    LaterTerm,
+}
+
+impl Vacancy {
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Start => "there was no leader yet",
+            Self::BrokenLink => "the link to the leader broke",
+            Self::Silence => "the leader went silent",
+            Self::Resignation => "the leader stepped down",
+            Self::Handover => "the leader handed over",
+            Self::Rejection => "the leader's batch was rejected",
+            Self::LaterTerm => "another member began an election",
+        }
+    }
+}
+
 /// The state of a replica that has no leader.
 #[derive(Clone, Debug)]
 pub(crate) struct Seeker<M> {
@@ -52,8 +78,9 @@ impl<M> Default for Seeker<M> {
 
 impl<M: Member> Raft<M> {
     /// The host distrusts the leader. Forgets it, and campaigns as soon as this member's turn comes.
-    pub fn suspect(&mut self, now: Duration) {
+    pub fn suspect(&mut self, now: Duration, why: Vacancy) {
         let Role::Follower(follower) = &mut self.role else { return };
+        self.vacancy = why;
         let (leader, denied) = (follower.leader, follower.denied.take());
         // Turns start after the failed leader, so that its committees do not all fall to one node.
         let voters: Vec<M> = self.config().all_voters().collect();
@@ -84,6 +111,11 @@ impl<M: Member> Raft<M> {
         if self.phase() == Some(Phase::Checking) && self.may_campaign() {
             self.pre_vote(now);
         }
+    }
+
+    /// How this replica lost its last leader.
+    pub fn vacancy(&self) -> Vacancy {
+        self.vacancy
     }
 
     fn phase(&self) -> Option<Phase> {
@@ -209,7 +241,7 @@ impl<M: Member> Raft<M> {
             Role::Leader(leader) => leader.probe(from),
             Role::Follower(follower) if follower.leader == from && rule("raft.former_leader_says_so") => {
                 mark("raft.leader_is_leaderless");
-                self.suspect(now);
+                self.suspect(now, Vacancy::Resignation);
             }
             _ => {}
         }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use keelway_marks::{mark, rule};
 
 use crate::replica::Role;
-use crate::{Ballot, Effect, Entry, Index, MAX_IN_FLIGHT_BYTES, Member, Message, Raft, Term};
+use crate::{Ballot, Effect, Entry, Index, MAX_IN_FLIGHT_BYTES, Member, Message, Raft, Term, Vacancy};
 
 /// A follower takes no more while this much waits to be flushed or checked. An honest leader stops well before.
 const MAX_BACKLOG_BYTES: u64 = 4 * MAX_IN_FLIGHT_BYTES;
@@ -89,7 +89,7 @@ impl<M: Member> Raft<M> {
         }
         self.effects.push(Effect::SaveCut { from: index, ticket: self.tickets.issue() });
         self.shun_until = now + self.timing.resend;
-        if self.leader().is_some() { self.suspect(now) } else { self.await_leader(now) }
+        if self.leader().is_some() { self.suspect(now, Vacancy::Rejection) } else { self.await_leader(now) }
     }
 
     /// The host has proof, such as a certificate, that the entry at `index` with `term` is committed.

@@ -11,7 +11,7 @@ use keelway_marks::{mark, rule};
 use crate::membership::Transfer;
 use crate::peer::Peer;
 use crate::replica::Role;
-use crate::{Config, Effect, Entry, Index, Member, Message, Progress, Raft, Standing, Term};
+use crate::{Config, Effect, Entry, Index, Member, Message, Progress, Raft, Standing, Term, Vacancy};
 
 #[derive(Clone, Debug)]
 pub(crate) struct Leader<M> {
@@ -66,6 +66,7 @@ impl<M: Member> Raft<M> {
                 leader.peers.iter().map(|peer| Effect::Send { to: peer.member, message: message.clone() });
             self.effects.extend(notices);
         }
+        self.vacancy = Vacancy::Resignation;
         self.await_leader(now);
     }
 

@@ -38,6 +38,7 @@ mod timing;
 
 pub use config::{Config, MAX_MEMBERS, Member};
 pub use effect::{Effect, Vote};
+pub use election::Vacancy;
 pub use gate::{Gate, Standing, StartId};
 pub use log::{Base, Entry};
 pub use membership::ChangeError;

@@ -10,7 +10,7 @@ use crate::follower::Follower;
 use crate::leader::Leader;
 use crate::log::Log;
 use crate::timing::Jitter;
-use crate::{Base, Config, Effect, Entry, Index, Member, Message, StartId, Term, Timing, Vote};
+use crate::{Base, Config, Effect, Entry, Index, Member, Message, StartId, Term, Timing, Vacancy, Vote};
 
 /// No honest member is this far ahead. Ignoring such terms keeps one bad message from using them all up.
 const MAX_TERM_JUMP: Term = 1 << 32;
@@ -43,6 +43,7 @@ pub struct Raft<M> {
     pub(crate) owes_vote: bool,
     /// This term's leader sent a bad entry, and is not heard until then.
     pub(crate) shun_until: Duration,
+    pub(crate) vacancy: Vacancy,
     pub(crate) timing: Timing,
     pub(crate) jitter: Jitter,
     pub(crate) effects: Vec<Effect<M>>,
@@ -79,6 +80,7 @@ impl<M: Member> Raft<M> {
             tickets: Tickets::default(),
             owes_vote: false,
             shun_until: Duration::ZERO,
+            vacancy: Vacancy::Start,
             timing,
             jitter: Jitter(seed),
             effects: Vec::new(),
@@ -129,8 +131,11 @@ impl<M: Member> Raft<M> {
                 self.enter_term(now, term);
             }
             Message::Seek => self.on_leaderless(now, from),
-            Message::Resign { .. } if current && from_leader => self.suspect(now),
-            Message::TakeOver { .. } if current && from_leader => self.stand(now),
+            Message::Resign { .. } if current && from_leader => self.suspect(now, Vacancy::Resignation),
+            Message::TakeOver { .. } if current && from_leader => {
+                self.stand(now);
+                self.vacancy = Vacancy::Handover;
+            }
             Message::VoteGranted { .. }
             | Message::Stale { .. }
             | Message::Resign { .. }
@@ -270,6 +275,9 @@ impl<M: Member> Raft<M> {
     }
 
     pub(crate) fn enter_term_voting(&mut self, now: Duration, term: Term, voted_for: Option<(M, StartId)>) {
+        if self.leader().is_some() {
+            self.vacancy = Vacancy::LaterTerm;
+        }
         if term > self.vote.term {
             self.matched = 0;
             self.shun_until = Duration::ZERO;

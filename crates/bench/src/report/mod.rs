@@ -6,6 +6,7 @@ mod text;
 
 use crate::Ending;
 use crate::faults::Event;
+use crate::leaders::Changes;
 use crate::setup::Step;
 use crate::tally::{Outcomes, Tally, Verdict};
 use crate::time::{Moment, Window};
@@ -23,7 +24,8 @@ pub struct Observed {
     pub start_s: f64,
     pub setup: Vec<Step>,
     pub events: Vec<Event>,
-    pub elections: Option<u64>,
+    pub leader_changes: Option<Changes>,
+    pub setup_leader_changes: Option<Changes>,
     pub usage: Vec<Usage>,
     pub idle: Option<Idle>,
     pub kept_in: Option<PathBuf>,
@@ -60,6 +62,8 @@ pub struct Report {
     pub setup: Vec<Step>,
     pub events: Vec<Event>,
     pub elections: Option<u64>,
+    pub leader_changes: Option<Changes>,
+    pub setup_leader_changes: Option<Changes>,
     pub usage: Usage,
     pub idle: Option<Idle>,
     pub checked: Verdict,
@@ -155,7 +159,9 @@ impl Report {
             start_s: observed.start_s,
             setup: observed.setup,
             events: observed.events,
-            elections: observed.elections,
+            elections: observed.leader_changes.as_ref().map(|changes| changes.elections.values().sum()),
+            leader_changes: observed.leader_changes,
+            setup_leader_changes: observed.setup_leader_changes,
             usage: Usage::over(&observed.usage),
             idle: observed.idle,
             checked: tally.verdict,

@@ -50,8 +50,8 @@ impl Display for Report {
                 .try_for_each(|rate| write!(f, ", each catching up at {rate:.0}/s"))?;
             writeln!(f)?;
         }
-        if let Some(elections) = self.elections {
-            writeln!(f, "\nnodes: {}; {elections} elections", self.usage)?;
+        if let Some(changes) = &self.leader_changes {
+            writeln!(f, "\nnodes: {}\n{changes}", self.usage)?;
         }
         if let Some(idle) = &self.idle {
             writeln!(f, "at rest: {}; grown by {:.0} bytes a replica", idle.usage, idle.bytes_per_replica)?;

@@ -10,7 +10,6 @@ mod flight;
 mod queue;
 mod steer;
 
-use crate::Event;
 use crate::admission::Budget;
 use crate::batch::Op;
 use crate::host::{Host, Notice};
@@ -28,8 +27,6 @@ use queue::Queues;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-/// A leader whose own flush takes this long lets another lead.
-const HUNG_FLUSH: Duration = Duration::from_millis(500);
 /// The head start that followers get on loading a large namespace.
 pub(crate) const WARMING: Duration = Duration::from_millis(100);
 /// How soon a leader whose disk or followers are behind looks again, if nothing wakes it first.
@@ -143,11 +140,8 @@ impl Lead {
     pub fn drive(&mut self, replica: &mut Replica, host: &mut Host) {
         let now = host.now.elapsed;
         self.land(replica, host);
-        let should_make_way = host.is_nearly_full() && self.majority_has_room(replica, host);
-        let is_hung = host.watchdog.is_hung() || host.storage.flush_age(now) > HUNG_FLUSH;
-        if should_make_way || host.draining || is_hung {
-            replica.raft.transfer(now, None);
-        }
+        let others_have_room = host.is_nearly_full() && self.majority_has_room(replica, host);
+        self.care.make_way_if_unfit(others_have_room, replica, host);
         while let Some((_, ns)) = self.warming.pop_front_if(|(at, _)| *at <= now) {
             self.queues.unblock(ns);
         }
@@ -194,7 +188,7 @@ impl Lead {
 
     /// The gateways of all that is unanswered are told to ask again.
     pub fn end(self, committee: Prefix, host: &mut Host) {
-        host.out.event(Event::SteppedDown(committee));
+        self.care.end(committee, host);
         let flying = self.flights.iter().flat_map(Flight::gateways);
         let parked = self.parked.iter().map(|(gateway, _)| *gateway);
         for gateway in self.queues.gateways().chain(flying).chain(self.audience.gateways()).chain(parked) {

@@ -6,7 +6,7 @@ mod requests;
 
 use crate::admission::Quarantine;
 use crate::committees::Committees;
-use crate::doubts::{Doubt, Doubts};
+use crate::doubts::Doubts;
 use crate::gateway::{Gateway, NAMESPACES_PER_SEEK};
 use crate::host::{Asker, Host, Notice};
 use crate::intake::Intake;
@@ -99,8 +99,8 @@ impl Node {
                     // The gateway may have noticed a silence that an idle follower has not.
                     if let Some(leader) = replica.raft.leader() {
                         host.liveness.doubt(leader.node, host.now.elapsed, &host.tuning, &mut host.out);
-                        if self.doubts.take_leader(committee, leader.node) {
-                            replica.doubt(Doubt::Leader, leader.node, host.now.elapsed);
+                        if let Some(doubt) = self.doubts.take_leader(committee, leader.node) {
+                            replica.doubt(doubt, leader.node, host.now.elapsed);
                         }
                     }
                 }

@@ -61,6 +61,7 @@ impl Node {
             upkeep,
             apps,
             counters: Counters::default(),
+            leader_changes: Default::default(),
             hottest: Default::default(),
         };
         host.announce_book();

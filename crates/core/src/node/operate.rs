@@ -26,6 +26,7 @@ impl Node {
             journal_bytes: host.storage.end().0,
             flush_age_ms: host.storage.flush_age(now.elapsed).as_millis() as u64,
             counters: host.counters,
+            leader_changes: host.leader_changes.clone(),
             traffic: host.hottest.report(now.elapsed, &host.spaces),
             operators: host.folded.roster.operators.clone(),
             replicas: self.committees.iter().map(Replica::status).collect(),
@@ -83,7 +84,7 @@ impl Node {
                 match member {
                     Some(None) => Err(CommandError::BadMembers),
                     _ => {
-                        replica.raft.transfer(now.elapsed, member.flatten());
+                        lead.care.hand_over(member.flatten(), "an operator asked", replica, host);
                         Ok(())
                     }
                 }

@@ -4,7 +4,6 @@
 
 use super::seats::is_calm;
 use super::{Report, Review, is_shared};
-use crate::Event;
 use crate::host::Host;
 use crate::lead::Lead;
 use crate::replica::Replica;
@@ -28,8 +27,7 @@ impl Review<'_> {
     pub(super) fn leaders(&mut self, lead: &mut Lead, replica: &mut Replica, host: &mut Host) -> bool {
         let Some((to, why)) = successor(lead, replica, host) else { return false };
         mark("core.leadership_moved");
-        host.out.event(Event::HandingOver { committee: replica.committee, why });
-        replica.raft.transfer(host.now.elapsed, Some(to));
+        lead.care.hand_over(Some(to), why, replica, host);
         let (me, shared) = (host.out.me, u32::from(is_shared(replica.committee)));
         host.reports.expect(&to.node, |report| report.leads = report.leads.saturating_add(shared));
         host.reports.expect(&me, |report| report.leads = report.leads.saturating_sub(shared));

@@ -122,6 +122,8 @@ pub(crate) struct Care {
     pub writers: Option<(String, Duration)>,
     /// Since when this leader's disk has been much slower than a follower's.
     pub slow_since: Option<Duration>,
+    /// Why it is handing over.
+    pub(super) leaving: Option<&'static str>,
 }
 
 impl Care {

@@ -23,7 +23,7 @@ use bytes::Bytes;
 use import::Import;
 use keelway_format::{Member, Prefix, PublicKey, Statement, Time, limits};
 use keelway_marks::{mark, rule};
-use keelway_raft::{Effect, Entry, Index, Raft, Vote};
+use keelway_raft::{Effect, Entry, Index, Raft, Vacancy, Vote};
 use keelway_store::Pos;
 use ledger::{Carved, Clock};
 use pipeline::Slot;
@@ -214,7 +214,7 @@ impl Replica {
             mark("core.leader_clock_ahead");
             host.out.event(Event::ClockAhead(from.node));
             self.shunned = Some((from, now + SHUN_FOR));
-            return self.raft.suspect(now);
+            return self.raft.suspect(now, Vacancy::Rejection);
         }
         self.raft.step(now, from, message);
         self.dismiss_if_stray(from, host);
@@ -265,8 +265,7 @@ impl Replica {
         }
         let Some(term) = term else { return };
         let mut lead = self.lead.take().unwrap_or_else(|| {
-            host.counters.terms_led += 1;
-            host.out.event(Event::Leading { committee: self.committee, term });
+            host.began_to_lead(self.committee, term, self.raft.vacancy());
             host.folded.news = true;
             Box::new(Lead::new(term, host.now.elapsed))
         });
@@ -331,7 +330,8 @@ impl Replica {
     /// The link to `node` broke (`reset`), or the node has gone silent. Raft hears of it in its turn.
     pub fn distrust(&mut self, node: PublicKey, reset: bool, doubts: &mut Doubts) {
         if self.raft.leader().is_some_and(|leader| leader.node == node) {
-            doubts.add(Doubt::Leader, self.committee, node);
+            let why = if reset { Vacancy::BrokenLink } else { Vacancy::Silence };
+            doubts.add(Doubt::Leader(why), self.committee, node);
         }
         if reset {
             self.lead.iter_mut().for_each(|lead| lead.gateway_down(node));
@@ -343,10 +343,10 @@ impl Replica {
 
     pub fn doubt(&mut self, doubt: Doubt, node: PublicKey, now: Duration) {
         match doubt {
-            Doubt::Leader if self.raft.leader().is_some_and(|leader| leader.node == node) => {
-                self.raft.suspect(now)
+            Doubt::Leader(why) if self.raft.leader().is_some_and(|leader| leader.node == node) => {
+                self.raft.suspect(now, why)
             }
-            Doubt::Leader => {}
+            Doubt::Leader(_) => {}
             Doubt::Link => {
                 let members: Vec<Member> =
                     self.raft.config().members().filter(|one| one.node == node).collect();

@@ -75,7 +75,7 @@ fn fail_over(founders: &[Name], seed: u64) -> (Duration, u64) {
     for step in 0.. {
         for (name, _) in notices.iter().filter(|(name, at)| *at == step && *name != A) {
             if world.raft(*name).leader() == Some(A) {
-                world.input(*name, Raft::suspect);
+                world.input(*name, |raft, now| raft.suspect(now, keelway_raft::Vacancy::Silence));
             }
         }
         world.run(Duration::from_micros(100));
@@ -108,7 +108,7 @@ fn one_members_suspicion_deposes_nobody() {
     let mut world = World::led_by_a(&[A, B, C]);
     world.add_learners(A, &[D]);
     for name in [B, D] {
-        world.act(name, Raft::suspect);
+        world.act(name, |raft, now| raft.suspect(now, keelway_raft::Vacancy::Silence));
         world.run(ms(100));
         assert_eq!((world.raft(name).leader(), world.raft(name).term()), (Some(A), 1));
     }

@@ -29,7 +29,7 @@ const FAULTS: &[(u32, Fault)] = &[
     (2, |run, name| run.world.reboot(name)),
     (3, |run, name| run.world.node(name).slow_disk = true),
     (3, |run, name| run.world.node(name).slow_checks = true),
-    (3, |run, name| _ = run.world.input(name, Raft::suspect)),
+    (3, |run, name| _ = run.world.input(name, |raft, now| raft.suspect(now, keelway_raft::Vacancy::Silence))),
     (1, |run, name| _ = run.world.input(name, Raft::resign)),
     (1, |run, name| _ = run.world.input(name, Raft::campaign)),
     (2, |run, name| _ = run.world.input(name, |raft, now| raft.transfer(now, None))),

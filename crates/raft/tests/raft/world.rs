@@ -256,7 +256,7 @@ impl World {
                 if self.reachable(name)
                     && self.raft(name).leader().is_some_and(|leader| !self.reachable(leader))
                 {
-                    self.input(name, Raft::suspect);
+                    self.input(name, |raft, now| raft.suspect(now, keelway_raft::Vacancy::Silence));
                 }
                 if self.raft(name).deadline().is_some_and(|at| at <= self.now) {
                     self.input(name, Raft::tick);
@@ -276,7 +276,7 @@ impl World {
             for other in self.up() {
                 if self.reachable(other) {
                     self.input(other, Raft::resign);
-                    self.input(other, Raft::suspect);
+                    self.input(other, |raft, now| raft.suspect(now, keelway_raft::Vacancy::Silence));
                 }
             }
             self.in_flight.clear();

@@ -1,0 +1,67 @@
+//! Giving up the lead on purpose, and the account of why each leader changed.
+
+use super::Care;
+use crate::Event;
+use crate::host::Host;
+use crate::replica::Replica;
+use keelway_format::{Member, Prefix};
+use keelway_raft::{Term, Vacancy};
+use std::time::Duration;
+
+/// A leader whose own flush takes this long lets another lead.
+const HUNG_FLUSH: Duration = Duration::from_millis(500);
+
+impl Care {
+    /// Hands over to `to`, or else to the member that has most, unless a handover is under way.
+    pub fn hand_over(
+        &mut self,
+        to: Option<Member>,
+        why: &'static str,
+        replica: &mut Replica,
+        host: &mut Host,
+    ) {
+        let could_propose = replica.raft.can_propose();
+        replica.raft.transfer(host.now.elapsed, to);
+        if could_propose && !replica.raft.can_propose() {
+            self.leaving = Some(why);
+            host.out.event(Event::HandingOver { committee: replica.committee, why });
+        }
+    }
+
+    /// The reasons to hand over that cannot wait for a review.
+    pub fn make_way_if_unfit(&mut self, is_short_of_room: bool, replica: &mut Replica, host: &mut Host) {
+        // Raft begins one kind of handover by itself.
+        self.leaving = self.leaving.or(Some("this node has left the committee"));
+        self.leaving.take_if(|_| replica.raft.can_propose());
+        let why = if host.draining {
+            "this node is stopping"
+        } else if is_short_of_room {
+            "this node's disk is nearly full"
+        } else if host.watchdog.is_hung() {
+            "this node's jobs hang"
+        } else if host.storage.flush_age(host.now.elapsed) > HUNG_FLUSH {
+            "this node's flush hangs"
+        } else {
+            return;
+        };
+        self.hand_over(None, why, replica, host);
+    }
+
+    pub fn end(&self, committee: Prefix, host: &mut Host) {
+        host.out.event(Event::SteppedDown(committee));
+        if let Some(why) = self.leaving {
+            *host.leader_changes.handovers.entry(why.into()).or_default() += 1;
+        }
+    }
+}
+
+impl Host {
+    pub fn began_to_lead(&mut self, committee: Prefix, term: Term, vacancy: Vacancy) {
+        let why = vacancy.as_str();
+        self.counters.terms_led += 1;
+        self.out.event(Event::Leading { committee, term, why });
+        if vacancy != Vacancy::Handover {
+            *self.leader_changes.elections.entry(why.into()).or_default() += 1;
+        }
+    }
+}
