@@ -3,6 +3,7 @@
 //! ZIP-215 gives the same answer for a signature alone and in a batch, so members that batch
 //! differently still agree. What is signed is always `len(purpose) ‖ purpose ‖ digest`.
 
+use crate::encode;
 use crate::ids::{Domain, Hash, PublicKey};
 use borsh::{BorshDeserialize, BorshSerialize};
 use rand::{SeedableRng, rngs::ChaCha20Rng};
@@ -63,7 +64,11 @@ impl SecretKey {
     }
 
     pub fn sign(&self, purpose: Purpose, digest: &Hash) -> Signature {
-        Signature(self.0.sign(&purpose.message(digest)).to_bytes())
+        let signature = Signature(self.0.sign(&purpose.message(digest)).to_bytes());
+        keelway_marks::note_fact(|| {
+            encode(&Claim { key: self.public(), purpose, digest: *digest, signature })
+        });
+        signature
     }
 }
 
@@ -104,7 +109,12 @@ impl Claim {
     pub fn holds(&self) -> bool {
         // Trap 1: under a small-order key, ZIP-215 accepts a signature that anybody can make.
         let usable = self.key.is_usable() || !keelway_marks::rule("usable-keys");
-        usable && if has_ifma() { ifma::one(self) } else { reference::one(self) }
+        usable && (self.is_known() || if has_ifma() { ifma::one(self) } else { reference::one(self) })
+    }
+
+    /// Whether a simulation has seen this very signature made. It is false in a real node.
+    fn is_known(&self) -> bool {
+        keelway_marks::is_fact(|| encode(self))
     }
 }
 
@@ -114,7 +124,10 @@ const MIN_BATCH: usize = 8;
 /// Judges each claim, as one batch when all hold. A failed batch is retried singly, which costs
 /// less than bisecting it.
 pub fn verify_each(claims: &[Claim]) -> Vec<bool> {
-    if claims.len() >= MIN_BATCH && claims.iter().all(|claim| claim.key.is_usable()) {
+    if claims.len() >= MIN_BATCH
+        && claims.iter().all(|claim| claim.key.is_usable())
+        && !claims.iter().all(Claim::is_known)
+    {
         // The batch's weights come from a hash of the batch, so its author cannot choose them.
         let mut weights = ChaCha20Rng::from_seed(Hash::of(Domain::Weights, claims).0);
         let all = if has_ifma() { ifma::all } else { reference::all };

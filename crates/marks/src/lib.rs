@@ -1,10 +1,11 @@
-//! Two hooks for tests. Without the `sim` feature both compile to nothing.
+//! Hooks for tests. Without the `sim` feature they all compile to nothing.
 //!
 //! - [`mark`] records that a rare branch ran, so that a test can prove that it reached it.
 //! - [`rule`] guards a safety rule. A test removes the rule and demands that a promise then breaks,
 //!   which shows that the test would notice its loss.
+//! - [`note_fact`] and [`is_fact`] let a simulation skip a costly check whose answer it already knows.
 //!
-//! Both are per thread, because one simulation runs on one thread.
+//! All are per thread, because one simulation runs on one thread.
 
 /// Records that the named rare branch ran.
 #[inline(always)]
@@ -24,22 +25,54 @@ pub fn rule(_name: &'static str) -> bool {
     true
 }
 
+/// Notes that the check which these bytes name would pass, if this thread keeps facts.
+#[inline(always)]
+pub fn note_fact(_fact: impl FnOnce() -> Vec<u8>) {
+    #[cfg(feature = "sim")]
+    sim::FACTS.with_borrow_mut(|facts| facts.as_mut().map(|facts| facts.insert(_fact())));
+}
+
+/// Whether exactly these bytes were noted: never, unless this thread keeps facts.
+#[inline(always)]
+#[must_use]
+pub fn is_fact(_fact: impl FnOnce() -> Vec<u8>) -> bool {
+    #[cfg(feature = "sim")]
+    if sim::FACTS.with_borrow(|facts| facts.as_ref().is_some_and(|facts| facts.contains(&_fact()))) {
+        return true;
+    }
+    false
+}
+
 #[cfg(feature = "sim")]
-pub use sim::{take_marks, without_rule};
+pub use sim::{keeping_facts, take_marks, without_rule};
 
 #[cfg(feature = "sim")]
 mod sim {
     use std::cell::{Cell, RefCell};
-    use std::collections::BTreeSet;
+    use std::collections::{BTreeSet, HashSet};
 
     thread_local! {
         pub static REACHED: RefCell<BTreeSet<&'static str>> = const { RefCell::new(BTreeSet::new()) };
         pub static REMOVED: Cell<Option<&'static str>> = const { Cell::new(None) };
+        pub static FACTS: RefCell<Option<HashSet<Vec<u8>>>> = const { RefCell::new(None) };
     }
 
     /// The marks that this thread has reached since the last call.
     pub fn take_marks() -> BTreeSet<&'static str> {
         REACHED.take()
+    }
+
+    /// Runs `test` with facts kept, and then forgets them.
+    pub fn keeping_facts<T>(test: impl FnOnce() -> T) -> T {
+        struct Forget;
+        impl Drop for Forget {
+            fn drop(&mut self) {
+                FACTS.set(None);
+            }
+        }
+        FACTS.set(Some(HashSet::new()));
+        let _forget = Forget;
+        test()
     }
 
     /// Runs `test` with one rule removed.

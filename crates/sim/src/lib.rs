@@ -8,6 +8,7 @@
 
 #![cfg(feature = "marks")]
 
+mod agenda;
 mod dice;
 mod driver;
 mod faults;
@@ -25,11 +26,14 @@ mod witness;
 mod workload;
 mod world;
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 pub use dice::{ms, us};
 pub use net::Party;
 pub use plan::Plan;
 pub use script::App;
-pub use storm::{Summary, run};
+pub use storm::{Summary, run, run_in_full};
 pub use sweep::Sweep;
 pub use trace::Detail;
 pub use world::{Failure, World};

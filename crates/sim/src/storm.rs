@@ -14,6 +14,8 @@ use std::time::Duration;
 const REQUESTS: usize = 90;
 /// Faults stir committees, which draws more faults. Ambushes stop at this many.
 const MAX_FAULTS: u64 = 50;
+/// One seed in so many checks even the signatures that it saw made.
+const IN_FULL_EVERY: u64 = 100;
 
 /// What a run did. Sums of these describe a sweep.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -53,7 +55,18 @@ impl fmt::Display for Summary {
 }
 
 /// Plays one seed. It passes only if it injected faults, saved writes after healing, and kept every promise.
+///
+/// Most seeds take a signature as good if they saw those very bytes signed, and check only the others.
 pub fn run(seed: u64, detail: Detail) -> Result<Summary, Failure> {
+    if seed.is_multiple_of(IN_FULL_EVERY) {
+        run_in_full(seed, detail)
+    } else {
+        keelway_marks::keeping_facts(|| run_in_full(seed, detail))
+    }
+}
+
+/// The same run as [`run`], with the arithmetic done for every signature.
+pub fn run_in_full(seed: u64, detail: Detail) -> Result<Summary, Failure> {
     let mut dice = Dice::new(seed);
     let mut world = World::new(Plan::random(&mut dice), dice.seed(), detail);
     say!(world, Story, "seed {seed}: {:?}", Plan { client: Default::default(), ..world.plan.clone() });

@@ -1,7 +1,8 @@
 //! What happened in a run: always as a hash, and as lines of text when asked.
 
+use foldhash::quality::FixedState;
 use std::fmt;
-use std::hash::{DefaultHasher, Hash, Hasher};
+use std::hash::{BuildHasher, Hash};
 use std::time::Duration;
 
 /// A line is cut after this many letters.
@@ -20,20 +21,20 @@ pub enum Detail {
 #[derive(Debug)]
 pub struct Trace {
     pub detail: Detail,
-    hasher: DefaultHasher,
+    hash: u64,
 }
 
 impl Trace {
     pub fn new(detail: Detail) -> Self {
-        Self { detail, hasher: DefaultHasher::new() }
+        Self { detail, hash: 0 }
     }
 
     pub fn absorb(&mut self, what: impl Hash) {
-        what.hash(&mut self.hasher);
+        self.hash = FixedState::default().hash_one((self.hash, what));
     }
 
     pub fn hash(&self) -> u64 {
-        self.hasher.finish()
+        self.hash
     }
 
     pub fn print(&self, now: Duration, line: fmt::Arguments) {

@@ -1,5 +1,6 @@
 //! Everything that exists, and the agenda of what happens next.
 
+use crate::agenda::Agenda;
 use crate::dice::{Dice, ms};
 use crate::driver::Life;
 use crate::host::Host;
@@ -88,7 +89,7 @@ pub struct World {
     /// The latest verdicts that any node has sent.
     pub last_verdicts: Option<Verdicts>,
     keys: Vec<PublicKey>,
-    agenda: BTreeMap<(Duration, u64), Event>,
+    agenda: Agenda<Event>,
     /// The writes that nodes have been handed, under each tag.
     asked: BTreeMap<(Session, Tag), Vec<Write>>,
     failure: Option<Failure>,
@@ -150,7 +151,7 @@ impl World {
             events: 0,
             stirred: None,
             last_verdicts: None,
-            agenda: BTreeMap::new(),
+            agenda: Agenda::default(),
             asked: BTreeMap::new(),
             failure: None,
         };
@@ -205,12 +206,11 @@ impl World {
             if is_done(self) {
                 return Ok(true);
             }
-            let Some(next) = self.agenda.first_entry().filter(|next| next.key().0 <= end) else {
+            let Some((at, event)) = self.agenda.next_by(end) else {
                 self.now = end;
                 return Ok(false);
             };
-            let event;
-            ((self.now, _), event) = next.remove_entry();
+            self.now = at;
             self.happen(event);
         }
     }
@@ -236,7 +236,7 @@ impl World {
 
     pub(crate) fn after(&mut self, wait: Duration, event: Event) {
         self.events += 1;
-        self.agenda.insert((self.now + wait, self.events), event);
+        self.agenda.add(self.now + wait, event);
         if self.events == MAX_EVENTS {
             self.fail(self.stuck("something spins"));
         }

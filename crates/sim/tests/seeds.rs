@@ -1,6 +1,6 @@
 //! Random runs.
 
-use keelway_sim::{Detail, Sweep, run};
+use keelway_sim::{Detail, Sweep, run, run_in_full};
 
 /// The sample is always the first seeds: this many for each core.
 const SEEDS_PER_CORE: u64 = 250;
@@ -15,9 +15,9 @@ fn a_fixed_sample_of_seeds_keeps_every_promise() {
 }
 
 #[test]
-fn one_seed_run_twice_gives_the_same_trace() {
-    let summary = |seed| run(seed, Detail::Nothing).expect("the seed passes");
-    let first: Vec<_> = (0..30).map(summary).collect();
-    assert_eq!(first, Vec::from_iter((0..30).map(summary)));
+fn a_seed_gives_the_same_trace_again_with_every_signature_checked() {
+    let [first, again] = [run, run_in_full]
+        .map(|run| Vec::from_iter((0..30).map(|seed| run(seed, Detail::Nothing).expect("the seed passes"))));
+    assert_eq!(first, again);
     assert_ne!(first[0].trace_hash, first[1].trace_hash);
 }
