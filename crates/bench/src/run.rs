@@ -56,7 +56,7 @@ pub fn run(workload: &Workload, options: &Options, progress: &Progress) -> Resul
     let count = if setup_only { 1 } else { workload.processes };
     let part = options.part.unwrap_or(Part { index: 0, count });
     allow_open_files(workload, part)?;
-    let (runtime, started) = (crate::runtime("writers")?, Instant::now());
+    let (runtime, started) = (crate::runtime("control")?, Instant::now());
     let cluster = if options.url.is_empty() {
         progress.stage(format!("starting {} nodes", workload.network.nodes), 0);
         let parent = options.data.clone().unwrap_or_else(std::env::temp_dir);
@@ -113,7 +113,9 @@ impl Run<'_> {
 
         progress.stage("connecting", 0);
         let mut streams = plan::streams(workload, cast, *part);
-        let (outlets, gateway) = runtime.block_on(self.connect(&streams))?;
+        // One stream's clients must not queue behind another's for a thread.
+        let runtimes = streams.iter().map(|_| crate::runtime("writers")).collect::<Result<Vec<_>>>()?;
+        let (outlets, gateway) = self.connect(&streams, &runtimes)?;
         let gather = |spec| Audience::gather(spec, workload, &streams, cast, net, *part);
         let audiences = workload.readers.iter().map(gather).collect::<Result<Vec<_>>>()?;
         let injector = cluster.map(|cluster| Injector::new(self, cluster, gateway)).transpose()?;
@@ -169,23 +171,25 @@ impl Run<'_> {
     }
 
     /// Each stream's connections, and the URL of a node that the first stream enters by.
-    async fn connect(&self, streams: &[Stream]) -> Result<(Vec<Outlet>, Option<String>)> {
+    fn connect(&self, streams: &[Stream], runtimes: &[Runtime]) -> Result<(Vec<Outlet>, Option<String>)> {
         let (mut outlets, mut gateway) = (Vec::new(), None);
-        for (at, stream) in streams.iter().enumerate() {
+        for (at, (stream, runtime)) in streams.iter().zip(runtimes).enumerate() {
             let writes = self.workload.writes.get(at);
             let (gateways, connections) =
                 writes.map_or((1, 1), |writes| (writes.gateways, writes.connection_count()));
-            let entrance = self.net.entrance(stream.namespaces().ids[0], gateways).await?;
+            let entrance = runtime.block_on(self.net.entrance(stream.namespaces().ids[0], gateways))?;
             if at == 0 && self.options.stages {
-                let seats = self.net.entrance(stream.namespaces().ids[0], 0).await?;
+                let seats = runtime.block_on(self.net.entrance(stream.namespaces().ids[0], 0))?;
                 self.progress.log(&format!("the first stream's leader is {}", seats.url(0)));
             }
             gateway.get_or_insert_with(|| entrance.url(0).to_owned());
             let numbers = self.part.share(connections.max(self.part.count));
             let timeout = if stream.expect == Expect::AllSaved { PATIENCE } else { SHORT_PATIENCE };
             outlets.push(match stream.conduct {
-                Conduct::HalfSent => Outlet::Half(HalfSender::new(&entrance, numbers)),
-                _ => Outlet::Clients(self.net.connect(&entrance, numbers, timeout).await?),
+                Conduct::HalfSent => {
+                    Outlet::Half(runtime.block_on(async { HalfSender::new(&entrance, numbers) }))
+                }
+                _ => Outlet::Clients(runtime.block_on(self.net.connect(&entrance, numbers, timeout))?),
             });
         }
         Ok((outlets, gateway))
