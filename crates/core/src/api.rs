@@ -3,7 +3,7 @@
 use crate::{Done, Job, PeerMessage, Tuning};
 use borsh::{BorshDeserialize, BorshSerialize};
 use keelway_format::wire::{Reply, Request};
-use keelway_format::{Entry, FirstPolicy, Handover, NodeInfo, Prefix, PublicKey, SecretKey, Time};
+use keelway_format::{Entry, FirstPolicy, Handover, NodeInfo, NsId, Prefix, PublicKey, SecretKey, Seq, Time};
 use std::{sync::Arc, time::Duration};
 
 #[derive(Clone, Copy, Debug)]
@@ -118,6 +118,11 @@ pub enum Event {
     CaughtUp(Prefix),
     #[error("rejected a batch of committee {committee}: {why}")]
     Rejected { committee: Prefix, why: &'static str },
+    #[error(
+        "cannot catch up: the leader lacks the entries of {ns} up to {last}, and no trim or retention allows that. \
+         Start this node with --new-disk under another leader, or have the owner trim them"
+    )]
+    Unexplained { ns: NsId, last: Seq },
     #[error("the clock of node {0} is well ahead of this node's: check both")]
     ClockAhead(PublicKey),
     #[error("node {0} has gone silent")]

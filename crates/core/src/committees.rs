@@ -129,6 +129,7 @@ impl Committees {
             .append(&Record::Replica(committee, Step::Create(seat, Box::new(origin.clone()))), Bytes::new());
         host.storage.touch();
         host.out.event(Event::Joined(committee));
+        host.upkeep.retention.join(committee);
         let saved = Saved { seat, vote: Vote::default(), origin, tail: Vec::new() };
         self.replicas.insert(committee, Box::new(Replica::new(committee, saved, host)));
         self.touch(&committee)
@@ -179,7 +180,7 @@ impl Committees {
                 }
             }
             message if seated => self.touch(&committee).expect("it is seated").receive(from, message, host),
-            MemberMessage::Raft(_) | MemberMessage::Offer(_) => {
+            MemberMessage::Raft(_) | MemberMessage::Offer(_) | MemberMessage::BareOffer(_) => {
                 if let Some(parent) = self.bearer(committee) {
                     let is_unborn = self.unborn.contains_key(&committee);
                     let parent = self.touch(&parent).expect("it was listed");

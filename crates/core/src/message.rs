@@ -150,6 +150,8 @@ pub(crate) enum MemberMessage {
         token: u64,
         got: Got,
     },
+    /// An offer that would be too long with its lists of carved prefixes. They are left empty, to be fetched.
+    BareOffer(Box<Offer>),
 }
 
 /// A leader's invitation to catch up to `base` by fetching namespaces.
@@ -175,6 +177,8 @@ pub(crate) enum Want {
     Entries(Vec<Span>),
     /// The next part of a [`Got::Remains`].
     Remains(Span, RemainsCursor),
+    /// The prefixes that had been carved out at this index, from this prefix on.
+    Carved(Index, Prefix),
 }
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
@@ -200,4 +204,8 @@ pub(crate) enum Got {
     Remains(Box<Remains>),
     /// The offer does not stand any more.
     Withdrawn,
+    Carved {
+        prefixes: Vec<Prefix>,
+        next: Option<Prefix>,
+    },
 }

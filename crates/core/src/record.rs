@@ -18,6 +18,12 @@ pub(crate) enum Record {
     Needs {
         epoch: u64,
     },
+    /// The bytes from `offset` on of a record that is too long to be written whole. They follow, and the
+    /// record counts once its last piece is there.
+    Piece {
+        offset: u64,
+        is_last: bool,
+    },
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -75,6 +81,8 @@ pub(crate) enum Row {
     Retained(NsId),
     /// An app's use, ticket and block.
     App(PublicKey),
+    /// The last of a namespace's entries that catch-up found trimmed, while nothing in its policy allows that.
+    Unexplained(NsId),
 }
 
 impl Row {

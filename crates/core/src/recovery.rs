@@ -10,7 +10,7 @@ use crate::roster::Folded;
 use crate::storage::Placed;
 use borsh::BorshDeserialize;
 use bytes::Bytes;
-use keelway_format::{Directory, NsId, Prefix, PublicKey, Retention, decode};
+use keelway_format::{Directory, NsId, Prefix, PublicKey, Retention, Seq, decode};
 use keelway_raft::{Entry, Index, Vote};
 use keelway_store::{Disk, Pos, StoreError};
 use std::collections::BTreeMap;
@@ -20,7 +20,10 @@ pub(crate) struct Recovered {
     pub replicas: BTreeMap<Prefix, Saved>,
     pub tombstones: BTreeMap<Prefix, u32>,
     pub retained: BTreeMap<NsId, Retention>,
+    pub unexplained: BTreeMap<NsId, Seq>,
     pub apps: Vec<(PublicKey, Standing)>,
+    /// The pieces so far of a long record.
+    pieces: Vec<u8>,
 }
 
 fn damaged(why: impl std::fmt::Display) -> StoreError {
@@ -56,6 +59,9 @@ pub(crate) fn recover(
             Row::Retained(ns) => {
                 recovered.retained.insert(ns, decode(value).map_err(damaged)?);
             }
+            Row::Unexplained(ns) => {
+                recovered.unexplained.insert(ns, decode(value).map_err(damaged)?);
+            }
             row @ (Row::Roster | Row::Listing(_) | Row::Posted(_)) => {
                 folded.restore(row, value).map_err(damaged)?
             }
@@ -82,6 +88,16 @@ impl Recovered {
                 return Err(damaged("the index has lost updates"));
             }
             Record::Needs { .. } | Record::Import => return Ok(()),
+            Record::Piece { offset, is_last } => {
+                // A crash can leave a record's first pieces behind.
+                self.pieces.truncate(offset as usize);
+                if self.pieces.len() as u64 != offset {
+                    return Err(damaged("a piece of a record is missing"));
+                }
+                self.pieces.extend_from_slice(rest);
+                let Some(whole) = is_last.then(|| std::mem::take(&mut self.pieces)) else { return Ok(()) };
+                return self.replay(at, whole.into(), epoch);
+            }
         };
         match step {
             Step::Create(seat, origin) => {

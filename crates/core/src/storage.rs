@@ -14,6 +14,8 @@ use std::time::Duration;
 /// An update this large goes out at once, so that none takes long.
 const UPDATE_ENTRIES: usize = 16_384;
 const UNFLUSHED_BYTES: u64 = 64 << 20;
+/// Only the list of a committee's children can make a record this long.
+const PIECE_BYTES: usize = keelway_store::RECORD_BYTES / 2;
 
 /// Where a record stands in the journal.
 #[derive(Clone, Copy)]
@@ -75,8 +77,21 @@ impl Storage {
 
     pub fn append(&mut self, record: &Record, body: Bytes) -> Placed {
         let head = encode(record);
+        if body.is_empty() && head.len() > PIECE_BYTES {
+            return self.append_in_pieces(head.into());
+        }
         let record = self.journal.append(&head, body);
         Placed { record, body: Pos(record.0 + head.len() as u64) }
+    }
+
+    fn append_in_pieces(&mut self, mut rest: Bytes) -> Placed {
+        let (record, len) = (self.end(), rest.len());
+        while !rest.is_empty() {
+            let offset = (len - rest.len()) as u64;
+            let piece = rest.split_to(rest.len().min(PIECE_BYTES));
+            self.append(&Record::Piece { offset, is_last: rest.is_empty() }, piece);
+        }
+        Placed { record, body: self.end() }
     }
 
     pub fn end(&self) -> Pos {

@@ -125,6 +125,7 @@ fn node_limits(dice: &mut Dice) -> Tuning {
         retain_every: [ms(200)],
         first_scrub: [ms(300)],
     }
+    limits.offer_bytes = limits.offer_bytes.min(limits.catch_up_bytes);
     limits.reserve_bytes = dice.pick(&[0, 4 << 10, 32 << 10]);
     let repair = &mut limits.repair;
     shrink! { dice, repair:

@@ -51,18 +51,23 @@ fn forget(step: &mut Step, ns: NsId, summary: &Summary) -> Result<()> {
 }
 
 /// Forgets the first few thousand namespaces in `ids` that no prefix in `kept` covers, and returns
-/// where to go on. It changes the index, so it runs between updates. It is not synced.
-pub fn forget_some(disk: &Disk, ids: RangeInclusive<NsId>, kept: &[Prefix]) -> Result<Option<NsId>> {
-    let mut step = Step::next(disk)?;
+/// them and where to go on. It changes the index, so it runs between updates. It is not synced.
+pub fn forget_some(
+    disk: &Disk,
+    ids: RangeInclusive<NsId>,
+    kept: &[Prefix],
+) -> Result<(Vec<NsId>, Option<NsId>)> {
+    let (mut step, mut gone) = (Step::next(disk)?, Vec::new());
     let next = scan_summaries(&*step.view.clone(), ids, FORGET_NAMESPACES, |ns, row| {
         if kept.iter().any(|prefix| prefix.covers(ns)) {
             Ok(())
         } else {
+            gone.push(ns);
             forget(&mut step, ns, &decode(row)?)
         }
     })?;
     step.commit(false)?;
-    Ok(next)
+    Ok((gone, next))
 }
 
 /// A floor below which every entry is older than `retention` allows, or beyond its bytes. It may be

@@ -8,9 +8,11 @@ use crate::host::Host;
 use crate::message::{Got, MemberMessage, Offer, Want};
 use crate::reads::{Fetcher, Reading};
 use keelway_format::Member;
-use keelway_marks::rule;
+use keelway_marks::{mark, rule};
 
 const BIRTHS_PER_STEP: usize = 1024;
+/// The encoded length of a prefix that is a whole ID.
+const PREFIX_BYTES: usize = 34;
 
 impl Replica {
     pub(super) fn offer(&self, to: Member, host: &mut Host) {
@@ -18,15 +20,24 @@ impl Replica {
         // and this node may have left the child.
         let mut ledger = self.ledger.clone();
         ledger.births.retain(|child, _| host.directory.latest(child).is_none());
-        let offer = Offer {
+        let mut offer = Box::new(Offer {
             term: self.raft.term(),
             stamp: self.stamp,
             base: self.raft.base_at(self.applied),
             ledger,
             carved: self.carved.committed(),
             chain: host.directory.chain(&self.committee),
+        });
+        let fits = borsh::object_length(&offer).is_ok_and(|bytes| bytes <= host.tuning.offer_bytes);
+        let message = if fits || !rule("core.long_offers_go_bare") {
+            MemberMessage::Offer(offer)
+        } else {
+            mark("core.bare_offer");
+            offer.carved = Vec::new();
+            offer.ledger.births.values_mut().for_each(|birth| birth.carved = Vec::new());
+            MemberMessage::BareOffer(offer)
         };
-        host.out.post(self.envelope(to), MemberMessage::Offer(Box::new(offer)));
+        host.out.post(self.envelope(to), message);
     }
 
     pub(super) fn on_fetch(&mut self, from: Member, stamp: u64, token: u64, want: Want, host: &mut Host) {
@@ -36,6 +47,14 @@ impl Replica {
             return answer(Got::Withdrawn);
         }
         let reading = match want {
+            Want::Carved(index, start) => {
+                let Some(mut children) = self.carved.as_of(index, start) else {
+                    return answer(Got::Withdrawn);
+                };
+                let count = host.tuning.catch_up_bytes.div_ceil(PREFIX_BYTES);
+                let prefixes = children.by_ref().take(count).collect();
+                return answer(Got::Carved { prefixes, next: children.next() });
+            }
             Want::Births(start) => {
                 let mut children = self.carved.from(start);
                 let some = children.by_ref().take(BIRTHS_PER_STEP);

@@ -4,6 +4,9 @@
 //! lacks, and checks them as it would a leader's batch. They are committed, so they go straight to
 //! the index, and a catch-up that breaks off loses nothing. Only when they are all on disk does Raft
 //! jump to the offer's position.
+//!
+//! Trimmed entries cannot be checked, but the right to trim them can. It shows in an owner's entry that
+//! may come much later, so the gap is noted, and no catch-up ends while one is unexplained.
 
 use super::Replica;
 use super::ledger::Carved;
@@ -14,7 +17,8 @@ use crate::host::Host;
 use crate::job::Work;
 use crate::message::{Got, MemberMessage, Offer, Span, Want};
 use crate::record::{Origin, Record, Step};
-use keelway_format::{Member, NsId, Prefix, PrefixMap};
+use crate::upkeep;
+use keelway_format::{Entry, Member, NsId, Prefix, PrefixMap, Seq, Time};
 use keelway_marks::{mark, rule};
 use keelway_raft::Base;
 use keelway_store::{Remains, RemainsCursor};
@@ -32,6 +36,7 @@ pub(super) struct Import {
     /// Whether each child looks after its own namespaces. One that does may have one under it that does not.
     settled: PrefixMap<bool>,
     /// Where to go on, in the order of asking.
+    next_carved: Option<Prefix>,
     next_birth: Option<Prefix>,
     next_listed: Option<NsId>,
     lacking: VecDeque<Span>,
@@ -43,12 +48,16 @@ pub(super) struct Import {
     /// What is left of trimmed entries, to be filed after the batches, and where that copy goes on.
     remains: Option<Box<Remains>>,
     cursor: Option<RemainsCursor>,
+    /// The latest entry in that copy that bears on retention. The parts are in no order.
+    retention: Option<Entry>,
+    /// The unexplained gap for which its namespace was last listed anew, in case the trim was newer than the list.
+    relisted: Option<(NsId, Seq)>,
     /// The update after which all is on disk.
     sync: Option<u64>,
 }
 
 impl Replica {
-    pub(super) fn on_offer(&mut self, from: Member, offer: Offer, host: &mut Host) {
+    pub(super) fn on_offer(&mut self, from: Member, offer: Offer, is_bare: bool, host: &mut Host) {
         let now = host.now.elapsed;
         host.learn(&offer.chain);
         if !self.raft.follow(now, from, offer.term) {
@@ -71,13 +80,14 @@ impl Replica {
         mark("core.import_started");
         host.out.event(Event::CatchingUp(self.committee));
         self.rewind(host);
-        let is_settled = |child: &Prefix| {
-            !(offer.ledger.births.contains_key(child) && rule("core.catch_up_carries_births"))
-        };
-        self.import = Some(Box::new(Import {
+        let mut offer = offer;
+        let carved = std::mem::take(&mut offer.carved);
+        offer.ledger.births.values_mut().for_each(|birth| birth.carved.clear());
+        let import = self.import.insert(Box::new(Import {
             source: from,
-            settled: offer.carved.iter().map(|child| (*child, is_settled(child))).collect(),
-            next_birth: offer.carved.first().copied(),
+            settled: PrefixMap::default(),
+            next_carved: is_bare.then_some(self.committee),
+            next_birth: None,
             next_listed: Some(*self.committee.ids().start()),
             offer,
             lacking: VecDeque::new(),
@@ -86,8 +96,11 @@ impl Replica {
             batches: VecDeque::new(),
             remains: None,
             cursor: None,
+            retention: None,
+            relisted: None,
             sync: None,
         }));
+        import.add_children(carved);
     }
 
     pub(super) fn on_fetched(&mut self, from: Member, token: u64, got: Got, host: &mut Host) {
@@ -98,14 +111,22 @@ impl Replica {
         };
         import.asked = None;
         match got {
+            Got::Carved { prefixes, next } if prefixes.iter().all(|child| self.committee.is_above(child)) => {
+                import.add_children(prefixes);
+                import.next_carved = next;
+            }
             Got::Births { births, next } => {
                 births.chunks(1).for_each(|birth| host.learn(birth));
                 import.next_birth = next;
             }
             Got::List { mut sizes, next } => {
-                let is_settled = |ns| import.settled.longest(ns).is_some_and(|(_, settled)| *settled);
-                sizes.retain(|(ns, _)| self.committee.covers(*ns) && !is_settled(*ns));
-                import.next_listed = next.and_then(|next| import.skip_settled(next, self.committee));
+                sizes.retain(|(ns, _)| self.committee.covers(*ns) && !import.is_settled(*ns));
+                match import.relisted {
+                    Some((gap, _)) => sizes.retain(|(ns, _)| *ns == gap),
+                    None => {
+                        import.next_listed = next.and_then(|next| import.skip_settled(next, self.committee))
+                    }
+                }
                 let token = host.out.token();
                 import.asked = Some((token, Duration::MAX));
                 host.out.job(Work::Compare { committee: self.committee, token, sizes });
@@ -131,7 +152,7 @@ impl Replica {
             {
                 import.remains = Some(remains);
             }
-            Got::Remains(_) | Got::Withdrawn => {
+            Got::Carved { .. } | Got::Remains(_) | Got::Withdrawn => {
                 mark("core.offer_withdrawn");
                 self.import = None;
             }
@@ -156,18 +177,26 @@ impl Replica {
         if let Err(why) = self.take_batches(&mut import, host) {
             return host.out.event(Event::Rejected { committee: self.committee, why });
         }
-        if import.batches.is_empty() && !import.file_remains(host) {
+        if import.batches.is_empty() && !import.file_remains(self.committee, host) {
             self.wake_by(now + CONTENTION_WAIT);
         }
         if import.asked.is_none() && import.remains.is_none() && import.batches.len() < BATCHES_AHEAD {
             if now < import.not_before {
                 self.wake_by(import.not_before);
             } else if let Some(want) = import.next_want(self) {
-                let (stamp, token) = (import.offer.stamp, host.out.token());
-                import.asked = Some((token, now + PATIENCE));
-                host.out.post(self.envelope(import.source), MemberMessage::Fetch { stamp, token, want });
-            } else if import.batches.is_empty() {
-                import.sync.get_or_insert_with(|| host.storage.sync());
+                self.ask(&mut import, want, host);
+            } else if import.batches.is_empty() && import.sync.is_none() {
+                let gap =
+                    host.upkeep.retention.unexplained(self.committee).find(|(ns, _)| !import.is_settled(*ns));
+                match gap.filter(|_| rule("core.trims_need_a_policy")) {
+                    None => import.sync = Some(host.storage.sync()),
+                    Some(gap) if import.relisted.replace(gap) == Some(gap) => {
+                        return host.out.event(Event::Unexplained { ns: gap.0, last: gap.1 });
+                    }
+                    Some((from, _)) => {
+                        self.ask(&mut import, Want::List { from, changed_since: Time(0) }, host)
+                    }
+                }
             }
         }
         match import.asked {
@@ -183,6 +212,12 @@ impl Replica {
             self.perform_effects(host);
             self.import = None;
         }
+    }
+
+    fn ask(&self, import: &mut Import, want: Want, host: &mut Host) {
+        let (stamp, token) = (import.offer.stamp, host.out.token());
+        import.asked = Some((token, host.now.elapsed + PATIENCE));
+        host.out.post(self.envelope(import.source), MemberMessage::Fetch { stamp, token, want });
     }
 
     fn take_batches(&mut self, import: &mut Import, host: &mut Host) -> Result<(), &'static str> {
@@ -223,7 +258,7 @@ impl Replica {
         let Offer { ledger, carved, .. } = self.import.take().expect("only an import restores").offer;
         self.drop_slots_through(base.index);
         self.clock.set(ledger.time, host.now.elapsed);
-        (self.ledger, self.carved) = (ledger.clone(), Carved::new(carved.clone()));
+        (self.ledger, self.carved) = (ledger.clone(), Carved::new(carved.clone(), base.index));
         host.storage.touch();
         Step::Restore(Box::new(Origin { base, ledger, carved }))
     }
@@ -234,12 +269,37 @@ impl Import {
         self.asked.is_some_and(|(asked, _)| asked == token)
     }
 
-    /// Trimmed entries cannot be checked, so here the source is believed. False if it has to wait.
-    fn file_remains(&mut self, host: &mut Host) -> bool {
+    /// Nothing is carved out under a child, so the child's own list is the part of its parent's under it.
+    fn add_children(&mut self, children: Vec<Prefix>) {
+        let births = &mut self.offer.ledger.births;
+        let unborn: PrefixMap<()> = births.keys().map(|child| (*child, ())).collect();
+        for child in children {
+            for (above, ()) in unborn.covering(*child.ids().start()).filter(|(one, ())| one.is_above(&child))
+            {
+                births.entry(*above).and_modify(|birth| birth.carved.push(child));
+            }
+            let is_settled = !(births.contains_key(&child) && rule("core.catch_up_carries_births"));
+            self.settled.insert(child, is_settled);
+            self.next_birth.get_or_insert(child);
+            self.offer.carved.push(child);
+        }
+    }
+
+    fn is_settled(&self, ns: NsId) -> bool {
+        self.settled.longest(ns).is_some_and(|(_, settled)| *settled)
+    }
+
+    /// What the trimmed entries were, the source is believed. False if it has to wait.
+    fn file_remains(&mut self, committee: Prefix, host: &mut Host) -> bool {
         let Some(remains) = self.remains.take() else { return true };
         let (ns, size) = (remains.ns, remains.tree.size());
-        if host.storage.is_backlogged(&host.tuning)
-            || (remains.next.is_none() && !host.spaces.skip_to(ns, size, host.now.elapsed))
+        // The list was compared with the index, which the tip may be well ahead of.
+        let tip = host.spaces.want(ns, committee, remains.time, host.now.elapsed, &mut host.storage);
+        let is_news = tip.map(|tip| tip.applied < size);
+        let ends_a_gap = is_news == Some(true) && remains.next.is_none();
+        if is_news.is_none()
+            || host.storage.is_backlogged(&host.tuning)
+            || (ends_a_gap && !host.spaces.skip_to(ns, size, host.now.elapsed))
         {
             self.remains = Some(remains);
             return false;
@@ -250,8 +310,19 @@ impl Import {
             span.from = size + 1;
             self.lacking.pop_front_if(|span| span.from > span.to);
         }
-        host.upkeep.heed(ns, &remains.policy, &mut host.storage);
-        host.storage.file(*remains);
+        for entry in remains.policy.iter().filter(|entry| upkeep::sets_retention(entry)) {
+            let is_later = self.retention.as_ref().is_none_or(|latest| latest.seq < entry.seq);
+            if is_later || !rule("core.latest_retention_counts") {
+                self.retention = Some(entry.clone());
+            }
+        }
+        let setter = self.retention.take_if(|_| remains.next.is_none());
+        if ends_a_gap {
+            host.upkeep.skip(ns, size, setter, &mut host.storage);
+        }
+        if is_news == Some(true) {
+            host.storage.file(*remains);
+        }
         true
     }
 
@@ -263,7 +334,8 @@ impl Import {
             return Some(Want::Entries(self.lacking.iter().copied().collect()));
         }
         let list = |from| Want::List { from, changed_since: replica.ledger.time };
-        self.next_birth.map(Want::Births).or(self.next_listed.map(list))
+        let carved = self.next_carved.map(|from| Want::Carved(self.offer.base.index, from));
+        carved.or(self.next_birth.map(Want::Births)).or(self.next_listed.map(list))
     }
 
     /// `next`, or the last ID of the settled child that it lies in.

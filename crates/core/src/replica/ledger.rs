@@ -64,7 +64,9 @@ pub(crate) fn charter(committee: Prefix, config: &Config<Member>) -> Charter {
 
 /// The prefixes carved out of a committee, at the tip.
 pub(crate) struct Carved {
-    all: PrefixMap<()>,
+    /// Each with an index by which it was carved out. That is the very index, if it is past `known_from`.
+    all: PrefixMap<Index>,
+    known_from: Index,
     /// Those that are checked but not applied.
     pending: Vec<Prefix>,
     /// Whether the committed ones differ from their row.
@@ -72,10 +74,11 @@ pub(crate) struct Carved {
 }
 
 impl Carved {
-    pub fn new(committed: Vec<Prefix>) -> Self {
+    pub fn new(committed: Vec<Prefix>, at: Index) -> Self {
         Self {
+            known_from: at,
             changed: true,
-            all: committed.into_iter().map(|prefix| (prefix, ())).collect(),
+            all: committed.into_iter().map(|prefix| (prefix, at)).collect(),
             pending: Vec::new(),
         }
     }
@@ -86,7 +89,7 @@ impl Carved {
 
     /// Whether `prefix` is carved out, or lies under one that is.
     pub fn has(&self, prefix: &Prefix) -> bool {
-        self.all.covering(*prefix.ids().start()).any(|(carved, ())| carved.bit_len() <= prefix.bit_len())
+        self.all.covering(*prefix.ids().start()).any(|(carved, _)| carved.bit_len() <= prefix.bit_len())
     }
 
     pub fn is_pending(&self, prefix: &Prefix) -> bool {
@@ -98,7 +101,14 @@ impl Carved {
     }
 
     pub fn from(&self, start: Prefix) -> impl Iterator<Item = Prefix> {
-        self.all.range(start..).map(|(prefix, ())| *prefix)
+        self.all.range(start..).map(|(prefix, _)| *prefix)
+    }
+
+    /// Those from `start` on that had been carved out at `index`, unless that is too long ago to tell.
+    pub fn as_of(&self, index: Index, start: Prefix) -> Option<impl Iterator<Item = Prefix>> {
+        let is_carved = move |at: Index| at <= index || !rule("core.children_as_of_offer");
+        let all = self.all.range(start..).filter(move |(_, at)| is_carved(**at));
+        (index >= self.known_from).then(|| all.map(|(prefix, _)| *prefix))
     }
 
     pub fn committed(&self) -> Vec<Prefix> {
@@ -186,7 +196,7 @@ impl Replica {
         match op {
             _ if op.since() > version => Err("it holds a kind of entry that this version does not know"),
             Op::Carve(prefix) if self.can_carve(prefix, index) => {
-                self.carved.all.insert(*prefix, ());
+                self.carved.all.insert(*prefix, index);
                 self.carved.pending.push(*prefix);
                 Ok(None)
             }

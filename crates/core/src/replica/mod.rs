@@ -97,7 +97,7 @@ impl Replica {
             raft,
             clock: Clock::new(ledger.time, now),
             ledger,
-            carved: Carved::new(carved),
+            carved: Carved::new(carved, applied),
             applied,
             slots,
             checked: 0,
@@ -153,7 +153,8 @@ impl Replica {
                     (self.raft.config().generation, host.directory.chain(&self.committee));
                 host.out.post(self.envelope(from), MemberMessage::Admit { generation, chain });
             }
-            MemberMessage::Offer(offer) => self.on_offer(from, *offer, host),
+            MemberMessage::Offer(offer) => self.on_offer(from, *offer, false, host),
+            MemberMessage::BareOffer(offer) => self.on_offer(from, *offer, true, host),
             MemberMessage::Fetch { stamp, token, want } => self.on_fetch(from, stamp, token, want, host),
             MemberMessage::Fetched { token, got } => self.on_fetched(from, token, got, host),
             _ => {}
@@ -173,7 +174,7 @@ impl Replica {
     fn on_stranger(&mut self, from: Member, message: MemberMessage, host: &mut Host) {
         match message {
             MemberMessage::Admit { chain, .. } => host.learn(&chain),
-            MemberMessage::Offer(offer) => host.learn(&offer.chain),
+            MemberMessage::Offer(offer) | MemberMessage::BareOffer(offer) => host.learn(&offer.chain),
             MemberMessage::Raft(_) => {
                 mark("core.stranger");
                 self.dismiss_if_stray(from, host);

@@ -4,6 +4,7 @@
 //! Run one with `--nocapture` to read its story.
 
 mod bare;
+mod catching_up;
 mod certificates;
 mod crowds;
 mod found;

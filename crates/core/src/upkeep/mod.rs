@@ -4,18 +4,19 @@
 //! One small chore runs at a time, between the index's updates. None is due on an idle node but
 //! retention, where a namespace has asked for it, and a daily scrub.
 
+mod retention;
+
 use crate::committees::Committees;
 use crate::host::Host;
 use crate::job::Work;
-use crate::record::Row;
 use crate::storage::Storage;
 use keelway_format::{Action, Change, Entry, NsId, Prefix, Retention, Seq, Time};
 use keelway_marks::mark;
 use keelway_store::{self as store, Cleaner, Disk, Pos, Removal, Scrubber, StoreError};
+use retention::Retentions;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-const RETAINED_PER_CHORE: usize = 256;
 /// Heads that are only restated leave nothing live behind, so a journal that grows is worth cleaning.
 const CLEAN_EVERY_BYTES: u64 = 256 << 20;
 const SCRUB_ROUND_GAP: Duration = Duration::from_secs(24 * 3600);
@@ -29,7 +30,7 @@ pub(crate) enum Chore {
 }
 
 pub(crate) enum Finished {
-    Forgot { committee: Prefix, next: Option<NsId> },
+    Forgot { committee: Prefix, gone: Vec<NsId>, next: Option<NsId> },
     Floors(Vec<(NsId, Seq)>),
     Cleaned(Cleaner, bool),
     Scrubbed(Scrubber, bool),
@@ -44,10 +45,10 @@ impl Chore {
 
     pub fn run(self, disk: &Disk) -> Result<Finished, StoreError> {
         Ok(match self {
-            Self::Forget { committee, from, kept } => Finished::Forgot {
-                committee,
-                next: store::forget_some(disk, from..=*committee.ids().end(), &kept)?,
-            },
+            Self::Forget { committee, from, kept } => {
+                let (gone, next) = store::forget_some(disk, from..=*committee.ids().end(), &kept)?;
+                Finished::Forgot { committee, gone, next }
+            }
             Self::Retain(namespaces) => {
                 let floor =
                     |(ns, retention, now)| Ok((ns, store::retention_floor(disk, ns, retention, now)?));
@@ -73,10 +74,7 @@ pub(crate) struct Upkeep {
     left: BTreeMap<Prefix, (u64, NsId)>,
     /// The committee whose namespaces are being forgotten this moment.
     pub forgetting: Option<Prefix>,
-    /// The namespaces with a retention, and the floor that each was last trimmed to.
-    pub retained: BTreeMap<NsId, (Retention, Seq)>,
-    retain_from: NsId,
-    retain_at: Duration,
+    pub retention: Retentions,
     cleaner: Cleaner,
     /// The epoch from which the index has something to clean.
     clean_after: Option<u64>,
@@ -89,9 +87,17 @@ pub(crate) struct Upkeep {
 }
 
 impl Upkeep {
-    pub fn new(retained: BTreeMap<NsId, Retention>, scrub_at: Duration) -> Self {
-        let retained = retained.into_iter().map(|(ns, retention)| (ns, (retention, 1))).collect();
-        Self { retained, scrub_at, clean_after: Some(0), ..Self::default() }
+    pub fn new(
+        retained: BTreeMap<NsId, Retention>,
+        unexplained: BTreeMap<NsId, Seq>,
+        scrub_at: Duration,
+    ) -> Self {
+        Self {
+            retention: Retentions::new(retained, unexplained),
+            scrub_at,
+            clean_after: Some(0),
+            ..Self::default()
+        }
     }
 
     /// Forgets the committee's namespaces, once the index says that this node has left it.
@@ -102,22 +108,32 @@ impl Upkeep {
     /// Acts on committed policy entries.
     pub fn heed(&mut self, ns: NsId, entries: &[Entry], storage: &mut Storage) {
         for entry in entries {
-            let changes = match &entry.write.body.action {
-                Action::Create(first) => &first.changes[..],
-                Action::Change(change) => std::slice::from_ref(&**change),
-                Action::Data { .. } => &[],
-            };
-            for change in changes {
-                match *change {
-                    Change::Trim { floor } => self.trim(ns, floor.min(entry.seq), storage),
+            for change in changes(entry) {
+                let floor = match *change {
+                    Change::Trim { floor } => floor.min(entry.seq),
                     Change::Delete => {
-                        self.trim(ns, entry.seq + 1, storage);
-                        self.retain(ns, Retention::default(), storage);
+                        self.retention.set(ns, Retention::default(), storage);
+                        entry.seq + 1
                     }
-                    Change::SetRetention(retention) => self.retain(ns, retention, storage),
-                    _ => {}
-                }
+                    Change::SetRetention(retention) => {
+                        self.retention.set(ns, retention, storage);
+                        continue;
+                    }
+                    _ => continue,
+                };
+                self.retention.explain(ns, floor, storage);
+                self.trim(ns, floor, storage);
             }
+        }
+    }
+
+    /// Catch-up has skipped trimmed entries up to `last`. `setter` is the latest of them that [`sets_retention`].
+    pub fn skip(&mut self, ns: NsId, last: Seq, setter: Option<Entry>, storage: &mut Storage) {
+        let is_deleted = setter.iter().flat_map(changes).any(|change| *change == Change::Delete);
+        self.heed(ns, setter.as_slice(), storage);
+        self.trim(ns, last + 1, storage);
+        if !is_deleted {
+            self.retention.skip(ns, last, storage);
         }
     }
 
@@ -125,15 +141,18 @@ impl Upkeep {
         mark("core.trimmed");
         self.clean_after = Some(storage.remove(Removal::Trim { ns, floor }));
     }
+}
 
-    fn retain(&mut self, ns: NsId, retention: Retention, storage: &mut Storage) {
-        if retention != Retention::default() {
-            self.retained.insert(ns, (retention, 1));
-            storage.put(Row::Retained(ns), &retention);
-        } else if self.retained.remove(&ns).is_some() {
-            storage.delete(Row::Retained(ns));
-        }
+fn changes(entry: &Entry) -> &[Change] {
+    match &entry.write.body.action {
+        Action::Create(first) => &first.changes,
+        Action::Change(change) => std::slice::from_ref(&**change),
+        Action::Data { .. } => &[],
     }
+}
+
+pub(crate) fn sets_retention(entry: &Entry) -> bool {
+    changes(entry).iter().any(|change| matches!(change, Change::SetRetention(_) | Change::Delete))
 }
 
 /// Starts the chore that is most due, if any is.
@@ -158,7 +177,7 @@ pub(crate) fn dispatch(committees: &mut Committees, host: &mut Host) {
 
 pub(crate) fn deadline(host: &Host) -> Option<Duration> {
     let upkeep = &host.upkeep;
-    let retain_at = (!upkeep.retained.is_empty()).then_some(upkeep.retain_at);
+    let retain_at = upkeep.retention.deadline();
     let measure_at = host.is_nearly_full().then_some(upkeep.measured.1 + host.tuning.retain_every);
     let due = [retain_at, measure_at, Some(upkeep.scrub_at)].into_iter().flatten().min();
     upkeep.resume_at.or(due).filter(|_| !upkeep.busy)
@@ -194,20 +213,10 @@ fn forget(committees: &Committees, host: &mut Host) -> Option<Chore> {
 /// Age is judged by committed log time, so one member's wrong clock drops nothing.
 fn retain(committees: &mut Committees, host: &mut Host) -> Option<Chore> {
     let (upkeep, now) = (&mut host.upkeep, host.now);
-    if upkeep.retained.is_empty() || now.elapsed < upkeep.retain_at {
-        return None;
-    }
-    let mut rest = upkeep.retained.range(upkeep.retain_from..).map(|(ns, (retention, _))| (*ns, *retention));
-    let some: Vec<_> = rest.by_ref().take(RETAINED_PER_CHORE).collect();
-    let next = rest.next().map(|(ns, _)| ns);
-    upkeep.retain_from = next.unwrap_or_default();
-    if next.is_none() {
-        upkeep.retain_at = now.elapsed + host.tuning.retain_every;
-    }
     let mut namespaces = Vec::new();
-    for (ns, retention) in some {
+    for (ns, retention) in upkeep.retention.take_due(now.elapsed, host.tuning.retain_every)? {
         let Some(replica) = committees.owner(ns) else {
-            upkeep.retain(ns, Retention::default(), &mut host.storage);
+            upkeep.retention.park(ns, &mut host.storage);
             continue;
         };
         namespaces.push((ns, retention, replica.ledger.time.min(now.wall)));
@@ -230,17 +239,18 @@ pub(crate) fn finished(finished: Finished, host: &mut Host) {
     (upkeep.busy, upkeep.forgetting, storage.lent) = (false, None, false);
     upkeep.resume_at = Some(now.elapsed + tuning.chore_gap);
     match finished {
-        Finished::Forgot { committee, next: Some(next) } => {
-            upkeep.left.entry(committee).and_modify(|(_, from)| *from = next);
-        }
-        Finished::Forgot { committee, next: None } => {
-            upkeep.left.remove(&committee);
-            upkeep.clean_after = Some(storage.sync());
+        Finished::Forgot { committee, gone, next } => {
+            gone.into_iter().for_each(|ns| upkeep.retention.forget(ns, storage));
+            if let Some(next) = next {
+                upkeep.left.entry(committee).and_modify(|(_, from)| *from = next);
+            } else {
+                upkeep.left.remove(&committee);
+                upkeep.clean_after = Some(storage.sync());
+            }
         }
         Finished::Floors(floors) => {
             for (ns, floor) in floors {
-                if let Some((_, last)) = upkeep.retained.get_mut(&ns).filter(|(_, last)| *last < floor) {
-                    *last = floor;
+                if upkeep.retention.raise(ns, floor) {
                     upkeep.trim(ns, floor, storage);
                 }
             }

@@ -1,0 +1,169 @@
+//! What a member must end up with after it has caught up, and what it must not accept.
+
+use crate::stage::*;
+use keelway_core::{Command, Lane};
+use keelway_format::{Change, NsId, Prefix, PublicKey, Retention, Role, Seq, decode, encode};
+use keelway_sim::{Failure, Plan, ms};
+use keelway_store::StoreError;
+
+/// Puts a row in a node's index behind its back.
+fn plant(stage: &mut Stage, node: usize, key: Vec<u8>, row: Vec<u8>) {
+    stage.kill(node);
+    stage.hosts[node].memory.disk().index.write([(key, Some(row))].into(), true).expect("the disk works");
+    stage.start(node);
+}
+
+/// The key of the row that lists the first committee's children.
+fn children_key() -> Vec<u8> {
+    encode(&(b'm', 1u8, root()))
+}
+
+fn children(stage: &Stage, node: usize) -> Vec<Prefix> {
+    let disk = stage.hosts[node].memory.disk();
+    let row = disk.index.view().and_then(|view| view.get(&children_key())).expect("the disk works");
+    decode(&row.expect("a member has the row")).expect("it is a list")
+}
+
+/// The lowest of the auction's entries on the node's disk.
+fn floor(stage: &Stage, node: usize) -> Seq {
+    match keelway_store::read_runs(&stage.hosts[node].memory.disk(), stage.app.ns, 1, 1, 1) {
+        Err(StoreError::Trimmed { floor }) => floor,
+        _ => 1,
+    }
+}
+
+fn bids(stage: &mut Stage, count: usize) -> Result<Seq, Failure> {
+    (0..count).try_fold(0, |_, _| stage.bid(A, "a bid"))
+}
+
+fn keep_bytes(max_bytes: Option<u64>) -> Change {
+    Change::SetRetention(Retention { max_age_ms: None, max_bytes })
+}
+
+/// A member joins a committee with so many children, and restarts before its next checkpoint.
+fn joins_a_parent_of(count: u32) -> Verdict {
+    let mut plan = plan();
+    plan.tuning.index_every = ms(2_000);
+    let mut stage = Stage::with(plan)?;
+    stage.run_for(ms(2_000))?;
+    // Bearing them one by one would take hours.
+    let id = |n: u32| NsId(std::array::from_fn(|at| n.to_be_bytes()[at % 4]));
+    let planted = Vec::from_iter((0..count).map(|n| Prefix::whole(id(n))));
+    [A, B, C].into_iter().for_each(|node| plant(&mut stage, node, children_key(), encode(&planted)));
+    let nodes = [A, B, D].map(|node| stage.key_of(node)).to_vec();
+    let command = Command::Move { committee: root(), nodes };
+    stage.insist("a move", |world| world.command_leader(root(), command.clone()))?;
+    stage.insist("D catches up", |world| {
+        world.replica(D, root()).is_some_and(|replica| replica.applied > 0)
+    })?;
+    stage.run_for(ms(10))?;
+    stage.restart(D);
+    expect(stage.replica(D, root()).is_some_and(|replica| replica.applied > 0), "D keeps what it had")?;
+    stage.run_for(ms(3_000))?;
+    expect(children(&stage, D) == planted, "D knows every child")?;
+    stage.end()
+}
+
+#[test]
+fn a_member_joins_a_committee_whose_children_fill_more_than_a_message() {
+    needs("core.long_offers_go_bare", "over the limit", || joins_a_parent_of(250_000));
+}
+
+#[test]
+fn a_member_joins_a_committee_whose_children_fill_more_than_a_record() {
+    holds(|| joins_a_parent_of(1_000_000));
+}
+
+#[test]
+fn a_child_that_is_carved_out_while_a_member_fetches_the_list_is_not_on_it() {
+    needs("core.children_as_of_offer", "D rejects no batch", || {
+        let mut plan = Plan { link_delay: ms(5), ..plan() };
+        (plan.tuning.offer_bytes, plan.tuning.catch_up_bytes) = (0, 1);
+        let mut stage = Stage::with(plan)?;
+        for n in 0..16 {
+            stage.carve(root(), Prefix::nth(n, 16))?;
+        }
+        let nodes = [A, B, D].map(|node| stage.key_of(node)).to_vec();
+        stage.command(A, Command::Move { committee: root(), nodes });
+        stage.insist("D is admitted", |world| world.replica(D, root()).is_some())?;
+        stage.run_for(ms(60))?;
+        stage.carve(root(), Prefix::nth(255, 8))?;
+        stage.run_for(ms(2_000))?;
+        expect(crate::overload::counters(&stage, D).batches_rejected == 0, "D rejects no batch")?;
+        expect(children(&stage, D) == children(&stage, A), "D knows every child")?;
+        stage.end()
+    });
+}
+
+#[test]
+fn a_member_that_returns_before_it_has_forgotten_a_namespace_still_enforces_its_retention() {
+    needs("core.retention_outlasts_a_seat", "C drops what the others drop", || {
+        let mut plan = plan();
+        plan.tuning.retain_every = ms(100);
+        let mut stage = Stage::with(plan)?;
+        stage.change(keep_bytes(Some(4_000)))?;
+        stage.tell("C leaves, and its slow index keeps it from forgetting until it is back");
+        stage.hold(C, Lane::Index);
+        stage.move_to(root(), &[A, B, D])?;
+        stage.run_for(ms(500))?;
+        expect(stage.replica(C, root()).is_none(), "C has left")?;
+        stage.release(C);
+        stage.move_to(root(), &[A, B, C])?;
+        bids(&mut stage, 100)?;
+        stage.run_for(ms(2_000))?;
+        expect(
+            floor(&stage, A) > 50 && floor(&stage, C) == floor(&stage, A),
+            "C drops what the others drop",
+        )?;
+        stage.end()
+    });
+}
+
+#[test]
+fn a_newcomer_goes_by_the_latest_retention_among_trimmed_entries() {
+    needs("core.latest_retention_counts", "D keeps what the others keep", || {
+        let mut stage = Stage::new()?;
+        stage.tell("a retention is set, moves to the shelf with a long grant, and is lifted");
+        stage.change(keep_bytes(Some(4_000)))?;
+        stage.change(Change::Grant {
+            role: Role::Reader,
+            keys: (9..49).map(|n| PublicKey([n; 32])).collect(),
+        })?;
+        stage.run_for(ms(500))?;
+        let lifted = stage.change(keep_bytes(None))?;
+        stage.change(Change::Trim { floor: lifted + 1 })?;
+        stage.run_for(ms(1_000))?;
+        stage.move_to(root(), &[A, B, D])?;
+        bids(&mut stage, 100)?;
+        stage.run_for(ms(10_000))?;
+        expect(floor(&stage, D) == lifted + 1, "D keeps what the others keep")?;
+        stage.end()
+    });
+}
+
+#[test]
+fn a_leader_that_has_dropped_entries_without_leave_brings_in_no_member() {
+    needs("core.trims_need_a_policy", "the move waits", || {
+        let mut stage = Stage::new()?;
+        bids(&mut stage, 30)?;
+        stage.change(Change::Trim { floor: 10 })?;
+        stage.run_for(ms(1_000))?;
+        stage.tell("the owner has trimmed below 10, and A drops all below 20");
+        let trim_key = encode(&(b'd', stage.app.ns));
+        plant(&mut stage, A, trim_key, encode(&20u64));
+        stage.make_leader(root(), A)?;
+        stage.run_for(ms(1_000))?;
+        expect(floor(&stage, A) == 20, "A has dropped them")?;
+        let nodes = [A, B, D].map(|node| stage.key_of(node)).to_vec();
+        stage.command(A, Command::Move { committee: root(), nodes });
+        for _ in 0..2 {
+            stage.run_for(ms(5_000))?;
+            expect(stage.replica(C, root()).is_some() && floor(&stage, C) == 10, "the move waits")?;
+            stage.restart(D);
+        }
+        stage.tell("the owner gives those entries up");
+        stage.change(Change::Trim { floor: 20 })?;
+        stage.insist("the move ends", |world| world.replica(C, root()).is_none())?;
+        stage.end()
+    });
+}
