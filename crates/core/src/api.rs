@@ -14,7 +14,7 @@ pub struct Now {
     pub wall: Time,
 }
 
-/// A client's connection. The driver never uses a number twice, or one of 2^63 or more.
+/// A client's connection. The driver never uses a number twice in one start, or one of 2^63 or more.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Session(pub u64);
 

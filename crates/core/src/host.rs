@@ -16,7 +16,7 @@ use crate::watchdog::Watchdog;
 use crate::{Counters, Event, Job, LeaderChanges, Now, Output, PeerMessage, Session, Tuning};
 use keelway_format::wire::{Reply, Tag};
 use keelway_format::{Decline, Directory, Handover, NodeInfo, Prefix, PublicKey, SecretKey, Ticket};
-use keelway_marks::mark;
+use keelway_marks::{mark, rule};
 use keelway_raft::StartId;
 use keelway_store::{Growth, Pos};
 use rand::rngs::ChaCha8Rng;
@@ -151,6 +151,7 @@ pub(crate) struct Outbox {
     pub own_replies: Vec<(Session, Reply)>,
     notices: BTreeSet<(PublicKey, Notice)>,
     tokens: u64,
+    session_mask: u64,
 }
 
 impl Outbox {
@@ -163,6 +164,11 @@ impl Outbox {
             own_replies: Vec::new(),
             notices: BTreeSet::new(),
             tokens: first_token,
+            session_mask: if rule("core.sessions_differ_by_start") {
+                first_token % Session::FIRST_OWN
+            } else {
+                0
+            },
         }
     }
 
@@ -172,6 +178,12 @@ impl Outbox {
         } else {
             self.outputs.push(Output::Peer(to, PeerMessage(message)));
         }
+    }
+
+    /// Turns a session's number into the one that `peer` knows it by, and back. Every start numbers its sessions
+    /// afresh, and a leader may yet answer an earlier start's, with a page that is not for the new one's client.
+    pub fn alias(&self, session: Session, peer: PublicKey) -> Session {
+        if peer == self.me { session } else { Session(session.0 ^ self.session_mask) }
     }
 
     pub fn post(&mut self, envelope: Envelope, message: MemberMessage) {

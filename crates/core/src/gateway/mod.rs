@@ -388,5 +388,6 @@ fn forward(leader: PublicKey, committee: Prefix, ask: &Ask, local: &mut Vec<(Pre
     {
         host.out.send(leader, Message::Ticket(Box::new(ticket)));
     }
-    host.out.send(leader, Message::Ask { committee, session: ask.asker.session, request: ask.request() });
+    let session = host.out.alias(ask.asker.session, leader);
+    host.out.send(leader, Message::Ask { committee, session, request: ask.request() });
 }

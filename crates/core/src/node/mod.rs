@@ -117,7 +117,9 @@ impl Node {
                 let lead = committees.touch(&committee).and_then(|replica| replica.lead.as_mut());
                 lead.into_iter().for_each(|lead| lead.unfollow(from, ns));
             }
-            Message::Answer { session, reply } => gateway.answer(from, session, reply, host),
+            Message::Answer { session, reply } => {
+                gateway.answer(from, host.out.alias(session, from), reply, host)
+            }
             Message::Leads { committee, term } => gateway.leads(from, committee, term, host),
             Message::Reask(committee) => gateway.distrust(from, Some(committee), host),
             Message::ReaskAll => {
