@@ -7,10 +7,7 @@ use std::time::Duration;
 use keelway_marks::{mark, rule};
 
 use crate::replica::Role;
-use crate::{Ballot, Effect, Entry, Index, MAX_IN_FLIGHT_BYTES, Member, Message, Raft, Term, Vacancy};
-
-/// A follower takes no more while this much waits to be flushed or checked. An honest leader stops well before.
-const MAX_BACKLOG_BYTES: u64 = 4 * MAX_IN_FLIGHT_BYTES;
+use crate::{Ballot, Effect, Entry, Index, Member, Message, Raft, Term, Vacancy};
 
 /// A pre-vote that was denied only because there was a leader.
 #[derive(Clone, Debug)]
@@ -152,7 +149,7 @@ impl<M: Member> Raft<M> {
             mark("raft.append_contradicts_commit");
             return false;
         }
-        if self.log.bytes_between(self.flushed.min(self.checked), index - 1) > MAX_BACKLOG_BYTES {
+        if self.log.bytes_between(self.flushed.min(self.checked), index - 1) > self.timing.backlog_bytes() {
             mark("raft.backlog_full");
             return false;
         }

@@ -242,7 +242,7 @@ impl<M: Member> Raft<M> {
             let takes_tail =
                 self.log.config().is_voter(peer.member) || !rule("raft.learners_get_committed_only");
             let limit = if takes_tail { self.log.last_index() } else { commit };
-            while let Some((prev_index, entries)) = peer.next_append(&self.log, limit, commit) {
+            while let Some((prev_index, entries)) = peer.next_append(&self.log, limit, commit, &self.timing) {
                 let prev_term = self.log.term(prev_index).unwrap_or(0);
                 let message = Message::Append { term, prev_index, prev_term, entries, commit, held_by_all };
                 self.effects.push(Effect::Send { to: peer.member, message });

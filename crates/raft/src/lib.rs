@@ -43,7 +43,7 @@ pub use gate::{Gate, Standing, StartId};
 pub use log::{Base, Entry};
 pub use membership::ChangeError;
 pub use message::{Ballot, Message};
-pub use peer::{MAX_APPEND_BYTES, MAX_IN_FLIGHT_BYTES, Progress};
+pub use peer::Progress;
 pub use replica::Raft;
 pub use timing::Timing;
 

@@ -11,11 +11,6 @@ use crate::log::Log;
 use crate::timing::{COMMIT_LULL, backoff};
 use crate::{Entry, Gate, Index, Member, Standing, Term, Timing};
 
-/// The most unacknowledged bytes that a leader sends to one member, plus at most one append.
-pub const MAX_IN_FLIGHT_BYTES: u64 = 16 << 20;
-/// The most bytes in one append, unless its only entry is larger.
-pub const MAX_APPEND_BYTES: u64 = 2 << 20;
-
 /// After this many unanswered questions in a row, a member counts as silent.
 const SILENCES: u8 = 4;
 
@@ -192,6 +187,7 @@ impl<M: Member> Peer<M> {
         log: &Log<M>,
         limit: Index,
         commit: Index,
+        timing: &Timing,
     ) -> Option<(Index, Vec<Entry<M>>)> {
         if self.probing && self.due == Due::Nothing {
             return None;
@@ -201,11 +197,11 @@ impl<M: Member> Peer<M> {
             (self.sent, self.probing, self.due) = (log.base_index(), true, Due::Empty);
         }
         let prev = self.sent;
-        let has_room = log.bytes_between(self.settled, prev) < MAX_IN_FLIGHT_BYTES;
+        let has_room = log.bytes_between(self.settled, prev) < timing.in_flight_bytes;
         let carries = if self.probing { self.due == Due::WithEntries } else { has_room };
         let entries: Vec<Entry<M>> = (prev + 1..=limit)
             .take_while(|index| {
-                carries && (*index == prev + 1 || log.bytes_between(prev, *index) <= MAX_APPEND_BYTES)
+                carries && (*index == prev + 1 || log.bytes_between(prev, *index) <= timing.append_bytes())
             })
             .filter_map(|index| log.entry(index).cloned())
             .collect();

@@ -1,4 +1,4 @@
-//! How long a replica waits. No wait bears on safety.
+//! How long a replica waits, and how far a leader runs ahead. Neither bears on safety.
 
 use std::time::Duration;
 
@@ -15,6 +15,8 @@ pub struct Timing {
     pub resend: Duration,
     /// How long a leader goes on without being able to commit.
     pub step_down: Duration,
+    /// The most unacknowledged bytes that a leader sends to one member, plus at most one append.
+    pub in_flight_bytes: u64,
 }
 
 impl Default for Timing {
@@ -23,11 +25,22 @@ impl Default for Timing {
             election: Duration::from_millis(40),
             resend: Duration::from_millis(100),
             step_down: Duration::from_millis(1500),
+            in_flight_bytes: 16 << 20,
         }
     }
 }
 
 impl Timing {
+    /// The most bytes in one append, unless its only entry is larger.
+    pub fn append_bytes(&self) -> u64 {
+        self.in_flight_bytes / 8
+    }
+
+    /// A follower takes no more while this much waits to be flushed or checked. One honest leader stops well before.
+    pub(crate) fn backlog_bytes(&self) -> u64 {
+        4 * self.in_flight_bytes
+    }
+
     /// The gap between the first campaigns of successive members after their leader fails.
     pub(crate) fn stagger(&self) -> Duration {
         self.election / 16

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use keelway_marks::take_marks;
-use keelway_raft::{ChangeError, Effect, MAX_APPEND_BYTES, MAX_IN_FLIGHT_BYTES, Message, Raft, Timing};
+use keelway_raft::{ChangeError, Effect, Message, Raft, Timing};
 use rand::rngs::ChaCha8Rng;
 use rand::{RngExt, SeedableRng};
 
@@ -147,8 +147,12 @@ fn bytes_in_flight_are_bounded() {
         }
         _ => 0,
     });
-    assert!(sizes.clone().all(|bytes| bytes <= MAX_APPEND_BYTES));
-    assert!((MAX_IN_FLIGHT_BYTES / 2..=MAX_IN_FLIGHT_BYTES + MAX_APPEND_BYTES).contains(&sizes.sum()));
+    assert!(sizes.clone().all(|bytes| bytes <= Timing::default().append_bytes()));
+    assert!(
+        (Timing::default().in_flight_bytes / 2
+            ..=Timing::default().in_flight_bytes + Timing::default().append_bytes())
+            .contains(&sizes.sum())
+    );
     assert_eq!(world.raft(A).commit(), world.raft(A).last_index());
     assert_eq!(world.heal(), Ok(()));
 }

@@ -3,7 +3,7 @@
 
 use bytes::Bytes;
 use keelway_marks::without_rule;
-use keelway_raft::{MAX_APPEND_BYTES, Message, Raft};
+use keelway_raft::{Message, Raft, Timing};
 
 use crate::disk::Disk;
 use crate::judge::{Verdict, demand};
@@ -411,7 +411,7 @@ fn an_entry_of_an_earlier_term_is_not_committed_by_counting() {
     needs("raft.commit_own_term_only", LOST, || {
         let mut world = World::led_by_a(&[A, B, C]);
         world.only(&[B, C]);
-        let fills_an_append = Bytes::from(vec![0; MAX_APPEND_BYTES as usize]);
+        let fills_an_append = Bytes::from(vec![0; Timing::default().append_bytes() as usize]);
         world.act(A, |raft, now| raft.propose(now, fills_an_append));
         world.lose(Packet::carries_entries);
         assert!(world.elect(C));
