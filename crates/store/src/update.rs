@@ -36,7 +36,7 @@ pub struct Growth {
 pub struct Update {
     /// 1, 2, 3 and so on.
     pub epoch: u64,
-    /// In order for each namespace, with no gap. Entries that the index already holds are skipped.
+    /// In order for each namespace, from just after the index's last entry, with no gap or repeat.
     pub growths: Vec<Growth>,
     /// Stand-ins for entries that another node has trimmed, in the order in which they were read.
     /// They fill the gap between a namespace's growths.
@@ -104,7 +104,7 @@ fn file(step: &mut Step, ns: NsId, growths: Vec<Growth>, mut remains: Vec<Remain
     Ok(())
 }
 
-/// Adds the growth's entries above `size`, and returns the new size.
+/// Adds the growth's entries, which follow the first `size`, and returns the new size.
 fn grow(
     step: &mut Step,
     summary: &mut Summary,
@@ -112,24 +112,22 @@ fn grow(
     growth: Growth,
     tiles: &mut Vec<(TileKey, Hash)>,
 ) -> Result<Seq> {
-    let mut extent = growth.extent;
-    if extent.first > size + 1 {
-        return Err(StoreError::Absent(format!("entry {} of namespace {}", size + 1, growth.ns)));
-    } else if extent.count == 0 || extent.last() <= size {
-        mark("store.growth_repeated");
-        return Ok(size);
-    } else if extent.first <= size {
-        mark("store.growth_overlaps");
-        extent = extent.starting_at(step.disk, size + 1)?;
+    let extent = growth.extent;
+    if extent.first != size + 1 {
+        return Err(StoreError::Absent(format!(
+            "entry {} of namespace {} as its last",
+            extent.first - 1,
+            growth.ns
+        )));
     }
     step.hold(&extent);
     step.state.flushed = step.state.flushed.max(extent.end());
     summary.bytes += u64::from(extent.len);
     summary.extents.push(extent);
-    summary.ids.extend(growth.ids.iter().filter(|(_, seen)| seen.seq > size));
-    summary.policy.extend(growth.policy.into_iter().filter(|entry| entry.seq > size));
+    summary.ids.extend(growth.ids);
+    summary.policy.extend(growth.policy);
     let completed = growth.subtrees.iter().map(|(subtree, hash)| (tile_key(*subtree), *hash));
-    tiles.extend(completed.filter(|((end, level), _)| *end > size && *level >= TILE_LEVEL));
+    tiles.extend(completed.filter(|((_, level), _)| *level >= TILE_LEVEL));
     if extent.len / extent.count >= LONG_ENTRY_BYTES {
         mark("store.leaves_stored");
         let writes = (extent.first..).zip(extent.read(step.disk)?.decode()?);

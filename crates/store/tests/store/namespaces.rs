@@ -114,15 +114,16 @@ fn a_quiet_namespace_is_one_row() {
 }
 
 #[test]
-fn repeated_entries_are_skipped_and_a_gap_is_refused() {
+fn a_gap_and_a_repeat_are_refused() {
     let (mut store, mut twin) = (Store::new(), Twin::new(0));
     let short = twin.clone().grow(&mut store.journal, 70, 5);
-    let mut long = twin.grow(&mut store.journal, 140, 5);
+    let long = twin.grow(&mut store.journal, 140, 5);
     let far = twin.clone().grow(&mut store.journal, 1, 5);
-    let refused = Update { growths: vec![far], ..Update::default() }.run(&store.disk);
-    assert!(matches!(refused, Err(StoreError::Absent(_))));
-    long.tree = twin.tree.clone();
-    store.update(Update { growths: vec![short.clone(), long.clone(), short, long], ..Update::default() });
+    for growths in [vec![far], vec![short.clone(), long.clone()], vec![long.clone(), short]] {
+        let refused = Update { growths, ..Update::default() }.run(&store.disk);
+        assert!(matches!(refused, Err(StoreError::Absent(_))));
+    }
+    store.update(Update { growths: vec![long], ..Update::default() });
     twin.check(&store.disk, 69);
 }
 
