@@ -131,7 +131,10 @@ impl Candidate {
             match host.spaces.want(section.ns, committee, section.time, host.now.elapsed, &mut host.storage) {
                 None => ready = false,
                 Some(tip) if is_behind(section, tip) => {}
-                Some(tip) if !tip.is_free_for(committee) => return Check::Contended,
+                Some(tip) if !tip.is_free_for(committee) => {
+                    mark("core.namespace_contended");
+                    return Check::Contended;
+                }
                 Some(_) => ready &= host.spaces.prepare(section.ns, committee, writes.iter()),
             }
         }

@@ -36,12 +36,30 @@ pub struct Process {
     peers: BTreeSet<PublicKey>,
     /// By peer, by whether it is for catch-up, and by whether this end dialled.
     links: BTreeMap<(usize, bool, bool), Socket>,
+    /// The world's name for each of its sessions. Like the real driver, each start numbers them from 0.
+    sessions: Vec<Session>,
 }
 
 impl Process {
     pub fn new(core: Node, node: usize, number: u32) -> Self {
-        let (frozen, poll_at, jobs, jobs_issued, peers, links) = Default::default();
-        Self { node: core, life: Life { node, number }, frozen, poll_at, jobs, jobs_issued, peers, links }
+        let (frozen, poll_at, jobs, jobs_issued, peers, links, sessions) = Default::default();
+        Self {
+            node: core,
+            life: Life { node, number },
+            frozen,
+            poll_at,
+            jobs,
+            jobs_issued,
+            peers,
+            links,
+            sessions,
+        }
+    }
+
+    fn number(&mut self, session: Session) -> Session {
+        let known = self.sessions.iter().rposition(|known| *known == session);
+        self.sessions.extend(known.is_none().then_some(session));
+        Session(known.unwrap_or(self.sessions.len() - 1) as u64)
     }
 }
 
@@ -54,12 +72,15 @@ impl World {
         self.hosts[life.node].process.as_ref().is_some_and(|process| process.life == life)
     }
 
-    pub(crate) fn feed(&mut self, node: usize, input: Input) {
+    pub(crate) fn feed(&mut self, node: usize, mut input: Input) {
         let now = self.clock(node);
         let Some(process) = &mut self.hosts[node].process else { return };
         match &mut process.frozen {
             Some(inputs) => inputs.push(input),
             None => {
+                if let Input::Request(session, _) | Input::Closed(session) = &mut input {
+                    *session = process.number(*session);
+                }
                 process.node.handle(now, input);
                 let busy = self.dice.up_to(self.plan.busy);
                 self.wake(node, busy);
@@ -100,7 +121,8 @@ impl World {
         let host = &mut self.hosts[node];
         let Some(process) = &mut host.process else { return };
         match output {
-            Output::Reply(session, reply) => {
+            Output::Reply(number, reply) => {
+                let session = process.sessions[number.0 as usize];
                 say!(self, Messages, "n{node} > s{} {reply:?}", session.0);
                 let live = if let Reply::Live(page) = &reply { Some(page.head.item.ns) } else { None };
                 self.transmit(Socket { connection: session.0, is_dialler: false }, encode(&reply), live);
@@ -123,6 +145,9 @@ impl World {
             Output::Event(event) => {
                 say!(self, Story, "n{node}: {event}");
                 self.stirred = Some(node);
+                if let keelway_core::Event::Leading { committee, term, .. } = event {
+                    self.watch_leader(node, committee, term);
+                }
             }
             Output::Stop(why) if host.may_stop => {
                 host.needs_new_disk = host.is_damaged && why.contains("--new-disk");
@@ -161,6 +186,7 @@ impl World {
         };
         say!(self, Messages, "n{node} > n{peer} {message:?}");
         let (link, mut bytes) = ((peer, is_bulk, true), encode(message));
+        let known = process.links.get(&link).copied();
         if bytes.len() > keelway_format::limits::MESSAGE_BYTES {
             return self.fail(Failure::Oversized { node, bytes: bytes.len() });
         }
@@ -169,7 +195,7 @@ impl World {
         {
             bytes.splice(at..at + real.len(), forged.iter().copied());
         }
-        let known = process.links.get(&link).copied();
+        self.lie_as_relay(node, message, &mut bytes);
         let socket = known.unwrap_or_else(|| self.dial(Party::Node(node), Party::Node(peer), is_bulk));
         if let Some(process) = &mut self.hosts[node].process {
             process.links.insert(link, socket);
@@ -199,7 +225,10 @@ impl World {
     pub(crate) fn node_receives(&mut self, node: usize, from: Party, socket: Socket, bytes: &[u8]) {
         let session = Session(socket.connection);
         let input = match from {
-            Party::Node(peer) => decode(bytes).map(|message| Input::Peer(self.key_of(peer), message)),
+            Party::Node(peer) => {
+                self.lie_as_member(peer, node, bytes);
+                decode(bytes).map(|message| Input::Peer(self.key_of(peer), message))
+            }
             Party::User(_) => decode(bytes).map(|request| self.watch_request(session, request)),
         };
         self.feed(node, input.expect("what was encoded decodes"));

@@ -10,6 +10,7 @@ use crate::trace::say;
 use crate::world::World;
 use keelway_core::{Command, Lane};
 use keelway_format::Prefix;
+use keelway_roster::Standing;
 use keelway_store::memory::Backup;
 use std::time::Duration;
 
@@ -42,6 +43,10 @@ enum Fault {
     Wipe,
     FlipBit,
     StalePolicy,
+    LyingMember,
+    LyingRelay,
+    Standing,
+    Retire,
     Drain,
     Transfer,
     Vouch,
@@ -51,7 +56,7 @@ enum Fault {
     RogueUser,
 }
 
-const MIX: [(Fault, u32); 30] = [
+const MIX: [(Fault, u32); 34] = [
     (Fault::Kill, 6),
     (Fault::KillTwice, 2),
     (Fault::CutPower, 6),
@@ -75,6 +80,10 @@ const MIX: [(Fault, u32); 30] = [
     (Fault::Wipe, 1),
     (Fault::FlipBit, 1),
     (Fault::StalePolicy, 1),
+    (Fault::LyingMember, 1),
+    (Fault::LyingRelay, 1),
+    (Fault::Standing, 1),
+    (Fault::Retire, 1),
     (Fault::Drain, 1),
     (Fault::Transfer, 3),
     (Fault::Vouch, 1),
@@ -181,7 +190,7 @@ impl Faults {
                 world.isolate(&[anyone]);
                 vec![]
             }
-            Fault::Restore | Fault::Wipe | Fault::FlipBit | Fault::StalePolicy
+            Fault::Restore | Fault::Wipe | Fault::FlipBit | Fault::StalePolicy | Fault::Retire
                 if !self.victims.is_empty() =>
             {
                 self.damage(world, fault)
@@ -296,6 +305,19 @@ impl Faults {
                 world.command(node, Command::Drain);
                 return vec![Cure::Restart(node)];
             }
+            Fault::LyingMember => {
+                host.lies_as_member = true;
+                return vec![];
+            }
+            Fault::LyingRelay => {
+                world.hosts.iter_mut().for_each(|host| host.lies_as_relay = self.dice.chance(0.7));
+                return vec![];
+            }
+            Fault::Standing => {
+                let standing = self.dice.pick(&[Standing::Serving, Standing::Spare, Standing::Drained]);
+                world.post_standing(0, node, standing);
+                return vec![];
+            }
             Fault::Vouch if !host.is_damaged => {
                 world.command(node, Command::Vouch);
                 return vec![];
@@ -353,6 +375,7 @@ impl Faults {
                 world.restore(node, &copies[self.dice.below(copies.len())]);
             }
             Fault::Wipe => world.wipe(node),
+            Fault::Retire => world.post_standing(0, node, Standing::Retired),
             Fault::StalePolicy => {
                 say!(world, Story, "n{node} judges by a stale policy until the healing");
                 world.hosts[node].lacks = Some("core.policy_at_tip");

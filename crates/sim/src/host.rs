@@ -37,6 +37,10 @@ pub struct Host {
     pub lacks: Option<&'static str>,
     /// In the live pages that it sends to other nodes, it puts the second bytes in place of the first.
     pub forges: Option<(&'static [u8], &'static [u8])>,
+    /// See [`crate::liar`].
+    pub(crate) lies_as_member: bool,
+    pub(crate) lies_as_relay: bool,
+    pub(crate) has_led: bool,
     pub(crate) held: Vec<Lane>,
     lives: u32,
     /// The origin of its monotonic clock.
@@ -65,6 +69,9 @@ impl Host {
             is_given_up: false,
             lacks: None,
             forges: None,
+            lies_as_member: false,
+            lies_as_relay: false,
+            has_led: false,
             held,
             lives,
             started_at: Duration::ZERO,

@@ -29,7 +29,8 @@ impl World {
         self.rogue_hangs_up();
         [Cure::Mend, Cure::SetClocks].into_iter().for_each(|cure| cure.apply(self));
         for node in self.nodes() {
-            self.hosts[node].is_given_up = false;
+            let host = &mut self.hosts[node];
+            (host.is_given_up, host.lies_as_member, host.lies_as_relay) = (false, false, false);
             if self.hosts[node].lacks.take().is_some() {
                 Cure::Restart(node).apply(self);
             }
@@ -54,10 +55,13 @@ impl World {
     /// Heals the world, and holds it to every promise. `apps` must include all that were written to.
     pub fn judge(&mut self, apps: &[App]) -> Result<Report, Failure> {
         self.heal();
-        self.check_all(apps).map_err(|failure| match failure {
-            Failure::Stuck(_) => self.forked_receipts().map_or(failure, Failure::Broken),
-            _ => failure,
-        })
+        match (self.check_all(apps), self.led_twice.clone()) {
+            (Err(stuck @ Failure::Stuck(_)), led_twice) => {
+                Err(self.forked_receipts().map(Failure::Broken).or(led_twice).unwrap_or(stuck))
+            }
+            (Ok(_), Some(led_twice)) => Err(led_twice),
+            (result, _) => result,
+        }
     }
 
     /// What the receipts show with no log to compare them to. A fork often ends in a deadlock.
@@ -138,6 +142,7 @@ impl World {
     pub(crate) fn prove_progress(&mut self, user: usize, app: &App) -> Result<(), Failure> {
         let mut action = Action::change(Change::SetRetention(Retention::default()));
         let mut outcomes = Vec::new();
+        self.issue_ticket(app, u64::MAX, u64::MAX);
         while outcomes.len() < TRIES {
             let write = self.send(user, Draft::new(app.ns, &app.owner, action.clone()), PATIENCE);
             outcomes.push(self.await_outcome(write)?);

@@ -4,6 +4,7 @@
 //! cut link is silent: packets wait until it is mended, or until the connection times out.
 
 use crate::dice::ms;
+use crate::liar::Overheard;
 use crate::trace::say;
 use crate::world::{Event, World};
 use keelway_format::NsId;
@@ -73,12 +74,15 @@ struct End {
     is_severed: bool,
 }
 
-#[derive(Debug, Default)]
+type Tripwire = Box<dyn Fn(&Overheard) -> bool>;
+
+#[derive(Default)]
 pub struct Net {
     ends: BTreeMap<Socket, End>,
     connections: u64,
     /// Who cannot be heard by whom.
     cuts: BTreeSet<(Party, Party)>,
+    tripwires: Vec<Tripwire>,
     /// Links with a delay of their own.
     pub(crate) slow: BTreeMap<(Party, Party), Duration>,
 }
@@ -153,6 +157,16 @@ impl World {
         self.net.cuts.insert((from, to));
     }
 
+    /// Until the next mending, a link is cut one way just before it would deliver such a message.
+    pub fn cut_before(&mut self, is_it: impl Fn(&Overheard) -> bool + 'static) {
+        self.net.tripwires.push(Box::new(is_it));
+    }
+
+    /// Whether `to` hears nothing from `from`.
+    pub fn is_cut(&self, from: usize, to: usize) -> bool {
+        self.net.cuts.contains(&(Party::Node(from), Party::Node(to)))
+    }
+
     /// Cuts every link between a node of `these` and a node of `those`, both ways.
     pub fn cut(&mut self, these: &[usize], those: &[usize]) {
         say!(self, Story, "cut {these:?} from {those:?}");
@@ -173,6 +187,7 @@ impl World {
         say!(self, Story, "mend all links");
         self.net.cuts.clear();
         self.net.slow.clear();
+        self.net.tripwires.clear();
         let stalled =
             |(socket, end): (&Socket, &mut End)| std::mem::take(&mut end.is_stalled).then_some(*socket);
         for socket in self.net.ends.iter_mut().filter_map(stalled).collect::<Vec<_>>() {
@@ -215,9 +230,15 @@ impl World {
     pub(crate) fn arrive(&mut self, socket: Socket) {
         while let Some(end) = self.net.ends.get_mut(&socket) {
             let (party, remote, state) = (end.party, end.remote, end.state);
-            let Some(&(due, _)) = end.incoming.front() else { return };
+            let Some(&(due, ref packet)) = end.incoming.front() else { return };
             if due > self.now {
                 return self.after(due - self.now, Event::Arrive(socket));
+            }
+            if let (Party::Node(from), Party::Node(to), Packet::Bytes(bytes, _)) = (remote, party, packet)
+                && (self.net.tripwires.iter())
+                    .any(|trips| Overheard::parse(from, to, bytes).is_some_and(|heard| trips(&heard)))
+            {
+                self.net.cuts.insert((remote, party));
             }
             if self.net.cuts.contains(&(remote, party)) {
                 if !std::mem::replace(&mut end.is_stalled, true) && self.plan.has_time_outs {

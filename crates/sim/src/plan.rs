@@ -10,6 +10,7 @@ pub struct Plan {
     /// The nodes of each founding committee. There are 1, 2 or 4, which share the IDs equally.
     pub committees: Vec<Vec<usize>>,
     pub own_committees: bool,
+    pub tickets: bool,
     pub tuning: Tuning,
     pub client: keelway_protocol::Tuning,
     pub segment_bytes: u32,
@@ -34,6 +35,7 @@ impl Plan {
             nodes,
             committees: committees.iter().map(|seats| seats.to_vec()).collect(),
             own_committees: false,
+            tickets: false,
             tuning: Tuning {
                 head_start: ms(20),
                 repair: Repair { balance: false, ..Repair::default() },
@@ -54,12 +56,13 @@ impl Plan {
 
     pub(crate) fn random(dice: &mut Dice) -> Self {
         let members = dice.weighted(&[(1, 1), (3, 28), (5, 10), (7, 1)]);
-        let nodes = members + dice.below(4);
+        let nodes = members + dice.weighted(&[(0, 6), (1, 6), (2, 6), (3, 6), (6, 1)]);
         let committees = 0..dice.weighted(&[(1, 3), (2, 2), (4, 1)]);
         Self {
             nodes,
             committees: committees.map(|_| dice.shuffled(0..nodes)[..members].to_vec()).collect(),
             own_committees: dice.chance(0.1),
+            tickets: dice.chance(0.15),
             tuning: node_limits(dice),
             client: client_limits(dice),
             segment_bytes: dice.pick(&[2 << 10, 16 << 10, 1 << 20]),
@@ -118,12 +121,9 @@ fn node_limits(dice: &mut Dice) -> Tuning {
         ping_idle: [ms(300)],
         ping_timeout: [ms(100)],
         give_up: [ms(500)],
-        chore_gap: [us(0), ms(2)],
-        retain_every: [ms(50), ms(500)],
-        first_scrub: [ms(0), ms(1000)],
-        chore_gap: [ms(1)],
-        retain_every: [ms(200)],
-        first_scrub: [ms(300)],
+        chore_gap: [us(0), ms(1), ms(2)],
+        retain_every: [ms(50), ms(200), ms(500)],
+        first_scrub: [ms(0), ms(300), ms(1000)],
     }
     limits.offer_bytes = limits.offer_bytes.min(limits.catch_up_bytes);
     limits.reserve_bytes = dice.pick(&[0, 4 << 10, 32 << 10]);
@@ -134,6 +134,10 @@ fn node_limits(dice: &mut Dice) -> Tuning {
         lasting: [ms(1)],
         busy_writes_per_s: [5],
         crowding_delay: [us(0)],
+    }
+    let raft = &mut limits.raft;
+    shrink! { dice, raft:
+        in_flight_bytes: [512, 8 << 10],
     }
     limits.log_window_bytes = dice.pick(&[0, 1 << 10, 8 << 10, limits.log_window_bytes]);
     limits

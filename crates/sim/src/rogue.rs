@@ -23,6 +23,7 @@ pub struct Rogue {
     session: Session,
     tags: Tag,
     live_pages: usize,
+    entries: u64,
 }
 
 impl Rogue {
@@ -35,6 +36,7 @@ impl Rogue {
             session: Session(FIRST_SESSION),
             tags: 0,
             live_pages: 0,
+            entries: 0,
         }
     }
 
@@ -49,7 +51,12 @@ impl Rogue {
     }
 
     pub fn hear(&mut self, session: Session, reply: &Reply) {
-        self.live_pages += usize::from(session == self.session && matches!(reply, Reply::Live(_)));
+        match reply {
+            _ if session != self.session => {}
+            Reply::Live(_) => self.live_pages += 1,
+            Reply::Page { page, .. } => self.entries += page.last() + 1 - page.first(),
+            _ => {}
+        }
     }
 
     /// Flips a bit, or sets up to eight bytes to an extreme.
@@ -93,6 +100,11 @@ impl World {
     /// How many live pages that connection has been sent.
     pub fn live_pages_on_bare_connection(&self) -> usize {
         self.rogue.live_pages
+    }
+
+    /// How many entries it has been sent in answer to queries.
+    pub fn entries_on_bare_connection(&self) -> u64 {
+        self.rogue.entries
     }
 
     pub(crate) fn rogue_peer(&mut self, node: usize) {

@@ -109,6 +109,9 @@ pub fn run_in_full(seed: u64, detail: Detail) -> Result<Summary, Failure> {
         workload.apps().iter().try_for_each(|app| world.prove_progress(user, app))?;
     }
     let report = world.judge(&workload.apps())?;
+    if dice.chance(0.05) {
+        world.show_fork(&workload.apps()[0])?;
+    }
     Ok(Summary {
         trace_hash: world.trace.hash(),
         faults: injected,

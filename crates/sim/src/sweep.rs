@@ -38,12 +38,6 @@ impl Sweep {
         seeds.into_par_iter().map(one).reduce(Self::default, Self::join)
     }
 
-    /// The marks in the source that no seed reached.
-    pub fn missed(&self) -> impl Iterator<Item = &'static str> {
-        let all = include_str!(concat!(env!("OUT_DIR"), "/marks.txt"));
-        all.lines().filter(|mark| !self.reached.contains_key(mark))
-    }
-
     fn join(mut self, other: Self) -> Self {
         self.failures.extend(other.failures);
         self.total.add(&other.total);

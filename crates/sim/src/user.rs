@@ -25,6 +25,8 @@ pub struct User {
     pub clock_ms: i64,
     last_write: Tag,
     was_lied_to: bool,
+    /// The pages that answer its questions are of another history.
+    pub(crate) is_shown_forks: bool,
 }
 
 /// A read or follow, as its application sees it.
@@ -65,9 +67,14 @@ impl World {
             clock_ms: 0,
             last_write: 0,
             was_lied_to: false,
+            is_shown_forks: false,
         });
-        self.wake_user(self.users.len() - 1, Duration::ZERO);
-        self.users.len() - 1
+        let user = self.users.len() - 1;
+        self.wake_user(user, Duration::ZERO);
+        for ticket in self.tickets.clone().into_values() {
+            self.call(user, Command::UseTicket(Box::new(ticket)));
+        }
+        user
     }
 
     /// Gives a user's client a command.
@@ -267,6 +274,7 @@ impl World {
     fn read_failed(&mut self, user: usize, id: Id, error: &ReadError) {
         match error {
             ReadError::NotFound => self.told(id, 0),
+            ReadError::Fork(_) if self.users[user].is_shown_forks => {}
             ReadError::Fork(_) | ReadError::Diverged { .. } => {
                 self.fail(Failure::Forked { user, why: error.to_string() });
             }
@@ -276,7 +284,13 @@ impl World {
 
     pub(crate) fn user_receives(&mut self, user: usize, socket: Socket, bytes: &[u8]) {
         if let Some((conn, _)) = self.users[user].link.filter(|link| link.1 == socket) {
-            self.feed_user(user, Input::Reply(conn, decode(bytes).expect("what was encoded decodes")));
+            let mut reply = decode(bytes).expect("what was encoded decodes");
+            if let Reply::Page { page, .. } = &mut reply
+                && self.users[user].is_shown_forks
+            {
+                *page = self.forked(page).into();
+            }
+            self.feed_user(user, Input::Reply(conn, reply));
         }
     }
 

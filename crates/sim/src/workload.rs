@@ -40,9 +40,11 @@ enum Step {
     Ask,
     Cancel,
     Hop,
+    Crowd,
+    Quota,
 }
 
-const MIX: [(Step, u32); 19] = [
+const MIX: [(Step, u32); 21] = [
     (Step::Data, 24),
     (Step::Create, 2),
     (Step::Named, 6),
@@ -62,6 +64,8 @@ const MIX: [(Step, u32); 19] = [
     (Step::Ask, 6),
     (Step::Cancel, 1),
     (Step::Hop, 3),
+    (Step::Crowd, 1),
+    (Step::Quota, 2),
 ];
 
 struct Tenant {
@@ -80,6 +84,7 @@ pub struct Workload {
     payloads: u64,
     /// Ordered writers, with their users.
     writers: Vec<(usize, Id)>,
+    has_crowd: bool,
 }
 
 impl Workload {
@@ -91,8 +96,12 @@ impl Workload {
             world.user(&dice.shuffled(world.nodes()), dice.chance(0.5));
             world.users[user].clock_ms = dice.pick(&[0, 0, 0, 0, 0, 700, -4_000, 86_400_000, -86_400_000]);
         }
-        let tenants = (0..dice.pick(&[1, 2, 3, 6])).map(|number| tenant(world, &mut dice, number)).collect();
-        Self { dice, mix, tenants, users, payloads: 0, writers: Vec::new() }
+        let tenants: Vec<Tenant> =
+            (0..dice.pick(&[1, 2, 3, 6])).map(|number| tenant(world, &mut dice, number)).collect();
+        for Tenant { app, .. } in &tenants {
+            world.issue_ticket(app, 1, dice.pick(&[1_000, 8_000, u64::MAX]));
+        }
+        Self { dice, mix, tenants, users, payloads: 0, writers: Vec::new(), has_crowd: false }
     }
 
     pub fn apps(&self) -> Vec<App> {
@@ -120,7 +129,19 @@ impl Workload {
             Step::Read | Step::Follow | Step::Ask | Step::Cancel | Step::Hop => {
                 return self.look(world, at, user, step);
             }
-            Step::Data => Draft::new(ns, if self.dice.chance(0.9) { &writer } else { &key }, self.data()),
+            Step::Crowd if !self.has_crowd => {
+                self.gather_crowd(world, at);
+                change(&owner, Change::SetPublic(true))
+            }
+            Step::Quota if world.plan.tickets => {
+                let (namespaces, bytes) =
+                    (self.dice.pick(&[0, 1, 1, 9]), self.dice.pick(&[0, 4_000, 1 << 20]));
+                world.issue_ticket(&tenant.app, namespaces, bytes);
+                return 0;
+            }
+            Step::Data | Step::Crowd | Step::Quota => {
+                Draft::new(ns, if self.dice.chance(0.9) { &writer } else { &key }, self.data())
+            }
             Step::Named => {
                 let name = format!("order {}", self.dice.below(NAMES));
                 Draft::new(
@@ -192,6 +213,20 @@ impl Workload {
             world.send(user, Draft::new(app.ns, &app.owner, action), ms(20_000));
         }
         2
+    }
+
+    /// A follower of the namespace at every node, which makes a tree of relays once it is public.
+    fn gather_crowd(&mut self, world: &mut World, at: usize) {
+        self.has_crowd = true;
+        let mut nodes = Vec::from_iter(world.nodes());
+        for _ in world.nodes() {
+            let user = world.user(&nodes, false);
+            world.call(
+                user,
+                Command::Read(Read { wait: true, ..Read::new(self.tenants[at].app.ns).follow() }),
+            );
+            nodes.rotate_left(1);
+        }
     }
 
     fn chain(&mut self, world: &mut World, at: usize, user: usize) -> usize {

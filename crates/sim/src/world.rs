@@ -15,9 +15,9 @@ use keelway_core::{Done, Input, Session};
 use keelway_format::wire::{Reply, Request, Tag, Verdicts};
 use keelway_format::{
     Change, DiskId, FirstPolicy, Genesis, Network, NetworkSettings, NodeInfo, NsId, Operator, Owners, Prefix,
-    PublicKey, Role, SecretKey, Time, Verdict, Write,
+    PublicKey, Role, SecretKey, Ticket, Time, Verdict, Write,
 };
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -35,6 +35,8 @@ pub enum Failure {
     Broken(Report),
     #[error("n{node} acknowledged a write under {signers} signatures, when it was on {disks} disks")]
     AckBeforeDisk { node: usize, signers: usize, disks: usize },
+    #[error("n{node} leads term {term} of {committee}, which was led before")]
+    LedTwice { node: usize, committee: Prefix, term: u64 },
     #[error("u{user} has seen two histories: {why}")]
     Forked { user: usize, why: String },
     #[error("u{user} caught an honest node lying: {why}")]
@@ -88,6 +90,11 @@ pub struct World {
     pub(crate) stirred: Option<usize>,
     /// The latest verdicts that any node has sent.
     pub last_verdicts: Option<Verdicts>,
+    /// The latest for each app.
+    pub(crate) tickets: BTreeMap<PublicKey, Ticket>,
+    /// It is reported last, since what comes of it says more.
+    pub(crate) led_twice: Option<Failure>,
+    terms_led: BTreeSet<(Prefix, u64)>,
     keys: Vec<PublicKey>,
     agenda: Agenda<Event>,
     /// The writes that nodes have been handed, under each tag.
@@ -118,7 +125,7 @@ impl World {
         let settings = NetworkSettings {
             members: plan.members() as u8,
             own_committees: plan.own_committees,
-            tickets: false,
+            tickets: plan.tickets,
         };
         let committees = (0..).zip(&plan.committees).map(committee).collect();
         let inviters =
@@ -151,6 +158,9 @@ impl World {
             events: 0,
             stirred: None,
             last_verdicts: None,
+            tickets: BTreeMap::new(),
+            led_twice: None,
+            terms_led: BTreeSet::new(),
             agenda: Agenda::default(),
             asked: BTreeMap::new(),
             failure: None,
@@ -255,6 +265,13 @@ impl World {
             Event::Poll(_) | Event::RunJobs(_) | Event::Done(..) | Event::Unknown(..) => {}
             Event::PollUser(user) => self.poll_user(user),
             Event::UserInput(user, input) => self.feed_user(user, *input),
+        }
+    }
+
+    pub(crate) fn watch_leader(&mut self, node: usize, committee: Prefix, term: u64) {
+        self.hosts[node].has_led = true;
+        if !self.terms_led.insert((committee, term)) {
+            self.led_twice.get_or_insert(Failure::LedTwice { node, committee, term });
         }
     }
 

@@ -119,7 +119,6 @@ impl Replica {
                 }
                 Check::Waiting => break,
                 Check::Contended => {
-                    mark("core.namespace_contended");
                     self.wake_by(host.now.elapsed + CONTENTION_WAIT);
                     break;
                 }

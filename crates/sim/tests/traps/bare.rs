@@ -2,6 +2,7 @@
 
 use crate::overload::counters;
 use crate::stage::*;
+use keelway_core::Lane;
 use keelway_format::wire::{Query, Request};
 use keelway_format::{Action, Body, Change, Grants, Role, SecretKey, Token, WriteId};
 use keelway_protocol::{Command, Draft, Id, Outcome, Read};
@@ -121,6 +122,31 @@ fn a_writes_signatures_count_against_the_room_for_requests() {
             stage.request(D, Request::Write { tag, write: body.with_shares(shares) });
         }
         expect(counters(&stage, D).busy_answers > 0, "the intake is full")?;
+        stage.end()
+    });
+}
+
+#[test]
+fn an_answer_for_a_gateways_earlier_start_reaches_none_of_its_new_clients() {
+    needs("core.sessions_differ_by_start", LEAKED, || {
+        let mut stage = Stage::new()?;
+        let ns = stage.app.ns;
+        let read = |tag, token| Request::Query { tag, ns, token, query: Query::Read { from: 1, limit: 9 } };
+        stage.tell("the owner reads through D, which restarts while A's disk is slow");
+        let token = Token::sign(&stage.app.owner, ns, stage.time().plus_ms(60_000));
+        stage.hold(A, Lane::Read);
+        stage.request(D, read(1, Some(token)));
+        stage.run_for(ms(50))?;
+        stage.restart(D);
+        stage.tell("a stranger has the same session number, and uses the same tag");
+        stage.request(D, read(2, None));
+        stage.run_for(ms(50))?;
+        stage.cut_one_way(Party::Node(D), Party::Node(A));
+        stage.request(D, read(1, None));
+        stage.run_for(ms(5))?;
+        stage.release(A);
+        stage.run_for(ms(50))?;
+        expect(stage.entries_on_bare_connection() == 0, LEAKED)?;
         stage.end()
     });
 }
