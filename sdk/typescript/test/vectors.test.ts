@@ -10,7 +10,7 @@ import { isUsable, message, verify } from "../src/format/signature.js";
 import { climb, Frontier, ProofError, subtrees } from "../src/format/tree.js";
 import * as types from "../src/format/types.js";
 import { flaw, namespaceId, parseId, printId, scan, sign } from "../src/format/write.js";
-import { invite, Key, parseInvitation, token } from "../src/key.js";
+import { invite, Key, parseInvitation, parseTicket, token } from "../src/key.js";
 import { sha256 as webSha256 } from "../src/platform/web.js";
 import { sha256 as nodeSha256 } from "../src/platform/node.js";
 
@@ -136,6 +136,14 @@ test("invitations and tokens", async () => {
     assert.equal(bytesToHex(encode(types.Invitation, parseInvitation(text))), invitation.bytes);
   }
   for (const { ns, key, expires, text } of tokens) assert.equal(await token(keyOf(key), ns, expires), text);
+});
+
+test("tickets", () => {
+  const { tickets } = vectors<{ tickets: Texts<"text" | "request_bytes">[] }>("tickets");
+  for (const { text, request_bytes } of tickets) {
+    const request = encode(types.Request, { kind: "ticket", ticket: parseTicket(text) });
+    assert.equal(bytesToHex(request), request_bytes);
+  }
 });
 
 test("trees and proofs", () => {

@@ -145,6 +145,44 @@ fn invalid_writes() -> Vec<Value> {
 }
 
 #[test]
+fn tickets() {
+    let network = directory().network();
+    let draft = Ticket::draft(public(OWNER), START, START.plus_ms(86_400_000));
+    let unlimited = draft.signed(&key(9), network);
+    let limited = Ticket { max_namespaces: 1000, max_bytes: 1 << 30, ..draft }.signed(&key(9), network);
+    let cases = [
+        ("no limits", unlimited, true),
+        ("1,000 namespaces and 1 GiB", limited, true),
+        ("a raised limit", Ticket { max_namespaces: 1001, ..limited }, false),
+        ("a later expiry", Ticket { expires: limited.expires.plus_ms(1), ..limited }, false),
+        ("another app", Ticket { app: public(2), ..limited }, false),
+        ("another operator", Ticket { operator: public(8), ..limited }, false),
+        ("for another network", draft.signed(&key(9), Room::new().ns()), false),
+    ];
+    let case = |(name, ticket, valid): (&str, Ticket, bool)| {
+        let claim = ticket.claim(network);
+        assert_eq!(claim.holds(), valid, "{name}");
+        json!({
+            "name": name,
+            "operator": ticket.operator,
+            "app": ticket.app,
+            "issued": ticket.issued.0,
+            "expires": ticket.expires.0,
+            "max_namespaces": ticket.max_namespaces.to_string(),
+            "max_bytes": ticket.max_bytes.to_string(),
+            "digest": claim.digest,
+            "message": hex::encode(Purpose::Ticket.message(&claim.digest)),
+            "signature": bytes(&ticket.signature),
+            "bytes": bytes(&ticket),
+            "text": ticket.to_string(),
+            "request_bytes": bytes(&wire::Request::Ticket(Box::new(ticket))),
+            "valid": valid,
+        })
+    };
+    publish("tickets", &json!({"network": network, "tickets": cases.map(case)}));
+}
+
+#[test]
 fn invitations_and_tokens() {
     let (ns, expires) = (Room::new().ns(), START.plus_ms(60_000));
     let invitation = |may_read| {
