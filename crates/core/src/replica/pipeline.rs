@@ -158,6 +158,13 @@ impl Replica {
                 Ok(leaf) => effects.leaves.iter_mut().for_each(|leaves| leaves.extend(leaf)),
                 Err(why) => return Check::Invalid(why),
             }
+            // A handover proves itself. After a power cut this may be the only copy, and the next commit
+            // may need a member that hears no newcomer without it.
+            if let Op::Record(handovers) = &op
+                && rule("core.handovers_are_learned_from_the_tail")
+            {
+                host.learn(handovers);
+            }
         }
         Check::Valid(effects)
     }
