@@ -11,6 +11,7 @@ use crate::repair::{Meter, Reports};
 use crate::roster::{self, Folded};
 use crate::spaces::Spaces;
 use crate::storage::Storage;
+use crate::strain::Strain;
 use crate::upkeep::Upkeep;
 use crate::watchdog::Watchdog;
 use crate::{Counters, Event, Job, LeaderChanges, Now, Output, PeerMessage, Session, Tuning};
@@ -45,6 +46,7 @@ pub(crate) struct Host {
     pub spaces: Spaces,
     pub reads: Reads,
     pub liveness: Liveness,
+    pub strain: Strain,
     pub watchdog: Watchdog,
     pub upkeep: Upkeep,
     pub apps: Apps,

@@ -44,6 +44,7 @@ mod roster;
 mod spaces;
 mod status;
 mod storage;
+mod strain;
 mod tuning;
 mod upkeep;
 mod watchdog;

@@ -4,12 +4,17 @@
 //! Any message shows life, so a busy pair sends no pings. After recent traffic a short silence earns
 //! a ping, and otherwise a long one does. A ping that goes unanswered makes the peer a suspect. So do
 //! several in a row from a peer that keeps talking, since it may be deaf.
+//!
+//! Overload is not death. The wait for an answer stretches with this node's own stalls (`strain`), and
+//! with how late that peer's recent answers were.
 
 use crate::Tuning;
 use crate::host::Outbox;
 use crate::message::Message;
+use crate::strain::Peak;
 use foldhash::HashMap;
 use keelway_format::PublicKey;
+use keelway_marks::{mark, rule};
 use std::time::Duration;
 
 /// How long after traffic a peer counts as busy.
@@ -19,6 +24,8 @@ const MAX_REPRIEVE: Duration = Duration::from_secs(1);
 /// This many pings in a row without an answer make a suspect, whatever else is heard.
 const DEAF_AFTER_PINGS: u8 = 3;
 const MAX_ROUND_TRIP: Duration = Duration::from_millis(500);
+/// A peer gets this many times as long as its slowest recent answer took.
+const LATE_ANSWERS: u32 = 4;
 
 #[derive(Default)]
 struct Peer {
@@ -26,21 +33,38 @@ struct Peer {
     heard_at: Duration,
     busy_until: Duration,
     pinged_at: Option<Duration>,
+    /// When the first of the unanswered pings went.
+    owes_since: Duration,
     unanswered: u8,
+    /// Falls at once and at most doubles, so that it follows distance and not a stall.
     round_trip: Option<Duration>,
+    slowest_answer: Peak,
+    /// Its ping has timed out, but nodes are slow just now.
+    spared_until: Duration,
 }
 
 impl Peer {
     fn deadline(&self, tuning: &Tuning) -> Option<Duration> {
         (self.watchers > 0).then(|| match self.pinged_at {
             Some(pinged_at) => {
-                self.heard_at.clamp(pinged_at, pinged_at + MAX_REPRIEVE)
-                    + tuning.ping_timeout
-                    + 4 * self.round_trip.unwrap_or_default()
+                let timeout = tuning.ping_timeout + 4 * self.round_trip.unwrap_or_default();
+                self.spared_until.max(self.silent_since(pinged_at) + timeout)
             }
             None if self.heard_at < self.busy_until => self.heard_at + tuning.ping_busy,
             None => self.heard_at + tuning.ping_idle,
         })
+    }
+
+    fn silent_since(&self, pinged_at: Duration) -> Duration {
+        self.heard_at.clamp(pinged_at, pinged_at + MAX_REPRIEVE)
+    }
+
+    fn ping(&mut self, key: PublicKey, now: Duration, out: &mut Outbox) {
+        if self.pinged_at.replace(now).is_none() {
+            self.owes_since = now;
+        }
+        self.unanswered = self.unanswered.saturating_add(1);
+        out.send(key, Message::Ping);
     }
 }
 
@@ -86,8 +110,7 @@ impl Liveness {
         self.expect(key, now, tuning);
         self.change(key, tuning, |peer| {
             if peer.watchers > 0 && peer.pinged_at.is_none() {
-                (peer.pinged_at, peer.unanswered) = (Some(now), 1);
-                out.send(key, Message::Ping);
+                peer.ping(key, now, out);
             }
         });
     }
@@ -101,14 +124,26 @@ impl Liveness {
     pub fn pong(&mut self, peer: PublicKey, now: Duration, tuning: &Tuning) {
         self.change(peer, tuning, |peer| {
             peer.unanswered = 0;
-            if let Some(sample) = peer.pinged_at.take().map(|at| now.saturating_sub(at).min(MAX_ROUND_TRIP)) {
-                peer.round_trip = Some(peer.round_trip.map_or(sample, |mean| (3 * mean + sample) / 4));
+            // One that was replaced meanwhile had failed, which says nothing of its pace.
+            if peer.pinged_at.take().is_some() && peer.watchers > 0 {
+                let took = now.saturating_sub(peer.owes_since);
+                if rule("core.late_answers_stretch_waits") {
+                    peer.slowest_answer.note(took, now);
+                }
+                let ceiling = peer.round_trip.map_or(MAX_ROUND_TRIP, |known| MAX_ROUND_TRIP.min(2 * known));
+                peer.round_trip = Some(took.min(ceiling));
             }
         });
     }
 
-    /// Sends the pings that are due, and returns the peers that have failed to answer.
-    pub fn tick(&mut self, now: Duration, tuning: &Tuning, out: &mut Outbox) -> Vec<PublicKey> {
+    /// Sends the pings that are due, and returns the peers that have failed to answer, each for at least `patience`.
+    pub fn tick(
+        &mut self,
+        now: Duration,
+        patience: Duration,
+        tuning: &Tuning,
+        out: &mut Outbox,
+    ) -> Vec<PublicKey> {
         if self.due.is_none_or(|due| now < due) {
             return Vec::new();
         }
@@ -118,10 +153,18 @@ impl Liveness {
         due.sort_unstable_by_key(|(key, _)| **key);
         let mut silent = Vec::new();
         for (key, peer) in due {
+            let patience = patience.max(LATE_ANSWERS * peer.slowest_answer.get(now));
+            if let Some(until) =
+                peer.pinged_at.map(|at| peer.silent_since(at) + patience).filter(|at| now < *at)
+            {
+                mark("core.slow_peer_spared");
+                // Patience fades, so it is weighed again.
+                peer.spared_until = until.min(now + tuning.ping_timeout);
+                continue;
+            }
             let is_mute = peer.pinged_at.is_some_and(|pinged_at| peer.heard_at <= pinged_at);
             silent.extend((is_mute || peer.unanswered >= DEAF_AFTER_PINGS).then_some(*key));
-            (peer.pinged_at, peer.unanswered) = (Some(now), peer.unanswered.saturating_add(1));
-            out.send(*key, Message::Ping);
+            peer.ping(*key, now, out);
         }
         self.due = self.peers.values().filter_map(|peer| peer.deadline(tuning)).min();
         silent

@@ -6,12 +6,14 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// A lane that is merely overloaded finishes something in far less.
-const HUNG_AFTER: Duration = Duration::from_secs(5);
+pub(crate) const HUNG_AFTER: Duration = Duration::from_secs(5);
 
 /// The lanes with jobs out: how many, and when the lane last moved.
 #[derive(Default)]
 pub(crate) struct Watchdog {
     lanes: BTreeMap<Lane, (usize, Duration)>,
+    /// Added to [`HUNG_AFTER`] while the whole node is slow.
+    patience: Duration,
     is_hung: bool,
 }
 
@@ -27,7 +29,8 @@ impl Watchdog {
     }
 
     /// Returns whether a lane has just come to count as hung.
-    pub fn tick(&mut self, now: Duration) -> bool {
+    pub fn tick(&mut self, now: Duration, patience: Duration) -> bool {
+        self.patience = patience;
         let is_hung = self.due().is_some_and(|due| due <= now);
         !std::mem::replace(&mut self.is_hung, is_hung) && is_hung
     }
@@ -41,6 +44,6 @@ impl Watchdog {
     }
 
     fn due(&self) -> Option<Duration> {
-        self.lanes.values().map(|(_, moved_at)| *moved_at + HUNG_AFTER).min()
+        self.lanes.values().map(|(_, moved_at)| *moved_at + HUNG_AFTER + self.patience).min()
     }
 }

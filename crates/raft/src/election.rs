@@ -8,7 +8,7 @@ use std::time::Duration;
 use keelway_marks::{mark, rule};
 
 use crate::replica::Role;
-use crate::timing::backoff;
+use crate::timing::{VOTER_WAITS, backoff};
 use crate::{Ballot, Index, Member, Message, Raft, Standing, StartId, Term};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -53,7 +53,9 @@ impl Vacancy {
 pub(crate) struct Seeker<M> {
     phase: Phase,
     /// `None` if there is nobody to ask.
-    pub retry_at: Option<Duration>,
+    retry_at: Option<Duration>,
+    /// It waits for a campaign, its own or another's, and not merely for its turn.
+    is_under_way: bool,
     tries: u8,
     /// The other members' grants in this phase.
     grants: Vec<(M, Standing)>,
@@ -68,11 +70,19 @@ impl<M> Default for Seeker<M> {
         Self {
             phase: Phase::Waiting,
             retry_at: None,
+            is_under_way: false,
             tries: 0,
             grants: vec![],
             unheard: vec![],
             silent: vec![],
         }
+    }
+}
+
+impl<M> Seeker<M> {
+    /// Slack counts as it stands when the wait ends, so a stall excuses the wait that it falls in.
+    pub fn deadline(&self, slack: Duration) -> Option<Duration> {
+        Some(self.retry_at? + if self.is_under_way { slack } else { Duration::ZERO })
     }
 }
 
@@ -89,6 +99,9 @@ impl<M: Member> Raft<M> {
         let turn = turns.position(|voter| *voter == self.me).unwrap_or(voters.len());
         self.await_leader(now);
         self.retry_by(now + self.timing.stagger() * turn as u32);
+        if let Role::Seeker(seeker) = &mut self.role {
+            seeker.is_under_way = false;
+        }
         if let Some(denied) = denied.filter(|denied| now < denied.at + self.timing.election) {
             mark("raft.pre_vote_reconsidered");
             self.on_pre_vote(now, denied.from, denied.ballot);
@@ -134,13 +147,20 @@ impl<M: Member> Raft<M> {
         let Role::Seeker(seeker) = &mut self.role else { return };
         let wait = self.jitter.spread(backoff(self.timing.election, seeker.tries.saturating_sub(1)));
         seeker.retry_at = (!self.log.config().voters.is_empty()).then_some(now + wait);
-        seeker.phase = phase;
+        (seeker.phase, seeker.is_under_way) = (phase, true);
         seeker.grants.clear();
     }
 
     fn retry_by(&mut self, at: Duration) {
         if let Role::Seeker(seeker) = &mut self.role {
             seeker.retry_at = seeker.retry_at.map(|planned| planned.min(at));
+        }
+    }
+
+    /// Leaves another member's campaign alone until then.
+    fn hold_back(&mut self, until: Duration) {
+        if let Role::Seeker(seeker) = &mut self.role {
+            (seeker.retry_at, seeker.is_under_way) = (seeker.retry_at.map(|at| at.max(until)), true);
         }
     }
 
@@ -152,7 +172,7 @@ impl<M: Member> Raft<M> {
 
     pub(crate) fn tick_seeker(&mut self, now: Duration) {
         if let Role::Seeker(seeker) = &mut self.role
-            && seeker.retry_at.is_some_and(|at| at <= now)
+            && seeker.deadline(self.slack).is_some_and(|at| at <= now)
         {
             seeker.tries = seeker.tries.saturating_add(1);
             seeker.silent = seeker.unheard.clone();
@@ -269,9 +289,7 @@ impl<M: Member> Raft<M> {
             (Some(Phase::PreVoting), _) if theirs < ours => {
                 self.send(from, Message::PreVote(self.ballot(self.next_term())));
             }
-            (Some(Phase::Waiting), Role::Seeker(seeker)) if granted => {
-                seeker.retry_at = seeker.retry_at.map(|at| at.max(now + self.timing.election));
-            }
+            (Some(Phase::Waiting), _) if granted => self.hold_back(now + self.timing.election),
             _ => {}
         }
     }
@@ -305,6 +323,10 @@ impl<M: Member> Raft<M> {
         if free && up_to_date {
             self.enter_term_voting(now, ballot.term, Some((from, ballot.start)));
             self.owes_vote = true;
+            if rule("raft.voters_wait_for_their_candidate") {
+                let wait = self.jitter.spread(VOTER_WAITS * self.timing.election);
+                self.hold_back(now + wait);
+            }
         } else if ballot.term > self.vote.term {
             self.enter_term(now, ballot.term);
         }

@@ -11,6 +11,7 @@ use keelway_marks::{mark, rule};
 use crate::membership::Transfer;
 use crate::peer::Peer;
 use crate::replica::Role;
+use crate::timing::SLOW_COMMIT_WAITS;
 use crate::{Config, Effect, Entry, Index, Member, Message, Progress, Raft, Standing, Term, Vacancy};
 
 #[derive(Clone, Debug)]
@@ -21,14 +22,16 @@ pub(crate) struct Leader<M> {
     since: Duration,
     /// It steps down then, unless it has committed something more.
     commit_by: Option<Duration>,
+    /// How often that has been put off since the last commit.
+    slow_waits: u8,
     /// It steps down then, unless a quorum has answered.
     verify_by: Option<Duration>,
 }
 
 impl<M: Member> Leader<M> {
-    pub fn deadline(&self) -> Option<Duration> {
+    pub fn deadline(&self, slack: Duration) -> Option<Duration> {
         let own = [self.commit_by, self.verify_by, self.transfer.as_ref().map(|transfer| transfer.until)];
-        self.peers.iter().map(Peer::deadline).chain(own).flatten().min()
+        self.peers.iter().map(Peer::deadline).chain(own.map(|at| Some(at? + slack))).flatten().min()
     }
 
     pub fn peer(&self, member: M) -> Option<&Peer<M>> {
@@ -92,7 +95,14 @@ impl<M: Member> Raft<M> {
 
     /// Takes office. The first entry also rejoins the voters that need it.
     pub(crate) fn lead(&mut self, now: Duration, grants: &[(M, Standing)]) {
-        let leader = Leader { peers: vec![], transfer: None, since: now, commit_by: None, verify_by: None };
+        let leader = Leader {
+            peers: vec![],
+            transfer: None,
+            since: now,
+            commit_by: None,
+            slow_waits: 0,
+            verify_by: None,
+        };
         self.role = Role::Leader(Box::new(leader));
         let mut config = self.config().clone();
         for (voter, standing) in grants {
@@ -174,6 +184,7 @@ impl<M: Member> Raft<M> {
             }
             self.commit_through(index);
             if let Role::Leader(leader) = &mut self.role {
+                leader.slow_waits = 0;
                 leader.commit_by = (index < self.log.last_index()).then_some(now + self.timing.step_down);
             }
         }
@@ -215,9 +226,10 @@ impl<M: Member> Raft<M> {
     pub(crate) fn tick_leader(&mut self, now: Duration) {
         let Role::Leader(leader) = &mut self.role else { return };
         let fell_silent = leader.peers.iter_mut().map(|peer| peer.tick(now)).filter(|fell| *fell).count() > 0;
-        let stuck = leader.commit_by.is_some_and(|at| at <= now);
-        let verify = leader.verify_by.take_if(|at| *at <= now).is_some();
-        let gave_up = leader.transfer.take_if(|transfer| transfer.until <= now).is_some();
+        let is_past = |at: Duration| at + self.slack <= now;
+        let verify = leader.verify_by.take_if(|at| is_past(*at)).is_some();
+        let gave_up = leader.transfer.take_if(|transfer| is_past(transfer.until)).is_some();
+        let stuck = leader.commit_by.is_some_and(is_past) && !self.waits_for_slow_quorum(now);
         if stuck || verify && !self.quorum_answered() || gave_up && self.is_removed() {
             mark("raft.stepped_down");
             self.resign(now);
@@ -226,6 +238,18 @@ impl<M: Member> Raft<M> {
             // After a failed transfer, the answers also show who could take over.
             self.verify_quorum(now);
         }
+    }
+
+    /// A quorum that still answers is only slow, and would be as slow for any other leader.
+    fn waits_for_slow_quorum(&mut self, now: Duration) -> bool {
+        let lately = self.timing.step_down + self.slack;
+        let answers = |voter| self.progress(voter).is_some_and(|progress| now < progress.heard_at + lately);
+        let is_slow =
+            self.config().has_quorum(|voter| (voter == self.me || answers(voter), self.counts(voter)));
+        let Role::Leader(leader) = &mut self.role else { return false };
+        leader.slow_waits += 1;
+        leader.commit_by = Some(now + self.timing.step_down);
+        is_slow && leader.slow_waits < SLOW_COMMIT_WAITS && rule("raft.slow_quorum_keeps_its_leader")
     }
 
     fn quorum_answered(&self) -> bool {

@@ -45,6 +45,7 @@ pub struct Raft<M> {
     pub(crate) shun_until: Duration,
     pub(crate) vacancy: Vacancy,
     pub(crate) timing: Timing,
+    pub(crate) slack: Duration,
     pub(crate) jitter: Jitter,
     pub(crate) effects: Vec<Effect<M>>,
 }
@@ -82,6 +83,7 @@ impl<M: Member> Raft<M> {
             shun_until: Duration::ZERO,
             vacancy: Vacancy::Start,
             timing,
+            slack: Duration::ZERO,
             jitter: Jitter(seed),
             effects: Vec::new(),
         };
@@ -143,6 +145,12 @@ impl<M: Member> Raft<M> {
         }
     }
 
+    /// How long one step of an election may take just now, when nothing has failed. Campaigns and
+    /// leaders wait this much longer before they give up.
+    pub fn allow(&mut self, slack: Duration) {
+        self.slack = slack;
+    }
+
     /// Acts on the deadlines that have passed. It may be called at any time.
     pub fn tick(&mut self, now: Duration) {
         match self.role {
@@ -155,9 +163,9 @@ impl<M: Member> Raft<M> {
     /// When to call [`tick`](Self::tick) and [`drain`](Self::drain) next. Read it after each drain.
     pub fn deadline(&self) -> Option<Duration> {
         match &self.role {
-            Role::Seeker(seeker) => seeker.retry_at,
+            Role::Seeker(seeker) => seeker.deadline(self.slack),
             Role::Follower(_) => None,
-            Role::Leader(leader) => leader.deadline(),
+            Role::Leader(leader) => leader.deadline(self.slack),
         }
     }
 

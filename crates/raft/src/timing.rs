@@ -6,6 +6,10 @@ use std::time::Duration;
 const MAX_BACKOFF: Duration = Duration::from_secs(2);
 /// How long a commit index waits for an append to ride on.
 pub(crate) const COMMIT_LULL: Duration = Duration::from_millis(5);
+/// A member that has voted leaves the next campaign to the candidates for this many waits.
+pub(crate) const VOTER_WAITS: u32 = 4;
+/// A leader whose quorum answers, but holds nothing more, goes on for this many times `step_down`.
+pub(crate) const SLOW_COMMIT_WAITS: u8 = 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Timing {
@@ -13,7 +17,7 @@ pub struct Timing {
     pub election: Duration,
     /// The base of the wait before a leader asks a silent member again.
     pub resend: Duration,
-    /// How long a leader goes on without being able to commit.
+    /// How long a leader goes on without a commit or an answer from a quorum.
     pub step_down: Duration,
     /// The most unacknowledged bytes that a leader sends to one member, plus at most one append.
     pub in_flight_bytes: u64,

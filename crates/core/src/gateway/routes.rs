@@ -22,6 +22,8 @@ pub(crate) const NAMESPACES_PER_SEEK: usize = 32;
 pub(super) struct Route {
     pub leader: Option<PublicKey>,
     term: Term,
+    /// The leader has gone silent. It keeps its requests until another is found, since it may only be slow.
+    is_doubted: bool,
     open: usize,
     /// The open requests that are not granted follows.
     pub waiting: usize,
@@ -34,7 +36,7 @@ pub(super) struct Route {
 
 impl Route {
     pub fn answered(&mut self, now: Duration) {
-        (self.heard_at, self.seeks) = (now, 0);
+        (self.heard_at, self.seeks, self.is_doubted) = (now, 0, false);
     }
 }
 
@@ -48,6 +50,7 @@ impl Gateway {
             Route {
                 leader,
                 term: 0,
+                is_doubted: false,
                 open: 0,
                 waiting: 0,
                 heard_at: now,
@@ -79,24 +82,45 @@ impl Gateway {
             .latest(&committee)
             .is_some_and(|charter| charter.everyone().any(|one| one.node == from));
         let Some(route) = self.routes.get_mut(&committee).filter(|_| is_member) else { return };
-        if route.leader.is_none() || term > route.term {
-            (route.leader, route.term) = (Some(from), term);
+        if route.leader == Some(from) && rule("core.silence_resends_nothing") {
+            // If it had dropped any request, it would have said so.
+            (route.term, route.is_doubted) = (term.max(route.term), false);
+        } else if route.leader.is_none() || route.is_doubted || term > route.term {
+            (route.leader, route.term, route.is_doubted) = (Some(from), term, false);
             self.stale.insert(committee);
             self.count(committee, 0, 0, host);
         }
     }
 
-    /// Stops sending to `node` for the routes that `which` picks, and looks for their leaders.
-    pub fn distrust(&mut self, node: PublicKey, only: Option<Prefix>, host: &mut Host) {
-        if only.is_none() {
-            self.relay_down(node, host);
+    /// `node` has gone silent. Looks for other leaders of its committees.
+    pub fn doubt(&mut self, node: PublicKey, host: &mut Host) {
+        self.relay_down(node, host);
+        for committee in self.led_by(node, None) {
+            let route = self.routes.get_mut(&committee).expect("it was listed");
+            if route.open > 0 {
+                route.is_doubted = true;
+                seek(committee, route, host);
+            } else {
+                route.leader = None;
+            }
         }
+    }
+
+    fn led_by(&self, node: PublicKey, only: Option<Prefix>) -> Vec<Prefix> {
         let mut committees: Vec<Prefix> =
             only.map_or_else(|| self.routes.keys().copied().collect(), |one| vec![one]);
         committees
             .retain(|committee| self.routes.get(committee).is_some_and(|route| route.leader == Some(node)));
         committees.sort_unstable();
-        for committee in committees {
+        committees
+    }
+
+    /// Stops sending to `node` for one route or all, and looks for their leaders.
+    pub fn distrust(&mut self, node: PublicKey, only: Option<Prefix>, host: &mut Host) {
+        if only.is_none() {
+            self.relay_down(node, host);
+        }
+        for committee in self.led_by(node, only) {
             let route = self.routes.get_mut(&committee).expect("it was listed");
             route.leader = None;
             if route.open > 0 {

@@ -147,7 +147,11 @@ impl Node {
             replica.distrust(node, reset, &mut self.doubts);
             replica.abandon_import_from(node)
         });
-        self.gateway.distrust(node, None, &mut self.host);
+        if reset || !keelway_marks::rule("core.silence_resends_nothing") {
+            self.gateway.distrust(node, None, &mut self.host);
+        } else {
+            self.gateway.doubt(node, &mut self.host);
+        }
     }
 
     fn on_outcome(&mut self, outcome: Outcome) {
@@ -155,7 +159,9 @@ impl Node {
         match outcome {
             Outcome::Flushed(to) => {
                 host.counters.flushes += 1;
-                host.meter.flushed(host.storage.flush_age(host.now.elapsed));
+                let took = host.storage.flush_age(host.now.elapsed);
+                host.meter.flushed(took);
+                host.strain.flushing(took, host.now.elapsed);
                 host.storage.on_flushed(to);
                 committees.disk_done();
             }
@@ -200,11 +206,15 @@ impl Node {
     pub fn poll(&mut self, now: Now, outputs: &mut Vec<Output>) {
         self.host.now = now;
         if !self.stopped {
-            for node in self.host.liveness.tick(now.elapsed, &self.host.tuning, &mut self.host.out) {
+            let Host { strain, storage, liveness, tuning, out, .. } = &mut self.host;
+            strain.wakes(now.elapsed);
+            strain.flushing(storage.flush_age(now.elapsed), now.elapsed);
+            let patience = strain.patience(now.elapsed);
+            for node in liveness.tick(now.elapsed, patience, tuning, out) {
                 self.host.out.event(Event::Silent(node));
                 self.distrust(node, false);
             }
-            if self.host.watchdog.tick(now.elapsed) {
+            if self.host.watchdog.tick(now.elapsed, patience) {
                 keelway_marks::mark("core.lane_hung");
                 self.committees.visit(|replica| replica.lead.is_some());
             }
@@ -228,6 +238,7 @@ impl Node {
                 self.host.watchdog.issued(job.lane(), now.elapsed);
             }
         }
+        self.host.strain.sleeps(now.elapsed, self.deadline());
         outputs.append(&mut self.host.out.outputs);
     }
 

@@ -57,6 +57,7 @@ impl Node {
             spaces: Default::default(),
             reads: Default::default(),
             liveness: Default::default(),
+            strain: Default::default(),
             watchdog: Default::default(),
             upkeep,
             apps,

@@ -8,7 +8,7 @@ use crate::host::Host;
 use crate::lead::Lead;
 use crate::replica::Replica;
 use keelway_format::Member;
-use keelway_marks::mark;
+use keelway_marks::{mark, rule};
 
 /// A disk is slow if its flushes take this many times as long as another member's, and this much longer.
 const SLOW_FACTOR: u32 = 4;
@@ -64,7 +64,8 @@ fn successor(lead: &mut Lead, replica: &Replica, host: &Host) -> Option<(Member,
         let is_leaving = host.folded.roster.nodes.get(&me.node).is_some_and(|one| !one.standing.may_sit());
         return best(&|_| is_leaving, "this node is drained or retired");
     };
-    let slow_since = is_slow(own).then(|| lead.care.slow_since.unwrap_or(now));
+    let is_fresh = lead.care.keeps_disks_busy() || !rule("core.disks_are_compared_at_work");
+    let slow_since = (is_slow(own) && is_fresh).then(|| lead.care.slow_since.unwrap_or(now));
     lead.care.slow_since = slow_since;
     if let Some(since) = slow_since {
         return best(&|_| now >= since + 2 * repair.review_every, "this node's disk is slow");
@@ -83,7 +84,8 @@ fn successor(lead: &mut Lead, replica: &Replica, host: &Host) -> Option<(Member,
     }
     let is_no_farther = |heir: &Heir| writers.is_none_or(|(site, _)| site != own.site || heir.site == site);
     let is_lighter = |heir: &Heir| heir.report.leads.saturating_add(LEADS_GAP) <= own.report.leads;
-    let may_even_out = is_shared(replica.committee) && is_calm(lead, replica, host);
+    let is_strained = host.strain.patience(now) > host.tuning.ping_timeout;
+    let may_even_out = is_shared(replica.committee) && !is_strained && is_calm(lead, replica, host);
     best(
         &|heir| may_even_out && is_lighter(heir) && is_no_farther(heir),
         "this node leads more than its share",

@@ -4,7 +4,9 @@ use super::is_shared;
 use crate::Repair;
 use crate::batch::Section;
 use crate::host::Host;
+use crate::strain::Peak;
 use keelway_format::{NsId, Placement, Prefix, PublicKey};
+use keelway_raft::Index;
 use std::time::Duration;
 
 /// How many batches' gateways say where a committee's writers are.
@@ -42,6 +44,7 @@ pub(crate) struct Meter {
     applied_before: u64,
     pub applied_per_s: u32,
     /// The quickest flush of the last period that had several, which a pause or a burst does not raise.
+    /// Any flush can lower it.
     pub flush: Duration,
     quickest_flush: Option<Duration>,
     flushes: u32,
@@ -81,7 +84,10 @@ impl Meter {
             began: now,
             applied_before: applied,
             applied_per_s: per_s(applied - self.applied_before, span),
-            flush: self.quickest_flush.filter(is_telling).unwrap_or(self.flush),
+            flush: match self.quickest_flush {
+                Some(quickest) if is_telling(&quickest) => quickest,
+                quickest => self.flush.min(quickest.unwrap_or(self.flush)),
+            },
             hot: self.tally.top().0,
             crowded_for: if crowded { self.crowded_for + span } else { Duration::ZERO },
             ..Self::default()
@@ -122,6 +128,11 @@ pub(crate) struct Care {
     pub writers: Option<(String, Duration)>,
     /// Since when this leader's disk has been much slower than a follower's.
     pub slow_since: Option<Duration>,
+    /// A committed index that this leader has yet to flush, and since when.
+    pub(super) outpaced: Option<(Index, Duration)>,
+    pub(super) slowest_flight: Peak,
+    /// The batches certified in this period and the last. Enough of them make every member's flush time fresh.
+    certified: [u32; 2],
     /// Why it is handing over.
     pub(super) leaving: Option<&'static str>,
 }
@@ -139,6 +150,8 @@ impl Care {
         gateway: Option<PublicKey>,
         host: &mut Host,
     ) {
+        self.slowest_flight.note(took, host.now.elapsed);
+        self.certified[0] = self.certified[0].saturating_add(1);
         let meter = &mut host.meter;
         let mut others_waited = false;
         for Section { ns, accepted, .. } in sections {
@@ -182,6 +195,7 @@ impl Care {
             return;
         }
         (self.last_writes_per_s, self.began) = (per_s(std::mem::take(&mut self.tally).top().1, span), now);
+        self.certified = [0, self.certified[0]];
         let gateways = std::mem::take(&mut self.gateways);
         let sites = || gateways.iter().filter_map(|gateway| host.nodes.get(gateway)).map(|node| &node.site);
         let most =
@@ -189,6 +203,11 @@ impl Care {
         if self.writers.as_ref().map(|(site, _)| site) != most {
             self.writers = most.map(|site| (site.clone(), now));
         }
+    }
+
+    /// Whether the members have all been flushing, so that their disks can be compared.
+    pub fn keeps_disks_busy(&self) -> bool {
+        self.certified[1] >= MIN_FLUSHES
     }
 
     /// Of its busiest namespace.

@@ -30,7 +30,7 @@ pub(crate) struct Report {
     pub catching_up: u32,
     pub writes_per_s: u32,
     pub flush_us: u32,
-    /// It is stopping or nearly full, and wants no more seats and no lead.
+    /// It is stopping, hung or nearly full, and wants no more seats and no lead.
     pub declines: bool,
 }
 
@@ -50,7 +50,7 @@ impl Report {
             catching_up: 0,
             writes_per_s: host.meter.applied_per_s,
             flush_us: u32::try_from(host.meter.flush.as_micros()).unwrap_or(u32::MAX),
-            declines: host.draining || host.is_nearly_full(),
+            declines: host.draining || host.is_nearly_full() || host.watchdog.is_hung(),
         };
         for replica in committees.iter() {
             let shared = is_shared(replica.committee);

@@ -217,6 +217,7 @@ impl Replica {
             self.shunned = Some((from, now + SHUN_FOR));
             return self.raft.suspect(now, Vacancy::Rejection);
         }
+        self.raft.allow(host.strain.slack(now));
         self.raft.step(now, from, message);
         self.dismiss_if_stray(from, host);
     }
@@ -237,6 +238,7 @@ impl Replica {
     pub fn drive(&mut self, host: &mut Host) {
         let now = host.now.elapsed;
         self.wake_at = None;
+        self.raft.allow(host.strain.slack(now));
         while let Some((_, ticket)) = self.tickets.pop_front_if(|(end, _)| *end <= host.storage.flushed) {
             self.raft.flushed(now, ticket);
         }

@@ -15,3 +15,4 @@ mod promises;
 mod repair;
 mod restarts;
 mod stage;
+mod strain;

@@ -1,0 +1,178 @@
+//! Overload must not look like death: slow nodes and disks keep their leaders, and failed ones still lose them.
+
+use crate::overload::counters;
+use crate::stage::*;
+use keelway_core::Lane;
+use keelway_format::{Action, Prefix};
+use keelway_protocol::Draft;
+use keelway_sim::{Failure, Plan, ms};
+
+const SAME: &str = "the term stays";
+const ONE_ROUND: &str = "one round elects";
+
+fn term(stage: &Stage, committee: Prefix) -> u64 {
+    stage.nodes().filter_map(|node| Some(stage.replica(node, committee)?.term)).max().unwrap_or(0)
+}
+
+/// Runs `story`, and demands that it raises the term by `rise`.
+fn terms_rise(rise: u64, plan: Plan, story: impl Fn(&mut Stage) -> Verdict) -> Verdict {
+    let mut stage = Stage::with(plan)?;
+    let before = term(&stage, root());
+    story(&mut stage)?;
+    stage.bid(D, "afterwards")?;
+    expect(term(&stage, root()) == before + rise, if rise == 0 { SAME } else { ONE_ROUND })?;
+    stage.end()
+}
+
+fn slow_down_disks(stage: &mut Stage, flush_ms: u64) {
+    stage.hosts.iter_mut().for_each(|host| host.flush = ms(flush_ms));
+}
+
+/// The leader stops just after a write, and its followers while their pings are out. They wake first.
+fn starve_the_host(stage: &mut Stage) -> Verdict {
+    stage.bid(A, "before")?;
+    stage.freeze(A);
+    stage.run_for(ms(150))?;
+    [B, C].into_iter().for_each(|node| stage.freeze(node));
+    stage.run_for(ms(1000))?;
+    [B, C].into_iter().for_each(|node| stage.thaw(node));
+    stage.run_for(ms(1000))?;
+    stage.thaw(A);
+    Ok(())
+}
+
+fn leads_elsewhere_within(stage: &mut Stage, wait_ms: u64) -> Result<bool, Failure> {
+    stage.run_until(ms(wait_ms), |world| world.leader(root()).is_some_and(|leader| leader != A))
+}
+
+#[test]
+fn followers_that_were_starved_themselves_wait_for_their_leader() {
+    needs("core.own_stalls_stretch_waits", SAME, || terms_rise(0, plan(), starve_the_host));
+}
+
+#[test]
+fn a_leader_that_gets_slower_and_slower_is_kept() {
+    needs("core.late_answers_stretch_waits", SAME, || {
+        terms_rise(0, plan(), |stage| {
+            for stall_ms in [10, 280, 600, 1200] {
+                stage.bid(A, "before")?;
+                stage.freeze(A);
+                stage.run_for(ms(stall_ms))?;
+                stage.thaw(A);
+                stage.run_for(ms(100))?;
+            }
+            Ok(())
+        })
+    });
+}
+
+#[test]
+fn patience_is_bounded_and_fades() {
+    for (rest_ms, wait_ms) in [(0, 5000), (15_000, 400)] {
+        holds(|| {
+            let mut stage = Stage::new()?;
+            starve_the_host(&mut stage)?;
+            stage.run_for(ms(rest_ms))?;
+            stage.bid(A, "before")?;
+            stage.freeze(A);
+            expect(leads_elsewhere_within(&mut stage, wait_ms)?, "a frozen leader is replaced")?;
+            stage.end()
+        });
+    }
+}
+
+#[test]
+fn a_leader_stays_when_no_other_disk_is_quicker() {
+    let cases = [("core.hung_flush_is_judged_by_others", 1500, STUCK), ("raft.slow_quorum_keeps_its_leader", 1, SAME)];
+    for (rule, own_flush_ms, broken) in cases {
+        needs(rule, broken, || {
+            terms_rise(0, plan(), |stage| {
+                slow_down_disks(stage, 1500);
+                stage.hosts[A].flush = ms(own_flush_ms);
+                (0..8).try_for_each(|_| stage.bid(D, "slow").map(drop))?;
+                slow_down_disks(stage, 1);
+                Ok(())
+            })
+        });
+    }
+}
+
+#[test]
+fn a_leader_whose_flush_alone_hangs_hands_over_and_says_why() {
+    holds(|| {
+        let mut stage = Stage::new()?;
+        stage.hold(A, Lane::Journal);
+        stage.bid(D, "on two disks")?;
+        expect(leads_elsewhere_within(&mut stage, 600)?, "another member leads")?;
+        let changes = |node| stage.status(node).expect("it runs").leader_changes;
+        expect(changes(A).handovers.get("this node's flush hangs") == Some(&1), "the handover is counted")?;
+        expect([B, C].iter().all(|node| changes(*node).elections.is_empty()), "it is no election")?;
+        stage.end()
+    });
+}
+
+#[test]
+fn slow_disks_elect_in_one_round() {
+    needs("core.slow_flushes_stretch_elections", STUCK, || {
+        terms_rise(1, plan(), |stage| {
+            slow_down_disks(stage, 400);
+            stage.bid(D, "slow")?;
+            stage.kill(A);
+            Ok(())
+        })
+    });
+}
+
+#[test]
+fn voters_wait_for_a_new_leader_that_is_slow_to_hear_them() {
+    needs("raft.voters_wait_for_their_candidate", ONE_ROUND, || {
+        terms_rise(1, plan(), |stage| {
+            let (before, to) = (term(stage, root()), Some(stage.key_of(B)));
+            stage.command(A, keelway_core::Command::Transfer { committee: root(), to });
+            stage.demand("a vote", |world| world.replica(C, root()).is_some_and(|one| one.term > before))?;
+            stage.freeze(B);
+            stage.run_for(ms(140))?;
+            stage.thaw(B);
+            Ok(())
+        })
+    });
+}
+
+#[test]
+fn a_gateway_sends_nothing_twice_to_a_leader_that_was_only_late() {
+    needs("core.silence_resends_nothing", "one batch", || {
+        let mut stage = Stage::new()?;
+        let (user, draft) = (stage.via(D), Draft::data(stage.app.ns, &stage.bidder, "late"));
+        let first = stage.send(user, draft.clone(), ms(10_000));
+        stage.await_outcome(first)?;
+        let before = counters(&stage, A).batches;
+        stage.cut(&[A], &[D]);
+        let bid = stage.send(user, draft, ms(10_000));
+        stage.run_for(ms(600))?;
+        stage.mend();
+        stage.await_outcome(bid)?;
+        stage.run_for(ms(100))?;
+        expect(counters(&stage, A).batches == before + 1, "one batch answers the bid")?;
+        stage.end()
+    });
+}
+
+#[test]
+fn a_busy_disk_is_not_compared_with_what_idle_ones_did_long_ago() {
+    needs("core.disks_are_compared_at_work", SAME, || {
+        let mut stage = Stage::with(Plan::calm(5, &[&[A, B, C], &[A, D, E]]))?;
+        let (idle, busy) = (Prefix::nth(0, 1), Prefix::nth(1, 1));
+        let (other, user) = (stage.app_under(busy), stage.via(A));
+        stage.create(A, &other)?;
+        (0..20).try_for_each(|_| stage.bid(A, "quick").map(drop))?;
+        stage.run_for(ms(12_000))?;
+        let before = term(&stage, idle);
+        slow_down_disks(&mut stage, 50);
+        for _ in 0..200 {
+            stage.save(user, other.ns, &other.owner, Action::data("slow"))?;
+            stage.run_for(ms(250))?;
+        }
+        expect(term(&stage, idle) == before, SAME)?;
+        stage.world.judge(&[stage.app, other]).map(drop)
+    });
+}
