@@ -5,6 +5,7 @@
 //! time, and one that never ends counts as infinite. A run that breaks a promise has no speed.
 
 mod args;
+mod bulk;
 mod cast;
 mod cluster;
 mod demo;

@@ -1,6 +1,7 @@
 //! What must exist before a run: namespaces, grants and earlier entries, written as fast as the
 //! network takes them.
 
+use crate::bulk::{Order, Pace};
 use crate::cast::{Cast, Group};
 use crate::net::{Net, PATIENCE, wall_time};
 use crate::plan::{Nonce, Payloads};
@@ -9,7 +10,7 @@ use crate::time::Moment;
 use crate::workload::{Admitted, Made, Workload};
 use anyhow::{Result, anyhow};
 use keelway_check::{Outcome, Record, WriteDigest};
-use keelway_client::{Client, Pending};
+use keelway_client::Client;
 use keelway_format::limits::{DEFAULT_DEADLINE_MS, KEYS_PER_CHANGE};
 use keelway_format::{Action, Body, Change, Hashed, Role, SecretKey, Seq, WriteId};
 use rayon::prelude::*;
@@ -19,9 +20,8 @@ use std::time::Instant;
 use tokio::runtime::Handle;
 
 const CONNECTIONS: usize = 16;
-/// About how many bytes of writes are signed in one go. Four such rounds may be unanswered.
-const ROUND_BYTES: usize = 1 << 20;
-const ROUNDS_OUT: usize = 4;
+/// About how many bytes of writes go together, by one connection.
+const RUN_BYTES: usize = 64 << 10;
 /// About what a write takes beside its payload or keys.
 const WRITE_BYTES: usize = 256;
 
@@ -113,33 +113,39 @@ impl Setup {
         action: impl Fn(usize, Nonce) -> Action + Sync,
     ) -> Result<()> {
         let (Bulk { group, clients, runtime, progress }, started) = (bulk, Instant::now());
-        let (writes, round) = (each * group.ids.len(), ROUND_BYTES.div_ceil(WRITE_BYTES + bytes));
+        let writes = each * group.ids.len();
         progress.stage(&what, writes);
-        let mut out: VecDeque<(u32, WriteDigest, Pending)> = VecDeque::new();
-        for first in (0..writes).step_by(round) {
-            let (deadline, end) = (wall_time().plus_ms(DEFAULT_DEADLINE_MS), writes.min(first + round));
-            let send = |nth: usize| {
+        let order = Order::new(&group.ids, RUN_BYTES.div_ceil(WRITE_BYTES + bytes));
+        let send = |run: usize| {
+            let (deadline, client) =
+                (wall_time().plus_ms(DEFAULT_DEADLINE_MS), &clients[run % clients.len()]);
+            let sign = |nth: usize| {
                 let ns = nth % group.ids.len();
                 let nonce = Nonce(Nonce::new(Nonce::SETUP, Moment(0), 0).0 + self.writes + nth as u64);
                 let body =
                     Body::new(group.ids[ns], WriteId::Auto { deadline, nonce: nonce.0 }, action(nth, nonce));
-                let write = Hashed::new(body.sign(group.owner(ns)));
-                (ns as u32, WriteDigest::of(&write), clients[nth % clients.len()].submit(write.write))
+                (ns as u32, Hashed::new(body.sign(group.owner(ns))))
             };
-            out.par_extend((first..end).into_par_iter().map(send));
-            let answered = out.len().saturating_sub(if end == writes { 0 } else { ROUNDS_OUT * round });
-            let saved = self.saved.last_mut().expect("a group is being set up");
+            let signed: Vec<_> = order.run(run, writes).map(sign).collect();
+            let submit =
+                |(ns, write): (u32, Hashed)| (ns, WriteDigest::of(&write), client.submit(write.write));
+            (Instant::now(), signed.into_iter().map(submit).collect::<Vec<_>>())
+        };
+        let (mut unsent, mut out, mut pace) = (0..order.runs(writes), VecDeque::new(), Pace::default());
+        let saved = self.saved.last_mut().expect("a group is being set up");
+        loop {
+            let next: Vec<usize> = unsent.by_ref().take(pace.room(out.len())).collect();
+            out.par_extend(next.into_par_iter().map(send));
+            let Some((sent_at, run)) = out.pop_front() else { break };
+            progress.advance(run.len());
             runtime.block_on(async {
-                for (ns, digest, pending) in out.drain(..answered) {
-                    saved.push((
-                        ns,
-                        digest,
-                        pending.await.saved().map_err(|outcome| anyhow!("{what}: {outcome}"))?,
-                    ));
+                for (ns, digest, pending) in run {
+                    let seq = pending.await.saved().map_err(|outcome| anyhow!("{what}: {outcome}"))?;
+                    saved.push((ns, digest, seq));
                 }
                 anyhow::Ok(())
             })?;
-            progress.advance(answered);
+            pace.answered(sent_at.elapsed());
         }
         self.writes += writes as u64;
         let seconds = started.elapsed().as_secs_f64();
