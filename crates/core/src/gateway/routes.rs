@@ -13,6 +13,8 @@ use std::time::Duration;
 
 /// A committee that has answered nothing for this long is asked who leads it.
 const STALL: Duration = Duration::from_millis(250);
+/// A leader that is still silent after this loses its follows too, so that their readers can be told.
+const DOUBT_FOR: Duration = Duration::from_secs(1);
 /// After this many such questions, other nodes are asked too, in case it has moved wholly.
 const SEEKS_AMONG_MEMBERS: u32 = 4;
 const STRANGERS_PER_SEEK: usize = 8;
@@ -22,8 +24,8 @@ pub(crate) const NAMESPACES_PER_SEEK: usize = 32;
 pub(super) struct Route {
     pub leader: Option<PublicKey>,
     term: Term,
-    /// The leader has gone silent. It keeps its requests until another is found, since it may only be slow.
-    is_doubted: bool,
+    /// Since when the leader has been silent. It may only be slow, so it keeps its requests for a while.
+    doubted_since: Option<Duration>,
     open: usize,
     /// The open requests that are not granted follows.
     pub waiting: usize,
@@ -36,7 +38,7 @@ pub(super) struct Route {
 
 impl Route {
     pub fn answered(&mut self, now: Duration) {
-        (self.heard_at, self.seeks, self.is_doubted) = (now, 0, false);
+        (self.heard_at, self.seeks, self.doubted_since) = (now, 0, None);
     }
 }
 
@@ -50,7 +52,7 @@ impl Gateway {
             Route {
                 leader,
                 term: 0,
-                is_doubted: false,
+                doubted_since: None,
                 open: 0,
                 waiting: 0,
                 heard_at: now,
@@ -84,9 +86,9 @@ impl Gateway {
         let Some(route) = self.routes.get_mut(&committee).filter(|_| is_member) else { return };
         if route.leader == Some(from) && rule("core.silence_resends_nothing") {
             // If it had dropped any request, it would have said so.
-            (route.term, route.is_doubted) = (term.max(route.term), false);
-        } else if route.leader.is_none() || route.is_doubted || term > route.term {
-            (route.leader, route.term, route.is_doubted) = (Some(from), term, false);
+            (route.term, route.doubted_since) = (term.max(route.term), None);
+        } else if route.leader.is_none() || route.doubted_since.is_some() || term > route.term {
+            (route.leader, route.term, route.doubted_since) = (Some(from), term, None);
             self.stale.insert(committee);
             self.count(committee, 0, 0, host);
         }
@@ -94,14 +96,15 @@ impl Gateway {
 
     /// `node` has gone silent. Looks for other leaders of its committees.
     pub fn doubt(&mut self, node: PublicKey, host: &mut Host) {
+        let now = host.now.elapsed;
         self.relay_down(node, host);
         for committee in self.led_by(node, None) {
             let route = self.routes.get_mut(&committee).expect("it was listed");
-            if route.open > 0 {
-                route.is_doubted = true;
+            let since = *route.doubted_since.get_or_insert(now);
+            if route.open > 0 && (now < since + DOUBT_FOR || !rule("core.doubt_ends")) {
                 seek(committee, route, host);
             } else {
-                route.leader = None;
+                self.distrust(node, Some(committee), host);
             }
         }
     }

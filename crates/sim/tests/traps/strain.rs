@@ -4,7 +4,7 @@ use crate::overload::counters;
 use crate::stage::*;
 use keelway_core::Lane;
 use keelway_format::{Action, Prefix};
-use keelway_protocol::Draft;
+use keelway_protocol::{Command, Draft, Read};
 use keelway_sim::{Failure, Plan, ms};
 
 const SAME: &str = "the term stays";
@@ -83,7 +83,10 @@ fn patience_is_bounded_and_fades() {
 
 #[test]
 fn a_leader_stays_when_no_other_disk_is_quicker() {
-    let cases = [("core.hung_flush_is_judged_by_others", 1500, STUCK), ("raft.slow_quorum_keeps_its_leader", 1, SAME)];
+    let cases = [
+        ("core.hung_flush_is_judged_by_others", 1500, STUCK),
+        ("raft.slow_quorum_keeps_its_leader", 1, SAME),
+    ];
     for (rule, own_flush_ms, broken) in cases {
         needs(rule, broken, || {
             terms_rise(0, plan(), |stage| {
@@ -153,6 +156,21 @@ fn a_gateway_sends_nothing_twice_to_a_leader_that_was_only_late() {
         stage.await_outcome(bid)?;
         stage.run_for(ms(100))?;
         expect(counters(&stage, A).batches == before + 1, "one batch answers the bid")?;
+        stage.end()
+    });
+}
+
+#[test]
+fn a_reader_leaves_a_gateway_whose_leader_stays_silent() {
+    needs("core.doubt_ends", STUCK, || {
+        let mut stage = Stage::new()?;
+        let (user, read) = (stage.user(&[D, E], false), Read::new(stage.app.ns).key(&stage.app.owner));
+        let read = stage.call(user, Command::Read(read.follow()));
+        stage.run_for(ms(500))?;
+        let gateway = if counters(&stage, D).requests > 0 { D } else { E };
+        stage.isolate(&[gateway]);
+        stage.bid(A, "news")?;
+        stage.demand("the reader gets the bid", |world| world.reading(read).entries.len() == 3)?;
         stage.end()
     });
 }
