@@ -23,6 +23,8 @@ const LOOKUPS_PER_JOB: usize = 256;
 /// A namespace stays awake one more `sleep_after` for each so many keys and IDs that it must load.
 const WEIGHT_PER_STAY: usize = 1000;
 const MAX_STAYS: usize = 300;
+/// With fewer keys and IDs than this, loading takes about one read of the index.
+const CHEAP_WEIGHT: usize = 8;
 /// From this many keys and IDs on, loading takes long enough to hold up a batch.
 const LARGE_WEIGHT: usize = 8192;
 
@@ -330,12 +332,18 @@ impl Spaces {
     }
 
     /// The index now holds the namespace's first `size` entries, the last of them stamped `time`.
-    pub fn indexed(&mut self, ns: NsId, size: Seq, time: Time) {
+    pub fn indexed(&mut self, ns: NsId, size: Seq, time: Time, tuning: &Tuning) {
+        let is_crowded = self.spaces.len() > tuning.awake_namespaces;
         let Some(space) = self.spaces.get_mut(&ns) else { return };
         space.indexed = space.indexed.max(size);
         if let State::Awake(tip) = &mut space.state {
             tip.ids.advance(Bucket::of(time));
             tip.ids.forget_others(size);
+            let is_spent = tip.log.size() == space.indexed && space.waiting.is_empty();
+            if is_crowded && is_spent && tip.weight() < CHEAP_WEIGHT {
+                mark("core.namespace_sleeps_early");
+                space.state = State::Dropped { applied: space.indexed };
+            }
         } else {
             self.woken.extend(space.waiting.drain(..).map(|committee| Woken { committee, ns, large: false }));
         }

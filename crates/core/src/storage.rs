@@ -13,6 +13,8 @@ use std::time::Duration;
 
 /// An update this large goes out at once, so that none takes long.
 const UPDATE_ENTRIES: usize = 16_384;
+/// A namespace that waits for the index counts as this many more entries, since it must stay in memory.
+const ENTRIES_PER_NAMESPACE: usize = 32;
 const UNFLUSHED_BYTES: u64 = 64 << 20;
 /// Only the list of a committee's children can make a record this long.
 const PIECE_BYTES: usize = keelway_store::RECORD_BYTES / 2;
@@ -103,7 +105,8 @@ impl Storage {
         let extent = &mut growth.extent;
         extent.crc = crc32fast::hash(&batch[extent.at.0 as usize..][..extent.len as usize]);
         extent.at.0 += at.0;
-        self.next_entries += extent.count as usize;
+        let is_another = self.next.growths.last().is_some_and(|last| last.ns != growth.ns);
+        self.next_entries += extent.count as usize + usize::from(is_another) * ENTRIES_PER_NAMESPACE;
         self.next.growths.push(growth);
         self.touch();
     }

@@ -57,6 +57,8 @@ pub struct Tuning {
     pub index_backlog_entries: usize,
     /// How long a small namespace stays in memory unused.
     pub sleep_after: Duration,
+    /// With more than this in memory, as during bulk creation, a tiny namespace leaves as soon as it is indexed.
+    pub awake_namespaces: usize,
     /// An offer to catch up that would be longer leaves out the committee's children, which are then fetched.
     pub offer_bytes: usize,
     /// Namespaces that one step of catch-up lists.
@@ -112,6 +114,7 @@ impl Default for Tuning {
             index_backlog_entries: 1 << 20,
             sleep_after: Duration::from_secs(1),
             offer_bytes: 7 << 20,
+            awake_namespaces: 4096,
             catch_up_namespaces: 1024,
             catch_up_bytes: 512 << 10,
             catch_up_bytes_per_s: 150 << 20,

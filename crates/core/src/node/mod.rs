@@ -169,7 +169,7 @@ impl Node {
                 host.storage
                     .on_updated()
                     .into_iter()
-                    .for_each(|(ns, size, time)| host.spaces.indexed(ns, size, time));
+                    .for_each(|(ns, size, time)| host.spaces.indexed(ns, size, time, &host.tuning));
                 committees.disk_done();
             }
             Outcome::CheckedRequests { ticket, requests } => self.intake.done(ticket, requests),
