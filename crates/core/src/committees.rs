@@ -162,6 +162,7 @@ impl Committees {
         // Trap 30: this node answers pings, so a follower would stay with it for ever.
         if let MemberMessage::Raft(Ack { term, .. } | Miss { term, .. } | Doubt { term }) = message
             && !seated
+            && rule("core.empty_seats_resign")
         {
             mark("core.follower_of_a_seat_given_up");
             host.out.post(envelope.back(), MemberMessage::Raft(Resign { term }));

@@ -86,7 +86,10 @@ impl Ids {
     pub fn forget_others(&mut self, indexed: Seq) {
         // A write may need one ID that is here and one that is being looked up. They must meet.
         let is_asked = |other: &Other| matches!(other, Other::Asked(_));
-        if self.others.len() < OTHERS_KEPT && self.others.values().any(is_asked) {
+        if self.others.len() < OTHERS_KEPT
+            && self.others.values().any(is_asked)
+            && keelway_marks::rule("core.lookups_meet")
+        {
             return;
         }
         self.others.retain(|_, other| match other {

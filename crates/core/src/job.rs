@@ -23,6 +23,8 @@ pub struct Job(pub(crate) Work);
 
 pub(crate) enum Work {
     Flush(Flush),
+    /// Has the next start gated, and fails with this reason.
+    Renounce(&'static str),
     Update(Update),
     CheckRequests {
         ticket: u64,
@@ -65,7 +67,7 @@ pub(crate) enum Outcome {
 impl Job {
     pub fn lane(&self) -> Lane {
         match &self.0 {
-            Work::Flush(_) => Lane::Journal,
+            Work::Flush(_) | Work::Renounce(_) => Lane::Journal,
             Work::Update(_) => Lane::Index,
             Work::Chore(chore) if chore.writes() => Lane::Index,
             Work::CheckRequests { .. } | Work::CheckSuspects(_) | Work::CheckBatch { .. } => Lane::Cpu,
@@ -98,6 +100,10 @@ impl Work {
     fn run(self, disk: &Disk) -> Result<Outcome, StoreError> {
         Ok(match self {
             Self::Flush(flush) => Outcome::Flushed(flush.run(disk)?),
+            Self::Renounce(why) => {
+                keelway_store::renounce_start(disk)?;
+                return Err(StoreError::Renounced(why));
+            }
             Self::Update(update) => update.run(disk).map(|()| Outcome::Updated)?,
             Self::CheckRequests { ticket, requests } => {
                 Outcome::CheckedRequests { ticket, requests: intake::check(requests) }

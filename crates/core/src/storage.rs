@@ -41,6 +41,8 @@ pub(crate) struct Storage {
     journal: Journal,
     pub flushed: Pos,
     flushing_since: Option<Duration>,
+    /// Why this start is to end, in place of the next flush.
+    renounced: Option<&'static str>,
     /// The next update, which gathers until it is due.
     next: Update,
     next_entries: usize,
@@ -64,6 +66,7 @@ impl Storage {
             flushed: journal.end(),
             journal,
             flushing_since: None,
+            renounced: None,
             next: empty_update(epoch + 1),
             next_entries: 0,
             dirty_since: None,
@@ -196,12 +199,18 @@ impl Storage {
         (self.next_entries, self.dirty, self.dirty_since, self.hurried) = (0, false, None, false);
     }
 
+    /// Stops the node, and has its next start gated, because a batch on its disk is invalid for this reason.
+    pub fn renounce(&mut self, why: &'static str) {
+        self.renounced = Some(why);
+    }
+
     pub fn dispatch(&mut self, now: Duration, out: &mut Outbox) {
         if self.flushing_since.is_none()
-            && let Some(flush) = self.journal.take()
+            && let Some(work) =
+                self.renounced.map(Work::Renounce).or_else(|| self.journal.take().map(Work::Flush))
         {
             self.flushing_since = Some(now);
-            out.job(Work::Flush(flush));
+            out.job(work);
         }
         if let Some(updating) = self.updating.as_mut().filter(|_| !self.lent)
             && let Some(update) = updating.held.take_if(|update| update.replay_from <= self.flushed)

@@ -36,7 +36,7 @@ impl Watchdog {
     }
 
     pub fn is_hung(&self) -> bool {
-        self.is_hung
+        self.is_hung && keelway_marks::rule("core.hung_lanes_hand_over")
     }
 
     pub fn deadline(&self) -> Option<Duration> {

@@ -131,6 +131,7 @@ impl Queries {
             && let Some(tag) = self.calls.next_queued()
             && let Some(open) = self.calls.send(tag, link.now.elapsed)
         {
+            open.floor.take_if(|_| !rule("floor-of-first-sending"));
             open.floor.get_or_insert(view.size(open.ns));
             let token = match &open.access {
                 Access::Public => None,

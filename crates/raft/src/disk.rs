@@ -118,7 +118,9 @@ impl<M: Member> Raft<M> {
     /// Drops the entries at or after `from`, which is after the base. The caller saves what replaces them.
     pub(crate) fn cut(&mut self, from: Index) {
         self.log.cut(from);
-        for index in [&mut self.flushed, &mut self.checked, &mut self.matched, &mut self.commit] {
+        for index in
+            [&mut self.flushed, &mut self.checked, &mut self.recovered, &mut self.matched, &mut self.commit]
+        {
             *index = (*index).min(from - 1);
         }
         self.effects.push(Effect::Cut { from });

@@ -263,6 +263,8 @@ impl<M: Member> Raft<M> {
                 mark("raft.leader_is_leaderless");
                 self.suspect(now, Vacancy::Resignation);
             }
+            // This one's leader may have given way unheard and then left, and would never speak up unasked.
+            Role::Follower(follower) if rule("raft.followers_ask_their_leader") => follower.owe_answer(),
             _ => {}
         }
     }

@@ -33,6 +33,12 @@ pub(crate) struct Follower<M> {
 }
 
 impl<M> Follower<M> {
+    pub fn owe_answer(&mut self) {
+        if self.owed == Owed::Nothing {
+            self.owed = Owed::Ack;
+        }
+    }
+
     pub fn remember_denied(&mut self, at: Duration, from: M, ballot: Ballot) {
         self.denied = Some(Box::new(Denied { at, from, ballot }));
     }
@@ -72,8 +78,8 @@ impl<M: Member> Raft<M> {
 
     /// The entry at `index` failed the host's check. Cuts it and all after it, and distrusts the leader.
     ///
-    /// An entry that passed once may have been acknowledged, so a second check, as after a restart, must give the
-    /// same verdict. It must not consult a clock.
+    /// A second check by one process must give the same verdict, so it must not consult a clock. Another process may
+    /// be another build: if [`may_have_promised`](Self::may_have_promised), the host must take a new start ID first.
     pub fn reject(&mut self, now: Duration, index: Index) {
         if self.log.entry(index).is_none() {
             return;

@@ -39,6 +39,12 @@ impl<M: Member> Raft<M> {
         matches!(self.standing().gate, Gate::Closed | Gate::Empty)
     }
 
+    /// Whether an earlier process may have acknowledged the entry at `index` under this start, which would go on
+    /// counting as ungated if that entry were cut.
+    pub fn may_have_promised(&self, index: Index) -> bool {
+        index <= self.recovered && self.log.config_at(index - 1).start_of(self.me) == Some(self.start)
+    }
+
     /// The operator vouches for this start, so its answers count as ungated. It is not saved.
     pub fn vouch(&mut self, now: std::time::Duration) {
         self.vouched = true;

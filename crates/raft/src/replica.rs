@@ -35,6 +35,8 @@ pub struct Raft<M> {
     pub(crate) commit: Index,
     pub(crate) flushed: Index,
     pub(crate) checked: Index,
+    /// The entries up to here were on disk when this replica was made.
+    pub(crate) recovered: Index,
     /// The log is known to match that of this term's leader up to here.
     pub(crate) matched: Index,
     pub(crate) held_by_all: Index,
@@ -75,6 +77,7 @@ impl<M: Member> Raft<M> {
             commit,
             flushed: log.last_index(),
             checked: commit,
+            recovered: log.last_index(),
             matched: 0,
             held_by_all: 0,
             log,

@@ -25,6 +25,10 @@ pub enum StoreError {
     Version(u32),
     #[error("the entries below {floor} have been trimmed. Read from {floor} on")]
     Trimmed { floor: Seq },
+    #[error(
+        "a batch that this node may have acknowledged before its restart now fails its check ({0}). Start the node again, and it will drop the batch and rejoin its committees. If its version has just changed, report this"
+    )]
+    Renounced(&'static str),
     /// The caller asked for entries that are not here, or left a gap.
     #[error("the store does not hold {0}")]
     Absent(String),

@@ -46,3 +46,8 @@ pub(crate) struct Synced {
 impl Note for Synced {
     const KIND: &str = "index";
 }
+
+/// Has the next opening draw a new start ID, unless there is a flush before it.
+pub fn renounce_start(disk: &Disk) -> Result<()> {
+    disk.files.remove_note(&Flushed::name(crate::disk_id(disk)?))
+}

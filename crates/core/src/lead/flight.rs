@@ -195,6 +195,7 @@ impl Lead {
         for (position, item) in charters {
             // A member that is newly born, or replaying after a restart, may lack the chain that this hangs on.
             let mut chain = host.directory.chain(&replica.committee);
+            chain.retain(|_| item.committee == replica.committee || rule("core.records_carry_their_chain"));
             chain.push(Certified {
                 item,
                 position,

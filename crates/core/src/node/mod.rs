@@ -46,7 +46,7 @@ impl Node {
             Input::Closed(session) => self.gateway.close(session, &mut self.host),
             Input::Peer(from, message) => {
                 self.host.liveness.heard(from, now.elapsed);
-                if self.broken.remove(&from) {
+                if self.broken.remove(&from) && keelway_marks::rule("core.broken_links_are_told") {
                     self.host.out.send(from, Message::ReaskAll);
                 }
                 self.on_message(from, message.0);

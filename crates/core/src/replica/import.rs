@@ -188,7 +188,10 @@ impl Replica {
             } else if import.batches.is_empty() && import.sync.is_none() {
                 let gap =
                     host.upkeep.retention.unexplained(self.committee).find(|(ns, _)| !import.is_settled(*ns));
-                match gap.filter(|_| rule("core.trims_need_a_policy")) {
+                // An earlier source may have applied a trim that a new leader holds, but cannot commit alone.
+                let is_current =
+                    import.offer.base.term == import.offer.term || !rule("core.new_leaders_owe_no_trim");
+                match gap.filter(|_| is_current && rule("core.trims_need_a_policy")) {
                     None => import.sync = Some(host.storage.sync()),
                     Some(gap) if import.relisted.replace(gap) == Some(gap) => {
                         return host.out.event(Event::Unexplained { ns: gap.0, last: gap.1 });
@@ -286,7 +289,8 @@ impl Import {
     }
 
     fn is_settled(&self, ns: NsId) -> bool {
-        self.settled.longest(ns).is_some_and(|(_, settled)| *settled)
+        let nearest = if rule("core.nearest_child_decides") { 1 } else { usize::MAX };
+        self.settled.covering(ns).take(nearest).any(|(_, settled)| *settled)
     }
 
     /// What the trimmed entries were, the source is believed. False if it has to wait.

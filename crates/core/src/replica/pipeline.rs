@@ -122,6 +122,15 @@ impl Replica {
                     self.wake_by(host.now.elapsed + CONTENTION_WAIT);
                     break;
                 }
+                // To cut it is to forget a promise, as a restored disk does, and that takes the gate.
+                Check::Invalid(why)
+                    if self.raft.may_have_promised(index) && rule("core.recanting_is_gated") =>
+                {
+                    mark("core.start_renounced");
+                    self.rewind(host);
+                    host.storage.renounce(why);
+                    break;
+                }
                 Check::Invalid(why) => {
                     host.counters.batches_rejected += 1;
                     host.out.event(Event::Rejected { committee: self.committee, why });
