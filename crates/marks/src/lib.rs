@@ -19,7 +19,7 @@ pub fn mark(_name: &'static str) {
 #[must_use]
 pub fn rule(_name: &'static str) -> bool {
     #[cfg(feature = "sim")]
-    if sim::REMOVED.get() == Some(_name) {
+    if sim::REMOVED.with_borrow(|removed| removed.contains(&_name)) {
         return false;
     }
     true
@@ -48,12 +48,12 @@ pub use sim::{keeping_facts, take_marks, without_rule};
 
 #[cfg(feature = "sim")]
 mod sim {
-    use std::cell::{Cell, RefCell};
+    use std::cell::RefCell;
     use std::collections::{BTreeSet, HashSet};
 
     thread_local! {
         pub static REACHED: RefCell<BTreeSet<&'static str>> = const { RefCell::new(BTreeSet::new()) };
-        pub static REMOVED: Cell<Option<&'static str>> = const { Cell::new(None) };
+        pub static REMOVED: RefCell<Vec<&'static str>> = const { RefCell::new(Vec::new()) };
         pub static FACTS: RefCell<Option<HashSet<Vec<u8>>>> = const { RefCell::new(None) };
     }
 
@@ -75,15 +75,16 @@ mod sim {
         test()
     }
 
-    /// Runs `test` with one rule removed.
+    /// Runs `test` with one more rule removed.
     pub fn without_rule<T>(name: &'static str, test: impl FnOnce() -> T) -> T {
-        struct Restore(Option<&'static str>);
+        struct Restore;
         impl Drop for Restore {
             fn drop(&mut self) {
-                REMOVED.set(self.0);
+                REMOVED.with_borrow_mut(Vec::pop);
             }
         }
-        let _restore = Restore(REMOVED.replace(Some(name)));
+        REMOVED.with_borrow_mut(|removed| removed.push(name));
+        let _restore = Restore;
         test()
     }
 }

@@ -107,6 +107,7 @@ impl World {
     pub(crate) fn poll(&mut self, node: usize) {
         let (now, mut outputs) = (self.clock(node), Vec::new());
         let Host { process: Some(process), lacks, .. } = &mut self.hosts[node] else { return };
+        self.has_faulty_build |= lacks.is_some();
         match lacks {
             Some(rule) => keelway_marks::without_rule(rule, || process.node.poll(now, &mut outputs)),
             None => process.node.poll(now, &mut outputs),
@@ -145,11 +146,11 @@ impl World {
             Output::Event(event) => {
                 say!(self, Story, "n{node}: {event}");
                 self.stirred = Some(node);
-                if let keelway_core::Event::Leading { committee, term, .. } = event {
-                    self.watch_leader(node, committee, term);
-                }
+                self.watch_event(node, event);
             }
-            Output::Stop(why) if host.may_stop => {
+            Output::Stop(why)
+                if host.may_stop || (self.has_faulty_build && why.contains("fails its check")) =>
+            {
                 host.needs_new_disk = host.is_damaged && why.contains("--new-disk");
                 say!(self, Story, "n{node} stops: {why}");
                 self.kill(node);
@@ -232,6 +233,11 @@ impl World {
             Party::User(_) => decode(bytes).map(|request| self.watch_request(session, request)),
         };
         self.feed(node, input.expect("what was encoded decodes"));
+    }
+
+    /// Tells `node` of a break with `peer`, as the end of an old connection would.
+    pub fn report_break(&mut self, node: usize, peer: usize) {
+        self.feed(node, Input::PeerDown(self.key_of(peer)));
     }
 
     pub(crate) fn node_loses(&mut self, node: usize, remote: Party, socket: Socket) {

@@ -45,6 +45,7 @@ enum Fault {
     StalePolicy,
     LyingMember,
     LyingRelay,
+    LyingGateway,
     Standing,
     Retire,
     Drain,
@@ -56,7 +57,7 @@ enum Fault {
     RogueUser,
 }
 
-const MIX: [(Fault, u32); 34] = [
+const MIX: [(Fault, u32); 35] = [
     (Fault::Kill, 6),
     (Fault::KillTwice, 2),
     (Fault::CutPower, 6),
@@ -82,6 +83,7 @@ const MIX: [(Fault, u32); 34] = [
     (Fault::StalePolicy, 1),
     (Fault::LyingMember, 1),
     (Fault::LyingRelay, 1),
+    (Fault::LyingGateway, 1),
     (Fault::Standing, 1),
     (Fault::Retire, 1),
     (Fault::Drain, 1),
@@ -305,8 +307,9 @@ impl Faults {
                 world.command(node, Command::Drain);
                 return vec![Cure::Restart(node)];
             }
-            Fault::LyingMember => {
-                host.lies_as_member = true;
+            Fault::LyingMember | Fault::LyingGateway => {
+                host.lies_as_member |= fault == Fault::LyingMember;
+                host.lies_as_gateway |= fault == Fault::LyingGateway;
                 return vec![];
             }
             Fault::LyingRelay => {
@@ -378,7 +381,13 @@ impl Faults {
             Fault::Retire => world.post_standing(0, node, Standing::Retired),
             Fault::StalePolicy => {
                 say!(world, Story, "n{node} judges by a stale policy until the healing");
-                world.hosts[node].lacks = Some("core.policy_at_tip");
+                // A faulty build may come to drop what it has acknowledged, so nobody vouches for it.
+                world.kill(node);
+                let host = &mut world.hosts[node];
+                (host.lacks, host.is_damaged) = (Some("core.policy_at_tip"), true);
+                if self.dice.chance(0.7) {
+                    world.start(node);
+                }
             }
             _ => {
                 let host = &mut world.hosts[node];

@@ -40,6 +40,7 @@ pub struct Host {
     /// See [`crate::liar`].
     pub(crate) lies_as_member: bool,
     pub(crate) lies_as_relay: bool,
+    pub(crate) lies_as_gateway: bool,
     pub(crate) has_led: bool,
     pub(crate) held: Vec<Lane>,
     lives: u32,
@@ -71,6 +72,7 @@ impl Host {
             forges: None,
             lies_as_member: false,
             lies_as_relay: false,
+            lies_as_gateway: false,
             has_led: false,
             held,
             lives,

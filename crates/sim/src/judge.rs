@@ -30,7 +30,8 @@ impl World {
         [Cure::Mend, Cure::SetClocks].into_iter().for_each(|cure| cure.apply(self));
         for node in self.nodes() {
             let host = &mut self.hosts[node];
-            (host.is_given_up, host.lies_as_member, host.lies_as_relay) = (false, false, false);
+            host.is_given_up = false;
+            (host.lies_as_member, host.lies_as_relay, host.lies_as_gateway) = (false, false, false);
             if self.hosts[node].lacks.take().is_some() {
                 Cure::Restart(node).apply(self);
             }
@@ -55,11 +56,11 @@ impl World {
     /// Heals the world, and holds it to every promise. `apps` must include all that were written to.
     pub fn judge(&mut self, apps: &[App]) -> Result<Report, Failure> {
         self.heal();
-        match (self.check_all(apps), self.led_twice.clone()) {
-            (Err(stuck @ Failure::Stuck(_)), led_twice) => {
-                Err(self.forked_receipts().map(Failure::Broken).or(led_twice).unwrap_or(stuck))
+        match (self.check_all(apps), self.omen.clone()) {
+            (Err(stuck @ Failure::Stuck(_)), omen) => {
+                Err(self.forked_receipts().map(Failure::Broken).or(omen).unwrap_or(stuck))
             }
-            (Ok(_), Some(led_twice)) => Err(led_twice),
+            (Ok(_), Some(omen)) => Err(omen),
             (result, _) => result,
         }
     }

@@ -1,13 +1,15 @@
-//! Members, relays and whole committees that lie.
+//! Members, relays, gateways and whole committees that lie.
 //!
 //! Consensus here does not survive a member that lies freely, so a member tells only the lies that its
-//! peers claim to see through. A relay may say anything. A whole committee's lie cannot be stopped,
+//! peers claim to see through. A relay or gateway may say anything. A whole committee's lie cannot be stopped,
 //! but a client that is told both stories must say so.
 
 use crate::script::App;
 use crate::trace::say;
 use crate::world::{Failure, PATIENCE, World};
+use borsh::BorshDeserialize;
 use keelway_core::{Input, PeerMessage};
+use keelway_format::wire::Reply;
 use keelway_format::{
     Certificate, Frontier, Hash, Item, ItemTree, Member, Page, Prefix, Purpose, Statement, decode, encode,
 };
@@ -76,11 +78,25 @@ impl World {
         if host.lies_as_relay && !host.has_led && message.live_ns().is_some() && self.dice.chance(LIE_CHANCE)
         {
             // The first two bytes say what kind of message it is.
-            let (at, bit) = (2 + self.dice.below(bytes.len() - 2), 1 << self.dice.below(8));
+            self.flip_bit::<PeerMessage>(bytes, 2);
+        }
+    }
+
+    /// A lying gateway may flip any bit of a reply. Returns whether it tried.
+    pub(crate) fn lie_as_gateway(&mut self, node: usize, bytes: &mut [u8]) -> bool {
+        let lies = self.hosts[node].lies_as_gateway && self.dice.chance(LIE_CHANCE);
+        if lies {
+            self.flip_bit::<Reply>(bytes, 0);
+        }
+        lies
+    }
+
+    /// Flips a bit at or after `from`, unless the bytes would then be no `T`.
+    fn flip_bit<T: BorshDeserialize>(&mut self, bytes: &mut [u8], from: usize) {
+        let (at, bit) = (from + self.dice.below(bytes.len() - from), 1 << self.dice.below(8));
+        bytes[at] ^= bit;
+        if decode::<T>(bytes).is_err() {
             bytes[at] ^= bit;
-            if decode::<PeerMessage>(bytes).is_err() {
-                bytes[at] ^= bit;
-            }
         }
     }
 

@@ -256,7 +256,7 @@ impl World {
                 }
                 (Some(Packet::Bytes(bytes, _)), State::Open) => match party {
                     Party::Node(node) => self.node_receives(node, remote, socket, &bytes),
-                    Party::User(user) => self.user_receives(user, socket, &bytes),
+                    Party::User(user) => self.user_receives(user, remote, socket, bytes),
                 },
                 (Some(Packet::Close), _) => self.ended(socket),
                 _ => {}

@@ -282,9 +282,11 @@ impl World {
         }
     }
 
-    pub(crate) fn user_receives(&mut self, user: usize, socket: Socket, bytes: &[u8]) {
+    pub(crate) fn user_receives(&mut self, user: usize, from: Party, socket: Socket, mut bytes: Vec<u8>) {
         if let Some((conn, _)) = self.users[user].link.filter(|link| link.1 == socket) {
-            let mut reply = decode(bytes).expect("what was encoded decodes");
+            self.users[user].was_lied_to |=
+                matches!(from, Party::Node(node) if self.lie_as_gateway(node, &mut bytes));
+            let mut reply = decode(&bytes).expect("what was encoded decodes");
             if let Reply::Page { page, .. } = &mut reply
                 && self.users[user].is_shown_forks
             {

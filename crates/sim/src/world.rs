@@ -37,6 +37,8 @@ pub enum Failure {
     AckBeforeDisk { node: usize, signers: usize, disks: usize },
     #[error("n{node} leads term {term} of {committee}, which was led before")]
     LedTwice { node: usize, committee: Prefix, term: u64 },
+    #[error("n{node} rejects an honest batch: {why}")]
+    Rejected { node: usize, why: &'static str },
     #[error("u{user} has seen two histories: {why}")]
     Forked { user: usize, why: String },
     #[error("u{user} caught an honest node lying: {why}")]
@@ -92,8 +94,10 @@ pub struct World {
     pub last_verdicts: Option<Verdicts>,
     /// The latest for each app.
     pub(crate) tickets: BTreeMap<PublicKey, Ticket>,
-    /// It is reported last, since what comes of it says more.
-    pub(crate) led_twice: Option<Failure>,
+    /// A failure that is reported last, since what comes of it says more.
+    pub(crate) omen: Option<Failure>,
+    /// Whether any node has ever run with a rule left out.
+    pub(crate) has_faulty_build: bool,
     terms_led: BTreeSet<(Prefix, u64)>,
     keys: Vec<PublicKey>,
     agenda: Agenda<Event>,
@@ -159,7 +163,8 @@ impl World {
             stirred: None,
             last_verdicts: None,
             tickets: BTreeMap::new(),
-            led_twice: None,
+            omen: None,
+            has_faulty_build: false,
             terms_led: BTreeSet::new(),
             agenda: Agenda::default(),
             asked: BTreeMap::new(),
@@ -268,11 +273,22 @@ impl World {
         }
     }
 
-    pub(crate) fn watch_leader(&mut self, node: usize, committee: Prefix, term: u64) {
-        self.hosts[node].has_led = true;
-        if !self.terms_led.insert((committee, term)) {
-            self.led_twice.get_or_insert(Failure::LedTwice { node, committee, term });
-        }
+    pub(crate) fn watch_event(&mut self, node: usize, event: keelway_core::Event) {
+        let omen = match event {
+            keelway_core::Event::Leading { committee, term, .. } => {
+                self.hosts[node].has_led = true;
+                (!self.terms_led.insert((committee, term))).then_some(Failure::LedTwice {
+                    node,
+                    committee,
+                    term,
+                })
+            }
+            keelway_core::Event::Rejected { why, .. } if !self.has_faulty_build => {
+                Some(Failure::Rejected { node, why })
+            }
+            _ => None,
+        };
+        self.omen = self.omen.take().or(omen);
     }
 
     pub(crate) fn watch_request(&mut self, session: Session, request: Request) -> Input {

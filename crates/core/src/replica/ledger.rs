@@ -246,21 +246,6 @@ impl Replica {
         }
     }
 
-    /// Learns the handovers that the log has gone past, and that are therefore committed. After a restart they may
-    /// be in no directory, and applying them takes a leader, whose voters may need them to know each other.
-    pub(super) fn learn_from_tail(&self, host: &mut Host) {
-        let is_past = |charter: &Charter| {
-            charter.committee == self.committee && charter.generation < self.raft.config().generation
-        };
-        for op in self.unapplied_ops().filter(|_| rule("core.tail_holds_handovers")) {
-            if let Op::Record(chain) = op
-                && chain.last().is_some_and(|last| is_past(&last.item))
-            {
-                host.learn(chain);
-            }
-        }
-    }
-
     /// The members of the charter before the latest learn from the leader whether they are still wanted.
     fn tell_the_removed(&self, host: &mut Host) {
         let Some(latest) = host.directory.latest(&self.committee).filter(|_| self.raft.is_leader()) else {

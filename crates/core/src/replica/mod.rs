@@ -149,7 +149,6 @@ impl Replica {
                 host.spaces.want(ns, self.committee, self.clock.tip, now, &mut host.storage);
             }
             MemberMessage::Missing if self.raft.config().is_member(from) => {
-                self.learn_from_tail(host);
                 let (generation, chain) =
                     (self.raft.config().generation, host.directory.chain(&self.committee));
                 host.out.post(self.envelope(from), MemberMessage::Admit { generation, chain });

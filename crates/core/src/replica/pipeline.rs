@@ -168,8 +168,13 @@ impl Replica {
                 Err(why) => return Check::Invalid(why),
             }
             // A handover proves itself. After a power cut this may be the only copy, and the next commit
-            // may need a member that hears no newcomer without it.
+            // may need a member that hears no newcomer without it. The log must have gone past it, which
+            // shows that this batch is committed: a leader records no handover that it already knows.
             if let Op::Record(handovers) = &op
+                && handovers.last().is_some_and(|last| {
+                    last.item.committee == self.committee
+                        && last.item.generation < self.raft.config().generation
+                })
                 && rule("core.handovers_are_learned_from_the_tail")
             {
                 host.learn(handovers);

@@ -3,6 +3,7 @@
 use crate::stage::*;
 use keelway_core::{Command, Lane};
 use keelway_format::{Change, NsId, Prefix, PublicKey, Retention, Role, Seq, decode, encode};
+use keelway_raft::Message;
 use keelway_sim::{Failure, Plan, ms};
 use keelway_store::StoreError;
 
@@ -164,6 +165,36 @@ fn a_leader_that_has_dropped_entries_without_leave_brings_in_no_member() {
         stage.tell("the owner gives those entries up");
         stage.change(Change::Trim { floor: 20 })?;
         stage.insist("the move ends", |world| world.replica(C, root()).is_none())?;
+        stage.end()
+    });
+}
+
+#[test]
+fn a_member_that_has_seen_a_trims_effect_helps_a_new_leader_to_commit_the_trim() {
+    needs("core.new_leaders_owe_no_trim", STUCK, || {
+        let mut plan = plan();
+        plan.tuning.log_window_bytes = 0;
+        let mut stage = Stage::with(plan)?;
+        stage.kill(C);
+        bids(&mut stage, 5)?;
+        stage.run_for(ms(500))?;
+        stage.tell("a trim commits, and B does not hear so");
+        let held = stage.replica(B, root()).map(|b| b.last_index);
+        stage.cut_before(move |heard| {
+            heard.to == B && matches!(heard.message, Message::Append { commit, .. } if Some(commit) > held)
+        });
+        let trim = stage.change(Change::Trim { floor: 100 })?;
+        stage.freeze(B);
+        stage.run_for(ms(500))?;
+        stage.tell("C files what is left of the trimmed entries, but not the trim, and A dies");
+        stage.start(C);
+        let (disk, ns) = (stage.hosts[C].memory.disk(), stage.app.ns);
+        stage.demand("C files the remains", |_| keelway_store::size(&disk, ns) == Ok(trim - 1))?;
+        stage.kill(A);
+        stage.restart(C);
+        stage.isolate_instead(&[]);
+        stage.thaw(B);
+        stage.bid(B, "on B and C")?;
         stage.end()
     });
 }

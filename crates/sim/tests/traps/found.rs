@@ -1,9 +1,12 @@
 //! Traps that random runs found. A seed's story changes with the code, and a script's does not.
 
 use crate::stage::*;
-use keelway_format::{Change, Grants, PublicKey, Role};
-use keelway_protocol::{Command, Id, Outcome, Read};
-use keelway_sim::{Party, ms};
+use keelway_core::Lane;
+use keelway_format::wire::{Query, Request};
+use keelway_format::{Action, Body, Change, Grants, Prefix, PublicKey, Role, WriteId};
+use keelway_protocol::{Command, Draft, Id, Outcome, Read};
+use keelway_raft::Message;
+use keelway_sim::{Party, ms, us};
 
 fn follow(stage: &mut Stage, user: usize, read: Read) -> Id {
     stage.call(user, Command::Read(read.follow()))
@@ -87,6 +90,209 @@ fn a_power_cut_just_after_a_move_does_not_strand_a_member_that_missed_it() {
         }
         [C, D, E].into_iter().for_each(|node| stage.start(node));
         stage.bid(D, "afterwards")?;
+        stage.end()
+    });
+}
+
+#[test]
+fn a_late_answer_to_a_querys_first_sending_is_not_called_a_lie() {
+    needs("floor-of-first-sending", "lying", || {
+        let mut plan = plan();
+        plan.tuning.give_up = ms(300);
+        let mut stage = Stage::with(plan)?;
+        stage.tell("A is slow to read a page of two entries, and its reader saves a third");
+        stage.hold(A, Lane::Read);
+        let (user, read) = (stage.via(D), Read::new(stage.app.ns).key(&stage.app.owner));
+        let read = stage.call(user, Command::Read(read));
+        stage.run_for(ms(20))?;
+        stage.world.save(user, stage.app.ns, &stage.bidder, Action::data("the third"))?;
+        stage.tell("D gives up, and the reader asks again");
+        stage.run_for(ms(600))?;
+        stage.cut_one_way(Party::Node(B), Party::Node(A));
+        stage.cut_one_way(Party::Node(C), Party::Node(A));
+        stage.release(A);
+        stage.run_for(ms(20))?;
+        stage.mend();
+        stage.demand("the read ends", |world| world.reading(read).end.is_some())?;
+        stage.end()
+    });
+}
+
+#[test]
+fn catch_up_carries_an_unsettled_child_that_lies_under_a_settled_one() {
+    needs("core.nearest_child_decides", STUCK, || {
+        let mut plan = plan();
+        (plan.tuning.log_window_bytes, plan.tuning.raft.election) = (0, ms(1_000));
+        let mut stage = Stage::with(plan)?;
+        let (inner, outer) = (stage.child(), Prefix::of(stage.app.ns, 1));
+        stage.tell(
+            "C misses a bid and two carve-outs. The outer child is recorded before the inner has a leader",
+        );
+        stage.kill(C);
+        stage.bid(A, "which C lacks")?;
+        for prefix in [inner, outer] {
+            stage.command(A, keelway_core::Command::Carve { prefix });
+        }
+        stage.run_for(ms(200))?;
+        expect(stage.leader(outer).is_some() && stage.leader(inner).is_none(), "only the outer is settled")?;
+        stage.start(C);
+        stage.run_for(ms(5_000))?;
+        stage.kill(A);
+        stage.bid(B, "on B and C")?;
+        stage.end()
+    });
+}
+
+#[test]
+fn a_birth_is_kept_though_it_is_replayed_before_its_parents() {
+    needs("core.records_carry_their_chain", STUCK, || {
+        // Each start draws another order of elections.
+        for restarts in 1..=8 {
+            let mut stage = Stage::new()?;
+            let (parent, child) = (Prefix::of(stage.app.ns, 1), stage.child());
+            stage.tell("a child is carved out of a newborn parent, and no index learns of either birth");
+            stage.command(A, keelway_core::Command::Carve { prefix: parent });
+            stage.demand("the parent has a leader", |world| world.leader(parent) == Some(A))?;
+            stage.run_for(us(10))?;
+            stage.command(A, keelway_core::Command::Carve { prefix: child });
+            let (ns, query) = (stage.app_under(parent).ns, Query::Read { from: 1, limit: 0 });
+            for tag in 0..100 {
+                // Questions keep the parent's commits ahead of the first committee's.
+                if [B, C].iter().any(|node| stage.replica(*node, child).is_none()) {
+                    stage.request(A, Request::Query { tag, ns, token: None, query });
+                    stage.run_for(us(200))?;
+                }
+            }
+            [B, C].into_iter().for_each(|node| stage.hold(node, Lane::Index));
+            stage.run_for(ms(200))?;
+            stage.nodes().for_each(|node| stage.kill(node));
+            for node in [B, C] {
+                (0..restarts).for_each(|_| stage.restart(node));
+                stage.release(node);
+            }
+            stage.bid(B, "without A")?;
+            stage.end()?;
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_follow_outlasts_a_break_that_its_leader_sees_late() {
+    needs("core.broken_links_are_told", STUCK, || {
+        let mut stage = Stage::new()?;
+        let (user, read) = (stage.via(D), Read::new(stage.app.ns).key(&stage.app.owner));
+        let reader = follow(&mut stage, user, read);
+        stage.run_for(ms(100))?;
+        stage.tell("A hears of a break that D has long got over");
+        stage.report_break(A, D);
+        let seq = stage.bid(A, "for the follower")?;
+        stage.demand("the follower gets it", |world| world.reading(reader).at == seq)?;
+        stage.end()
+    });
+}
+
+#[test]
+fn a_write_that_needs_two_ids_from_a_slow_disk_gets_both() {
+    needs("core.lookups_meet", "both IDs are found", || {
+        let mut plan = plan();
+        (plan.tuning.sleep_after, plan.read) = (ms(2), ms(20));
+        let mut stage = Stage::with(plan)?;
+        let named = |stage: &Stage, name| {
+            let id = WriteId::from_text(name, stage.time().plus_ms(100_000));
+            Body::new(stage.app.ns, id, Action::data(name))
+        };
+        let first = named(&stage, "first").sign(&stage.bidder);
+        expect(stage.offer(A, &first)? == Outcome::Saved(3), "the first is saved")?;
+        stage.run_for(ms(1_000))?;
+        stage
+            .tell("a retry of the first has its ID looked up, and then its successor needs that and its own");
+        let mut second = named(&stage, "second");
+        second.after = Some(first.body.id);
+        let second = second.sign(&stage.bidder);
+        stage.hold(A, Lane::Read);
+        stage.plant(A, &first);
+        stage.run_for(ms(50))?;
+        stage.release(A);
+        stage.run_for(ms(1))?;
+        let user = stage.via(A);
+        let write = stage.submit(user, &second, ms(1_000));
+        expect(stage.await_outcome(write)? == Outcome::Saved(4), "both IDs are found")?;
+        stage.end()
+    });
+}
+
+#[test]
+fn a_member_that_missed_a_handover_does_not_stay_with_a_leader_that_has_left() {
+    let script = || {
+        let mut stage = Stage::new()?;
+        stage.tell("A is to leave, and its word to take over is slow");
+        let (term, nodes) = (stage.term(A), [B, C, D].map(|node| stage.key_of(node)).to_vec());
+        stage.cut_before(|heard| matches!(heard.message, Message::TakeOver { .. }));
+        stage.command(A, keelway_core::Command::Move { committee: root(), nodes });
+        stage.demand("A hands over", |world| [B, C, D].iter().any(|node| world.is_cut(A, *node)))?;
+        stage.run_for(ms(20))?;
+        stage.tell("one member never hears of the successor, which dies");
+        let successor = [B, C, D].into_iter().find(|node| stage.is_cut(A, *node)).expect("one is cut off");
+        let unaware = if successor == C { D } else { C };
+        stage.mend();
+        stage.cut_before(move |heard| heard.to == unaware && heard.message.term() > Some(term));
+        stage.demand("A leaves", |world| world.replica(A, root()).is_none())?;
+        stage.kill(successor);
+        stage.isolate_instead(&[]);
+        stage.bid(unaware, "on the two that are left")?;
+        stage.end()
+    };
+    needs("raft.followers_ask_their_leader", STUCK, script);
+    needs("core.empty_seats_resign", STUCK, script);
+}
+
+#[test]
+fn a_leader_whose_checks_or_reads_hang_hands_over() {
+    for lane in [Lane::Cpu, Lane::Read] {
+        needs("core.hung_lanes_hand_over", STUCK, || {
+            let mut stage = Stage::new()?;
+            stage.run_for(ms(5_000))?;
+            stage.hold(A, lane);
+            stage.bid(D, "past a leader that only answers pings")?;
+            stage.end()
+        });
+    }
+}
+
+#[test]
+fn a_hung_leader_does_not_keep_choosing_a_deaf_successor() {
+    for deaf in [B, C] {
+        holds(|| {
+            let mut stage = Stage::with(keelway_sim::Plan::calm(6, &[&[A, B, C, D, E]]))?;
+            stage.nodes().for_each(|node| stage.cut_one_way(Party::Node(node), Party::Node(deaf)));
+            stage.hold(A, Lane::Cpu);
+            let (user, draft) = (stage.via(F), Draft::data(stage.app.ns, &stage.bidder, "past both"));
+            let bid = stage.send(user, draft, ms(60_000));
+            expect(stage.await_outcome(bid)? == Outcome::Saved(3), "the bid is saved")?;
+            stage.end()
+        });
+    }
+}
+
+#[test]
+fn a_member_whose_new_build_rejects_what_it_acknowledged_makes_no_majority() {
+    needs("core.recanting_is_gated", LOST, || {
+        let mut stage = Stage::new()?;
+        stage.tell("A and B settle a revocation and a refusal in one batch, which C lacks");
+        stage.isolate(&[C]);
+        let revoke =
+            Action::change(Change::Revoke { keys: vec![stage.bidder.public()], grants: Grants::Stand });
+        let (ns, deadline) = (stage.app.ns, stage.time().plus_ms(30_000));
+        let writes =
+            [stage.world.sign(ns, &stage.app.owner, revoke, deadline), stage.signed_bid("late", 30_000)];
+        writes.iter().for_each(|write| stage.plant(A, write));
+        stage.run_for(ms(20))?;
+        stage.tell("B restarts as a build that judges the batch otherwise, and is left alone with C");
+        stage.isolate_instead(&[A]);
+        stage.hosts[B].lacks = Some("core.policy_at_tip");
+        stage.restart(B);
+        stage.try_bid(C, "on B and C")?;
         stage.end()
     });
 }

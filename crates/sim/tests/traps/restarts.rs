@@ -1,8 +1,10 @@
-//! Traps 14, 18, 19 and 25: a disk that is older than it looks.
+//! Traps 14 to 20 and 22 to 25: a disk that is older than it looks.
 
 use crate::stage::*;
 use keelway_core::{Command, Lane};
-use keelway_sim::ms;
+use keelway_protocol::{Draft, Outcome};
+use keelway_roster::{Record, Standing};
+use keelway_sim::{Plan, ms};
 use keelway_store::memory::Memory;
 
 /// A and B save a bid that C lacks. Then A is cut off, `forget` makes B lose the bid, and B and C get another.
@@ -30,6 +32,97 @@ fn trap_14_a_restored_disk_makes_no_majority() {
     for rule in ["raft.restart_gate", "store.new_start_without_note", "store.note_counts_flushes"] {
         needs(rule, LOST, script);
     }
+}
+
+#[test]
+fn trap_15_an_ack_from_before_a_restore_can_still_commit() {
+    needs("raft.restart_gate", LOST, || {
+        let mut stage = Stage::with(Plan::calm(5, &[&[A, B, C, D, E]]))?;
+        let (backup, user) = (stage.hosts[B].memory.backup(), stage.via(A));
+        stage.tell("B alone acknowledges a bid");
+        stage.isolate(&[A, B]);
+        let draft = Draft::data(stage.app.ns, &stage.bidder, "on A, B and C");
+        let bid = stage.send(user, draft, ms(10_000));
+        stage.run_for(ms(20))?;
+        stage.tell("B is restored, and finds that C, D and E hold no more than it does");
+        stage.mend();
+        stage.isolate(&[A]);
+        stage.restore(B, &backup);
+        stage.start(B);
+        stage.run_for(ms(100))?;
+        stage.tell("C acknowledges too, and A counts B's old word");
+        stage.mend();
+        stage.isolate(&[A, C]);
+        expect(stage.await_outcome(bid)? == Outcome::Saved(3), "the bid is saved")?;
+        stage.lose_waiting();
+        stage.try_bid(D, "on B, D and E")?;
+        stage.end()
+    });
+}
+
+#[test]
+fn trap_16_two_restored_members_do_not_take_each_others_word() {
+    needs("raft.restart_gate", LOST, || {
+        let mut stage = Stage::new()?;
+        let backups = [B, C].map(|node| (node, stage.hosts[node].memory.backup()));
+        stage.bid(A, "on all three")?;
+        stage.isolate(&[A]);
+        for (node, backup) in &backups {
+            stage.restore(*node, backup);
+            stage.start(*node);
+        }
+        stage.try_bid(C, "on B and C")?;
+        stage.end()
+    });
+}
+
+/// The committee moves to B, D and E while C is cut off. A is lost, and B is restored to before the move.
+fn old_members_meet(lose_a: impl FnOnce(&mut Stage) -> Verdict) -> Verdict {
+    let mut stage = Stage::new()?;
+    stage.create(A, &stage.roster.clone())?;
+    stage.run_for(ms(500))?;
+    let backup = stage.hosts[B].memory.backup();
+    stage.isolate(&[C]);
+    stage.move_to(root(), &[B, D, E])?;
+    stage.bid(D, "on the new members")?;
+    lose_a(&mut stage)?;
+    stage.kill(B);
+    stage.isolate_instead(&[B, C]);
+    stage.restore(B, &backup);
+    stage.start(B);
+    stage.try_bid(C, "on the old members")?;
+    stage.end()
+}
+
+fn wipe_a(stage: &mut Stage) -> Verdict {
+    stage.wipe(A);
+    stage.start(A);
+    Ok(())
+}
+
+#[test]
+fn trap_16_a_member_restored_to_before_a_move_does_not_revive_the_old_members() {
+    needs("raft.restart_gate", LOST, || old_members_meet(wipe_a));
+}
+
+#[test]
+fn trap_17_an_uncommitted_rejoin_lifts_no_gate() {
+    needs("raft.gate_lifts_on_commit", LOST, || {
+        let mut stage = Stage::new()?;
+        let backup = stage.hosts[B].memory.backup();
+        stage.tell("B and C save a bid, while A believes that it leads");
+        stage.isolate(&[A]);
+        stage.bid(C, "on B and C")?;
+        stage.tell("B is restored, and catches up with A, which appends its rejoin");
+        stage.restore(B, &backup);
+        stage.isolate_instead(&[A, B]);
+        stage.start(B);
+        stage.run_for(ms(200))?;
+        let [a, b] = [A, B].map(|node| stage.replica(node, root()).expect("it has a seat"));
+        expect(a.leads && a.last_index == b.last_index, "B holds all of A's log")?;
+        stage.try_bid(A, "on A and B")?;
+        stage.end()
+    });
 }
 
 #[test]
@@ -81,6 +174,71 @@ fn trap_19_a_wiped_founder_does_not_take_its_seat_again() {
             stage.start(B);
             expect(stage.replica(B, root()).is_none(), "a new disk has no seat")
         })
+    });
+}
+
+#[test]
+fn trap_20_a_member_that_comes_back_with_less_loses_its_mark() {
+    // The gate is a second guard, so what breaks is only the leader's word on whom it waits for.
+    const OVERRATED: &str = "the leader waits for B";
+    needs("raft.progress_resets", OVERRATED, || {
+        let mut stage = Stage::new()?;
+        let backup = stage.hosts[B].memory.backup();
+        stage.bid(A, "which B forgets")?;
+        stage.isolate(&[C]);
+        for is_slow in [false, true] {
+            stage.tell("B is restored. The first time, it goes on to acknowledge all that A has");
+            stage.restore(B, &backup);
+            is_slow.then(|| stage.hold(B, Lane::Journal));
+            stage.start(B);
+            stage.run_for(ms(200))?;
+            let a = stage.replica(A, root()).expect("it has a seat");
+            expect(a.leads && a.waits_for.contains(&stage.key_of(B)) == is_slow, OVERRATED)?;
+        }
+        stage.end()
+    });
+}
+
+#[test]
+fn trap_22_a_wiped_member_is_not_excused() {
+    needs("raft.lost_members_count", LOST, || old_members_meet(wipe_a));
+}
+
+#[test]
+fn trap_22_nor_is_a_retired_member_that_is_cut_off() {
+    needs("raft.lost_members_count", LOST, || {
+        old_members_meet(|stage| {
+            let (user, key) = (stage.via(D), stage.operator_keys[A].clone());
+            let (roster, record) = (stage.roster.ns, Record::Standing(stage.key_of(A), Standing::Retired));
+            stage.save(user, roster, &key, record.action()).map(drop)
+        })
+    });
+}
+
+#[test]
+fn trap_23_a_tail_that_is_not_checked_again_yet_counts_in_a_vote() {
+    needs("raft.vote_counts_unchecked_tail", LOST, || {
+        b_forgets(Stage::new()?, |stage| {
+            stage.tell("B restarts, and is slow to check the bid's signature again");
+            stage.hold(B, Lane::Cpu);
+            stage.restart(B);
+            stage.run_for(ms(3_000))?;
+            stage.release(B);
+            Ok(())
+        })
+    });
+}
+
+#[test]
+fn trap_24_a_committee_goes_on_after_a_power_cut() {
+    needs("raft.every_member_is_a_quorum", STUCK, || {
+        let mut stage = Stage::new()?;
+        stage.bid(A, "before the cut")?;
+        stage.nodes().for_each(|node| stage.cut_power(node));
+        stage.nodes().for_each(|node| stage.start(node));
+        expect(stage.replica(A, root()).is_some_and(|a| a.gated), "nobody can sign")?;
+        stage.bid(D, "after it")?;
+        stage.end()
     });
 }
 

@@ -17,6 +17,7 @@ pub const G: usize = 6;
 pub const LOST: &str = "acknowledged at";
 pub const REFUSED_BUT_SAVED: &str = "is a write that was refused";
 pub const UNAUTHORIZED: &str = "is not allowed";
+pub const LED_TWICE: &str = "which was led before";
 pub const STUCK: &str = "no progress";
 
 pub type Verdict = Result<(), Failure>;
@@ -141,6 +142,10 @@ impl Stage {
         self.lose_waiting();
         self.mend();
         self.isolate(nodes);
+    }
+
+    pub fn term(&self, node: usize) -> u64 {
+        self.replica(node, root()).map_or(0, |replica| replica.term)
     }
 
     pub fn end(mut self) -> Verdict {
