@@ -147,7 +147,7 @@ fn catch_up_carries_an_unsettled_child_that_lies_under_a_settled_one() {
 fn a_birth_is_kept_though_it_is_replayed_before_its_parents() {
     needs("core.records_carry_their_chain", STUCK, || {
         // Each start draws another order of elections.
-        for restarts in 1..=8 {
+        for restarts in 1..=16 {
             let mut stage = Stage::new()?;
             let (parent, child) = (Prefix::of(stage.app.ns, 1), stage.child());
             stage.tell("a child is carved out of a newborn parent, and no index learns of either birth");
@@ -194,7 +194,7 @@ fn a_follow_outlasts_a_break_that_its_leader_sees_late() {
 
 #[test]
 fn a_write_that_needs_two_ids_from_a_slow_disk_gets_both() {
-    needs("core.lookups_meet", "both IDs are found", || {
+    let attempt = |gap| {
         let mut plan = plan();
         (plan.tuning.sleep_after, plan.read) = (ms(2), ms(20));
         let mut stage = Stage::with(plan)?;
@@ -214,12 +214,13 @@ fn a_write_that_needs_two_ids_from_a_slow_disk_gets_both() {
         stage.plant(A, &first);
         stage.run_for(ms(50))?;
         stage.release(A);
-        stage.run_for(ms(1))?;
+        stage.run_for(gap)?;
         let user = stage.via(A);
         let write = stage.submit(user, &second, ms(1_000));
         expect(stage.await_outcome(write)? == Outcome::Saved(4), "both IDs are found")?;
         stage.end()
-    });
+    };
+    needs("core.lookups_meet", "both IDs are found", || (1..30).map(ms).try_for_each(attempt));
 }
 
 #[test]
