@@ -64,7 +64,11 @@ impl SecretKey {
     }
 
     pub fn sign(&self, purpose: Purpose, digest: &Hash) -> Signature {
-        let signature = Signature(self.0.sign(&purpose.message(digest)).to_bytes());
+        let message = purpose.message(digest);
+        let signature = Signature(match keelway_marks::signer() {
+            None => self.0.sign(&message).to_bytes(),
+            Some(simulated) => simulated(&self.seed(), &self.public().0, &message),
+        });
         keelway_marks::note_fact(|| {
             encode(&Claim { key: self.public(), purpose, digest: *digest, signature })
         });

@@ -4,6 +4,7 @@
 //! - [`rule`] guards a safety rule. A test removes the rule and demands that a promise then breaks,
 //!   which shows that the test would notice its loss.
 //! - [`note_fact`] and [`is_fact`] let a simulation skip a costly check whose answer it already knows.
+//! - [`signer`] lets it make valid signatures cheaply, where keys need no secrecy.
 //!
 //! All are per thread, because one simulation runs on one thread.
 
@@ -43,17 +44,32 @@ pub fn is_fact(_fact: impl FnOnce() -> Vec<u8>) -> bool {
     false
 }
 
+/// Makes an Ed25519 signature from a key's seed, its public half and a message.
+pub type Signer = fn(&[u8; 32], &[u8; 32], &[u8]) -> [u8; 64];
+
+/// What signs in place of the library: nothing, unless a simulation has said so.
+#[inline(always)]
+#[must_use]
+pub fn signer() -> Option<Signer> {
+    #[cfg(feature = "sim")]
+    return sim::SIGNER.get();
+    #[cfg(not(feature = "sim"))]
+    None
+}
+
 #[cfg(feature = "sim")]
-pub use sim::{keeping_facts, take_marks, without_rule};
+pub use sim::{keeping_facts, take_marks, with_signer, without_rule};
 
 #[cfg(feature = "sim")]
 mod sim {
-    use std::cell::RefCell;
+    use super::Signer;
+    use std::cell::{Cell, RefCell};
     use std::collections::{BTreeSet, HashSet};
 
     thread_local! {
         pub static REACHED: RefCell<BTreeSet<&'static str>> = const { RefCell::new(BTreeSet::new()) };
         pub static REMOVED: RefCell<Vec<&'static str>> = const { RefCell::new(Vec::new()) };
+        pub static SIGNER: Cell<Option<Signer>> = const { Cell::new(None) };
         pub static FACTS: RefCell<Option<HashSet<Vec<u8>>>> = const { RefCell::new(None) };
     }
 
@@ -64,27 +80,30 @@ mod sim {
 
     /// Runs `test` with facts kept, and then forgets them.
     pub fn keeping_facts<T>(test: impl FnOnce() -> T) -> T {
-        struct Forget;
-        impl Drop for Forget {
-            fn drop(&mut self) {
-                FACTS.set(None);
-            }
-        }
         FACTS.set(Some(HashSet::new()));
-        let _forget = Forget;
+        let _undo = Undo(|| FACTS.set(None));
+        test()
+    }
+
+    pub fn with_signer<T>(signer: Signer, test: impl FnOnce() -> T) -> T {
+        SIGNER.set(Some(signer));
+        let _undo = Undo(|| SIGNER.set(None));
         test()
     }
 
     /// Runs `test` with one more rule removed.
     pub fn without_rule<T>(name: &'static str, test: impl FnOnce() -> T) -> T {
-        struct Restore;
-        impl Drop for Restore {
-            fn drop(&mut self) {
-                REMOVED.with_borrow_mut(Vec::pop);
-            }
-        }
         REMOVED.with_borrow_mut(|removed| removed.push(name));
-        let _restore = Restore;
+        let _undo = Undo(|| _ = REMOVED.with_borrow_mut(Vec::pop));
         test()
+    }
+
+    /// Runs even if the test panics.
+    struct Undo(fn());
+
+    impl Drop for Undo {
+        fn drop(&mut self) {
+            self.0();
+        }
     }
 }

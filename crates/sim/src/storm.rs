@@ -65,8 +65,12 @@ pub fn run(seed: u64, detail: Detail) -> Result<Summary, Failure> {
     }
 }
 
-/// The same run as [`run`], with the arithmetic done for every signature.
+/// The same run as [`run`], with every signature checked.
 pub fn run_in_full(seed: u64, detail: Detail) -> Result<Summary, Failure> {
+    keelway_marks::with_signer(crate::signer::sign_cheaply, || play(seed, detail))
+}
+
+fn play(seed: u64, detail: Detail) -> Result<Summary, Failure> {
     let mut dice = Dice::new(seed);
     let mut world = World::new(Plan::random(&mut dice), dice.seed(), detail);
     say!(world, Story, "seed {seed}: {:?}", Plan { client: Default::default(), ..world.plan.clone() });

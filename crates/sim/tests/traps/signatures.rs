@@ -3,21 +3,16 @@
 use crate::stage::*;
 use curve25519_dalek::EdwardsPoint;
 use curve25519_dalek::constants::EIGHT_TORSION;
-use curve25519_dalek::scalar::{Scalar, clamp_integer};
+use curve25519_dalek::scalar::Scalar;
 use keelway_format::{Action, Change, PublicKey, Purpose, SecretKey, Signature, Signers, Write};
 use keelway_protocol::{Command, Outcome, Read};
-use keelway_sim::ms;
-use sha2::{Digest, Sha512};
+use keelway_sim::{ms, sign_with_nonce};
 
 /// Signs the write again, with a small-order point added to the signature's own.
 fn with_torsion(mut write: Write, key: &SecretKey, nonce: u64) -> Write {
-    let secret = Sha512::digest(key.seed())[..32].try_into().map(clamp_integer).expect("it is 32 bytes");
     let point = EdwardsPoint::mul_base(&Scalar::from(nonce)) + EIGHT_TORSION[1 + nonce as usize % 7];
-    let (point, message) = (point.compress().0, Purpose::Write.message(&write.body.digest(write.author())));
-    let challenge = Sha512::digest([&point[..], &key.public().0, &message].concat());
-    let challenge = Scalar::from_bytes_mod_order_wide(&challenge.into());
-    let answer = Scalar::from(nonce) + challenge * Scalar::from_bytes_mod_order(secret);
-    let signature = [point, answer.to_bytes()].concat().try_into().expect("it is 64 bytes");
+    let message = Purpose::Write.message(&write.body.digest(write.author()));
+    let signature = sign_with_nonce(&key.seed(), &key.public().0, &message, nonce.into(), point.compress().0);
     write.signers = Signers::Key(key.public(), Signature(signature));
     write
 }
