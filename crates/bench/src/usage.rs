@@ -14,6 +14,8 @@ struct Process {
     cpu_ticks: u64,
     disk_bytes: u64,
     resident_bytes: u64,
+    /// Leaves out the program's own pages, which all nodes of a host share.
+    private_bytes: u64,
 }
 
 impl Process {
@@ -21,12 +23,13 @@ impl Process {
         let file = |name| read_to_string(format!("/proc/{pid}/{name}")).ok();
         let field =
             |text: &str, name| text.split_once(name)?.1.split_whitespace().next()?.parse::<u64>().ok();
-        let stat = file("stat")?;
+        let (stat, status) = (file("stat")?, file("status")?);
         let user_and_system = stat.rsplit_once(')')?.1.split_whitespace().skip(11).take(2);
         Some(Self {
             cpu_ticks: user_and_system.filter_map(|ticks| ticks.parse::<u64>().ok()).sum(),
             disk_bytes: file("io").and_then(|io| field(&io, "\nwrite_bytes:")).unwrap_or(0),
-            resident_bytes: field(&file("status")?, "VmRSS:")? * 1024,
+            resident_bytes: field(&status, "VmRSS:")? * 1024,
+            private_bytes: field(&status, "RssAnon:")? * 1024,
         })
     }
 }
@@ -47,6 +50,7 @@ pub struct Usage {
     pub busiest_node_cores: f64,
     pub nodes_mib: f64,
     pub mean_node_mib: f64,
+    pub mean_node_private_mib: f64,
     pub largest_node_mib: f64,
     pub disk_mib_per_s: f64,
     /// Of the whole host.
@@ -91,6 +95,7 @@ impl Sample {
             let then = earlier.nodes.get(pid).copied().unwrap_or_default();
             usage.nodes_cores += cores(now, then);
             usage.busiest_node_cores = usage.busiest_node_cores.max(cores(now, then));
+            usage.mean_node_private_mib += now.private_bytes as f64 / MIB / self.nodes.len() as f64;
             usage.largest_node_mib = usage.largest_node_mib.max(now.resident_bytes as f64 / MIB);
             usage.disk_mib_per_s += now.disk_bytes.saturating_sub(then.disk_bytes) as f64 / MIB / seconds;
         }
@@ -108,6 +113,7 @@ impl Usage {
             busiest_node_cores: mean(|usage| usage.busiest_node_cores),
             nodes_mib: peak(|usage| usage.nodes_mib),
             mean_node_mib: peak(|usage| usage.mean_node_mib),
+            mean_node_private_mib: peak(|usage| usage.mean_node_private_mib),
             largest_node_mib: peak(|usage| usage.largest_node_mib),
             disk_mib_per_s: mean(|usage| usage.disk_mib_per_s),
             loopback_mib_per_s: mean(|usage| usage.loopback_mib_per_s),
