@@ -161,9 +161,11 @@ impl<T> Calls<T> {
         self.owed > 0
     }
 
-    /// The oldest call that waits on the present node.
+    /// The call that has waited longest on the present node. A follow that is opened afresh keeps its low tag.
     pub fn oldest(&self) -> Option<Owed> {
-        self.open.iter().find_map(|(tag, call)| Some(Owed { since: call.since?, tag: *tag }))
+        let mut owed =
+            self.open.iter().filter_map(|(tag, call)| Some(Owed { since: call.since?, tag: *tag }));
+        if keelway_marks::rule("longest-wait-counts") { owed.min() } else { owed.next() }
     }
 
     pub fn deadline(&self) -> Duration {
