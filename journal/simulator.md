@@ -7,8 +7,7 @@ reach such states seldom and never twice. So the node, the client and the store 
 
 ## Decisions
 
-**Short, dense runs.** A seed makes about 90 requests and meets about 16 faults. Signatures are real, which is most of what keeps runs short. A fake scheme would have
-put a test-only branch into the one function that must be the same everywhere.
+**Short, dense runs.** A seed makes about 90 requests and meets about 16 faults. Signatures are valid Ed25519, so a damaged one really fails. [Below](#making-a-seed-cheap) is how they came to cost little.
 
 **Connections, not datagrams.** The node relies on a contract: messages arrive in order, or both ends hear that the link broke. A simulator that dropped single messages would
 report bugs that cannot happen, and miss those that come from the two ends hearing at different times. Bug 3 below is one of those.
@@ -29,10 +28,46 @@ The whole crate is therefore behind a feature that is off by default.
 
 ## Wrong guesses
 
-- **That the first runs would fail.** The first 300 seeds passed on a node that had never run, and 9 of the first 5,000 failed. No seed has lost, changed or doubled an entry with all rules in place.
-  Nearly every bug is one of liveness.
+- **That the first runs would fail.** The first 300 seeds passed on a node that had never run, and 9 of the first 5,000 failed. Most bugs are of liveness.
+  The first seed to lose an entry with all rules in place came after more than 100,000 (bug 25).
 - **That healing everything is the hard test of progress.** It is the easy one: a returning node shakes the others loose. Leaving a minority down for good found six bugs (15 to 20) in code where the last 40,000 seeds had found one.
+- **That the simulator's driver was like the real one.** It named a session after its connection, so no number was ever used twice. The real driver starts again from 0. That hid bug 22,
+  which 8 of 8,000 seeds then showed, against 1 before.
+- **That a check gives the same verdict after a restart.** Raft's contract demanded it, but a restart is just when the build changes (bug 25).
 - **That random faults would test the restart gate.** With the gate removed, 1 seed in 200 failed. See below.
+
+## Making a seed cheap
+
+A million seeds would have taken 20 core-hours. `perf` put nearly half of a seed in signatures, and the rest was spread thin.
+
+| Step | CPU time for a seed | Same runs? |
+|---|---|---|
+| At first | 75 ms | |
+| A signature that the run saw made is not checked again. Also `mimalloc`, a heap for the agenda and a quicker hash of the trace | 43 ms | Yes: the same 4,412,366 events |
+| Whole-program optimisation, for this processor | 33 ms | Yes |
+| Liars, crowds and tickets were added, and the host was busier | 47 ms | No: a tenth more events |
+| Signing with a nonce of 1 | 28 ms | Other signature bytes |
+
+Each figure is user and system time over 200 to 400 seeds, run once, on an EPYC host that was busy with other work.
+
+Remembering the results of checks would still have left one check for each signature. Noting a signature as it is made leaves none. The risk is a signer and a verifier that disagree, so one seed in 100 checks
+everything, and a test demands the same trace both ways. A made-up scheme would have been as quick, but then no seed would run the real verifier.
+
+## Reaching every mark
+
+The first 25,000 seeds missed twelve marks.
+
+| Mark | What it took |
+|---|---|
+| `raft.implausible_message`, `raft.malformed_append`, `raft.append_contradicts_commit` | A leader that sends a false append ahead of a true one |
+| `core.relay_lied`, `core.relay_full` | Relays that flip bits, a follower at every node, and up to six spare nodes |
+| `protocol.fork` | After the judgment, the members' keys sign a second history for one new client |
+| `raft.backlog_full` | The 16 MiB in flight became a setting, which seeds shrink. Flow control had never run on whole nodes |
+| `core.over_quota`, `core.retired_node_forgotten` | Tickets in 15% of seeds, and operators who write to the roster |
+| `core.namespace_contended` | More seeds: 4 in 160,000. The mark also moved to where contention is found, so it covers catch-up too |
+| `store.growth_repeated`, `store.growth_overlaps` | Unreachable, and now an error. A growth comes only from a tip, and a tip is loaded only once the index holds all that was applied, so it always starts at the index's next entry |
+
+`protocol.lie` had been reached by 11 of 40,000 seeds in which no gateway lied. It went unreached once bug 22 was fixed, and now gateways flip bits. A mark that is reached too easily deserves a look as well.
 
 ## How sharp it is
 
@@ -59,7 +94,7 @@ Random runs are weak on the rules that need four or five exact steps. That is wh
 ## Bugs found
 
 A seed is that of the build in which it failed, and tells another story today. Each cause was read from the trace and fixed. A fix also changes the run, so the
-evidence that it holds is the later sweeps, and for 2, 4, 5, 8, 14 and 21 a script.
+evidence that it holds is the later sweeps and a script. Bugs 6, 9, 12, 13, 18 and 20, all of liveness, have none. Those of 2, 4, 8, 16, 17 and 21 have no rule to remove, and the rest are seen to fail without theirs.
 
 | | Seed | Where | What was seen | Cause |
 |---|---|---|---|---|
@@ -84,8 +119,21 @@ evidence that it holds is the later sweeps, and for 2, 4, 5, 8, 14 and 21 a scri
 | 19 | 35131 | core | **A child's birth was lost for good** | After a restart, its record was replayed before the parent's own birth, failed to check, and was dropped |
 | 20 | 20139 | core | Gateways never found the new leader | The old one's intake was full, so it answered "busy" and not "ask another" |
 | 21 | 4382 | core | As 16 | The deaf leader's other talk counted as life, so a ping that it never answered never timed out |
+| 22 | 5847 | core | **A client got the answer to another's query, which could be a private page** | Its gateway had restarted and used the same session number and tag, and the leader answered late. Peers now know a session by a number that is masked at each start |
+| 23 | 229427 | raft | A committee stopped | A member stayed with a leader that had given way unheard and left, and denied every pre-vote. It now asks its leader whenever a colleague has none |
+| 24 | 4011, 231152 | core | A committee stopped | A restarted newcomer's handovers were only in its unapplied tail, so a member that had missed the move took it for a stranger |
+| 25 | 8590, 282478 | core | **An acknowledged write was lost** | A member restarted as a faulty build, rejected a batch that it had acknowledged, cut it, and voted with the shorter log |
+| 26 | 311418 | core | A committee stopped | A member had copied a trim's effect but not the trim. It refused to catch up from a new leader, which needed it to commit that trim |
+| 27 | 473267 | protocol | A follow never started | Its gateway kept the answer back. The client watched the lowest tag for a stall, not the longest wait, and audits of older follows kept resetting that |
 
 Two of the fixes made bugs of their own (6 and 18), and the next sweeps found both.
+
+**Bug 25 had three possible fixes.** Keeping the rejected batch in the log, unchecked, is safe, but a committee whose members all hold a bad batch could then never elect. Writing down what has been checked needs a second flush before
+each acknowledgement. The third is to see that such a member is a restored disk: it deletes its restart note and stops, and cuts the batch at its next start, gated. That costs a restart in a case that already pages an operator.
+Nobody may vouch for such a node, and the simulator no longer does.
+
+**Three seeds that once failed in CI** do so on commit `fca2bdc`. In 6305 and 7085 a node stopped just after it was vouched for, on a flush that had failed before the healing, and the simulator did not vouch again. `d80ea48` mended that.
+In 7415 the idle network kept flushing, in a run that sets a retention by age, which is meant to keep log time moving. `215790e` allowed for that, though the seed had by then become another story, so this cause is likely and not shown.
 
 ## Where it stands
 

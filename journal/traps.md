@@ -18,7 +18,7 @@ Scripts are named `trap_NN_…`, and the last column says where they are:
 
 | | Trap | Rule | Without it | Where |
 |---|---|---|---|---|
-| 1 | **R.** A bidder adds a small-order component to a signature. ZIP-215 accepts 200 of 200, `ed25519-dalek`'s batch check 97, its strict check and WebCrypto none. Mixed verifiers split replicas or stall readers. Under ZIP-215 a small-order key accepts any message. | One rule everywhere: ZIP-215 with `usable-keys` | Anybody signs under a small-order key | format |
+| 1 | **R.** A bidder adds a small-order component to a signature. ZIP-215 accepts 200 of 200, `ed25519-dalek`'s batch check 97, its strict check and WebCrypto none. Mixed verifiers split replicas or stall readers. Under ZIP-215 a small-order key accepts any message. | One rule everywhere: ZIP-215 with `usable-keys` | Anybody signs under a small-order key | sim, format |
 | 2 | **M.** A write is refused as "not a writer", the key is granted, and a delayed copy lands. The application has bid twice. | `not-writer-is-not-final` | A refused write is in the log | sim |
 | 3 | **M.** A leader with a fast clock refuses a write as expired. Its successor accepts a copy. | `core.log_time_never_falls` | A refused write is in the log | sim |
 | 4 | **M.** A write is saved and its ID forgotten. Its retry is refused as expired. | `core.old_ids_are_looked_up` | A refused write is in the log | sim |
@@ -42,23 +42,23 @@ Scripts are named `trap_NN_…`, and the last column says where they are:
 | | Trap | Rule | Without it | Where |
 |---|---|---|---|---|
 | 14 | **M.** With no gate, one restored disk loses a write in 9% of random three-member runs. | `raft.restart_gate`, `store.new_start_without_note`, `store.note_counts_flushes` | A receipt is lost | sim, raft |
-| 15 | **M.** A gate that only polls peers for their newest log fails. Five members: B acks a write to leader A, is restored, and polls C, D and E. C acks, and A commits on B's old ack. Then B, D and E elect. It took 2 million random runs to hit. | `raft.restart_gate` | An entry is lost | raft |
-| 16 | **M.** Two restored members take each other's word. A member restored to before a membership change asks the old members. | `raft.restart_gate` | An entry is lost; a term is led twice | raft |
-| 17 | **M.** Votes without the start ID give two leaders in a term. Lifting the gate on an uncommitted rejoin, or on merely catching up, loses a write. | `raft.vote_names_start`, `raft.gate_lifts_on_commit` | A term is led twice; a fork | raft |
+| 15 | **M.** A gate that only polls peers for their newest log fails. Five members: B acks a write to leader A, is restored, and polls C, D and E. C acks, and A commits on B's old ack. Then B, D and E elect. It took 2 million random runs to hit. | `raft.restart_gate` | A receipt is lost | sim, raft |
+| 16 | **M.** Two restored members take each other's word. A member restored to before a membership change asks the old members. | `raft.restart_gate` | A receipt is lost | sim, raft |
+| 17 | **M.** Votes without the start ID give two leaders in a term. Lifting the gate on an uncommitted rejoin, or on merely catching up, loses a write. | `raft.vote_names_start`, `raft.gate_lifts_on_commit` | A term is led twice; a receipt is lost | sim, raft |
 | 18 | **M.** A restored member's process restarts while it is gated, its note matches, and it skips the gate. | `core.note_lifts_no_gate`, `raft.lifted_gate_is_saved` | A receipt is lost; a healthy majority stops | sim, raft |
 | 19 | A member restored to before a carve-out replays it and creates an empty, ungated child. A wiped founder does the same from the first policy. | `core.child_inherits_gate` | A receipt is lost | sim, raft |
-| 20 | A leader keeps its old progress mark for a member that came back with less. | `raft.progress_resets` | The leader overrates the member | raft |
-| 21 | A leader sends a batch, crashes before its own flush, and leads the same term again. | `raft.flush_before_leading`, `raft.flush_before_vote`, `raft.flush_before_ack` | A term is led twice; an entry is lost | raft |
-| 22 | **M.** Excusing lost or retired members from "every member" forks. {A, B, C} moves to {B, D, E} while C is cut off, A is wiped, and B is restored to before the move: B and C excuse A. Undirected runs miss it. So does a retired member that is alive but cut off. | `raft.lost_members_count` | A term is led twice | raft |
-| 23 | **M.** A and B commit. B restarts, leaves its not yet rechecked tail out of a vote, and elects C. | `raft.vote_counts_unchecked_tail` | An entry is lost | raft |
-| 24 | **M.** If commits count only signatures, nobody can rejoin after a power cut. | `raft.every_member_is_a_quorum` | No progress | raft |
+| 20 | A leader keeps its old progress mark for a member that came back with less. | `raft.progress_resets` | The leader overrates the member, and its status does not name it | sim, raft |
+| 21 | A leader sends a batch, crashes before its own flush, and leads the same term again. | `raft.flush_before_leading`, `raft.flush_before_vote`, `raft.flush_before_ack` | A term is led twice; a receipt leaves too early | sim, raft |
+| 22 | **M.** Excusing lost or retired members from "every member" forks. {A, B, C} moves to {B, D, E} while C is cut off, A is wiped, and B is restored to before the move: B and C excuse A. Undirected runs miss it. So does a retired member that is alive but cut off. | `raft.lost_members_count` | A receipt is lost | sim, raft |
+| 23 | **M.** A and B commit. B restarts, leaves its not yet rechecked tail out of a vote, and elects C. | `raft.vote_counts_unchecked_tail` | A receipt is lost | sim, raft |
+| 24 | **M.** If commits count only signatures, nobody can rejoin after a power cut. | `raft.every_member_is_a_quorum` | No progress | sim, raft |
 | 25 | A disk is copied to another host and runs there. Then the old copy is started on the first host, where its note still matches. | `raft.latest_rejoin_only`, `raft.no_other_start_since` | Raft loses an entry; whole nodes deadlock | sim, raft |
 
 ## Moves and idleness
 
 | | Trap | Rule | Without it | Where |
 |---|---|---|---|---|
-| 26 | **M.** A appends a change from {A, B, C} to {B, C, D} locally. C wins, sends an entry only to learner D, and dies. Nobody can be elected. | `raft.learners_get_committed_only` | No progress | raft |
+| 26 | **M.** A appends a change from {A, B, C} to {B, C, D} locally. C wins, sends an entry only to learner D, and dies. Nobody can be elected. | `raft.learners_get_committed_only` | No progress | sim, raft |
 | 27 | A member catches up past a carve-out and never creates the child. Or it gets the child's state first, then replays the parent over it. | `core.catch_up_carries_births` | The child stops | sim |
 | 28 | Writes queued behind an uncommitted carve-out are numbered by both committees. | `core.carve_at_tip` | One number is given twice | sim |
 | 29 | Removed members that deleted their state vote for a stale one and revive a second copy of the committee. | `core.tombstones` | One number is given twice | sim, raft |
@@ -83,8 +83,10 @@ The other files in that folder hold scripts of the same form for self-repair, ov
 
 ## What the scripts do not show
 
-- **Traps 15 to 17, 20 to 24 and 26 have no whole-node script.** They turn on the order of single Raft messages, which the Raft harness controls and
-  the simulator does not. Trap 1 has none either: every simulated node runs the same verifier.
+- **Trap 15's script removes the whole gate.** The gate that only polls was never built, so the script plays that trap's story against no gate at all.
+- **Trap 17's first half needs a new committee.** Anywhere else a pre-vote tells the restored candidate that its term is taken. A child's first election has no pre-vote, so the script restores the parent's leader to just before a birth.
+- **Trap 20 breaks no promise on whole nodes.** A member that comes back with less is gated until it holds its rejoin, which lies past any old mark. Only the leader's status goes wrong, and the script checks that.
+- **Half of trap 1 has no rule to remove.** Every node runs one verifier. One script shows that members and a reader all take 199 signatures with small-order components, alone and in a batch. The other removes `usable-keys`.
 - **Two scripts have no rule to remove.** A wiped founder (19) has another disk identity, so the first policy does not name it. A parent's state cannot be
   put over a child's (27), because applying is idempotent by number and catch-up only appends. Both scripts run, and pass.
 - **Trap 5 is not excluded in the way first planned.** An uncommitted time stamp *does* decide which IDs a waking namespace loads. That is safe only because every other ID is looked up on disk,

@@ -194,7 +194,11 @@ impl World {
             let size = |ns| heads.iter().find(|head| head.ns == ns).map_or(0, |head| head.size);
             open.find(|(_, reading)| !reading.follows || reading.at < size(reading.ns)).map(|(id, _)| *id)
         };
-        self.run_until(PATIENCE, |world| lagging(world).is_none())?;
+        // What a lying gateway has kept back, a client finds only by its audits: one quiet follow each period.
+        let deceived =
+            self.calls.readings.values().filter(|reading| self.users[reading.user].was_lied_to).count();
+        let audits = if deceived == 0 { 0 } else { deceived as u32 + 2 };
+        self.run_until(PATIENCE + self.plan.client.audit_every * audits, |world| lagging(world).is_none())?;
         lagging(self).map_or(Ok(()), |id| {
             Err(self.stuck(&format!("reader #{} stays at {}", id.0, self.reading(id).at)))
         })

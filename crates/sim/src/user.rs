@@ -24,7 +24,7 @@ pub struct User {
     poll_at: Option<Duration>,
     pub clock_ms: i64,
     last_write: Tag,
-    was_lied_to: bool,
+    pub(crate) was_lied_to: bool,
     /// The pages that answer its questions are of another history.
     pub(crate) is_shown_forks: bool,
 }

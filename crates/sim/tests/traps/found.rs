@@ -297,3 +297,22 @@ fn a_member_whose_new_build_rejects_what_it_acknowledged_makes_no_majority() {
         stage.end()
     });
 }
+
+#[test]
+fn audits_of_an_old_follow_do_not_hide_a_request_that_a_node_keeps_waiting() {
+    needs("longest-wait-counts", STUCK, || {
+        let mut plan = keelway_sim::Plan::calm(8, &[&[A, B, C], &[D, E, F]]);
+        (plan.client.audit_every, plan.link_delay) = (ms(50), ms(10));
+        let mut stage = Stage::with(plan)?;
+        let apps = [stage.app.clone(), stage.app_under(Prefix::nth(1, 1))];
+        stage.create(D, &apps[1])?;
+        stage.tell("G serves the follow, and cannot reach the other namespace's committee");
+        stage.cut(&[G], &[D, E, F]);
+        let (user, read) = (stage.user(&[G, A], false), Read::new(apps[0].ns).key(&apps[0].owner));
+        follow(&mut stage, user, read);
+        stage.run_for(ms(500))?;
+        let read = stage.call(user, Command::Read(Read::new(apps[1].ns).key(&apps[1].owner).follow()));
+        stage.demand("the client turns to another node", |world| world.reading(read).at == 1)?;
+        stage.judge(&apps).map(drop)
+    });
+}
