@@ -12,6 +12,7 @@ use crate::outbox::Writer;
 use crate::peers::Peers;
 use crate::rest;
 use crate::sessions::Sessions;
+use crate::workers::Workers;
 use keelway_core::{Command, CommandError, Input, Job, Lane, Node, Now, Output, Status};
 use keelway_format::Time;
 use keelway_store::Disk;
@@ -62,6 +63,7 @@ pub struct Driver {
     disk: Disk,
     /// `None` asks the thread to give its memory back.
     journal: mpsc::Sender<Option<Job>>,
+    workers: Workers,
     work: rest::Work,
     standby_gives_back: AtomicBool,
     cpu_jobs: AtomicUsize,
@@ -106,6 +108,7 @@ impl Driver {
             core: Mutex::new(core),
             disk,
             journal,
+            workers: Workers::default(),
             work: rest::Work::default(),
             standby_gives_back: AtomicBool::new(false),
             cpu_jobs: AtomicUsize::new(0),
@@ -240,7 +243,6 @@ impl Driver {
             }
     }
 
-    /// Tokio's blocking pool grows on demand, and the core bounds how many jobs are out.
     fn start_job(self: &Arc<Self>, job: Job) {
         match job.lane() {
             Lane::Journal => return self.journal.send(Some(job)).expect("the journal's thread never ends"),
@@ -248,7 +250,8 @@ impl Driver {
             Lane::Index | Lane::Read => {}
         }
         let this = self.clone();
-        self.runtime.spawn_blocking(move || {
+        self.workers.run(move || {
+            let _entered = this.runtime.enter();
             this.run_job(job);
             this.take_turns(Caller::Worker);
         });

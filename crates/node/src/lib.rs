@@ -23,6 +23,7 @@ pub mod seats;
 mod sessions;
 pub mod survey;
 mod tcp;
+mod workers;
 
 pub use caller::Http;
 pub use command::{Command, RunArgs, run};
