@@ -7,7 +7,7 @@
 use crate::batch::{Batch, Section};
 use crate::host::Host;
 use crate::job::Work;
-use crate::spaces::Tip;
+use crate::spaces::{Tip, WARM_WRITES};
 use keelway_format::{Hash, Hashed, Item, Prefix, Receipt, Verdict, check_writes};
 use keelway_log::Decision;
 use keelway_marks::{mark, rule};
@@ -189,7 +189,10 @@ fn repeat(
     let mut leaves = effects.leaves.as_mut();
     let mut state = |leaf: Hash| leaves.as_mut().map(|leaves| leaves.push(leaf));
     let mut growing = tip.grow(committee, ns, time);
-    for write in accepted {
+    for (nth, write) in accepted.iter().enumerate() {
+        if nth % WARM_WRITES == 0 {
+            growing.tip.warm(accepted[nth..].iter());
+        }
         if !matches!(growing.tip.judge(write, time), Decision::Accept) && rule("core.followers_repeat_checks")
         {
             return Err("it accepts a write that the namespace does not");

@@ -18,6 +18,8 @@ use keelway_store::{Disk, Extent, Growth, Pos, StoreError, TILE_LEVEL};
 use std::collections::VecDeque;
 use std::time::Duration;
 
+/// Enough for the waits for memory to overlap, and few enough to stay in the cache.
+pub(crate) const WARM_WRITES: usize = 64;
 const LOAD_JOBS: usize = 4;
 const LOOKUPS_PER_JOB: usize = 256;
 /// A namespace stays awake one more `sleep_after` for each so many keys and IDs that it must load.
@@ -46,6 +48,14 @@ impl Tip {
     /// Whether [`Tip::judge`] has all that it needs in memory.
     pub fn can_judge(&self, write: &Hashed) -> bool {
         !rule("core.old_ids_are_looked_up") || Self::keys(write).all(|key| self.ids.knows(&key))
+    }
+
+    /// Brings all that [`Tip::judge`] reads for the first [`WARM_WRITES`] of these into the cache.
+    pub fn warm<'a>(&self, writes: impl Iterator<Item = &'a Hashed> + Clone) {
+        let writes = writes.take(WARM_WRITES);
+        writes.clone().for_each(Hashed::warm);
+        self.log.warm(writes.clone());
+        writes.for_each(|write| _ = std::hint::black_box(self.ids.get(&write.id_key())));
     }
 
     pub fn judge(&self, write: &Hashed, time: Time) -> Decision {

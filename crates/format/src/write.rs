@@ -307,6 +307,16 @@ impl Hashed {
         Self { fingerprint: write.body.id.fingerprint(identity), after, write, content, digest, hash }
     }
 
+    /// Reads a little of each part. A short loop of these brings writes that another thread made into this
+    /// one's cache together, where the real work would wait for each in turn.
+    #[inline]
+    pub fn warm(&self) {
+        let signature = self.signatures().next().map(|(key, signature)| key.0[0] ^ signature.0[63]);
+        let payload = self.payload().map(|bytes| bytes.iter().step_by(64).take(5).fold(0, |a, b| a ^ b));
+        let hashes = self.content.0[0] ^ self.hash.0[0] ^ self.fingerprint.0[0] ^ self.body.ns.0[0];
+        std::hint::black_box((signature, payload, hashes, self.after.is_some(), self.body.id.deadline()));
+    }
+
     /// Every signature that the write carries, an invitation's included.
     pub fn claims(&self) -> impl Iterator<Item = Claim> + '_ {
         let invitation = match (self.body.action.invitation(), self.author()) {

@@ -94,6 +94,10 @@ pub(crate) struct Keys {
 }
 
 impl Keys {
+    pub fn warm<'a>(&self, keys: impl Iterator<Item = &'a PublicKey>) {
+        self.table.warm(keys, |record| _ = std::hint::black_box((record.revoked_at, record.grants.len())));
+    }
+
     /// Whether a grant of a `wanted` role to this key stands, be the key revoked or not.
     pub fn holds(&self, record: &Record, wanted: impl Fn(Role) -> bool) -> bool {
         record.grants.iter().any(|grant| wanted(grant.role) && self.stands(grant))

@@ -3,7 +3,7 @@
 use crate::accept::{Before, Decision, Known};
 use crate::policy::Policy;
 use keelway_format::{
-    Entry, Frontier, Hash, Hashed, Head, NsId, Seq, Subtree, Time, Write, leaf_hash, next_policy_hash,
+    Entry, Frontier, Hash, Hashed, Head, NsId, Seq, Signers, Subtree, Time, Write, leaf_hash, next_policy_hash,
 };
 
 /// Size 0 says that the namespace does not exist yet.
@@ -40,6 +40,17 @@ impl Log {
     pub fn judge(&self, write: &Hashed, time: Time, known: Known) -> Decision {
         debug_assert_eq!(write.body.ns, self.ns, "a write is judged by its own namespace");
         Before { network: self.network, size: self.size(), policy: self.policy() }.judge(write, time, known)
+    }
+
+    /// Brings what [`Log::judge`] will read for these writes into the cache. It changes nothing.
+    pub fn warm<'a>(&self, writes: impl Iterator<Item = &'a Hashed>) {
+        let keys = writes.filter_map(|write| match &write.signers {
+            Signers::Key(key, _) => Some(key),
+            Signers::Owners(_) => None,
+        });
+        if let Some(policy) = self.policy() {
+            policy.keys.warm(keys);
+        }
     }
 
     /// Gives an accepted write its number, and shows `completed` each subtree that it completes.

@@ -5,6 +5,8 @@
 
 use hashbrown::HashTable;
 use keelway_format::PublicKey;
+use smallvec::SmallVec;
+use std::hint::black_box;
 use std::hash::{BuildHasher, RandomState};
 use std::ops::{Index, IndexMut};
 
@@ -46,6 +48,20 @@ impl<T: Default> Table<T> {
 
     pub fn get(&self, key: &PublicKey) -> Option<&T> {
         self.find(key, self.hash(key)).map(|row| &self[row])
+    }
+
+    /// Brings these keys' rows into the cache. A look-up waits for memory three times in a row, and
+    /// taking each step for all the keys at once lets those waits overlap.
+    pub fn warm<'a>(&self, keys: impl Iterator<Item = &'a PublicKey>, touch: impl Fn(&T)) {
+        if self.shards.len() > 1 {
+            let hashes: SmallVec<[u64; 64]> = keys.map(|key| self.hash(key)).collect();
+            let slot = |hash: u64| self.shards[self.shard_of(hash)].find(widen(hash as u32), |_| true);
+            let slots: SmallVec<[&Slot; 64]> = hashes.into_iter().filter_map(slot).collect();
+            for Slot { row, .. } in slots {
+                black_box(self.key(*row).0[0]);
+                touch(&self[*row]);
+            }
+        }
     }
 
     /// The key's row, which is added if it is new.

@@ -37,9 +37,12 @@ fn bit(key: &PublicKey) -> (usize, u64) {
 impl Barred {
     /// Where the write's bar is filed, if it may have one.
     fn sift(&self, write: &Write) -> Option<(NsId, PublicKey)> {
+        if self.sieve.is_empty() {
+            return None;
+        }
         let Signers::Key(key, _) = &write.signers else { return None };
         let (word, mask) = bit(key);
-        (self.sieve.get(word)? & mask != 0).then_some((write.body.ns, *key))
+        (self.sieve[word] & mask != 0).then_some((write.body.ns, *key))
     }
 
     /// Whether to go on with a write, whose signature need not be checked yet.

@@ -10,7 +10,7 @@ use crate::host::Host;
 use crate::intake::{Ask, Question, What};
 use crate::message::Message;
 use crate::replica::{Replica, charter};
-use crate::spaces::Tip;
+use crate::spaces::{Tip, WARM_WRITES};
 use keelway_format::wire::{Judged, Query};
 use keelway_format::{
     Action, Decline, Hash, Hashed, Item, ItemTree, NotYet, NsId, Placement, Prefix, Receipt, Ticket, Time,
@@ -176,7 +176,7 @@ impl Lead {
         let left = tip.log.tree().clone();
         let (mut judged, mut has_change, mut has_other): (Vec<(Ask, Arc<Hashed>)>, _, _) =
             (Vec::new(), false, false);
-        let mut growing = tip.grow(committee, ns, time);
+        let (mut growing, mut taken) = (tip.grow(committee, ns, time), 0);
         // A revocation opens a section, so a reader that it cuts off has had every entry before it.
         let may_go = |write: &Hashed, tip: &Tip, has_other: bool| {
             tip.can_judge(write) && !(has_other && is_revocation(write))
@@ -184,6 +184,10 @@ impl Lead {
         while draft.bytes <= until
             && queue.writes().next().is_some_and(|write| may_go(write, growing.tip, has_other))
         {
+            if taken % WARM_WRITES == 0 {
+                growing.tip.warm(queue.writes());
+            }
+            taken += 1;
             let ask = queue.pop_write().expect("there is a next write");
             let What::Write(write) = &ask.what else { unreachable!("queries have their own list") };
             draft.bytes += ask.bytes;

@@ -36,7 +36,7 @@ pub(super) struct Queue {
 }
 
 impl Queue {
-    pub fn writes(&self) -> impl Iterator<Item = &Hashed> {
+    pub fn writes(&self) -> impl Iterator<Item = &Hashed> + Clone {
         self.revocations.iter().chain(&self.writes).filter_map(|ask| match &ask.what {
             What::Write(write) => Some(&**write),
             What::Query(_) => None,
