@@ -105,9 +105,10 @@ fn print(text: &str) {
     _ = writeln!(std::io::stdout(), "{text}");
 }
 
-/// Half of the cores, which leaves the rest to the nodes however busy the clients are.
-fn runtime(name: &str) -> Result<tokio::runtime::Runtime> {
-    let threads = std::thread::available_parallelism()?.get().div_ceil(2);
+/// At most half of the cores, which leaves the rest to the nodes however busy the clients are. Threads
+/// with little to do are the ones that a scheduler stacks, and their waits would be charged to the network.
+fn runtime(name: &str, wanted_threads: usize) -> Result<tokio::runtime::Runtime> {
+    let threads = std::thread::available_parallelism()?.get().div_ceil(2).min(wanted_threads.max(2));
     Ok(tokio::runtime::Builder::new_multi_thread()
         .thread_name(name)
         .worker_threads(threads)

@@ -24,6 +24,8 @@ use tokio::runtime::Runtime;
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
 
+/// Each may have to check 40,000 entries a second.
+const READERS_PER_THREAD: usize = 5;
 /// Readers share this many histograms, since one each would not fit 50,000 readers.
 const SHARDS: usize = 64;
 const QUESTIONS_AT_ONCE: usize = 256;
@@ -72,7 +74,8 @@ impl Audience {
             waits: std::array::from_fn(|_| Mutex::default()),
             alarm: OnceLock::new(),
         });
-        let (group, runtime) = (workload.group(&spec.of), crate::runtime("readers")?);
+        let (group, runtime) =
+            (workload.group(&spec.of), crate::runtime("readers", spec.count.div_ceil(READERS_PER_THREAD))?);
         let namespaces = &cast.groups[group];
         let connections = spec.connections.unwrap_or(spec.count);
         let mine: Vec<usize> = (0..spec.count).filter(|nth| part.has(nth % connections)).collect();

@@ -56,7 +56,7 @@ pub fn run(workload: &Workload, options: &Options, progress: &Progress) -> Resul
     let count = if setup_only { 1 } else { workload.processes };
     let part = options.part.unwrap_or(Part { index: 0, count });
     allow_open_files(workload, part)?;
-    let (runtime, started) = (crate::runtime("control")?, Instant::now());
+    let (runtime, started) = (crate::runtime("control", usize::MAX)?, Instant::now());
     let cluster = if options.url.is_empty() {
         progress.stage(format!("starting {} nodes", workload.network.nodes), 0);
         let parent = options.data.clone().unwrap_or_else(std::env::temp_dir);
@@ -114,7 +114,10 @@ impl Run<'_> {
         progress.stage("connecting", 0);
         let mut streams = plan::streams(workload, cast, *part);
         // One stream's clients must not queue behind another's for a thread.
-        let runtimes = streams.iter().map(|_| crate::runtime("writers")).collect::<Result<Vec<_>>>()?;
+        let runtimes = streams
+            .iter()
+            .map(|stream| crate::runtime("writers", stream.threads()))
+            .collect::<Result<Vec<_>>>()?;
         let (outlets, gateway) = self.connect(&streams, &runtimes)?;
         let gather = |spec| Audience::gather(spec, workload, &streams, cast, net, *part);
         let audiences = workload.readers.iter().map(gather).collect::<Result<Vec<_>>>()?;

@@ -18,8 +18,8 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-/// A stream gets one more pacer for each this many writes in its busiest second.
-const WRITES_PER_PACER: usize = 10_000;
+/// A stream gets one more pacer, and one more thread for its clients, for each this many writes in its busiest second.
+const WRITES_PER_THREAD: usize = 10_000;
 const MOST_PACERS: usize = 8;
 /// How soon an application tries again after `not_yet`.
 const RETRY_AFTER: Duration = Duration::from_millis(10);
@@ -39,10 +39,16 @@ pub struct Sending {
     answered: AtomicUsize,
 }
 
+impl Stream {
+    pub fn threads(&self) -> usize {
+        let seconds = self.planned.chunk_by(|a, b| a.at.0 / 1_000_000 == b.at.0 / 1_000_000);
+        seconds.map(<[_]>::len).max().unwrap_or(0).div_ceil(WRITES_PER_THREAD)
+    }
+}
+
 impl Sending {
     pub fn new((stream, outlet): (Stream, Outlet)) -> Arc<Self> {
-        let seconds = stream.planned.chunk_by(|a, b| a.at.0 / 1_000_000 == b.at.0 / 1_000_000);
-        let pacers = seconds.map(<[_]>::len).max().unwrap_or(0).div_ceil(WRITES_PER_PACER).min(MOST_PACERS);
+        let pacers = stream.threads().min(MOST_PACERS);
         // Filling the slots now keeps page faults out of the run.
         let answers = stream.planned.iter().map(|_| OnceLock::new()).collect();
         Arc::new(Self {

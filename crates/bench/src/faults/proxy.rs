@@ -58,7 +58,7 @@ impl Proxy {
     fn between(nodes: &[(SocketAddr, SocketAddr)], network: &Network) -> Result<Self> {
         let sources = nodes.iter().enumerate().map(|(at, node)| (node.1.ip(), at)).collect();
         let links = Arc::new(Links { sources, network: network.clone(), rules: watch::Sender::default() });
-        let runtime = crate::runtime("proxy")?;
+        let runtime = crate::runtime("proxy", usize::MAX)?;
         for (to, &(advertised, real)) in nodes.iter().enumerate() {
             let listener = runtime.block_on(TcpListener::bind(advertised)).context("starting the proxy")?;
             runtime.spawn(links.clone().serve(listener, to, real));
