@@ -21,7 +21,7 @@ use crate::status::ReplicaStatus;
 use crate::storage::Placed;
 use bytes::Bytes;
 use import::Import;
-use keelway_format::{Member, Prefix, PublicKey, Statement, Time, limits};
+use keelway_format::{Member, Prefix, PublicKey, Signature, Statement, Time, limits};
 use keelway_marks::{mark, rule};
 use keelway_raft::{Effect, Entry, Index, Raft, Vacancy, Vote};
 use keelway_store::Pos;
@@ -48,8 +48,8 @@ pub(crate) struct Replica {
     /// The entries after `applied`. The first `checked` are in the tips.
     slots: VecDeque<Slot>,
     checked: usize,
-    /// What to sign for each checked batch of this term, once it is flushed.
-    unsigned: VecDeque<Statement>,
+    /// What to vouch for in each checked batch of this term once it is flushed, perhaps signed already.
+    unsigned: VecDeque<(Statement, Option<Signature>)>,
     /// Raft's latest ticket at each place in the journal that is not flushed yet.
     tickets: VecDeque<(Pos, u64)>,
     pub lead: Option<Box<Lead>>,

@@ -69,7 +69,7 @@ impl Replica {
         }
         self.checked = self.checked.min(keep);
         self.slots.truncate(keep);
-        self.unsigned.retain(|statement| statement.index < from);
+        self.unsigned.retain(|(statement, _)| statement.index < from);
     }
 
     /// Takes every unapplied batch out of the tips, to be checked again.
@@ -198,8 +198,8 @@ impl Replica {
         self.clock.set(slot.time()?, host.now.elapsed);
         let generation = self.raft.config_at(index).generation;
         let statement = Statement { committee: self.committee, generation, term, index, root: root? };
-        if self.unsigned.back().is_none_or(|last| last.index < index) {
-            self.unsigned.push_back(statement);
+        if self.unsigned.back().is_none_or(|(last, _)| last.index < index) {
+            self.unsigned.push_back((statement, None));
         }
         if self.unsigned.len() > MAX_UNSIGNED {
             self.unsigned.pop_front();
@@ -207,20 +207,24 @@ impl Replica {
         Some(statement)
     }
 
-    /// Signs this term's batches that this replica has acknowledged.
+    /// Gives the leader signatures for this term's batches that this replica has acknowledged.
     pub(super) fn sign(&mut self, host: &mut Host) {
         let term = self.raft.term();
-        self.unsigned.retain(|statement| statement.term == term);
+        self.unsigned.retain(|(statement, _)| statement.term == term);
         let Some(leader) = self.raft.leader().filter(|_| !self.raft.gated()) else { return };
-        while let Some(statement) =
-            self.unsigned.pop_front_if(|statement| statement.index <= self.raft.acked())
-        {
-            if self.raft.config_at(statement.index).is_voter(self.seat.member) {
-                let signature = host.key.sign(Purpose::Batch, &statement.digest(host.directory.network()));
-                host.out.post(
-                    self.envelope(leader),
-                    MemberMessage::Signed { term, index: statement.index, signature },
-                );
+        let envelope = self.envelope(leader);
+        while let Some((statement, signature)) = self.unsigned.front_mut() {
+            let index = statement.index;
+            if self.raft.config_at(index).is_voter(self.seat.member) {
+                // It is made while the flush is still out, and goes nowhere until that is back.
+                let sign = || host.key.sign(Purpose::Batch, &statement.digest(host.directory.network()));
+                let signature = *signature.get_or_insert_with(sign);
+                if index <= self.raft.acked() {
+                    host.out.post(envelope, MemberMessage::Signed { term, index, signature });
+                }
+            }
+            if self.unsigned.pop_front_if(|_| index <= self.raft.acked()).is_none() {
+                break;
             }
         }
     }
