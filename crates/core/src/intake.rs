@@ -1,7 +1,7 @@
 //! Checks the signatures of requests on workers, and hands the requests on in their order of arrival.
 //!
-//! A request that finds no job out is checked at once, alone. Those that arrive meanwhile share the next
-//! job, and another worker starts only for a whole batch, so the cost of each falls as the load rises.
+//! While half of the workers are free, a request is checked at once, alone. The others start only for a
+//! whole batch, so the cost of each request falls as the load rises.
 
 use crate::Tuning;
 use crate::host::{Asker, Outbox};
@@ -117,7 +117,9 @@ impl Intake {
     }
 
     pub fn dispatch(&mut self, tuning: &Tuning, out: &mut Outbox) {
-        let worth_a_worker = |running| if running == 0 { 1 } else { tuning.signatures_per_job.div_ceil(2) };
+        let worth_a_worker = |running| {
+            if running < tuning.workers.div_ceil(2) { 1 } else { tuning.signatures_per_job.div_ceil(2) }
+        };
         while self.waiting.len() >= worth_a_worker(self.running) && self.running < tuning.workers {
             let jobs =
                 self.waiting.len().div_ceil(tuning.signatures_per_job).min(tuning.workers - self.running);

@@ -3,7 +3,8 @@
 use crate::accept::{Before, Decision, Known};
 use crate::policy::Policy;
 use keelway_format::{
-    Entry, Frontier, Hash, Hashed, Head, NsId, Seq, Signers, Subtree, Time, Write, leaf_hash, next_policy_hash,
+    Entry, Frontier, Hash, Hashed, Head, NsId, Seq, Signers, Subtree, Time, Write, leaf_hash,
+    next_policy_hash,
 };
 
 /// Size 0 says that the namespace does not exist yet.

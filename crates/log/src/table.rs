@@ -6,8 +6,8 @@
 use hashbrown::HashTable;
 use keelway_format::PublicKey;
 use smallvec::SmallVec;
-use std::hint::black_box;
 use std::hash::{BuildHasher, RandomState};
+use std::hint::black_box;
 use std::ops::{Index, IndexMut};
 
 /// Also the size at which the index is split.

@@ -5,6 +5,8 @@
 //! second thread, and under load one turn serves all that arrived during the last. A thread with
 //! other duties takes turns only briefly and leaves the rest to the standby thread, which
 //! also keeps the core's deadline.
+//!
+//! In a rush, the standby takes every turn, so that the core's tables stay in one processor's cache.
 
 use crate::inbox::Inbox;
 use crate::metrics::Metrics;
@@ -29,6 +31,10 @@ const IN_PLACE_SIGNATURES: usize = 2;
 const IN_PLACE_WRITERS: usize = 4;
 /// The last writer that a Tokio thread wakes waits for that same thread, which so must soon return.
 const SOCKET_PATIENCE: Duration = Duration::from_micros(100);
+/// Each holds a few MiB of scratch space while it lives.
+const MAX_CHECKERS: usize = 16;
+/// With fewer, no thread waits awake for work.
+const CORES_TO_SPARE_ONE: usize = 8;
 /// Anybody may ask whether the node is ready, and the answer takes the core's time.
 const READY_CACHE: Duration = Duration::from_millis(50);
 
@@ -63,7 +69,9 @@ pub struct Driver {
     disk: Disk,
     /// `None` asks the thread to give its memory back.
     journal: mpsc::Sender<Option<Job>>,
-    workers: Workers,
+    checkers: Workers,
+    /// They mostly wait for the disk.
+    clerks: Workers,
     work: rest::Work,
     standby_gives_back: AtomicBool,
     cpu_jobs: AtomicUsize,
@@ -96,10 +104,11 @@ impl Driver {
         disk: Disk,
         peers: Peers,
         runtime: Handle,
+        cores: usize,
     ) -> std::io::Result<Arc<Self>> {
         let (journal, flushes) = mpsc::channel();
         let driver = Arc::new(Self {
-            inbox: Inbox::new(clock.origin),
+            inbox: Inbox::new(clock.origin, cores >= CORES_TO_SPARE_ONE),
             sessions: Sessions::default(),
             peers,
             metrics: Metrics::default(),
@@ -108,7 +117,8 @@ impl Driver {
             core: Mutex::new(core),
             disk,
             journal,
-            workers: Workers::default(),
+            checkers: Workers::new("checker", cores.min(MAX_CHECKERS)),
+            clerks: Workers::new("clerk", usize::MAX),
             work: rest::Work::default(),
             standby_gives_back: AtomicBool::new(false),
             cpu_jobs: AtomicUsize::new(0),
@@ -180,7 +190,7 @@ impl Driver {
     fn take_turns(self: &Arc<Self>, caller: Caller) {
         let began = Instant::now();
         loop {
-            let Some((Errands { mut writers, mut jobs }, more)) = self.take_turn() else { return };
+            let Some((Errands { mut writers, mut jobs }, more)) = self.take_turn(caller) else { return };
             let has_time = began.elapsed() < caller.patience();
             let is_free = !more && has_time;
             let kept =
@@ -202,8 +212,8 @@ impl Driver {
     }
 
     /// Runs the core once, if the turn can be had. Also returns whether more inputs wait.
-    fn take_turn(self: &Arc<Self>) -> Option<(Errands, bool)> {
-        let mut turn = self.inbox.take_turn()?;
+    fn take_turn(self: &Arc<Self>, caller: Caller) -> Option<(Errands, bool)> {
+        let mut turn = self.inbox.take_turn(matches!(caller, Caller::Standby))?;
         let mut core = self.core.lock();
         let (began, mut outputs) = (self.clock.now(), Vec::new());
         turn.inputs.drain(..).for_each(|input| core.handle(began, input));
@@ -215,7 +225,7 @@ impl Driver {
         let took = self.clock.origin.elapsed() - began.elapsed;
         self.metrics.turn_seconds.observe(took.as_secs_f64());
         self.work.add(took);
-        Some((errands, self.inbox.end_turn(turn, deadline)))
+        Some((errands, self.inbox.end_turn(turn, began.elapsed, deadline)))
     }
 
     /// Messages are queued within the turn, which keeps them in the core's order.
@@ -244,14 +254,16 @@ impl Driver {
     }
 
     fn start_job(self: &Arc<Self>, job: Job) {
-        match job.lane() {
+        let workers = match job.lane() {
             Lane::Journal => return self.journal.send(Some(job)).expect("the journal's thread never ends"),
-            Lane::Cpu => _ = self.cpu_jobs.fetch_add(1, Relaxed),
-            Lane::Index | Lane::Read => {}
-        }
+            Lane::Cpu => {
+                self.cpu_jobs.fetch_add(1, Relaxed);
+                &self.checkers
+            }
+            Lane::Index | Lane::Read => &self.clerks,
+        };
         let this = self.clone();
-        self.workers.run(move || {
-            let _entered = this.runtime.enter();
+        workers.run(move || {
             this.run_job(job);
             this.take_turns(Caller::Worker);
         });

@@ -81,7 +81,7 @@ pub fn run_with(config: Config, new_disk: bool, host: Host) -> Result<()> {
     let for_clients = tcp::bind(config.clients.listen, "clients.listen")?;
     let for_admin = tcp::bind(config.admin.listen, "admin.listen")?;
     let signals = [signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?];
-    let driver = Driver::start(core, clock, disk, peers, runtime.handle().clone())?;
+    let driver = Driver::start(core, clock, disk, peers, runtime.handle().clone(), cores)?;
     if !config.join.is_empty() {
         runtime.spawn(join::roster(driver.clone(), config.join.clone(), founding.clone()));
     }

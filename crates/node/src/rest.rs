@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 use tokio::runtime::Handle;
 
-/// Longer than Tokio keeps a spare worker, whose pages are free for others only once it has ended.
+/// Longer than a spare worker lingers, whose pages are free for others only once it has ended.
 const LOOK_EVERY: Duration = Duration::from_secs(12);
 /// A node whose core ran for less than this between two looks is quiet.
 const QUIET_WORK: Duration = Duration::from_millis(12);

@@ -1,49 +1,78 @@
 //! Threads for the core's jobs. They start on demand, and the one that worked last works next.
 //!
 //! So a steady load stays on a few threads with warm caches, and the rest run out their time and end.
-//! The core bounds how many jobs are out, and so how many threads there are.
 
 use parking_lot::Mutex;
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::mpsc::{SyncSender, sync_channel};
 use std::thread::ThreadId;
 use std::time::Duration;
 
 /// How long a thread waits for a job before it ends. Each draws its own, so that they do not all end at once.
-pub const LINGER: std::ops::Range<Duration> = Duration::from_secs(2)..Duration::from_secs(10);
+const LINGER: std::ops::Range<Duration> = Duration::from_secs(2)..Duration::from_secs(10);
 
 type Task = Box<dyn FnOnce() + Send>;
 
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub struct Workers {
-    idle: Arc<Mutex<Vec<(ThreadId, SyncSender<Task>)>>>,
+    name: &'static str,
+    state: Arc<Mutex<State>>,
+}
+
+struct State {
+    /// How many more threads may start.
+    room: usize,
+    idle: Vec<(ThreadId, SyncSender<Task>)>,
+    /// Empty unless every thread is busy. The core bounds how many jobs are out.
+    waiting: VecDeque<Task>,
 }
 
 impl Workers {
+    pub fn new(name: &'static str, most_threads: usize) -> Self {
+        let state = State { room: most_threads, idle: Vec::new(), waiting: VecDeque::new() };
+        Self { name, state: Arc::new(Mutex::new(state)) }
+    }
+
     pub fn run(&self, task: impl FnOnce() + Send + 'static) {
-        let warmest = self.idle.lock().pop();
-        match warmest {
-            Some((_, worker)) => worker.send(Box::new(task)).expect("a worker that was listed waits"),
-            None => {
-                let (this, thread) = (self.clone(), std::thread::Builder::new().name("worker".into()));
-                thread.spawn(move || this.work(Box::new(task))).expect("the host has room for a thread");
-            }
+        let (task, mut state) = (Box::new(task), self.state.lock());
+        if let Some((_, warmest)) = state.idle.pop() {
+            drop(state);
+            warmest.send(task).expect("a worker that was listed waits");
+        } else if state.room > 0 {
+            state.room -= 1;
+            drop(state);
+            let (this, thread) = (self.clone(), std::thread::Builder::new().name(self.name.into()));
+            thread.spawn(move || this.work(task)).expect("the host has room for a thread");
+        } else {
+            state.waiting.push_back(task);
         }
     }
 
     fn work(&self, first: Task) {
         let (me, linger) = (std::thread::current().id(), rand::random_range(LINGER));
         let (sender, tasks) = sync_channel(1);
-        let mut next = Some(first);
-        while let Some(task) = next {
-            task();
-            self.idle.lock().push((me, sender.clone()));
-            next = tasks.recv_timeout(linger).ok().or_else(|| {
-                let was_listed = self.idle.lock().extract_if(.., |(id, _)| *id == me).count() > 0;
-                // If not, somebody has just picked this thread.
-                if was_listed { None } else { tasks.recv().ok() }
-            });
-        }
+        let next = || {
+            let mut state = self.state.lock();
+            if let Some(task) = state.waiting.pop_front() {
+                return Some(task);
+            }
+            state.idle.push((me, sender.clone()));
+            drop(state);
+            tasks.recv_timeout(linger).ok().or_else(|| {
+                let mut state = self.state.lock();
+                let Some(at) = state.idle.iter().position(|(id, _)| *id == me) else {
+                    // Somebody has just picked this thread.
+                    drop(state);
+                    return tasks.recv().ok();
+                };
+                state.idle.remove(at);
+                state.room += 1;
+                None
+            })
+        };
+        first();
+        std::iter::from_fn(next).for_each(|task| task());
     }
 }
 
@@ -53,8 +82,9 @@ mod tests {
     use std::sync::{Barrier, mpsc::channel};
 
     #[test]
-    fn jobs_never_wait_for_each_other_and_a_lone_one_stays_on_its_thread() {
-        let (workers, barrier, (done, threads)) = (Workers::default(), Arc::new(Barrier::new(8)), channel());
+    fn jobs_run_side_by_side_up_to_the_limit_and_a_lone_one_stays_on_its_thread() {
+        let (workers, barrier, (done, threads)) =
+            (Workers::new("test", 8), Arc::new(Barrier::new(8)), channel());
         let run = |barrier: Option<Arc<Barrier>>| {
             let done = done.clone();
             workers.run(move || {
@@ -63,12 +93,12 @@ mod tests {
             });
         };
         let settle = || {
-            while workers.idle.lock().len() < 8 {
+            while workers.state.lock().idle.len() < 8 {
                 std::thread::yield_now();
             }
         };
-        (0..8).for_each(|_| run(Some(barrier.clone())));
-        assert_eq!(threads.iter().take(8).collect::<foldhash::HashSet<_>>().len(), 8);
+        (0..24).for_each(|_| run(Some(barrier.clone())));
+        assert_eq!(threads.iter().take(24).collect::<foldhash::HashSet<_>>().len(), 8);
         let lone = (0..20).map(|_| {
             settle();
             run(None);
