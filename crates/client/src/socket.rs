@@ -1,23 +1,20 @@
 //! One WebSocket, carrying requests and replies.
 
 use crate::options::ConnectError;
-use bytes::Bytes;
 use futures::future::{BoxFuture, FutureExt, poll_fn};
 use futures::{SinkExt, StreamExt};
+use http::Uri;
 use keelway_format::wire::{self, Reply, Request};
 use keelway_format::{NsId, decode_all, encode_into, limits};
 use keelway_protocol::Fault;
 use std::collections::VecDeque;
+use std::error::Error;
 use std::sync::{Arc, LazyLock};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 use tokio::net::TcpStream;
-use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
-use tokio_tungstenite::tungstenite::{Message, http::Uri};
-use tokio_tungstenite::{Connector, MaybeTlsStream, WebSocketStream};
+use tokio_websockets::{ClientBuilder, Connector, Limits, MaybeTlsStream, Message, WebSocketStream};
 
-/// What an idle connection holds for reading. It grows to fit a larger message.
-const READ_BUFFER_BYTES: usize = 16 << 10;
 /// A message ends with the request that takes it past this size, so the node can start on a burst
 /// before all of it has come.
 const MESSAGE_BYTES: usize = 64 << 10;
@@ -32,33 +29,22 @@ enum State {
 
 pub(crate) struct Socket {
     state: State,
-    full: VecDeque<Bytes>,
+    full: VecDeque<Vec<u8>>,
     filling: Vec<u8>,
     unflushed: bool,
+    /// The library queues a pong for each ping, so nothing more is read until that has gone.
+    owes_pong: bool,
 }
 
 impl Socket {
     pub fn dial(url: String, tls: Option<Arc<rustls::ClientConfig>>) -> Self {
-        let dial = async move {
-            let uri = socket_uri(&url).map_err(|error| error.to_string())?;
-            let connector = match uri.scheme_str() {
-                Some("wss") => Connector::Rustls(tls.unwrap_or_else(|| SYSTEM_TLS.clone())),
-                _ => Connector::Plain,
-            };
-            let config = WebSocketConfig::default()
-                .read_buffer_size(READ_BUFFER_BYTES)
-                .write_buffer_size(0)
-                .max_message_size(Some(limits::MESSAGE_BYTES))
-                .max_frame_size(Some(limits::MESSAGE_BYTES));
-            let dialled =
-                tokio_tungstenite::connect_async_tls_with_config(uri, Some(config), true, Some(connector));
-            dialled.await.map(|(stream, _)| stream).map_err(|error| error.to_string())
-        };
+        let dial = async move { open(&url, tls).await.map_err(|error| error.to_string()) };
         Self {
             state: State::Dialling(dial.boxed()),
             full: VecDeque::new(),
             filling: Vec::new(),
             unflushed: false,
+            owes_pong: false,
         }
     }
 
@@ -67,16 +53,20 @@ impl Socket {
         loop {
             match &mut self.state {
                 State::Dialling(dial) => self.state = State::Open(Box::new(ready!(dial.poll_unpin(cx))?)),
+                State::Open(stream) if self.owes_pong => {
+                    ready!(stream.poll_flush_unpin(cx)).map_err(|error| error.to_string())?;
+                    self.owes_pong = false;
+                }
                 State::Open(stream) => match ready!(stream.poll_next_unpin(cx)) {
-                    Some(Ok(Message::Binary(bytes))) => {
-                        return Poll::Ready(
-                            decode_all(&bytes).map_err(|error| format!("the node sent {error}")),
-                        );
+                    Some(Ok(message)) if message.is_binary() => {
+                        let replies = decode_all(message.as_payload());
+                        return Poll::Ready(replies.map_err(|error| format!("the node sent {error}")));
                     }
-                    Some(Ok(Message::Close(_))) | None => {
-                        return Poll::Ready(Err("the node closed the connection".into()));
+                    Some(Ok(message)) if !message.is_close() => {
+                        self.owes_pong = message.is_ping();
+                        return Poll::Ready(Ok(Vec::new()));
                     }
-                    Some(Ok(_)) => return Poll::Ready(Ok(Vec::new())),
+                    Some(Ok(_)) | None => return Poll::Ready(Err("the node closed the connection".into())),
                     Some(Err(error)) => return Poll::Ready(Err(error.to_string())),
                 },
             }
@@ -88,7 +78,7 @@ impl Socket {
         self.filling.reserve(512);
         encode_into(request, &mut self.filling);
         if self.filling.len() >= MESSAGE_BYTES {
-            self.full.push_back(std::mem::take(&mut self.filling).into());
+            self.full.push_back(std::mem::take(&mut self.filling));
         }
     }
 
@@ -97,8 +87,8 @@ impl Socket {
         let State::Open(stream) = &mut self.state else { return Poll::Pending };
         while !(self.full.is_empty() && self.filling.is_empty()) {
             ready!(stream.poll_ready_unpin(cx)).map_err(|error| error.to_string())?;
-            let bytes = self.full.pop_front().unwrap_or_else(|| std::mem::take(&mut self.filling).into());
-            stream.start_send_unpin(Message::Binary(bytes)).map_err(|error| error.to_string())?;
+            let bytes = self.full.pop_front().unwrap_or_else(|| std::mem::take(&mut self.filling));
+            stream.start_send_unpin(Message::binary(bytes)).map_err(|error| error.to_string())?;
             self.unflushed = true;
         }
         if self.unflushed {
@@ -107,6 +97,23 @@ impl Socket {
         }
         Poll::Ready(Ok(()))
     }
+}
+
+async fn open(
+    url: &str,
+    tls: Option<Arc<rustls::ClientConfig>>,
+) -> Result<Stream, Box<dyn Error + Send + Sync>> {
+    let uri = socket_uri(url)?;
+    let (connector, usual_port) = match uri.scheme_str() {
+        Some("wss") => (Connector::Rustls(tls.unwrap_or_else(|| SYSTEM_TLS.clone()).into()), 443),
+        _ => (Connector::Plain, 80),
+    };
+    let host = uri.host().unwrap_or_default().trim_matches(['[', ']']);
+    let stream = TcpStream::connect((host, uri.port_u16().unwrap_or(usual_port))).await?;
+    stream.set_nodelay(true)?;
+    let stream = connector.wrap(host, stream).await?;
+    let limits = Limits::default().max_payload_len(Some(limits::MESSAGE_BYTES));
+    Ok(ClientBuilder::from_uri(uri).limits(limits).connect_on(stream).await?.0)
 }
 
 static SYSTEM_TLS: LazyLock<Arc<rustls::ClientConfig>> = LazyLock::new(|| {
