@@ -11,10 +11,50 @@ use std::collections::BTreeMap;
 /// While a lookup is out, up to this many other IDs stay. It is more than any batch needs.
 const OTHERS_KEPT: usize = 1 << 16;
 
+/// A bucket gets another table for each so many IDs.
+const IDS_PER_TABLE: usize = 1500;
+
+/// One bucket's IDs. A herd puts 100,000 in a bucket, and one table would stop the node each time
+/// it doubled. So it grows by splitting one small table at a time, which is linear hashing.
+#[derive(Default)]
+struct Tables {
+    tables: Vec<HashMap<Fingerprint, Seen>>,
+    len: usize,
+}
+
+impl Tables {
+    fn place(fingerprint: Fingerprint, tables: usize) -> usize {
+        let span = tables.next_power_of_two();
+        let at = usize::from(u16::from_le_bytes([fingerprint.0[0], fingerprint.0[1]])) & (span - 1);
+        if at < tables { at } else { at - span / 2 }
+    }
+
+    fn get(&self, fingerprint: Fingerprint) -> Option<Seen> {
+        self.tables.get(Self::place(fingerprint, self.tables.len().max(1)))?.get(&fingerprint).copied()
+    }
+
+    fn insert(&mut self, fingerprint: Fingerprint, seen: Seen) {
+        let new = self.tables.len();
+        if self.len >= new * IDS_PER_TABLE {
+            let source = self.tables.get_mut(new & ((new + 1).next_power_of_two() / 2).saturating_sub(1));
+            let moves = |id: &Fingerprint, _: &mut Seen| Self::place(*id, new + 1) == new;
+            let moved = source.map(|source| {
+                let mut moved = HashMap::with_capacity_and_hasher(IDS_PER_TABLE, Default::default());
+                moved.extend(source.extract_if(moves));
+                moved
+            });
+            self.tables.reserve_exact(1);
+            self.tables.push(moved.unwrap_or_default());
+        }
+        let at = Self::place(fingerprint, self.tables.len());
+        self.len += usize::from(self.tables[at].insert(fingerprint, seen).is_none());
+    }
+}
+
 pub(crate) struct Ids {
     horizon: Bucket,
-    /// A table for each bucket, so that none grows large and old ones go at a stroke.
-    recent: BTreeMap<Bucket, HashMap<Fingerprint, Seen>>,
+    /// By bucket, so that old ones go at a stroke.
+    recent: BTreeMap<Bucket, Tables>,
     others: HashMap<IdKey, Other>,
 }
 
@@ -42,7 +82,7 @@ impl Ids {
     /// Meaningful if [`Ids::knows`].
     pub fn get(&self, key: &IdKey) -> Option<Seen> {
         match self.recent_bucket(key) {
-            Some(bucket) => self.recent.get(&bucket)?.get(&key.fingerprint).copied(),
+            Some(bucket) => self.recent.get(&bucket)?.get(key.fingerprint),
             None => match self.others.get(key)? {
                 Other::Known(seen) => *seen,
                 Other::Asked(_) => None,
@@ -52,7 +92,7 @@ impl Ids {
 
     pub fn insert(&mut self, key: IdKey, seen: Seen) {
         match self.recent_bucket(&key) {
-            Some(bucket) => drop(self.recent.entry(bucket).or_default().insert(key.fingerprint, seen)),
+            Some(bucket) => self.recent.entry(bucket).or_default().insert(key.fingerprint, seen),
             None => drop(self.others.insert(key, Other::Known(Some(seen)))),
         }
     }
@@ -99,6 +139,25 @@ impl Ids {
     }
 
     pub fn len(&self) -> usize {
-        self.recent.values().map(HashMap::len).sum()
+        self.recent.values().map(|tables| tables.len).sum()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_id_is_found_as_its_bucket_splits() {
+        let id = |seq: Seq| {
+            Fingerprint(u128::from(seq.wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(32)).to_le_bytes())
+        };
+        let (mut tables, count) = (Tables::default(), 21 * IDS_PER_TABLE as Seq);
+        for seq in 0..count {
+            assert_eq!(tables.get(id(seq)), None);
+            tables.insert(id(seq), Seen { seq, content: [0; 24] });
+        }
+        assert!((0..count).all(|seq| tables.get(id(seq)).is_some_and(|seen| seen.seq == seq)));
+        assert!(tables.tables.iter().all(|table| (1..2 * IDS_PER_TABLE).contains(&table.len())));
     }
 }
