@@ -1,22 +1,26 @@
-//! Checks the signatures of requests on workers, and hands the requests on in their order of arrival.
+//! Checks the signatures of requests on workers, and hands the requests on in the order of their jobs.
 //!
 //! While half of the workers are free, a request is checked at once, alone. The others start only for a
 //! whole batch, so the cost of each request falls as the load rises.
+//! Up to a job's worth wait in order of arrival. Any more wait in [`Lines`], and take turns.
 
 use crate::Tuning;
+use crate::admission::{Lines, Place, Sender};
 use crate::host::{Asker, Outbox};
 use crate::job::Work;
 use keelway_format::wire::{Query, Request, Tag};
 use keelway_format::{Hashed, NsId, Prefix, Refusal, Signers, Token, check_writes, verify_each};
-use keelway_marks::rule;
+use keelway_marks::{mark, rule};
 use std::collections::VecDeque;
 use std::sync::Arc;
 
 /// What a request costs in memory beyond its payload.
 pub(crate) const OVERHEAD_BYTES: usize = 512;
 const JOB_BYTES: usize = 1 << 20;
-/// A larger batch saves little more for each signature, and holds up all that are behind it.
-const JOB_REQUESTS: usize = 512;
+/// Revocations have this much room of their own, whatever else is full.
+const REVOCATION_BYTES: usize = 2 << 20;
+/// A line is short if it holds less than the whole room over this.
+const SHORT_LINE_DIVISOR: usize = 512;
 
 /// A request whose signatures hold.
 #[derive(Clone)]
@@ -93,7 +97,11 @@ pub(crate) enum Checked {
 
 #[derive(Default)]
 pub(crate) struct Intake {
-    waiting: VecDeque<Unchecked>,
+    /// For the next job, ahead of all that is in the lines.
+    next: VecDeque<Unchecked>,
+    next_bytes: usize,
+    lines: Lines,
+    /// Of all that waits, is being checked, or has not been handed on.
     bytes: usize,
     /// The jobs from `first_ticket` on: the bytes of each, and its result once it is back.
     jobs: VecDeque<(usize, Option<Vec<Checked>>)>,
@@ -102,8 +110,21 @@ pub(crate) struct Intake {
 }
 
 impl Intake {
+    /// Whether there is room for anybody. The last quarter is for those with little waiting.
     pub fn has_room(&self, tuning: &Tuning) -> bool {
-        self.bytes < tuning.intake_bytes
+        self.bytes < tuning.intake_bytes - tuning.intake_bytes / 4
+    }
+
+    pub fn has_room_for(&self, sender: Sender, request: &Request, tuning: &Tuning) -> bool {
+        self.has_room(tuning) || {
+            let place = Place::of(sender, request);
+            let room = tuning.intake_bytes + if place.is_for_revocations() { REVOCATION_BYTES } else { 0 };
+            self.bytes < room && self.lines.is_light(place, tuning.intake_bytes / SHORT_LINE_DIVISOR)
+        }
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.bytes == 0
     }
 
     /// Whether so much waits that every request is delayed noticeably.
@@ -111,26 +132,43 @@ impl Intake {
         self.bytes > tuning.intake_bytes / 16
     }
 
-    pub fn push(&mut self, request: Unchecked) {
+    pub fn push(&mut self, sender: Sender, request: Unchecked, tuning: &Tuning) {
         self.bytes += request.bytes;
-        self.waiting.push_back(request);
+        if self.lines.len() == 0 && !self.is_next_full(tuning) {
+            self.next_bytes += request.bytes;
+            self.next.push_back(request);
+        } else {
+            mark("core.request_waits_its_turn");
+            self.lines.push(Place::of(sender, &request.request), request);
+        }
+    }
+
+    fn is_next_full(&self, tuning: &Tuning) -> bool {
+        self.next.len() >= tuning.requests_per_job || self.next_bytes >= JOB_BYTES
     }
 
     pub fn dispatch(&mut self, tuning: &Tuning, out: &mut Outbox) {
-        let worth_a_worker = |running| {
-            if running < tuning.workers.div_ceil(2) { 1 } else { tuning.signatures_per_job.div_ceil(2) }
-        };
-        while self.waiting.len() >= worth_a_worker(self.running) && self.running < tuning.workers {
-            let jobs =
-                self.waiting.len().div_ceil(tuning.signatures_per_job).min(tuning.workers - self.running);
-            let share = self.waiting.len().div_ceil(jobs).min(JOB_REQUESTS);
-            self.running += 1;
-            let (mut requests, mut bytes) = (Vec::with_capacity(share.min(self.waiting.len())), 0);
-            while requests.len() < share && bytes < JOB_BYTES {
-                let Some(request) = self.waiting.pop_front() else { break };
+        while self.running < tuning.workers {
+            let waiting = self.next.len() + self.lines.len();
+            let is_free = self.running < tuning.workers.div_ceil(2);
+            if waiting < if is_free { 1 } else { tuning.signatures_per_job.div_ceil(2) } {
+                return;
+            }
+            let jobs = waiting.div_ceil(tuning.signatures_per_job).min(tuning.workers - self.running);
+            let share = waiting.div_ceil(jobs).min(tuning.requests_per_job);
+            while self.next.len() < share && !self.is_next_full(tuning) {
+                self.lines.serve(|request| {
+                    self.next_bytes += request.bytes;
+                    self.next.push_back(request);
+                });
+            }
+            let (mut requests, mut bytes) = (Vec::with_capacity(share), 0);
+            while let Some(request) = self.next.pop_front_if(|_| requests.len() < share && bytes < JOB_BYTES)
+            {
                 bytes += request.bytes;
                 requests.push(request);
             }
+            (self.next_bytes, self.running) = (self.next_bytes - bytes, self.running + 1);
             out.job(Work::CheckRequests { ticket: self.first_ticket + self.jobs.len() as u64, requests });
             self.jobs.push_back((bytes, None));
         }

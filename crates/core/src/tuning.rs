@@ -22,7 +22,9 @@ pub struct Tuning {
     pub workers: usize,
     /// A batch with more signatures than this is shared among workers.
     pub signatures_per_job: usize,
-    /// Requests that wait for a signature check.
+    /// The most requests that one job checks. More would save little for each, and hold up all behind them.
+    pub requests_per_job: usize,
+    /// Requests that wait for a signature check. As much again of a herd's writes may be deferred.
     pub intake_bytes: usize,
     /// One client connection's open requests.
     pub session_bytes: usize,
@@ -34,6 +36,12 @@ pub struct Tuning {
     pub namespace_queue_bytes: usize,
     /// With more answers than this owed by a committee, a gateway gives each namespace a window of this size.
     pub window_writes: usize,
+    /// A write of this size is large. Large writes wait for each other, so that small ones need not.
+    pub large_write_bytes: usize,
+    /// The large writes that a gateway has out to one committee.
+    pub large_out_bytes: usize,
+    /// Large writes, and a herd that has neighbours, in a committee's batches in flight, if its members are close together.
+    pub bulk_flight_bytes: usize,
     /// What a leader certifies beside new entries. Each term starts with a whole burst, so the retries after
     /// a failover all pass.
     pub duplicates: Rate,
@@ -95,12 +103,16 @@ impl Default for Tuning {
             head_start: Duration::from_secs(10),
             workers: 4,
             signatures_per_job: 16,
+            requests_per_job: 128,
             intake_bytes: 32 << 20,
             session_bytes: 32 << 20,
             gateway_bytes: 256 << 20,
             committee_queue_bytes: 64 << 20,
             namespace_queue_bytes: 16 << 20,
             window_writes: 128,
+            large_write_bytes: 32 << 10,
+            large_out_bytes: 2 << 20,
+            bulk_flight_bytes: 1 << 20,
             duplicates: Rate::new(50_000, 500_000),
             refusals: Rate::new(10_000, 40_000),
             restated_heads: Rate::new(50_000, 200_000),

@@ -3,8 +3,7 @@
 //! One bad signature makes a whole batch be checked again singly. So for a while its sender's requests
 //! wait in a line of their own, which has one worker and a small budget, and holds up no other.
 
-use super::{Budget, Rate};
-use crate::Session;
+use super::{Budget, Rate, Sender};
 use crate::host::{Asker, Outbox};
 use crate::intake::{Checked, Unchecked};
 use crate::job::Work;
@@ -19,19 +18,6 @@ const EACH: Rate = Rate::new(50, 64);
 /// About a tenth of a core.
 const ALL: Rate = Rate::new(2000, 512);
 const WAITING_BYTES: usize = 4 << 20;
-
-/// A client of this node, or another node, which should have checked what it forwards.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-enum Sender {
-    Client(Session),
-    Gateway(PublicKey),
-}
-
-impl Sender {
-    fn of(asker: Asker, me: PublicKey) -> Self {
-        if asker.gateway == me { Self::Client(asker.session) } else { Self::Gateway(asker.gateway) }
-    }
-}
 
 #[derive(Default)]
 struct Suspect {

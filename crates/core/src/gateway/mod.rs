@@ -14,6 +14,7 @@ mod window;
 
 pub(crate) use relay::{RELAYS_OFFERED, RelayMessage};
 pub(crate) use routes::NAMESPACES_PER_SEEK;
+pub(crate) use window::Stock;
 
 use crate::Session;
 use crate::admission::{Barred, Budget, Rate, is_urgent};
@@ -138,6 +139,10 @@ impl Gateway {
         self.clients.len()
     }
 
+    pub fn stock(&self, ns: NsId) -> Stock {
+        self.windows.stock(ns)
+    }
+
     pub fn greet(&mut self, session: Session) {
         self.clients.entry(session).or_default();
     }
@@ -211,11 +216,11 @@ impl Gateway {
     }
 
     /// Takes back what [`Gateway::send`] did.
-    fn recall(&mut self, open: &mut Open) {
+    fn recall(&mut self, open: &mut Open, host: &Host) {
         match std::mem::replace(&mut open.way, Way::Direct) {
             Way::Direct if open.has_own_tag() => drop(self.sent_follows.remove(&open.order)),
             Way::Direct => {}
-            way @ (Way::Held | Way::Windowed) => self.windows.leave(open, way),
+            way @ (Way::Held | Way::Windowed) => self.windows.leave(open, way, host),
             Way::Rides => self.leave_crowd(open),
         }
     }
@@ -234,7 +239,7 @@ impl Gateway {
         client.bytes -= open.session_bytes();
         client.follows -= usize::from(open.follower().is_some());
         self.bytes -= open.bytes();
-        self.recall(&mut open);
+        self.recall(&mut open, host);
         self.count(open.committee, -1, -isize::from(!open.following), host);
         if open.follower().is_some() {
             self.unfollow(&open, host);
@@ -346,7 +351,7 @@ impl Gateway {
                 self.cancel(session, tag, host);
                 host.out.reply(session, Reply::Declined { tag, why: Decline::Busy { retry_ms: 0 } });
             } else if let Some(mut open) = self.take((session, tag)) {
-                self.recall(&mut open);
+                self.recall(&mut open, host);
                 self.clients.entry(session).or_default().open.insert(tag, open);
                 recalled.push((session, tag));
             }

@@ -88,6 +88,13 @@ impl Lead {
                 self.park(queue.asks().map(|ask| (ask.asker.gateway, ns)));
                 continue;
             }
+            let (is_bulk, before) = (self.company.is_bulk(ns, &queue, &host.tuning, now), draft.writes.len());
+            let allowed =
+                if is_bulk { self.room_for_bulk(draft.answers.bulk_bytes, &host.tuning) } else { Some(room) };
+            let Some(share) = allowed.map(|allowed| allowed.min(room / (turns - turn))) else {
+                self.queues.set_aside(ns, queue);
+                continue;
+            };
             let tip = host.spaces.want(ns, committee, draft.header.time, now, &mut host.storage);
             if tip.as_ref().is_some_and(|tip| !tip.is_free_for(committee)) {
                 self.warming.push_back((now + super::WARMING, ns));
@@ -96,8 +103,9 @@ impl Lead {
                 && (host.spaces.prepare(ns, committee, queue.writes().take(1))
                     || host.spaces.prepare(ns, committee, queue.writes().take(LOOKUP_AHEAD)));
             if let Some(tip) = host.spaces.tip(ns).filter(|_| ready) {
-                let (share, apps, tuning) = (room / (turns - turn), &mut host.apps, &host.tuning);
+                let (apps, tuning) = (&mut host.apps, &host.tuning);
                 self.section(&mut draft, &mut queue, Turn { ns, committee, share, tip, apps, tuning, now });
+                draft.answers.bulk_bytes += if is_bulk { draft.writes.len() - before } else { 0 };
                 let placement = tip.log.policy().map(|policy| policy.placement());
                 let everyone = host.directory.genesis().settings.own_committees;
                 if placement.is_some_and(|asked| everyone || *asked != Placement::default()) {

@@ -28,6 +28,8 @@ pub(super) struct Answers {
     pub declines: Vec<(Asker, Tag, Decline)>,
     pub heads: Vec<Stated>,
     pub charters: Vec<(u32, Charter)>,
+    /// Of the writes that came from queues of bulk.
+    pub bulk_bytes: usize,
 }
 
 /// A head that somebody is waiting for.
@@ -69,6 +71,10 @@ impl Flight {
     ) -> Self {
         let (digest, expires_at) = (statement.digest(host.directory.network()), host.now.elapsed + PATIENCE);
         Self { statement, digest, signers, signatures: BTreeMap::new(), batch, tree, answers, expires_at }
+    }
+
+    pub fn bulk_bytes(&self) -> usize {
+        self.answers.bulk_bytes
     }
 
     pub fn gateways(&self) -> impl Iterator<Item = PublicKey> {
@@ -146,7 +152,8 @@ impl Lead {
         let gateway = flight.answers.verdicts.last().map(|(asker, _)| asker.gateway);
         self.care.certified(&flight.batch.header.sections, took, gateway, host);
         host.hottest.certified(&flight.batch.header.sections, took, host.now.elapsed);
-        let Flight { batch, tree, answers: Answers { mut verdicts, declines, heads, charters }, .. } = flight;
+        let Flight { batch, tree, answers: Answers { mut verdicts, declines, heads, charters, .. }, .. } =
+            flight;
         let sections: Vec<_> = if heads.is_empty() { Vec::new() } else { batch.sections().collect() };
         for stated in heads {
             let Stated { head, position, .. } = stated;

@@ -5,6 +5,7 @@
 //! waits for its batch's certificate, so a leader that has been cut off answers nothing.
 
 mod audience;
+mod bulk;
 mod cut;
 mod flight;
 mod queue;
@@ -37,6 +38,7 @@ pub(crate) struct Lead {
     pub term: Term,
     pub care: Care,
     queues: Queues,
+    company: bulk::Company,
     /// For the next batch.
     ops: Vec<Op>,
     flights: VecDeque<Flight>,
@@ -64,6 +66,7 @@ impl Lead {
             term,
             care: Care::new(now),
             queues: Queues::default(),
+            company: bulk::Company::default(),
             ops: Vec::new(),
             flights: VecDeque::new(),
             last_cut_at: Duration::ZERO,
@@ -146,6 +149,7 @@ impl Lead {
             self.queues.unblock(ns);
         }
 
+        self.resume_bulk(&host.tuning);
         self.propose_all(replica, host);
         self.audience.pulse(host).into_iter().for_each(|at| replica.wake_by(at));
         let warmed_at = self.warming.front().map(|(at, _)| *at);

@@ -4,13 +4,14 @@
 //! waits for the disk holds up nobody else.
 //! Within a namespace, order of arrival is kept, except that a revocation goes
 //! first. Once a queue is long, no key may have more than its share of it.
+//! A queue of bulk is set aside while enough bulk is in flight.
 
 use crate::Tuning;
 use crate::admission::{Budget, is_urgent};
 use crate::intake::{Ask, What};
 use foldhash::HashMap;
 use keelway_format::{Author, Hashed, NsId, PublicKey};
-use keelway_marks::rule;
+use keelway_marks::{mark, rule};
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -53,6 +54,15 @@ impl Queue {
         std::mem::take(&mut self.queries)
     }
 
+    /// How many requests it has, and their bytes.
+    pub fn size(&self) -> (usize, usize) {
+        (self.revocations.len() + self.writes.len() + self.queries.len(), self.bytes)
+    }
+
+    pub fn has_revocation(&self) -> bool {
+        !self.revocations.is_empty()
+    }
+
     pub fn asks(&self) -> impl Iterator<Item = &Ask> {
         self.revocations.iter().chain(&self.writes).chain(&self.queries)
     }
@@ -83,6 +93,8 @@ pub(super) struct Queues {
     ready: usize,
     /// The queues that are ready for the next round.
     next: Vec<(PublicKey, NsId)>,
+    /// The queues of bulk that wait for room in flight, in the order of their turns.
+    aside: VecDeque<NsId>,
     bytes: usize,
     restated_heads: Budget,
 }
@@ -148,6 +160,10 @@ impl Queues {
         } else if urgent && rule("core.revocation_goes_first") {
             queue.revocation_bytes += bytes;
             queue.revocations.push_back(ask);
+            if let Some(at) = self.aside.iter().position(|aside| *aside == ns) {
+                self.aside.remove(at);
+                self.unblock(ns);
+            }
         } else {
             queue.writes.push_back(ask);
         }
@@ -192,6 +208,24 @@ impl Queues {
             self.next.extend((!blocked).then_some((queue.app, ns)));
             self.queues.insert(ns, queue);
         }
+    }
+
+    /// Puts a queue back, to stay out of the rota until [`Queues::resume`].
+    pub fn set_aside(&mut self, ns: NsId, queue: Queue) {
+        mark("core.bulk_set_aside");
+        self.aside.push_back(ns);
+        self.put_back(ns, queue, true);
+    }
+
+    pub fn has_aside(&self) -> bool {
+        !self.aside.is_empty()
+    }
+
+    /// Those that were set aside go first in the next round.
+    pub fn resume(&mut self) {
+        let later = std::mem::take(&mut self.next);
+        std::mem::take(&mut self.aside).into_iter().for_each(|ns| self.unblock(ns));
+        self.next.extend(later);
     }
 
     pub fn unblock(&mut self, ns: NsId) {

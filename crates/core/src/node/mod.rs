@@ -4,7 +4,7 @@ mod open;
 mod operate;
 mod requests;
 
-use crate::admission::Quarantine;
+use crate::admission::{Deferred, Quarantine};
 use crate::committees::Committees;
 use crate::doubts::Doubts;
 use crate::gateway::{Gateway, NAMESPACES_PER_SEEK};
@@ -25,6 +25,7 @@ use std::time::Duration;
 pub struct Node {
     host: Host,
     intake: Intake,
+    deferred: Deferred,
     quarantine: Quarantine,
     gateway: Gateway,
     committees: Committees,
@@ -231,6 +232,7 @@ impl Node {
             upkeep::dispatch(&mut self.committees, &mut self.host);
             self.reviewer.poll(&mut self.committees, &mut self.errands, &mut self.host);
             while self.settle() {}
+            self.restock_windows();
             self.dispatch();
         }
         for output in &self.host.out.outputs {

@@ -70,6 +70,7 @@ impl Node {
         let mut node = Self {
             host,
             intake: Intake::default(),
+            deferred: Default::default(),
             quarantine: Quarantine::default(),
             gateway: Gateway::default(),
             committees,

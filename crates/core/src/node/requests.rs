@@ -2,11 +2,14 @@
 
 use super::Node;
 use crate::Session;
+use crate::admission::{Sender, is_urgent_write};
+use crate::gateway::Stock;
 use crate::host::{Asker, Notice};
 use crate::intake::{Ask, Checked, Unchecked};
 use crate::roster::{self};
 use keelway_format::wire::{Reply, Request, VERSION};
-use keelway_format::{Decline, NotYet, Prefix, Refusal, Ticket};
+use keelway_format::{Decline, NotYet, NsId, Prefix, Refusal, Ticket, Write};
+use keelway_marks::{mark, rule};
 
 const BUSY_RETRY_MS: u32 = 100;
 /// For those who are being slowed down.
@@ -35,7 +38,49 @@ impl Node {
             }
             request => {
                 host.counters.requests += u64::from(!roster::is_own(session));
-                self.take_in(Asker { gateway: self.host.out.me, session }, None, request);
+                let asker = Asker { gateway: host.out.me, session };
+                match &request {
+                    Request::Write { write, .. } if self.defers(session, write) => {
+                        self.defer(write.body.ns, Unchecked::new(asker, None, request))
+                    }
+                    _ => self.take_in(asker, None, request),
+                }
+            }
+        }
+    }
+
+    fn defers(&self, session: Session, write: &Write) -> bool {
+        let ns = write.body.ns;
+        self.deferred.takes(ns, self.gateway.stock(ns) == Stock::Plenty)
+            && !(is_urgent_write(write) || roster::is_own(session))
+            && rule("core.herds_are_checked_late")
+    }
+
+    fn defer(&mut self, ns: NsId, write: Unchecked) {
+        mark("core.write_deferred");
+        self.deferred.push(ns, write);
+        while self.deferred.bytes() > self.host.tuning.intake_bytes && self.take_in_deferred(ns) {}
+    }
+
+    /// Returns whether there was one.
+    fn take_in_deferred(&mut self, ns: NsId) -> bool {
+        self.deferred.pop(ns).map(|write| self.take_in(write.asker, None, write.request)).is_some()
+    }
+
+    /// Has a job's worth checked for each window that runs low. That waits for the last such job, unless
+    /// the window is empty.
+    pub(super) fn restock_windows(&mut self) {
+        let was_idle = self.intake.is_idle();
+        for ns in self.deferred.namespaces() {
+            let stock = self.gateway.stock(ns);
+            if stock == Stock::Empty || (stock == Stock::Low && was_idle) {
+                // Those that are turned away make no job, whose end would bring the next poll.
+                let mut taken = 0;
+                while (taken < self.host.tuning.requests_per_job || self.intake.is_idle())
+                    && self.take_in_deferred(ns)
+                {
+                    taken += 1;
+                }
             }
         }
     }
@@ -50,17 +95,11 @@ impl Node {
 
     fn take_in_suspect(&mut self, asker: Asker, committee: Option<Prefix>, request: Request) {
         let Self { host, quarantine, .. } = self;
-        match request {
-            _ if quarantine.has_room(asker, host.out.me, host.now.elapsed) => {
-                host.counters.quarantined_requests += 1;
-                quarantine.push(Unchecked::new(asker, committee, request));
-            }
-            Request::Write { tag, .. } | Request::Query { tag, .. } => {
-                host.counters.busy_answers += 1;
-                self.decline(asker, committee, tag, Decline::Busy { retry_ms: SUSPECT_RETRY_MS });
-            }
-            Request::Cancel { tag } => self.on_checked(Checked::Cancel(asker, tag)),
-            Request::Founding | Request::Ping | Request::Ticket(_) => {}
+        if quarantine.has_room(asker, host.out.me, host.now.elapsed) {
+            host.counters.quarantined_requests += 1;
+            quarantine.push(Unchecked::new(asker, committee, request));
+        } else {
+            self.turn_away(asker, committee, request, SUSPECT_RETRY_MS);
         }
     }
 
@@ -68,17 +107,23 @@ impl Node {
         if self.quarantine.holds(asker, self.host.out.me, self.host.now.elapsed) {
             return self.take_in_suspect(asker, committee, request);
         }
+        let (sender, tuning) = (Sender::of(asker, self.host.out.me), &self.host.tuning);
+        if self.intake.has_room_for(sender, &request, tuning) {
+            self.intake.push(sender, Unchecked::new(asker, committee, request), tuning);
+        } else {
+            self.turn_away(asker, committee, request, BUSY_RETRY_MS);
+        }
+    }
+
+    /// A cancellation needs no room.
+    fn turn_away(&mut self, asker: Asker, committee: Option<Prefix>, request: Request, retry_ms: u32) {
         match request {
-            Request::Write { tag, .. } | Request::Query { tag, .. }
-                if !self.intake.has_room(&self.host.tuning) =>
-            {
+            Request::Write { tag, .. } | Request::Query { tag, .. } => {
                 self.host.counters.busy_answers += 1;
-                self.decline(asker, committee, tag, Decline::Busy { retry_ms: BUSY_RETRY_MS });
+                self.decline(asker, committee, tag, Decline::Busy { retry_ms });
             }
-            Request::Cancel { tag } if !self.intake.has_room(&self.host.tuning) => {
-                self.on_checked(Checked::Cancel(asker, tag))
-            }
-            request => self.intake.push(Unchecked::new(asker, committee, request)),
+            Request::Cancel { tag } => self.on_checked(Checked::Cancel(asker, tag)),
+            Request::Founding | Request::Ping | Request::Ticket(_) => {}
         }
     }
 

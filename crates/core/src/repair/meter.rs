@@ -121,7 +121,7 @@ pub(crate) struct Care {
     tally: Tally,
     last_writes_per_s: u32,
     /// The quickest that a batch has been certified, which is the price of distance and disks.
-    quickest: Option<Duration>,
+    pub quickest: Option<Duration>,
     gateways: Vec<PublicKey>,
     batches: usize,
     /// The site that most writers have come through, and since when.

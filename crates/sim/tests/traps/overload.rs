@@ -4,7 +4,7 @@ use crate::stage::*;
 use keelway_core::{Counters, Rate};
 use keelway_format::{Action, Change, FirstPolicy, Grants, Refusal, SecretKey, Signers, Write};
 use keelway_protocol::{Draft, Id, Outcome};
-use keelway_sim::{App, Failure, ms};
+use keelway_sim::{App, Failure, Plan, ms};
 
 pub fn counters(stage: &Stage, node: usize) -> Counters {
     stage.status(node).expect("the node runs").counters
@@ -135,5 +135,133 @@ fn an_app_with_many_namespaces_gets_one_apps_share() {
         expect(waiting > 50, "the bid overtakes most of the other app's writes")?;
         apps.push(stage.app.clone());
         stage.judge(&apps).map(drop)
+    });
+}
+
+/// Another app's namespace, in the auction's committee.
+fn neighbour(stage: &mut Stage) -> Result<App, Failure> {
+    let app = stage.app_under(root());
+    stage.create(A, &app)?;
+    Ok(app)
+}
+
+/// Signed beforehand, so that they are sent in order.
+fn flood(stage: &mut Stage, user: usize, count: usize) -> Vec<Id> {
+    let bids = Vec::from_iter((0..count).map(|_| stage.signed_bid("a bid", 60_000)));
+    bids.iter().map(|bid| stage.submit(user, bid, ms(60_000))).collect()
+}
+
+fn unanswered(stage: &Stage, writes: &[Id]) -> usize {
+    writes.iter().filter(|write| stage.outcome(**write).is_none()).count()
+}
+
+/// Signature checks are the bottleneck: 800 a second.
+fn slow_checks() -> Plan {
+    let mut plan = plan();
+    (plan.tuning.workers, plan.tuning.requests_per_job, plan.cpu) = (1, 4, ms(5));
+    plan
+}
+
+#[test]
+fn a_neighbour_passes_a_herd_that_waits_for_its_checks_at_the_same_gateway_and_leader() {
+    needs("core.intake_takes_turns", "the neighbour overtakes", || {
+        let mut plan = slow_checks();
+        plan.tuning.window_writes = 1000;
+        let mut stage = Stage::with(plan)?;
+        let (app, users) = (neighbour(&mut stage)?, [D, E, F].map(|node| stage.via(node)));
+        let herd = users.map(|user| flood(&mut stage, user, 400)).concat();
+        stage.run_for(ms(300))?;
+        stage.save(users[0], app.ns, &app.owner, Action::data("hello"))?;
+        expect(unanswered(&stage, &herd) > 600, "the neighbour overtakes most of the herd")?;
+        let numbers = outcomes(&mut stage, herd)?.into_iter().map(|outcome| match outcome {
+            Outcome::Saved(seq) => seq,
+            _ => 0,
+        });
+        let numbers = Vec::from_iter(numbers);
+        expect(
+            numbers.chunks(400).all(|own| own.is_sorted() && own[0] > 0),
+            "each connection keeps its order",
+        )?;
+        stage.world.judge(&[stage.app, app]).map(drop)
+    });
+}
+
+#[test]
+fn a_revocation_and_a_neighbour_have_room_in_an_intake_that_a_flood_has_filled() {
+    needs("core.intake_takes_turns", "neither is turned away", || {
+        let mut plan = slow_checks();
+        plan.tuning.intake_bytes = 512 << 10;
+        let mut stage = Stage::with(plan)?;
+        let (app, user) = (neighbour(&mut stage)?, stage.via(A));
+        let flooded = flood(&mut stage, user, 2000);
+        stage.run_for(ms(20))?;
+        expect(counters(&stage, A).busy_answers > 0, "the flood is told to wait")?;
+        let hello = stage.send(user, Draft::data(app.ns, &app.owner, "hello"), ms(150));
+        let revocation = Draft::new(stage.app.ns, &stage.app.owner, Action::change(revoke(&stage.bidder)));
+        let revocation = stage.send(user, revocation, ms(150));
+        let both = outcomes(&mut stage, vec![hello, revocation])?;
+        expect(matches!(both[..], [Outcome::Saved(2), Outcome::Saved(..100)]), "neither is turned away")?;
+        outcomes(&mut stage, flooded)?;
+        stage.world.judge(&[stage.app, app]).map(drop)
+    });
+}
+
+#[test]
+fn a_gateway_checks_a_herd_only_as_fast_as_the_leader_takes_it() {
+    needs("core.herds_are_checked_late", "most of the herd is still unchecked", || {
+        let mut plan = plan();
+        (plan.tuning.window_writes, plan.tuning.requests_per_job) = (4, 8);
+        (plan.tuning.batch_bytes, plan.tuning.batches_in_flight, plan.flush) = (1, 1, ms(5));
+        let mut stage = Stage::with(plan)?;
+        let (user, mut herd) = (stage.via(D), Vec::new());
+        for _ in 0..50 {
+            herd.extend(flood(&mut stage, user, 4));
+            stage.run_for(ms(1))?;
+        }
+        expect(counters(&stage, D).writes_held < 50, "most of the herd is still unchecked")?;
+        let in_order = Vec::from_iter((3..203).map(Outcome::Saved));
+        expect(outcomes(&mut stage, herd)? == in_order, "all are saved in order")?;
+        stage.end()
+    });
+}
+
+/// How many of 40 large writes to four namespaces are numbered before a bid that is sent just after them.
+fn large_writes_before_a_bid(plan: Plan, via: usize) -> Result<u64, Failure> {
+    let plan = Plan { segment_bytes: 16 << 20, ..plan };
+    let mut stage = Stage::with(plan)?;
+    let mut apps = (0..4).map(|_| neighbour(&mut stage)).collect::<Result<Vec<_>, _>>()?;
+    let (user, before) = (stage.via(via), counters(&stage, A).writes_accepted);
+    stage.run_for(ms(100))?;
+    let send = |app: &App| {
+        let deadline = stage.time().plus_ms(60_000);
+        let write = stage.sign(app.ns, &app.owner, Action::data(vec![0; 40_000]), deadline);
+        stage.submit(user, &write, ms(60_000))
+    };
+    let large = Vec::from_iter(apps.iter().cycle().take(40).map(send));
+    stage.run_for(ms(40))?;
+    let ahead = counters(&stage, A).writes_accepted - before;
+    stage.bid(via, "small")?;
+    let saved = outcomes(&mut stage, large)?;
+    let in_order = (0..40).map(|nth| Outcome::Saved(2 + nth / 4));
+    expect(saved.into_iter().eq(in_order), "each namespace keeps its order")?;
+    apps.push(stage.app.clone());
+    stage.judge(&apps).map(|_| ahead)
+}
+
+#[test]
+fn large_writes_wait_at_their_gateway_whatever_their_namespaces() {
+    needs("core.large_writes_have_pipes", "few are ahead", || {
+        let mut plan = plan();
+        (plan.tuning.large_out_bytes, plan.flush) = (100_000, ms(50));
+        expect((1..=6).contains(&large_writes_before_a_bid(plan, D)?), "few are ahead of the bid")
+    });
+}
+
+#[test]
+fn large_writes_wait_in_their_queues_and_not_in_flight() {
+    needs("core.bulk_waits", "few are ahead", || {
+        let mut plan = plan();
+        (plan.tuning.bulk_flight_bytes, plan.flush) = (10_000, ms(50));
+        expect((1..=6).contains(&large_writes_before_a_bid(plan, A)?), "few are ahead of the bid")
     });
 }

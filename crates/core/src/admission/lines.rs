@@ -1,0 +1,126 @@
+//! Requests that wait for a signature check while the workers are behind.
+//!
+//! Senders take turns, and so do the namespaces that one sender writes to. So a request waits for a round
+//! of turns, however long another's line is. One sender's writes to one namespace keep their order,
+//! as do its queries and cancellations. Only a revocation overtakes those writes.
+
+use super::{Sender, is_urgent_write};
+use crate::intake::Unchecked;
+use foldhash::HashMap;
+use keelway_format::NsId;
+use keelway_format::wire::Request;
+use keelway_marks::rule;
+use std::collections::VecDeque;
+
+/// Taking several requests in a turn spreads the cost of its look-ups.
+const TURN_BYTES: usize = 4 << 10;
+/// A sender with more lines than this has no light one.
+const FEW_LINES: usize = 64;
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Topic {
+    Revocations,
+    Writes(NsId),
+    Queries,
+}
+
+/// Which line a request joins.
+#[derive(Clone, Copy)]
+pub(crate) struct Place(Sender, Topic);
+
+impl Place {
+    pub fn of(sender: Sender, request: &Request) -> Self {
+        match request {
+            _ if !rule("core.intake_takes_turns") => Self(Sender::Client(crate::Session(0)), Topic::Queries),
+            Request::Write { write, .. } if is_urgent_write(write) => Self(sender, Topic::Revocations),
+            Request::Write { write, .. } => Self(sender, Topic::Writes(write.body.ns)),
+            _ => Self(sender, Topic::Queries),
+        }
+    }
+
+    pub fn is_for_revocations(self) -> bool {
+        self.1 == Topic::Revocations
+    }
+}
+
+#[derive(Default)]
+struct Line {
+    requests: VecDeque<Unchecked>,
+    bytes: usize,
+}
+
+/// Members that take turns, each for as long as it has something waiting.
+struct Rota<K, V> {
+    members: HashMap<K, V>,
+    order: VecDeque<K>,
+}
+
+impl<K, V> Default for Rota<K, V> {
+    fn default() -> Self {
+        Self { members: HashMap::default(), order: VecDeque::new() }
+    }
+}
+
+impl<K: Copy + Eq + std::hash::Hash, V: Default> Rota<K, V> {
+    fn join(&mut self, key: K) -> &mut V {
+        self.members.entry(key).or_insert_with(|| {
+            self.order.push_back(key);
+            V::default()
+        })
+    }
+
+    /// Gives the next member its turn, which returns whether it has more. Returns whether any has.
+    fn serve(&mut self, turn: impl FnOnce(&mut V) -> bool) -> bool {
+        if let Some(key) = self.order.pop_front() {
+            if turn(self.members.get_mut(&key).expect("the order lists members")) {
+                self.order.push_back(key);
+            } else {
+                self.members.remove(&key);
+            }
+        }
+        !self.order.is_empty()
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Lines {
+    senders: Rota<Sender, Rota<Topic, Line>>,
+    len: usize,
+}
+
+impl Lines {
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
+    /// Whether the line has less than `short_bytes` waiting, and its sender has few others.
+    pub fn is_light(&self, Place(sender, topic): Place, short_bytes: usize) -> bool {
+        self.senders.members.get(&sender).is_none_or(|topics| {
+            (topics.order.len() <= FEW_LINES || topic == Topic::Revocations)
+                && topics.members.get(&topic).is_none_or(|line| line.bytes < short_bytes)
+        })
+    }
+
+    pub fn push(&mut self, Place(sender, topic): Place, request: Unchecked) {
+        let line = self.senders.join(sender).join(topic);
+        line.bytes += request.bytes;
+        line.requests.push_back(request);
+        self.len += 1;
+    }
+
+    /// Hands the next turn's requests to `take`.
+    pub fn serve(&mut self, mut take: impl FnMut(Unchecked)) {
+        let turn = |line: &mut Line| {
+            let until = line.bytes.saturating_sub(TURN_BYTES);
+            while let Some(request) = line.requests.pop_front_if(|_| line.bytes > until) {
+                line.bytes -= request.bytes;
+                self.len -= 1;
+                take(request);
+            }
+            !line.requests.is_empty()
+        };
+        if !self.senders.serve(|topics| topics.serve(turn)) {
+            self.senders = Rota::default();
+        }
+    }
+}

@@ -1,0 +1,56 @@
+//! Keeps little bulk in flight.
+//!
+//! Batches are flushed and certified in order, so a write waits for every byte that is in flight before
+//! it. Bulk therefore waits in its queue, where others can pass it. Large writes are always bulk. A long
+//! queue of small ones is bulk only while its namespace has company, so alone it may fill the pipeline.
+
+use super::Lead;
+use super::queue::Queue;
+use crate::Tuning;
+use keelway_format::NsId;
+use keelway_marks::rule;
+use std::time::Duration;
+
+/// The room grows by its first size for each this much of the quickest flight, so that distance does not cap
+/// the rate. With the default room that allows 200 MB/s.
+const ROOM_PER_FLIGHT: Duration = Duration::from_millis(5);
+/// A queue is long if it holds the room over this.
+const LONG_QUEUE_DIVISOR: usize = 4;
+/// How long a namespace has company after another's turn.
+const COMPANY: Duration = Duration::from_secs(1);
+
+/// Whether turns go to more than one namespace.
+#[derive(Default)]
+pub(super) struct Company {
+    last: Option<NsId>,
+    until: Duration,
+}
+
+impl Company {
+    /// Notes a turn, and returns whether it is one for bulk.
+    pub fn is_bulk(&mut self, ns: NsId, queue: &Queue, tuning: &Tuning, now: Duration) -> bool {
+        if self.last.replace(ns).is_some_and(|last| last != ns) {
+            self.until = now + COMPANY;
+        }
+        let (count, bytes) = queue.size();
+        let is_long = now < self.until && bytes >= tuning.bulk_flight_bytes / LONG_QUEUE_DIVISOR;
+        (is_long || bytes >= count * tuning.large_write_bytes)
+            && !queue.has_revocation()
+            && rule("core.bulk_waits")
+    }
+}
+
+impl Lead {
+    /// How much more bulk may be in flight beside `drafted_bytes` of it, if any.
+    pub(super) fn room_for_bulk(&self, drafted_bytes: usize, tuning: &Tuning) -> Option<usize> {
+        let flying: usize = self.flights.iter().map(|flight| flight.bulk_bytes()).sum();
+        let steps = self.care.quickest.unwrap_or_default().as_micros() / ROOM_PER_FLIGHT.as_micros();
+        (tuning.bulk_flight_bytes * (1 + steps as usize)).checked_sub(flying + drafted_bytes)
+    }
+
+    pub(super) fn resume_bulk(&mut self, tuning: &Tuning) {
+        if self.queues.has_aside() && self.room_for_bulk(0, tuning).is_some() {
+            self.queues.resume();
+        }
+    }
+}
