@@ -125,6 +125,9 @@ evidence that it holds is the later sweeps and a script. Bugs 6, 9, 12, 13, 18 a
 | 25 | 8590, 282478 | core | **An acknowledged write was lost** | A member restarted as a faulty build, rejected a batch that it had acknowledged, cut it, and voted with the shorter log |
 | 26 | 311418 | core | A committee stopped | A member had copied a trim's effect but not the trim. It refused to catch up from a new leader, which needed it to commit that trim |
 | 27 | 473267 | protocol | A follow never started | Its gateway kept the answer back. The client watched the lowest tag for a stall, not the longest wait, and audits of older follows kept resetting that |
+| 28 | 500744 | protocol | **A reader got entries after losing its right** | As 2, by another way. Its grant waited in the client for a charter, was overtaken by the notice that it had lapsed, and then passed for a new one |
+| 29 | 488748 | core | A follower stayed one entry behind until its audit | A relay's page overtook the leader's grant, and the gateway then took the pulse for old news |
+| 30 | 535429 | core | A member never caught up | A leader was deposed in the turn in which it made an offer, and put the new term on it. The member then ignored that term's real leader |
 
 Two of the fixes made bugs of their own (6 and 18), and the next sweeps found both.
 

@@ -212,6 +212,12 @@ impl Client {
             Reply::Verdicts(verdicts) => self.writes.judged(link, &mut self.reads.view, verdicts)?,
             Reply::Declined { tag, why } => {
                 self.writes.declined(link, tag, why)?;
+                // It overtakes any parked answer to that query, which must not pass for the grant of its next sending.
+                if self.reads.queries.calls.get(tag).is_some() && rule("declines-void-parked-answers") {
+                    let is_void = |(reply, _): &mut (Reply, u8)| matches!(reply, Reply::Page { tag: of, .. } if *of == tag);
+                    let void = self.parked.values_mut().flat_map(|parked| parked.extract_if(.., is_void));
+                    self.parked_bytes -= void.map(|(reply, _)| parked_size(&reply)).sum::<usize>();
+                }
                 if let Some(error) = self.reads.queries.declined(link, tag, why)? {
                     self.fail_query(tag, error)?;
                 }

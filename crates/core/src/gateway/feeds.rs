@@ -121,6 +121,11 @@ impl Gateway {
     }
 
     pub(super) fn follow_returns(&mut self, from: PublicKey, mut reply: Reply, host: &mut Host) {
+        if let Reply::Page { page, .. } = &reply
+            && let Some(crowd) = self.crowds.get_mut(&page.head.item.ns)
+        {
+            crowd.relay.grant_at(page.head.item.size);
+        }
         let (Reply::Page { tag, .. } | Reply::Declined { tag, .. }) = &mut reply else { return };
         let Some(&call) = self.sent_follows.get(tag) else { return self.scout_returns(from, reply, host) };
         *tag = call.1;

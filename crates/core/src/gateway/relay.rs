@@ -51,7 +51,7 @@ pub(super) struct Relay {
     /// The last source that failed.
     shunned: Option<PublicKey>,
     tries: u8,
-    /// The largest head that has gone to this node's readers.
+    /// The largest head that has gone to all of this node's readers.
     size: Seq,
     children: Vec<PublicKey>,
 }
@@ -65,6 +65,13 @@ impl Relay {
         self.leave(ns, host);
         for child in self.children {
             send(child, RelayMessage::Elsewhere { ns, relays: Vec::new() }, host);
+        }
+    }
+
+    /// A follow starts at this size. A relay's page may have overtaken its grant, and then the next pulse makes up for it.
+    pub fn grant_at(&mut self, size: Seq) {
+        if rule("core.grants_lower_the_mark") {
+            self.size = self.size.min(size);
         }
     }
 

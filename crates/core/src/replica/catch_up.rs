@@ -16,6 +16,10 @@ const PREFIX_BYTES: usize = 34;
 
 impl Replica {
     pub(super) fn offer(&self, to: Member, host: &mut Host) {
+        // An offer claims to lead the present term, and this replica may have been deposed since Raft asked for it.
+        if !self.raft.is_leader() && rule("core.only_leaders_offer") {
+            return;
+        }
         // A birth that the directory holds is recorded, so its child no longer depends on the parent,
         // and this node may have left the child.
         let mut ledger = self.ledger.clone();

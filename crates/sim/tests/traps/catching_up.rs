@@ -1,10 +1,10 @@
 //! What a member must end up with after it has caught up, and what it must not accept.
 
 use crate::stage::*;
-use keelway_core::{Command, Lane};
+use keelway_core::{Command, Lane, ReplicaStatus};
 use keelway_format::{Change, NsId, Prefix, PublicKey, Retention, Role, Seq, decode, encode};
 use keelway_raft::Message;
-use keelway_sim::{Failure, Plan, ms};
+use keelway_sim::{Failure, Plan, ms, us};
 use keelway_store::StoreError;
 
 /// Puts a row in a node's index behind its back.
@@ -195,6 +195,33 @@ fn a_member_that_has_seen_a_trims_effect_helps_a_new_leader_to_commit_the_trim()
         stage.isolate_instead(&[]);
         stage.thaw(B);
         stage.bid(B, "on B and C")?;
+        stage.end()
+    });
+}
+
+#[test]
+fn a_leader_that_is_deposed_as_it_makes_an_offer_does_not_claim_the_new_term() {
+    const MISLED: &str = "C takes only B for the new leader";
+    needs("core.only_leaders_offer", MISLED, || {
+        let mut plan = plan();
+        plan.tuning.log_window_bytes = 0;
+        let mut stage = Stage::with(plan)?;
+        stage.kill(C);
+        bids(&mut stage, 2)?;
+        stage.cut_before(|heard| matches!(heard.message, Message::Miss { .. }));
+        stage.start(C);
+        stage.demand("C says that it lags", |world| world.is_cut(C, A))?;
+        stage.tell("A hears that, and then B's call for votes, in one turn");
+        let (a, to, term) = (Some(stage.key_of(A)), Some(stage.key_of(B)), stage.term(A));
+        stage.command(A, Command::Transfer { committee: root(), to });
+        stage.run_for(us(10))?;
+        stage.freeze(A);
+        stage.mend();
+        stage.cut(&[B], &[C]);
+        stage.run_for(ms(10))?;
+        stage.thaw(A);
+        let is_misled = |c: ReplicaStatus| c.term > term && c.leader == a;
+        expect(!stage.run_until(ms(20), |world| world.replica(C, root()).is_some_and(is_misled))?, MISLED)?;
         stage.end()
     });
 }

@@ -3,8 +3,8 @@
 use crate::overload::counters;
 use crate::stage::*;
 use keelway_format::{Action, Change};
-use keelway_protocol::{Command, Draft, Id, Read, ReadError};
-use keelway_sim::{Failure, Plan, ms};
+use keelway_protocol::{Command, Draft, Id, Read, ReadError, Start};
+use keelway_sim::{Failure, Party, Plan, ms};
 use rand::{RngExt, SeedableRng, rngs::ChaCha8Rng};
 use rayon::prelude::*;
 use std::ops::Range;
@@ -200,5 +200,24 @@ fn random_trees_bring_every_reader_every_entry() {
             stage.end()
         };
         script().unwrap_or_else(|failure: Failure| panic!("seed {seed}: {failure}"));
+    });
+}
+
+#[test]
+fn a_reader_whose_grant_a_relay_overtakes_gets_the_page_that_it_missed() {
+    needs("core.grants_lower_the_mark", "a pulse brings the page", || {
+        let (mut stage, _) = tree(2)?;
+        let far = GATEWAYS.end - 1;
+        stage.tell("the leader's grant is held up on its way, and a bid comes by relay");
+        stage.cut_one_way(Party::Node(A), Party::Node(far));
+        let (user, read) = (stage.via(far), Read { from: Start::Next, ..Read::new(stage.app.ns) });
+        let reader = stage.call(user, Command::Read(read.follow()));
+        stage.run_for(ms(20))?;
+        let seq = stage.bid(A, "a price")?;
+        stage.run_for(ms(20))?;
+        stage.mend();
+        stage.run_for(ms(2_000))?;
+        expect(stage.reading(reader).at == seq, "a pulse brings the page")?;
+        stage.end()
     });
 }

@@ -316,3 +316,30 @@ fn audits_of_an_old_follow_do_not_hide_a_request_that_a_node_keeps_waiting() {
         stage.judge(&apps).map(drop)
     });
 }
+
+#[test]
+fn a_grant_that_waits_for_its_charter_does_not_outlast_its_lapse() {
+    needs("declines-void-parked-answers", "without the right", || {
+        let mut stage = Stage::new()?;
+        stage.change(Change::SetPublic(true))?;
+        stage.move_to(root(), &[A, B, E])?;
+        let (user, read) = (stage.via(D), Read::new(stage.app.ns));
+        stage.bid(D, "public")?;
+        stage.tell(
+            "the owner and a stranger follow on one connection, and the client's call for charters is slow",
+        );
+        let from_now = Read { from: keelway_protocol::Start::Next, ..read };
+        for read in [from_now.clone().key(&stage.app.owner), from_now] {
+            follow(&mut stage, user, read);
+        }
+        stage.run_for(ms(1))?;
+        stage.cut_one_way(Party::User(user), Party::Node(D));
+        stage.run_for(ms(20))?;
+        stage.change(Change::SetPublic(false))?;
+        stage.run_for(ms(20))?;
+        stage.bid(A, "for the owner only")?;
+        stage.run_for(ms(20))?;
+        stage.mend();
+        stage.end()
+    });
+}
