@@ -128,6 +128,7 @@ evidence that it holds is the later sweeps and a script. Bugs 6, 9, 12, 13, 18 a
 | 28 | 500744 | protocol | **A reader got entries after losing its right** | As 2, by another way. Its grant waited in the client for a charter, was overtaken by the notice that it had lapsed, and then passed for a new one |
 | 29 | 488748 | core | A follower stayed one entry behind until its audit | A relay's page overtook the leader's grant, and the gateway then took the pulse for old news |
 | 30 | 535429 | core | A member never caught up | A leader was deposed in the turn in which it made an offer, and put the new term on it. The member then ignored that term's real leader |
+| 31 | 603570 | core | A voter had no replica | A new aim waited for room in a batch while the old move removed a member that it named. The member came back under the number that it had just given up |
 
 Two of the fixes made bugs of their own (6 and 18), and the next sweeps found both.
 

@@ -127,7 +127,10 @@ impl Lead {
         self.start_births(replica);
         let carving =
             replica.carved.pending_count() > 0 || self.ops.iter().any(|op| matches!(op, Op::Carve(_)));
-        if replica.ledger.births.is_empty() && !carving && move_on(replica, host) {
+        // It names members as they sit now, and one that is removed meanwhile could not take that seat again.
+        let aiming =
+            self.ops.iter().any(|op| matches!(op, Op::Aim(_))) && rule("core.queued_aims_hold_a_move");
+        if replica.ledger.births.is_empty() && !carving && !aiming && move_on(replica, host) {
             replica.wake_by(host.now.elapsed);
         }
     }

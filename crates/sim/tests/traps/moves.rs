@@ -4,7 +4,7 @@ use crate::stage::*;
 use keelway_core::{Command, Lane};
 use keelway_format::{Action, Body, Change, Prefix, WriteId};
 use keelway_protocol::{Draft, Outcome};
-use keelway_sim::{Plan, ms};
+use keelway_sim::{Party, Plan, ms};
 
 /// A member that lags at all must catch up by namespace.
 fn no_log_window() -> Plan {
@@ -196,6 +196,30 @@ fn trap_33_a_named_id_outlasts_a_trim_and_a_move() {
         stage.move_to(root(), &[D, E, F])?;
         let again = order(&stage);
         expect(stage.offer(D, &again)? == Outcome::Saved(3), "the order keeps its number")?;
+        stage.end()
+    });
+}
+
+#[test]
+fn a_move_that_is_called_off_while_batches_wait_does_not_remove_a_member_first() {
+    needs("core.queued_aims_hold_a_move", STUCK, || {
+        let mut plan = plan();
+        plan.tuning.batches_in_flight = 1;
+        let mut stage = Stage::with(plan)?;
+        let [to_d, back] = [D, C].map(|third| [A, B, third].map(|node| stage.key_of(node)).to_vec());
+        stage.isolate(&[D]);
+        stage.command(A, Command::Move { committee: root(), nodes: to_d });
+        stage.run_for(ms(50))?;
+        stage.tell("a batch loses its signatures, and holds up the word to keep C after all");
+        [B, C].into_iter().for_each(|node| stage.cut_one_way(Party::Node(node), Party::Node(A)));
+        let bid = stage.signed_bid("never certified", 30_000);
+        stage.plant(A, &bid);
+        stage.run_for(ms(20))?;
+        stage.command(A, Command::Move { committee: root(), nodes: back });
+        stage.isolate_instead(&[]);
+        stage.run_for(ms(10_000))?;
+        [B, D].into_iter().for_each(|node| stage.kill(node));
+        stage.bid(A, "on A and C")?;
         stage.end()
     });
 }
