@@ -15,7 +15,7 @@ use std::time::Duration;
 const UPDATE_ENTRIES: usize = 16_384;
 /// A namespace that waits for the index counts as this many more entries, since it must stay in memory.
 const ENTRIES_PER_NAMESPACE: usize = 32;
-const UNFLUSHED_BYTES: u64 = 64 << 20;
+const UNFLUSHED_BYTES: usize = 64 << 20;
 /// Only the list of a committee's children can make a record this long.
 const PIECE_BYTES: usize = keelway_store::RECORD_BYTES / 2;
 
@@ -41,6 +41,9 @@ pub(crate) struct Storage {
     journal: Journal,
     pub flushed: Pos,
     flushing_since: Option<Duration>,
+    /// Of the records past `flushed`, and of those that the flush that is out holds.
+    unflushed_bytes: usize,
+    flushing_bytes: usize,
     /// Why this start is to end, in place of the next flush.
     renounced: Option<&'static str>,
     /// The next update, which gathers until it is due.
@@ -66,6 +69,8 @@ impl Storage {
             flushed: journal.end(),
             journal,
             flushing_since: None,
+            unflushed_bytes: 0,
+            flushing_bytes: 0,
             renounced: None,
             next: empty_update(epoch + 1),
             next_entries: 0,
@@ -85,6 +90,7 @@ impl Storage {
         if body.is_empty() && head.len() > PIECE_BYTES {
             return self.append_in_pieces(head.into());
         }
+        self.unflushed_bytes += head.len() + body.len();
         let record = self.journal.append(&head, body);
         Placed { record, body: Pos(record.0 + head.len() as u64) }
     }
@@ -164,8 +170,7 @@ impl Storage {
 
     /// Whether the disk has fallen so far behind that no more should be taken on.
     pub fn is_backlogged(&self, tuning: &Tuning) -> bool {
-        self.next_entries > tuning.index_backlog_entries
-            || self.end().0.saturating_sub(self.flushed.0) > UNFLUSHED_BYTES
+        self.next_entries > tuning.index_backlog_entries || self.unflushed_bytes > UNFLUSHED_BYTES
     }
 
     /// How long the flush that is out has taken so far.
@@ -209,7 +214,7 @@ impl Storage {
             && let Some(work) =
                 self.renounced.map(Work::Renounce).or_else(|| self.journal.take().map(Work::Flush))
         {
-            self.flushing_since = Some(now);
+            (self.flushing_since, self.flushing_bytes) = (Some(now), self.unflushed_bytes);
             out.job(work);
         }
         if let Some(updating) = self.updating.as_mut().filter(|_| !self.lent)
@@ -221,6 +226,7 @@ impl Storage {
 
     pub fn on_flushed(&mut self, to: Pos) {
         (self.flushed, self.flushing_since) = (to, None);
+        self.unflushed_bytes -= self.flushing_bytes;
     }
 
     pub fn on_updated(&mut self) -> Vec<Grown> {
