@@ -17,39 +17,41 @@ type Task = Box<dyn FnOnce() + Send>;
 #[derive(Clone)]
 pub struct Workers {
     name: &'static str,
+    most_threads: usize,
     state: Arc<Mutex<State>>,
 }
 
+#[derive(Default)]
 struct State {
-    /// How many more threads may start.
-    room: usize,
+    threads: usize,
     idle: Vec<(ThreadId, SyncSender<Task>)>,
-    /// Empty unless every thread is busy. The core bounds how many jobs are out.
+    /// Empty unless every thread is busy or starting. The core bounds how many jobs are out.
     waiting: VecDeque<Task>,
 }
 
 impl Workers {
     pub fn new(name: &'static str, most_threads: usize) -> Self {
-        let state = State { room: most_threads, idle: Vec::new(), waiting: VecDeque::new() };
-        Self { name, state: Arc::new(Mutex::new(state)) }
+        Self { name, most_threads, state: Arc::default() }
     }
 
     pub fn run(&self, task: impl FnOnce() + Send + 'static) {
-        let (task, mut state) = (Box::new(task), self.state.lock());
+        let mut state = self.state.lock();
         if let Some((_, warmest)) = state.idle.pop() {
             drop(state);
-            warmest.send(task).expect("a worker that was listed waits");
-        } else if state.room > 0 {
-            state.room -= 1;
-            drop(state);
+            return warmest.send(Box::new(task)).expect("a worker that was listed waits");
+        }
+        state.waiting.push_back(Box::new(task));
+        if state.threads < self.most_threads {
             let (this, thread) = (self.clone(), std::thread::Builder::new().name(self.name.into()));
-            thread.spawn(move || this.work(task)).expect("the host has room for a thread");
-        } else {
-            state.waiting.push_back(task);
+            match thread.spawn(move || this.work()) {
+                Ok(_) => state.threads += 1,
+                // A host that is out of threads only makes the job wait, if there is anybody to wait for.
+                Err(error) => assert!(state.threads > 0, "cannot start a thread: {error}"),
+            }
         }
     }
 
-    fn work(&self, first: Task) {
+    fn work(&self) {
         let (me, linger) = (std::thread::current().id(), rand::random_range(LINGER));
         let (sender, tasks) = sync_channel(1);
         let next = || {
@@ -67,11 +69,10 @@ impl Workers {
                     return tasks.recv().ok();
                 };
                 state.idle.remove(at);
-                state.room += 1;
+                state.threads -= 1;
                 None
             })
         };
-        first();
         std::iter::from_fn(next).for_each(|task| task());
     }
 }
