@@ -91,6 +91,12 @@ impl Node {
                 host.out.notify(from, Notice::Reask(committee));
             }
             Message::Ask { committee, session, request } => {
+                // A leader numbers nothing until it holds its committee's birth, and may have left the parent without it.
+                if host.directory.latest(&committee).is_none()
+                    && keelway_marks::rule("core.births_are_asked_for")
+                {
+                    host.out.send(from, Message::Who(committee));
+                }
                 self.take_in(Asker { gateway: from, session }, Some(committee), request);
             }
             Message::Who(committee) => {

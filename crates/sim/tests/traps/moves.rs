@@ -223,3 +223,22 @@ fn a_move_that_is_called_off_while_batches_wait_does_not_remove_a_member_first()
         stage.end()
     });
 }
+
+#[test]
+fn a_childs_leader_that_left_the_parent_before_the_birth_was_recorded_learns_of_it() {
+    needs("core.births_are_asked_for", STUCK, || {
+        let mut stage = Stage::new()?;
+        let child = stage.child();
+        stage.tell("C makes the child, and hears no more of the parent than that it has been removed");
+        stage.command(A, Command::Carve { prefix: child });
+        stage.demand("C makes the child", |world| world.replica(C, child).is_some())?;
+        stage.isolate(&[C]);
+        stage.run_for(ms(50))?;
+        stage.move_to(root(), &[A, B, D])?;
+        stage.isolate_instead(&[]);
+        stage.run_for(ms(1_000))?;
+        stage.make_leader(child, C)?;
+        stage.bid(A, "under C")?;
+        stage.end()
+    });
+}
