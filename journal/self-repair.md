@@ -29,6 +29,9 @@ A fit member is swapped only for fewer flaws, or a node with three seats fewer, 
   Now only a busy *namespace* is spared, found with four counters for each committee.
 - **A flush under way as a sign of a slow disk.** With 100 nodes on one busy disk, leaders handed over for that 45 times in 40 s, though no disk was slower than another.
   A disk is now judged by the quickest flush of a period, and must stay slow for two periods. The next run had no such handover.
+- **Flush times that were never renewed.** A later run had 40 of them, again on one shared disk. A quiet node kept the figure of its last busy period, so a fresh time could be
+  compared with an old one. A script shows that, but the run itself was not traced. Now any quicker flush lowers the figure, and disks are compared only in a committee that keeps
+  all its members flushing. [Failure detection](failure-detection.md) has the rule for a flush that hangs.
 - **Waiting for the next review.** A leader replaces a member for its new disk only on that node's own word, since its copy of the roster may be the older one.
   It asked every 10 s, and a wiped node took 23 s to regain its seat. The roster's entry now prompts the question: 2.2 s.
 
