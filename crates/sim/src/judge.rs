@@ -8,6 +8,7 @@ use keelway_check::{Checker, Promise, Report};
 use keelway_core::Command;
 use keelway_format::{Action, Bucket, Change, Entry, Head, PolicyPage, Prefix, Refusal, Retention};
 use keelway_protocol::{self as protocol, Answer, Draft, Outcome, Question, Read, ReadError};
+use keelway_store::StoreError;
 use std::time::Duration;
 
 /// How often a write may be refused for a deadline from a wrong clock, or turned away, after healing.
@@ -218,8 +219,11 @@ impl World {
             let hosts =
                 members.into_iter().filter_map(|key| world.node_with(key)).map(|node| &world.hosts[node]);
             hosts.filter(|host| !host.has_new_disk).all(|host| {
-                keelway_store::load(&host.disk, head.ns, Bucket(u64::MAX >> 8))
-                    .is_ok_and(|stored| stored.tree.size() > head.size || stored.tree.root() == head.root)
+                match keelway_store::load(&host.disk, head.ns, Bucket(u64::MAX >> 8)) {
+                    Ok(stored) => stored.tree.size() > head.size || stored.tree.root() == head.root,
+                    // This look has come upon a flipped bit that the node has had no cause to read yet.
+                    Err(error) => host.is_damaged && host.may_stop && matches!(error, StoreError::Damaged(_)),
+                }
             })
         })
     }
