@@ -1,19 +1,24 @@
 //! Reads from disk on others' behalf: pages for readers, and namespaces for members that catch up.
 //! Only a few run at once, so that they never crowd out the loads that writes wait for.
 
+use crate::Tuning;
 use crate::batch::{Batch, Header, Section, Writes};
 use crate::host::{Asker, Outbox};
 use crate::job::Work;
 use crate::message::{Envelope, Got, Span};
 use keelway_format::wire::{Reply, Tag};
 use keelway_format::{Certified, Decline, Frontier, Head, NsId, Page, PolicyPage, Seq, Time};
+use keelway_marks::rule;
 use keelway_store::{self as store, Disk, RemainsCursor, StoreError};
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
+use std::time::Duration;
 
 const RUNNING: usize = 4;
 const WAITING: usize = 4096;
+/// How many steps of catch-up may follow each other at once after a pause.
+const BURST_STEPS: u32 = 4;
 
 pub(crate) enum Reading {
     Page { asker: Asker, tag: Tag, head: Certified<Head>, tree: Frontier, from: Seq, limit: u32 },
@@ -41,6 +46,8 @@ pub(crate) struct Reads {
     /// Each with the epoch that the index must have reached.
     waiting: VecDeque<(u64, Reading)>,
     running: usize,
+    /// When what this node has fetched for its own catch-ups will have been paid for.
+    fetched_until: Duration,
 }
 
 impl Reads {
@@ -58,6 +65,14 @@ impl Reads {
             self.running += 1;
             out.job(Work::Read(Box::new(reading)));
         }
+    }
+
+    /// Counts bytes that a catch-up has fetched, and returns when it may go on. All of a node's share one rate.
+    pub fn throttle(&mut self, bytes: usize, now: Duration, tuning: &Tuning) -> Duration {
+        let cost = Duration::from_nanos(bytes as u64 * 1_000_000_000 / tuning.catch_up_bytes_per_s);
+        let owed = if rule("core.catch_ups_share_a_rate") { self.fetched_until } else { now };
+        self.fetched_until = owed.max(now.saturating_sub(BURST_STEPS * cost)) + cost;
+        self.fetched_until
     }
 
     pub fn done(&mut self) {

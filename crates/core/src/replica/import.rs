@@ -133,10 +133,7 @@ impl Replica {
             }
             Got::Entries(data) => {
                 host.counters.catch_up_bytes += data.len() as u64;
-                let cost = Duration::from_nanos(
-                    data.len() as u64 * 1_000_000_000 / host.tuning.catch_up_bytes_per_s,
-                );
-                import.not_before = import.not_before.max(host.now.elapsed.saturating_sub(4 * cost)) + cost;
+                import.not_before = host.reads.throttle(data.len(), host.now.elapsed, &host.tuning);
                 let candidate = Candidate::new(data);
                 if import.tick_off(&candidate.batch) {
                     import.batches.push_back(candidate);

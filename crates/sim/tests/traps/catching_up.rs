@@ -1,8 +1,9 @@
 //! What a member must end up with after it has caught up, and what it must not accept.
 
+use crate::overload::counters;
 use crate::stage::*;
 use keelway_core::{Command, Lane, ReplicaStatus};
-use keelway_format::{Change, NsId, Prefix, PublicKey, Retention, Role, Seq, decode, encode};
+use keelway_format::{Action, Change, NsId, Prefix, PublicKey, Retention, Role, Seq, decode, encode};
 use keelway_raft::Message;
 use keelway_sim::{Failure, Plan, ms, us};
 use keelway_store::StoreError;
@@ -90,7 +91,7 @@ fn a_child_that_is_carved_out_while_a_member_fetches_the_list_is_not_on_it() {
         stage.run_for(ms(60))?;
         stage.carve(root(), Prefix::nth(255, 8))?;
         stage.run_for(ms(2_000))?;
-        expect(crate::overload::counters(&stage, D).batches_rejected == 0, "D rejects no batch")?;
+        expect(counters(&stage, D).batches_rejected == 0, "D rejects no batch")?;
         expect(children(&stage, D) == children(&stage, A), "D knows every child")?;
         stage.end()
     });
@@ -223,5 +224,32 @@ fn a_leader_that_is_deposed_as_it_makes_an_offer_does_not_claim_the_new_term() {
         let is_misled = |c: ReplicaStatus| c.term > term && c.leader == a;
         expect(!stage.run_until(ms(20), |world| world.replica(C, root()).is_some_and(is_misled))?, MISLED)?;
         stage.end()
+    });
+}
+
+#[test]
+fn all_of_a_nodes_catch_ups_share_one_rate() {
+    needs("core.catch_ups_share_a_rate", "D keeps to the rate", || {
+        let mut plan = Plan::calm(4, &[&[A, B, C][..]; 4]);
+        (plan.tuning.catch_up_bytes, plan.tuning.catch_up_bytes_per_s) = (2_000, 100_000);
+        let mut stage = Stage::with(plan)?;
+        let committees = [0, 1, 2, 3].map(|n| Prefix::nth(n, 2));
+        let (mut apps, user) =
+            (committees.map(|committee| stage.app_under(committee)).to_vec(), stage.via(A));
+        for app in &apps {
+            stage.create(A, app)?;
+            for _ in 0..50 {
+                stage.save(user, app.ns, &app.owner, Action::data(vec![7; 2_000]))?;
+            }
+        }
+        let nodes = [A, B, D].map(|node| stage.key_of(node)).to_vec();
+        for committee in committees {
+            stage.command_leader(committee, Command::Move { committee, nodes: nodes.clone() });
+        }
+        stage.run_for(ms(1_000))?;
+        expect((80_000..130_000).contains(&counters(&stage, D).catch_up_bytes), "D keeps to the rate")?;
+        stage.insist("the moves", |world| committees.iter().all(|one| world.replica(C, *one).is_none()))?;
+        apps.push(stage.app.clone());
+        stage.judge(&apps).map(drop)
     });
 }
