@@ -6,6 +6,9 @@
 //!
 //! Moved bytes are durable before the index points to them, and the index is durable before a
 //! segment is removed. A crash at any point loses only work.
+//!
+//! The journal's flushes wait in the device behind both the bytes that are moved and the blocks that
+//! are freed, so each step does little of either.
 
 use crate::rows::{self, Budget, Key, Step, go_on_if};
 use crate::walk::{self, OtherRows};
@@ -16,7 +19,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 /// A walk starts when it would free a segment's worth, and one byte for this many in use.
 const LIVE_BYTES_PER_FREED: u64 = 16;
-const REMOVALS_PER_STEP: usize = 4;
+/// Empty segments that one survey takes on.
+const REMOVALS_PER_SURVEY: usize = 16;
+/// A step frees this share of a segment, 2 MiB, or a block if that is more.
+const STEPS_PER_REMOVAL: u32 = 32;
+const BLOCK_BYTES: u32 = 4096;
+/// A step moves this share of a segment, 512 KiB, or one extent if that is more.
+const STEPS_PER_MOVED_SEGMENT: u32 = 128;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Usage {
@@ -51,20 +60,33 @@ fn segments(disk: &Disk, view: &dyn View) -> Result<Vec<SegmentUsage>> {
     Ok(disk.files.list()?.into_iter().map(usage).collect())
 }
 
-/// Holds only a walk's progress, so a new one may take over at any time.
+/// Holds only progress, so a new one may take over at any time.
 #[derive(Clone, Debug, Default)]
 pub struct Cleaner {
     /// The segments being emptied, and where the walk goes on.
     walk: Option<(BTreeSet<Segment>, Key)>,
+    /// Segments that the durable index does not point into, and how long each still is.
+    empty: Vec<(Segment, u32)>,
 }
 
 impl Cleaner {
-    /// Does a few MB of work, and returns whether to call again. It changes the index, so it runs
+    /// Does a little work, and returns whether to call again. It changes the index, so it runs
     /// between updates.
     ///
     /// It leaves alone all from `pinned` on, and all that [`crate::open`] would replay. Every
     /// extent of a later update must lie there.
     pub fn step(&mut self, disk: &Disk, pinned: Pos) -> Result<bool> {
+        if let Some((segment, len)) = self.empty.pop() {
+            let freed_bytes = BLOCK_BYTES.max(disk.files.segment_bytes() / STEPS_PER_REMOVAL);
+            if len > freed_bytes {
+                disk.files.truncate(segment, len - freed_bytes)?;
+                self.empty.push((segment, len - freed_bytes));
+            } else {
+                mark("store.segment_removed");
+                disk.files.remove(segment)?;
+            }
+            return Ok(true);
+        }
         let (mut step, mut budget) = (Step::next(disk)?, Budget::new(disk));
         removal::sweep(&mut step, &mut budget)?;
         if step.changes.is_empty() {
@@ -81,7 +103,7 @@ impl Cleaner {
         Ok(true)
     }
 
-    /// Removes empty segments, or else starts a walk if that is worth it.
+    /// Finds empty segments, or else starts a walk if that is worth it.
     fn survey(&mut self, mut step: Step, pinned: Pos) -> Result<bool> {
         let disk = step.disk;
         let mut segments = segments(disk, &*step.view)?;
@@ -95,8 +117,8 @@ impl Cleaner {
             !kept.contains(&usage.segment) && 2 * usage.live_bytes <= usage.bytes
         });
 
-        let empty = segments.iter().filter(|usage| usage.live_bytes == 0).take(REMOVALS_PER_STEP);
-        let empty: Vec<Segment> = empty.map(|usage| usage.segment).collect();
+        let empty = segments.iter().filter(|usage| usage.live_bytes == 0).take(REMOVALS_PER_SURVEY);
+        let empty: Vec<_> = empty.map(|usage| (usage.segment, usage.bytes as u32)).collect();
         let gain_bytes: u64 = segments.iter().map(|usage| usage.bytes - usage.live_bytes).sum();
         if empty.is_empty() {
             if gain_bytes < (live_bytes / LIVE_BYTES_PER_FREED).max(disk.files.segment_bytes().into()) {
@@ -111,10 +133,7 @@ impl Cleaner {
             step.state.annex_end = Some(end.segment().next().at(0));
         }
         step.commit(!empty.is_empty() && rule("store.index_synced_before_removal"))?;
-        for segment in empty {
-            mark("store.segment_removed");
-            disk.files.remove(segment)?;
-        }
+        self.empty = empty;
         Ok(true)
     }
 }
@@ -128,7 +147,7 @@ fn move_out(
 ) -> Result<Option<Key>> {
     let disk = step.disk;
     // A row can point to more than one step should copy. The next step then starts with it again.
-    let room_bytes = disk.files.segment_bytes() as usize / 8;
+    let room_bytes = disk.files.segment_bytes().div_ceil(STEPS_PER_MOVED_SEGMENT) as usize;
     let (mut moved_bytes, mut unfinished) = (0, None);
     let next = walk::walk(&*step.view.clone(), from, OtherRows::Skip, budget, |key, mut holder| {
         let before = moved_bytes;
@@ -146,7 +165,8 @@ fn move_out(
         if moved_bytes > before {
             step.changes.insert(key.into(), Some(holder.encode()));
         }
-        Ok(moved_bytes - before)
+        // A full step goes no further, since the next starts with the row that it left unfinished.
+        Ok(if unfinished.is_some() { disk.files.segment_bytes() as usize } else { moved_bytes - before })
     })?;
     Ok(unfinished.or(next))
 }

@@ -19,6 +19,8 @@ use std::time::Duration;
 
 /// Heads that are only restated leave nothing live behind, so a journal that grows is worth cleaning.
 const CLEAN_EVERY_BYTES: u64 = 256 << 20;
+/// Once the journal has grown this much in one stretch of cleaning, the cleaner stops pausing, or it might never catch up.
+const CLEAN_BEHIND_BYTES: u64 = 1 << 30;
 const SCRUB_ROUND_GAP: Duration = Duration::from_secs(24 * 3600);
 
 pub(crate) enum Chore {
@@ -79,6 +81,8 @@ pub(crate) struct Upkeep {
     /// The epoch from which the index has something to clean.
     clean_after: Option<u64>,
     cleaned_at: Pos,
+    /// Where the journal ended when this stretch of cleaning began.
+    cleaning_from: Option<Pos>,
     scrubber: Scrubber,
     scrub_at: Duration,
     /// None until it is first measured.
@@ -235,6 +239,7 @@ fn clean(host: &Host) -> Option<Chore> {
 }
 
 pub(crate) fn finished(finished: Finished, host: &mut Host) {
+    let is_nearly_full = host.is_nearly_full();
     let Host { upkeep, storage, tuning, now, .. } = host;
     (upkeep.busy, upkeep.forgetting, storage.lent) = (false, None, false);
     upkeep.resume_at = Some(now.elapsed + tuning.chore_gap);
@@ -259,6 +264,12 @@ pub(crate) fn finished(finished: Finished, host: &mut Host) {
             (upkeep.cleaner, upkeep.cleaned_at) = (cleaner, storage.pinned);
             upkeep.clean_after =
                 upkeep.clean_after.filter(|epoch| *epoch > storage.indexed).or(more.then_some(0));
+            upkeep.cleaning_from = more.then(|| upkeep.cleaning_from.unwrap_or(storage.end()));
+            let is_behind = |from: Pos| is_nearly_full || storage.end().0 - from.0 > CLEAN_BEHIND_BYTES;
+            if upkeep.cleaning_from.is_some_and(is_behind) {
+                mark("core.cleaner_hurries");
+                upkeep.resume_at = None;
+            }
         }
         Finished::Scrubbed(scrubber, more) => {
             upkeep.scrubber = scrubber;
