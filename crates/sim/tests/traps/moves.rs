@@ -104,6 +104,8 @@ fn trap_29_members_that_have_left_do_not_revive_the_committee() {
         stage.isolate_instead(&[D, E, F]);
         stage.tell("they restart, the founding policy still names them, and G knows no better");
         [A, B, C].into_iter().for_each(|node| stage.restart(node));
+        // Asked before they have a leader, they would tell G of the move.
+        stage.run_for(ms(100))?;
         let (user, app) = (stage.via(G), stage.app.clone());
         for action in [app.creation(), Action::data("to the old members")] {
             let write = stage.send(user, Draft::new(app.ns, &app.owner, action), ms(5_000));
