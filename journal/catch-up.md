@@ -35,3 +35,52 @@ namespaces that it touched are dropped and loaded again from the index. An undo 
 every kind of policy change, cascading revocations included, and would run only in rare failovers, where
 bugs hide. The price is one reload on a member that held a tail which the new leader lacks. That member is
 never the new leader.
+
+## A committee with very many children
+An offer listed every prefix carved out of the committee, 34 bytes each. At about 240,000 it passed the
+8 MiB that a link carries, so nobody could join. Now an offer over 7 MiB goes without the list, and the member
+fetches it in steps. Shorter offers are as they were, so older nodes still understand them.
+
+The list must be the one at the offered position. With a later one the member would reject the very batch that
+carves out the newest child. The leader still keeps nothing for the member: it remembers, in memory, the index
+at which each child was carved out. An unborn child's own list is not sent at all, since it is the part of
+its parent's that lies under it.
+
+The next limit was the journal's longest record, at 980,000 children, where the node would have stopped on an
+assertion. Such a record is now written in pieces. Bearing that many children would take a test hours, so the
+scripts plant the list in the members' indexes.
+
+A committee's chain of handovers is still sent whole, and passes 8 MiB after some thousands of moves.
+
+## Retention belongs to the data, not to the seat
+A node learns a retention from the entry that sets it, and catch-up does not fetch entries that the disk holds.
+A node dropped the retention as soon as it had left the committee. If it came back before it had forgotten the
+namespace, it kept everything from then on. The retention now stays until the namespace goes.
+
+Reading that code showed a worse fault. Trimmed policy entries come newest part first, and the newcomer acted on
+them in that order. So a retention that had been lifted came back to life, and **that member dropped entries
+that it had to keep**. Only the latest one counts now.
+
+## Can a member check a trim?
+Not what the entries were: they are gone. But it can check that the owner let them go, so that one member's
+wrong trim does not spread to every newcomer and outlive the last good copy.
+
+| Option | Verdict |
+|---|---|
+| Check before filing what is left of them | The trim's own entry comes after the gap, and can be checked only once the gap is filed |
+| Read ahead to find that entry | Fetches the namespace twice, and never ends if trims come faster than that |
+| Have the leader send it along | A change of protocol, and its signer's right cannot be checked out of order |
+| Have the leader check itself | Catches the same accidents, but only on leaders that do it |
+| **File the gap, note it on disk, and finish no catch-up while one is unexplained** | Chosen. The entry is checked in its turn like any other, and no message changes |
+
+A trim above the gap explains it, and so does a deletion, or a retention that was in force at its end or is set later.
+The trim may be newer than the list, so the namespace is listed once more before the member gives up and says why.
+A move then waits, and the old members keep their copies. The cure is the owner's trim, or a new disk under another leader.
+
+What it does not check:
+
+- **How much a retention allowed.** The times and lengths went with the entries.
+- Trimmed policy entries. A leader that lies can invent a retention among them.
+- Anything under a leader that has yet to commit in its own term. It may need this very member to commit the trim, which the simulator found as a deadlock.
+
+And a member that lagged has already dropped its own entries below the gap by the time it objects.

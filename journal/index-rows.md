@@ -41,7 +41,7 @@ come at over 3 million entries a second. With payloads of 1 MiB that would hash 
 
 To empty a segment the cleaner must find the extents in it. A map from segments to namespaces would add a row for each namespace in each update, and double a quiet one's rows.
 Instead the index counts each segment's bytes in use, and one walk over all extents empties every sparse segment at once. A walk costs as much as the index is large,
-so it starts only when it would free a sixteenth of the bytes in use. The cleaner's speed on a large disk has not been measured.
+so it starts only when it would free a sixteenth of the bytes in use. How it is paced is in [recovery.md](recovery.md). A walk over a large index has not been timed.
 
 ## A bug that the property test found
 

@@ -42,6 +42,5 @@ Giving every request a new tag would have closed the first and fourth at once, a
 
 These come from reading, and none was run.
 
-- An offer to catch up lists every prefix carved out of the committee, and a chain is sent whole. Past roughly 240,000 children of one committee, or thousands of moves, they pass 8 MiB.
+- A chain of handovers is sent whole. Past thousands of moves it passes 8 MiB.
 - Crowding is measured where batches are certified. A namespace with a committee of its own is not moved if its neighbours are all led from other nodes.
-- A member that leaves a committee and returns before it has forgotten the namespaces can drop their retention, and then keeps more than it must.
