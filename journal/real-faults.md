@@ -30,6 +30,21 @@ A fault names "the leader" or "the leader's operator", looked up when it strikes
 T5 needs 5,000 namespaces on one leader, and an ID is a hash, so the benchmark tries names until each ID falls under the auction's committee.
 A busy namespace may leave its neighbours before the fault, so the report says whether the leader still had them.
 
+## A lost majority, at full size
+
+`no-majority` and `roster-down` ran once each as committed: 200 nodes, 256 committees, a million namespaces and 40,000 bids a second. Builds and simulations ran beside them,
+at a load average of 70 to 220, and the auction fell behind by up to 33 s. So they show the promises and say nothing of speed.
+
+| | `no-majority` | `roster-down` |
+|---|---|---|
+| Killed | Three of the auction's five members, for 4.6 s | Three of the roster's five, for 19.6 s |
+| Writes saved, of those sent | All 1,260,000 | All 1,239,000, of which 9,000 created a namespace |
+| Violations, with 25.6 million reads checked | None. No bid was both sent and numbered during the outage | None |
+| Other namespaces | 1,000 writes a second went on, with p99 287 ms and none longer than 2.7 s | Creations went on, with p99 109 ms |
+
+A few creations, in 12 of the 20 seconds, waited until the roster's members were back. Its committee also orders one ID in 256, which accounts for about 23.
+I did not check that they were those. `roster-down` kills no other leader on purpose, so it does not show a failover without the roster, though it counted five elections.
+
 ## What these runs can't show
 
 - `reboot` deletes the note, but the page cache survives. Losing unflushed writes takes the simulator, or machines whose power can be cut.
