@@ -68,6 +68,7 @@ impl Replica {
             self.rewind(host);
         }
         self.checked = self.checked.min(keep);
+        self.awaits_new_tail &= keep >= self.slots.len();
         self.slots.truncate(keep);
         self.unsigned.retain(|(statement, _)| statement.index < from);
     }
@@ -87,7 +88,7 @@ impl Replica {
 
     pub(super) fn drop_slots_through(&mut self, index: Index) {
         self.slots.drain(..self.slots.len().min((index - self.applied) as usize));
-        self.applied = index;
+        (self.applied, self.awaits_new_tail) = (index, false);
     }
 
     pub fn verified(&mut self, part: Part, writes: Option<Vec<Hashed>>) {
@@ -103,6 +104,7 @@ impl Replica {
         let mut news = false;
         while self.checked < self.slots.len()
             && self.import.is_none()
+            && !self.awaits_new_tail
             && !host.storage.is_backlogged(&host.tuning)
         {
             let mut jobs = 0;
@@ -121,6 +123,10 @@ impl Replica {
                 Check::Contended => {
                     self.wake_by(host.now.elapsed + CONTENTION_WAIT);
                     break;
+                }
+                Check::Invalid(_) if self.is_overtaken(host) && rule("core.overtaken_tails_wait") => {
+                    self.rewind(host);
+                    self.awaits_new_tail = true;
                 }
                 // To cut it is to forget a promise, as a restored disk does, and that takes the gate.
                 Check::Invalid(why)
@@ -146,6 +152,16 @@ impl Replica {
             }
         }
         news
+    }
+
+    /// Whether the next batch is of an earlier term, and catch-up has given out numbers that the tail gives too.
+    /// It may then be judged against another history than its own, so its failure says nothing of any node.
+    fn is_overtaken(&self, host: &mut Host) -> bool {
+        let mut sections =
+            self.slots.range(..=self.checked).flat_map(|slot| &slot.candidate.batch.header.sections);
+        self.slots[self.checked].term < self.raft.term()
+            && sections
+                .any(|section| host.spaces.tip(section.ns).is_some_and(|tip| tip.applied >= section.first))
     }
 
     fn check_next(&mut self, index: Index, host: &mut Host) -> Check {

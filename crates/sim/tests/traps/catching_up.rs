@@ -253,3 +253,26 @@ fn all_of_a_nodes_catch_ups_share_one_rate() {
         stage.judge(&apps).map(drop)
     });
 }
+
+#[test]
+fn a_deposed_leader_that_restarts_in_mid_catch_up_finds_no_fault_with_its_old_tail() {
+    needs("core.overtaken_tails_wait", "fails its check", || {
+        let mut plan = plan();
+        plan.tuning.log_window_bytes = 0;
+        let mut stage = Stage::with(plan)?;
+        stage.tell("A numbers two bids alone, and its successor gives the second the first's number");
+        stage.isolate(&[A]);
+        let offered = ["first", "second"].map(|text| stage.signed_bid(text, 30_000));
+        offered.iter().for_each(|bid| stage.plant(A, bid));
+        stage.offer(B, &offered[1])?;
+        stage.run_for(ms(2_000))?;
+        stage.tell("A copies that entry, and restarts before it has given up its tail");
+        stage.isolate_instead(&[]);
+        let (disk, ns) = (stage.hosts[A].memory.disk(), stage.app.ns);
+        stage.demand("A files the entry", |_| keelway_store::size(&disk, ns) == Ok(3))?;
+        stage.isolate(&[A]);
+        stage.restart(A);
+        stage.run_for(ms(500))?;
+        stage.end()
+    });
+}
