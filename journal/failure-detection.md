@@ -45,7 +45,7 @@ The same run then raised terms by 1, not 290. To see what each part does: 60 nod
 | None | 36 | 7 | 6 |
 
 Taking out the first rule alone made no difference in a milder run. It is kept for a pause of the whole host, which a script shows.
-With 1,200 nodes, 4 million namespaces were created with no change of leader at all.
+With 1,200 nodes, 4 million namespaces were created with no change of leader at all. A run without faults can still show a few handovers, which even out the founding leaders.
 
 Real failures are found as quickly as before. These are the longest waits for a receipt, with 200 nodes and 40,000 bids a second on a quiet host. Each workload ran for 9 s,
 once after creating 10,000 namespaces and once just after creating a million.
