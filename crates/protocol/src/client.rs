@@ -187,7 +187,7 @@ impl Client {
         if self.link.node().is_none() && !matches!(reply, Reply::Hello { .. } | Reply::Founding(_)) {
             return Err(Fault::lie("it answered before it was asked"));
         }
-        if let Some((certificate, ns)) = self.claim(&reply).filter(|_| !matches!(reply, Reply::Verdicts(_))) {
+        if let Some((certificate, ns)) = self.claim(&reply) {
             // A reply that nothing waits for any more.
             let Some(ns) = ns else { return Ok(()) };
             match self.link.trust.verify(certificate) {

@@ -137,6 +137,10 @@ impl Writes {
             verdicts.iter().for_each(|judged| self.retry(link, judged.tag, Doubt::NoAnswer, 0));
             return Ok(());
         };
+        if rule("client-checks-receipts") {
+            let items = receipts.iter().map(|(position, receipt)| (*position, receipt));
+            certificate.covers(items, &proof).map_err(Fault::lie)?;
+        }
         link.progressed();
         let batch = Arc::new(Receipts { receipts, proof, certificate });
         for (at, judged) in verdicts.iter().enumerate() {
