@@ -205,7 +205,7 @@ pub(crate) fn check(requests: Vec<Unchecked>) -> Vec<Checked> {
 
     let (mut writes, mut tokens) = (Vec::new(), Vec::new());
     for request in &mut checked {
-        let Checked::Ask { ask, validity, committee: None } = request else { continue };
+        let Checked::Ask { ask, validity, .. } = request else { continue };
         match &ask.what {
             What::Write(write) if write.is_stripped() => *validity = Err(Refusal::Malformed),
             What::Write(write) => writes.push((&**write, validity)),
