@@ -248,8 +248,9 @@ impl Driver {
         matches!(job.lane(), Lane::Cpu)
             && match caller {
                 Caller::Worker => true,
+                Caller::Standby => job.signatures() <= IN_PLACE_SIGNATURES,
                 Caller::Socket => job.signatures() <= IN_PLACE_SIGNATURES && self.cpu_jobs.load(Relaxed) == 0,
-                Caller::Journal | Caller::Standby => false,
+                Caller::Journal => false,
             }
     }
 
