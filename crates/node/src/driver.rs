@@ -233,6 +233,8 @@ impl Driver {
         match output {
             Output::Reply(session, reply) => errands.writers.extend(self.sessions.send(session, reply)),
             Output::Peer(peer, message) => errands.writers.extend(self.peers.send(self, peer, message)),
+            // A flush takes longest, so it starts first.
+            Output::Job(job) if job.lane() == Lane::Journal => errands.jobs.insert(0, job),
             Output::Job(job) => errands.jobs.push(job),
             Output::Nodes(nodes) => self.peers.set_book(&self.inbox, nodes),
             Output::Event(event) => tracing::info!(target: "keelway_core", "{event}"),
