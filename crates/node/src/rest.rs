@@ -27,6 +27,8 @@ impl Work {
 
     /// Returns when a busy stretch has been followed by a quiet one.
     pub async fn ebbed(&self) {
+        // Nodes that share a host would otherwise all unmap their memory in the same moment.
+        tokio::time::sleep(rand::random_range(Duration::ZERO..LOOK_EVERY)).await;
         while self.is_quiet().await {}
         while !self.is_quiet().await {}
     }
