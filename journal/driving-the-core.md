@@ -39,7 +39,7 @@ its sends to 50 gateways. That was not measured under load; `io_threads = 1` is 
   argued, not measured.
 - **The standby also keeps the deadline**, on a condition variable, since Tokio's timers step by 1 ms and
   batches are paced at half of that. It is woken only when the deadline moves earlier.
-- **Workers are Tokio's blocking pool.** It grows on demand and shrinks, and the core bounds the jobs.
+- **Workers** were at first Tokio's blocking pool. [Following a bid](following-a-bid.md) says why they are now a pool of the node's own, and why a busy leader goes back to option A.
 - **A turn only appends to outboxes.** Waking writers and workers, encoding and TLS come after it.
   With 200,000 writes/s offered to three nodes, this crate, Tokio and TLS together had 0.6% of a profile in
   which signatures and hashes had 19% and the core 5%. The busy host saved 80,000/s of them.

@@ -1,5 +1,7 @@
 # The write path's speed
 
+[Following a bid](following-a-bid.md) takes the story on from here.
+
 ## Where the time goes
 Temporary timers in the leader and one follower, at 40,000 writes/s on three members, on 18 cores of a busy host
 with AVX-512 IFMA. Medians in µs:
@@ -70,7 +72,7 @@ and the default gave 54 and 269 ms in two runs, so only large differences count.
 | No zeros written ahead of flushes | 20.9 ms | 59 ms | 20.2 |
 
 Five members stay the default: with three, two operators down stall thousands of namespaces. The gateway's check stays: dropping it saves
-about 5%, and would let any stranger spoil the leader's batches. These variants were one-line settings in a build that was not kept. Checking receipts only on request was not built. A client's whole share is under 4 of 17 cores, with the load generator.
+about 5%, and would let any stranger spoil the leader's batches. These variants were one-line settings in a build that was not kept.
 
 ## Wrong guesses
 - **"Tokio wakes a second thread for every message, so give each thread its own runtime."** It does, but one runtime also lets a thread that is
@@ -86,5 +88,15 @@ At 64 bytes the leader's one thread is full at about 250,000 writes/s, 4 µs eac
 gateway's table of open requests, SHA-256 for leaves and receipts, and the table of IDs. Signatures take another 2.2 cores on workers, and are not the limit.
 At 256 bytes an entry is 418 bytes on each of three members, so 250,000/s would also take 313 MB/s of a disk that gives about 330.
 
-The next step would be to number writes before their signatures are checked, and let every member skip the bad ones alike. That takes the
-leader's check off the path. It was not tried: a batch would then hold refused payloads, and entries would not lie side by side in the journal.
+Three designs were then tried against that thread, at 200,000 writes/s of 64 bytes, one run each:
+
+| | The leader's core | p99 |
+|---|---|---|
+| As it was | 0.89 cores | 49 ms |
+| Fetching rights and IDs for 64 writes together, so that their cache misses overlap | 0.82 | 31 ms |
+| And the gateway's records likewise (not kept) | 0.80 | 53 ms |
+| And all turns on one thread | 0.76 | 23 ms |
+
+That is 3.6 µs a write at 250,000/s, where the thread is still full. Making the batch is 1.6 µs of it, and the gateway's part, which a leader pays only for its own clients, about 1.
+Twelve checkers in place of eight changed nothing. The followers' cores are under half full. Going much further means moving the gateway's part to another thread, and so giving up
+the one state machine that the simulator runs.
