@@ -55,7 +55,7 @@ pub struct Tuning {
     /// Batches that wait for their certificates, in one committee.
     pub batches_in_flight: usize,
     /// While a batch is in flight, the next waits for most of the time that certificates have lately
-    /// taken, but no longer than this.
+    /// taken, but no longer than this unless distance would use up the batches in flight.
     pub pace: Duration,
     /// How much of its Raft log a replica holds for members that lag. Past it they catch up by namespace.
     pub log_window_bytes: usize,

@@ -174,7 +174,9 @@ impl Lead {
             let due = if self.flights.is_empty() {
                 now
             } else {
-                self.last_cut_at + (self.flight_time * 5 / 6).min(host.tuning.pace)
+                // Over a long distance the batches are spread out, or they would all go at once and then stall.
+                let spread = self.flight_time * 4 / (3 * host.tuning.batches_in_flight as u32);
+                self.last_cut_at + (self.flight_time * 5 / 6).min(host.tuning.pace.max(spread))
             };
             if self.flights.len() >= host.tuning.batches_in_flight || host.storage.is_backlogged(&host.tuning)
             {
