@@ -3,6 +3,7 @@
 use crate::ports;
 use anyhow::{Context, Result, ensure};
 use keelway_format::{DiskId, Genesis, NetworkSettings, NodeInfo, Operator, Owners, PublicKey, encode};
+use keelway_node::durable::{self, Readers};
 use keelway_node::founding::{self, Founders};
 use keelway_node::{Config, config::Repair, keyfile};
 use keelway_ops::Card;
@@ -141,7 +142,7 @@ pub fn write_config(
     }
     let file = folder.join(node_name(at)).join("node.toml");
     fs::create_dir_all(file.with_file_name(""))?;
-    fs::write(&file, toml::to_string(&config)?)?;
+    durable::replace(&file, Readers::Anybody, toml::to_string(&config)?)?;
     Config::read(&file)
 }
 
@@ -184,7 +185,7 @@ pub fn create(folder: &Path, spec: &Spec) -> Result<Vec<TcpListener>> {
     let settings = NetworkSettings { members, own_committees: spec.own_committees, tickets: spec.tickets };
     let founders =
         Founders { stewards: Owners::one(steward), settings, operators, nodes, seatless: spec.seatless };
-    fs::write(folder.join(NETWORK_FILE), encode(&founding::found(founders)?))?;
+    durable::replace(&folder.join(NETWORK_FILE), Readers::Anybody, encode(&founding::found(founders)?))?;
     Ok(claims)
 }
 

@@ -1,27 +1,18 @@
-//! Small files that are either whole or absent, whatever happens to the process or the power.
+//! The files that commands read and write. What they write is readable by its owner alone.
+
+pub use keelway_node::durable::finish;
 
 use anyhow::{Context, Result};
-use keelway_node::keyfile;
-use std::io::{self, Write};
-use std::{fs, path::Path};
+use keelway_node::durable::{self, Readers};
+use std::{fs, io, path::Path};
 use tempfile::NamedTempFile;
 
-/// A file beside `path`, readable by its owner alone, for [`finish`] to put in its place.
 pub fn draft(path: &Path) -> Result<NamedTempFile> {
-    let folder = path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."));
-    NamedTempFile::new_in(folder).with_context(|| format!("cannot write {}", path.display()))
-}
-
-pub fn finish(draft: NamedTempFile, path: &Path) -> Result<()> {
-    draft.as_file().sync_data()?;
-    let named = draft.persist(path).map_err(io::Error::from).and_then(|_| keyfile::sync_name(path));
-    named.with_context(|| format!("cannot write {}", path.display()))
+    durable::draft(path, Readers::Owner)
 }
 
 pub fn replace(path: &Path, bytes: impl AsRef<[u8]>) -> Result<()> {
-    let mut file = draft(path)?;
-    file.write_all(bytes.as_ref())?;
-    finish(file, path)
+    durable::replace(path, Readers::Owner, bytes)
 }
 
 /// A file that people may have edited. A byte order mark gives the encoding, and is dropped.

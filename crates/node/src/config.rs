@@ -1,5 +1,6 @@
 //! A node's settings: a TOML file, which flags override.
 
+use crate::durable::{self, Readers};
 use anyhow::{Context, Result, anyhow, ensure};
 use keelway_core::{Tuning, VERSION};
 use keelway_format::{NsId, PublicKey};
@@ -292,10 +293,9 @@ impl Flags {
         config.network = network.or(config.network);
         let text = toml::to_string(&config)?;
         if old.map(|old| toml::to_string(&old)).transpose()?.as_ref() != Some(&text) {
-            let save = || {
-                std::fs::create_dir_all(file.with_file_name("")).and_then(|()| std::fs::write(&file, text))
-            };
-            save().with_context(|| format!("cannot write {}", file.display()))?;
+            std::fs::create_dir_all(file.with_file_name(""))
+                .with_context(|| format!("cannot write {}", file.display()))?;
+            durable::replace(&file, Readers::Anybody, text)?;
         }
         Config::read(&file)
     }

@@ -5,12 +5,13 @@
 
 use crate::config::Config;
 use crate::driver::Driver;
+use crate::durable::{self, Readers};
 use crate::founding;
 use anyhow::{Context, Result, ensure};
 use keelway_client::{Client, Options, Read, Trust};
 use keelway_core::Command;
 use keelway_format::{Directory, FirstPolicy, encode};
-use std::{fs, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 /// How long one reading of the roster may take.
 const PATIENCE: Duration = Duration::from_secs(20);
@@ -25,13 +26,7 @@ pub async fn network(config: &Config) -> Result<Directory> {
         let client =
             Client::connect(config.join.clone(), network).await.context("cannot join the network")?;
         let directory = client.trust().directory().context("no node sent the founding policy")?;
-        let draft = file.with_added_extension("new");
-        let save = || {
-            fs::write(&draft, encode(directory.founding()))?;
-            fs::File::open(&draft)?.sync_all()?;
-            fs::rename(&draft, file)
-        };
-        save().with_context(|| format!("cannot write {}", file.display()))?;
+        durable::replace(file, Readers::Anybody, encode(directory.founding()))?;
     }
     let directory = founding::read(file)?;
     let found = directory.network();

@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result};
 use keelway_format::SecretKey;
-use std::io::{self, Write};
+use std::io::Write;
 use std::{fs, os::unix::fs::OpenOptionsExt, path::Path};
 
 pub fn read(path: &Path) -> Result<SecretKey> {
@@ -25,13 +25,8 @@ pub fn create(path: &Path) -> Result<SecretKey> {
         let mut file = fs::OpenOptions::new().write(true).create_new(true).mode(0o600).open(path)?;
         file.write_all(format!("{}\n", hex::encode(key.seed())).as_bytes())?;
         file.sync_all()?;
-        sync_name(path)
+        crate::durable::sync_name(path)
     };
     save().with_context(|| format!("cannot create the key file {}", path.display()))?;
     Ok(key)
-}
-
-/// Makes a new or renamed file's name outlast a power cut, which syncing the file does not.
-pub fn sync_name(path: &Path) -> io::Result<()> {
-    fs::File::open(std::path::absolute(path)?.with_file_name(""))?.sync_all()
 }

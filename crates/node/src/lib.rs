@@ -9,6 +9,7 @@ mod command;
 pub mod config;
 mod console;
 mod driver;
+pub mod durable;
 pub mod founding;
 mod http;
 mod inbox;

@@ -2,12 +2,13 @@
 
 use anyhow::{Context, Result, ensure};
 use keelway_format::{DiskId, FirstPolicy, NetworkSettings, NodeInfo, Operator, Owners, PublicKey};
+use keelway_node::durable::{self, Readers};
 use keelway_node::founding::{self, Founders};
 use keelway_node::{Config, config::read_toml, keyfile};
 use keelway_roster::{Record, Roster};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
-use std::{fs, path::Path};
+use std::path::Path;
 
 /// It holds no secret.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,10 +55,7 @@ impl Card {
         if old.is_none() {
             keelway_node::init_disk(config, key, card.disk)?;
         }
-        fs::write(file, toml::to_string(&card)?)
-            .and_then(|()| fs::File::open(file)?.sync_all())
-            .and_then(|()| keelway_node::keyfile::sync_name(file))
-            .with_context(|| format!("cannot write {}", file.display()))?;
+        durable::replace(file, Readers::Anybody, toml::to_string(&card)?)?;
         Ok(card)
     }
 

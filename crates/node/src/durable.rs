@@ -1,0 +1,61 @@
+//! Small files that are either whole or as they were, whatever happens to the process or the power.
+
+use anyhow::{Context, Result};
+use std::io::{self, Write};
+use std::os::unix::fs::PermissionsExt;
+use std::{fs, path::Path};
+use tempfile::NamedTempFile;
+
+/// Who may read a file, before the umask.
+#[derive(Clone, Copy)]
+pub enum Readers {
+    Owner = 0o600,
+    Anybody = 0o666,
+}
+
+/// A file beside `path`, for [`finish`] to put in its place.
+pub fn draft(path: &Path, readers: Readers) -> Result<NamedTempFile> {
+    let permissions = fs::Permissions::from_mode(readers as u32);
+    let create = |whole: std::path::PathBuf| {
+        tempfile::Builder::new().permissions(permissions).tempfile_in(whole.with_file_name(""))
+    };
+    std::path::absolute(path).and_then(create).with_context(|| format!("cannot write {}", path.display()))
+}
+
+pub fn finish(draft: NamedTempFile, path: &Path) -> Result<()> {
+    let name = || {
+        draft.as_file().sync_data()?;
+        draft.persist(path)?;
+        sync_name(path)
+    };
+    name().with_context(|| format!("cannot write {}", path.display()))
+}
+
+pub fn replace(path: &Path, readers: Readers, bytes: impl AsRef<[u8]>) -> Result<()> {
+    let mut file = draft(path, readers)?;
+    file.write_all(bytes.as_ref()).with_context(|| format!("cannot write {}", path.display()))?;
+    finish(file, path)
+}
+
+/// Makes a new or renamed file's name outlast a power cut, which syncing the file does not.
+pub(crate) fn sync_name(path: &Path) -> io::Result<()> {
+    fs::File::open(std::path::absolute(path)?.with_file_name(""))?.sync_all()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_file_is_swapped_and_never_cut_short() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("node.toml");
+        replace(&path, Readers::Owner, "old").unwrap();
+        assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o077, 0);
+        let opened_before = fs::File::open(&path).unwrap();
+        replace(&path, Readers::Anybody, "new").unwrap();
+        assert_eq!(io::read_to_string(opened_before).unwrap(), "old");
+        assert_eq!(fs::read_to_string(&path).unwrap(), "new");
+        assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 1);
+    }
+}
