@@ -131,6 +131,7 @@ evidence that it holds is the later sweeps and a script. Bugs 6, 9, 12, 13, 18 a
 | 31 | 603570 | core | A voter had no replica | A new aim waited for room in a batch while the old move removed a member that it named. The member came back under the number that it had just given up |
 | 32 | 625499 | core | A child never took a write | Its leader had left the parent before the birth was recorded, and waited for that record. It now asks the gateway that sends it a request |
 | 33 | 754360 | core | A node rejected an honest batch, which pages an operator | It restarted in mid catch-up, and judged its own stale tail against the history that had replaced it. Such a tail now waits to be replaced |
+| 34 | 861474 | store | **A node deleted a segment that held live data** | A power cut had left an empty one beyond the annex's end. The cleaner, newly made to remove segments over many steps, listed it, and the annex then grew into it |
 
 Two of the fixes made bugs of their own (6 and 18), and the next sweeps found both.
 

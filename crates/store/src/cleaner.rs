@@ -127,10 +127,15 @@ impl Cleaner {
             mark("store.cleaner_walks");
             self.walk = Some((segments.iter().map(|usage| usage.segment).collect(), walk::start()));
         }
-        if let Some(end) = annex_end.filter(|end| end.offset() > 0)
-            && segments.iter().any(|usage| usage.segment == end.segment())
-        {
-            step.state.annex_end = Some(end.segment().next().at(0));
+        // The annex must not grow into a segment that is to go. A power cut can leave some beyond its end.
+        let open = annex_end.map_or(Segment::FIRST_ANNEX, Pos::segment);
+        let is_in_the_way = |segment: &Segment| {
+            *segment >= open
+                && (annex_end.is_some_and(|end| end.segment() == *segment)
+                    || rule("store.annex_passes_orphans"))
+        };
+        if let Some(last) = segments.iter().map(|usage| usage.segment).filter(is_in_the_way).max() {
+            step.state.annex_end = Some(last.next().at(0));
         }
         step.commit(!empty.is_empty() && rule("store.index_synced_before_removal"))?;
         self.empty = empty;

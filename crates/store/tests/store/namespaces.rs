@@ -176,6 +176,25 @@ fn the_cleaner_frees_mixed_segments_but_none_that_is_pinned() {
 }
 
 #[test]
+fn the_annex_does_not_grow_into_a_segment_that_the_cleaner_has_found_empty() {
+    let mut other = Store::new();
+    other.grow(&mut Twin::new(0), 1, 900, 5);
+    let (first_annex, _) = *other.disk.files.list().unwrap().last().unwrap();
+    let is_whole = || {
+        let (mut store, mut twin) = (Store::new(), Twin::new(0));
+        // What a power cut leaves of a step whose rows it loses.
+        store.disk.files.create(first_annex, &[7; 100]).unwrap();
+        let mut cleaner = Cleaner::default();
+        assert_eq!(cleaner.step(&store.disk, Pos(0)), Ok(true));
+        store.grow(&mut twin, 1, 900, 5);
+        while cleaner.step(&store.disk, Pos(0)).unwrap() {}
+        load(&store.disk, twin.ns, Bucket(0)).is_ok()
+    };
+    assert!(is_whole());
+    assert!(!without_rule("store.annex_passes_orphans", is_whole));
+}
+
+#[test]
 fn retention_keeps_what_is_young_or_fits() {
     let (mut store, mut twin) = (Store::new(), Twin::new(0));
     store.grow(&mut twin, 10, 11, 100);
