@@ -20,6 +20,9 @@ handing over is nearly free. It isn't when each write wakes another connection's
 There is now one for each 10,000 a second, up to eight. At 400,000 a second over 16 connections, four pacers were 0.07 ms late at the median
 and 7 ms at p99, under the same noise. None of this was measured on a quiet host.
 
+**Give each stream its own threads.** With one runtime, a quiet stream's receipts queued behind a herd's 10,000 tasks. That was about half of
+[the herd's neighbours' wait](overload.md#a-herds-neighbours).
+
 **Keep the signature, not the write.** Twelve million whole writes with their payloads would be about 7 GB. The plan keeps the signature, the
 checker's digests and a few indexes, and puts the write together again at send time, with its payload cut from one shared block.
 Signing at send time would cost 7 to 16 µs a write on the path being measured.
@@ -42,3 +45,46 @@ a namespace, so several machines need no channel but the one under test.
 
 At 20,000 bids a second over 10,000 connections with 20 readers, it used 1.7 cores. `perf` put 44% on the writers' threads, 17% on the readers' and 39% on
 the pacers and the pool that checks pages. The largest single cost was SHA-256 for those pages, at 13%.
+
+## Three sites on one host
+
+A bid crosses to the leader and back, and in between the leader hears from the nearest other site. A reader's page takes the place of the way back. A third of the gateways are at
+the farthest site, so they set the p99. With round trips of 20, 28 and 35 ms, and the seed placing the leader:
+
+| Leader's round trips | Floor | p99 measured at 40,000/s |
+|---|---|---|
+| 20 and 28 ms | 48 ms | 56 to 59 ms |
+| 20 and 35 | 55 | 64 to 66 |
+| 28 and 35 | 63 | 76 |
+
+The leader's site is inferred from those figures. There is no extra crossing: the rest is the auction's own wait, half a gap between batches, the jitter, and the proxy's 1 ms timer on four hops.
+
+T3 is lost in the spikes, where the host is full. At 80,000 bids/s the 20 readers get 670 MB/s, and the nodes take 18 cores, the proxy 1.5 and the clients 7. One run each, on a quiet host:
+
+| | Receipt p99 before the spike | In it |
+|---|---|---|
+| As committed, for 10 s with no quiet namespaces, two runs | 57, 64 ms | 98 to 99, 91 to 112 ms |
+| 2 readers, not 20 | 56 | 68 to 69 |
+| One site and no proxy | 6 | 32 to 41 |
+| Everything at half scale | 54 | 55 to 56 |
+
+Those two whole runs gave receipt p99s of 93 and 100 ms, and reader p99s of 95 and 100. **T3's 80 ms is missed on one host.**
+At a steady 80,000/s the p99 was 110 ms, and 109 with 4 ms between batches, 98 with 32 batches in flight, and 106 with no windows. The leader's site varies as much as that.
+
+The arithmetic did show a fault. With 2 ms between batches and 16 in flight, a committee more than 32 ms across sent them all and then stalled. The gap now grows to a twelfth of the flight.
+With sites 80 ms apart and 1,000 writes/s, p99 went from 210 to 171 ms, where the floor is 160.
+Moving the leader to the most central site would save up to 15 ms here, and is not built.
+
+## What a write costs
+
+All nodes' processor time, on a quiet host with IFMA, in runs of 3 s.
+
+| Load | Cores | For each write |
+|---|---|---|
+| `bench auction --rate 1000`: 12 nodes, 5 members, 2 readers | 1.6 | 1.6 ms |
+| The same at 40,000/s | 12.5 | 0.31 ms |
+| `spread` with 100,000 namespaces, at 40,000/s: 20 nodes, 3 members | 23 | 0.57 ms |
+
+At 1,000/s each write is a batch of its own, with five flushes and five signatures. `spread` holds 40,000/s with a p99 of 30 to 32 ms. At 50,000/s it gave 54 ms at best and 143 at worst, with the processors
+full and the disk near its 330 MB/s. Its profile is flat: 30% kernel, 18% signature arithmetic, and then the allocator and the index. Widening the gap between batches as flights slow down
+changed nothing at 40,000/s (30 against 32 ms), and was dropped.

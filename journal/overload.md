@@ -21,8 +21,60 @@ that other builds kept at a load of 60 to 130, so the nodes had 1.5 to 3 cores i
 | 3. First window | all | 25.8 s | 3.3 s | 259 MiB |
 | 4. Final window | all | 8.7 s | 0.5 s | 285 MiB |
 
-T6 itself is not measured here. The neighbours still wait far too long. The likely cause is that a node checks signatures in order of arrival, so they stand behind
-the herd at their gateway, but I did not profile it. A window exists only while a committee owes more than 128 answers, so an ordinary write pays a comparison for it.
+A window exists only while a committee owes more than 128 answers, so an ordinary write pays a comparison for it.
+
+## A herd's neighbours
+On a quiet host the full herd drained in time, and its neighbours waited over half a second. My guess was the first-come intake. That was one of five causes.
+I found the others with a line for each batch and each long turn of the core, and with `perf` samples matched to those turns.
+
+`herd` on 32 cores with IFMA, release builds. The figure is the neighbours' p99 in the second of the burst, one for each run. Each row adds to those above.
+All but the last had a short warm-up and the namespace awake.
+
+| | Neighbours' p99 | Herd's longest wait |
+|---|---|---|
+| As it was | 645, 609 ms | 3.5, 3.3 s |
+| The generator's streams on threads of their own | 258, 368 | 3.4, 3.5 |
+| Turns at the intake, and jobs of 128, not 512 | 210 | 3.8 |
+| Gateways check a herd only as its window drains | 165 | 3.9 |
+| Stricter windows, and 1,365 of the herd's writes in flight | 147, 109 | 4.5, 4.2 |
+| 2,500 in flight (under `perf`) | 127 | 3.7 |
+| Write IDs in small tables | 60, 104, 74 | 3.0, 2.8, 3.0 |
+| **As committed, with the namespace asleep** | **58, 58, 103** | **3.7, 3.2, 3.1** |
+
+Over the whole 10 s those last runs gave 46, 48 and 59 ms, so **T6's 50 ms was met in two runs of three, and never in the burst's own second.** The largest node held 490 MiB, down from 800.
+In that second the host is full: the generator takes 7 to 8 cores and the 50 gateways 9, mostly to move 500,000 small messages. In the next three the p99 is 26 to 40 ms.
+
+- **Turns.** By connection alone, a herd's 10,000 connections would each get a turn. By namespace alone, so would a bulk creation's. So senders take turns, and then each
+  sender's namespaces. Jobs still come back in order, which keeps a connection's writes in order with no more bookkeeping. Up to a job's worth skip the turns, so the auction pays nothing.
+- **Late checks.** Gateways spent 6.7 cores checking writes that would then wait for seconds, and now spend 1.2 in that second.
+- **Windows overshot.** A window that opens during a herd takes a loaded answer for its fastest, and twice that let 33,000 writes reach the leader. A window with a backlog now
+  allows the fastest and 10 ms. A spike keeps the old rule, since its writes would otherwise wait a round trip at the gateway.
+- **Fair queues were not enough**, because the herd then queued in 16 batches in flight, which nobody can pass. See below.
+- **Table growth.** The whole herd falls in four buckets of IDs. Each doubling of a bucket's table stopped a member for 20 to 50 ms, nearly all of it in page faults.
+- **The namespace was never cold.** One with 500,000 keys stays awake for five minutes. The workload now restarts the members first.
+  One neighbour in a thousand or fewer then waits 200 to 300 ms. I suspect that its load shares a job with the large one, but did not check.
+
+Tried and dropped, one run each, beside 74 and 104 ms without: socket threads that sleep 1 or 3 ms before they park during a herd, so as to read more at once (96, 73);
+windows and jobs of 64 (77); 600 KB in flight (88, and the herd took 14% longer).
+
+The auction did not suffer: 200 nodes gave a reader p99 of 8.0 ms before and 6.7 after, in one run each, with other changes between them.
+At 250,000 writes/s, jobs of 128 gave a p99 of 28 ms and jobs of 512 gave 37.
+
+## Large messages beside small ones
+`large` has 10,000 bids/s beside 40 messages a second of 64 KiB to 1 MiB, and then 300 of those at once. A window counted writes, so 128 MiB could go to one link, and
+a leader put up to 16 batches of them in flight. One run each:
+
+| | Bids' p99 in the burst's second | The burst's longest wait |
+|---|---|---|
+| As it was | 173 ms | 0.54 s |
+| Each gateway has 2 MiB of them out to a committee | 59 | 0.55 |
+| **And the leader has 1 MiB in flight** | **15, 14** | **0.98, 0.86** |
+| 256 KiB in flight | 11 | 1.41 |
+
+The price is that large messages alone move at about 200 MB/s a committee. The room grows with the quickest flight, so distance does not lower that. A herd of small writes is held to the
+same room, but only while other namespaces are writing, so a lone namespace's peak is untouched.
+
+Outside the burst the bids' p99 is 6 to 8 ms, before and after: a bid still waits for the one large batch that is ahead of it. Curing that would take payloads out of the log.
 
 ## Forgers
 One bad signature makes its whole group be checked singly, at about five times the cost. Bisecting costs more still when forgeries are dense. So the sender

@@ -29,8 +29,25 @@ A gateway checks relayed pages itself, on its one thread. Otherwise its clients 
 | 25, all served by the leader | 10.7 ms | 16.9 ms | 63 ms |
 | 50, of which 18 are past the leader's 32 | 10.8 ms | 22.4 ms | 76 ms |
 
-With 5,000 readers every entry arrived, but the p50 was 1.7 s, while the one load process got half a core. T11 needs a quiet host.
+With 5,000 readers every entry arrived, but the p50 was 1.7 s, while the one load process got half a core.
 The limit of 32 keeps the auction's 20 readers at one hop.
+
+## 50,000 readers on one host
+`crowd` for 6 s on a quiet host with 32 cores. **T11's p99 of 100 ms is missed, and the limit is the host, which also runs the 50,000 clients.**
+
+| | p50 | p99 |
+|---|---|---|
+| As it was, two runs | 51, 65 ms | 121, 153 ms |
+| The client on the node's WebSocket library, two runs | 64, 53 | 139, 129 |
+| And 32 reader threads, not 64 (4 s) | 55 | 114 |
+| 25,000 readers | 25 | 49 |
+
+The tree is not the cause: the receipt takes 2 ms, and no node uses more than 0.2 cores. One delivery costs a node 13 to 14 µs, three quarters of it in the kernel's send,
+which on loopback does the receiving too. It costs the client 19 to 22 µs, spread thinly over everything that touches a connection's memory.
+So one entry needs 1.7 core-seconds, or over 50 ms of the whole host, and entries that come close together wait for each other. Half the readers wait half as long.
+
+I guessed that the client's zeroing of 16 KiB before each read mattered, since it was among the top lines of a flat profile. Removing it made no difference that shows through the noise.
+A generator that only counted bytes would probably meet the target, but would no longer measure readers that check their pages.
 
 ## Parked readers
 The leader had a map of maps of sets, whose smallest nodes come to about 1 KiB for a namespace with one reader. Flat sets of short keys replaced it.
