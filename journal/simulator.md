@@ -132,6 +132,7 @@ evidence that it holds is the later sweeps and a script. Bugs 6, 9, 12, 13, 18 a
 | 32 | 625499 | core | A child never took a write | Its leader had left the parent before the birth was recorded, and waited for that record. It now asks the gateway that sends it a request |
 | 33 | 754360 | core | A node rejected an honest batch, which pages an operator | It restarted in mid catch-up, and judged its own stale tail against the history that had replaced it. Such a tail now waits to be replaced |
 | 34 | 861474 | store | **A node deleted a segment that held live data** | A power cut had left an empty one beyond the annex's end. The cleaner, newly made to remove segments over many steps, listed it, and the annex then grew into it |
+| 35 | 945402 | core | As 11 | The leader had come back with a new disk. It answered pings, and dropped what was sent to its old self. It now resigns for that self |
 
 Two of the fixes made bugs of their own (6 and 18), and the next sweeps found both.
 

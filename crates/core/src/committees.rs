@@ -155,8 +155,9 @@ impl Committees {
 
     pub fn receive(&mut self, envelope: Envelope, message: MemberMessage, host: &mut Host) {
         let Envelope { committee, from, to } = envelope;
-        if (to.node, to.disk) != (host.out.me, self.disk) {
-            return mark("core.message_for_another_disk");
+        let is_for_this_disk = to.disk == self.disk;
+        if to.node != host.out.me || !(is_for_this_disk || rule("core.lost_disks_resign")) {
+            return;
         }
         let seated = self.get(&committee).is_some_and(|replica| replica.seat.member == to);
         // Trap 30: this node answers pings, so a follower would stay with it for ever.
@@ -166,6 +167,9 @@ impl Committees {
         {
             mark("core.follower_of_a_seat_given_up");
             host.out.post(envelope.back(), MemberMessage::Raft(Resign { term }));
+        }
+        if !is_for_this_disk {
+            return mark("core.message_for_another_disk");
         }
         match message {
             MemberMessage::Admit { generation, chain } if !seated => {

@@ -261,3 +261,24 @@ fn trap_25_an_old_copy_does_not_count_once_the_disk_has_run_elsewhere() {
         })
     });
 }
+
+#[test]
+fn a_node_with_a_new_disk_says_that_its_old_self_leads_no_more() {
+    needs("core.lost_disks_resign", STUCK, || {
+        let mut stage = Stage::new()?;
+        stage.tell(
+            "C is slow to make a child, and reads its leader's first word only after that one is wiped",
+        );
+        stage.hold(C, Lane::Index);
+        let child = stage.child();
+        stage.carve(root(), child)?;
+        stage.cut(&[B], &[C]);
+        wipe_a(&mut stage)?;
+        stage.run_for(ms(500))?;
+        stage.release(C);
+        stage.run_for(ms(10))?;
+        stage.mend();
+        stage.bid(B, "on B and C")?;
+        stage.end()
+    });
+}
