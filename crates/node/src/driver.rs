@@ -21,7 +21,6 @@ use keelway_store::Disk;
 use parking_lot::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, mpsc};
-
 use std::time::{Duration, Instant};
 use tokio::runtime::Handle;
 
@@ -249,7 +248,7 @@ impl Driver {
     fn suits(&self, job: &Job, caller: Caller) -> bool {
         matches!(job.lane(), Lane::Cpu)
             && match caller {
-                Caller::Worker => true,
+                Caller::Worker => !self.checkers.has_waiting(),
                 Caller::Standby => job.signatures() <= IN_PLACE_SIGNATURES,
                 Caller::Socket => job.signatures() <= IN_PLACE_SIGNATURES && self.cpu_jobs.load(Relaxed) == 0,
                 Caller::Journal => false,

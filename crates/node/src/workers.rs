@@ -51,6 +51,11 @@ impl Workers {
         }
     }
 
+    /// Whether a job waits for a thread. A worker must then not go on to a newer one of its own.
+    pub fn has_waiting(&self) -> bool {
+        !self.state.lock().waiting.is_empty()
+    }
+
     fn work(&self) {
         let (me, linger) = (std::thread::current().id(), rand::random_range(LINGER));
         let (sender, tasks) = sync_channel(1);
@@ -106,5 +111,16 @@ mod tests {
             threads.recv().unwrap()
         });
         assert_eq!(lone.collect::<foldhash::HashSet<_>>().len(), 1);
+    }
+
+    #[test]
+    fn a_job_beyond_the_limit_is_seen_to_wait() {
+        let (workers, (release, held), (done, ran)) = (Workers::new("test", 1), channel(), channel());
+        workers.run(move || held.recv().unwrap());
+        workers.run(move || done.send(()).unwrap());
+        assert!(workers.has_waiting());
+        release.send(()).unwrap();
+        ran.recv().unwrap();
+        assert!(!workers.has_waiting());
     }
 }
