@@ -27,6 +27,7 @@ mod driver;
 mod options;
 mod reader;
 mod socket;
+mod upgrade;
 mod writer;
 
 pub use client::{Client, Pending};

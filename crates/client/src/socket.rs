@@ -1,6 +1,7 @@
 //! One WebSocket, carrying requests and replies.
 
 use crate::options::ConnectError;
+use crate::upgrade::upgrade;
 use futures::future::{BoxFuture, FutureExt, poll_fn};
 use futures::{SinkExt, StreamExt};
 use http::Uri;
@@ -12,6 +13,7 @@ use std::error::Error;
 use std::sync::{Arc, LazyLock};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
+use tokio::io::BufReader;
 use tokio::net::TcpStream;
 use tokio_websockets::{ClientBuilder, Connector, Limits, MaybeTlsStream, Message, WebSocketStream};
 
@@ -20,7 +22,7 @@ use tokio_websockets::{ClientBuilder, Connector, Limits, MaybeTlsStream, Message
 const MESSAGE_BYTES: usize = 64 << 10;
 const HELLO_WITHIN: Duration = Duration::from_secs(5);
 
-type Stream = WebSocketStream<MaybeTlsStream<TcpStream>>;
+type Stream = WebSocketStream<BufReader<MaybeTlsStream<TcpStream>>>;
 
 enum State {
     Dialling(BoxFuture<'static, Result<Stream, String>>),
@@ -111,9 +113,9 @@ async fn open(
     let host = uri.host().unwrap_or_default().trim_matches(['[', ']']);
     let stream = TcpStream::connect((host, uri.port_u16().unwrap_or(usual_port))).await?;
     stream.set_nodelay(true)?;
-    let stream = connector.wrap(host, stream).await?;
+    let stream = upgrade(connector.wrap(host, stream).await?, &uri).await?;
     let limits = Limits::default().max_payload_len(Some(limits::MESSAGE_BYTES));
-    Ok(ClientBuilder::from_uri(uri).limits(limits).connect_on(stream).await?.0)
+    Ok(ClientBuilder::new().limits(limits).take_over(stream))
 }
 
 static SYSTEM_TLS: LazyLock<Arc<rustls::ClientConfig>> = LazyLock::new(|| {
