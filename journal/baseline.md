@@ -30,5 +30,5 @@ Ranges of the three runs, in ms.
 | T5, longest wait, frozen | 444 to 492 | 413 to 433 |
 
 T2's p99 shows no gain on this machine. Its nodes take 18 to 21 of the 32 cores and the load generator 4 more, so the wait is mostly for a processor.
-Two of the baseline's runs also waited 60 and 88 s in all for the machine's own host, against 2 to 13 s in the other four, and its one quiet run was the best of the six.
+Two of the baseline's runs also waited 60 and 88 s in all for the machine's own host, against 2 to 13 s in the other four, and its one run without such a wait was the best of the six.
 T4's highest rate was not searched for: the baseline's is below 100,000/s here.

@@ -1,7 +1,7 @@
 # Reading the code against its promises
 
 The simulator and the outside check drive the nodes through real clients. A real client never uses a tag for two questions, hides a page that follows a gap, and
-reads what it is sent. So the code was also read once by somebody who wrote none of it, asking what a bare socket could do. Both checks had passed before these were found.
+reads what it is sent. So the code was also read through afresh, asking what a bare socket could do. Both checks had passed before these were found.
 
 ## What was wrong
 
@@ -17,6 +17,8 @@ Each of the first eight has a test that was seen to fail without its fix. Those 
 | Each birth's record holds the parent's whole chain. 128 births after 80 moves made a message of over 8 MiB, which no link carries | A batch takes 1 MiB of such changes. The simulator now fails on any message between nodes that is over the limit | `core.ops_are_bounded` |
 | `tokio-websockets` queues a pong for each ping, without limit. A node took all of 128 MiB of pings from a client that never read | A connection is not read while its pong is unsent | |
 | **Readers could break a link between nodes.** 256 reads of 1 MiB through a follower overflowed the leader's queue, and the gateway then asked for all of them again: 8 lost links in 3 s, on loopback | Past 24 MiB, "busy" goes in place of a page | |
+| After the client moved to `tokio-websockets`, an overlong accept header made it panic, and an answer with over 25 headers was refused. A mock server showed both | The client makes the HTTP exchange itself, and reads at most 64 KiB | |
+| With the pool of checkers capped, each could keep taking the next job of its own turn while a batch's check waited in the queue. This was read, not seen in a run | A checker keeps a job only if none waits | |
 | New keys, profiles, cursors and cards were not durable: the folder was never synced. No test can show this without a power cut | Sync the folder | |
 
 Checking that a grant's page names the follow's namespace would have been shorter, but leaves the gap open to a reader who was revoked between its two queries.
