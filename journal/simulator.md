@@ -145,19 +145,26 @@ In 7415 the idle network kept flushing, in a run that sets a retention by age, w
 
 ## Where it stands
 
-| Build | Seeds | Failed |
+Each range ran once, on the commit named, and a fix was followed by fresh seeds.
+
+| Seeds | Commit | Failed |
 |---|---|---|
-| With fixes 1 to 20, before the roster, self-repair and admission control | 30,000 | 0 |
-| With those | 25,000 | 3 (bug 21) |
-| With fix 21 | 10,000 | 0 |
+| 100,000 to 140,000 | `f8ec456` | 0 |
+| 200,000 to 360,000 | `8dd8842` | 5: bugs 23 (twice), 24, 25 and 26 |
+| 400,000 to 420,000, and 440,000 to 520,000 | `892c748` | 7: bugs 27, 28 and 29, and four followers of lying gateways |
+| 520,000 to 600,000 | `8558de8` | 2: bugs 28 and 30 |
+| 600,000 to 680,000 | `f111496` | 2: bugs 31 and 32 |
+| 680,000 to 760,000 | `577cf3c` | 2: bug 33, and rot that the judge read before the node did |
+| 760,000 to 840,000 | `96aa5ab` | 1, which is open |
+| 840,000 to 960,000 | `e36dbd7` | 2: bugs 34 and 35 |
+| 960,000 to 1,040,000 | `52d3909` | 0 |
+| 1,040,000 to 1,560,000 | `88f0a1f` | 0 |
 
-The sweep of 25,000 reached 93 marks and missed 12:
+From `8558de8` on, the simulator's workload and faults are those of today, though other work added limits to shrink. Those ranges hold 1,040,000 seeds, of which 1,039,991 passed. The last 520,000 ran on one commit, all passed, and alone reach all
+112 marks. The rarest are `core.namespace_contended` (8 seeds) and `raft.restore_keeps_tail` (12). A million seeds have not run on any one commit.
 
-| Missed | Why |
-|---|---|
-| `raft.append_contradicts_commit`, `raft.implausible_message`, `raft.malformed_append`, `core.relay_lied`, `protocol.fork` | They need a member or relay that lies |
-| `raft.backlog_full`, `core.relay_full` | They need more bytes or nodes than a seed has |
-| `core.over_quota`, `core.retired_node_forgotten` | The random workload sets no quotas and retires no nodes |
-| `core.namespace_contended`, `store.growth_overlaps`, `store.growth_repeated` | Not known. They may be unreachable |
+**Twice the judge was wrong.** A gateway that spoils the end of a follow has withheld it, and the client's cure is its audit, which takes longer than the minute that the judge allowed. Two of those four seeds were read, and the other two
+only seen to have a lying gateway. And the judge's own look at a disk took a flipped bit for a missing log.
 
-A seed takes about 80 ms of one core (200 seeds in 16 s of CPU time, on a host with AVX-512 IFMA that was busy with other work). The goal of a million seeds, about 22 core-hours, has not been run.
+**Open: seed 795197 on `96aa5ab`.** Its limits let a leader take about 70 writes a second. Clients gave up on nodes and sent their writes again, the leader kept every copy in its queue and judged each in turn, and a fresh write waited
+for half a minute. Its client then spent the other half on a node that was cut off. No promise of safety broke. The leader could turn away what has been queued for longer than a gateway waits, but that changes how it behaves in overload and has not been measured.
