@@ -33,7 +33,6 @@ So the levers are fewer wake-ups, and less work in the burst.
 | **In a rush, one wakeful thread takes every turn**, and a lone write is checked at once | Leader's check 512 µs, its core 0.43 cores, reader p99 6.3 to 6.9 ms | 317 µs, 0.28 cores, 5.8 ms |
 | The same on three members alone, median receipt | 2.0 ms; 1.6 ms | 1.6 ms; 1.4 to 1.6 ms |
 | **Rights and IDs are fetched 64 writes at a time** before they are judged | Making a batch 166 µs; at 200,000/s, 1,256 µs | 129 µs; 744 µs |
-| The wakeful thread checks a lone signature itself | Three members use 5.9 to 6.0 cores | 5.3 |
 | Each node gives its memory back at a moment of its own | Worst second 21 ms, beside a million namespaces | 6.5 ms |
 
 The first row is no gain in the product. It removes waits that the generator caused and charged to the network, and it is about half of what the headline gained.
@@ -68,6 +67,22 @@ The last is the most that any way of taking the leader's check off the path coul
 | jemalloc on huge pages | The median fell from 4.3 to 3.4 ms, p99 hardly, and memory tripled |
 | Whole-program optimisation | The build had not ended after 15 minutes on a busy host |
 | Flushing to a small ring of written blocks, with the segment written later (a C sketch, five writers) | A majority's flush 192 µs against 363, for twice the bytes. The check beside it would then be the wait |
+
+## On a slower processor
+An older 32-core EPYC without IFMA is simply full: the auction takes 25 of its cores, every stage is about four times as long, and reader p99 was 27 to 32 ms in four runs. One run of 4 s for each change:
+
+| Change | Reader p50, p99 | Three members alone, p50, p99 (4.7, 7.5) |
+|---|---|---|
+| **Batches up to 4 ms apart, not 2**; up to 8 | 13.6, 24.7; 13.5, 23.0 | |
+| **The wakeful thread leaves every signature to a worker** | 13.1, 26.6 | 4.1, 6.6 |
+| No rush | 13.6, 48.1 | |
+| A follower's jobs of 64; of 8 | 12.7, 25.8 | ; 4.1, 7.0 |
+| Eight socket threads; eight generator threads | 17.5, 38.0; 17.4, 39.8 | |
+| The data in memory, as a bound on what a better flush could gain | 7.9, 18.6 | 4.4, 7.8 |
+
+When processors are short, certificates take longer, and a cap of 2 ms then keeps three batches in flight, each with its burst of sends. The cap is there for distant members, who now wait 1 ms more on average.
+For a while the wakeful thread checked lone signatures itself, which saved 0.6 cores with IFMA and cost nothing there. Here it holds up the core three times as long, so it went.
+The last row is the lead to follow: a flush wakes its thread five times, and on a full host each of those waits.
 
 ## What is left
 Gateways use half of the processor time: two wake-ups a write, about 80 µs each, of which the signature and the core are a third. The rest is spread thinly over Tokio, TLS and

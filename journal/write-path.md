@@ -56,7 +56,7 @@ The row with zeros is quickest here, but sits near the disk's limit, where [the 
 
 Cutting batches at once does not help: each costs every member a flush and a signature, and the leader a send to each gateway and
 reader, and flushes that queue are merged anyway. A share of the recent time to a certificate keeps one or two batches in flight whether that time is set by
-the disk, the processor or the distance between sites, and needs no setting. It is capped at 2 ms. A write to an idle committee never waits.
+the disk, the processor or the distance between sites, and needs no setting. It was capped at 2 ms, and is now [at 4](following-a-bid.md). A write to an idle committee never waits.
 
 ## Trade-offs
 The auction on 200 nodes and 32 cores without IFMA, 5 s runs, one each. That host was out of processor time (24 cores busy, and waiting for its own host),

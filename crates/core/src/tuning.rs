@@ -120,7 +120,7 @@ impl Default for Tuning {
             pulse_every: Duration::from_millis(500),
             batch_bytes: 1 << 20,
             batches_in_flight: 16,
-            pace: Duration::from_millis(2),
+            pace: Duration::from_millis(4),
             log_window_bytes: 64 << 20,
             index_every: Duration::from_millis(250),
             index_backlog_entries: 1 << 20,

@@ -249,9 +249,8 @@ impl Driver {
         matches!(job.lane(), Lane::Cpu)
             && match caller {
                 Caller::Worker => !self.checkers.has_waiting(),
-                Caller::Standby => job.signatures() <= IN_PLACE_SIGNATURES,
                 Caller::Socket => job.signatures() <= IN_PLACE_SIGNATURES && self.cpu_jobs.load(Relaxed) == 0,
-                Caller::Journal => false,
+                Caller::Journal | Caller::Standby => false,
             }
     }
 
