@@ -31,8 +31,13 @@ pub fn finish(draft: NamedTempFile, path: &Path) -> Result<()> {
     name().with_context(|| format!("cannot write {}", path.display()))
 }
 
+/// A link stays a link, and a file that need not be private keeps the permissions that it was given.
 pub fn replace(path: &Path, readers: Readers, bytes: impl AsRef<[u8]>) -> Result<()> {
+    let path = &fs::canonicalize(path).unwrap_or_else(|_| path.into());
     let mut file = draft(path, readers)?;
+    if let (Readers::Anybody, Ok(old)) = (readers, fs::metadata(path)) {
+        file.as_file().set_permissions(old.permissions())?;
+    }
     file.write_all(bytes.as_ref()).with_context(|| format!("cannot write {}", path.display()))?;
     finish(file, path)
 }
@@ -51,11 +56,12 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let path = folder.path().join("node.toml");
         replace(&path, Readers::Owner, "old").unwrap();
+        let (opened_before, link) = (fs::File::open(&path).unwrap(), folder.path().join("link"));
+        std::os::unix::fs::symlink(&path, &link).unwrap();
+        replace(&link, Readers::Anybody, "new").unwrap();
         assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o077, 0);
-        let opened_before = fs::File::open(&path).unwrap();
-        replace(&path, Readers::Anybody, "new").unwrap();
         assert_eq!(io::read_to_string(opened_before).unwrap(), "old");
         assert_eq!(fs::read_to_string(&path).unwrap(), "new");
-        assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 1);
+        assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 2);
     }
 }
