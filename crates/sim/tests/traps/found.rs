@@ -194,9 +194,9 @@ fn a_follow_outlasts_a_break_that_its_leader_sees_late() {
 
 #[test]
 fn a_write_that_needs_two_ids_from_a_slow_disk_gets_both() {
-    let attempt = |gap| {
+    let attempt = |pace, gap| {
         let mut plan = plan();
-        (plan.tuning.sleep_after, plan.read) = (ms(2), ms(20));
+        (plan.tuning.sleep_after, plan.tuning.pace, plan.read) = (ms(2), pace, ms(20));
         let mut stage = Stage::with(plan)?;
         let named = |stage: &Stage, name| {
             let id = WriteId::from_text(name, stage.time().plus_ms(100_000));
@@ -220,7 +220,9 @@ fn a_write_that_needs_two_ids_from_a_slow_disk_gets_both() {
         expect(stage.await_outcome(write)? == Outcome::Saved(4), "both IDs are found")?;
         stage.end()
     };
-    needs("core.lookups_meet", "both IDs are found", || (1..30).map(ms).try_for_each(attempt));
+    let attempts = |pace| (1..30).try_for_each(|gap| attempt(pace, ms(gap)));
+    holds(|| attempts(plan().tuning.pace));
+    needs("core.lookups_meet", "both IDs are found", || attempts(ms(2)));
 }
 
 #[test]

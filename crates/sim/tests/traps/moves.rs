@@ -95,7 +95,7 @@ fn trap_28_the_parent_numbers_nothing_after_a_carve_out() {
 
 #[test]
 fn trap_29_members_that_have_left_do_not_revive_the_committee() {
-    needs("core.tombstones", LOST, || {
+    let script = |pause| {
         let mut stage = Stage::new()?;
         stage.tell("the committee moves wholly, and its former members drop their replicas");
         stage.isolate(&[G]);
@@ -104,8 +104,7 @@ fn trap_29_members_that_have_left_do_not_revive_the_committee() {
         stage.isolate_instead(&[D, E, F]);
         stage.tell("they restart, the founding policy still names them, and G knows no better");
         [A, B, C].into_iter().for_each(|node| stage.restart(node));
-        // Asked before they have a leader, they would tell G of the move.
-        stage.run_for(ms(100))?;
+        stage.run_for(pause)?;
         let (user, app) = (stage.via(G), stage.app.clone());
         for action in [app.creation(), Action::data("to the old members")] {
             let write = stage.send(user, Draft::new(app.ns, &app.owner, action), ms(5_000));
@@ -114,7 +113,10 @@ fn trap_29_members_that_have_left_do_not_revive_the_committee() {
         stage.bid(D, "to the new members")?;
         [A, B, C].into_iter().for_each(|node| stage.wipe(node));
         stage.end()
-    });
+    };
+    holds(|| script(ms(0)));
+    // Asked before they have a leader, they would tell G of the move even without the rule.
+    needs("core.tombstones", LOST, || script(ms(100)));
 }
 
 #[test]
