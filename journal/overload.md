@@ -92,3 +92,16 @@ would hold up the retries that follow a failover.
 ## Shares by app
 With turns by namespace, an app that creates 50,000 namespaces has 50,000 turns to a neighbour's one. So apps take turns first. The leader knows the app only of a namespace
 that is in memory, and uses the signer's key for the rest. That is right for bulk creation, and wrong for an app that wakes many namespaces with as many keys.
+
+## Windows starved a steady auction across sites
+The first runs on separate machines found what loopback could not. Over three sites, Tidewell's median wait stayed near 200 ms while its p99 climbed by 0.7 s every second, to 23 s.
+A window of 128 carries 640 writes/s when a round takes 200 ms, and each gateway had 800. It never grew, since it compared every round with the luckiest that it had seen,
+and so took the network's jitter and the other gateways' load for a queue of its own. My wrong guess was that "a delay that lasts becomes the norm" covered this: one lucky round undoes it.
+
+Allowing twice the fastest again would have brought back the herd's overshoot. Instead delay now has less say, in three ways:
+
+- A window's floor is a rate, 2,000 writes/s, and not a count.
+- It shrinks for delay only while it has a backlog. Otherwise shrinking only moves the queue to the gateway.
+- After holding writes back for 2 s it grows until the leader says "busy".
+
+The simulator's script for it builds an endless backlog without these. [The runs across sites](across-sites.md) have the figures before and after.

@@ -162,6 +162,11 @@ impl World {
         self.net.tripwires.push(Box::new(is_it));
     }
 
+    /// Delays all that `from` sends to `to` by so much more, until the links are mended.
+    pub fn slow_down(&mut self, from: usize, to: usize, by: Duration) {
+        self.net.slow.insert((Party::Node(from), Party::Node(to)), by);
+    }
+
     /// Whether `to` hears nothing from `from`.
     pub fn is_cut(&self, from: usize, to: usize) -> bool {
         self.net.cuts.contains(&(Party::Node(from), Party::Node(to)))

@@ -2,7 +2,8 @@
 //!
 //! Once a committee owes this gateway many answers, each namespace gets a window: so many writes may be
 //! out, and the rest are held in their order of arrival. The window grows while answers come about as fast as
-//! they ever did, and shrinks when they slow down or the leader is busy. Writes that are sent again after a
+//! they ever did, and shrinks when a backlog slows them down or the leader is busy. Delay may be anybody's,
+//! so it only holds writes back for a while, and never below a least rate. Writes that are sent again after a
 //! stall go through it too. A revocation is never held, and a quiet route has no windows.
 //!
 //! A large write must also wait for its committee's pipe, which the windows take turns at. So little
@@ -23,6 +24,11 @@ const SLACK: Duration = Duration::from_millis(20);
 const BACKLOG_SLACK: Duration = Duration::from_millis(10);
 /// Only a busy leader takes a window below its first size, and then to no less than that over this.
 const LEAST_DIVISOR: usize = 4;
+/// A window's first size is for rounds this long. Longer ones get as much more, up to so many times.
+const FIRST_ROUND: Duration = Duration::from_millis(64);
+const MOST_STRETCH: f64 = 8.0;
+/// A window that has held writes back for this long grows until the leader is busy.
+const PATIENCE: Duration = Duration::from_secs(2);
 /// A delay that outlasts a small window is somebody else's, and in about this many rounds becomes the norm.
 const ROUNDS_TO_ADAPT: u32 = 16;
 
@@ -60,6 +66,8 @@ struct Window {
     was_busy: bool,
     /// Whether it has held plenty back in this round.
     had_plenty: bool,
+    /// When a round last ended with nothing held.
+    clear_at: Duration,
     is_stirred: bool,
     /// The pipe that it waits for.
     waits_for: Option<Prefix>,
@@ -122,6 +130,7 @@ impl Windows {
             fastest: Duration::MAX,
             was_busy: false,
             had_plenty: false,
+            clear_at: host.now.elapsed,
             is_stirred: false,
             waits_for: None,
         });
@@ -154,20 +163,30 @@ impl Windows {
         let is_backlog = std::mem::take(&mut window.had_plenty);
         let bearable = if is_backlog { window.fastest + BACKLOG_SLACK } else { 2 * window.fastest + SLACK };
         let (first, is_slow) = (host.tuning.window_writes, took > bearable);
+        if window.held.is_empty() {
+            window.clear_at = host.now.elapsed;
+        }
+        let outgrows_delay = rule("core.windows_outgrow_delay");
+        let stretch = if outgrows_delay { took.div_duration_f64(FIRST_ROUND) } else { 1.0 };
+        let least = (first as f64 * stretch.clamp(1.0, MOST_STRETCH)) as usize;
+        let wanted = window.out + window.held.len();
         window.size = if std::mem::take(&mut window.was_busy) {
             (window.size / 2).max(first.div_ceil(LEAST_DIVISOR))
-        } else if is_slow && window.size > first {
-            (window.size * 3 / 4).max(first)
+        } else if host.now.elapsed > window.clear_at + PATIENCE && outgrows_delay {
+            mark("core.window_loses_patience");
+            window.size.max(wanted.min(window.size + window.size.div_ceil(2)))
+        } else if is_slow && (is_backlog || !outgrows_delay) && window.size > least {
+            (window.size * 3 / 4).max(least)
         } else if is_slow {
             window.fastest += (took - window.fastest) / ROUNDS_TO_ADAPT;
-            window.size
+            window.size.max(least.min(2 * window.size))
         } else if is_backlog && took > window.fastest + BACKLOG_SLACK / 2 {
-            window.size
+            window.size.max(least.min(2 * window.size))
         } else if is_backlog {
             window.size + window.size.div_ceil(2)
         } else {
             // Twice what is wanted leaves room for a spike.
-            window.size.max(2 * window.size.min(window.out + window.held.len()))
+            window.size.max(2 * window.size.min(wanted))
         };
     }
 

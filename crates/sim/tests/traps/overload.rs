@@ -118,6 +118,31 @@ fn a_herd_waits_at_its_gateways_even_when_it_is_sent_again() {
 }
 
 #[test]
+fn a_steady_writer_keeps_its_rate_when_its_gateways_link_gets_slower() {
+    // The first is within a window's least rate, and the second far past it.
+    for (per_tick, within_ms) in [(1, 1_000), (6, 4_000)] {
+        needs("core.windows_outgrow_delay", "no backlog builds up", || {
+            let mut plan = plan();
+            plan.tuning.window_writes = 4;
+            let mut stage = Stage::with(plan)?;
+            let (user, mut bids) = (stage.via(D), Vec::new());
+            for tick in 0..400 {
+                stage.slow_down(D, A, ms(if tick < 50 { 100 } else { 240 }));
+                for _ in 0..per_tick {
+                    let draft = Draft::data(stage.app.ns, &stage.bidder, "a bid");
+                    bids.push((tick, stage.send(user, draft, ms(20_000))));
+                }
+                stage.run_for(ms(20))?;
+                bids.retain(|(_, bid)| !matches!(stage.outcome(*bid), Some(Outcome::Saved(_))));
+                let is_late = bids.first().is_some_and(|(sent, _)| (tick - sent) * 20 > within_ms);
+                expect(!is_late, "no backlog builds up")?;
+            }
+            stage.end()
+        });
+    }
+}
+
+#[test]
 fn an_app_with_many_namespaces_gets_one_apps_share() {
     needs("core.apps_take_turns", "the bid overtakes", || {
         let mut plan = plan();
