@@ -39,8 +39,8 @@ and less lands, since some committee is nearly always failing. Only runs with ev
 | `--seed 2 --power-cuts` | 11 | | 234 | Failed: see SIGHUP below |
 | `--seed 2 --power-cuts --rounds 1` | 15 | 171,202 | 104 | 0 |
 
-**Nothing was run on separate machines**, since none could be had. `--power-cuts` stands in for that, and is weaker: a node is frozen first, so a flush that
-has begun always ends, and no block is torn. `--network` was tried only against ten nodes of five operators on one host, founded as the operators' page says, with no faults.
+`--power-cuts` is weaker than losing a machine: a node is frozen first, so a flush that has begun always ends, and no block is torn.
+The runs with `--network` have [a page of their own](separate-machines.md).
 
 ## What the runs found
 

@@ -1,0 +1,73 @@
+# Power loss and partitions on separate machines
+
+## The problem
+
+On one host, a killed process leaves its unflushed writes in the page cache, and a cut link is a proxy that holds bytes back. The loop devices of
+[the outside check](outside-check.md) come closer, but freeze a node before they cut its power, and all nodes still share a kernel and a clock.
+The first promise is about disks on different machines, so it was tried there.
+
+## The set-up
+
+Seven virtual machines (AMD EPYC) whose network runs through tunnels. Six, with 2 cores and 8 GiB, ran two nodes each, started by `workloads/machines.py`.
+They belonged to five operators, one of which had two machines, so a committee of five had one member from each. Every machine founded the network for itself
+from the twelve public cards, and all got the same ID. The seventh, with 4 cores, ran both loads and both judges, and no fault touched it:
+
+| Judge | Load |
+|---|---|
+| `outside/run --network ID --urls … --seconds 315 --rate 1000` | Its usual races, through the socket, HTTP, event streams, the command line, Python and TypeScript |
+| `keelway bench load.toml --url … --seed 41 --check-all` | For 300 s: 5,000 bids a second from 20,000 keys with two readers, and 1,000 writes a second over 5,000 other namespaces |
+
+A power loss kills a machine's programs without closing their connections, and drops what they wrote to the data disk and did not flush. It tears no block, and
+the kernel stays up, so the restart notes were deleted before each start, as a reboot would. Nobody vouched for any node.
+
+**The schedule** has three rounds of seven faults, about 12 s apart. In the third, disks are capped at 1,000 operations a second, so that more flushes are in flight.
+
+| Fault | Lasts |
+|---|---|
+| The machine of the auction's leader loses power | 4 s |
+| The operator with two machines loses both, about half a second apart | 4 s |
+| All six lose power | 2 s |
+| The leader's machine is cut off from the other five. Clients still reach it | 5 s |
+| The same one way: twice it cannot send, and once it cannot hear | 5 s |
+| A split: once in three parts with no majority, and twice in two | 4 s |
+| A split that leaves a bare majority, so that only it has the latest writes. Then all six lose power | 4 s and 2 s |
+
+Three seconds before a fault that aims at a leader, every committee is asked to hand over to that operator. A poll of `/v1/seats` shows who did lead.
+
+**The control.** Beside the nodes, a process on each machine appends to two files twice a second, and flushes one of them.
+
+## The runs
+
+Every run is listed. The load machine's cores were full, and speeds through tunnels vary, so the waits say little about the product's speed.
+
+| | Build | Faults | Outside check | `bench` |
+|---|---|---|---|---|
+| 1 | `577cf3c` or a little later | Two rounds, with no SDKs | **Failed**, and stopped before its verdict: the nodes came back without their settings | The same |
+| 2 | The same, with `node.toml` flushed by hand | The schedule | 463,880 acknowledgements, no violation | 1,816,905 entries, no violation. **Exit 4**: 813 bids ended `unknown`, and p99 was 23.5 s |
+| 3 | `272d18e` | All six lose power for 5 s, twice in 60 s | Not run | 300,000 bids, all saved, no violation. p99 10.8 s |
+| 4 | `272d18e`, with committees of three, `dead_after` 4 s and a review every second | 26 at random, about 4 s apart: 12 losses of one machine, 3 of all, 11 partitions | 500,621 acknowledgements, 847 handovers, no violation | 1,817,003 entries, all saved, no violation. p99 3.6 s |
+
+In run 2 the unflushed control file was empty after 39 of 45 restarts of a machine, while the flushed one held 40 KB to 1.8 MB. In the other six it held
+only about the first ten blocks, from before the disk was capped, which flushes it. In run 4 it was empty after all 30.
+
+In run 2, all 12 aimed faults hit the leader of the outside check's auction, and 10 hit the benchmark's too. That auction paused for 3.7 to 6.7 s
+when all machines lost power, for 7.3 s in the split with no majority, and for under 0.8 s in every other fault.
+
+## What they found
+
+**No acknowledged write was lost.** Two other faults were found, neither of which had shown on one host.
+
+**`node init` did not flush `node.toml`.** The first power loss came three minutes after it, and left all twelve files empty. An empty file is valid, so nodes
+started on the default ports, where nobody looked for them. `strace` showed that the key, the card, the network file and profiles were all flushed, and only
+this file was not. The simulator has no settings file, and the loop devices hold only the data folder. It is now replaced durably, and later runs did not flush it by hand,
+but for run 4, which edits it.
+
+**A gateway's window could starve.** After the last power loss of run 2, the slowest bids waited 20 to 35 s while the median fell to about 1 s, and they landed only when
+the load ended. The leader had room. With a backlog, a window grew only while answers came within 10 ms of the fastest, and here they varied by more, so it stayed at 128 writes.
+Run 3 tried to show this with the benchmark alone, and did not: each backlog was gone about 8 s after the restart. That made the explanation look doubtful, wrongly.
+[Tidewell across three sites](scale.md) showed the same, and a larger least window cured it there.
+
+## What this does not show
+
+No machine lost real mains power, no block was torn, and no disk's cache lied. The load was 7,000 writes a second, not 40,000, and the clocks agreed.
+The outside check judges `needs-majority` and `others-go-on` only for faults of its own, so here it would see such a failure only as a number that changed.
