@@ -112,6 +112,7 @@ impl Lead {
                     placement.inspect(|asked| self.care.saw(committee, asked));
                     self.carve_in_turn(ns, replica);
                 }
+                shed(&mut queue, host);
             }
             self.queues.put_back(ns, queue, !ready);
         }
@@ -291,6 +292,19 @@ impl Lead {
             Verdict::Saved(_) => self.duplicates.take(tuning.duplicates, now),
             Verdict::Refused(_) => self.refusals.take(tuning.refusals, now),
         }
+    }
+}
+
+/// Turns away the writes that have waited so long that their gateways will soon give up. Or a leader that
+/// had fallen behind would spend all its batches on copies that nobody waits for, and never catch up.
+fn shed(queue: &mut Queue, host: &mut Host) {
+    let stale = host.now.elapsed.saturating_sub(host.tuning.give_up / 2);
+    while rule("core.stale_writes_are_shed")
+        && let Some(ask) = queue.pop_older_than(stale)
+    {
+        mark("core.stale_write_shed");
+        host.counters.busy_answers += 1;
+        host.out.decline(ask.asker, ask.tag, Decline::Busy { retry_ms: super::BUSY_RETRY_MS });
     }
 }
 

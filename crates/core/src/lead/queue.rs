@@ -27,7 +27,8 @@ pub(super) struct Queue {
     app: PublicKey,
     revocations: VecDeque<Ask>,
     revocation_bytes: usize,
-    writes: VecDeque<Ask>,
+    /// Each with its time of arrival.
+    writes: VecDeque<(Duration, Ask)>,
     pub queries: Vec<Ask>,
     bytes: usize,
     /// What each author has added since the queue was last short.
@@ -38,15 +39,24 @@ pub(super) struct Queue {
 
 impl Queue {
     pub fn writes(&self) -> impl Iterator<Item = &Hashed> + Clone {
-        self.revocations.iter().chain(&self.writes).filter_map(|ask| match &ask.what {
-            What::Write(write) => Some(&**write),
-            What::Query(_) => None,
+        self.revocations.iter().chain(self.writes.iter().map(|(_, ask)| ask)).filter_map(|ask| {
+            match &ask.what {
+                What::Write(write) => Some(&**write),
+                What::Query(_) => None,
+            }
         })
     }
 
     pub fn pop_write(&mut self) -> Option<Ask> {
         let revocation = self.revocations.pop_front().inspect(|ask| self.revocation_bytes -= ask.bytes);
-        revocation.or_else(|| self.writes.pop_front()).inspect(|ask| self.bytes -= ask.bytes)
+        revocation.or_else(|| Some(self.writes.pop_front()?.1)).inspect(|ask| self.bytes -= ask.bytes)
+    }
+
+    /// The oldest write that is no revocation, if it came before `time`.
+    pub fn pop_older_than(&mut self, time: Duration) -> Option<Ask> {
+        let (_, ask) = self.writes.pop_front_if(|(came, _)| *came < time)?;
+        self.bytes -= ask.bytes;
+        Some(ask)
     }
 
     pub fn take_queries(&mut self) -> Vec<Ask> {
@@ -64,7 +74,7 @@ impl Queue {
     }
 
     pub fn asks(&self) -> impl Iterator<Item = &Ask> {
-        self.revocations.iter().chain(&self.writes).chain(&self.queries)
+        self.revocations.iter().chain(self.writes.iter().map(|(_, ask)| ask)).chain(&self.queries)
     }
 }
 
@@ -165,7 +175,7 @@ impl Queues {
                 self.unblock(ns);
             }
         } else {
-            queue.writes.push_back(ask);
+            queue.writes.push_back((now, ask));
         }
         Ok(())
     }

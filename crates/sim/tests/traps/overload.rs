@@ -143,6 +143,26 @@ fn a_steady_writer_keeps_its_rate_when_its_gateways_link_gets_slower() {
 }
 
 #[test]
+fn a_slow_leader_does_not_spend_itself_on_writes_that_were_given_up() {
+    needs("core.stale_writes_are_shed", "a fresh bid is saved", || {
+        let mut plan = plan();
+        (plan.tuning.batch_bytes, plan.tuning.batches_in_flight, plan.tuning.give_up) = (1, 1, ms(500));
+        let mut stage = Stage::with(plan)?;
+        [B, C].into_iter().for_each(|follower| stage.slow_down(A, follower, ms(50)));
+        stage.tell("A gets fifteen seconds' worth of writes that nobody waits for");
+        for _ in 0..300 {
+            let bid = stage.signed_bid("abandoned", 30_000);
+            stage.plant(A, &bid);
+        }
+        stage.run_for(ms(100))?;
+        let (user, bid) = (stage.via(D), stage.signed_bid("fresh", 30_000));
+        let write = stage.submit(user, &bid, ms(5_000));
+        expect(matches!(stage.await_outcome(write)?, Outcome::Saved(_)), "a fresh bid is saved")?;
+        stage.end()
+    });
+}
+
+#[test]
 fn an_app_with_many_namespaces_gets_one_apps_share() {
     needs("core.apps_take_turns", "the bid overtakes", || {
         let mut plan = plan();
