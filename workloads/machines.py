@@ -11,6 +11,8 @@ import os
 import signal
 import subprocess
 import time
+import urllib.request
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import asdict, dataclass
 from pathlib import Path
@@ -143,8 +145,24 @@ def usage(args: argparse.Namespace) -> None:
     print(json.dumps({name: round(value, 4) for name, value in report.items()}))
 
 
+def leaders(args: argparse.Namespace) -> None:
+    """Adds up why this machine's nodes became leaders, since each of them started."""
+    counts: Counter[str] = Counter()
+    for node in local(args):
+        try:
+            with urllib.request.urlopen(f"http://127.0.0.1:{node.port + 2}/status", timeout=10) as answer:
+                changes = json.load(answer)["leader_changes"]
+        except OSError:
+            counts["nodes that did not answer"] += 1
+            continue
+        for kind in ("elections", "handovers"):
+            counts.update({f"{kind} because {cause}": count for cause, count in changes[kind].items()})
+    print(json.dumps(counts))
+
+
 def urls(args: argparse.Namespace) -> None:
-    print(",".join(f"http://{node.host}:{node.port}" for node in planned(args)))
+    nodes = [node for node in planned(args) if args.site in (None, node.site)]
+    print(",".join(f"http://{node.host}:{node.port}" for node in nodes))
 
 
 def main() -> None:
@@ -152,16 +170,17 @@ def main() -> None:
     parser.add_argument("--plan", type=Path, default=Path("plan.json"))
     commands = parser.add_subparsers(required=True)
     each = {}
-    for run in (plan, urls, init, start, kill, usage):
+    for run in (plan, urls, init, start, kill, usage, leaders):
         each[run] = commands.add_parser(run.__name__)
         each[run].set_defaults(run=run)
     each[plan].add_argument("--nodes", type=int, required=True)
     each[plan].add_argument("--operators", type=int, required=True)
     each[plan].add_argument("hosts", nargs="+", metavar="HOST[=SITE]")
-    for run in (init, start, kill, usage):
+    for run in (init, start, kill, usage, leaders):
         each[run].add_argument("host", help="this machine, as the plan names it")
         each[run].add_argument("folder", type=lambda text: Path(text).resolve())
         each[run].add_argument("--only", nargs="+", metavar="NODE|OPERATOR")
+    each[urls].add_argument("--site", help="only this site's nodes")
     each[init].add_argument("--cards", type=Path, default=Path("cards"))
     each[init].add_argument("--listen", default="0.0.0.0")
     each[init].add_argument("--notes", type=Path, default=Path("/dev/shm"))
