@@ -83,16 +83,9 @@ Two things were unexplained then:
 - **The herd's neighbours wait.** They enter by other gateways, so the suspects are the leader's first-come intake and the generator, whose clients all share one runtime. Neither was profiled.
 - **40 leaders stepped down for "a slow disk"** in the full `kill-in-mid-move`, though all nodes shared one disk. [Self-repair](self-repair.md) has the likely cause, which is fixed.
 
-## Several machines: prepared, not run
+## Several machines
 
-No separate machines could be had, so **nothing in this project has been measured across machines**. That leaves undone: `tidewell` over three sites, T3 on a real network, T13,
-real power loss on separate machines, and the sweep of a million seeds, which needs about 19 core-hours at the 0.07 s a seed that 200 seeds took here.
-
-`workloads/machines.py` founds and runs such a network with the operators' own commands, and `docs/benchmarks.md` has the steps. It has only been rehearsed, with three loopback
-addresses for machines: 12 nodes with two load processes and an operator killed under load (`workloads/check`), and 90 nodes with a load process for each site. Both kept every promise.
-
-- Give each site's load process only that site's URLs, and a third of the gateways. Otherwise two bids in three cross between sites before they reach a gateway.
-- Readers' waits compare two machines' clocks, so measure their offset first. Waits for receipts use one clock.
+[Across machines and sites](across-sites.md) has Tidewell over three sites, T3, T11 and T13.
 
 ## 1,200 nodes on one host
 
