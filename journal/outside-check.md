@@ -55,7 +55,10 @@ The formats page was enough. The first client written from it had its writes sav
 | A wiped node takes 14 to 16 s to regain its seats, against under 2 s to recover from other faults | Measured with the default review every 10 s. The check now reviews every second |
 | Two frozen nodes died of SIGHUP, and the run failed with 759,607 violations | The run was in the background, and its shell exited just then. A frozen `sleep` dies the same way. Their committees never came back, so the final logs were not read, and all that was recorded counted as lost. Read `no-crash` and `progress` first |
 
-## The last run
+## The last runs
 
-`outside/run` on `a9a7fb0`, after the last change to the product: seed 1, 178 s, 382,130 acknowledgements through five kinds of client, and no violation.
+`outside/run` on `a9a7fb0`: seed 1, 178 s, 382,130 acknowledgements through five kinds of client, and no violation.
 On the same commit, simulator seeds 100,000 to 119,999 all passed.
+
+`outside/run` on the release build of `29934d1`, after the last change to the product, run once: seed 1, 179 s, 30 faults, 394,253 acknowledgements through five kinds of client,
+354,706 entries, 235 handovers, and no violation. [On separate machines](separate-machines.md) the same build broke no promise either, but 1.5% of the benchmark's bids got no verdict.

@@ -38,7 +38,7 @@ Three seconds before a fault that aims at a leader, every committee is asked to 
 
 ## The runs
 
-Every run is listed. The load machine's cores were full, and speeds through tunnels vary, so the waits say little about the product's speed.
+Every run is listed, but for one start that a mistake in the script's settings ended before any load. The load machine's cores were full, and speeds through tunnels vary, so the waits say little about the product's speed.
 
 | | Build | Faults | Outside check | `bench` |
 |---|---|---|---|---|
@@ -46,16 +46,18 @@ Every run is listed. The load machine's cores were full, and speeds through tunn
 | 2 | The same, with `node.toml` flushed by hand | The schedule | 463,880 acknowledgements, no violation | 1,816,905 entries, no violation. **Exit 4**: 813 bids ended `unknown`, and p99 was 23.5 s |
 | 3 | `272d18e` | All six lose power for 5 s, twice in 60 s | Not run | 300,000 bids, all saved, no violation. p99 10.8 s |
 | 4 | `272d18e`, with committees of three, `dead_after` 4 s and a review every second | 26 at random, about 4 s apart: 12 losses of one machine, 3 of all, 11 partitions | 500,621 acknowledgements, 847 handovers, no violation | 1,817,003 entries, all saved, no violation. p99 3.6 s |
+| 5 | With the window's fix, as in `c5275db` | The schedule | 467,303 acknowledgements, no violation | 1,817,003 entries, all saved, no violation. p99 16.7 s |
+| 6 | **`29934d1`, the final code** | The schedule | 459,977 acknowledgements, no violation | 1,808,851 entries, no violation. **Exit 4**: 22,149 of 1,500,000 bids ended `unknown` |
 
-In run 2 the unflushed control file was empty after 39 of 45 restarts of a machine, while the flushed one held 40 KB to 1.8 MB. In the other six it held
+In each of runs 2, 5 and 6 the unflushed control file was empty after 39 of 45 restarts of a machine, while the flushed one held 32 KB to 2.4 MB. In the other six it held
 only about the first ten blocks, from before the disk was capped, which flushes it. In run 4 it was empty after all 30.
 
-In run 2, all 12 aimed faults hit the leader of the outside check's auction, and 10 hit the benchmark's too. That auction paused for 3.7 to 6.7 s
-when all machines lost power, for 7.3 s in the split with no majority, and for under 0.8 s in every other fault.
+In run 6, all 12 aimed faults hit the leader of the outside check's auction, and 10 hit the benchmark's too. The former paused for 4.1 to 5.7 s
+when all machines lost power, for 6.5 s in the split with no majority, and for under 0.8 s in every other fault.
 
 ## What they found
 
-**No acknowledged write was lost.** Two other faults were found, neither of which had shown on one host.
+**No acknowledged write was lost.** Three other faults were found, and the last is open.
 
 **`node init` did not flush `node.toml`.** The first power loss came three minutes after it, and left all twelve files empty. An empty file is valid, so nodes
 started on the default ports, where nobody looked for them. `strace` showed that the key, the card, the network file and profiles were all flushed, and only
@@ -65,7 +67,13 @@ but for run 4, which edits it.
 **A gateway's window could starve.** After the last power loss of run 2, the slowest bids waited 20 to 35 s while the median fell to about 1 s, and they landed only when
 the load ended. The leader had room. With a backlog, a window grew only while answers came within 10 ms of the fastest, and here they varied by more, so it stayed at 128 writes.
 Run 3 tried to show this with the benchmark alone, and did not: each backlog was gone about 8 s after the restart. That made the explanation look doubtful, wrongly.
-[Tidewell across three sites](scale.md) showed the same, and a larger least window cured it there.
+[Tidewell across three sites](across-sites.md) showed the same, and a larger least window cured it there. With that fix, run 5 saved every bid, though some still waited 27 s.
+
+**Open: an auction stayed behind after a power loss.** In run 6, the first six outages drained within about 30 s. After the seventh, the benchmark's auction took 3,000 to 5,000 bids
+a second of the 5,000 offered, with median waits of up to 25 s, until the load ended 45 s later. Both auctions' leaders had landed on one 2-core machine. In that time the
+leader got 424,000 requests, gave 447,000 "busy" answers, and accepted 288,000 writes. No other node gave more than 16 such answers. So it may have spent its time on retries.
+`29934d1` differs from run 5 in turning away writes that have been queued for 1.5 s, but one run of each cannot tell that from where the leaders landed. The run was not repeated.
+All 300,000 writes to the other namespaces were saved. About 14,000 of the `unknown` bids are in the log, as that outcome allows.
 
 ## What this does not show
 
