@@ -32,3 +32,19 @@ Ranges of the three runs, in ms.
 T2's p99 shows no gain on this machine. Its nodes take 18 to 21 of the 32 cores and the load generator 4 more, so the wait is mostly for a processor.
 Two of the baseline's runs also waited 60 and 88 s in all for the machine's own host, against 2 to 13 s in the other four, and its one run without such a wait was the best of the six.
 T4's highest rate was not searched for: the baseline's is below 100,000/s here.
+
+## `29934d1` against the baseline
+The same kind of machine and method, with shorter runs (T1 and T4 5 s, T2 10 s with 100,000 quiet namespaces, T5 4 s). **This time its own host was short of processors:** the baseline's three runs waited 176, 62 and 256 s for it
+in all, and `29934d1`'s 393, 147 and 521 s, where a quiet run waits 2 to 9. Every write was saved and no promise broke. Each run's figure, in ms:
+
+| | `baseline` | `29934d1` |
+|---|---|---|
+| T1, receipt p99 | 39, 23, 24 | 49, 7.6, 52 |
+| T2, reader p99 | 214, 84, 50 | **1,995, 148, 1,024** |
+| T4, p99 at 100,000/s | 106, 78, 277 | 30, 33, 1,598 |
+| T5, longest wait, killed | 74, 48, 93 | 90, 71, 87 |
+| T5, longest wait, frozen | 481, 488, 696 | 420, 425, 630 |
+
+The later commit's auction was worse in all three pairs. It also lost about twice as much time to the host in each, and I cannot say which caused which. The suspects on our side are the generator's four threads,
+which have no slack when their processors are taken away, and the leader's one wakeful thread. Half an hour earlier, on a quiet machine of that kind, `272d18e` (which has both) gave 35 to 56 ms against 40 to 46 for 0.1.0,
+and T1 7.0 against 8.3 to 8.5.

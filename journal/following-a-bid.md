@@ -33,10 +33,13 @@ So the levers are fewer wake-ups, and less work in the burst.
 | **In a rush, one wakeful thread takes every turn**, and a lone write is checked at once | Leader's check 512 µs, its core 0.43 cores, reader p99 6.3 to 6.9 ms | 317 µs, 0.28 cores, 5.8 ms |
 | The same on three members alone, median receipt | 2.0 ms; 1.6 ms | 1.6 ms; 1.4 to 1.6 ms |
 | **Rights and IDs are fetched 64 writes at a time** before they are judged | Making a batch 166 µs; at 200,000/s, 1,256 µs | 129 µs; 744 µs |
-| Each node gives its memory back at a moment of its own | Worst second 21 ms, beside a million namespaces | 6.5 ms |
 
 The first row is no gain in the product. It removes waits that the generator caused and charged to the network, and it is about half of what the headline gained.
-The last is one run each way, so it suggests the cause and does not prove it: 200 nodes that started together all unmapped their set-up's memory in the same moment.
+
+**The worst second is not explained.** Beside a million namespaces most seconds have a p99 of 5 to 6 ms, and about one in a run has over 20. I guessed that 200 nodes which started together
+all gave back their set-up's memory in the same moment, and made each pick a moment of its own. The next run's worst second was 6.5 ms, and I believed it. The three after that had 22 to 27 ms,
+each in the first ten seconds. Timers in the store had shown no slow flush at such a moment, but a long turn on one member while jobs stalled in six other processes. So it is something
+that the whole host feels, and probably still has to do with memory that the set-up freed.
 
 Three more were too small to measure, and are kept on argument: a member signs while its flush is out, a flush starts before the checks beside it, and a new
 journal segment no longer counts as 64 MiB of backlog. Jobs also go to the worker that worked last. That left the wait as it was (6.6 against 6.9 ms), but it caps the
@@ -82,7 +85,7 @@ An older 32-core EPYC without IFMA is simply full: the auction takes 25 of its c
 
 When processors are short, certificates take longer, and a cap of 2 ms then keeps three batches in flight, each with its burst of sends. The cap is there for distant members, who now wait 1 ms more on average.
 For a while the wakeful thread checked lone signatures itself, which saved 0.6 cores with IFMA and cost nothing there. Here it holds up the core three times as long, so it went.
-The last row is the lead to follow: a flush wakes its thread five times, and on a full host each of those waits.
+Against `baseline` on such a host while its own host was short of processors, the auction did [worse than the baseline](baseline.md). The last row is the lead to follow: a flush wakes its thread five times, and on a full host each of those waits.
 
 ## What is left
 Gateways use half of the processor time: two wake-ups a write, about 80 µs each, of which the signature and the core are a third. The rest is spread thinly over Tokio, TLS and

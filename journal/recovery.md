@@ -1,5 +1,7 @@
 # Recovery, and what a full disk does to the tail
 
+[The long run](long-run.md) takes up growth, start-up and the flat p99 on separate machines.
+
 T12 asks that a node with 10 GB serves within 2 s of a restart, and that a lost member is rebuilt at 100 MB/s with writers' p99 within twice normal.
 A second question was whether anything grows with the number of entries. One data set answered both.
 

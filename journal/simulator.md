@@ -145,7 +145,7 @@ In 7415 the idle network kept flushing, in a run that sets a retention by age, w
 
 ## Where it stands
 
-Each range ran once, on the commit named, and a fix was followed by fresh seeds.
+Each range ran on the commit named, and a fix was followed by fresh seeds. The last million ran twice.
 
 | Seeds | Commit | Failed |
 |---|---|---|
@@ -155,16 +155,22 @@ Each range ran once, on the commit named, and a fix was followed by fresh seeds.
 | 520,000 to 600,000 | `8558de8` | 2: bugs 28 and 30 |
 | 600,000 to 680,000 | `f111496` | 2: bugs 31 and 32 |
 | 680,000 to 760,000 | `577cf3c` | 2: bug 33, and rot that the judge read before the node did |
-| 760,000 to 840,000 | `96aa5ab` | 1, which is open |
+| 760,000 to 840,000 | `96aa5ab` | 1: a leader busy with abandoned copies, below |
 | 840,000 to 960,000 | `e36dbd7` | 2: bugs 34 and 35 |
 | 960,000 to 1,040,000 | `52d3909` | 0 |
 | 1,040,000 to 1,560,000 | `88f0a1f` | 0 |
+| 10,000,000 to 11,005,000 | `577cf3c` | 21: eleven with the symptoms of bug 33, and ten without progress |
+| **10,000,000 to 11,005,000** | **`29934d1`** | **1, which is open** |
 
-From `8558de8` on, the simulator's workload and faults are those of today, though other work added limits to shrink. Those ranges hold 1,040,000 seeds, of which 1,039,991 passed. The last 520,000 ran on one commit, all passed, and alone reach all
-112 marks. The rarest are `core.namespace_contended` (8 seeds) and `raft.restore_keeps_tail` (12). A million seeds have not run on any one commit.
+In that last run 1,004,999 seeds passed, with 16.7 million faults and 46 million entries, and together they reach all 114 marks. It took twelve 8-core machines about ten minutes.
+Twenty of the 21 earlier failures passed again after other fixes had changed their stories, so only their symptoms tie them to a cause.
 
 **Twice the judge was wrong.** A gateway that spoils the end of a follow has withheld it, and the client's cure is its audit, which takes longer than the minute that the judge allowed. Two of those four seeds were read, and the other two
 only seen to have a lying gateway. And the judge's own look at a disk took a flipped bit for a missing log.
 
-**Open: seed 795197 on `96aa5ab`.** Its limits let a leader take about 70 writes a second. Clients gave up on nodes and sent their writes again, the leader kept every copy in its queue and judged each in turn, and a fresh write waited
-for half a minute. Its client then spent the other half on a node that was cut off. No promise of safety broke. The leader could turn away what has been queued for longer than a gateway waits, but that changes how it behaves in overload and has not been measured.
+**A leader busy with abandoned copies** (795197 on `96aa5ab`, 10466273 on `c5275db`). Shrunken limits let a leader take 7 to 70 writes a second. Clients gave up and sent their writes again, and the leader
+judged every copy in turn, so a fresh write waited for half a minute or for ever. A leader now answers "busy" to what it has not reached in half the time that a gateway waits.
+
+**Open: seed 10722137 on `29934d1`.** A leader that makes invalid batches is followed by a blackout of every member, and then restarts as an honest build. All five are gated, so an election needs them all.
+The former leader has the longest log, refuses its vote, and does not stand. Nothing is lost, but the committee stays without a leader. I suspect that it takes its invalid tail for one that catch-up has overtaken (bug 33),
+and waits for a leader to replace it. That is not confirmed, and neither is the likely way out, which is to vouch for the other four.
