@@ -48,3 +48,14 @@ in all, and `29934d1`'s 393, 147 and 521 s, where a quiet run waits 2 to 9. Ever
 The later commit's auction was worse in all three pairs. It also lost about twice as much time to the host in each, and I cannot say which caused which. The suspects on our side are the generator's four threads,
 which have no slack when their processors are taken away, and the leader's one wakeful thread. Half an hour earlier, on a quiet machine of that kind, `272d18e` (which has both) gave 35 to 56 ms against 40 to 46 for 0.1.0,
 and T1 7.0 against 8.3 to 8.5.
+
+So I ran T1 and T2 again on another such machine, T2 for 8 s with 10,000 quiet namespaces. There the p99 followed the time lost to the host, whichever the commit:
+
+| | `baseline` | `29934d1` |
+|---|---|---|
+| Waiting for the host, s | 81, 1.2, 38 | 2.6, 1.3, 9.8 |
+| T1, receipt p99 | 25, 20, 19 | 7.5, 6.3, 7.2 |
+| T2, reader p99 | 320, 29, 81 | 31, 30, 112 |
+
+With a quiet host the two auctions are level, since both fill the machine. `29934d1` may still suffer more from each second that is taken from it.
+On the host with IFMA, in three alternating runs of 6 s, T2's reader p99 was 9.9, 7.3 and 7.2 ms for the baseline and 5.3, 5.2 and 5.1 for `29934d1`. The baseline's median was lower, 2.8 ms against 3.2.

@@ -105,3 +105,7 @@ Allowing twice the fastest again would have brought back the herd's overshoot. I
 - After holding writes back for 2 s it grows until the leader says "busy".
 
 The simulator's script for it builds an endless backlog without these. [The runs across sites](across-sites.md) have the figures before and after.
+
+**Two costs are not settled.** The herd now takes 5.3 to 5.4 s, where it took 4.0 to 4.1, and so misses T6; its neighbours' p99 fell to 35 to 46 ms. These windows and the wider spacing of batches came in together, and I did not try them apart.
+And a leader now turns away writes that it has not reached in 1.5 s, which ended a livelock in [the simulator](simulator.md). In the one [run on small machines](separate-machines.md) after that, a backlog outlasted the load, which it had not in the one run before.
+Each "busy" costs a retry and two more signature checks, so the shedding is the first suspect.
