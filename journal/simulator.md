@@ -172,5 +172,5 @@ only seen to have a lying gateway. And the judge's own look at a disk took a fli
 judged every copy in turn, so a fresh write waited for half a minute or for ever. A leader now answers "busy" to what it has not reached in half the time that a gateway waits.
 
 **Open: seed 10722137 on `29934d1`.** A leader that makes invalid batches is followed by a blackout of every member, and then restarts as an honest build. All five are gated, so an election needs them all.
-The former leader has the longest log, refuses its vote, and does not stand. Nothing is lost, but the committee stays without a leader. I suspect that it takes its invalid tail for one that catch-up has overtaken (bug 33),
-and waits for a leader to replace it. That is not confirmed, and neither is the likely way out, which is to vouch for the other four.
+The former leader has the longest log, refuses its vote, and does not stand. Nothing is lost, but the committee stays without a leader. It takes its invalid tail for one that catch-up has overtaken,
+and waits for a leader to replace it: the seed passes with `--without core.overtaken_tails_wait`, which is bug 33's fix. The likely way out for an operator, vouching for the other four, is not tested.
