@@ -125,3 +125,13 @@ Threads are the nearest limit: before idle workers were left to end, the same se
 | `kill-in-mid-move` (4.6 s) | shared with a test run | 114 ms |
 | `rolling-restart` of all 200, in 27 s | shared with a build | 967 ms |
 | `revocation-race`, 9.9 million entries in all | shared with a build | 447 ms |
+
+On `29934d1`, quiet, one run each, again with every bid saved and no promise broken. All but the last had 10,000 quiet namespaces. Kills and freezes are in [the current figures](../docs/performance.md).
+
+| Workload | Longest wait for a receipt |
+|---|---|
+| `lose-operator` | 58 ms |
+| `move-committee` | 99 ms |
+| `kill-in-mid-move` | 219 ms |
+| `rolling-restart` | 69 ms |
+| `revocation-race`, 9.9 million entries in all | 82 ms |
