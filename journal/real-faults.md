@@ -50,3 +50,8 @@ I did not check that they were those. `roster-down` kills no other leader on pur
 - `reboot` deletes the note, but the page cache survives. Losing unflushed writes takes the simulator, or machines whose power can be cut.
 - In the small forms that the tests run, seven nodes hold every committee. Killing a majority of one stops most others too, so those forms show that
   nothing is lost or misnumbered, and only the full forms show that other namespaces go on.
+
+Both ran again on `29934d1`, once each, on a quiet host with 10,000 quiet namespaces, and saved every write with no violation.
+`roster-down` had one more fault, a kill of the auction's leader while the roster's majority was down: the longest wait for a bid was 73 ms, so failover does not need the roster.
+A few first writes waited up to 18 s, probably those under the roster's own committee. In `no-majority` other namespaces kept a p99 of 6.5 ms, but the outage of 5 s
+left bids waiting up to 12.9 s, so a backlog at full rate drains slowly even here.
