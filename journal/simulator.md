@@ -160,7 +160,7 @@ Each range ran on the commit named, and a fix was followed by fresh seeds. The l
 | 960,000 to 1,040,000 | `52d3909` | 0 |
 | 1,040,000 to 1,560,000 | `88f0a1f` | 0 |
 | 10,000,000 to 11,005,000 | `577cf3c` | 21: eleven with the symptoms of bug 33, and ten without progress |
-| **10,000,000 to 11,005,000** | **`29934d1`** | **1, which is open** |
+| **10,000,000 to 11,005,000** | **`29934d1`** | **1: bug 36** |
 
 In that last run 1,004,999 seeds passed, with 16.7 million faults and 46 million entries, and together they reach all 114 marks. It took twelve 8-core machines about ten minutes.
 Twenty of the 21 earlier failures passed again after other fixes had changed their stories, so only their symptoms tie them to a cause.
@@ -171,6 +171,8 @@ only seen to have a lying gateway. And the judge's own look at a disk took a fli
 **A leader busy with abandoned copies** (795197 on `96aa5ab`, 10466273 on `c5275db`). Shrunken limits let a leader take 7 to 70 writes a second. Clients gave up and sent their writes again, and the leader
 judged every copy in turn, so a fresh write waited for half a minute or for ever. A leader now answers "busy" to what it has not reached in half the time that a gateway waits.
 
-**Open: seed 10722137 on `29934d1`.** A leader that makes invalid batches is followed by a blackout of every member, and then restarts as an honest build. All five are gated, so an election needs them all.
-The former leader has the longest log, refuses its vote, and does not stand. Nothing is lost, but the committee stays without a leader. It takes its invalid tail for one that catch-up has overtaken,
-and waits for a leader to replace it: the seed passes with `--without core.overtaken_tails_wait`, which is bug 33's fix. The likely way out for an operator, vouching for the other four, is not tested.
+**Bug 36: the wait of bug 33 could last for ever** (10722137 on `29934d1`). A leader made an invalid batch, and then every member lost power. It came back as an honest build with the longest log, and took its
+tail for one that catch-up had overtaken. All were gated, so an election needed its vote, and it neither gave that nor stood. Nothing was lost.
+
+A time limit on the wait would have been short to write, but a node that had done nothing wrong would then stop itself whenever its colleagues were away for long. The exact question is whether the tail holds all that
+is committed, and Raft can answer that: it does if a leader has the same entry, or if a quorum would vote for it. So a member in that state now asks for pre-votes though it cannot stand, and rejects the batch if it gets them.

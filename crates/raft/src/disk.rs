@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use keelway_marks::{mark, rule};
 
+use crate::dispute::Dispute;
 use crate::log::Log;
 use crate::{Base, Effect, Entry, Index, Member, Raft};
 
@@ -80,7 +81,7 @@ impl<M: Member> Raft<M> {
             self.cut(self.commit + 1);
             self.log = Log::new(base.clone());
         }
-        self.commit = base.index;
+        (self.commit, self.dispute) = (base.index, Dispute::None);
         self.tickets.base = self.tickets.issue();
         self.effects.push(Effect::SaveBase { base, ticket: self.tickets.base });
     }
@@ -118,6 +119,7 @@ impl<M: Member> Raft<M> {
     /// Drops the entries at or after `from`, which is after the base. The caller saves what replaces them.
     pub(crate) fn cut(&mut self, from: Index) {
         self.log.cut(from);
+        self.dispute = Dispute::None;
         for index in
             [&mut self.flushed, &mut self.checked, &mut self.recovered, &mut self.matched, &mut self.commit]
         {

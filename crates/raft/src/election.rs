@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use keelway_marks::{mark, rule};
 
+use crate::dispute::Dispute;
 use crate::replica::Role;
 use crate::timing::{VOTER_WAITS, backoff};
 use crate::{Ballot, Index, Member, Message, Raft, Standing, StartId, Term};
@@ -121,6 +122,9 @@ impl<M: Member> Raft<M> {
     /// The host has verified the entries up to `index`. A lower index than before is ignored.
     pub fn checked(&mut self, now: Duration, index: Index) {
         self.checked = self.checked.max(index.min(self.log.last_index()));
+        if matches!(self.dispute, Dispute::Open(at) if at <= index) {
+            self.dispute = Dispute::None;
+        }
         if self.phase() == Some(Phase::Checking) && self.may_campaign() {
             self.pre_vote(now);
         }
@@ -203,7 +207,7 @@ impl<M: Member> Raft<M> {
     }
 
     fn pre_vote(&mut self, now: Duration) {
-        if !self.may_campaign() {
+        if !(self.may_campaign() || self.sounds_voters()) {
             self.enter_phase(now, if self.is_removed() { Phase::Waiting } else { Phase::Checking });
             return self.tell_voters(&Message::Seek);
         }
@@ -243,6 +247,7 @@ impl<M: Member> Raft<M> {
             None => (false, false),
         });
         match seeker.phase {
+            Phase::PreVoting if won && self.is_disputed() => self.win_dispute(),
             Phase::PreVoting if won => self.stand(now),
             Phase::Voting if won => self.lead(now, &grants),
             _ => {}

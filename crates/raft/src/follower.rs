@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use keelway_marks::{mark, rule};
 
+use crate::dispute::Dispute;
 use crate::replica::Role;
 use crate::{Ballot, Effect, Entry, Index, Member, Message, Raft, Term, Vacancy};
 
@@ -71,6 +72,9 @@ impl<M: Member> Raft<M> {
             _ if term > self.vote.term => self.enter_term(now, term),
             _ if now < self.shun_until => return false,
             _ => {}
+        }
+        if self.dispute == Dispute::Won {
+            self.dispute = Dispute::None;
         }
         self.role = Role::Follower(Follower { leader, denied: None, owed: Owed::Nothing, acked_sent: 0 });
         true

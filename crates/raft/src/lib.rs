@@ -24,6 +24,7 @@
 
 mod config;
 mod disk;
+mod dispute;
 mod effect;
 mod election;
 mod follower;

@@ -5,6 +5,7 @@ use std::time::Duration;
 use keelway_marks::{mark, rule};
 
 use crate::disk::Tickets;
+use crate::dispute::Dispute;
 use crate::election::Seeker;
 use crate::follower::Follower;
 use crate::leader::Leader;
@@ -40,6 +41,7 @@ pub struct Raft<M> {
     /// The log is known to match that of this term's leader up to here.
     pub(crate) matched: Index,
     pub(crate) held_by_all: Index,
+    pub(crate) dispute: Dispute,
     pub(crate) tickets: Tickets,
     /// A vote is granted, and its answer waits for the flush.
     pub(crate) owes_vote: bool,
@@ -80,6 +82,7 @@ impl<M: Member> Raft<M> {
             recovered: log.last_index(),
             matched: 0,
             held_by_all: 0,
+            dispute: Dispute::None,
             log,
             tickets: Tickets::default(),
             owes_vote: false,

@@ -48,8 +48,6 @@ pub(crate) struct Replica {
     /// The entries after `applied`. The first `checked` are in the tips.
     slots: VecDeque<Slot>,
     checked: usize,
-    /// Catch-up has overtaken the tail, which is not checked again until a leader has replaced some of it.
-    awaits_new_tail: bool,
     /// What to vouch for in each checked batch of this term once it is flushed, perhaps signed already.
     unsigned: VecDeque<(Statement, Option<Signature>)>,
     /// Raft's latest ticket at each place in the journal that is not flushed yet.
@@ -103,7 +101,6 @@ impl Replica {
             applied,
             slots,
             checked: 0,
-            awaits_new_tail: false,
             unsigned: VecDeque::new(),
             tickets: VecDeque::new(),
             lead: None,

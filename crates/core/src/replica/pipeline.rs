@@ -68,7 +68,6 @@ impl Replica {
             self.rewind(host);
         }
         self.checked = self.checked.min(keep);
-        self.awaits_new_tail &= keep >= self.slots.len();
         self.slots.truncate(keep);
         self.unsigned.retain(|(statement, _)| statement.index < from);
     }
@@ -88,7 +87,7 @@ impl Replica {
 
     pub(super) fn drop_slots_through(&mut self, index: Index) {
         self.slots.drain(..self.slots.len().min((index - self.applied) as usize));
-        (self.applied, self.awaits_new_tail) = (index, false);
+        self.applied = index;
     }
 
     pub fn verified(&mut self, part: Part, writes: Option<Vec<Hashed>>) {
@@ -104,7 +103,7 @@ impl Replica {
         let mut news = false;
         while self.checked < self.slots.len()
             && self.import.is_none()
-            && !self.awaits_new_tail
+            && !self.raft.is_disputed()
             && !host.storage.is_backlogged(&host.tuning)
         {
             let mut jobs = 0;
@@ -124,9 +123,12 @@ impl Replica {
                     self.wake_by(host.now.elapsed + CONTENTION_WAIT);
                     break;
                 }
-                Check::Invalid(_) if self.is_overtaken(host) && rule("core.overtaken_tails_wait") => {
+                Check::Invalid(_)
+                    if self.is_overtaken(host)
+                        && rule("core.overtaken_tails_wait")
+                        && self.raft.dispute(index) =>
+                {
                     self.rewind(host);
-                    self.awaits_new_tail = true;
                 }
                 // To cut it is to forget a promise, as a restored disk does, and that takes the gate.
                 Check::Invalid(why)

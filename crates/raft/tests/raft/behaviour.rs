@@ -273,6 +273,24 @@ fn rejecting_an_entry_lowers_a_commit_index_that_covered_it() {
 }
 
 #[test]
+fn an_entry_that_the_leader_has_too_cannot_be_disputed() {
+    let mut world = World::led_by_a(&[A, B, C]);
+    world.node(C).slow_checks = true;
+    let index = world.write(A, "x").unwrap();
+    world.run(ms(10));
+    let mut raft = world.raft(C).clone();
+    assert!(!raft.dispute(index));
+
+    raft.step(world.now, B, Message::Stale { term: raft.term() + 1 });
+    assert!(raft.dispute(index), "nobody leads the new term yet");
+    let (term, prev_term) = (raft.term(), raft.term() - 1);
+    let append =
+        Message::Append { term, prev_index: index, prev_term, entries: vec![], commit: 0, held_by_all: 0 };
+    raft.step(world.now, B, append);
+    assert!(!raft.is_disputed());
+}
+
+#[test]
 fn proof_of_a_commit_counts_only_for_the_entry_held() {
     let mut world = World::led_by_a(&[A, B, C]);
     let index = world.write(A, "x").unwrap();

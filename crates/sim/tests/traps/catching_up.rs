@@ -3,7 +3,7 @@
 use crate::overload::counters;
 use crate::stage::*;
 use keelway_core::{Command, Lane, ReplicaStatus};
-use keelway_format::{Action, Change, NsId, Prefix, PublicKey, Retention, Role, Seq, decode, encode};
+use keelway_format::{Action, Change, Grants, NsId, Prefix, PublicKey, Retention, Role, Seq, decode, encode};
 use keelway_raft::Message;
 use keelway_sim::{Failure, Plan, ms, us};
 use keelway_store::StoreError;
@@ -273,6 +273,44 @@ fn a_deposed_leader_that_restarts_in_mid_catch_up_finds_no_fault_with_its_old_ta
         stage.isolate(&[A]);
         stage.restart(A);
         stage.run_for(ms(500))?;
+        stage.end()
+    });
+}
+
+#[test]
+fn a_bad_batch_in_an_overtaken_tail_does_not_block_an_election_that_needs_everyone() {
+    needs("raft.quorums_end_disputes", STUCK, || {
+        let mut plan = plan();
+        (plan.tuning.index_every, plan.tuning.log_window_bytes, plan.link_delay) = (ms(20_000), 2_000, ms(5));
+        let mut stage = Stage::with(plan)?;
+        stage.tell("A copies a bid that its tail then holds too, and no checkpoint follows");
+        stage.make_leader(root(), C)?;
+        stage.isolate(&[A]);
+        for _ in 0..20 {
+            stage.bid(C, "missed")?;
+        }
+        stage.isolate_instead(&[]);
+        stage.demand("a catch-up", |world| world.replica(A, root()).is_some_and(|one| one.catching_up))?;
+        let bid = stage.signed_bid("after the offer", 30_000);
+        stage.plant(C, &bid);
+        stage.slow_down(A, C, ms(30));
+        stage.run_for(ms(1_000))?;
+        stage.isolate_instead(&[]);
+
+        stage.tell("A leads as a faulty build, and the others cut its batch");
+        stage.make_leader(root(), A)?;
+        stage.hosts[A].lacks = Some("core.policy_at_tip");
+        let revoke =
+            Action::change(Change::Revoke { keys: vec![stage.bidder.public()], grants: Grants::Stand });
+        let (ns, deadline, term) = (stage.app.ns, stage.time().plus_ms(30_000), stage.term(A));
+        let writes =
+            [stage.world.sign(ns, &stage.app.owner, revoke, deadline), stage.signed_bid("late", 30_000)];
+        writes.iter().for_each(|write| stage.plant(A, write));
+        stage.demand("a later term", |world| world.replica(A, root()).is_some_and(|one| one.term > term))?;
+        stage.tell("all lose power before the next leader has written anything, so A's log is the longest");
+        [B, C].into_iter().for_each(|node| stage.cut_power(node));
+        stage.run_for(ms(20))?;
+        stage.cut_power(A);
         stage.end()
     });
 }
