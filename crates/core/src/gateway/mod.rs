@@ -10,6 +10,7 @@
 mod feeds;
 mod relay;
 mod routes;
+mod sizing;
 mod window;
 
 pub(crate) use relay::{RELAYS_OFFERED, RelayMessage};
@@ -20,6 +21,7 @@ use crate::Session;
 use crate::admission::{Barred, Budget, Rate, is_urgent};
 use crate::host::Host;
 use crate::intake::{Ask, What};
+use crate::lead::WARNING;
 use crate::message::Message;
 use feeds::{Crowd, SCOUT};
 use foldhash::HashMap;
@@ -27,6 +29,7 @@ use keelway_format::wire::{Query, Reply, Tag};
 use keelway_format::{Decline, NsId, Prefix, PublicKey, Refusal, Verdict, limits};
 use keelway_marks::{mark, rule};
 use routes::Route;
+use sizing::Objection;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use window::Windows;
@@ -269,6 +272,11 @@ impl Gateway {
             Reply::Page { tag, .. } => self.settle(from, (session, *tag), Answer::Page, host),
             // A leader finds fault only with what this node has passed, so one of the two is broken.
             Reply::Declined { why: Decline::Invalid(Refusal::BadSignature), .. } => false,
+            Reply::Declined { tag, why: WARNING } => {
+                let warned = self.open((session, *tag)).filter(|open| open.sent_to == Some(from));
+                warned.map(|open| open.ask.ns()).inspect(|ns| self.windows.hear(*ns, Objection::Warning));
+                false
+            }
             Reply::Declined { tag, why } => self.settle(from, (session, *tag), Answer::Declined(*why), host),
             Reply::Policy { tag, .. } | Reply::Located { tag, .. } => {
                 self.settle(from, (session, *tag), Answer::Other, host)
@@ -300,7 +308,10 @@ impl Gateway {
                 client.strangers.spend(STRANGERS, now);
             }
             if open.way == Way::Windowed {
-                self.windows.answered(open, matches!(answer, Answer::Declined(Decline::Busy { .. })), host);
+                if let Answer::Declined(Decline::Busy { .. }) = answer {
+                    self.windows.hear(open.ask.ns(), Objection::Busy);
+                }
+                self.windows.answered(open, now);
             }
         }
         if !(matches!(answer, Answer::Page) && open.follower().is_some()) {

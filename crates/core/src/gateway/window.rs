@@ -1,14 +1,14 @@
 //! Keeps a crowd of writes at its gateways, where each is checked once, and not at the leader.
 //!
 //! Once a committee owes this gateway many answers, each namespace gets a window: so many writes may be
-//! out, and the rest are held in their order of arrival. The window grows while answers come about as fast as
-//! they ever did, and shrinks when a backlog slows them down or the leader is busy. Delay may be anybody's,
-//! so it only holds writes back for a while, and never below a least rate. Writes that are sent again after a
-//! stall go through it too. A revocation is never held, and a quiet route has no windows.
+//! out, and the rest are held in their order of arrival. [`super::sizing`] says how many.
+//! Writes that are sent again after a stall go through it too.
+//! A revocation is never held, and a quiet route has no windows.
 //!
 //! A large write must also wait for its committee's pipe, which the windows take turns at. So little
 //! stands in front of a small write on the link, and no burst can overflow the link and break it.
 
+use super::sizing::{Objection, Round, Sizing};
 use super::{Call, Open, Way};
 use crate::admission::is_urgent;
 use crate::host::Host;
@@ -17,20 +17,6 @@ use keelway_format::{NsId, Prefix};
 use keelway_marks::{mark, rule};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
-
-/// How much longer than twice the fastest an answer may take before the window shrinks.
-const SLACK: Duration = Duration::from_millis(20);
-/// The same over the fastest itself, while a window holds plenty back.
-const BACKLOG_SLACK: Duration = Duration::from_millis(10);
-/// Only a busy leader takes a window below its first size, and then to no less than that over this.
-const LEAST_DIVISOR: usize = 4;
-/// A window's first size is for rounds this long. Longer ones get as much more, up to so many times.
-const FIRST_ROUND: Duration = Duration::from_millis(64);
-const MOST_STRETCH: f64 = 8.0;
-/// A window that has held writes back for this long grows until the leader is busy.
-const PATIENCE: Duration = Duration::from_secs(2);
-/// A delay that outlasts a small window is somebody else's, and in about this many rounds becomes the norm.
-const ROUNDS_TO_ADAPT: u32 = 16;
 
 /// How many checked writes a window holds back, against what it will soon need.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -55,19 +41,12 @@ struct Pipe {
 }
 
 struct Window {
-    size: usize,
+    sizing: Sizing,
     out: usize,
     /// By order of arrival.
     held: BTreeMap<u64, Held>,
     /// The one write that is being timed, by its order, and when it went. Its answer ends a round.
     timed: Option<(u64, Duration)>,
-    fastest: Duration,
-    /// Whether the leader has been busy in this round.
-    was_busy: bool,
-    /// Whether it has held plenty back in this round.
-    had_plenty: bool,
-    /// When a round last ended with nothing held.
-    clear_at: Duration,
     is_stirred: bool,
     /// The pipe that it waits for.
     waits_for: Option<Prefix>,
@@ -82,14 +61,14 @@ impl Window {
     fn stock(&self) -> Stock {
         match self.held.len() {
             0 => Stock::Empty,
-            held if held < 2 * self.size => Stock::Low,
+            held if held < 2 * self.sizing.size => Stock::Low,
             _ => Stock::Plenty,
         }
     }
 
     /// The next held write, if the window has room for it.
     fn next(&self) -> Option<&Held> {
-        self.held.values().next().filter(|_| self.out < self.size)
+        self.held.values().next().filter(|_| self.out < self.sizing.size)
     }
 
     fn send_next(&mut self, now: Duration) -> Call {
@@ -123,18 +102,14 @@ impl Windows {
             return Way::Direct;
         }
         let window = self.windows.entry(ns).or_insert_with(|| Window {
-            size,
+            sizing: Sizing::new(size, host.now.elapsed),
             out: 0,
             held: BTreeMap::new(),
             timed: None,
-            fastest: Duration::MAX,
-            was_busy: false,
-            had_plenty: false,
-            clear_at: host.now.elapsed,
             is_stirred: false,
             waits_for: None,
         });
-        if !window.held.is_empty() || window.out >= window.size {
+        if !window.held.is_empty() || window.out >= window.sizing.size {
             mark("core.write_held");
             host.counters.writes_held += 1;
         } else if large.is_none() {
@@ -144,7 +119,7 @@ impl Windows {
             self.stirred.push(ns);
         }
         window.held.insert(open.order, Held { call: (open.ask.asker.session, open.ask.tag), large });
-        window.had_plenty |= window.stock() == Stock::Plenty;
+        window.sizing.had_plenty |= window.stock() == Stock::Plenty;
         Way::Held
     }
 
@@ -152,42 +127,17 @@ impl Windows {
         self.windows.get(&ns).map_or(Stock::Empty, Window::stock)
     }
 
-    pub fn answered(&mut self, open: &Open, is_busy: bool, host: &Host) {
+    pub fn hear(&mut self, ns: NsId, objection: Objection) {
+        self.windows.entry(ns).and_modify(|window| window.sizing.hear(objection));
+    }
+
+    pub fn answered(&mut self, open: &Open, now: Duration) {
         let window = self.windows.get_mut(&open.ask.ns()).expect("a window stays while it has writes");
-        window.was_busy |= is_busy;
-        window.had_plenty |= window.stock() == Stock::Plenty;
-        let Some((_, sent_at)) = window.timed.take_if(|(order, _)| *order == open.order) else { return };
-        let took = host.now.elapsed.saturating_sub(sent_at);
-        window.fastest = window.fastest.min(took);
-        // A spike may take the room that it needs. A backlog gains nothing from a longer queue at the leader.
-        let is_backlog = std::mem::take(&mut window.had_plenty);
-        let bearable = if is_backlog { window.fastest + BACKLOG_SLACK } else { 2 * window.fastest + SLACK };
-        let (first, is_slow) = (host.tuning.window_writes, took > bearable);
-        if window.held.is_empty() {
-            window.clear_at = host.now.elapsed;
+        window.sizing.had_plenty |= window.stock() == Stock::Plenty;
+        if let Some((_, sent_at)) = window.timed.take_if(|(order, _)| *order == open.order) {
+            let round = Round { took: now.saturating_sub(sent_at), out: window.out, held: window.held.len() };
+            window.sizing.end_round(round, now);
         }
-        let outgrows_delay = rule("core.windows_outgrow_delay");
-        let stretch = if outgrows_delay { took.div_duration_f64(FIRST_ROUND) } else { 1.0 };
-        let least = (first as f64 * stretch.clamp(1.0, MOST_STRETCH)) as usize;
-        let wanted = window.out + window.held.len();
-        window.size = if std::mem::take(&mut window.was_busy) {
-            (window.size / 2).max(first.div_ceil(LEAST_DIVISOR))
-        } else if host.now.elapsed > window.clear_at + PATIENCE && outgrows_delay {
-            mark("core.window_loses_patience");
-            window.size.max(wanted.min(window.size + window.size.div_ceil(2)))
-        } else if is_slow && (is_backlog || !outgrows_delay) && window.size > least {
-            (window.size * 3 / 4).max(least)
-        } else if is_slow {
-            window.fastest += (took - window.fastest) / ROUNDS_TO_ADAPT;
-            window.size.max(least.min(2 * window.size))
-        } else if is_backlog && took > window.fastest + BACKLOG_SLACK / 2 {
-            window.size.max(least.min(2 * window.size))
-        } else if is_backlog {
-            window.size + window.size.div_ceil(2)
-        } else {
-            // Twice what is wanted leaves room for a spike.
-            window.size.max(2 * window.size.min(wanted))
-        };
     }
 
     pub fn leave(&mut self, open: &Open, way: Way, host: &Host) {

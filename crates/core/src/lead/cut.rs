@@ -80,6 +80,8 @@ impl Lead {
         let mut draft = Draft { nearly_full, ..Draft::default() };
         draft.header.time = replica.clock.read(host.now);
         let turns = self.queues.start_round().min(MAX_SECTIONS);
+        let fair = self.queues.fair_share(host.tuning.batch_bytes, MAX_SECTIONS);
+        let fair = fair.filter(|_| rule("core.unused_shares_are_passed_on")).unwrap_or(0);
         for turn in 0..turns {
             let Some(room) = host.tuning.batch_bytes.checked_sub(draft.bytes) else { break };
             let (ns, mut queue) = self.queues.take_turn().expect("it was counted");
@@ -91,7 +93,8 @@ impl Lead {
             let (is_bulk, before) = (self.company.is_bulk(ns, &queue, &host.tuning, now), draft.writes.len());
             let allowed =
                 if is_bulk { self.room_for_bulk(draft.answers.bulk_bytes, &host.tuning) } else { Some(room) };
-            let Some(share) = allowed.map(|allowed| allowed.min(room / (turns - turn))) else {
+            let Some(share) = allowed.map(|allowed| allowed.min(fair.clamp(room / (turns - turn), room)))
+            else {
                 self.queues.set_aside(ns, queue);
                 continue;
             };

@@ -14,7 +14,7 @@ mod steer;
 use crate::admission::Budget;
 use crate::batch::Op;
 use crate::host::{Host, Notice};
-use crate::intake::Ask;
+use crate::intake::{Ask, What};
 use crate::message::MemberMessage;
 use crate::repair::Care;
 use crate::replica::{Replica, charter};
@@ -22,7 +22,7 @@ use crate::spaces::Woken;
 use audience::Audience;
 use flight::Flight;
 use keelway_format::{Decline, Member, NsId, Prefix, PublicKey};
-use keelway_marks::mark;
+use keelway_marks::{mark, rule};
 use keelway_raft::Term;
 use queue::Queues;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -33,6 +33,11 @@ pub(crate) const WARMING: Duration = Duration::from_millis(100);
 /// How soon a leader whose disk or followers are behind looks again, if nothing wakes it first.
 const HELD_UP_WAIT: Duration = Duration::from_millis(4);
 const BUSY_RETRY_MS: u32 = 50;
+/// Gateways are warned once writes are queued for this long, and for half a flight more.
+const BEARABLE_WAIT: Duration = Duration::from_millis(20);
+/// Tells a gateway to send less, and turns nothing away: the write that it names is still queued.
+/// A gateway that passes it on only makes its client send a duplicate.
+pub(crate) const WARNING: Decline = Decline::Busy { retry_ms: 0 };
 
 pub(crate) struct Lead {
     pub term: Term,
@@ -84,12 +89,21 @@ impl Lead {
 
     /// Queues a request for a namespace that the committee covers.
     pub fn ask(&mut self, ask: Ask, host: &mut Host) {
-        let ns = ask.ns();
+        let (ns, asker, tag, now) = (ask.ns(), ask.asker, ask.tag, host.now.elapsed);
+        let may_warn = matches!(ask.what, What::Write(_)) && asker.gateway != host.out.me;
+        // Windows shrink by a quarter, which must still leave enough to fill the flights.
+        let bearable = BEARABLE_WAIT + self.flight_time / 2;
         let app = || Some(host.spaces.tip(ns)?.log.policy()?.creator());
         if let Err(ask) = self.queues.push(ask, app, &host.tuning, host.now.elapsed) {
             mark("core.leader_busy");
             host.counters.busy_answers += 1;
             host.out.decline(ask.asker, ask.tag, Decline::Busy { retry_ms: BUSY_RETRY_MS });
+        } else if may_warn
+            && self.queues.warns(ns, asker.gateway, bearable, now)
+            && rule("core.slow_queues_warn")
+        {
+            mark("core.gateway_warned");
+            host.out.decline(asker, tag, WARNING);
         }
     }
 

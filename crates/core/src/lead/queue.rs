@@ -9,10 +9,11 @@
 use crate::Tuning;
 use crate::admission::{Budget, is_urgent};
 use crate::intake::{Ask, What};
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use keelway_format::{Author, Hashed, NsId, PublicKey};
 use keelway_marks::{mark, rule};
 use std::collections::VecDeque;
+use std::collections::hash_map::Entry;
 use std::time::Duration;
 
 /// Revocations have this much room of their own in each namespace, whatever else is full.
@@ -31,8 +32,11 @@ pub(super) struct Queue {
     writes: VecDeque<(Duration, Ask)>,
     pub queries: Vec<Ask>,
     bytes: usize,
-    /// What each author has added since the queue was last short.
+    /// What each author has added since the queue was last short, less what it has had taken.
     added: HashMap<Author, usize>,
+    /// The gateways that have been told that it is slow, and when that began.
+    warned: HashSet<PublicKey>,
+    warned_at: Duration,
     /// Whether it is out of the rota until its namespace is woken.
     blocked: bool,
 }
@@ -49,13 +53,27 @@ impl Queue {
 
     pub fn pop_write(&mut self) -> Option<Ask> {
         let revocation = self.revocations.pop_front().inspect(|ask| self.revocation_bytes -= ask.bytes);
-        revocation.or_else(|| Some(self.writes.pop_front()?.1)).inspect(|ask| self.bytes -= ask.bytes)
+        revocation.or_else(|| Some(self.writes.pop_front()?.1)).inspect(|ask| self.release(ask))
+    }
+
+    fn release(&mut self, ask: &Ask) {
+        self.bytes -= ask.bytes;
+        if let What::Write(write) = &ask.what
+            && !self.added.is_empty()
+            && let Entry::Occupied(mut added) = self.added.entry(write.author())
+            && rule("core.shares_are_given_back")
+        {
+            match added.get().saturating_sub(ask.bytes) {
+                0 => drop(added.remove()),
+                left => drop(added.insert(left)),
+            }
+        }
     }
 
     /// The oldest write that is no revocation, if it came before `time`.
     pub fn pop_older_than(&mut self, time: Duration) -> Option<Ask> {
         let (_, ask) = self.writes.pop_front_if(|(came, _)| *came < time)?;
-        self.bytes -= ask.bytes;
+        self.release(&ask);
         Some(ask)
     }
 
@@ -119,7 +137,7 @@ impl Queues {
         now: Duration,
     ) -> Result<(), Ask> {
         let (ns, bytes) = (ask.ns(), ask.bytes);
-        let queue = self.queues.get_mut(&ns);
+        let queue = self.queues.get(&ns);
         let (held, revocation_bytes) =
             queue.as_ref().map_or((0, 0), |queue| (queue.bytes, queue.revocation_bytes));
         let (is_new, app) = match &queue {
@@ -135,14 +153,9 @@ impl Queues {
             && revocation_bytes < REVOCATION_BYTES
             && self.bytes < 2 * tuning.committee_queue_bytes;
         let short = tuning.namespace_queue_bytes / SHORT_QUEUE_DIVISOR;
-        let is_fair = match (queue, write) {
-            (Some(queue), Some(write)) if held >= short => {
-                let added = queue.added.entry(write.author()).or_default();
-                *added += bytes;
-                *added <= bytes.max(short / 16)
-            }
-            _ => true,
-        };
+        let author = write.filter(|_| held >= short).map(|write| write.author());
+        let added = queue.zip(author).and_then(|(queue, author)| queue.added.get(&author));
+        let is_fair = added.is_none_or(|added| added + bytes <= short / 16);
         // The last quarter of the committee's room is for apps and namespaces with little waiting.
         let room = tuning.committee_queue_bytes;
         let is_light = || held < short / 64 && self.apps.get(&app).is_none_or(|app| app.queues <= FEW_QUEUES);
@@ -160,8 +173,10 @@ impl Queues {
             self.next.push((app, ns));
             Queue { app, ..Queue::default() }
         });
-        if held < short {
-            queue.added.clear();
+        match author {
+            Some(author) => *queue.added.entry(author).or_default() += bytes,
+            None if held < short => queue.added.clear(),
+            None => {}
         }
         queue.bytes += bytes;
         self.bytes += bytes;
@@ -180,6 +195,19 @@ impl Queues {
         Ok(())
     }
 
+    /// Whether to tell `gateway` that writes to `ns` wait for longer than `bearable`. It is told once in that time.
+    pub fn warns(&mut self, ns: NsId, gateway: PublicKey, bearable: Duration, now: Duration) -> bool {
+        let Some(queue) = self.queues.get_mut(&ns) else { return false };
+        if queue.writes.front().is_none_or(|(came, _)| now < *came + bearable) {
+            return false;
+        }
+        if now >= queue.warned_at + bearable {
+            queue.warned.clear();
+            queue.warned_at = now;
+        }
+        queue.warned.insert(gateway)
+    }
+
     pub fn has_ready(&self) -> bool {
         self.ready + self.next.len() > 0
     }
@@ -193,6 +221,26 @@ impl Queues {
             app.ready.push_back(ns);
         }
         self.ready
+    }
+
+    /// The most that any queue may take of `room`, if the shorter ones take all that they have.
+    /// None if there are too many to look at.
+    pub fn fair_share(&self, room: usize, most_queues: usize) -> Option<usize> {
+        if self.bytes <= room {
+            return Some(room);
+        }
+        let queues = (self.queues.len() <= most_queues).then_some(self.queues.values())?;
+        let mut sizes: Vec<usize> = queues.filter(|queue| !queue.blocked).map(|queue| queue.bytes).collect();
+        sizes.sort_unstable();
+        let mut left = room;
+        for (at, size) in sizes.iter().enumerate() {
+            let share = left / (sizes.len() - at);
+            if *size > share {
+                return Some(share);
+            }
+            left -= size;
+        }
+        Some(room)
     }
 
     /// Takes the queue whose turn it is. It goes back by [`Queues::put_back`].

@@ -3,6 +3,7 @@
 //! Each passes as the code stands, and must fail in the stated way once its rule is removed.
 //! Run one with `--nocapture` to read its story.
 
+mod backlogs;
 mod bare;
 mod catching_up;
 mod certificates;

@@ -10,7 +10,7 @@ pub fn counters(stage: &Stage, node: usize) -> Counters {
     stage.status(node).expect("the node runs").counters
 }
 
-fn outcomes(stage: &mut Stage, writes: Vec<Id>) -> Result<Vec<Outcome>, Failure> {
+pub fn outcomes(stage: &mut Stage, writes: Vec<Id>) -> Result<Vec<Outcome>, Failure> {
     writes.into_iter().map(|write| stage.await_outcome(write)).collect()
 }
 
@@ -184,19 +184,19 @@ fn an_app_with_many_namespaces_gets_one_apps_share() {
 }
 
 /// Another app's namespace, in the auction's committee.
-fn neighbour(stage: &mut Stage) -> Result<App, Failure> {
+pub fn neighbour(stage: &mut Stage) -> Result<App, Failure> {
     let app = stage.app_under(root());
     stage.create(A, &app)?;
     Ok(app)
 }
 
 /// Signed beforehand, so that they are sent in order.
-fn flood(stage: &mut Stage, user: usize, count: usize) -> Vec<Id> {
+pub fn flood(stage: &mut Stage, user: usize, count: usize) -> Vec<Id> {
     let bids = Vec::from_iter((0..count).map(|_| stage.signed_bid("a bid", 60_000)));
     bids.iter().map(|bid| stage.submit(user, bid, ms(60_000))).collect()
 }
 
-fn unanswered(stage: &Stage, writes: &[Id]) -> usize {
+pub fn unanswered(stage: &Stage, writes: &[Id]) -> usize {
     writes.iter().filter(|write| stage.outcome(**write).is_none()).count()
 }
 

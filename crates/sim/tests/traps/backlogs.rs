@@ -1,0 +1,71 @@
+//! A backlog drains as fast as its committee can go, and nobody starves behind it.
+
+use crate::overload::{counters, flood, neighbour, outcomes, unanswered};
+use crate::stage::*;
+use keelway_format::{Action, Change};
+use keelway_protocol::{Draft, Outcome};
+use keelway_sim::{Failure, ms};
+
+/// One batch of about `writes` small writes every 20 ms.
+fn slow_committee(writes: usize, tune: impl Fn(&mut keelway_core::Tuning)) -> Result<Stage, Failure> {
+    let mut plan = plan();
+    (plan.tuning.batch_bytes, plan.tuning.batches_in_flight) = (writes * 512, 1);
+    tune(&mut plan.tuning);
+    let mut stage = Stage::with(plan)?;
+    stage.change(Change::SetOpen(true))?;
+    [B, C].into_iter().for_each(|follower| stage.slow_down(A, follower, ms(20)));
+    Ok(stage)
+}
+
+#[test]
+fn a_backlog_gets_the_part_of_each_batch_that_its_neighbours_leave() {
+    needs("core.unused_shares_are_passed_on", "the backlog is gone", || {
+        let mut stage = slow_committee(60, |_| ())?;
+        let mut apps = (0..10).map(|_| neighbour(&mut stage)).collect::<Result<Vec<_>, _>>()?;
+        let user = stage.via(A);
+        let backlog = flood(&mut stage, user, 600);
+        for _ in 0..25 {
+            for app in &apps {
+                stage.send(user, Draft::data(app.ns, &app.owner, "a word"), ms(20_000));
+            }
+            stage.run_for(ms(20))?;
+        }
+        expect(unanswered(&stage, &backlog) == 0, "the backlog is gone")?;
+        apps.push(stage.app.clone());
+        stage.judge(&apps).map(drop)
+    });
+}
+
+#[test]
+fn a_key_may_write_again_to_a_queue_that_stays_long() {
+    needs("core.shares_are_given_back", "nothing is turned away", || {
+        let mut stage = slow_committee(4, |tuning| tuning.namespace_queue_bytes = 64 << 10)?;
+        let (user, mut bid, mut bids) = (stage.via(A), None, 0);
+        for tick in 0..100 {
+            for _ in 0..if tick == 0 { 60 } else { 4 } {
+                let (key, deadline) = (stage.new_key(), stage.time().plus_ms(30_000));
+                let write = stage.world.sign(stage.app.ns, &key, Action::data("a stranger's"), deadline);
+                stage.plant(A, &write);
+            }
+            if bid.is_none_or(|bid| stage.outcome(bid).is_some()) {
+                (bid, bids) = (flood(&mut stage, user, 1).pop(), bids + 1);
+            }
+            stage.run_for(ms(20))?;
+        }
+        expect(counters(&stage, A).busy_answers == 0 && bids > 2, "nothing is turned away")?;
+        stage.end()
+    });
+}
+
+#[test]
+fn gateways_hold_a_backlog_that_would_wait_too_long_at_the_leader() {
+    needs("core.slow_queues_warn", "nothing is turned away", || {
+        let mut stage = slow_committee(2, |tuning| tuning.window_writes = 8)?;
+        let users = [D, E, F, G].map(|node| stage.via(node));
+        let backlog = users.map(|user| flood(&mut stage, user, 200)).concat();
+        let backlog = outcomes(&mut stage, backlog)?;
+        expect(backlog.iter().all(|outcome| matches!(outcome, Outcome::Saved(_))), "all are saved")?;
+        expect(counters(&stage, A).busy_answers == 0, "nothing is turned away")?;
+        stage.end()
+    });
+}
