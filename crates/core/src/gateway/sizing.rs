@@ -80,11 +80,33 @@ impl Sizing {
         self.size = match objection {
             Objection::Busy => (self.size / 2).max(least),
             Objection::Warning => (self.size * 3 / 4).max(least),
-            Objection::None if self.is_near_limit => {
-                (out + held).clamp(self.size, self.size + self.size.max(self.first).div_ceil(8))
+            Objection::None if now > self.clear_at + PATIENCE && rule("core.windows_outgrow_delay") => {
+                mark("core.window_loses_patience");
+                let step = self.size.div_ceil(if self.is_near_limit { 6 } else { 2 });
+                (out + held).clamp(self.size, self.size + step)
             }
-            Objection::None if is_backlog => self.size + self.size.div_ceil(2),
-            Objection::None => self.size.max(2 * self.size.min(out + held)),
+            Objection::None => self.by_delay(took, out + held, is_backlog),
         };
+    }
+
+    fn by_delay(&mut self, took: Duration, wanted: usize, is_backlog: bool) -> usize {
+        // A spike may take the room that it needs. A backlog gains nothing from a longer queue at the leader.
+        let is_slow = took > if is_backlog { self.fastest + BACKLOG_SLACK } else { 2 * self.fastest + SLACK };
+        let outgrows_delay = rule("core.windows_outgrow_delay");
+        let stretch = if outgrows_delay { took.div_duration_f64(FIRST_ROUND) } else { 1.0 };
+        let (size, least) = (self.size, (self.first as f64 * stretch.clamp(1.0, MOST_STRETCH)) as usize);
+        if is_slow && (is_backlog || !outgrows_delay) && size > least {
+            (size * 3 / 4).max(least)
+        } else if is_slow {
+            self.fastest += (took - self.fastest) / ROUNDS_TO_ADAPT;
+            size.max(least.min(2 * size))
+        } else if is_backlog && took > self.fastest + BACKLOG_SLACK / 2 {
+            size.max(least.min(2 * size))
+        } else if is_backlog {
+            size + size.div_ceil(2)
+        } else {
+            // Twice what is wanted leaves room for a spike.
+            size.max(2 * size.min(wanted))
+        }
     }
 }
