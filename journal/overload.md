@@ -106,6 +106,29 @@ Allowing twice the fastest again would have brought back the herd's overshoot. I
 
 The simulator's script for it builds an endless backlog without these. [The runs across sites](across-sites.md) have the figures before and after.
 
-**Two costs are not settled.** The herd now takes 5.3 to 5.4 s, where it took 4.0 to 4.1, and so misses T6; its neighbours' p99 fell to 35 to 46 ms. These windows and the wider spacing of batches came in together, and I did not try them apart.
-And a leader now turns away writes that it has not reached in 1.5 s, which ended a livelock in [the simulator](simulator.md). In the one [run on small machines](separate-machines.md) after that, a backlog outlasted the load, which it had not in the one run before.
-Each "busy" costs a retry and two more signature checks, so the shedding is the first suspect.
+## Backlogs that would not drain
+Three things looked unrelated. The herd went from 4.1 to 5.4 s. After an outage of 5 s, bids waited for 13 to 17 s. And on [small machines](separate-machines.md) a backlog outlasted the load,
+among 447,000 "busy" answers. I blamed the windows for the first and the leader's shedding for the last, and **both guesses were wrong**.
+
+The tell was a profile of a draining backlog, in which the leader's core was waiting for work. Without its neighbours the same backlog went at 92,000 writes/s, and with them at 52,000.
+A queue's share of a batch was the room divided by the number of queues, though most of them held one write. So the auction got a fifth of each batch. The longer the gap between batches, the more neighbours
+in each, so the rate fell with the square of the gap: that is what wider pacing and slow machines had in common. Queues now fill a batch like water, the short ones first.
+
+Single runs, on a host about half as fast as that of the tables above. The outage is 3 s without a majority, at 40,000 bids/s beside 1,000 writes/s to neighbours.
+
+| | Outage: longest wait | Herd: longest wait, neighbours' p99 |
+|---|---|---|
+| Equal shares | 13.4 s, and the backlog outlasted the load | 7.6 s, 62 ms |
+| **Unused shares passed on** | 6.5 s | 4.4 s, 93 ms |
+| And windows sized by the leader's word alone | 6.5 s | 4.2 s, 91 ms |
+
+The neighbours pay for this, since the herd now really has its 1 MiB in flight.
+
+The first run had also shown the slowest hundredth of every second's bids landing together, when the load ended. A key's share of a long queue was never given back, so a hot bidder was turned away for as long as the queue stayed long.
+
+**The leader's word.** A gateway cannot tell whose delay it sees, and its least rate times fifty gateways is more than a small leader takes. The only signal was "busy", which costs a write two more signature checks and its place in line.
+A leader now warns each gateway when its queue is slow, and keeps the write. The warning is a "busy" with no wait, since a node of 0.1.0 drops the link on a message that it does not know.
+With twelve nodes on two cores and a backlog of 80,000, that took the writes turned away from 3,500 to 202 and the longest wait from 26.5 to 24.8 s, in one run each.
+
+With that signal, windows could do without the guesswork about delay ("Try sizing windows by the leader's word alone"). It is a third of the code and was as fast above, but its longest wait on two cores was 31 s,
+and a leader cannot see a queue on the link. Both signals stay.
