@@ -63,6 +63,22 @@ An earlier run, before the cap on threads, gave 57, 81, 107 and 127 MiB, and col
 A cold write takes 1.1 times a warm one at the median, and 1.1 to 1.6 times at p99. Its p99.9 does grow with size. The writes began 5 s after the creation,
 so the suspect is the index's compaction, but that was not traced.
 
+## Namespaces that are neither hot nor quiet
+
+A namespace slept after a second unused, or at once if over 4,096 were awake. So a room that is written every few seconds was loaded for each write, on every member, and its recent IDs
+make that two range scans of the index and not one read. With writes spread over 100,000 such rooms, the threads that read and update the index took a third of the nodes' processor time.
+
+A longer stay for all would hold a bulk creation's millions in memory, and a least-recently-used cache is useless once the rooms outnumber it. Instead a namespace that wakes with two IDs still recent
+has shown that it is lively, which needs no record of what slept. It stays for 15 s, and the first 32,768 keep their places.
+
+| `spread` on 20 nodes, in turn | Before | After |
+|---|---|---|
+| 15,000 writes/s over 40,000 rooms: p50, and p99, in two runs | 23, 19 ms; 70, 68 ms | 13, 10 ms; 40, 35 ms |
+| The largest node | 102 MiB | 104 MiB |
+| 40,000 writes/s over 100,000: p99 | 920 ms | 153 to 346 ms in three runs |
+
+In the last row the host's one disk is full, at 376 MB/s for 50 MB/s of entries. Each write puts its room's whole summary in the index again, and compaction copies that. Nothing was tried against it.
+
 ## On one busy host
 
 32 cores and one disk, shared with other work: the load average is beside each run. So these say whether the promises hold, and little about speed.

@@ -25,6 +25,9 @@ const LOOKUPS_PER_JOB: usize = 256;
 /// A namespace stays awake one more `sleep_after` for each so many keys and IDs that it must load.
 const WEIGHT_PER_STAY: usize = 1000;
 const MAX_STAYS: usize = 300;
+/// A namespace that wakes with this many recent IDs is lively: it will likely be written again soon, so it stays longer.
+const LIVELY_IDS: usize = 2;
+const LIVELY_STAYS: usize = 15;
 /// With fewer keys and IDs than this, loading takes about one read of the index.
 const CHEAP_WEIGHT: usize = 8;
 /// From this many keys and IDs on, loading takes long enough to hold up a batch.
@@ -126,13 +129,20 @@ struct Space {
     /// The size that the index holds.
     indexed: Seq,
     used_at: Duration,
+    is_lively: bool,
     /// The committees to wake when a load or a lookup is back.
     waiting: Vec<Prefix>,
 }
 
 impl Space {
     fn new(now: Duration) -> Self {
-        Self { state: State::Dropped { applied: 0 }, indexed: 0, used_at: now, waiting: Vec::new() }
+        Self {
+            state: State::Dropped { applied: 0 },
+            indexed: 0,
+            used_at: now,
+            is_lively: false,
+            waiting: Vec::new(),
+        }
     }
 }
 
@@ -205,6 +215,7 @@ pub(crate) struct Spaces {
     tokens: u64,
     /// Every space once, with the time when it was last looked at.
     rota: VecDeque<(Duration, NsId)>,
+    lively: usize,
     pub woken: Vec<Woken>,
 }
 
@@ -301,7 +312,7 @@ impl Spaces {
         }
     }
 
-    pub fn loaded(&mut self, results: Vec<Loaded>, now: Duration) {
+    pub fn loaded(&mut self, results: Vec<Loaded>, now: Duration, tuning: &Tuning) {
         self.jobs -= 1;
         for Loaded { ns, token, what } in results {
             let Some(space) = self.spaces.get_mut(&ns) else { continue };
@@ -309,6 +320,13 @@ impl Spaces {
             match (what, &mut space.state) {
                 (Found::Namespace(tip), State::Loading { token: awaited }) if token == *awaited => {
                     large = tip.weight() >= LARGE_WEIGHT;
+                    if tip.ids.len() >= LIVELY_IDS
+                        && !space.is_lively
+                        && self.lively < tuning.lively_namespaces
+                        && rule("core.lively_namespaces_stay")
+                    {
+                        (space.is_lively, self.lively) = (true, self.lively + 1);
+                    }
                     space.indexed = tip.applied;
                     space.state = State::Awake(tip);
                 }
@@ -350,7 +368,7 @@ impl Spaces {
             tip.ids.advance(Bucket::of(time));
             tip.ids.forget_others(size);
             let is_spent = tip.log.size() == space.indexed && space.waiting.is_empty();
-            if is_crowded && is_spent && tip.weight() < CHEAP_WEIGHT {
+            if is_crowded && is_spent && !space.is_lively && tip.weight() < CHEAP_WEIGHT {
                 mark("core.namespace_sleeps_early");
                 space.state = State::Dropped { applied: space.indexed };
             }
@@ -411,12 +429,14 @@ impl Spaces {
                 State::Loading { .. } => false,
                 State::Awake(tip) => {
                     tip.ids.forget_others(space.indexed);
-                    let stays = 1 + (tip.weight() / WEIGHT_PER_STAY).min(MAX_STAYS);
+                    let stays = if space.is_lively { LIVELY_STAYS } else { 1 }
+                        + (tip.weight() / WEIGHT_PER_STAY).min(MAX_STAYS);
                     tip.log.size() == space.indexed && unused >= tuning.sleep_after * stays as u32
                 }
             };
             if may_sleep && space.waiting.is_empty() {
                 mark("core.namespace_sleeps");
+                self.lively -= usize::from(space.is_lively);
                 self.spaces.remove(&ns);
             } else {
                 self.rota.push_back((now, ns));

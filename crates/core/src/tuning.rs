@@ -67,6 +67,8 @@ pub struct Tuning {
     pub sleep_after: Duration,
     /// With more than this in memory, as during bulk creation, a tiny namespace leaves as soon as it is indexed.
     pub awake_namespaces: usize,
+    /// How many may stay longer because they are written every few seconds.
+    pub lively_namespaces: usize,
     /// An offer to catch up that would be longer leaves out the committee's children, which are then fetched.
     pub offer_bytes: usize,
     /// Namespaces that one step of catch-up lists.
@@ -127,6 +129,7 @@ impl Default for Tuning {
             sleep_after: Duration::from_secs(1),
             offer_bytes: 7 << 20,
             awake_namespaces: 4096,
+            lively_namespaces: 32_768,
             catch_up_namespaces: 1024,
             catch_up_bytes: 512 << 10,
             catch_up_bytes_per_s: 150 << 20,

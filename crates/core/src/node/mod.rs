@@ -186,7 +186,7 @@ impl Node {
                     replica.verified(part, writes);
                 }
             }
-            Outcome::Loaded(results) => host.spaces.loaded(results, host.now.elapsed),
+            Outcome::Loaded(results) => host.spaces.loaded(results, host.now.elapsed, &host.tuning),
             Outcome::Compared { committee, token, lacking } => {
                 if let Some(replica) = committees.touch(&committee) {
                     replica.compared(token, lacking);

@@ -17,5 +17,6 @@ mod promises;
 mod repair;
 mod restarts;
 mod signatures;
+mod sleep;
 mod stage;
 mod strain;
