@@ -70,7 +70,7 @@ pub fn run(
         Some(Verb::Start { name, new_disk }) => {
             let devnet = attach()?;
             let at = devnet.find(name)?;
-            if *new_disk || devnet.pid(at).is_none() {
+            if !devnet.stays(at) || *new_disk {
                 devnet.start_node(at, *new_disk)?;
             }
             report(&devnet, json, &format!("{name} is running"))
@@ -121,8 +121,8 @@ fn start(
             "the network in {} was made without --tickets: run `keelway dev stop` and delete that folder",
             folder.display()
         );
-        let running = (0..existing.nodes().len()).any(|at| existing.pid(at).is_some());
-        ensure!(args.detach || !running, "the network is running already: see `keelway dev status`");
+        let runs = || (0..existing.nodes().len()).any(|at| existing.stays(at));
+        ensure!(args.detach || !runs(), "the network is running already: see `keelway dev status`");
     }
     let default = Spec::default();
     let nodes =

@@ -18,6 +18,8 @@ use std::time::Duration;
 /// How long a node may take to start, to become ready or to die, on a very busy host.
 const PATIENCE: Duration = Duration::from_secs(120);
 const CALL_PATIENCE: Duration = Duration::from_secs(5);
+/// Longer than a node takes to hand over leadership and exit.
+const EXIT_PATIENCE: Duration = Duration::from_secs(5);
 const LOG_TAIL_LINES: usize = 3;
 
 pub struct Devnet {
@@ -88,7 +90,7 @@ impl Devnet {
     /// Starts each node that is not running, and returns once writes work.
     pub fn start_all(&self) -> Result<()> {
         let started = in_parallel(self.nodes.len(), |at| {
-            let stopped = self.pid(at).is_none();
+            let stopped = !self.stays(at);
             stopped.then(|| self.spawn(at, false)).transpose().map(|_| stopped)
         })?;
         let come_up = || {
@@ -154,6 +156,14 @@ impl Devnet {
     /// `None` if the node is not running. A frozen node is.
     pub fn pid(&self, at: usize) -> Option<u32> {
         process::pid(&self.nodes[at])
+    }
+
+    /// Whether the node runs and is not on its way out. A process outlives the signal that ends it, so one that
+    /// does not answer, or is handing over leadership, is given time to exit.
+    pub fn stays(&self, at: usize) -> bool {
+        let is_well = || self.status(at).is_ok_and(|status| status["draining"] == false);
+        _ = wait_until(EXIT_PATIENCE, || Ok(self.pid(at).is_none() || is_well()));
+        self.pid(at).is_some()
     }
 
     pub fn steward(&self) -> Result<SecretKey> {

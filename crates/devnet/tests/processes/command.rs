@@ -3,10 +3,12 @@
 use crate::support::{BINARY, eventually};
 use keelway_devnet::Devnet;
 use keelway_node::Config;
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use std::io::{BufRead, BufReader};
 use std::path::Path;
 use std::process::{Command, Stdio};
+use std::time::Duration;
 
 /// Stops the network even if the test fails.
 struct Home(tempfile::TempDir);
@@ -72,4 +74,32 @@ fn a_killed_owner_leaves_no_process_and_no_note_even_of_a_frozen_node() {
     owner.kill().unwrap();
     owner.wait().unwrap();
     eventually("all is gone", || (0..3).all(|at| devnet.pid(at).is_none()) && !notes.exists());
+}
+
+#[test]
+fn a_node_that_is_still_dying_is_started_again() {
+    let home = Home(tempfile::tempdir().unwrap());
+    home.run("--detach").unwrap();
+    let devnet = home.attach();
+    let signal = |pid: u32, signal| kill_process(Pid::from_raw(pid as i32).unwrap(), signal).unwrap();
+    for start in ["start node2", "--detach", "start node2 --new-disk"] {
+        // Frozen until the command is under way, it is as a killed process that is slow to let go.
+        let dying = devnet.pid(1).unwrap();
+        devnet.freeze(1).unwrap();
+        let mut command = home.dev(start).stdout(Stdio::null()).spawn().unwrap();
+        std::thread::sleep(Duration::from_millis(500));
+        signal(dying, Signal::KILL);
+        assert!(command.wait().unwrap().success(), "{start}");
+        assert!(devnet.pid(1).is_some_and(|pid| pid != dying), "{start}");
+    }
+
+    // Without the others it finds no successor, and takes its time over a gentle stop.
+    let leads = |at: &usize| devnet.status(*at).unwrap().to_string().contains(r#""leads":true"#);
+    eventually("a node leads", || (0..3).any(|at| leads(&at)));
+    let leader = (0..3).find(leads).unwrap();
+    let stopping = devnet.pid(leader).unwrap();
+    (0..3).filter(|at| *at != leader).for_each(|at| devnet.freeze(at).unwrap());
+    signal(stopping, Signal::TERM);
+    home.run(&format!("start node{}", leader + 1)).unwrap();
+    assert!(devnet.pid(leader).is_some_and(|pid| pid != stopping));
 }
