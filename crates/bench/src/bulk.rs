@@ -1,10 +1,6 @@
 //! The order and the pace of writes in bulk.
-//!
-//! A batch costs a flush and a signature on every member, however few writes it has. So writes go in runs
-//! of neighbouring IDs, which share a committee, and successive runs go to distant IDs, which do not.
 
 use keelway_format::NsId;
-use rayon::prelude::*;
 use std::time::Duration;
 
 /// Fewer runs are kept out while answers take longer than this.
@@ -15,17 +11,13 @@ const MAX_RUNS_OUT: usize = 256;
 
 pub struct Order {
     /// Positions in the group.
-    namespaces: Vec<u32>,
+    namespaces: Vec<usize>,
     run_writes: usize,
 }
 
 impl Order {
     pub fn new(ids: &[NsId], run_writes: usize) -> Self {
-        let mut by_id: Vec<u32> = (0..ids.len() as u32).collect();
-        by_id.par_sort_unstable_by_key(|at| ids[*at as usize]);
-        let mut runs: Vec<(usize, &[u32])> = by_id.chunks(run_writes).enumerate().collect();
-        runs.sort_unstable_by_key(|(at, run)| (run.len() < run_writes, at.reverse_bits()));
-        Self { namespaces: runs.into_iter().flat_map(|(_, run)| run).copied().collect(), run_writes }
+        Self { namespaces: keelway_client::bulk_order(ids, run_writes), run_writes }
     }
 
     pub fn runs(&self, writes: usize) -> usize {
@@ -36,7 +28,7 @@ impl Order {
     pub fn run(&self, run: usize, writes: usize) -> impl Iterator<Item = usize> {
         let count = self.namespaces.len();
         (run * self.run_writes..writes.min((run + 1) * self.run_writes))
-            .map(move |turn| turn - turn % count + self.namespaces[turn % count] as usize)
+            .map(move |turn| turn - turn % count + self.namespaces[turn % count])
     }
 }
 

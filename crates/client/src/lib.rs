@@ -22,6 +22,7 @@
 //! ID, retries, and moves to another node by itself. All those decisions are `keelway-protocol`'s;
 //! this crate gives it sockets, timers and threads.
 
+mod bulk;
 mod client;
 mod driver;
 mod options;
@@ -30,6 +31,7 @@ mod socket;
 mod upgrade;
 mod writer;
 
+pub use bulk::bulk_order;
 pub use client::{Client, Pending};
 pub use keelway_format as format;
 pub use keelway_log::{PolicyTrail, audit};

@@ -5,17 +5,16 @@
 
 use super::change::{self, Proposing};
 use super::ns::{self, Settings};
-use super::{app, lines, proposal, ticket};
+use super::{app, lines, proposal, sweep, ticket};
 use crate::context::{Context, Signer};
 use crate::exit::{Exit, unknown_if_unheard};
 use crate::{print, print::Out, report::Report};
 use anyhow::{Context as _, Result, bail, ensure};
-use futures::{StreamExt, TryStreamExt, future};
-use keelway_client::{Client, Outcome};
+use futures::{StreamExt, future};
+use keelway_client::{Client, Outcome, Written};
 use keelway_format::{Action, Change, FirstPolicy, Network, NsId, Prefix, Refusal, Time, limits};
 use std::time::Duration;
 
-const NAMES_IN_FLIGHT: usize = 8192;
 const POLL_EVERY: Duration = Duration::from_millis(20);
 
 #[derive(clap::Args)]
@@ -62,6 +61,14 @@ struct Creator<'a> {
     catalog: Option<NsId>,
 }
 
+/// How far one name has come: the first step that is not saved, or else the last.
+struct Made {
+    name: String,
+    ns: NsId,
+    written: Written,
+    step: Option<&'static str>,
+}
+
 impl Args {
     pub async fn run(self, context: &Context, out: &mut Out) -> Result<Exit> {
         let network = context.network()?;
@@ -100,7 +107,7 @@ impl Args {
         if self.name == "-" {
             return unknown_if_unheard(creator.create_all(context, out).await);
         }
-        let (ns, report) = creator.create(&self.name).await;
+        let (ns, report) = creator.list(creator.create(self.name.clone()).await).await;
         if report.exit != Exit::Done {
             return report.show(out);
         }
@@ -114,10 +121,9 @@ impl Args {
 }
 
 impl Creator<'_> {
-    /// Reports the first step that is not saved, or else the namespace's last.
-    async fn create(&self, name: &str) -> (NsId, Report) {
+    async fn create(&self, name: String) -> Made {
         let Self { client, signer, .. } = self;
-        let (ns, pending) = client.create(&signer.key, name);
+        let (ns, pending) = client.create(&signer.key, &name);
         let (mut written, mut step) = (pending.await, None);
         for setting in &self.settings {
             if written.saved().is_ok() {
@@ -127,13 +133,19 @@ impl Creator<'_> {
                 step = Some("it exists, but a setting is not saved");
             }
         }
+        Made { name, ns, written, step }
+    }
+
+    /// Adds it to the app's catalog, if there is one, and reports.
+    async fn list(&self, Made { name, ns, mut written, mut step }: Made) -> (NsId, Report) {
+        let Self { client, signer, .. } = self;
         if let (Some(catalog), Ok(_)) = (self.catalog, written.saved()) {
-            let listed = client.send(app::listing(catalog, signer, ns, name)).await;
+            let listed = client.send(app::listing(catalog, signer, ns, &name)).await;
             if listed.saved().is_err() {
                 (written, step) = (listed, Some("it exists, but is not in the app's catalog"));
             }
         }
-        let mut report = Report::new(&written, None, Some(&signer.name)).about(ns, name);
+        let mut report = Report::new(&written, None, Some(&signer.name)).about(ns, &name);
         report.id = None;
         report.message = match (written.outcome, report.message, step) {
             (Outcome::Refused(Refusal::Conflict { at }), ..) => {
@@ -161,11 +173,15 @@ impl Creator<'_> {
             };
             future::ready(parse().with_context(|| format!("standard input, line {}", index + 1)).transpose())
         };
-        let results = (lines::stdin(false, Default::default()).enumerate().filter_map(name))
-            .map_ok(|name| async move { self.create(&name).await })
-            .map(|step| async { anyhow::Ok(step?.await) })
-            .buffered(NAMES_IN_FLIGHT)
-            .ready_chunks(NAMES_IN_FLIGHT);
+        let names = lines::stdin(false, Default::default()).enumerate().filter_map(name);
+        let owner = self.signer.key.public();
+        let ns_of = |name: &Result<String>| {
+            name.as_ref().map(|name| self.client.namespace(owner, name)).unwrap_or_default()
+        };
+        let results = sweep::in_order(names, ns_of, |name| async { anyhow::Ok(self.create(name?).await) })
+            .map(|made| async { anyhow::Ok(self.list(made?).await) })
+            .buffered(sweep::IN_FLIGHT)
+            .ready_chunks(sweep::IN_FLIGHT);
         let mut results = std::pin::pin!(results);
         let (mut exit, mut failures) = (Exit::Done, 0u64);
         while let Some(ready) = results.next().await {

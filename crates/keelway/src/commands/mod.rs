@@ -14,6 +14,7 @@ mod proposal;
 mod proxy;
 mod read;
 mod rights;
+mod sweep;
 pub mod ticket;
 mod write;
 
