@@ -219,7 +219,9 @@ impl Committees {
 
     fn admit(&mut self, envelope: Envelope, generation: u64, chain: &[Handover], host: &mut Host) {
         let Envelope { committee, from, to } = envelope;
-        host.learn(chain);
+        if !host.learn_from(from.node, chain) {
+            return;
+        }
         let Some(charter) = host.directory.latest(&committee) else { return };
         let has = |member| charter.everyone().any(|one| *one == member);
         let seat = Seat { member: to, generation: generation.min(charter.generation + 1) };

@@ -6,8 +6,8 @@ use crate::job::Work;
 use crate::liveness::Liveness;
 use crate::message::{Envelope, MemberMessage, Message};
 use crate::reads::Reads;
-use crate::record::Row;
 use crate::repair::{Meter, Reports};
+use crate::replica::Lookahead;
 use crate::roster::{self, Folded};
 use crate::spaces::Spaces;
 use crate::storage::Storage;
@@ -16,8 +16,8 @@ use crate::upkeep::Upkeep;
 use crate::watchdog::Watchdog;
 use crate::{Counters, Event, Job, LeaderChanges, Now, Output, PeerMessage, Session, Tuning};
 use keelway_format::wire::{Reply, Tag};
-use keelway_format::{Decline, Directory, Handover, NodeInfo, Prefix, PublicKey, SecretKey, Ticket};
-use keelway_marks::{mark, rule};
+use keelway_format::{Decline, Directory, NodeInfo, Prefix, PublicKey, SecretKey, Ticket};
+use keelway_marks::rule;
 use keelway_raft::StartId;
 use keelway_store::{Growth, Pos};
 use rand::rngs::ChaCha8Rng;
@@ -45,6 +45,7 @@ pub(crate) struct Host {
     pub storage: Storage,
     pub spaces: Spaces,
     pub reads: Reads,
+    pub lookahead: Lookahead,
     pub liveness: Liveness,
     pub strain: Strain,
     pub watchdog: Watchdog,
@@ -56,23 +57,6 @@ pub(crate) struct Host {
 }
 
 impl Host {
-    /// Adds to the directory the handovers that check, up to the first that does not.
-    pub fn learn(&mut self, handovers: &[Handover]) {
-        for handover in handovers {
-            match self.directory.learn(handover) {
-                Ok(true) => {
-                    let charter = &handover.item;
-                    self.storage.put(Row::handover(charter), handover);
-                    self.viable.remove(&charter.committee);
-                    self.learned.insert(charter.committee);
-                    self.folded.news = true;
-                }
-                Ok(false) => {}
-                Err(_) => return mark("core.handover_refused"),
-            }
-        }
-    }
-
     /// Takes in committed entries. Their extent is relative to `batch`, which stands at `at` in the journal.
     pub fn apply(&mut self, growth: Growth, batch: &[u8], at: Pos) {
         if growth.ns == self.directory.network() {
@@ -121,7 +105,7 @@ impl Host {
         for (node, notice) in std::mem::take(&mut self.out.notices) {
             let message = match notice {
                 Notice::Reask(committee) => Message::Reask(committee),
-                Notice::Chain(committee) => Message::Chain(self.directory.chain(&committee)),
+                Notice::Chain(committee) => Message::Chain(self.chain(&committee)),
             };
             if !matches!(&message, Message::Chain(chain) if chain.is_empty()) {
                 self.out.send(node, message);

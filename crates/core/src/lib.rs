@@ -23,6 +23,7 @@ mod admission;
 mod api;
 mod batch;
 mod candidate;
+mod chains;
 mod committees;
 mod doubts;
 mod gateway;

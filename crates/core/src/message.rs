@@ -8,7 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use keelway_format::wire::{Reply, Request};
 use keelway_format::{
-    Decline, Handover, Member, NsId, Page, Prefix, PublicKey, Seq, Signature, Ticket, Time,
+    Decline, Handover, Member, NsId, Page, Prefix, PublicKey, Reach, Seq, Signature, Ticket, Time,
 };
 use keelway_raft::{Base, Index, Term};
 use keelway_store::{Remains, RemainsCursor};
@@ -98,6 +98,10 @@ pub(crate) enum Message {
     Relay(RelayMessage),
     /// From a gateway before a creation, and from a leader to its followers after one.
     Ticket(Box<Ticket>),
+
+    /// To a node that sent only the end of this committee's chain. Answered by `ChainPart`.
+    ChainAfter(Prefix, Reach),
+    ChainPart(Prefix, Vec<Handover>),
 }
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]

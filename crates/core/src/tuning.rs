@@ -71,10 +71,14 @@ pub struct Tuning {
     pub lively_namespaces: usize,
     /// An offer to catch up that would be longer leaves out the committee's children, which are then fetched.
     pub offer_bytes: usize,
+    /// Of a chain of handovers that is longer, a message carries only the end.
+    pub chain_bytes: usize,
     /// Namespaces that one step of catch-up lists.
     pub catch_up_namespaces: usize,
     /// Entries that one step of catch-up carries.
     pub catch_up_bytes: usize,
+    /// The steps that all of a node's catch-ups may have out, beyond one each.
+    pub catch_up_steps_ahead: usize,
     pub catch_up_bytes_per_s: u64,
     /// How long a leader may be silent before it is pinged, after recent traffic.
     pub ping_busy: Duration,
@@ -128,10 +132,12 @@ impl Default for Tuning {
             index_backlog_entries: 1 << 20,
             sleep_after: Duration::from_secs(1),
             offer_bytes: 7 << 20,
+            chain_bytes: keelway_format::limits::CHAIN_BYTES,
             awake_namespaces: 4096,
             lively_namespaces: 32_768,
             catch_up_namespaces: 1024,
             catch_up_bytes: 512 << 10,
+            catch_up_steps_ahead: 16,
             catch_up_bytes_per_s: 150 << 20,
             ping_busy: Duration::from_millis(75),
             ping_idle: Duration::from_secs(5),

@@ -11,9 +11,20 @@ use crate::network::{Charter, Genesis, Member};
 use crate::policy::{FirstPolicy, Network};
 use crate::prefix::{Prefix, PrefixMap};
 use crate::signature::{Claim, Purpose, verify_each};
+use borsh::{BorshDeserialize, BorshSerialize};
 use std::sync::Arc;
 
 pub type Handover = Certified<Charter>;
+
+/// A part of a long chain is this fraction of the longest chain that goes whole.
+const PARTS: usize = 16;
+
+/// The latest charter that a holder knows on the way to some committee. It implies all before it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Reach {
+    pub committee: Prefix,
+    pub generation: u64,
+}
 
 #[derive(Clone, Debug)]
 enum Link {
@@ -108,20 +119,56 @@ impl Directory {
 
     /// The handovers that lead from the founding to `committee`'s latest charter, oldest first.
     pub fn chain(&self, committee: &Prefix) -> Vec<Handover> {
-        let mut chain = Vec::new();
-        let mut at = self.latest(committee).map(|charter| (charter.committee, charter.generation));
-        while let Some(handover) =
-            at.and_then(|(committee, generation)| self.handover(&committee, generation))
-        {
-            let signed = handover.certificate.statement;
-            at = Some(match handover.item.generation {
-                0 => (signed.committee, signed.generation),
-                generation => (signed.committee, generation - 1),
-            });
-            chain.push(handover.clone());
-        }
-        chain.reverse();
-        chain
+        self.links(committee).into_iter().cloned().collect()
+    }
+
+    /// The whole chain if it is within `max_bytes`, or else its newest part. Whoever cannot join that to
+    /// what it knows asks for [`Directory::chain_after`].
+    pub fn chain_end(&self, committee: &Prefix, max_bytes: usize) -> Vec<Handover> {
+        let newest = || self.links_back(committee);
+        let is_short = newest().nth(fitting(newest(), max_bytes)).is_none();
+        let count = if is_short { usize::MAX } else { fitting(newest(), max_bytes / PARTS) };
+        let mut end: Vec<Handover> = newest().take(count).cloned().collect();
+        end.reverse();
+        end
+    }
+
+    /// The next part of the chain for a holder that has come so far. It ends with the latest handover,
+    /// and is that alone, once the holder lacks nothing.
+    pub fn chain_after(&self, committee: &Prefix, known: Reach, max_bytes: usize) -> Vec<Handover> {
+        let is_known = |new: &Charter| {
+            new.committee.is_above(&known.committee)
+                || (new.committee == known.committee && new.generation <= known.generation)
+        };
+        let links = self.links(committee);
+        let held = links.iter().take_while(|handover| is_known(&handover.item)).count();
+        let rest = links[held.min(links.len().saturating_sub(1))..].iter().copied();
+        rest.clone().take(fitting(rest, max_bytes / PARTS)).cloned().collect()
+    }
+
+    /// How far this holder has come on the way to `committee`.
+    pub fn reach(&self, committee: &Prefix) -> Reach {
+        let mut covering = self.committees.covering(*committee.ids().start());
+        let nearest = covering.find(|(one, _)| one.bit_len() <= committee.bit_len());
+        nearest.map_or_else(Reach::default, |(one, links)| Reach {
+            committee: *one,
+            generation: links.len() as u64 - 1,
+        })
+    }
+
+    fn links(&self, committee: &Prefix) -> Vec<&Handover> {
+        let mut links: Vec<_> = self.links_back(committee).collect();
+        links.reverse();
+        links
+    }
+
+    fn links_back(&self, committee: &Prefix) -> impl Iterator<Item = &Handover> {
+        let latest = self.latest(committee).and_then(|charter| self.handover(committee, charter.generation));
+        std::iter::successors(latest, |handover| {
+            let signed = &handover.certificate.statement;
+            let generation = handover.item.generation.checked_sub(1).unwrap_or(signed.generation);
+            self.handover(&signed.committee, generation)
+        })
     }
 
     /// Checks a certificate's signatures.
@@ -195,6 +242,16 @@ impl Directory {
             && !verify_each(&claims).contains(&false);
         if holds { Ok(()) } else { Err(ProofError::NoMajority) }
     }
+}
+
+/// How many of the first handovers are within `max_bytes`. At least one.
+fn fitting<'a>(handovers: impl Iterator<Item = &'a Handover>, max_bytes: usize) -> usize {
+    let mut bytes = 0;
+    let fits = |handover: &&Handover| {
+        bytes += borsh::object_length(handover).unwrap_or_default();
+        bytes <= max_bytes
+    };
+    handovers.take_while(fits).count().max(1)
 }
 
 /// No node has two seats among the members, and no number names two members.

@@ -26,7 +26,7 @@ mod write;
 
 pub use certificate::{Certificate, Certified, Head, Item, ProofError, Receipt, Statement};
 pub use codec::{DecodeError, decode, decode_all, encode, encode_into};
-pub use directory::{Directory, Handover};
+pub use directory::{Directory, Handover, Reach};
 pub use ids::{DiskId, Hash, NsId, ParseIdError, PublicKey, Seq, Time};
 pub use merkle::{Frontier, Subtree, leaf_hash, next_policy_hash, subtrees};
 pub use network::{Charter, Genesis, Member, NetworkSettings, NodeInfo, Operator};

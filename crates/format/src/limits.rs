@@ -14,6 +14,8 @@ pub const NAME_BYTES: usize = 255;
 pub const WRITE_BYTES: usize = PAYLOAD_BYTES + 8192;
 /// The largest message between a client and a node, or between two nodes.
 pub const MESSAGE_BYTES: usize = 8 << 20;
+/// A chain of handovers that is longer than this travels in parts.
+pub const CHAIN_BYTES: usize = 4 << 20;
 /// A page ends with the first entry that takes it past this size.
 pub const PAGE_BYTES: usize = 1 << 20;
 /// The most voting members of a committee.

@@ -6,7 +6,7 @@
 //! declined, times out or loses the node.
 
 use crate::certificate::Certificate;
-use crate::directory::Handover;
+use crate::directory::{Handover, Reach};
 use crate::ids::{NsId, PublicKey, Seq, Time};
 use crate::network::NodeInfo;
 use crate::outcome::{Decline, Verdict};
@@ -66,6 +66,15 @@ pub enum Query {
     Policy { from: Seq },
     /// A [`Reply::Located`]. It needs no token.
     Locate,
+    /// As `Locate`, with the next part of a chain that was too long to come whole.
+    LocateAfter(Reach),
+}
+
+impl Query {
+    /// Whether a [`Reply::Located`] answers it.
+    pub fn locates(&self) -> bool {
+        matches!(self, Self::Locate | Self::LocateAfter(_))
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -119,7 +128,7 @@ pub struct Judged {
 /// Who orders a namespace. Only the handovers are proved.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Location {
-    /// From the founding to the committee's present charter.
+    /// From the founding to the committee's present charter. Past [`crate::limits::CHAIN_BYTES`], only its end.
     pub chain: Vec<Handover>,
     pub leader: PublicKey,
     pub members: Vec<NodeInfo>,

@@ -173,3 +173,34 @@ fn a_child_starts_on_its_parents_members_and_takes_its_ids() {
     }
     assert_eq!(newcomer.latest(&child), directory.latest(&child));
 }
+
+#[test]
+fn a_chain_that_no_message_holds_is_learned_in_parts() {
+    let (mut source, mut learner) = (directory(), directory());
+    let (network, child) = (source.network(), Prefix::nth(1, 1));
+    for committee in [all(), child] {
+        if committee == child {
+            let birth = charter(child, 0, &[0, 1, 2], &[]);
+            source.restore(Quorum::new(network, 10_000, &[0, 1]).certify(1, birth));
+        }
+        for generation in 1..=10_000 {
+            let (new, old) =
+                if (generation + 1) % 4 < 2 { ([0, 1, 2], [0, 1, 3]) } else { ([0, 1, 3], [0, 1, 2]) };
+            let next = charter(committee, generation, &new, if generation % 2 == 1 { &old } else { &[] });
+            let quorum = Quorum { committee, ..Quorum::new(network, generation, &[0, 1]) };
+            source.restore(quorum.certify(generation, next));
+        }
+    }
+    assert!(encode(&source.chain(&child)).len() > limits::MESSAGE_BYTES);
+    assert_eq!(source.chain_end(&child, usize::MAX), source.chain(&child));
+    let end = source.chain_end(&child, limits::CHAIN_BYTES);
+    assert!(matches!(learner.learn(&end[0]), Err(ProofError::UnknownCharter { .. })));
+    loop {
+        let part = source.chain_after(&child, learner.reach(&child), limits::CHAIN_BYTES);
+        assert!(encode(&(&end, &part)).len() < limits::PAGE_BYTES);
+        if part.iter().filter(|handover| learner.learn(handover).unwrap()).count() == 0 {
+            break assert_eq!(part.last(), end.last());
+        }
+    }
+    assert_eq!(learner.latest(&child), source.latest(&child));
+}

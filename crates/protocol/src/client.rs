@@ -265,11 +265,24 @@ impl Client {
 
     fn located(&mut self, tag: Tag, location: Box<Location>) -> Result<(), Fault> {
         let Some(open) = self.reads.queries.expecting(tag) else { return Ok(()) };
-        if open.query != Query::Locate {
+        if !open.query.locates() {
             return Err(Fault::lie("it answered another question"));
         }
-        let asker = open.asker;
-        self.link.trust.learn(&location.chain).map_err(Fault::lie)?;
+        let (asker, trust) = (open.asker, &self.link.trust);
+        let is_partial = match (trust.learn(&location.chain), open.query) {
+            (Err(ProofError::UnknownCharter { .. }), Query::Locate) if rule("long-chains-are-fetched") => {
+                true
+            }
+            (Err(error), _) => return Err(Fault::lie(error)),
+            (Ok(()), Query::LocateAfter(known)) => trust.reach(open.ns) != known,
+            (Ok(()), _) => false,
+        };
+        if is_partial {
+            mark("protocol.long-chain");
+            let next = Query::LocateAfter(trust.reach(open.ns));
+            self.reads.queries.replace(&mut self.link, tag, next);
+            return Ok(());
+        }
         self.link.discover(&location);
         self.reads.queries.calls.remove(tag);
         match asker {

@@ -63,7 +63,7 @@ impl Open {
                 page.first() == from && (1..=limit.into()).contains(&count)
             }
             Query::Read { .. } | Query::Follow => page.left.size() == size && page.runs.is_empty(),
-            Query::Policy { .. } | Query::Locate => false,
+            Query::Policy { .. } | Query::Locate | Query::LocateAfter(_) => false,
         };
         if fits { Ok(()) } else { Err(Fault::lie("it sent other entries than those asked for")) }
     }
@@ -81,6 +81,14 @@ impl Queries {
         let tag = link.tag();
         self.calls.insert(tag, open, give_up, Stage::Queued);
         tag
+    }
+
+    /// Puts another query in an answered one's place. Its tag is new, so that no second answer to the first can meet it.
+    pub fn replace(&mut self, link: &mut Link, tag: Tag, query: Query) {
+        if let Some(call) = self.calls.remove(tag) {
+            let give_up = call.give_up();
+            self.ask(link, Open { query, ..call.what }, give_up);
+        }
     }
 
     pub fn cancel(&mut self, link: &mut Link, tag: Tag) -> Option<Asker> {
@@ -104,7 +112,7 @@ impl Queries {
         let (doubt, hint_ms) = match (why, &open.access) {
             (Decline::Busy { retry_ms }, _) => (Doubt::Busy, retry_ms),
             (Decline::Unavailable | Decline::NotYet(_), _) => (Doubt::Unavailable, 0),
-            _ if open.query == Query::Locate => return Err(Fault::lie("it would not locate a namespace")),
+            _ if open.query.locates() => return Err(Fault::lie("it would not locate a namespace")),
             (Decline::TokenTime { now }, Access::Key(_)) => {
                 mark("protocol.token-renewed");
                 self.clock.correct(link.now, link.trust.committee(open.ns), now);

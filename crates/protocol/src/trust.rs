@@ -1,7 +1,8 @@
 //! What clients in one process know of a network: who may sign, and what they have signed lately.
 
 use keelway_format::{
-    Certificate, DecodeError, Directory, FirstPolicy, Handover, NsId, Prefix, ProofError, decode, encode,
+    Certificate, DecodeError, Directory, FirstPolicy, Handover, NsId, Prefix, ProofError, Reach, decode,
+    encode,
 };
 use std::fmt;
 use std::sync::{Arc, Mutex, OnceLock, RwLock, RwLockReadGuard};
@@ -107,6 +108,11 @@ impl Trust {
     /// The committee that orders `ns`, as far as is known.
     pub(crate) fn committee(&self, ns: NsId) -> Prefix {
         self.read().map(|directory| directory.owner(ns).committee).unwrap_or_default()
+    }
+
+    /// How much is known of the chain that leads to `ns`.
+    pub(crate) fn reach(&self, ns: NsId) -> Reach {
+        self.read().map(|directory| directory.reach(&Prefix::whole(ns))).unwrap_or_default()
     }
 
     fn read(&self) -> Option<RwLockReadGuard<'_, Directory>> {

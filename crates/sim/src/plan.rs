@@ -96,6 +96,8 @@ fn node_limits(dice: &mut Dice) -> Tuning {
     let mut limits = Tuning { head_start: ms(dice.pick(&[0, 20, 300])), ..Tuning::default() };
     shrink! { dice, limits:
         workers: [1, 2],
+        catch_up_steps_ahead: [0, 2],
+        chain_bytes: [0, 2 << 10],
         signatures_per_job: [1, 3],
         requests_per_job: [1, 4],
         intake_bytes: [4 << 10, 16 << 10],

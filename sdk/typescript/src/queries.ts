@@ -31,6 +31,7 @@ export interface Answers {
   follow: OpenPage;
   policy: ReplyOf<"policy">["page"];
   locate: ReplyOf<"located">;
+  locate_after: ReplyOf<"located">;
 }
 
 export interface Question<Q extends Query = Query> {
@@ -140,14 +141,41 @@ export class Queries {
     for (const open of this.open.values()) this.end(open, new ReadError("stopped", open.question.ns));
   }
 
-  /** Takes an answer whose signatures are checked, or a location whose handovers are. */
-  answered(reply: ReplyOf<"page" | "policy" | "located">): void {
+  /** Checks a location's handovers, and asks for the next part of a long chain. Returns whether that was all. */
+  async located(reply: ReplyOf<"located">): Promise<boolean> {
+    const open = this.expecting(reply.tag);
+    if (!open) return false;
+    const { ns, query } = open.question;
+    const asked = query.kind === "locate_after" ? query : undefined;
+    if (!asked && query.kind !== "locate")
+      throw new ProofError("wrong_answer", "it answered another question");
+    const { directory, epoch } = this.link;
+    let hasGap = false;
+    try {
+      for (const handover of reply.chain) await directory.learn(handover);
+    } catch (error) {
+      hasGap = !asked && error instanceof ProofError && error.code === "unknown_charter";
+      if (!hasGap) throw error;
+    }
+    if (epoch !== this.link.epoch || !this.open.has(open.tag)) return false;
+    const reach = directory.reach(ns);
+    if (hasGap || (asked && (asked.committee !== reach.committee || asked.generation !== reach.generation))) {
+      // Under a new tag, which no second answer to this query can meet.
+      this.open.delete(open.tag);
+      this.start<Query>({ ...open.question, query: { kind: "locate_after", ...reach } });
+      return false;
+    }
+    this.settle(open, reply);
+    return true;
+  }
+
+  /** Takes an answer whose signatures are checked. */
+  answered(reply: ReplyOf<"page" | "policy">): void {
     const open = this.expecting(reply.tag);
     if (!open) return;
     const { ns, query } = open.question;
-    const expected = { read: "page", follow: "page", policy: "policy", locate: "located" }[query.kind];
+    const expected = query.kind === "read" || query.kind === "follow" ? "page" : query.kind;
     if (reply.kind !== expected) throw new ProofError("wrong_answer", "it answered another question");
-    if (reply.kind === "located") return this.settle(open, reply);
     const head = reply.page.head.item;
     if (head.ns !== ns) throw new ProofError("wrong_answer", "it answered for another namespace");
     if (head.size < (open.floor ?? 0)) {
@@ -189,7 +217,7 @@ export class Queries {
     const end = (code: ReadError["code"], values = {}) => this.end(open, new ReadError(code, ns, values));
     if (why.kind === "busy") return this.retry(open, "busy", why.retryMs);
     if (why.kind === "unavailable" || why.kind === "not_yet") return this.retry(open, "unavailable");
-    if (query.kind === "locate" || (why.kind === "invalid" && !access.token)) {
+    if (query.kind.startsWith("locate") || (why.kind === "invalid" && !access.token)) {
       throw new ProofError("wrong_answer", "it turned away a valid query");
     }
     if (why.kind === "trimmed" || why.kind === "deleted") return end(why.kind, why);

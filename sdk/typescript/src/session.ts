@@ -132,9 +132,9 @@ export class Session implements Party {
       case "live":
         return this.queries.live(reply.page);
       case "located":
-        for (const handover of reply.chain) await this.link.directory.learn(handover);
-        if (this.options.discover) for (const { url } of reply.members) this.link.admit(url);
-        return this.queries.answered(reply);
+        if ((await this.queries.located(reply)) && this.options.discover)
+          for (const { url } of reply.members) this.link.admit(url);
+        return;
       case "page":
       case "policy":
         return this.queries.answered(reply);

@@ -6,7 +6,7 @@ import { test, type TestContext } from "node:test";
 import { connect, type Options, saved, type Status } from "keelway";
 import { folderStore } from "keelway/node";
 import type { Reply } from "../src/format/types.js";
-import { client, dev, gateway, home, type Meddler, numbers, texts } from "./network.js";
+import { cli, client, dev, gateway, home, type Meddler, numbers, texts } from "./network.js";
 
 /** A client that starts on a meddling gateway, with an honest node to fall back on. */
 async function behind(t: TestContext, meddler: Meddler, options: Partial<Options> = {}) {
@@ -166,4 +166,24 @@ test("the outbox settles what a run left unknown, sent or not", async (t) => {
 test("a node of another network is not used", async () => {
   const elsewhere = connect({ ...dev, network: "ab".repeat(32), timeoutMs: 2000 });
   await assert.rejects(elsewhere, /belongs to another network/);
+});
+
+test("a chain of handovers that comes in parts is put together", async (t) => {
+  let parts = 0;
+  const after = new Set<number>();
+  const { bus, ns, left } = await behind(t, {
+    request(request) {
+      if (request.kind === "query" && request.query.kind === "locate_after") after.add(request.tag);
+      return [request];
+    },
+    reply(reply) {
+      if (reply.kind !== "located") return [reply];
+      if (after.has(reply.tag)) parts++;
+      return [{ ...reply, chain: after.has(reply.tag) ? reply.chain.slice(0, 1) : reply.chain.slice(-1) }];
+    },
+  });
+  cli("dev", "add");
+  cli("ns", "move", ns, "--to", "node1,node2,node4");
+  assert.equal(saved(await bus.write(ns, "bid")), 2);
+  assert.deepEqual([left, parts], [[], 4]);
 });

@@ -320,7 +320,7 @@ fn permit(question: &Question, is_nodes_own: bool, tip: &Tip, now: Time) -> Resu
             Ok(())
         };
     };
-    if question.query == Query::Locate || (is_nodes_own && matches!(question.query, Query::Policy { .. })) {
+    if question.query.locates() || (is_nodes_own && matches!(question.query, Query::Policy { .. })) {
         return Ok(());
     }
     let is_current = |expires: Time| now <= expires && expires <= now.plus_ms(limits::TOKEN_AHEAD_MS);

@@ -11,7 +11,7 @@ use crate::replica::Replica;
 use keelway_format::wire::{Judged, Location, Query, Reply, Tag, Verdicts};
 use keelway_format::{
     Certificate, Certified, Charter, Claim, Decline, Frontier, Hash, Head, ItemTree, Member, NsId, Page,
-    PublicKey, Purpose, Signature, Statement,
+    PublicKey, Purpose, Signature, Statement, limits,
 };
 use keelway_marks::{mark, rule};
 use keelway_raft::{Index, Term};
@@ -201,7 +201,7 @@ impl Lead {
 
         for (position, item) in charters {
             // A member that is newly born, or replaying after a restart, may lack the chain that this hangs on.
-            let mut chain = host.directory.chain(&replica.committee);
+            let mut chain = host.directory.chain_end(&replica.committee, limits::CHAIN_BYTES);
             chain.retain(|_| item.committee == replica.committee || rule("core.records_carry_their_chain"));
             chain.push(Certified {
                 item,
@@ -239,11 +239,14 @@ fn answer(
             let page = Arc::new(Page { left: tree.clone(), runs: Vec::new(), right: Vec::new(), head });
             return host.out.answer(asker, Reply::Page { tag, page });
         }
-        Query::Locate => {
+        Query::Locate | Query::LocateAfter(_) => {
             let voters = replica.raft.config().all_voters();
             let members = voters.filter_map(|member| host.nodes.get(&member.node)).cloned().collect();
             let location = Location {
-                chain: host.directory.chain(&replica.committee),
+                chain: match query {
+                    Query::LocateAfter(known) => host.chain_after(&replica.committee, known),
+                    _ => host.chain(&replica.committee),
+                },
                 leader: host.out.me,
                 members,
                 size,

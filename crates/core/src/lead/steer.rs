@@ -116,7 +116,7 @@ impl Lead {
         for child in replica.ledger.births.keys() {
             match host.directory.handover(child, 0) {
                 Some(_) if self.certifying.insert(*child) => {
-                    self.ops.push(Op::Record(host.directory.chain(child)))
+                    self.ops.push(Op::Record(host.directory.chain_end(child, limits::CHAIN_BYTES)))
                 }
                 None if host.viable.contains(child) || !rule("core.child_commits_first") => {
                     self.certify(Charter { committee: *child, generation: 0, ..charter(committee, config) });

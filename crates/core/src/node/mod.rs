@@ -77,7 +77,11 @@ impl Node {
                 committees.receive(envelope, message, host)
             }
             Message::Member(..) => {}
-            Message::Chain(handovers) => host.learn(&handovers),
+            Message::Chain(handovers) => _ = host.learn_from(from, &handovers),
+            Message::ChainAfter(committee, known) => {
+                host.out.send(from, Message::ChainPart(committee, host.chain_after(&committee, known)))
+            }
+            Message::ChainPart(committee, handovers) => host.learn_part(from, committee, &handovers),
             Message::Ping => host.out.send(from, Message::Pong),
             Message::Pong => host.liveness.pong(from, host.now.elapsed, &host.tuning),
             Message::HowAreYou(roster_size) => repair::answer(from, roster_size, committees, host),

@@ -56,6 +56,7 @@ impl Node {
             storage: Storage::new(opened.journal, opened.epoch),
             spaces: Default::default(),
             reads: Default::default(),
+            lookahead: Default::default(),
             liveness: Default::default(),
             strain: Default::default(),
             watchdog: Default::default(),

@@ -30,7 +30,7 @@ impl Replica {
             base: self.raft.base_at(self.applied),
             ledger,
             carved: self.carved.committed(),
-            chain: host.directory.chain(&self.committee),
+            chain: host.chain(&self.committee),
         });
         let fits = borsh::object_length(&offer).is_ok_and(|bytes| bytes <= host.tuning.offer_bytes);
         let message = if fits || !rule("core.long_offers_go_bare") {

@@ -1,7 +1,7 @@
 //! The lagging member's side of catch-up.
 //!
-//! It lists the namespaces that have changed since its own log time, fetches the entries that it
-//! lacks, and checks them as it would a leader's batch. They are committed, so they go straight to
+//! It lists the namespaces that have changed since its own log time (`survey`), fetches the entries that it
+//! lacks (`fetches`), and checks them as it would a leader's batch. They are committed, so they go straight to
 //! the index, and a catch-up that breaks off loses nothing. Only when they are all on disk does Raft
 //! jump to the offer's position.
 //!
@@ -9,19 +9,20 @@
 //! may come much later, so the gap is noted, and no catch-up ends while one is unexplained.
 
 use super::Replica;
+use super::fetches::Fetches;
 use super::ledger::Carved;
+use super::survey::Survey;
 use crate::Event;
-use crate::batch::Batch;
 use crate::candidate::{Candidate, Check};
 use crate::host::Host;
 use crate::job::Work;
 use crate::message::{Got, MemberMessage, Offer, Span, Want};
 use crate::record::{Origin, Record, Step};
 use crate::upkeep;
-use keelway_format::{Entry, Member, NsId, Prefix, PrefixMap, Seq, Time};
+use keelway_format::{Entry, Member, Prefix, Time};
 use keelway_marks::{mark, rule};
 use keelway_raft::Base;
-use keelway_store::{Remains, RemainsCursor};
+use keelway_store::Remains;
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -32,26 +33,19 @@ const CONTENTION_WAIT: Duration = Duration::from_millis(10);
 
 pub(super) struct Import {
     source: Member,
-    offer: Offer,
-    /// Whether each child looks after its own namespaces. One that does may have one under it that does not.
-    settled: PrefixMap<bool>,
-    /// Where to go on, in the order of asking.
-    next_carved: Option<Prefix>,
-    next_birth: Option<Prefix>,
-    next_listed: Option<NsId>,
-    lacking: VecDeque<Span>,
-    /// The question that is out, and when to give it up.
-    asked: Option<(u64, Duration)>,
+    survey: Survey,
+    /// The survey's question that is out, and whether it is the source that has it, and not this node's index.
+    asked: Option<(u64, bool)>,
+    fetches: Fetches,
+    /// When the source last answered, or came to owe an answer.
+    heard: Duration,
     /// The throttle.
     not_before: Duration,
     pub batches: VecDeque<Candidate>,
-    /// What is left of trimmed entries, to be filed after the batches, and where that copy goes on.
+    /// What is left of trimmed entries, to be filed after the batches.
     remains: Option<Box<Remains>>,
-    cursor: Option<RemainsCursor>,
     /// The latest entry in that copy that bears on retention. The parts are in no order.
     retention: Option<Entry>,
-    /// The unexplained gap for which its namespace was last listed anew, in case the trim was newer than the list.
-    relisted: Option<(NsId, Seq)>,
     /// The update after which all is on disk.
     sync: Option<u64>,
 }
@@ -59,7 +53,7 @@ pub(super) struct Import {
 impl Replica {
     pub(super) fn on_offer(&mut self, from: Member, offer: Offer, is_bare: bool, host: &mut Host) {
         let now = host.now.elapsed;
-        host.learn(&offer.chain);
+        let has_chain = host.learn_from(from.node, &offer.chain);
         if !self.raft.follow(now, from, offer.term) {
             return;
         }
@@ -67,7 +61,8 @@ impl Replica {
         if offer.base.index <= self.raft.commit() {
             return self.raft.restore(now, offer.base);
         }
-        if host.is_nearly_full() {
+        // The log that follows holds only the end of a long chain.
+        if host.is_nearly_full() || !has_chain {
             return;
         }
         let within = |child: &Prefix| self.committee.is_above(child);
@@ -80,76 +75,48 @@ impl Replica {
         mark("core.import_started");
         host.out.event(Event::CatchingUp(self.committee));
         self.rewind(host);
-        let mut offer = offer;
-        let carved = std::mem::take(&mut offer.carved);
-        offer.ledger.births.values_mut().for_each(|birth| birth.carved.clear());
-        let import = self.import.insert(Box::new(Import {
+        self.import = Some(Box::new(Import {
             source: from,
-            settled: PrefixMap::default(),
-            next_carved: is_bare.then_some(self.committee),
-            next_birth: None,
-            next_listed: Some(*self.committee.ids().start()),
-            offer,
-            lacking: VecDeque::new(),
+            survey: Survey::new(self.committee, offer, is_bare),
             asked: None,
+            fetches: Fetches::default(),
+            heard: now,
             not_before: now,
             batches: VecDeque::new(),
             remains: None,
-            cursor: None,
             retention: None,
-            relisted: None,
             sync: None,
         }));
-        import.add_children(carved);
     }
 
     pub(super) fn on_fetched(&mut self, from: Member, token: u64, got: Got, host: &mut Host) {
-        let Some(import) =
-            self.import.as_mut().filter(|import| import.source == from && import.awaits(token))
-        else {
+        let Some(import) = self.import.as_mut().filter(|import| import.source == from) else { return };
+        let now = host.now.elapsed;
+        if import.asked.take_if(|asked| *asked == (token, true)).is_none() {
+            let bytes = if let Got::Entries(data) = &got { data.len() } else { 0 };
+            if let Some(paid) = import.fetches.answer(token, got, now) {
+                import.heard = now;
+                import.pay(bytes.saturating_sub(paid), host);
+                host.counters.catch_up_bytes += bytes as u64;
+            }
             return;
-        };
-        import.asked = None;
+        }
+        import.heard = now;
         match got {
             Got::Carved { prefixes, next } if prefixes.iter().all(|child| self.committee.is_above(child)) => {
-                import.add_children(prefixes);
-                import.next_carved = next;
+                import.survey.add_children(prefixes);
+                import.survey.next_carved = next;
             }
             Got::Births { births, next } => {
                 births.chunks(1).for_each(|birth| host.learn(birth));
-                import.next_birth = next;
+                import.survey.next_birth = next;
             }
-            Got::List { mut sizes, next } => {
-                sizes.retain(|(ns, _)| self.committee.covers(*ns) && !import.is_settled(*ns));
-                match import.relisted {
-                    Some((gap, _)) => sizes.retain(|(ns, _)| *ns == gap),
-                    None => {
-                        import.next_listed = next.and_then(|next| import.skip_settled(next, self.committee))
-                    }
-                }
-                let token = host.out.token();
-                import.asked = Some((token, Duration::MAX));
+            Got::List { sizes, next } => {
+                let (sizes, token) = (import.survey.listed(sizes, next), host.out.token());
+                import.asked = Some((token, false));
                 host.out.job(Work::Compare { committee: self.committee, token, sizes });
             }
-            Got::Entries(data) => {
-                host.counters.catch_up_bytes += data.len() as u64;
-                import.not_before = host.reads.throttle(data.len(), host.now.elapsed, &host.tuning);
-                let candidate = Candidate::new(data);
-                if import.tick_off(&candidate.batch) {
-                    import.batches.push_back(candidate);
-                } else {
-                    self.import = None;
-                }
-            }
-            Got::Remains(remains)
-                if import
-                    .lacking
-                    .front()
-                    .is_some_and(|span| span.ns == remains.ns && span.from <= remains.tree.size()) =>
-            {
-                import.remains = Some(remains);
-            }
-            Got::Carved { .. } | Got::Remains(_) | Got::Withdrawn => {
+            _ => {
                 mark("core.offer_withdrawn");
                 self.import = None;
             }
@@ -157,9 +124,9 @@ impl Replica {
     }
 
     pub fn compared(&mut self, token: u64, lacking: Vec<Span>) {
-        if let Some(import) = self.import.as_mut().filter(|import| import.awaits(token)) {
+        if let Some(import) = self.import.as_mut().filter(|import| import.asked == Some((token, false))) {
             import.asked = None;
-            import.lacking.extend(lacking);
+            import.fetches.add(lacking);
         }
     }
 
@@ -171,41 +138,50 @@ impl Replica {
     pub(super) fn drive_import(&mut self, host: &mut Host) {
         let Some(mut import) = self.import.take() else { return };
         let now = host.now.elapsed;
-        if let Err(why) = self.take_batches(&mut import, host) {
-            return host.out.event(Event::Rejected { committee: self.committee, why });
+        loop {
+            if let Err(why) = self.take_batches(&mut import, host) {
+                return host.out.event(Event::Rejected { committee: self.committee, why });
+            }
+            if import.batches.is_empty() && !import.file_remains(self.committee, host) {
+                self.wake_by(now + CONTENTION_WAIT);
+            }
+            let Some(got) = import.has_room().then(|| import.fetches.take(&mut host.lookahead)).flatten()
+            else {
+                break;
+            };
+            if !import.queue(got, host) {
+                return mark("core.offer_withdrawn");
+            }
         }
-        if import.batches.is_empty() && !import.file_remains(self.committee, host) {
-            self.wake_by(now + CONTENTION_WAIT);
+        if !import.is_owed_an_answer() {
+            import.heard = now;
         }
-        if import.asked.is_none() && import.remains.is_none() && import.batches.len() < BATCHES_AHEAD {
-            if now < import.not_before {
-                self.wake_by(import.not_before);
-            } else if let Some(want) = import.next_want(self) {
-                self.ask(&mut import, want, host);
-            } else if import.batches.is_empty() && import.sync.is_none() {
-                let gap =
-                    host.upkeep.retention.unexplained(self.committee).find(|(ns, _)| !import.is_settled(*ns));
-                // An earlier source may have applied a trim that a new leader holds, but cannot commit alone.
-                let is_current =
-                    import.offer.base.term == import.offer.term || !rule("core.new_leaders_owe_no_trim");
-                match gap.filter(|_| is_current && rule("core.trims_need_a_policy")) {
-                    None => import.sync = Some(host.storage.sync()),
-                    Some(gap) if import.relisted.replace(gap) == Some(gap) => {
-                        return host.out.event(Event::Unexplained { ns: gap.0, last: gap.1 });
-                    }
-                    Some((from, _)) => {
-                        self.ask(&mut import, Want::List { from, changed_since: Time(0) }, host)
-                    }
+        self.ask_ahead(&mut import, host);
+        if import.is_idle() && import.survey.next_want(self.ledger.time).is_none() {
+            let survey = &mut import.survey;
+            let gap =
+                host.upkeep.retention.unexplained(self.committee).find(|(ns, _)| !survey.is_settled(*ns));
+            // An earlier source may have applied a trim that a new leader holds, but cannot commit alone.
+            let is_current =
+                survey.offer.base.term == survey.offer.term || !rule("core.new_leaders_owe_no_trim");
+            match gap.filter(|_| is_current && rule("core.trims_need_a_policy")) {
+                None => import.sync = Some(host.storage.sync()),
+                Some(gap) if survey.relisted.replace(gap) == Some(gap) => {
+                    return host.out.event(Event::Unexplained { ns: gap.0, last: gap.1 });
+                }
+                Some((from, _)) => {
+                    self.survey(&mut import, Want::List { from, changed_since: Time(0) }, host)
                 }
             }
         }
-        match import.asked {
-            Some((_, until)) if until <= now => return mark("core.import_timed_out"),
-            Some((_, until)) if until < Duration::MAX => self.wake_by(until),
-            _ => {}
+        if import.is_owed_an_answer() {
+            if import.heard + PATIENCE <= now {
+                return mark("core.import_timed_out");
+            }
+            self.wake_by(import.heard + PATIENCE);
         }
-        let base =
-            import.sync.filter(|epoch| *epoch <= host.storage.synced).map(|_| import.offer.base.clone());
+        let is_synced = import.sync.is_some_and(|epoch| epoch <= host.storage.synced);
+        let base = is_synced.then(|| import.survey.offer.base.clone());
         self.import = Some(import);
         if let Some(base) = base {
             self.raft.restore(now, base);
@@ -214,9 +190,37 @@ impl Replica {
         }
     }
 
-    fn ask(&self, import: &mut Import, want: Want, host: &mut Host) {
-        let (stamp, token) = (import.offer.stamp, host.out.token());
-        import.asked = Some((token, host.now.elapsed + PATIENCE));
+    fn ask_ahead(&mut self, import: &mut Import, host: &mut Host) {
+        let now = host.now.elapsed;
+        while import.has_room() && !import.fetches.is_done() {
+            if now < import.not_before {
+                self.wake_by(import.not_before);
+                break;
+            }
+            let token = host.out.token();
+            let Some((want, bytes)) = import.fetches.ask(token, now, &mut host.lookahead, &host.tuning)
+            else {
+                break;
+            };
+            import.pay(bytes, host);
+            self.ask(import, token, want, host);
+        }
+        if import.asked.is_none()
+            && import.fetches.is_all_asked()
+            && let Some(want) = import.survey.next_want(self.ledger.time)
+        {
+            self.survey(import, want, host);
+        }
+    }
+
+    fn survey(&self, import: &mut Import, want: Want, host: &mut Host) {
+        let token = host.out.token();
+        import.asked = Some((token, true));
+        self.ask(import, token, want, host);
+    }
+
+    fn ask(&self, import: &Import, token: u64, want: Want, host: &mut Host) {
+        let stamp = import.survey.offer.stamp;
         host.out.post(self.envelope(import.source), MemberMessage::Fetch { stamp, token, want });
     }
 
@@ -255,7 +259,7 @@ impl Replica {
     pub(super) fn rebase(&mut self, base: Base<Member>, host: &mut Host) -> Step {
         mark("core.import_finished");
         host.out.event(Event::CaughtUp(self.committee));
-        let Offer { ledger, carved, .. } = self.import.take().expect("only an import restores").offer;
+        let Offer { ledger, carved, .. } = self.import.take().expect("only an import restores").survey.offer;
         self.drop_slots_through(base.index);
         self.clock.set(ledger.time, host.now.elapsed);
         (self.ledger, self.carved) = (ledger.clone(), Carved::new(carved.clone(), base.index));
@@ -265,29 +269,42 @@ impl Replica {
 }
 
 impl Import {
-    fn awaits(&self, token: u64) -> bool {
-        self.asked.is_some_and(|(asked, _)| asked == token)
+    fn has_room(&self) -> bool {
+        self.remains.is_none() && self.batches.len() < BATCHES_AHEAD
     }
 
-    /// Nothing is carved out under a child, so the child's own list is the part of its parent's under it.
-    fn add_children(&mut self, children: Vec<Prefix>) {
-        let births = &mut self.offer.ledger.births;
-        let unborn: PrefixMap<()> = births.keys().map(|child| (*child, ())).collect();
-        for child in children {
-            for (above, ()) in unborn.covering(*child.ids().start()).filter(|(one, ())| one.is_above(&child))
-            {
-                births.entry(*above).and_modify(|birth| birth.carved.push(child));
-            }
-            let is_settled = !(births.contains_key(&child) && rule("core.catch_up_carries_births"));
-            self.settled.insert(child, is_settled);
-            self.next_birth.get_or_insert(child);
-            self.offer.carved.push(child);
+    fn is_owed_an_answer(&self) -> bool {
+        matches!(self.asked, Some((_, true))) || self.fetches.is_owed_an_answer()
+    }
+
+    fn is_idle(&self) -> bool {
+        let holds_nothing = self.batches.is_empty() && self.remains.is_none();
+        holds_nothing && self.asked.is_none() && self.fetches.is_done() && self.sync.is_none()
+    }
+
+    fn pay(&mut self, bytes: usize, host: &mut Host) {
+        if bytes > 0 {
+            self.not_before = host.reads.throttle(bytes, host.now.elapsed, &host.tuning);
         }
     }
 
-    fn is_settled(&self, ns: NsId) -> bool {
-        let nearest = if rule("core.nearest_child_decides") { 1 } else { usize::MAX };
-        self.settled.covering(ns).take(nearest).any(|(_, settled)| *settled)
+    /// Takes the answer to the first step. False if it is not the start of what was asked for.
+    fn queue(&mut self, got: Got, host: &mut Host) -> bool {
+        match got {
+            Got::Entries(data) => {
+                let candidate = Candidate::new(data);
+                let fits = self.fetches.tick_off(&candidate.batch, &mut host.lookahead, &host.tuning);
+                self.batches.push_back(candidate);
+                fits
+            }
+            Got::Remains(remains) => {
+                let is_for = |span: &Span| span.ns == remains.ns && span.from <= remains.tree.size();
+                let fits = self.fetches.first().is_some_and(is_for);
+                self.remains = Some(remains);
+                fits
+            }
+            _ => false,
+        }
     }
 
     /// What the trimmed entries were, the source is believed. False if it has to wait.
@@ -306,11 +323,7 @@ impl Import {
             return false;
         }
         mark("core.import_of_trimmed");
-        self.cursor = remains.next.clone();
-        if let Some(span) = self.lacking.front_mut().filter(|_| remains.next.is_none()) {
-            span.from = size + 1;
-            self.lacking.pop_front_if(|span| span.from > span.to);
-        }
+        self.fetches.skip(ns, size, remains.next.clone(), &mut host.lookahead);
         for entry in remains.policy.iter().filter(|entry| upkeep::sets_retention(entry)) {
             let is_later = self.retention.as_ref().is_none_or(|latest| latest.seq < entry.seq);
             if is_later || !rule("core.latest_retention_counts") {
@@ -325,40 +338,5 @@ impl Import {
             host.storage.file(*remains);
         }
         true
-    }
-
-    fn next_want(&self, replica: &Replica) -> Option<Want> {
-        if let (Some(span), Some(cursor)) = (self.lacking.front(), &self.cursor) {
-            return Some(Want::Remains(*span, cursor.clone()));
-        }
-        if !self.lacking.is_empty() {
-            return Some(Want::Entries(self.lacking.iter().copied().collect()));
-        }
-        let list = |from| Want::List { from, changed_since: replica.ledger.time };
-        let carved = self.next_carved.map(|from| Want::Carved(self.offer.base.index, from));
-        carved.or(self.next_birth.map(Want::Births)).or(self.next_listed.map(list))
-    }
-
-    /// `next`, or the last ID of the settled child that it lies in.
-    fn skip_settled(&self, next: NsId, committee: Prefix) -> Option<NsId> {
-        let births = || self.offer.ledger.births.keys();
-        let is_done =
-            |(child, settled): &(&Prefix, &bool)| **settled && !births().any(|born| child.is_above(born));
-        let next =
-            self.settled.covering(next).filter(is_done).last().map_or(next, |(child, _)| *child.ids().end());
-        committee.covers(next).then_some(next)
-    }
-
-    /// Takes the batch's entries off `lacking`. False if it is not the start of what was asked for.
-    fn tick_off(&mut self, batch: &Batch) -> bool {
-        let sections = &batch.header.sections;
-        !sections.is_empty()
-            && sections.iter().all(|section| {
-                let Some(span) = self.lacking.front_mut() else { return false };
-                let fits = (span.ns, span.from) == (section.ns, section.first) && section.accepted.count > 0;
-                span.from = section.end();
-                self.lacking.pop_front_if(|span| span.from > span.to);
-                fits
-            })
     }
 }

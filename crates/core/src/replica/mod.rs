@@ -4,10 +4,13 @@
 //! *checked* against the tips, *signed* once it is also flushed, and *applied* once it is committed.
 
 mod catch_up;
+mod fetches;
 mod import;
 mod ledger;
 mod pipeline;
+mod survey;
 
+pub(crate) use fetches::Lookahead;
 pub(crate) use ledger::{Birth, Ledger, charter};
 
 use crate::Event;
@@ -138,7 +141,7 @@ impl Replica {
                 self.introduced.push_front(member);
                 self.introduced.truncate(2 * limits::MEMBERS);
             }
-            MemberMessage::Admit { chain, .. } => host.learn(&chain),
+            MemberMessage::Admit { chain, .. } => _ = host.learn_from(from.node, &chain),
             MemberMessage::Signed { term, index, signature } => {
                 if let Some(lead) = &mut self.lead {
                     lead.signed(from, term, index, signature, host);
@@ -149,8 +152,7 @@ impl Replica {
                 host.spaces.want(ns, self.committee, self.clock.tip, now, &mut host.storage);
             }
             MemberMessage::Missing if self.raft.config().is_member(from) => {
-                let (generation, chain) =
-                    (self.raft.config().generation, host.directory.chain(&self.committee));
+                let (generation, chain) = (self.raft.config().generation, host.chain(&self.committee));
                 host.out.post(self.envelope(from), MemberMessage::Admit { generation, chain });
             }
             MemberMessage::Offer(offer) => self.on_offer(from, *offer, false, host),
@@ -173,8 +175,10 @@ impl Replica {
     /// member says that it is one.
     fn on_stranger(&mut self, from: Member, message: MemberMessage, host: &mut Host) {
         match message {
-            MemberMessage::Admit { chain, .. } => host.learn(&chain),
-            MemberMessage::Offer(offer) | MemberMessage::BareOffer(offer) => host.learn(&offer.chain),
+            MemberMessage::Admit { chain, .. } => _ = host.learn_from(from.node, &chain),
+            MemberMessage::Offer(offer) | MemberMessage::BareOffer(offer) => {
+                _ = host.learn_from(from.node, &offer.chain)
+            }
             MemberMessage::Raft(_) => {
                 mark("core.stranger");
                 self.dismiss_if_stray(from, host);

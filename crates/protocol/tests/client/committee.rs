@@ -115,7 +115,7 @@ impl Committee {
         let in_time = self.time..=self.time.plus_ms(limits::TOKEN_AHEAD_MS);
         let reader = token.filter(|token| token.claim(ns).holds()).map(|token| token.key);
         match query {
-            Query::Locate => {
+            Query::Locate | Query::LocateAfter(_) => {
                 let members = self.charter.members.iter().map(|member| node(member.number)).collect();
                 let (chain, leader, size) =
                     (self.chain.clone(), node(self.leader).key, self.head(ns).item.size);

@@ -314,3 +314,50 @@ fn a_bad_batch_in_an_overtaken_tail_does_not_block_an_election_that_needs_everyo
         stage.end()
     });
 }
+
+/// How long D, a round trip of `round_trip_ms` away, takes to copy an auction of entries of these sizes.
+fn time_to_copy(round_trip_ms: u64, step_bytes: usize, sizes: &[usize]) -> Result<u64, Failure> {
+    let mut plan = plan();
+    (plan.tuning.log_window_bytes, plan.tuning.catch_up_bytes) = (0, step_bytes);
+    let mut stage = Stage::with(plan)?;
+    let (user, app) = (stage.via(A), stage.app.clone());
+    for size in sizes {
+        stage.save(user, app.ns, &app.owner, Action::data(vec![7; *size]))?;
+    }
+    stage.run_for(ms(1_000))?;
+    for (from, to) in [(A, D), (D, A)] {
+        stage.slow_down(from, to, ms(round_trip_ms / 2));
+    }
+    let nodes = [A, B, D].map(|node| stage.key_of(node)).to_vec();
+    stage.command(A, Command::Move { committee: root(), nodes });
+    stage.insist("D is admitted", |world| world.replica(D, root()).is_some())?;
+    let began = stage.time();
+    stage.insist("D catches up", |world| world.replica(D, root()).is_some_and(|d| !d.catching_up))?;
+    let took_ms = stage.time().0 - began.0;
+    stage.tell(&format!("D, {round_trip_ms} ms away, took {took_ms} ms"));
+    stage.end().map(|()| took_ms)
+}
+
+#[test]
+fn a_distant_member_does_not_wait_a_round_trip_for_each_step() {
+    needs("core.steps_overlap", "far fewer round trips", || {
+        let took_ms = time_to_copy(40, 8 << 10, &[1_000; 1_000])?;
+        expect(took_ms < 30 * 40, "140 steps take far fewer round trips")
+    });
+}
+
+#[test]
+fn steps_that_were_cut_for_entries_of_another_size_lose_none() {
+    let sizes = Vec::from_iter((0..600).map(|n| [10, 3_000, 10, 600, 700, 20_000][n / 50 % 6]));
+    holds(|| time_to_copy(40, 8 << 10, &sizes).map(drop));
+}
+
+#[test]
+#[ignore = "it prints figures, with the default steps"]
+fn copying_speed() {
+    for round_trip_ms in [2, 30, 100] {
+        let copy = || time_to_copy(round_trip_ms, 512 << 10, &[32 << 10; 4_096]).expect("it holds");
+        let (overlapping, singly) = (copy(), keelway_marks::without_rule("core.steps_overlap", copy));
+        eprintln!("128 MiB over {round_trip_ms} ms: {overlapping} ms, and {singly} ms one step at a time");
+    }
+}

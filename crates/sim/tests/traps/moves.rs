@@ -246,3 +246,31 @@ fn a_childs_leader_that_left_the_parent_before_the_birth_was_recorded_learns_of_
         stage.end()
     });
 }
+
+#[test]
+fn a_chain_too_long_for_a_message_reaches_new_clients_gateways_and_members() {
+    let script = || {
+        let mut plan = plan();
+        plan.tuning.chain_bytes = 2 << 10;
+        let mut stage = Stage::with(plan)?;
+        stage.tell("F and G miss many moves, before and after a carve-out");
+        [F, G].into_iter().for_each(|node| stage.kill(node));
+        let child = stage.child();
+        for committee in [root(), child] {
+            for third in [D, C, D, C, D, C] {
+                stage.move_to(committee, &[A, B, third])?;
+            }
+            if committee == root() {
+                stage.carve(root(), child)?;
+            }
+        }
+        [F, G].into_iter().for_each(|node| stage.start(node));
+        stage.bid(F, "by a new client, through a gateway that knows no handover")?;
+        stage.move_to(child, &[A, B, G])?;
+        stage.kill(A);
+        stage.bid(G, "on B and G")?;
+        stage.end()
+    };
+    needs("core.long_chains_are_fetched", STUCK, script);
+    needs("long-chains-are-fetched", "lying", script);
+}

@@ -69,6 +69,12 @@ export class Directory {
     return bits;
   }
 
+  /** The latest charter that is known on the way to `ns`. */
+  reach(ns: string): { committee: string; generation: number } {
+    const committee = this.committee(ns);
+    return { committee, generation: (this.committees.get(committee)?.length ?? 1) - 1 };
+  }
+
   /** Checks a certificate's signatures. */
   async verify(certificate: Certificate): Promise<void> {
     const { committee, generation } = certificate.statement;
@@ -110,13 +116,13 @@ export class Directory {
     const chain: Handover[] = [];
     let { committee, generation } = receipt.certificate.statement;
     for (let handover; (handover = this.link(committee, generation)?.handover);) {
-      chain.unshift(handover);
+      chain.push(handover);
       if (generation > 0) generation--;
       else ({ committee, generation } = handover.certificate.statement);
     }
     const records = [
       new Output().u8(0).raw(this.founding),
-      ...chain.map((handover) => new Output().u8(1).put(Handover, handover)),
+      ...chain.reverse().map((handover) => new Output().u8(1).put(Handover, handover)),
       new Output().u8(5).put(certified(Receipt), receipt).u8(1).raw(write),
     ];
     const file = new Output().raw(toBytes("keelway\0")).put(u16, 1);

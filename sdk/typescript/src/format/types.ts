@@ -229,6 +229,7 @@ export const Query = variants({
   follow: {},
   policy: { from: u64 },
   locate: {},
+  locate_after: { committee: Prefix, generation: u64 },
 });
 export type Query = Value<typeof Query>;
 export const Request = variants({

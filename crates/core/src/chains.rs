@@ -1,0 +1,64 @@
+//! Handovers between nodes.
+//!
+//! A chain goes whole while it is short. Of a long one goes only the end, which is all that most
+//! receivers lack. One that cannot join it to what it knows asks the sender for the rest, part by part.
+
+use crate::host::Host;
+use crate::message::Message;
+use crate::record::Row;
+use keelway_format::{Handover, Prefix, ProofError, PublicKey, Reach};
+use keelway_marks::{mark, rule};
+
+impl Host {
+    pub fn chain(&self, committee: &Prefix) -> Vec<Handover> {
+        self.directory.chain_end(committee, self.tuning.chain_bytes)
+    }
+
+    pub fn chain_after(&self, committee: &Prefix, known: Reach) -> Vec<Handover> {
+        self.directory.chain_after(committee, known, self.tuning.chain_bytes)
+    }
+
+    /// Adds to the directory the handovers that check, up to the first that does not.
+    pub fn learn(&mut self, handovers: &[Handover]) {
+        _ = self.try_learn(handovers);
+    }
+
+    /// As [`Host::learn`]. False if earlier handovers are missing, which `sender` is then asked for.
+    pub fn learn_from(&mut self, sender: PublicKey, chain: &[Handover]) -> bool {
+        let (Err(ProofError::UnknownCharter { .. }), Some(last)) = (self.try_learn(chain), chain.last())
+        else {
+            return true;
+        };
+        if rule("core.long_chains_are_fetched") {
+            mark("core.long_chain");
+            self.ask_for_part(sender, last.item.committee);
+        }
+        false
+    }
+
+    /// Asks again for as long as the parts bring news.
+    pub fn learn_part(&mut self, sender: PublicKey, committee: Prefix, part: &[Handover]) {
+        let before = self.directory.reach(&committee);
+        self.learn(part);
+        if self.directory.reach(&committee) != before {
+            self.ask_for_part(sender, committee);
+        }
+    }
+
+    fn ask_for_part(&mut self, sender: PublicKey, committee: Prefix) {
+        self.out.send(sender, Message::ChainAfter(committee, self.directory.reach(&committee)));
+    }
+
+    fn try_learn(&mut self, handovers: &[Handover]) -> Result<(), ProofError> {
+        for handover in handovers {
+            if self.directory.learn(handover).inspect_err(|_| mark("core.handover_refused"))? {
+                let charter = &handover.item;
+                self.storage.put(Row::handover(charter), handover);
+                self.viable.remove(&charter.committee);
+                self.learned.insert(charter.committee);
+                self.folded.news = true;
+            }
+        }
+        Ok(())
+    }
+}

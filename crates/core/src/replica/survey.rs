@@ -1,0 +1,85 @@
+//! What a lagging member must learn before it fetches entries: the committee's children, their births,
+//! and the namespaces that have changed. Those of a child that looks after itself are left out.
+
+use crate::message::{Offer, Want};
+use keelway_format::{NsId, Prefix, PrefixMap, Seq, Time};
+use keelway_marks::rule;
+
+pub(super) struct Survey {
+    committee: Prefix,
+    /// With the children that are known so far.
+    pub offer: Offer,
+    /// Whether each child looks after its own namespaces. One that does may have one under it that does not.
+    settled: PrefixMap<bool>,
+    /// Where to go on, in the order of asking.
+    pub next_carved: Option<Prefix>,
+    pub next_birth: Option<Prefix>,
+    next_listed: Option<NsId>,
+    /// The unexplained gap for which its namespace was last listed anew, in case the trim was newer than the list.
+    pub relisted: Option<(NsId, Seq)>,
+}
+
+impl Survey {
+    pub fn new(committee: Prefix, mut offer: Offer, is_bare: bool) -> Self {
+        let carved = std::mem::take(&mut offer.carved);
+        offer.ledger.births.values_mut().for_each(|birth| birth.carved.clear());
+        let mut survey = Self {
+            committee,
+            offer,
+            settled: PrefixMap::default(),
+            next_carved: is_bare.then_some(committee),
+            next_birth: None,
+            next_listed: Some(*committee.ids().start()),
+            relisted: None,
+        };
+        survey.add_children(carved);
+        survey
+    }
+
+    pub fn next_want(&self, changed_since: Time) -> Option<Want> {
+        let carved = self.next_carved.map(|from| Want::Carved(self.offer.base.index, from));
+        let list = self.next_listed.map(|from| Want::List { from, changed_since });
+        carved.or(self.next_birth.map(Want::Births)).or(list)
+    }
+
+    /// Takes a part of the list, and returns those on it that this catch-up must copy.
+    pub fn listed(&mut self, mut sizes: Vec<(NsId, Seq)>, next: Option<NsId>) -> Vec<(NsId, Seq)> {
+        sizes.retain(|(ns, _)| self.committee.covers(*ns) && !self.is_settled(*ns));
+        match self.relisted {
+            Some((gap, _)) => sizes.retain(|(ns, _)| *ns == gap),
+            None => self.next_listed = next.and_then(|next| self.skip_settled(next)),
+        }
+        sizes
+    }
+
+    /// Nothing is carved out under a child, so the child's own list is the part of its parent's under it.
+    pub fn add_children(&mut self, children: Vec<Prefix>) {
+        let births = &mut self.offer.ledger.births;
+        let unborn: PrefixMap<()> = births.keys().map(|child| (*child, ())).collect();
+        for child in children {
+            for (above, ()) in unborn.covering(*child.ids().start()).filter(|(one, ())| one.is_above(&child))
+            {
+                births.entry(*above).and_modify(|birth| birth.carved.push(child));
+            }
+            let is_settled = !(births.contains_key(&child) && rule("core.catch_up_carries_births"));
+            self.settled.insert(child, is_settled);
+            self.next_birth.get_or_insert(child);
+            self.offer.carved.push(child);
+        }
+    }
+
+    pub fn is_settled(&self, ns: NsId) -> bool {
+        let nearest = if rule("core.nearest_child_decides") { 1 } else { usize::MAX };
+        self.settled.covering(ns).take(nearest).any(|(_, settled)| *settled)
+    }
+
+    /// `next`, or the last ID of the settled child that it lies in.
+    fn skip_settled(&self, next: NsId) -> Option<NsId> {
+        let births = || self.offer.ledger.births.keys();
+        let is_done =
+            |(child, settled): &(&Prefix, &bool)| **settled && !births().any(|born| child.is_above(born));
+        let next =
+            self.settled.covering(next).filter(is_done).last().map_or(next, |(child, _)| *child.ids().end());
+        self.committee.covers(next).then_some(next)
+    }
+}
