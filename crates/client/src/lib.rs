@@ -42,6 +42,8 @@ pub use keelway_protocol::{
 pub use options::{ConnectError, Options};
 pub use reader::Reader;
 pub use socket::network_of;
+#[doc(hidden)]
+pub use upgrade::accept_for;
 pub use writer::Writer;
 
 /// A new random signing key.

@@ -149,7 +149,16 @@ pub(crate) fn socket_uri(url: &str) -> Result<Uri, ConnectError> {
 pub async fn network_of(url: &str) -> Result<NsId, ConnectError> {
     socket_uri(url)?;
     let mut socket = Socket::dial(url.into(), None);
-    let why = match tokio::time::timeout(HELLO_WITHIN, poll_fn(|cx| socket.poll_replies(cx))).await {
+    // A proxy may send a ping first.
+    let first_words = async {
+        loop {
+            match poll_fn(|cx| socket.poll_replies(cx)).await {
+                Ok(replies) if replies.is_empty() => tokio::task::yield_now().await,
+                other => break other,
+            }
+        }
+    };
+    let why = match tokio::time::timeout(HELLO_WITHIN, first_words).await {
         Ok(Ok(replies)) => match replies.first() {
             Some(Reply::Hello { network, .. }) => return Ok(*network),
             _ => Fault::Closed("it does not greet as a Keelway node does".into()),

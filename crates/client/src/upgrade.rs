@@ -15,8 +15,9 @@ const BUFFER_BYTES: usize = 256;
 /// From RFC 6455.
 const KEY_SUFFIX: &str = "258EAFA5-E914-47DA-95CA-C5AB0DC85B11";
 
-fn accept_for(key: &str) -> String {
-    STANDARD.encode(sha1_smol::Sha1::from(format!("{key}{KEY_SUFFIX}")).digest().bytes())
+/// The `Sec-WebSocket-Accept` that answers a `Sec-WebSocket-Key`.
+pub fn accept_for(key: impl AsRef<[u8]>) -> String {
+    STANDARD.encode(sha1_smol::Sha1::from([key.as_ref(), KEY_SUFFIX.as_bytes()].concat()).digest().bytes())
 }
 
 /// Returns the stream, at its first frame.
@@ -61,7 +62,7 @@ mod tests {
 
     const NETWORK: NsId = NsId([7; 32]);
 
-    /// Asks a server that sends this status and these headers, with its greeting in the same packet.
+    /// Asks a server that sends this status and these headers, with a ping and its greeting in the same packet.
     async fn ask(status: &str, headers: impl Fn(&str) -> String) -> Result<NsId, String> {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap();
@@ -74,7 +75,9 @@ mod tests {
             let head = format!("HTTP/1.1 {status}\r\n{}\r\n", headers(&accept_for(key)));
             let (node, time) = (PublicKey([1; 32]), Time(0));
             let hello = encode(&Reply::Hello { version: VERSION, network: NETWORK, node, time });
-            _ = stream.write_all(&[head.as_bytes(), &[0x82, hello.len() as u8], &hello].concat()).await;
+            _ = stream
+                .write_all(&[head.as_bytes(), &[0x89, 0, 0x82, hello.len() as u8], &hello].concat())
+                .await;
             stream
         };
         let url = format!("http://user@{address}/bus");

@@ -3,11 +3,11 @@
 use crate::files;
 use anyhow::{Context, Result, anyhow, bail};
 use keelway_format::{FirstPolicy, NsId, PublicKey, SecretKey, decode, encode};
+use keelway_node::durable::{self, Readers};
 use keelway_node::keyfile;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
-use std::fs::{self, DirBuilder, File};
-use std::os::unix::fs::DirBuilderExt;
+use std::fs::{self, File};
 use std::path::PathBuf;
 use std::{fmt, str::FromStr};
 
@@ -68,7 +68,7 @@ impl Home {
     /// Makes a folder of the home, for its owner alone.
     pub fn folder(&self, name: &str) -> Result<PathBuf> {
         let path = self.0.join(name);
-        let made = DirBuilder::new().recursive(true).mode(0o700).create(&path);
+        let made = durable::create_folder(&path, Readers::Owner);
         made.with_context(|| {
             format!("cannot make {}: set KEELWAY_HOME to a folder of yours", path.display())
         })?;

@@ -161,6 +161,11 @@ impl Config {
         let Self { key_file, network_file, data, notes, clients, .. } = &mut config;
         let tls = clients.tls.iter_mut().flat_map(|tls| [&mut tls.certificate, &mut tls.key]);
         for named in [key_file, network_file, data, notes].into_iter().chain(tls) {
+            ensure!(
+                !named.as_os_str().is_empty(),
+                "{} has an empty path: fill it in, or remove the line to get the default",
+                path.display()
+            );
             *named = path.with_file_name("").join(&named);
         }
         Ok(config)
@@ -293,7 +298,7 @@ impl Flags {
         config.network = network.or(config.network);
         let text = toml::to_string(&config)?;
         if old.map(|old| toml::to_string(&old)).transpose()?.as_ref() != Some(&text) {
-            std::fs::create_dir_all(file.with_file_name(""))
+            durable::create_folder(&file.with_file_name(""), Readers::Anybody)
                 .with_context(|| format!("cannot write {}", file.display()))?;
             durable::replace(&file, Readers::Anybody, text)?;
         }
@@ -337,6 +342,13 @@ mod tests {
             config.url().unwrap_err().to_string(),
             "nobody can dial 0.0.0.0:7400: set clients.advertise"
         );
+    }
+
+    #[test]
+    fn an_empty_path_does_not_stand_for_the_files_own_folder() {
+        for text in ["data = ''", "notes = ''", "clients.tls = { certificate = '', key = 'k' }"] {
+            assert!(read(text).1.unwrap_err().to_string().contains("has an empty path"), "{text}");
+        }
     }
 
     #[test]

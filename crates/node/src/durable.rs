@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result};
 use std::io::{self, Write};
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::{fs, path::Path};
 use tempfile::NamedTempFile;
 
@@ -40,6 +40,14 @@ pub fn replace(path: &Path, readers: Readers, bytes: impl AsRef<[u8]>) -> Result
     }
     file.write_all(bytes.as_ref()).with_context(|| format!("cannot write {}", path.display()))?;
     finish(file, path)
+}
+
+/// Makes a folder and those above it. A file is no more durable than the names that lead to it.
+pub fn create_folder(path: &Path, readers: Readers) -> io::Result<()> {
+    let new = Vec::from_iter(path.ancestors().take_while(|one| *one != "" && !one.exists()));
+    let mode = if matches!(readers, Readers::Owner) { 0o700 } else { 0o777 };
+    fs::DirBuilder::new().recursive(true).mode(mode).create(path)?;
+    new.into_iter().try_for_each(|folder| sync_name(folder.components().as_path()))
 }
 
 /// Makes a new or renamed file's name outlast a power cut, which syncing the file does not.

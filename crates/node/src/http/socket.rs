@@ -6,17 +6,13 @@ use crate::sessions::OpenSession;
 use axum::extract::{Request, State};
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use base64::{Engine, engine::general_purpose::STANDARD};
 use futures::{SinkExt, StreamExt};
 use hyper::upgrade::Upgraded;
 use hyper_util::rt::TokioIo;
 use keelway_format::limits::MESSAGE_BYTES;
-use sha1::{Digest, Sha1};
 use std::{sync::Arc, time::Duration};
 use tokio_websockets::{CloseCode, Limits, Message, ServerBuilder};
 
-/// From RFC 6455.
-const HANDSHAKE_SUFFIX: &[u8] = b"258EAFA5-E914-47DA-95CA-C5AB0DC85B11";
 /// How long a client gets to take the reason why it is being dropped.
 const FAREWELL: Duration = Duration::from_secs(1);
 
@@ -27,7 +23,7 @@ pub async fn upgrade(State(driver): State<Arc<Driver>>, mut request: Request) ->
         let hint = "connect with a Keelway SDK, or use the HTTP API that /v1/openapi.json describes";
         Problem::new(StatusCode::UPGRADE_REQUIRED, "not_websocket", "this path takes only WebSocket", hint)
     })?;
-    let accept = STANDARD.encode(Sha1::new_with_prefix(key).chain_update(HANDSHAKE_SUFFIX).finalize());
+    let accept = keelway_client::accept_for(key);
     let upgraded = hyper::upgrade::on(&mut request);
     tokio::spawn(async move {
         if let Ok(stream) = upgraded.await {
