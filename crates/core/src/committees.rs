@@ -191,7 +191,7 @@ impl Committees {
                     let parent = self.touch(&parent).expect("it was listed");
                     if parent.carved.is_pending(&committee) || is_unborn {
                         parent.early.insert(committee, (envelope, message));
-                    } else {
+                    } else if rule("core.stale_parents_ask_their_leader") {
                         // The parent is behind, perhaps because it has been removed and not told.
                         parent.remind_leader(host.now.elapsed);
                     }

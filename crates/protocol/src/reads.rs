@@ -13,7 +13,7 @@ use crate::reader::Reader;
 use crate::view::View;
 use keelway_format::wire::{Query, Tag};
 use keelway_format::{NsId, Page, ProofError};
-use keelway_marks::mark;
+use keelway_marks::{mark, rule};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::{sync::Arc, time::Duration};
 
@@ -133,6 +133,9 @@ impl Reads {
         let has_room = |id| self.readers.get(id).is_some_and(|reader| reader.has_room(&link.tuning));
         if self.opening_bytes < OPENING_BYTES && granted.iter().any(has_room) {
             return self.arrive(link, Recipient::Followers(granted), page);
+        }
+        if granted.is_empty() && !rule("early-live-pages-count") {
+            return Ok(());
         }
         mark("protocol.live-page-passed-over");
         page.head.check_inclusion().map_err(Fault::lie)?;

@@ -141,7 +141,7 @@ impl<M: Member> Peer<M> {
         let (resend_at, is_news) = (self.resend_at, acked > self.matched || held >= self.sent);
         self.heard(now, standing);
         // Answers that bring nothing must not put off the question that would find the gap.
-        self.resend_at = resend_at.filter(|_| !is_news);
+        self.resend_at = resend_at.filter(|_| !is_news && rule("raft.empty_answers_delay_nothing"));
         self.lower_mark(acked);
         self.matched = self.matched.max(acked);
         self.settled = self.settled.max(acked);

@@ -90,7 +90,8 @@ impl Node {
             // A "busy" from a node that does not lead would keep the gateway from looking for the one that does.
             Message::Ask { committee, .. }
                 if !self.intake.has_room(&host.tuning)
-                    && committees.get(&committee).is_none_or(|replica| replica.lead.is_none()) =>
+                    && committees.get(&committee).is_none_or(|replica| replica.lead.is_none())
+                    && keelway_marks::rule("core.full_nodes_send_gateways_on") =>
             {
                 host.out.notify(from, Notice::Reask(committee));
             }

@@ -127,7 +127,8 @@ impl Replica {
     pub fn receive(&mut self, from: Member, message: MemberMessage, host: &mut Host) {
         let now = host.now.elapsed;
         // A leader may have been removed since it was last heard, and must still be able to say so.
-        let resigns = matches!(message, MemberMessage::Raft(keelway_raft::Message::Resign { .. }));
+        let resigns = matches!(message, MemberMessage::Raft(keelway_raft::Message::Resign { .. }))
+            && rule("core.removed_leaders_resign");
         if !(self.knows(from, host) || (resigns && self.raft.leader() == Some(from))) {
             return self.on_stranger(from, message, host);
         }

@@ -189,7 +189,8 @@ pub(crate) fn deadline(host: &Host) -> Option<Duration> {
 
 fn measure(host: &Host) -> Option<Chore> {
     let (at, when) = host.upkeep.measured;
-    let grown = host.storage.end().0 - at.0 > host.tuning.reserve_bytes / 16;
+    let grown = host.storage.end().0 - at.0 > host.tuning.reserve_bytes / 16
+        || (host.tuning.reserve_bytes == 0 && !keelway_marks::rule("core.measuring_waits_for_growth"));
     let old = when + host.tuning.retain_every <= host.now.elapsed
         && (host.is_nearly_full() || host.storage.end() > at);
     (host.upkeep.free_bytes.is_none() || grown || old).then_some(Chore::Measure)

@@ -342,3 +342,23 @@ fn a_range_times_out_and_a_started_follow_does_not() {
     world.run();
     assert_eq!((&world.entries(follow)[..], world.ended(follow)), (world.log(), None));
 }
+
+#[test]
+fn a_live_page_that_overtakes_its_grant_still_moves_the_follower_on() {
+    let run = || {
+        let mut world = World::new(&["bad"]);
+        let mut grant = None;
+        world.tamper = Box::new(move |reply| match &reply {
+            Reply::Page { page, .. } if page.head.item.size == 1 => {
+                grant = Some(reply);
+                Vec::new()
+            }
+            _ => [reply].into_iter().chain(grant.take()).collect(),
+        });
+        let id = world.read(world.all().from(2).follow());
+        world.others_write(1);
+        world.run_for(MOMENT);
+        world.entries(id).len()
+    };
+    assert_eq!((run(), without_rule("early-live-pages-count", run)), (1, 0));
+}

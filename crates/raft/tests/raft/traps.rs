@@ -448,3 +448,19 @@ fn a_stranger_cannot_depose_a_healthy_leader() {
         demand(world.can_commit("x") && world.raft(A).term() == 1, DISTURBED)
     });
 }
+
+#[test]
+fn a_follower_that_keeps_saying_nothing_new_gets_what_it_lacks() {
+    needs("raft.empty_answers_delay_nothing", STUCK, || {
+        let mut world = World::led_by_a(&[A, B, C]);
+        world.lose(|packet| packet.to == C);
+        let index = world.write(A, "x");
+        world.run(Timing::default().resend / 2);
+        world.lose(|_| false);
+        for _ in 0..100 {
+            world.act(C, |raft, now| raft.link_reset(now, A));
+            world.run(Timing::default().resend / 4);
+        }
+        demand(Some(world.raft(C).last_index()) == index, STUCK)
+    });
+}

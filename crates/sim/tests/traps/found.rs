@@ -5,7 +5,6 @@ use keelway_core::Lane;
 use keelway_format::wire::{Query, Request};
 use keelway_format::{Action, Body, Change, Grants, Prefix, PublicKey, Role, WriteId};
 use keelway_protocol::{Command, Draft, Id, Outcome, Read};
-use keelway_raft::Message;
 use keelway_sim::{Party, ms, us};
 
 fn follow(stage: &mut Stage, user: usize, read: Read) -> Id {
@@ -223,31 +222,6 @@ fn a_write_that_needs_two_ids_from_a_slow_disk_gets_both() {
     let attempts = |pace| (1..30).try_for_each(|gap| attempt(pace, ms(gap)));
     holds(|| attempts(plan().tuning.pace));
     needs("core.lookups_meet", "both IDs are found", || attempts(ms(2)));
-}
-
-#[test]
-fn a_member_that_missed_a_handover_does_not_stay_with_a_leader_that_has_left() {
-    let script = || {
-        let mut stage = Stage::new()?;
-        stage.tell("A is to leave, and its word to take over is slow");
-        let (term, nodes) = (stage.term(A), [B, C, D].map(|node| stage.key_of(node)).to_vec());
-        stage.cut_before(|heard| matches!(heard.message, Message::TakeOver { .. }));
-        stage.command(A, keelway_core::Command::Move { committee: root(), nodes });
-        stage.demand("A hands over", |world| [B, C, D].iter().any(|node| world.is_cut(A, *node)))?;
-        stage.run_for(ms(20))?;
-        stage.tell("one member never hears of the successor, which dies");
-        let successor = [B, C, D].into_iter().find(|node| stage.is_cut(A, *node)).expect("one is cut off");
-        let unaware = if successor == C { D } else { C };
-        stage.mend();
-        stage.cut_before(move |heard| heard.to == unaware && heard.message.term() > Some(term));
-        stage.demand("A leaves", |world| world.replica(A, root()).is_none())?;
-        stage.kill(successor);
-        stage.isolate_instead(&[]);
-        stage.bid(unaware, "on the two that are left")?;
-        stage.end()
-    };
-    needs("raft.followers_ask_their_leader", STUCK, script);
-    needs("core.empty_seats_resign", STUCK, script);
 }
 
 #[test]

@@ -19,4 +19,5 @@ mod restarts;
 mod signatures;
 mod sleep;
 mod stage;
+mod stalls;
 mod strain;
