@@ -50,7 +50,7 @@ The next limit was the journal's longest record, at 980,000 children, where the 
 assertion. Such a record is now written in pieces. Bearing that many children would take a test hours, so the
 scripts plant the list in the members' indexes.
 
-A committee's chain of handovers is still sent whole, and passes 8 MiB after some thousands of moves.
+A long chain of handovers had [the same fault](long-chains.md).
 
 ## Retention belongs to the data, not to the seat
 A node learns a retention from the entry that sets it, and catch-up does not fetch entries that the disk holds.

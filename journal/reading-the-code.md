@@ -20,6 +20,8 @@ Each of the first eight has a test that was seen to fail without its fix. Those 
 | After the client moved to `tokio-websockets`, an overlong accept header made it panic, and an answer with over 25 headers was refused. A mock server showed both | The client makes the HTTP exchange itself, and reads at most 64 KiB | |
 | With the pool of checkers capped, each could keep taking the next job of its own turn while a batch's check waited in the queue. This was read, not seen in a run | A checker keeps a job only if none waits | |
 | New keys, profiles, cursors and cards were not durable: the folder was never synced. No test can show this without a power cut | Sync the folder | |
+| A folder that was itself new, such as the home's `keys`, was not synced into its parent | Each new folder's name is synced | |
+| `tokio-websockets` hands pings to its caller. `network_of` took one that came before the greeting, as from a proxy, for a wrong greeting | It reads on | |
 
 Checking that a grant's page names the follow's namespace would have been shorter, but leaves the gap open to a reader who was revoked between its two queries.
 Giving every request a new tag would have closed the first and fourth at once, and costs a look-up for each write. It was not built.
@@ -31,6 +33,7 @@ Giving every request a new tag would have closed the first and fourth at once, a
 | `fdatasync`, `fallocate` | A segment is synced, renamed and then its folder synced. Recovery writes the last flush again. A removal is not synced, and a segment that returns is removed again |
 | `fjall` 3.1 | An empty batch returns before it syncs, but every step writes its state row. A journal is synced before it is rotated, so one synced batch covers all before it |
 | rustls | The verifiers take any key, but check the handshake's signature with it. The caller compares that key with the one dialled or the roster. Resumption is off |
+| `tokio-websockets` 0.13 | The size limit holds for each frame, before its payload is read, and for the sum of a message's fragments. A ping between fragments leaves the message whole. `poll_close` waits for the peer without end, so the node bounds it. Nothing is sent until a flush, and both ends flush |
 | Event streams | Each `data` line is JSON, which holds no raw line break |
 | WebCrypto | It is stricter than ZIP-215, so only its rejections go to the library |
 
@@ -44,5 +47,4 @@ Giving every request a new tag would have closed the first and fourth at once, a
 
 These come from reading, and none was run.
 
-- A chain of handovers is sent whole. Past thousands of moves it passes 8 MiB.
 - Crowding is measured where batches are certified. A namespace with a committee of its own is not moved if its neighbours are all led from other nodes.

@@ -43,7 +43,7 @@ at a load average of 70 to 220, and the auction fell behind by up to 33 s. So th
 | Other namespaces | 1,000 writes a second went on, with p99 287 ms and none longer than 2.7 s | Creations went on, with p99 109 ms |
 
 A few creations, in 12 of the 20 seconds, waited until the roster's members were back. Its committee also orders one ID in 256, which accounts for about 23.
-I did not check that they were those. `roster-down` kills no other leader on purpose, so it does not show a failover without the roster, though it counted five elections.
+I did not check that they were those. `roster-down` then killed no other leader on purpose, so that run does not show a failover without the roster.
 
 ## What these runs can't show
 
@@ -52,6 +52,6 @@ I did not check that they were those. `roster-down` kills no other leader on pur
   nothing is lost or misnumbered, and only the full forms show that other namespaces go on.
 
 Both ran again on `29934d1`, once each, on a quiet host with 10,000 quiet namespaces, and saved every write with no violation.
-`roster-down` had one more fault, a kill of the auction's leader while the roster's majority was down: the longest wait for a bid was 73 ms, so failover does not need the roster.
+`roster-down` had one more fault, which its file now has too, a kill of the auction's leader while the roster's majority was down: the longest wait for a bid was 73 ms, so failover does not need the roster.
 A few first writes waited up to 18 s, probably those under the roster's own committee. In `no-majority` other namespaces kept a p99 of 6.5 ms, but the outage of 5 s
 left bids waiting up to 12.9 s, so a backlog at full rate drains slowly even here.

@@ -94,7 +94,7 @@ Random runs are weak on the rules that need four or five exact steps. That is wh
 ## Bugs found
 
 A seed is that of the build in which it failed, and tells another story today. Each cause was read from the trace and fixed. A fix also changes the run, so the
-evidence that it holds is the later sweeps and a script. Bugs 6, 9, 12, 13, 18 and 20, all of liveness, have none. Those of 2, 4, 8, 16, 17 and 21 have no rule to remove, and the rest are seen to fail without theirs.
+evidence that it holds is the later sweeps and a script. Those of 2, 4, 8, 16, 17 and 21 have no rule to remove, and the rest are seen to fail without theirs.
 
 | | Seed | Where | What was seen | Cause |
 |---|---|---|---|---|
