@@ -36,6 +36,26 @@ every kind of policy change, cascading revocations included, and would run only 
 bugs hide. The price is one reload on a member that held a tail which the new leader lacks. That member is
 never the new leader.
 
+## Several steps at once
+A member fetched 512 KiB, waited a round trip, and asked again. That is 12 MiB/s at 30 ms, about what the auction writes, so a distant newcomer might never finish.
+The simulator gave these times for 48 MiB, in simulated time, with no limit on the links and checks that cost nothing
+(`cargo test -p keelway-sim --test traps copying_speed -- --ignored --nocapture`):
+
+| Round trip | One step at a time | With up to 16 more out |
+|---|---|---|
+| 2 ms | 0.32 s, which is the limit of 150 MiB/s | 0.32 s |
+| 30 ms | 4.0 s | 0.56 s |
+| 100 ms | 13.7 s | 1.8 s |
+
+| Option | Verdict |
+|---|---|
+| Larger steps | At most 8 MiB, and each would hold up the readers' pages that share its link |
+| The leader streams | It would keep state for the member, and 0.1.0 could not serve it |
+| **The member cuts steps to the size of the entries so far** | Chosen. No message changes. A step that comes short is asked for again, and one that comes far short recalls those behind it |
+
+The 16 are shared by all of a node's catch-ups, since a link's queue holds 32 MiB. A catch-up earns one more for each whole answer, and halves them when one takes over 500 ms.
+Trimmed entries are still copied a step at a time. So is the list, which now overlaps the entries.
+
 ## A committee with very many children
 An offer listed every prefix carved out of the committee, 34 bytes each. At about 240,000 it passed the
 8 MiB that a link carries, so nobody could join. Now an offer over 7 MiB goes without the list, and the member

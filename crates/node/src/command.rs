@@ -1,6 +1,6 @@
 //! `keelway node ...`
 
-use crate::config::Flags;
+use crate::Flags;
 use crate::process::{Host, run_with};
 use anyhow::Result;
 

@@ -1,6 +1,5 @@
 //! A node's settings: a TOML file, which flags override.
 
-use crate::durable::{self, Readers};
 use anyhow::{Context, Result, anyhow, ensure};
 use keelway_core::{Tuning, VERSION};
 use keelway_format::{NsId, PublicKey};
@@ -10,7 +9,6 @@ use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-const DEFAULT_FILE: &str = "node.toml";
 /// The bounds on each of the waits in [`Repair`].
 const REPAIR_WAITS: std::ops::RangeInclusive<Duration> =
     Duration::from_millis(1)..=Duration::from_secs(365 * 86_400);
@@ -230,95 +228,6 @@ pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
         let line = 1 + before.filter(|byte| *byte == b'\n').count();
         anyhow!("{}, line {line}: {}", path.display(), error.message())
     })
-}
-
-/// The flags that override the file.
-#[derive(Debug, clap::Args)]
-pub struct Flags {
-    /// The node's settings, in TOML
-    #[arg(long, value_name = "FILE", env = "KEELWAY_NODE_CONFIG")]
-    config: Option<PathBuf>,
-    /// The node's secret key [default: node.key]
-    #[arg(long, value_name = "FILE")]
-    key_file: Option<PathBuf>,
-    /// The network's founding policy [default: network.bin]
-    #[arg(long, value_name = "FILE")]
-    network_file: Option<PathBuf>,
-    /// A running node's URL, from which a new node fetches the network file and the roster
-    #[arg(long, value_name = "URL", value_delimiter = ',')]
-    join: Vec<String>,
-    /// The data folder [default: data]
-    #[arg(long, value_name = "FOLDER")]
-    data: Option<PathBuf>,
-    /// A memory file system for the restart note [default: /dev/shm]
-    #[arg(long, value_name = "FOLDER")]
-    notes: Option<PathBuf>,
-    /// Where to listen for other nodes [default: 0.0.0.0:7401]
-    #[arg(long, value_name = "IP:PORT")]
-    peers_listen: Option<SocketAddr>,
-    /// The address that other nodes dial
-    #[arg(long, value_name = "HOST:PORT")]
-    peers_advertise: Option<String>,
-    /// Where to listen for clients [default: 0.0.0.0:7400]
-    #[arg(long, value_name = "IP:PORT")]
-    clients_listen: Option<SocketAddr>,
-    /// The URL that clients dial
-    #[arg(long, value_name = "URL")]
-    clients_advertise: Option<String>,
-    /// Where to serve status, metrics and admin calls [default: 127.0.0.1:7402]
-    #[arg(long, value_name = "IP:PORT")]
-    admin_listen: Option<SocketAddr>,
-    /// What to log [default: info]
-    #[arg(long, value_name = "LEVEL", env = "KEELWAY_LOG")]
-    log_level: Option<String>,
-}
-
-impl Flags {
-    pub fn load(self) -> Result<Config> {
-        let config = self.config.as_deref().map(Config::read).transpose()?.unwrap_or_default();
-        self.over(config)
-    }
-
-    /// The file that [`Flags::save`] writes.
-    pub fn file(&self) -> PathBuf {
-        self.config.clone().unwrap_or(DEFAULT_FILE.into())
-    }
-
-    /// Puts the flags and `network` in the file, and returns what it then says. It is rewritten only if they change it.
-    pub fn save(mut self, network: Option<NsId>) -> Result<Config> {
-        let file = self.file();
-        for path in [&mut self.key_file, &mut self.network_file, &mut self.data, &mut self.notes]
-            .into_iter()
-            .flatten()
-        {
-            *path = std::path::absolute(&path)?;
-        }
-        let old: Option<Config> = file.exists().then(|| read_toml(&file)).transpose()?;
-        let mut config = self.over(old.clone().unwrap_or_default())?;
-        config.network = network.or(config.network);
-        let text = toml::to_string(&config)?;
-        if old.map(|old| toml::to_string(&old)).transpose()?.as_ref() != Some(&text) {
-            durable::create_folder(&file.with_file_name(""), Readers::Anybody)
-                .with_context(|| format!("cannot write {}", file.display()))?;
-            durable::replace(&file, Readers::Anybody, text)?;
-        }
-        Config::read(&file)
-    }
-
-    fn over(self, mut config: Config) -> Result<Config> {
-        config.join = if self.join.is_empty() { config.join } else { self.join };
-        config.key_file = self.key_file.unwrap_or(config.key_file);
-        config.network_file = self.network_file.unwrap_or(config.network_file);
-        config.data = self.data.unwrap_or(config.data);
-        config.notes = self.notes.unwrap_or(config.notes);
-        config.peers.listen = self.peers_listen.unwrap_or(config.peers.listen);
-        config.peers.advertise = self.peers_advertise.or(config.peers.advertise);
-        config.clients.listen = self.clients_listen.unwrap_or(config.clients.listen);
-        config.clients.advertise = self.clients_advertise.or(config.clients.advertise);
-        config.admin.listen = self.admin_listen.unwrap_or(config.admin.listen);
-        config.log.level = self.log_level.unwrap_or(config.log.level);
-        Ok(config)
-    }
 }
 
 #[cfg(test)]

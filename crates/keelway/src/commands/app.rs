@@ -1,7 +1,7 @@
 //! `keelway app`. An app's catalog is an ordinary namespace whose data entries name the app's others.
 
-use super::change;
 use super::rights::{Granting, Revoking};
+use super::{change, sweep};
 use crate::context::{Context, Signer};
 use crate::exit::{Exit, unknown_if_unheard};
 use crate::{print, print::Out, report::Report};
@@ -14,7 +14,6 @@ use sha2::{Digest, Sha256};
 
 /// Bounds the changes in flight, each of which holds its own copy of the keys.
 const BYTES_IN_FLIGHT: usize = 32 << 20;
-const NAMESPACES_IN_FLIGHT: usize = 1024;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -78,7 +77,7 @@ impl Command {
             Self::List { app, from, follow } => {
                 let read = Read { follow, ..Read::new(context.ns(&app)?).from(from.max(1)) };
                 let mut listings =
-                    std::pin::pin!(listings(context, read).await?.ready_chunks(NAMESPACES_IN_FLIGHT));
+                    std::pin::pin!(listings(context, read).await?.ready_chunks(sweep::IN_FLIGHT));
                 while let Some(ready) = print::unless_closed(listings.next()).await? {
                     for listing in ready {
                         let listing = listing?;
@@ -115,11 +114,15 @@ async fn change_all(context: &Context, out: &mut Out, app: String, changes: &[Ch
         name: app,
         seq: None,
     });
-    let results = (stream::iter(itself.map(Ok)).chain(listings(context, Read::new(catalog)).await?))
-        .map_ok(|listing| async move {
-            Ok((change::send(client, signer, listing.ns, changes, Some(id), None).await, listing))
-        })
-        .try_buffered((BYTES_IN_FLIGHT / encoded.len()).clamp(1, NAMESPACES_IN_FLIGHT));
+    let results = sweep::in_order(
+        stream::iter(itself.map(Ok)).chain(listings(context, Read::new(catalog)).await?),
+        (BYTES_IN_FLIGHT / encoded.len()).clamp(1, sweep::IN_FLIGHT),
+        |listing| listing.as_ref().map(|listing| listing.ns).unwrap_or_default(),
+        |listing| async move {
+            let listing = listing?;
+            anyhow::Ok((change::send(client, signer, listing.ns, changes, Some(id), None).await, listing))
+        },
+    );
     let mut results = std::pin::pin!(results);
     let (mut exit, mut failures) = (Exit::Done, 0u64);
     while let Some((written, Listing { ns, name, .. })) = results.try_next().await? {

@@ -178,10 +178,12 @@ impl Creator<'_> {
         let ns_of = |name: &Result<String>| {
             name.as_ref().map(|name| self.client.namespace(owner, name)).unwrap_or_default()
         };
-        let results = sweep::in_order(names, ns_of, |name| async { anyhow::Ok(self.create(name?).await) })
-            .map(|made| async { anyhow::Ok(self.list(made?).await) })
-            .buffered(sweep::IN_FLIGHT)
-            .ready_chunks(sweep::IN_FLIGHT);
+        let results = sweep::in_order(names, sweep::IN_FLIGHT, ns_of, |name| async {
+            anyhow::Ok(self.create(name?).await)
+        })
+        .map(|made| async { anyhow::Ok(self.list(made?).await) })
+        .buffered(sweep::IN_FLIGHT)
+        .ready_chunks(sweep::IN_FLIGHT);
         let mut results = std::pin::pin!(results);
         let (mut exit, mut failures) = (Exit::Done, 0u64);
         while let Some(ready) = results.next().await {

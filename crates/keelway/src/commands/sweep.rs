@@ -15,6 +15,7 @@ const RUN_ITEMS: usize = 256;
 
 pub fn in_order<T, F: Future>(
     items: impl Stream<Item = T>,
+    in_flight: usize,
     ns_of: impl Fn(&T) -> NsId,
     work: impl Fn(T) -> F,
 ) -> impl Stream<Item = F::Output> {
@@ -34,7 +35,7 @@ pub fn in_order<T, F: Future>(
         async move { (at, result.await) }
     };
     let (mut early, mut reported) = (BTreeMap::new(), 0);
-    groups.flat_map(reorder).map(start).buffered(IN_FLIGHT).flat_map(move |(at, result)| {
+    groups.flat_map(reorder).map(start).buffered(in_flight).flat_map(move |(at, result)| {
         early.insert(at, result);
         let due = Vec::from_iter((reported..).map_while(|next| early.remove(&next)));
         reported += due.len();
@@ -57,7 +58,7 @@ mod tests {
             std::future::ready(n)
         };
         let count = 2 * GROUP_ITEMS;
-        let results: Vec<usize> = in_order(items, ns_of, work).take(count).collect().await;
+        let results: Vec<usize> = in_order(items, IN_FLIGHT, ns_of, work).take(count).collect().await;
         assert!(results.into_iter().eq(0..count));
         assert!(started.borrow().chunk_by(|a, b| a == b).count() < count / 10);
         assert!(read.get() <= count + 2 * GROUP_ITEMS);
@@ -66,7 +67,7 @@ mod tests {
     #[tokio::test]
     async fn a_list_that_pauses_is_answered_so_far() {
         let items = stream::iter([1, 2]).chain(stream::pending());
-        let results = in_order(items, |_| NsId::default(), std::future::ready);
+        let results = in_order(items, IN_FLIGHT, |_| NsId::default(), std::future::ready);
         assert_eq!(results.take(2).collect::<Vec<_>>().await, [1, 2]);
     }
 }

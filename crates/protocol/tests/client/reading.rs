@@ -355,7 +355,8 @@ fn a_live_page_that_overtakes_its_grant_still_moves_the_follower_on() {
             }
             _ => [reply].into_iter().chain(grant.take()).collect(),
         });
-        let id = world.read(world.all().from(2).follow());
+        let id = world.command(Command::Read(world.all().from(2).follow()));
+        world.run_for(MOMENT);
         world.others_write(1);
         world.run_for(MOMENT);
         world.entries(id).len()

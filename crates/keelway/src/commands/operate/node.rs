@@ -5,7 +5,7 @@ use crate::{context::Context, exit::Exit, print, print::Out};
 use anyhow::{Context as _, Result, ensure};
 use bytesize::ByteSize;
 use keelway_format::Operator;
-use keelway_node::{AppStatus, config::Flags, seats::Seats};
+use keelway_node::{AppStatus, Flags, seats::Seats};
 use keelway_ops::survey;
 use keelway_ops::{Card, doctor, roster};
 use keelway_roster::Standing;
