@@ -65,9 +65,10 @@ class Paper:
         self.tell(write, "saved", self.append(write, time))
         return write
 
-    def show(self, key: Key, *seqs: int, start: int = 1) -> None:
-        entries = [glimpse_of(self.log[seq - 1]) for seq in seqs]
-        self.events.append(Seen("http", NS.hex(), key.public.hex(), "a stream", start, next(self.clock), entries))
+    def show(self, key: Key, *seqs: int, start: int = 1, pushed: bool = True, expires: int | None = None) -> None:
+        entries, reader = [glimpse_of(self.log[seq - 1]) for seq in seqs], key.public.hex()
+        asked = None if pushed else next(self.clock)
+        self.events.append(Seen("http", NS.hex(), reader, reader, start, next(self.clock), entries, asked, expires))
 
     def head(self, size: int, root: bytes | None = None) -> None:
         tree = Tree()

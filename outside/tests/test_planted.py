@@ -1,5 +1,6 @@
 """Each planted fault must be named as the promise that it breaks, and an honest record as none."""
 
+import itertools
 from collections.abc import Callable
 from dataclasses import replace
 
@@ -8,7 +9,7 @@ from paper import ALICE, BOB, CHARTER, DESK, NODES, NS, OWNER, READER, STRANGER,
 
 from witness import wire
 from witness.proofs import Entry
-from witness.record import Outage, Trouble
+from witness.record import PROGRESS_LIMIT_S, Backlog, Outage, Trouble
 from witness.wire import Cursor, Role
 
 Plant = Callable[[Paper], None]
@@ -98,6 +99,19 @@ def grant_by_a_writer(p: Paper) -> None:
 @breaks("authorised")
 def altered_payload(p: Paper) -> None:
     p.save(wire.read_write(Cursor(p.sign(ALICE, wire.data(b"bid 100")).raw.replace(b"bid 100", b"bid 999"))))
+
+
+@breaks("authorised")
+def forged_copy_called_saved(p: Paper) -> None:
+    true = p.save(p.sign(ALICE))
+    p.tell(wire.forge(true, true.signature, bytes(64)), "saved", 7)
+
+
+@breaks("true-reasons")
+def true_write_refused_after_its_forgery(p: Paper) -> None:
+    true = p.sign(ALICE)
+    for write in (wire.forge(true, true.signature, bytes(64)), true):
+        p.tell(write, "refused", reason="bad_signature")
 
 
 @breaks("authorised")
@@ -206,6 +220,37 @@ def revoked_reader_reads_on(p: Paper) -> None:
 
 
 @breaks("private")
+def revoked_reader_asks_for_old_entries(p: Paper) -> None:
+    p.save(p.sign(OWNER, wire.revoke(READER.public)))
+    p.show(READER, 1, pushed=False)
+
+
+@breaks("private")
+def read_before_its_grant(p: Paper) -> None:
+    p.show(STRANGER, 1)
+    p.save(p.sign(OWNER, wire.grant(Role.READER, [STRANGER.public])))
+
+
+@breaks("private")
+def pushed_after_the_return_to_private(p: Paper) -> None:
+    for action in (wire.MAKE_PUBLIC, wire.MAKE_PRIVATE, None):
+        p.save(p.sign(OWNER, action))
+    p.show(STRANGER, 9, start=9)
+    p.save(p.sign(OWNER, wire.MAKE_PUBLIC))
+
+
+@breaks("private")
+def pushed_after_the_token_expired(p: Paper) -> None:
+    p.show(READER, 1, expires=700)
+
+
+@breaks("trimmed")
+def read_below_the_floor(p: Paper) -> None:
+    p.save(p.sign(OWNER, wire.trim(6)))
+    p.show(OWNER, 5, start=5, pushed=False)
+
+
+@breaks("private")
 def writer_reads(p: Paper) -> None:
     p.show(ALICE, 1)
 
@@ -244,6 +289,14 @@ def bystander_stalls(p: Paper) -> None:
     p.events.append(Outage(["80/1@0"], [NS.hex()], start, next(p.clock)))
 
 
+@breaks("drains")
+def backlog_outlasts_the_limit(p: Paper) -> None:
+    p.tell(write := p.sign(ALICE), "unknown")
+    p.events.append(Backlog(NS.hex(), [ALICE.public.hex()], end := next(p.clock)))
+    p.clock = itertools.count(end + int(PROGRESS_LIMIT_S))
+    p.save(write)
+
+
 @breaks("progress")
 def stuck_after_healing(p: Paper) -> None:
     p.events.append(Trouble("progress", "a write never got a verdict"))
@@ -271,5 +324,10 @@ def test_an_honest_record_passes() -> None:
     p.save(p.sign(OWNER, wire.revoke(READER.public)))
     p.show(READER, *range(1, 13))
     p.head(12)
+    p.tell(wire.forge(first, first.signature, bytes(64)), "refused", reason="bad_signature")
+    for action in (wire.trim(6), wire.MAKE_PUBLIC, wire.MAKE_PRIVATE):
+        p.save(p.sign(OWNER, action))
+    p.show(STRANGER, 14, 15, start=14)
+    p.show(OWNER, 6, start=6, pushed=False, expires=1000)
     p.vouch(ROOT, certificate(ROOT, MAJORITY))
     assert p.broken() == set()

@@ -14,7 +14,7 @@ from pathlib import Path
 
 from .faults import KINDS, SURVIVABLE, Faults
 from .judge import judge
-from .load.cast import SDKS
+from .load.cast import SDKS, SIDESHOWS
 from .load.client import Client, Stage
 from .network import Network
 from .play import Disturbance, play
@@ -30,6 +30,11 @@ NEEDED = [
     "entries read by keys that were then revoked",
 ]
 """A run that lacks any of this evidence has not tested what it claims to."""
+NEEDED_OF = {
+    **{sdk: [f"saved via {sdk}", f"entries read via {sdk}"] for sdk in SDKS},
+    "hall": ["returns from public to private", "pages read just before a token expired"],
+    "oddities": ["refused: bad_signature", "not_yet: not_entitled", "trims"],
+}
 
 
 def arguments() -> argparse.Namespace:
@@ -44,6 +49,7 @@ def arguments() -> argparse.Namespace:
     add("--seed", type=int, default=1, help="picks the faults' order, targets and lengths")
     add("--rate", type=float, default=3000, help="steady writes a second, beside those of the races")
     add("--sdks", type=words, default=",".join(SDKS), help="the SDKs to use too")
+    add("--sideshows", type=words, default=",".join(SIDESHOWS), help="the further parts of the load")
     add("--record", type=Path, help="a new folder in which to keep the record; else only a failure's is kept")
     add("--judge", type=Path, metavar="RECORD", help="only judge this record again")
     add = parser.add_argument_group("on a network of its own").add_argument
@@ -51,6 +57,7 @@ def arguments() -> argparse.Namespace:
     add("--members", type=int, default=3, help="the size of a committee")
     add("--faults", type=words, default=",".join(f.__name__ for f in SURVIVABLE), help="the kinds of fault")
     add("--power-cuts", action="store_true", help="as root: reboots also drop what was not flushed")
+    add("--upgrade-from", type=Path, metavar="BINARY", help="nodes start as this build, and upgrade as they restart")
     add("--rounds", type=int, default=2, help="how often each kind comes")
     add("--hold", type=float, default=2.0, help="about how many seconds a fault lasts")
     add = parser.add_argument_group("on a network that exists, where you cause the faults").add_argument
@@ -58,8 +65,10 @@ def arguments() -> argparse.Namespace:
     add("--urls", type=words, help="its nodes' URLs, with commas between")
     add("--seconds", type=float, default=60, help="how long to load it; undo every fault by then")
     args = parser.parse_args()
-    if unknown := {*args.faults} - {*KINDS} | {*args.sdks} - {*SDKS}:
-        parser.error(f"unknown: {', '.join(unknown)}; the faults are {list(KINDS)} and the SDKs {list(SDKS)}")
+    for given, known in ((args.faults, KINDS), (args.sdks, SDKS), (args.sideshows, SIDESHOWS)):
+        if unknown := {*given} - {*known}:
+            parser.error(f"unknown: {', '.join(unknown)}; choose from {', '.join(known)}")
+    args.extras = args.sdks + args.sideshows
     if not (args.judge or args.binary) or bool(args.network) != bool(args.urls):
         parser.error("give --binary or KEELWAY_BIN, and --network and --urls together or not at all")
     return args
@@ -80,12 +89,14 @@ def record(args: argparse.Namespace, folder: Path) -> None:
             shared.Semaphore(0),
             shared.Event(),
             shared.Event(),
+            shared.RawArray("q", len(urls) if "hall" in args.sideshows else 0),
         )
-        asyncio.run(play(stage, args.sdks, disturb))
+        asyncio.run(play(stage, args.extras, disturb))
 
     if args.network:
         return run(args.network, args.urls, lambda *_: asyncio.sleep(args.seconds))
-    network = Network(args.binary.resolve(), folder / "network", args.nodes, args.members, args.power_cuts)
+    first_build = (args.upgrade_from or args.binary).resolve()
+    network = Network(first_build, folder / "network", args.nodes, args.members, args.power_cuts)
 
     async def disturb(client: Client, directory: Directory) -> None:
         faults = Faults(client, network, directory, args.hold)
@@ -98,7 +109,7 @@ def record(args: argparse.Namespace, folder: Path) -> None:
         network.close()
 
 
-def report(folder: Path, sdks: list[str]) -> bool:
+def report(folder: Path, extras: list[str]) -> bool:
     verdict = judge(load(sorted(folder.glob("*.jsonl"))))
     for name, count in sorted(verdict.counts.items()):
         print(f"{count:>10,} {name}")
@@ -107,7 +118,7 @@ def report(folder: Path, sdks: list[str]) -> bool:
         broken[promise] += 1
         if broken[promise] <= EXAMPLES_SHOWN:
             print(f"VIOLATION of {promise}: {what}")
-    needed = NEEDED + [f"{what} via {sdk}" for sdk in sdks for what in ("saved", "entries read")]
+    needed = NEEDED + [name for extra in extras for name in NEEDED_OF[extra]]
     if missing := [name for name in needed if not verdict.counts[name]]:
         print(f"NO EVIDENCE of {', '.join(missing)}")
     print(f"{broken.total()} violations", dict(broken) or "")
@@ -117,13 +128,13 @@ def report(folder: Path, sdks: list[str]) -> bool:
 def main() -> int:
     args, start = arguments(), now()
     if args.judge:
-        return not report(args.judge, args.sdks)
+        return not report(args.judge, args.extras)
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     folder = (args.record or Path(tempfile.mkdtemp(prefix="keelway-outside-"))).resolve()
     folder.mkdir(parents=True, exist_ok=not args.record)
     print(f"seed {args.seed}, recording in {folder}", flush=True)
     record(args, folder)
-    passed = report(folder, args.sdks)
+    passed = report(folder, args.extras)
     if passed and not args.record:
         shutil.rmtree(folder)
     print(f"{'passed' if passed else f'FAILED: see {folder}'}; seed {args.seed}, {now() - start:.0f} s")

@@ -7,13 +7,18 @@ from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 from typing import Any
 
+from . import wire
 from .load import cli
-from .load.client import PROGRESS_LIMIT_S, ROOMS, STANDING, Client, Stuck
+from .load.client import ROOMS, STANDING, Client, Stuck
 from .load.http import BRIEFLY, BROKEN
 from .network import Network, Node
 from .proofs import Charter, Directory, bits, charter_name, prefix_text
-from .record import Fault, Outage, Trouble, now
+from .record import PROGRESS_LIMIT_S, Backlog, Fault, Outage, Trouble, now
 from .wire import data
+
+TARGETS = ["auction", "auction", "auction", "hall", "hall", "private", "door", "mixed", "ledger"]
+BACKLOG_WRITES, BACKLOG_PAYLOAD_BYTES, BACKLOG_LIFE_MS = 6000, 1000, 200_000
+"""Twice the length of queue at which a leader starts to ration keys."""
 
 
 class Faults:
@@ -26,14 +31,36 @@ class Faults:
         """Each round has every kind once, in an order that the seed picks."""
         for _ in range(rounds):
             for kind in self.random.sample(kinds, len(kinds)):
-                name = self.random.choice(["auction", "auction", "auction", "private", "door", "mixed"])
+                name = "hall" if kind == followers.__name__ else self.random.choice(TARGETS)
                 start, target = now(), await self.aim(self.client.stage.ns(name))
                 what = f"{kind} at {name} ({', '.join(node.name for node in target.members)})"
                 print(f"  {what}", end="", flush=True)
                 await KINDS[kind](self, target)
                 self.client.record(Fault(what, start, undone := now()))
                 await self.recover()
+                await self.await_seats(self.nodes)
                 print(f": held {undone - start:.1f} s, whole again in {now() - undone:.1f} s", flush=True)
+                self.upgrade_next()
+
+    def upgrade_next(self) -> None:
+        """One more node will come back as the build under test, when a fault next restarts it."""
+        if old := [node for node in self.nodes if node.binary != self.client.stage.binary]:
+            self.random.choice(old).binary = self.client.stage.binary
+
+    async def await_seats(self, nodes: Sequence[Node]) -> None:
+        """Waits until the hall's readers on these nodes have been pushed an entry that is written now."""
+        stage, limit = self.client.stage, now() + PROGRESS_LIMIT_S
+        if not stage.seats:
+            return
+        try:
+            async with asyncio.timeout(PROGRESS_LIMIT_S):
+                size = await self.client.size(stage.ns("hall"))
+        except TimeoutError:
+            raise Stuck("no node could give the hall's head") from None
+        while behind := [node.name for node in nodes if stage.seats[node.index] <= size]:
+            if now() > limit:
+                raise Stuck(f"the hall's readers on {behind} did not get past {size}")
+            await asyncio.sleep(0.05)
 
     async def aim(self, ns: bytes) -> "Target":
         try:
@@ -131,7 +158,8 @@ async def blackout(faults: Faults, _: Target) -> None:
 
 async def terminate(faults: Faults, target: Target) -> None:
     for node in target.members:
-        await asyncio.to_thread(node.stop, signal.SIGTERM)
+        if code := await asyncio.to_thread(node.stop, signal.SIGTERM):
+            faults.client.record(Trouble("no-crash", f"{node.name} exited with {code} on SIGTERM"))
         node.start()
         await faults.client.pause(0.5)
 
@@ -149,6 +177,23 @@ async def cut(faults: Faults, target: Target) -> None:
         faults.cut(*shape)
         await faults.hold()
         faults.network.links.heal()
+
+
+async def followers(faults: Faults, target: Target) -> None:
+    """A follower is killed, one is frozen, and one loses only its leader. Readers elsewhere must go on each time."""
+    for way in faults.random.sample(["kill", "freeze", "cut"], 3):
+        leader, *rest = (await faults.aim(target.ns)).members
+        node = faults.random.choice(rest)
+        if way == "cut":
+            faults.cut([leader], [node])
+        else:
+            node.stop() if way == "kill" else node.freeze()
+        try:
+            await asyncio.gather(faults.hold(), faults.await_seats(faults.others([node])))
+        finally:
+            faults.network.links.heal()
+            node.start() if way == "kill" else node.thaw()
+        await faults.recover()
 
 
 async def restore(faults: Faults, target: Target) -> None:
@@ -255,6 +300,25 @@ async def outage(faults: Faults, target: Target) -> None:
         node.thaw()
 
 
+async def backlog(faults: Faults, target: Target) -> None:
+    """A herd, half of it from one key, piles up during an outage. It must drain while the load goes on."""
+    client, keys = faults.client, [faults.client.new_key() for _ in range(20)]
+    await client.change(target.ns, wire.grant(wire.Role.WRITER, [key.public for key in keys]))
+    herd = [
+        wire.sign(key, target.ns, client.auto_id(BACKLOG_LIFE_MS), data(bytes(BACKLOG_PAYLOAD_BYTES)))
+        for key in faults.random.choices(keys, [len(keys)] + [1] * (len(keys) - 1), k=BACKLOG_WRITES)
+    ]
+    for node in target.majority:
+        node.freeze()
+    settling = asyncio.gather(*(client.settle(write, patient=True) for write in herd))
+    await asyncio.sleep(faults.hold_s * 1.5)
+    for node in target.majority:
+        node.thaw()
+    client.record(Backlog(target.ns.hex(), [key.public.hex() for key in keys], now()))
+    with suppress(TimeoutError):
+        await asyncio.wait_for(settling, PROGRESS_LIMIT_S)
+
+
 async def storm(faults: Faults, _: Target) -> None:
     """Kills, reboots, freezes and cuts that overlap, with no regard for majorities."""
 
@@ -286,7 +350,7 @@ async def rollback(faults: Faults, _: Target) -> None:
 
 
 SURVIVABLE = [
-    *(kill, reboot, blackout, terminate, freeze, cut, restore, wipe),
-    *(lose, vouch, move, shuffle, carve, outage, storm),
+    *(kill, reboot, blackout, terminate, freeze, cut, followers, restore, wipe),
+    *(lose, vouch, move, shuffle, carve, outage, backlog, storm),
 ]
 KINDS: dict[str, Callable[[Faults, Target], Awaitable[None]]] = {f.__name__: f for f in (*SURVIVABLE, rollback)}

@@ -49,11 +49,13 @@ class Node:
         with (self.folder / "node.log").open("a") as log:
             self.process = subprocess.Popen([str(word) for word in words], stdout=log, stderr=log)
 
-    def stop(self, how: signal.Signals = signal.SIGKILL) -> None:
+    def stop(self, how: signal.Signals = signal.SIGKILL) -> int | None:
+        """Returns the exit code."""
         if process := self.process:
             self.process = None
             process.send_signal(how)
-            process.wait()
+            return process.wait()
+        return None
 
     def freeze(self) -> None:
         """Returns once every thread has stopped."""

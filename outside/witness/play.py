@@ -6,22 +6,21 @@ from collections.abc import Awaitable, Callable, Sequence
 from multiprocessing.process import BaseProcess
 
 from . import wire
-from .load import cast, cli
-from .load.client import PROGRESS_LIMIT_S, PUBLIC, STANDING, Client, Stage, Stuck, perform
+from .load import cast, cli, hall
+from .load.client import PUBLIC, STANDING, Client, Stage, perform
 from .proofs import Directory
-from .record import Attempt, Founding, Logged, load
+from .record import PROGRESS_LIMIT_S, Attempt, Founding, Logged, load
 
 Disturbance = Callable[[Client, Directory], Awaitable[None]]
 WARM_UP_S = 3.0
 """For the clients' processes to connect. Only a follow that has begun is promised to outlast faults."""
-PAGE_ENTRIES = 2000
 
 
-async def play(stage: Stage, sdks: Sequence[str], disturb: Disturbance) -> None:
+async def play(stage: Stage, extras: Sequence[str], disturb: Disturbance) -> None:
     async def direct(client: Client) -> None:
         async with asyncio.timeout(PROGRESS_LIMIT_S):
             directory = await _prepare(client)
-        writers, followers = ([_spawn(stage, part) for part in parts] for parts in cast.parts(sdks))
+        writers, followers = ([_spawn(stage, part) for part in parts] for parts in cast.parts(extras))
         try:
             for _ in (*writers, *followers):
                 if not await asyncio.to_thread(stage.arrivals.acquire, timeout=PROGRESS_LIMIT_S):
@@ -47,6 +46,7 @@ async def _prepare(client: Client) -> Directory:
     await asyncio.gather(*map(client.create, STANDING))
     await asyncio.gather(*(client.change(client.stage.ns(name), wire.MAKE_PUBLIC) for name in PUBLIC))
     await client.change(client.stage.ns("auction"), wire.OWN_COMMITTEE)
+    await hall.prepare(client)
     return Directory(founding)
 
 
@@ -66,30 +66,26 @@ async def _join(processes: Sequence[BaseProcess]) -> None:
 
 async def _read_everything(client: Client) -> None:
     stage = client.stage
-    written = {e.ns for e in load(sorted(stage.folder.glob("*.jsonl"))) if isinstance(e, Attempt)}
-    for ns in sorted(map(bytes.fromhex, written)):
-        await _read_log(client, ns)
-    for name in ("door", "private"):
+    on_record: dict[str, int] = {}
+    for event in load(sorted(stage.folder.glob("*.jsonl"))):
+        if isinstance(event, Attempt):
+            on_record.setdefault(event.ns, 0)
+        elif isinstance(event, Logged):
+            on_record[event.ns] = event.seq
+    for ns, last in sorted(on_record.items()):
+        await _read_log(client, bytes.fromhex(ns), last + 1)
+    for name in ("door", "private", "ledger"):
         await cli.audit(client, stage.ns(name))
 
 
-async def _read_log(client: Client, ns: bytes) -> None:
+async def _read_log(client: Client, ns: bytes, start: int) -> None:
     """Writes once more through every node, reads all, and fetches the handovers behind every certificate."""
-    name, token = ns.hex()[:12], client.token(client.owner, ns)
+    name = ns.hex()[:12]
     if ns in map(client.stage.ns, STANDING):
         for socket in client.sockets:
             write = client.sign(client.owner, ns)
             while (answer := await socket.write(write)).outcome != "saved":
                 client.demand_progress(f"a write to {name} through {socket.url} is {answer}")
                 await client.pause(0.2)
-    start = 1
-    while True:
-        page = await client.insist(f"reading {name}", lambda s: s.read(ns, start, PAGE_ENTRIES, token))  # noqa: B023
-        for entry in page.entries:
-            client.record(Logged(ns.hex(), entry.seq, entry.time, entry.write.raw.hex()))
-        start += len(page.entries)
-        if start > page.size:
-            break
-        if not page.entries:
-            raise Stuck(f"a read of {name} from {start} of {page.size} is empty")
+    await client.put_on_record(ns, start)
     await client.insist(f"locating {name}", lambda socket: socket.locate(ns))

@@ -14,6 +14,8 @@ from .proofs import Entry
 from .wire import payload_hash
 
 now = time.monotonic
+PROGRESS_LIMIT_S = 60.0
+"""How long anything may take once every fault has been undone."""
 
 
 class Attempt(NamedTuple):
@@ -35,6 +37,7 @@ class Attempt(NamedTuple):
     charter: str = ""
     pipeline: str = ""
     """Names an ordered writer. Its attempts are recorded in the order in which they were given to it."""
+    forged: bool = False
 
 
 Glimpse = tuple[int, int, str, str]
@@ -60,6 +63,10 @@ class Seen(NamedTuple):
     start: int | None
     done: float
     entries: Sequence[Glimpse]
+    asked: float | None = None
+    """When the request or the event stream was sent, if that is known."""
+    expires: int | None = None
+    """When the reader's token does."""
 
 
 class Head(NamedTuple):
@@ -92,7 +99,7 @@ class Chain(NamedTuple):
 
 
 class Logged(NamedTuple):
-    """An entry of the final log, read after everything has healed."""
+    """An entry of the final log, read after everything has healed, or just before it was trimmed."""
 
     ns: str
     seq: int
@@ -115,6 +122,14 @@ class Outage(NamedTuple):
     end: float
 
 
+class Backlog(NamedTuple):
+    """All that these keys wrote was sent during an outage, which ended at `end`. The load went on."""
+
+    ns: str
+    signers: Sequence[str]
+    end: float
+
+
 class Trouble(NamedTuple):
     """A broken promise that shows only while running, such as a wait that never ended."""
 
@@ -122,7 +137,7 @@ class Trouble(NamedTuple):
     what: str
 
 
-Event = Attempt | Seen | Head | Vouched | Founding | Chain | Logged | Fault | Outage | Trouble
+Event = Attempt | Seen | Head | Vouched | Founding | Chain | Logged | Fault | Outage | Backlog | Trouble
 KINDS = {k.__name__: k for k in Event.__args__}
 
 

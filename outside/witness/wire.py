@@ -4,7 +4,7 @@ import base64
 import hashlib
 import struct
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from enum import IntEnum
 from typing import TypeVar
 
@@ -29,6 +29,7 @@ class Change(IntEnum):
     REVOKE = 1
     SET_PUBLIC = 2
     CLOSE = 7
+    TRIM = 9
     SET_PLACEMENT = 12
 
 
@@ -173,7 +174,7 @@ class PolicyChange:
     kind: Change
     keys: Sequence[bytes] = ()
     value: int | None = None
-    """A grant's role, a setting, or the number after which a revoked key's grants fall."""
+    """A grant's role, a setting, a floor, or the number after which a revoked key's grants fall."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -198,6 +199,8 @@ class Write:
     signature: bytes
     digest: bytes
     hash: bytes
+    forged: bool = False
+    """Set by the load, on a write that it knows to have a bad signature."""
 
     def leaf(self, seq: int, time: int) -> bytes:
         return digest(0, u64(seq), u64(time), self.hash)
@@ -215,6 +218,8 @@ def _read_change(cursor: Cursor) -> PolicyChange:
             return PolicyChange(Change.SET_PUBLIC, value=cursor.int(1))
         case Change.CLOSE:
             return PolicyChange(Change.CLOSE)
+        case Change.TRIM:
+            return PolicyChange(Change.TRIM, value=cursor.int(8))
         case Change.SET_PLACEMENT:
             cursor.int(1), cursor.maybe(lambda: cursor.int(1)), cursor.many(cursor.blob)
             return PolicyChange(Change.SET_PLACEMENT)
@@ -279,6 +284,11 @@ def sign(
     return read_write(Cursor(unsigned + key.sign(b"write", signed)))
 
 
+def forge(write: Write, old: bytes, new: bytes) -> Write:
+    """Replaces some of a write's bytes, and keeps its signature."""
+    return replace(read_write(Cursor(write.raw.replace(old, new))), forged=True)
+
+
 def data(payload: bytes, invitation: bytes | None = None) -> bytes:
     return b"\0\0" + blob(payload) + maybe(invitation)
 
@@ -299,6 +309,11 @@ def revoke(key: bytes, grants_fall: bool = False) -> bytes:
     return bytes([2, Change.REVOKE]) + key_list([key]) + bytes([grants_fall])
 
 
+def trim(floor: int) -> bytes:
+    return bytes([2, Change.TRIM]) + u64(floor)
+
+
 MAKE_PUBLIC = bytes([2, Change.SET_PUBLIC, 1])
+MAKE_PRIVATE = bytes([2, Change.SET_PUBLIC, 0])
 CLOSE = bytes([2, Change.CLOSE])
 OWN_COMMITTEE = bytes([2, Change.SET_PLACEMENT, 1, 0]) + u32(0)

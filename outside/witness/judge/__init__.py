@@ -4,13 +4,29 @@ from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
+from math import inf
 
 from ..proofs import Certificate, Directory, Handover, bits, charter_name
-from ..record import Attempt, Chain, Event, Fault, Founding, Head, Logged, Outage, Seen, Trouble, Vouched
+from ..record import (
+    PROGRESS_LIMIT_S,
+    Attempt,
+    Backlog,
+    Chain,
+    Event,
+    Fault,
+    Founding,
+    Head,
+    Logged,
+    Outage,
+    Seen,
+    Trouble,
+    Vouched,
+)
 from ..wire import Cursor
 from .namespace import History, Namespace
 
 CERTIFICATES_PER_TASK = 2000
+LAST_MOMENT_MS = 200
 
 
 @dataclass
@@ -23,6 +39,7 @@ class Verdict:
 def judge(events: Iterable[Event]) -> Verdict:
     histories: dict[str, History] = defaultdict(History)
     founding, found, outages = Founding("", ""), [], []
+    backlogs: list[Backlog] = []
     handovers: dict[str, None] = {}
     vouched: dict[Vouched, None] = {}
     counts: Counter[str] = Counter()
@@ -36,6 +53,8 @@ def judge(events: Iterable[Event]) -> Verdict:
             case Seen():
                 histories[event.ns].seen.append(event)
                 counts[f"entries read via {event.via}"] += len(event.entries)
+                if event.expires and event.entries and event.expires - event.entries[-1][1] < LAST_MOMENT_MS:
+                    counts["pages read just before a token expired"] += 1
             case Head():
                 histories[event.ns].heads.append(event)
                 counts["heads"] += 1
@@ -52,6 +71,8 @@ def judge(events: Iterable[Event]) -> Verdict:
                 counts[f"fault: {event.what.split()[0]}"] += 1
             case Outage():
                 outages.append(event)
+            case Backlog():
+                backlogs.append(event)
             case Trouble():
                 found.append(event)
     counts.update(namespaces=len(histories), certificates=len(vouched), handovers=len(handovers))
@@ -61,6 +82,10 @@ def judge(events: Iterable[Event]) -> Verdict:
         found += namespace.judge()
         expelled = (seen for seen in history.seen if bytes.fromhex(seen.reader) in namespace.policy.revoked_at)
         counts["entries read by keys that were then revoked"] += sum(len(seen.entries) for seen in expelled)
+        counts["trims"] += len(namespace.policy.trims)
+        counts["returns from public to private"] += sum(ended < inf for _, ended in namespace.policy.public)
+    for backlog in backlogs:
+        found += _backlog(backlog, histories[backlog.ns])
     for outage in outages:
         found += _outage(outage, histories)
     return Verdict(found, counts)
@@ -91,6 +116,13 @@ def _certificates(founding: Founding, handovers: Iterable[str], vouched: list[Vo
     with ThreadPoolExecutor(4) as pool:
         for found in pool.map(faults_from, range(0, len(vouched), CERTIFICATES_PER_TASK)):
             yield from found
+
+
+def _backlog(backlog: Backlog, history: History) -> Iterator[Trouble]:
+    attempts = [a for a in history.attempts if a.signer in backlog.signers]
+    in_time = {a.hash for a in attempts if a.outcome == "saved" and a.done <= backlog.end + PROGRESS_LIMIT_S}
+    if late := {a.hash for a in attempts} - in_time:
+        yield Trouble("drains", f"{backlog.ns[:12]}: {len(late)} writes of a backlog were not saved in time")
 
 
 def _outage(outage: Outage, histories: dict[str, History]) -> Iterator[Trouble]:

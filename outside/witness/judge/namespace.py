@@ -12,6 +12,8 @@ from ..wire import Cursor, FirstPolicy, Write, holds, invitation_digest, read_wr
 from .rights import Policy
 
 Identity = tuple[str, str]
+CLOCK_SLACK_MS = 250
+"""How far a leader's clock may be ahead of a gateway's."""
 
 
 @dataclass
@@ -37,8 +39,9 @@ def signed_soundly(write: Write) -> bool:
 class Namespace:
     def __init__(self, network: str, ns: str, history: History) -> None:
         self.network, self.ns, self.history = network, ns, history
-        self.log = [Entry(e.seq, e.time, read_write(Cursor(bytes.fromhex(e.write)))) for e in history.logged]
+        self.log = [Entry(e.seq, e.time, read_write(Cursor(bytes.fromhex(e.write)))) for e in sorted(history.logged)]
         self.policy = Policy()
+        self._spells: dict[bytes, list[tuple[float, float]]] = {}
         self.seq_of: dict[Identity, int] = {}
         self.tries: dict[Identity, list[Attempt]] = defaultdict(list)
         for attempt in history.attempts:
@@ -57,7 +60,15 @@ class Namespace:
         return self.log[seq - 1] if seq and 1 <= seq <= len(self.log) else None
 
     def judge(self) -> Iterator[Trouble]:
-        for check in (self._log, self._origins, self._outcomes, self._pipelines, self._reads, self._heads):
+        for check in (
+            self._log,
+            self._origins,
+            self._outcomes,
+            self._pipelines,
+            self._reads,
+            self._rights,
+            self._heads,
+        ):
             for promise, what in check():
                 yield Trouble(promise, f"{self.ns[:12]}: {what}")
 
@@ -104,7 +115,10 @@ class Namespace:
             seq = self.seq_of.get((attempt.signer, attempt.id))
             entry = self.entry(seq)
             landed = entry is not None and attempt.content in ("", entry.write.content.hex())
-            if attempt.outcome == "saved":
+            if attempt.forged:
+                if attempt.outcome == "saved":
+                    yield "authorised", f"a forgery was called saved: {attempt}"
+            elif attempt.outcome == "saved":
                 if not landed or seq != attempt.seq:
                     yield "saved-is-kept", f"the final log has it at {seq if landed else None}: {attempt}"
                 elif attempt.expect_seq not in (None, seq):
@@ -149,16 +163,39 @@ class Namespace:
         expected: dict[str, int] = {}
         for seen in self.history.seen:
             who = f"{seen.via} reader {seen.stream}"
-            allowed = self.policy.readable_up_to(bytes.fromhex(seen.reader))
             for got in seen.entries:
                 seq = got[0]
                 if seq != (wanted := expected.get(seen.stream, seen.start or seq)):
                     yield "gap-free", f"{who} got {seq} where {wanted} was due"
                 if not 1 <= seq <= len(truth) or tuple(got) != truth[seq - 1]:
                     yield "same-for-all", f"{who} got {got}, which is not in the final log"
-                if seq > allowed:
-                    yield "private", f"{who} got {seq}, and may read up to {allowed}"
                 expected[seen.stream] = seq + 1
+
+    def _first_sent(self, seq: int) -> float:
+        return min((a.sent for a in self.tries.get(identity(self.log[seq - 1].write), ())), default=0)
+
+    def _open_up_to(self, key: bytes, time: float) -> float:
+        """The last entry that the key may be shown, by the rights that had been sent by then."""
+        if key not in self._spells:
+            self._spells[key] = [(self._first_sent(began), ended) for began, ended in self.policy.reading_spells(key)]
+        return max((ended for sent, ended in self._spells[key] if sent < time), default=0)
+
+    def _rights(self) -> Iterator[tuple[str, str]]:
+        for seen in self.history.seen:
+            if not seen.entries:
+                continue
+            allowed = self._open_up_to(bytes.fromhex(seen.reader), seen.done)
+            first, (last, stamp, *_) = seen.entries[0][0], seen.entries[-1]
+            known = 0 if seen.asked is None else self.size_before(seen.asked)
+            what = f"{seen.via} reader {seen.stream} got {first} to {last}"
+            if last > allowed:
+                yield "private", f"{what}, and may read up to {allowed}"
+            elif known >= allowed:
+                yield "private", f"{what}, having asked after its right was known to have ended at {allowed}"
+            elif seen.expires and stamp > seen.expires + CLOCK_SLACK_MS and last > self._open_up_to(b"", seen.done):
+                yield "private", f"{what}, written {stamp - seen.expires} ms after its token expired"
+            if first < (floor := max((floor for at, floor in self.policy.trims if at <= known), default=0)):
+                yield "trimmed", f"{what}, having asked after the floor was known to be {floor}"
 
     def _heads(self) -> Iterator[tuple[str, str]]:
         tree, sizes = Tree(), {head.size for head in self.history.heads if head.root}

@@ -1,9 +1,13 @@
-"""The part of docs/rights.md that the load uses: one owner, writers, readers, invitations and closing."""
+"""The part of docs/rights.md that the load uses: one owner, writers, readers, invitations, closing and trims."""
 
 from collections import defaultdict
+from math import inf
 
 from ..proofs import Entry
 from ..wire import Change, FirstPolicy, PolicyChange, Role, Write
+
+Spell = tuple[int, float]
+"""The numbers of the entries that began and ended a right."""
 
 
 class Policy:
@@ -15,7 +19,9 @@ class Policy:
         """The number and issuer of each grant, by key and role."""
         self.revoked_at: dict[bytes, int] = {}
         self.falls_after: dict[bytes, int] = {}
-        self.public_at: int | None = None
+        self.public: list[Spell] = []
+        self.trims: list[tuple[int, int]] = []
+        """Each one's number and floor."""
         self.closed_at: int | None = None
 
     def holds(self, key: bytes, role: Role) -> bool:
@@ -23,11 +29,10 @@ class Policy:
         standing = any(at <= self.falls_after.get(issuer, at) for at, issuer in grants)
         return key in self.owners or (standing and key not in self.revoked_at)
 
-    def readable_up_to(self, key: bytes) -> float:
-        """The last entry that the key may be shown. A change at N governs N+1 onward."""
-        if self.public_at is not None or key in self.owners:
-            return float("inf")
-        return self.revoked_at.get(key, float("inf")) if (key, Role.READER) in self.grants else 0
+    def reading_spells(self, key: bytes) -> list[Spell]:
+        if key in self.owners:
+            return [(1, inf)]
+        return self.public + [(at, self.revoked_at.get(key, inf)) for at, _ in self.grants.get((key, Role.READER), ())]
 
     def objection(self, entry: Entry) -> str | None:
         """Why the policy so far does not allow this entry, if it does not. Revocation is judged apart."""
@@ -58,7 +63,11 @@ class Policy:
 
     def _change(self, seq: int, signer: bytes, change: PolicyChange) -> None:
         if change.kind == Change.SET_PUBLIC and change.value:
-            self.public_at = self.public_at or seq
+            self.public.append((seq, inf))
+        elif change.kind == Change.SET_PUBLIC:
+            self.public = [(began, min(ended, seq)) for began, ended in self.public]
+        elif change.kind == Change.TRIM:
+            self.trims.append((seq, min(seq, change.value or 0)))
         elif change.kind == Change.CLOSE:
             self.closed_at = self.closed_at or seq
         for key in change.keys:

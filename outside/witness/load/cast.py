@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import Awaitable, Callable, Coroutine, Sequence
 from typing import Any
 
-from . import cli, http, readers, typescript_sdk, writers
+from . import cli, hall, http, oddities, readers, typescript_sdk, writers
 from .client import ROOMS, Client, Place, Stage, perform
 
 Part = Callable[[Client], list[Awaitable[None]]]
@@ -38,13 +38,33 @@ def races(client: Client) -> list[Awaitable[None]]:
 
 def followers(client: Client) -> list[Awaitable[None]]:
     def events(client: Client, ns: bytes, at: Place) -> Coroutine[Any, Any, None]:
-        return http.events(client, ns, client.owner, at)
+        return http.events(client, ns, client.token(client.owner, ns), at)
 
     return [
-        *(_follow(client, name, events) for name in ("auction", "private")),
+        *(_follow(client, name, events) for name in ("auction", "private", "hall")),
         *(_follow(client, name, http.ranges) for name in ("door", ROOMS[0])),
-        *(_follow(client, name, cli.follower) for name in ("auction", "private")),
+        *(_follow(client, name, cli.follower) for name in ("auction", "private", "hall")),
     ]
+
+
+def hall_writers(client: Client) -> list[Awaitable[None]]:
+    return [writers.steady(client, "hall", client.stage.rate * 0.4, hall.PADDING_BYTES)]
+
+
+def ushers(client: Client) -> list[Awaitable[None]]:
+    return [hall.ushers(client)]
+
+
+def seats(client: Client) -> list[Awaitable[None]]:
+    ns, places = client.stage.ns("hall"), [Place() for _ in client.stage.urls]
+    return [
+        client.follow_to_end(ns, f"reader on {client.stage.urls[node]}", hall.seated(client, node, at), at)
+        for node, at in enumerate(places)
+    ]
+
+
+def odd_writers(client: Client) -> list[Awaitable[None]]:
+    return [oddities.forgers(client), oddities.ledger(client)]
 
 
 def python_writers(client: Client) -> list[Awaitable[None]]:
@@ -56,7 +76,7 @@ def python_writers(client: Client) -> list[Awaitable[None]]:
 def python_followers(client: Client) -> list[Awaitable[None]]:
     from . import python_sdk
 
-    return [_follow(client, name, python_sdk.follower) for name in ("auction", "mixed")]
+    return [_follow(client, name, python_sdk.follower) for name in ("auction", "mixed", "hall")]
 
 
 def typescript_writers(client: Client) -> list[Awaitable[None]]:
@@ -64,18 +84,21 @@ def typescript_writers(client: Client) -> list[Awaitable[None]]:
 
 
 def typescript_followers(client: Client) -> list[Awaitable[None]]:
-    return [_follow(client, name, typescript_sdk.follower) for name in ("auction", "mixed")]
+    return [_follow(client, name, typescript_sdk.follower) for name in ("auction", "mixed", "hall")]
 
 
-SDKS: dict[str, tuple[Part, Part]] = {
-    "python": (python_writers, python_followers),
-    "typescript": (typescript_writers, typescript_followers),
+Parts = tuple[list[Part], list[Part]]
+"""The parts that end when the faults do, and those that then read on to the last entry."""
+SDKS: dict[str, Parts] = {
+    "python": ([python_writers], [python_followers]),
+    "typescript": ([typescript_writers], [typescript_followers]),
 }
+SIDESHOWS: dict[str, Parts] = {"hall": ([hall_writers, ushers], [seats]), "oddities": ([odd_writers], [])}
 
 
-def parts(sdks: Sequence[str]) -> tuple[list[Part], list[Part]]:
-    """The parts that end when the faults do, and those that then read on to the last entry."""
-    return [bids, rooms, races, *(SDKS[sdk][0] for sdk in sdks)], [followers, *(SDKS[sdk][1] for sdk in sdks)]
+def parts(extras: Sequence[str]) -> Parts:
+    chosen: list[Parts] = [([bids, rooms, races], [followers]), *((SDKS | SIDESHOWS)[name] for name in extras)]
+    return [part for first, _ in chosen for part in first], [part for _, last in chosen for part in last]
 
 
 def play(stage: Stage, part: Part) -> None:

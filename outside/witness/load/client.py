@@ -15,20 +15,20 @@ from typing import Any, TypeVar
 import aiohttp
 
 from .. import wire
-from ..record import Recorder, Trouble, now
+from ..record import PROGRESS_LIMIT_S, Logged, Recorder, Trouble, now
 from ..wire import Key, Write, WriteId
 from .socket import Answer, Socket
 
 T = TypeVar("T")
 
-PROGRESS_LIMIT_S = 60.0
-"""How long anything may take once every fault has been undone."""
 DEADLINE_MS = 30_000
 TOKEN_LIFE_MS = 1_800_000
 WRITERS = 64
+PAGE_ENTRIES = 2000
+PAST_THE_END = 1 << 40
 ROOMS = [f"room-{number}" for number in range(6)]
 PUBLIC = ["auction", "contest", "door", "mixed", *ROOMS]
-STANDING = [*PUBLIC, "private"]
+STANDING = [*PUBLIC, "private", "hall", "ledger"]
 
 
 @dataclass(frozen=True)
@@ -48,6 +48,8 @@ class Stage:
     """Every fault has been undone: start nothing new, and finish what is open."""
     written: Event
     """The last write has its verdict: readers must now reach the end."""
+    seats: Any
+    """Shared memory: for each node, the last entry of the hall that its seated reader has. Empty if there are none."""
 
     def key(self, name: str) -> Key:
         return Key(hashlib.sha256(f"{self.run} {name}".encode()).digest())
@@ -97,8 +99,8 @@ class Client:
         size = self.random.choices([0, 100, 5000, 300_000], [5000, 1000, 20, 1])[0]
         return self.unique().encode() + self.random.randbytes(size)
 
-    def token(self, key: Key, ns: bytes) -> bytes:
-        return key.token(ns, clock_ms() + TOKEN_LIFE_MS)
+    def token(self, key: Key, ns: bytes, life_ms: int = TOKEN_LIFE_MS) -> bytes:
+        return key.token(ns, clock_ms() + life_ms)
 
     def auto_id(self, life_ms: int = DEADLINE_MS) -> WriteId:
         return WriteId(clock_ms() + life_ms, os.urandom(8))
@@ -154,7 +156,20 @@ class Client:
 
     async def size(self, ns: bytes) -> int:
         token = self.token(self.owner, ns)
-        return (await self.insist(f"the head of {ns.hex()[:12]}", lambda s: s.read(ns, 1, 0, token))).size
+        return (await self.insist(f"the head of {ns.hex()[:12]}", lambda s: s.read(ns, PAST_THE_END, 0, token))).size
+
+    async def put_on_record(self, ns: bytes, start: int) -> int:
+        """Records the log from `start` to its end as final, and returns the next number."""
+        name, token = ns.hex()[:12], self.token(self.owner, ns)
+        while True:
+            page = await self.insist(f"reading {name}", lambda s: s.read(ns, start, PAGE_ENTRIES, token))  # noqa: B023
+            for entry in page.entries:
+                self.record(Logged(ns.hex(), entry.seq, entry.time, entry.write.raw.hex()))
+            start += len(page.entries)
+            if start > page.size:
+                return start
+            if not page.entries:
+                raise Stuck(f"a read of {name} from {start} of {page.size} is empty")
 
     async def follow_to_end(self, ns: bytes, who: str, follower: Coroutine[Any, Any, None], at: "Place") -> None:
         """Runs a follower until it has the last entry that the load wrote."""

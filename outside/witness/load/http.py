@@ -9,9 +9,9 @@ from typing import Any
 import aiohttp
 
 from ..record import Glimpse, Head, Seen, glimpse, now
-from ..wire import Key, Write, token_text
+from ..wire import Write, token_text
 from .client import PUBLIC, Client, Place
-from .socket import SILENCE, Answer, attempt
+from .socket import SILENCE, Answer, attempt, expiry_of, reader_of
 
 BROKEN = (aiohttp.ClientError, OSError)
 BRIEFLY = aiohttp.ClientTimeout(total=3)
@@ -75,15 +75,15 @@ async def ranges(client: Client, ns: bytes, at: Place) -> None:
         await client.pause(0.1)
 
 
-async def events(client: Client, ns: bytes, key: Key, at: Place) -> None:
+async def events(client: Client, ns: bytes, token: bytes | None, at: Place) -> None:
     """An event stream that resumes by `Last-Event-ID` on another node every few seconds, or when it breaks."""
     stream, start = client.unique(), at.last + 1
+    so_far = ("events", ns.hex(), reader_of(token), stream, start)
     while True:
-        url = f"{client.any_url()}/v1/ns/{ns.hex()}/entries?from={start}"
-        headers = {
-            "Accept": "text/event-stream",
-            "Authorization": f"Bearer {token_text(client.token(key, ns))}",
-        }
+        asked, url = now(), f"{client.any_url()}/v1/ns/{ns.hex()}/entries?from={start}"
+        headers = {"Accept": "text/event-stream"}
+        if token:
+            headers["Authorization"] = f"Bearer {token_text(token)}"
         if at.last >= start:
             headers["Last-Event-ID"] = str(at.last)
         stay = aiohttp.ClientTimeout(total=client.random.uniform(1, 8))
@@ -93,7 +93,7 @@ async def events(client: Client, ns: bytes, key: Key, at: Place) -> None:
                 async for chunk in response.content.iter_any():
                     *whole, rest = (rest + chunk).split(b"\n\n")
                     if entries := [entry for event in whole if (entry := _entry_in(event, at))]:
-                        client.record(Seen("events", ns.hex(), key.public.hex(), stream, start, now(), entries))
+                        client.record(Seen(*so_far, now(), entries, asked, expiry_of(token)))
         await client.pause(0.2)
 
 

@@ -66,13 +66,13 @@ async def writers(client: Client) -> None:
 
 
 async def follower(client: Client, ns: bytes, at: Place) -> None:
-    stream = client.unique()
+    stream, reader = client.unique(), client.writers[0].public.hex()
     async with await connect(client) as sdk:
         try:
             async for entry in await sdk.read(ns.hex(), follow=True):
                 payload = entry.data if entry.kind == "data" else None
                 seen = glimpse(entry.seq, round(entry.time * 1000), entry.signer, payload)
-                client.record(Seen("python", ns.hex(), "", stream, 1, now(), [seen]))
+                client.record(Seen("python", ns.hex(), reader, stream, 1, now(), [seen]))
                 at.last = entry.seq
         except keelway.ReadError as error:
             client.record(Trouble("progress", f"the Python client's follow ended at {at.last}: {error!r}"))

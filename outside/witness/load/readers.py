@@ -1,9 +1,10 @@
 """Readers on the binary protocol, which hop between nodes, and readers who lose their right in mid-read."""
 
 import asyncio
+from collections.abc import Awaitable, Callable, Sequence
 
 from .. import wire
-from ..wire import Key, Role
+from ..wire import Role
 from . import http
 from .client import STANDING, Client, Place
 
@@ -19,43 +20,58 @@ async def hopper(client: Client) -> None:
         await client.pause(0.05)
 
 
-async def _listen(client: Client, ns: bytes, key: Key) -> None:
-    """Takes whatever one node pushes, until it is cancelled."""
-    socket = client.dial(client.any_url())
+async def _listen(client: Client, url: str, ns: bytes, token: bytes | None) -> None:
+    """Takes whatever one node pushes, even after the follow has ended, until it is cancelled."""
+    socket = client.dial(url)
     try:
-        await socket.follow(ns, client.token(key, ns))
+        async for _ in socket.follow(ns, token):
+            pass
         await asyncio.Event().wait()
     finally:
         socket.close()
 
 
-async def _poll(client: Client, ns: bytes, key: Key, start: int) -> None:
+async def _poll(client: Client, ns: bytes, token: bytes | None, start: int) -> None:
+    """Reads on from `start`, and now and then asks for older entries."""
     while True:
-        if page := await client.any_socket().read(ns, start, 500, client.token(key, ns)):
+        if page := await client.any_socket().read(ns, start, 500, token):
             start += len(page.entries)
+        if client.random.random() < 0.2:
+            await client.any_socket().read(ns, client.random.randint(1, start), 20, token)
         await client.pause(0.03)
 
 
+async def lose_right(
+    client: Client, ns: bytes, tokens: Sequence[bytes | None], urls: Sequence[str], end: Callable[[], Awaitable[None]]
+) -> None:
+    """Each token's bearer follows on those nodes, and reads in every other way, before, during and after `end`."""
+    size = await client.size(ns)
+    async with asyncio.TaskGroup() as group:
+
+        def listen() -> list[asyncio.Task[None]]:
+            return [group.create_task(_listen(client, url, ns, token)) for token in tokens for url in urls]
+
+        tries = listen()
+        for token in tokens:
+            tries.append(group.create_task(_poll(client, ns, token, size)))
+            tries.append(group.create_task(http.events(client, ns, token, Place(size - 1))))
+        await client.pause(1.0)
+        await end()
+        tries += listen()
+        await asyncio.sleep(0.5)
+        for task in tries:
+            task.cancel()
+
+
+async def expel(client: Client, ns: bytes, urls: Sequence[str], copies: int = 1) -> None:
+    """A reader is revoked, and keeps trying. So does a stranger."""
+    reader, stranger = client.new_key(), client.new_key()
+    await client.change(ns, wire.grant(Role.READER, [reader.public]))
+    tokens = [client.token(key, ns) for key in [reader] * copies + [stranger]]
+    await lose_right(client, ns, tokens, urls, lambda: client.change(ns, wire.revoke(reader.public)))
+
+
 async def expelled(client: Client) -> None:
-    """A reader of a busy private namespace is revoked, and keeps trying in every way. So does a stranger."""
-    ns = client.stage.ns("private")
+    """The readers of a private namespace that few nodes follow."""
     while client.running():
-        reader, stranger = client.new_key(), client.new_key()
-        await client.change(ns, wire.grant(Role.READER, [reader.public]))
-        size = await client.size(ns)
-        async with asyncio.TaskGroup() as group:
-            tries = [
-                group.create_task(way)
-                for key in (reader, reader, stranger)
-                for way in (
-                    _listen(client, ns, key),
-                    _poll(client, ns, key, size),
-                    http.events(client, ns, key, Place(size - 1)),
-                )
-            ]
-            await client.pause(1.0)
-            await client.change(ns, wire.revoke(reader.public))
-            tries.append(group.create_task(_listen(client, ns, reader)))
-            await asyncio.sleep(0.5)
-            for task in tries:
-                task.cancel()
+        await expel(client, client.stage.ns("private"), [client.any_url()], copies=2)

@@ -2,7 +2,7 @@
 
 import asyncio
 import itertools
-from collections.abc import Callable
+from collections.abc import AsyncIterator, Callable
 from contextlib import suppress
 from dataclasses import dataclass
 
@@ -65,7 +65,7 @@ def _variant(cursor: Cursor, table: list[tuple[str, int]], number: int) -> tuple
 
 def _read_decline(cursor: Cursor) -> Answer:
     match cursor.int(1):
-        case 0:  # The load sends only well-formed writes, so the judge holds this against the node.
+        case 0:  # Unless the write is a forgery, the judge holds this against the node.
             return Answer("refused", *_variant(cursor, REFUSALS, cursor.int(1)))
         case 1:
             return Answer("not_yet", *_variant(cursor, NOT_YETS, cursor.int(1)))
@@ -83,7 +83,9 @@ class Socket:
         self._writes: dict[int, tuple[Write, float]] = {}
         self._outbox: asyncio.Queue[bytes] = asyncio.Queue()
         self._task: asyncio.Task[None] | None = None
-        self._follower = ""
+        self._follow_tag: int | None = None
+        self._follow_token: bytes | None = None
+        self._pushed: asyncio.Queue[Page | None] = asyncio.Queue()
 
     async def write(self, write: Write) -> Answer:
         tag, sent, answer = next(self._tags), now(), SILENCE
@@ -96,15 +98,18 @@ class Socket:
             self.record(attempt("socket", write, sent, answer))
 
     async def read(self, ns: bytes, start: int, limit: int, token: bytes | None = None) -> Page | None:
-        return await self._page(ns, token, b"\0" + u64(start) + u32(limit), start)
+        return await self._page(next(self._tags), ns, token, b"\0" + u64(start) + u32(limit), start)
 
-    async def follow(self, ns: bytes, token: bytes | None) -> Page | None:
-        """Live pages name no follower, so use a connection for only one key."""
-        self._follower = reader_of(token)
-        return await self._page(ns, token, b"\1", None)
+    async def follow(self, ns: bytes, token: bytes | None) -> AsyncIterator[Page]:
+        """Yields pages until the follow ends. Live pages name no follower, so use a connection for only one."""
+        self._follow_tag, self._follow_token = next(self._tags), token
+        page = await self._page(self._follow_tag, ns, token, b"\1", None)
+        while page:
+            yield page
+            page = await self._pushed.get()
 
     async def locate(self, ns: bytes) -> Located | None:
-        reply = await self._query(ns, None, b"\3")
+        reply = await self._query(next(self._tags), ns, None, b"\3")
         return reply if isinstance(reply, Located) else None
 
     async def founding(self) -> bytes | None:
@@ -116,16 +121,15 @@ class Socket:
         if self._task:
             self._task.cancel()
 
-    async def _page(self, ns: bytes, token: bytes | None, query: bytes, start: int | None) -> Page | None:
+    async def _page(self, tag: int, ns: bytes, token: bytes | None, query: bytes, start: int | None) -> Page | None:
         asked = now()
-        page = await self._query(ns, token, query)
+        page = await self._query(tag, ns, token, query)
         if not isinstance(page, Page):
             return None
-        self._note(ns, page, reader_of(token), asked, start)
+        self._note(ns, page, token, asked, start)
         return page
 
-    async def _query(self, ns: bytes, token: bytes | None, query: bytes) -> Reply:
-        tag = next(self._tags)
+    async def _query(self, tag: int, ns: bytes, token: bytes | None, query: bytes) -> Reply:
         return await self._ask(tag, b"\1" + u64(tag) + ns + maybe(token) + query)
 
     async def _ask(self, tag: int, request: bytes) -> Reply:
@@ -157,6 +161,7 @@ class Socket:
                     sender.cancel()
         await asyncio.sleep(REDIAL_WAIT_S)
         self._outbox, self._writes = asyncio.Queue(), {}
+        self._pushed.put_nowait(None)
         for tag in list(self._waiting):
             self._answer(tag, SILENCE)
 
@@ -201,15 +206,22 @@ class Socket:
             self._answer(tag, answer)
 
     def _declined(self, cursor: Cursor) -> None:
-        self._answer(cursor.int(8), _read_decline(cursor))
+        self._answer(tag := cursor.int(8), _read_decline(cursor))
+        if tag == self._follow_tag:
+            self._pushed.put_nowait(None)
 
     def _tagged_page(self, cursor: Cursor) -> None:
         tag, page = cursor.int(8), Page.read(cursor)
+        if tag == self._follow_tag and tag not in self._waiting:
+            self._push(page)
         self._answer(tag, page)
 
     def _live(self, cursor: Cursor) -> None:
-        page = Page.read(cursor)
-        self._note(page.ns, page, self._follower, None, None)
+        self._push(Page.read(cursor))
+
+    def _push(self, page: Page) -> None:
+        self._note(page.ns, page, self._follow_token, None, None)
+        self._pushed.put_nowait(page)
 
     def _located(self, cursor: Cursor) -> None:
         tag, chain, leader = cursor.int(8), cursor.many(lambda: Handover.read(cursor)), cursor.key()
@@ -217,13 +229,13 @@ class Socket:
         self.record(Chain([handover.raw.hex() for handover in chain]))
         self._answer(tag, Located(chain, leader.hex()))
 
-    def _note(self, ns: bytes, page: Page, reader: str, asked: float | None, start: int | None) -> None:
+    def _note(self, ns: bytes, page: Page, token: bytes | None, asked: float | None, start: int | None) -> None:
         name, charter = ns.hex(), charter_name(page.certificate)
         self.record(Vouched(name, page.batch_root.hex(), page.certificate.raw.hex()))
         self.record(Head("socket", name, asked, now(), page.size, page.tree_root.hex(), charter))
         if entries := [glimpse_of(entry) for entry in page.entries]:
             stream = f"{self.name}-page-{next(stream_numbers)}"
-            self.record(Seen("socket", name, reader, stream, start, now(), entries))
+            self.record(Seen("socket", name, reader_of(token), stream, start, now(), entries, asked, expiry_of(token)))
 
     _READERS: dict[int, Callable[["Socket", Cursor], None]] = {  # noqa: RUF012
         **{0: _hello, 1: _founding, 2: _verdicts, 3: _declined},
@@ -235,8 +247,13 @@ def reader_of(token: bytes | None) -> str:
     return token[1:33].hex() if token else ""
 
 
+def expiry_of(token: bytes | None) -> int | None:
+    return Cursor(token[33:]).int(8) if token else None
+
+
 def attempt(via: str, write: Write, sent: float, answer: Answer) -> Attempt:
     return Attempt(
         *(via, write.ns.hex(), write.signer.hex(), write.id.identity(), write.content.hex(), sent, now()),
         *(answer.outcome, answer.seq, answer.reason, write.hash.hex(), write.expect_seq, answer.charter),
+        forged=write.forged,
     )

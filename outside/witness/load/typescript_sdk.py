@@ -52,11 +52,11 @@ async def writers(client: Client) -> None:
 
 
 async def follower(client: Client, ns: bytes, at: Place) -> None:
-    stream = client.unique()
+    stream, reader = client.unique(), client.writers[0].public.hex()
     async with _started(client, "follow", ns) as process:
         assert process.stdout
         async for line in process.stdout:
             entries = [glimpse_of_json(entry) for entry in json.loads(line)["entries"]]
-            client.record(Seen("typescript", ns.hex(), "", stream, 1, now(), entries))
+            client.record(Seen("typescript", ns.hex(), reader, stream, 1, now(), entries))
             at.last = entries[-1][0] if entries else at.last
         client.record(Trouble("progress", f"the TypeScript client's follow ended at {at.last}"))

@@ -11,7 +11,7 @@ OPEN_WRITES = 1500
 """For each steady writer, so that one stalled namespace does not use up the process."""
 
 
-async def steady(client: Client, name: str, rate: float) -> None:
+async def steady(client: Client, name: str, rate: float, padding: int = 0) -> None:
     """Bursts through one node after another. Some writes go to several nodes at once, and some come again."""
     ns, room = client.stage.ns(name), asyncio.Semaphore(OPEN_WRITES)
 
@@ -31,7 +31,8 @@ async def steady(client: Client, name: str, rate: float) -> None:
             first = client.random.randrange(len(client.sockets))
             for _ in range(burst):
                 await room.acquire()
-                group.create_task(see_through(client.sign(client.random.choice(client.writers), ns), first))
+                action = wire.data(client.payload() + b"." * padding)
+                group.create_task(see_through(client.sign(client.random.choice(client.writers), ns, action), first))
             await tick
 
 

@@ -1,0 +1,54 @@
+"""The hall: a busy private namespace with readers on every node, some of whom keep losing their right."""
+
+import asyncio
+
+from .. import wire
+from ..wire import Key, Role
+from . import readers
+from .client import PAGE_ENTRIES, Client, Place, Stage
+
+PADDING_BYTES = 1000
+SHORT_TOKEN_MS = 1200
+
+
+def seat_key(stage: Stage, node: int) -> Key:
+    return stage.key(f"seat-{node}")
+
+
+async def prepare(client: Client) -> None:
+    """The SDKs read with the first writer's key."""
+    stage, ns = client.stage, client.stage.ns("hall")
+    keys = [client.writers[0], *(seat_key(stage, node) for node in range(len(stage.urls)))]
+    await client.change(ns, wire.grant(Role.READER, [key.public for key in keys]))
+    await client.change(ns, wire.OWN_COMMITTEE)
+
+
+async def seated(client: Client, node: int, at: Place) -> None:
+    """Stays with one node, and asks only for what a pushed page shows it to lack. So it stops if pushes do."""
+    stage, ns = client.stage, client.stage.ns("hall")
+    while True:
+        socket, token = client.dial(stage.urls[node]), client.token(seat_key(stage, node), ns)
+        async for page in socket.follow(ns, token):
+            if page.entries and page.entries[0].seq <= at.last + 1:
+                at.last = max(at.last, page.entries[-1].seq)
+            while at.last < page.size:
+                if filling := await socket.read(ns, at.last + 1, PAGE_ENTRIES, token):
+                    at.last += len(filling.entries)
+                else:
+                    await client.pause(0.1)
+            stage.seats[node] = at.last
+        socket.close()
+        await client.pause(0.2)
+
+
+async def ushers(client: Client) -> None:
+    """Rights end in each of three ways, on all nodes at once: a revocation, a return to private, an expiry."""
+    stage, ns = client.stage, client.stage.ns("hall")
+    while client.running():
+        for _ in range(3):
+            await readers.expel(client, ns, stage.urls)
+        await client.change(ns, wire.MAKE_PUBLIC)
+        tokens = [None, client.token(client.new_key(), ns)]
+        await readers.lose_right(client, ns, tokens, stage.urls, lambda: client.change(ns, wire.MAKE_PRIVATE))
+        tokens = [client.token(seat_key(stage, 0), ns, SHORT_TOKEN_MS)]
+        await readers.lose_right(client, ns, tokens, stage.urls, lambda: asyncio.sleep(SHORT_TOKEN_MS / 1000))
