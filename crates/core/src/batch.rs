@@ -175,8 +175,10 @@ impl Batch {
         })
     }
 
-    pub(crate) fn run(&self, time: Time, at: usize, stretch: Stretch) -> Run {
-        Run { time, count: stretch.count, writes: self.data.slice(at..at + stretch.len as usize) }
+    /// The entries of a section that [`Batch::sections`] gave.
+    pub(crate) fn entries(&self, (section, at): (&Section, usize)) -> Run {
+        let Stretch { count, len } = section.accepted;
+        Run { time: section.time, count, writes: self.data.slice(at..at + len as usize) }
     }
 
     pub(crate) fn write_count(&self) -> usize {

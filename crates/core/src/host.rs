@@ -16,7 +16,7 @@ use crate::upkeep::Upkeep;
 use crate::watchdog::Watchdog;
 use crate::{Counters, Event, Job, LeaderChanges, Now, Output, PeerMessage, Session, Tuning};
 use keelway_format::wire::{Reply, Tag};
-use keelway_format::{Decline, Directory, NodeInfo, Prefix, PublicKey, SecretKey, Ticket};
+use keelway_format::{Decline, Directory, Head, NodeInfo, Prefix, PublicKey, SecretKey, Ticket};
 use keelway_marks::rule;
 use keelway_raft::StartId;
 use keelway_store::{Growth, Pos};
@@ -86,6 +86,11 @@ impl Host {
             self.apps.keep(ticket, &mut self.storage);
         }
         holds
+    }
+
+    /// The epoch at which the index will hold an applied head. It is hurried there if need be.
+    pub fn epoch_of(&mut self, head: &Head) -> u64 {
+        if self.spaces.is_indexed(head.ns, head.size) { 0 } else { self.storage.hurry() }
     }
 
     fn is_operator(&self, key: &PublicKey) -> bool {

@@ -9,7 +9,7 @@
 //! 2. `gateway` sends it to the leader, and again to the next leader if need be;
 //! 3. `lead` queues it, numbers it against the tip in `spaces`, and puts it in a `batch`;
 //! 4. `replica` replicates the batch, which followers check in `candidate` and `storage` flushes;
-//! 5. `lead` gathers the members' signatures, and sends out receipts and pages.
+//! 5. `lead` gathers the members' signatures, and sends out receipts and pages, or has a `deputy` send the pages.
 //!
 //! Beside that path, `roster` keeps the address book, and `repair` mends and balances committees.
 //!
@@ -25,6 +25,7 @@ mod batch;
 mod candidate;
 mod chains;
 mod committees;
+mod deputy;
 mod doubts;
 mod gateway;
 mod host;

@@ -1,6 +1,7 @@
 //! What nodes say to each other. The driver authenticates the sender, and nothing else is trusted.
 
 use crate::Session;
+use crate::deputy::{self, Complaint, DeputyMessage, Order};
 use crate::gateway::RelayMessage;
 use crate::repair::Report;
 use crate::replica::Ledger;
@@ -25,12 +26,16 @@ impl PeerMessage {
         match &self.0 {
             Message::Member(_, MemberMessage::Fetched { .. }) => true,
             Message::Answer { reply: Reply::Page { page, .. }, .. } => !page.runs.is_empty(),
+            Message::Deputy(DeputyMessage::Range { page, .. }) => page.is_some(),
             _ => false,
         }
     }
 
     /// What may go in place of a reader's page when the link has no room for it.
     pub fn busy_instead(&self) -> Option<Self> {
+        if let Message::Deputy(DeputyMessage::Range { token, .. }) = self.0 {
+            return Some(Self(Message::Deputy(DeputyMessage::Range { token, page: None })));
+        }
         let Message::Answer { session, reply: Reply::Page { tag, .. } } = self.0 else { return None };
         let reply = Reply::Declined { tag, why: Decline::Busy { retry_ms: FULL_LINK_RETRY_MS } };
         Some(Self(Message::Answer { session, reply }))
@@ -39,8 +44,20 @@ impl PeerMessage {
     /// The namespace of a live page, which a later one for that namespace makes dispensable.
     pub fn live_ns(&self) -> Option<NsId> {
         match &self.0 {
-            Message::Live(page) | Message::Relay(RelayMessage::Page(page)) => Some(page.head.item.ns),
+            Message::Live(page)
+            | Message::Relay(RelayMessage::Page(page))
+            | Message::Deputy(DeputyMessage::Page { page, .. }) => Some(page.head.item.ns),
             _ => None,
+        }
+    }
+
+    /// The version that brought in this kind. It is sent only to a node that has reported as much.
+    pub fn since(&self) -> u16 {
+        match self.0 {
+            Message::Deputy(_) | Message::Complaint(_) | Message::Member(_, MemberMessage::Order(_)) => {
+                deputy::SINCE
+            }
+            _ => 1,
         }
     }
 }
@@ -102,6 +119,9 @@ pub(crate) enum Message {
     /// To a node that sent only the end of this committee's chain. Answered by `ChainPart`.
     ChainAfter(Prefix, Reach),
     ChainPart(Prefix, Vec<Handover>),
+
+    Deputy(DeputyMessage),
+    Complaint(Complaint),
 }
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
@@ -156,6 +176,7 @@ pub(crate) enum MemberMessage {
     },
     /// An offer that would be too long with its lists of carved prefixes. They are left empty, to be fetched.
     BareOffer(Box<Offer>),
+    Order(Box<Order>),
 }
 
 /// A leader's invitation to catch up to `base` by fetching namespaces.

@@ -2,12 +2,18 @@
 //! Only a few run at once, so that they never crowd out the loads that writes wait for.
 
 use crate::Tuning;
+use crate::admission::Budget;
 use crate::batch::{Batch, Header, Section, Writes};
+use crate::deputy::Referred;
+use crate::gateway::Referral;
 use crate::host::{Asker, Outbox};
 use crate::job::Work;
 use crate::message::{Envelope, Got, Span};
+use borsh::{BorshDeserialize, BorshSerialize};
 use keelway_format::wire::{Reply, Tag};
-use keelway_format::{Certified, Decline, Frontier, Head, NsId, Page, PolicyPage, Seq, Time};
+use keelway_format::{
+    Certified, Decline, Frontier, Head, NsId, Page, PolicyPage, PublicKey, Seq, Time, limits,
+};
 use keelway_marks::rule;
 use keelway_store::{self as store, Disk, RemainsCursor, StoreError};
 use std::collections::VecDeque;
@@ -20,12 +26,63 @@ const WAITING: usize = 4096;
 /// How many steps of catch-up may follow each other at once after a pause.
 const BURST_STEPS: u32 = 4;
 
+/// What an entry is taken to weigh before it has been read.
+const LIKELY_ENTRY_BYTES: usize = 512;
+
+/// What a reader may have: some entries under a head, whose tree this is.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Range {
+    pub head: Certified<Head>,
+    pub tree: Frontier,
+    pub from: Seq,
+    pub limit: u32,
+}
+
+impl Range {
+    pub fn likely_bytes(&self) -> usize {
+        let entries = (self.head.item.size + 1 - self.from).min(self.limit.into());
+        limits::PAGE_BYTES.min((entries as usize).saturating_mul(LIKELY_ENTRY_BYTES))
+    }
+
+    fn read(self, disk: &Disk) -> Result<Arc<Page>, StoreError> {
+        let Self { head, tree, from, limit } = self;
+        let store::Slice { left, runs, right } = store::read(disk, head.item.ns, from, limit, &tree)?;
+        Ok(Arc::new(Page { left, runs, right, head }))
+    }
+}
+
 pub(crate) enum Reading {
-    Page { asker: Asker, tag: Tag, head: Certified<Head>, tree: Frontier, from: Seq, limit: u32 },
-    Policy { asker: Asker, tag: Tag, head: Certified<Head>, from: Seq },
-    List { fetch: Fetcher, ids: RangeInclusive<NsId>, changed_since: Time, limit: usize },
-    Entries { fetch: Fetcher, spans: Vec<Span>, max_bytes: usize },
-    Remains { fetch: Fetcher, span: Span, cursor: RemainsCursor },
+    Page {
+        asker: Asker,
+        tag: Tag,
+        range: Range,
+    },
+    /// As a deputy.
+    Referred(Referred),
+    /// As a gateway, of what a deputy has sent. It needs no disk, but takes too long for a turn of the node.
+    Check(Referral, Arc<Page>),
+    Policy {
+        asker: Asker,
+        tag: Tag,
+        head: Certified<Head>,
+        from: Seq,
+    },
+    List {
+        fetch: Fetcher,
+        ids: RangeInclusive<NsId>,
+        changed_since: Time,
+        limit: usize,
+    },
+    Entries {
+        fetch: Fetcher,
+        spans: Vec<Span>,
+        max_bytes: usize,
+    },
+    Remains {
+        fetch: Fetcher,
+        span: Span,
+        cursor: RemainsCursor,
+    },
 }
 
 /// A member that is catching up, and the offer that it holds.
@@ -38,7 +95,15 @@ pub(crate) struct Fetcher {
 
 pub(crate) enum Served {
     Reader(Asker, Reply),
+    /// With the bytes by which it was heavier than it seemed.
+    Page(Asker, Tag, Arc<Page>, usize),
     Member(Fetcher, Got),
+    Referred {
+        gateway: PublicKey,
+        token: u64,
+        page: Option<Arc<Page>>,
+    },
+    Checked(Referral, Option<Arc<Page>>),
 }
 
 #[derive(Default)]
@@ -48,6 +113,8 @@ pub(crate) struct Reads {
     running: usize,
     /// When what this node has fetched for its own catch-ups will have been paid for.
     fetched_until: Duration,
+    /// The ranges that this node has sent to others as a leader.
+    pub sent: Budget,
 }
 
 impl Reads {
@@ -86,8 +153,12 @@ impl Reading {
         let whom = match &self {
             Self::Page { asker, tag, .. } | Self::Policy { asker, tag, .. } => Ok((*asker, *tag)),
             Self::List { fetch, .. } | Self::Entries { fetch, .. } | Self::Remains { fetch, .. } => {
-                Err(*fetch)
+                Err(Served::Member(*fetch, Got::Withdrawn))
             }
+            &Self::Referred(Referred { gateway, token, .. }) => {
+                Err(Served::Referred { gateway, token, page: None })
+            }
+            Self::Check(..) => return self.read(disk),
         };
         let why = match self.read(disk) {
             Err(StoreError::Trimmed { floor }) => Decline::Trimmed { floor },
@@ -96,7 +167,7 @@ impl Reading {
         };
         Ok(match whom {
             Ok((asker, tag)) => Served::Reader(asker, Reply::Declined { tag, why }),
-            Err(fetch) => Served::Member(fetch, Got::Withdrawn),
+            Err(nothing) => nothing,
         })
     }
 
@@ -106,9 +177,17 @@ impl Reading {
                 let remains = store::read_remains(disk, span.ns, span.from, Some(cursor))?;
                 Served::Member(fetch, Got::Remains(Box::new(remains)))
             }
-            Self::Page { asker, tag, head, tree, from, limit } => {
-                let store::Slice { left, runs, right } = store::read(disk, head.item.ns, from, limit, &tree)?;
-                Served::Reader(asker, Reply::Page { tag, page: Arc::new(Page { left, runs, right, head }) })
+            Self::Page { asker, tag, range } => {
+                let (likely, page) = (range.likely_bytes(), range.read(disk)?);
+                let excess = page.payload_bytes().saturating_sub(likely);
+                Served::Page(asker, tag, page, excess)
+            }
+            Self::Referred(Referred { gateway, token, range }) => {
+                Served::Referred { gateway, token, page: Some(range.read(disk)?) }
+            }
+            Self::Check(referral, page) => {
+                let page = referral.is_met_by(&page).then_some(page);
+                Served::Checked(referral, page)
             }
             Self::Policy { asker, tag, head, from } => {
                 let (entries, more) = store::read_policy(disk, head.item.ns, from, head.item.size)?;

@@ -81,6 +81,7 @@ pub struct ReplicaStatus {
 
 /// Totals since the node started.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Counters {
     /// From this node's own clients.
     pub requests: u64,
@@ -95,6 +96,14 @@ pub struct Counters {
     /// Received from a relay, and found good.
     pub relayed_pages: u64,
     pub relays_replaced: u64,
+    /// Received from a leader's deputy, and found good.
+    pub sealed_pages: u64,
+    /// Left to deputies while leading.
+    pub ranges_referred: u64,
+    /// On a gateway's complaint, while leading.
+    pub deputies_replaced: u64,
+    /// Copies of live pages that were left out to spare replication, while leading.
+    pub pages_withheld: u64,
     /// Made while leading.
     pub batches: u64,
     /// Numbered while leading.

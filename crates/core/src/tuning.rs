@@ -4,8 +4,9 @@ use crate::Rate;
 use keelway_raft::Timing;
 use std::time::Duration;
 
-/// The latest version of what committees' logs may hold. [`crate::batch::Op::since`] dates each kind.
-pub const VERSION: u16 = 2;
+/// The latest version of what committees' logs may hold, and of what nodes may say to each other.
+/// [`crate::batch::Op::since`] and [`crate::PeerMessage::since`] date each kind.
+pub const VERSION: u16 = 3;
 
 #[derive(Clone, Debug)]
 pub struct Tuning {
@@ -49,8 +50,17 @@ pub struct Tuning {
     pub restated_heads: Rate,
     /// How many nodes get a public namespace's pages from one source. At least 2.
     pub fan_out: usize,
-    /// How long relays have to pass a page on.
+    /// How long relays and deputies have to pass a page on.
     pub pulse_every: Duration,
+    /// In KiB. A namespace whose live pages come to more, over all their copies, has deputies send them.
+    pub busy_feed: Rate,
+    /// How many copies of those the leader may send itself. With no more gateways than this, it sends all.
+    pub own_copies: usize,
+    /// In KiB. The ranges that a node sends before it turns to deputies, and the most that it or they
+    /// send while replication is strained.
+    pub ranges: Rate,
+    /// How far a deputy may be behind a majority.
+    pub deputy_lag: Duration,
     pub batch_bytes: usize,
     /// Batches that wait for their certificates, in one committee.
     pub batches_in_flight: usize,
@@ -124,6 +134,10 @@ impl Default for Tuning {
             restated_heads: Rate::new(50_000, 200_000),
             fan_out: 32,
             pulse_every: Duration::from_millis(500),
+            busy_feed: Rate::new(8 << 10, 1 << 10),
+            own_copies: 3,
+            ranges: Rate::new(32 << 10, 4 << 10),
+            deputy_lag: Duration::from_millis(100),
             batch_bytes: 1 << 20,
             batches_in_flight: 16,
             pace: Duration::from_millis(4),

@@ -126,6 +126,8 @@ pub(crate) enum Domain {
     Name = 14,
     Weights = 15,
     Ticket = 16,
+    Page = 17,
+    Seal = 18,
 }
 
 impl Hash {

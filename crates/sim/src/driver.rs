@@ -5,10 +5,11 @@
 
 use crate::dice::us;
 use crate::host::{Host, RESTART_WAIT};
+use crate::liar::is_for_readers;
 use crate::net::{Party, Socket};
 use crate::trace::say;
 use crate::world::{Event, Failure, World};
-use keelway_core::{Input, Job, Lane, Node, Output, PeerMessage, Session};
+use keelway_core::{Input, Job, Lane, Node, Output, PeerMessage, Session, VERSION};
 use keelway_format::wire::{Reply, Request};
 use keelway_format::{PublicKey, decode, encode};
 use std::collections::{BTreeMap, BTreeSet};
@@ -191,7 +192,10 @@ impl World {
         if bytes.len() > keelway_format::limits::MESSAGE_BYTES {
             return self.fail(Failure::Oversized { node, bytes: bytes.len() });
         }
-        if let Some((real, forged)) = self.hosts[node].forges.filter(|_| message.live_ns().is_some())
+        if message.since() >= VERSION && self.plan.old_nodes.contains(&peer) {
+            return self.fail(Failure::Unreadable { node, peer });
+        }
+        if let Some((real, forged)) = self.hosts[node].forges.filter(|_| is_for_readers(message))
             && let Some(at) = memchr::memmem::find(&bytes, real)
         {
             bytes.splice(at..at + real.len(), forged.iter().copied());
@@ -228,6 +232,9 @@ impl World {
         let input = match from {
             Party::Node(peer) => {
                 self.lie_as_member(peer, node, bytes);
+                if let Some((text, has_come)) = &mut self.hosts[node].listens_for {
+                    *has_come |= memchr::memmem::find(bytes, text).is_some();
+                }
                 decode(bytes).map(|message| Input::Peer(self.key_of(peer), message))
             }
             Party::User(_) => decode(bytes).map(|request| self.watch_request(session, request)),

@@ -35,7 +35,14 @@ pub struct Host {
     pub(crate) is_given_up: bool,
     /// A rule that this node's build leaves out.
     pub lacks: Option<&'static str>,
-    /// In the live pages that it sends to other nodes, it puts the second bytes in place of the first.
+    /// The bytes a second that it can send to all other nodes together.
+    pub link_rate: Option<u64>,
+    /// What it has sent them, and when the last of that will have left.
+    pub sent_bytes: u64,
+    pub(crate) link_free_at: Duration,
+    /// Text to look for in all that other nodes send it, and whether it has come.
+    pub listens_for: Option<(&'static [u8], bool)>,
+    /// In the live pages and ranges that it sends to other nodes, it puts the second bytes in place of the first.
     pub forges: Option<(&'static [u8], &'static [u8])>,
     /// See [`crate::liar`].
     pub(crate) lies_as_member: bool,
@@ -69,6 +76,10 @@ impl Host {
             has_new_disk: false,
             is_given_up: false,
             lacks: None,
+            link_rate: None,
+            sent_bytes: 0,
+            link_free_at: Duration::ZERO,
+            listens_for: None,
             forges: None,
             lies_as_member: false,
             lies_as_relay: false,
@@ -96,11 +107,9 @@ impl World {
         }
         self.hosts[node].started_at = self.now;
         let (now, host) = (self.clock(node), &mut self.hosts[node]);
-        let config = Config {
-            key: host.key.clone(),
-            founding: self.founding.clone(),
-            tuning: self.plan.tuning.clone(),
-        };
+        let mut tuning = self.plan.tuning.clone();
+        tuning.version -= u16::from(self.plan.old_nodes.contains(&node));
+        let config = Config { key: host.key.clone(), founding: self.founding.clone(), tuning };
         match Node::open(config, &host.disk, self.dice.bytes(), now) {
             Ok(core) => {
                 host.lives += 1;

@@ -31,7 +31,7 @@ impl World {
         [Cure::Mend, Cure::SetClocks].into_iter().for_each(|cure| cure.apply(self));
         for node in self.nodes() {
             let host = &mut self.hosts[node];
-            host.is_given_up = false;
+            (host.is_given_up, host.link_rate) = (false, None);
             (host.lies_as_member, host.lies_as_relay, host.lies_as_gateway) = (false, false, false);
             if self.hosts[node].lacks.take().is_some() {
                 Cure::Restart(node).apply(self);

@@ -36,6 +36,11 @@ fn raft_wire(bytes: &[u8]) -> Option<RaftWire> {
     decode::<RaftWire>(bytes).ok().filter(|wire| (wire.0, wire.4) == (0, 0))
 }
 
+/// Whether it is a live page or a range.
+pub(crate) fn is_for_readers(message: &PeerMessage) -> bool {
+    message.live_ns().is_some() || (message.is_bulk() && message.busy_instead().is_some())
+}
+
 impl Overheard {
     pub(crate) fn parse(from: usize, to: usize, bytes: &[u8]) -> Option<Self> {
         raft_wire(bytes).map(|(_, committee, .., message)| Self { from, to, committee, message })
@@ -72,11 +77,10 @@ impl World {
         self.feed(to, Input::Peer(self.key_of(from), decode(&encode(&wire)).expect("it has the same form")));
     }
 
-    /// A lying relay may flip a bit of the page that it passes on. A leader's pages are not checked on the way.
+    /// A lying relay or deputy may flip a bit of the page that it passes on. A leader's pages are not checked on the way.
     pub(crate) fn lie_as_relay(&mut self, node: usize, message: &PeerMessage, bytes: &mut [u8]) {
         let host = &self.hosts[node];
-        if host.lies_as_relay && !host.has_led && message.live_ns().is_some() && self.dice.chance(LIE_CHANCE)
-        {
+        if host.lies_as_relay && !host.has_led && is_for_readers(message) && self.dice.chance(LIE_CHANCE) {
             // The first two bytes say what kind of message it is.
             self.flip_bit::<PeerMessage>(bytes, 2);
         }

@@ -214,7 +214,18 @@ impl World {
         let to = from.other();
         let Some(end) = self.net.ends.get_mut(&to).filter(|end| !end.is_severed) else { return };
         let usual = self.net.slow.get(&(end.remote, end.party)).unwrap_or(&self.plan.link_delay);
-        let wait = self.dice.around(*usual, self.plan.stray);
+        let mut wait = self.dice.around(*usual, self.plan.stray);
+        if let (Party::Node(sender), Party::Node(_), Packet::Bytes(bytes, _)) =
+            (end.remote, end.party, &packet)
+        {
+            let host = &mut self.hosts[sender];
+            host.sent_bytes += bytes.len() as u64;
+            if let Some(rate) = host.link_rate {
+                let takes = Duration::from_nanos(bytes.len() as u64 * 1_000_000_000 / rate);
+                host.link_free_at = host.link_free_at.max(self.now) + takes;
+                wait += host.link_free_at - self.now;
+            }
+        }
         end.incoming.push_back((self.now + wait, packet));
         if end.incoming.len() == 1 {
             self.after(wait, Event::Arrive(to));

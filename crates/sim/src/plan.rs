@@ -9,6 +9,10 @@ pub struct Plan {
     pub nodes: usize,
     /// The nodes of each founding committee. There are 1, 2 or 4, which share the IDs equally.
     pub committees: Vec<Vec<usize>>,
+    /// The nodes take these in turn.
+    pub sites: usize,
+    /// The nodes that run the version before the latest.
+    pub old_nodes: Vec<usize>,
     pub own_committees: bool,
     pub tickets: bool,
     pub tuning: Tuning,
@@ -34,6 +38,8 @@ impl Plan {
         Self {
             nodes,
             committees: committees.iter().map(|seats| seats.to_vec()).collect(),
+            sites: usize::MAX,
+            old_nodes: Vec::new(),
             own_committees: false,
             tickets: false,
             tuning: Tuning {
@@ -61,6 +67,8 @@ impl Plan {
         Self {
             nodes,
             committees: committees.map(|_| dice.shuffled(0..nodes)[..members].to_vec()).collect(),
+            sites: dice.pick(&[usize::MAX, usize::MAX, 1, 3]),
+            old_nodes: dice.shuffled(0..nodes)[..dice.pick(&[0, 0, 0, nodes / 2])].to_vec(),
             own_committees: dice.chance(0.1),
             tickets: dice.chance(0.15),
             tuning: node_limits(dice),
@@ -114,6 +122,7 @@ fn node_limits(dice: &mut Dice) -> Tuning {
         restated_heads: [Rate::new(200, 4)],
         fan_out: [2],
         pulse_every: [ms(5), ms(100)],
+        deputy_lag: [ms(1), ms(10)],
         batch_bytes: [1, 2 << 10, 8 << 10],
         batches_in_flight: [1, 2, 4],
         pace: [us(0), ms(5)],
@@ -132,6 +141,12 @@ fn node_limits(dice: &mut Dice) -> Tuning {
         chore_gap: [us(0), ms(1), ms(2)],
         retain_every: [ms(50), ms(200), ms(500)],
         first_scrub: [ms(0), ms(300), ms(1000)],
+    }
+    // These decide together whether deputies have any work.
+    if dice.chance(0.5) {
+        limits.own_copies = dice.pick(&[0, 0, 1]);
+        limits.busy_feed = dice.pick(&[Rate::new(1, 1), Rate::new(50, 4)]);
+        limits.ranges = dice.pick(&[Rate::new(20, 1), Rate::new(200, 1)]);
     }
     limits.offer_bytes = limits.offer_bytes.min(limits.catch_up_bytes);
     limits.reserve_bytes = dice.pick(&[0, 4 << 10, 32 << 10]);

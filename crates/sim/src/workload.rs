@@ -64,7 +64,7 @@ const MIX: [(Step, u32); 21] = [
     (Step::Ask, 6),
     (Step::Cancel, 1),
     (Step::Hop, 3),
-    (Step::Crowd, 1),
+    (Step::Crowd, 2),
     (Step::Quota, 2),
 ];
 
@@ -131,7 +131,7 @@ impl Workload {
             }
             Step::Crowd if !self.has_crowd => {
                 self.gather_crowd(world, at);
-                change(&owner, Change::SetPublic(true))
+                change(&owner, Change::SetPublic(self.dice.chance(0.7)))
             }
             Step::Quota if world.plan.tickets => {
                 let (namespaces, bytes) =
@@ -215,16 +215,20 @@ impl Workload {
         2
     }
 
-    /// A follower of the namespace at every node, which makes a tree of relays once it is public.
+    /// A follower of the namespace at every node, which gives deputies work, and relays too once it is public.
     fn gather_crowd(&mut self, world: &mut World, at: usize) {
         self.has_crowd = true;
         let mut nodes = Vec::from_iter(world.nodes());
         for _ in world.nodes() {
             let user = world.user(&nodes, false);
-            world.call(
-                user,
-                Command::Read(Read { wait: true, ..Read::new(self.tenants[at].app.ns).follow() }),
-            );
+            let Tenant { app, keys, .. } = &self.tenants[at];
+            let read = Read { wait: true, ..Read::new(app.ns).follow() };
+            let read = match self.dice.below(4) {
+                0 => read.key(&app.owner),
+                1 => read.key(&self.dice.pick(keys)),
+                _ => read,
+            };
+            world.call(user, Command::Read(read));
             nodes.rotate_left(1);
         }
     }

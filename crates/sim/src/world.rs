@@ -49,6 +49,8 @@ pub enum Failure {
     Stopped { node: usize, why: String },
     #[error("n{node} sends a message of {bytes} bytes, which is over the limit")]
     Oversized { node: usize, bytes: usize },
+    #[error("n{node} sends n{peer} a message that its version cannot read")]
+    Unreadable { node: usize, peer: usize },
     #[error("the script expected that {0}")]
     Unexpected(&'static str),
     #[error("a panic: {0}")]
@@ -117,7 +119,7 @@ impl World {
             operator_keys.push(SecretKey::from_seed(dice.bytes()));
             let operator = operator_keys[node].public();
             operators.push(Operator { key: operator, name: name.clone() });
-            let (site, address, url) = (name.clone(), name.clone(), name.clone());
+            let (site, address, url) = (url_of(node % plan.sites), name.clone(), name.clone());
             nodes.push(NodeInfo { key: key.public(), disk, name, operator, site, address, url });
             hosts.push(Host::new(key, disk, plan.segment_bytes, plan.flush));
         }

@@ -18,7 +18,7 @@ impl Rate {
 }
 
 /// It starts full.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Budget {
     full_at: Duration,
 }
@@ -30,7 +30,20 @@ impl Budget {
 
     /// Pays for what has happened already. The debt is at most one more burst.
     pub fn spend(&mut self, rate: Rate, now: Duration) {
-        self.full_at = (self.full_at.max(now) + rate.gap).min(now + 2 * rate.burst + rate.gap);
+        self.spend_many(1, rate, now);
+    }
+
+    /// The same for bytes, at a rate that counts KiB.
+    pub fn spend_kib(&mut self, bytes: usize, rate: Rate, now: Duration) {
+        self.spend_many(u32::try_from(bytes.div_ceil(1 << 10)).unwrap_or(u32::MAX), rate, now);
+    }
+
+    fn spend_many(&mut self, count: u32, rate: Rate, now: Duration) {
+        self.full_at = (self.full_at.max(now) + rate.gap * count).min(now + 2 * rate.burst + rate.gap);
+    }
+
+    pub fn is_whole(self, now: Duration) -> bool {
+        self.full_at <= now
     }
 
     /// Pays for one, if there is anything left.

@@ -70,6 +70,7 @@ impl Gateway {
         self.follows.remove(&(ns, (open.ask.asker.session, open.ask.tag)));
         if !self.is_followed(ns) {
             self.disband(ns, host);
+            self.sealed.remove(&ns);
             open.sent_to
                 .into_iter()
                 .for_each(|leader| host.out.send(leader, Message::Unfollow { committee, ns }));
@@ -194,7 +195,10 @@ impl Gateway {
     }
 
     /// Gives a page to each connection that has a granted follow.
-    pub(super) fn publish(&self, page: &Arc<Page>, host: &mut Host) {
+    pub(super) fn publish(&mut self, page: &Arc<Page>, host: &mut Host) {
+        if let Some(sealed) = self.sealed.get_mut(&page.head.item.ns) {
+            sealed.size = sealed.size.max(page.head.item.size);
+        }
         let mut last = None;
         for ((session, _), _) in self.follows_of(page.head.item.ns).filter(|(_, granted)| *granted) {
             if last.replace(session) != Some(session) {

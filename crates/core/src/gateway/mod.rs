@@ -6,13 +6,17 @@
 //!
 //! `routes` finds the leaders, and `window` keeps a crowd of writes from swamping one. `feeds` hands
 //! live pages to readers, and `relay` fetches those of a public namespace from other gateways.
+//! `seals` and `referrals` take live pages and ranges from a leader's deputies.
 
 mod feeds;
+mod referrals;
 mod relay;
 mod routes;
+mod seals;
 mod sizing;
 mod window;
 
+pub(crate) use referrals::Referral;
 pub(crate) use relay::{RELAYS_OFFERED, RelayMessage};
 pub(crate) use routes::NAMESPACES_PER_SEEK;
 pub(crate) use window::Stock;
@@ -28,7 +32,9 @@ use foldhash::HashMap;
 use keelway_format::wire::{Query, Reply, Tag};
 use keelway_format::{Decline, NsId, Prefix, PublicKey, Refusal, Verdict, limits};
 use keelway_marks::{mark, rule};
+use referrals::Referrals;
 use routes::Route;
+use seals::Sealed;
 use sizing::Objection;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -129,6 +135,9 @@ pub(crate) struct Gateway {
     scouts: BTreeMap<Tag, NsId>,
     /// The follows that went to a leader, by the tags that they went under.
     sent_follows: HashMap<Tag, Call>,
+    /// The followed namespaces whose pages may come from deputies.
+    sealed: BTreeMap<NsId, Sealed>,
+    referrals: Referrals,
     pub barred: Barred,
     /// Requests for the leaders on this node.
     pub local: Vec<(Prefix, Ask)>,
@@ -328,6 +337,7 @@ impl Gateway {
 
     pub fn poll(&mut self, host: &mut Host) {
         self.check_routes(host);
+        self.check_referrals(host);
         while let Some((session, tag)) = self.windows.release(host) {
             let open = self.clients.get_mut(&session).and_then(|client| client.open.get_mut(&tag));
             let open = open.expect("a write leaves its window when it is closed");

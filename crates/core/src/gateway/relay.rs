@@ -144,7 +144,7 @@ impl Gateway {
         send(from, RelayMessage::Elsewhere { ns, relays }, host);
     }
 
-    fn shared_page(&mut self, from: PublicKey, page: &Arc<Page>, host: &mut Host) {
+    pub(super) fn shared_page(&mut self, from: PublicKey, page: &Arc<Page>, host: &mut Host) {
         let (ns, size) = (page.head.item.ns, page.head.item.size);
         let relay = self.crowds.get(&ns).map(|crowd| &crowd.relay).filter(|relay| relay.source == Some(from));
         match relay.map(|relay| relay.size).filter(|_| self.leader_of(ns, host) != Some(from)) {
@@ -171,7 +171,8 @@ impl Gateway {
         if self.leader_of(ns, host) != Some(from) || !rule("core.relays_have_pulses") {
             return;
         }
-        // With no crowd, this node has been declined a scout or has no readers left.
+        self.check_deputy(from, page, host);
+        // With no crowd, the namespace is private, or this node has been declined a scout or has no readers left.
         let Some(relay) = self.crowds.get_mut(&ns).map(|crowd| &mut crowd.relay) else {
             self.live(from, page, host);
             return;

@@ -121,6 +121,8 @@ impl Gateway {
     /// Stops sending to `node` for one route or all, and looks for their leaders.
     pub fn distrust(&mut self, node: PublicKey, only: Option<Prefix>, host: &mut Host) {
         if only.is_none() {
+            self.sealed.retain(|_, sealed| sealed.leader != node);
+            self.referrals.lost(node, host.now.elapsed);
             self.relay_down(node, host);
         }
         for committee in self.led_by(node, only) {
@@ -206,7 +208,7 @@ impl Gateway {
     }
 
     pub fn deadline(&self) -> Option<Duration> {
-        self.check_at
+        self.check_at.into_iter().chain(self.referrals.check_at).min()
     }
 }
 

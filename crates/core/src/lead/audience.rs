@@ -1,6 +1,6 @@
 //! The gateways that get each namespace's live pages, and the readers on whose behalf they do.
 //!
-//! A private namespace's pages go straight to the gateways that have a reader with a right. A public
+//! A private namespace's pages go only to the gateways that have a reader with a right. A public
 //! one's go to the first few, and the rest are told to ask those. They get pulses, by which to judge
 //! their relays. Everything is in flat sets, so that a parked reader costs two short entries.
 
@@ -129,7 +129,7 @@ impl Audience {
         self.near.iter().chain(&self.far).map(|(_, gateway)| *gateway)
     }
 
-    /// A namespace with relays has grown to this head, which a pulse will cover.
+    /// A namespace with relays or deputies has grown to this head, which a pulse will cover.
     pub fn grown(&mut self, head: Certified<Head>, tree: Frontier, host: &Host) {
         let page = Arc::new(Page { left: tree, runs: Vec::new(), right: Vec::new(), head });
         match self.pulsing.entry(page.head.item.ns) {

@@ -2,11 +2,12 @@
 
 use super::Lead;
 use super::audience::Reader;
+use super::pages::Live;
+use super::ranges::read;
 use crate::batch::{Batch, Op};
-use crate::gateway::RelayMessage;
 use crate::host::{Asker, Host, Notice};
 use crate::message::Message;
-use crate::reads::Reading;
+use crate::reads::{Range, Reading};
 use crate::replica::Replica;
 use keelway_format::wire::{Judged, Location, Query, Reply, Tag, Verdicts};
 use keelway_format::{
@@ -119,7 +120,8 @@ impl Lead {
             let expired =
                 self.flights.iter().take_while(|flight| flight.expires_at <= host.now.elapsed).count();
             // Members sign in order, so a batch before a certified one will never be certified.
-            for flight in self.flights.drain(..certified.as_ref().map_or(expired, |(at, _)| *at)) {
+            for _ in 0..certified.as_ref().map_or(expired, |(at, _)| *at) {
+                let flight = self.flights.pop_front().expect("it was counted");
                 mark("core.batch_never_certified");
                 flight
                     .gateways()
@@ -136,7 +138,7 @@ impl Lead {
                 for stated in
                     flight.answers.heads.into_iter().filter(|_| rule("core.expelled_before_next_page"))
                 {
-                    end_readers(stated.head.ns, stated.expelled, host);
+                    self.end_readers(stated.head.ns, stated.expelled, host);
                 }
             }
             let Some((_, certificate)) = certified else { return };
@@ -151,6 +153,7 @@ impl Lead {
         let took = (host.now.elapsed + PATIENCE).saturating_sub(flight.expires_at);
         let gateway = flight.answers.verdicts.last().map(|(asker, _)| asker.gateway);
         self.care.certified(&flight.batch.header.sections, took, gateway, host);
+        self.deputies.certified(flight.statement.index, took, host);
         host.hottest.certified(&flight.batch.header.sections, took, host.now.elapsed);
         let Flight { batch, tree, answers: Answers { mut verdicts, declines, heads, charters, .. }, .. } =
             flight;
@@ -163,26 +166,26 @@ impl Lead {
                 proof: tree.prove([position]),
                 certificate: certificate.clone(),
             };
-            end_readers(head.item.ns, stated.expelled, host);
+            self.end_readers(head.item.ns, stated.expelled, host);
+            let mut pulses = stated.pulses;
             if !stated.audience.is_empty() {
-                let (section, at) = sections[stated.section];
-                let runs = vec![batch.run(section.time, at, section.accepted)];
+                let runs = vec![batch.entries(sections[stated.section])];
                 let page = Arc::new(Page { left: stated.left, runs, right: Vec::new(), head: head.clone() });
-                let message = if stated.is_public {
-                    Message::Relay(RelayMessage::Page(page))
-                } else {
-                    Message::Live(page)
-                };
-                stated.audience.into_iter().for_each(|gateway| host.out.send(gateway, message.clone()));
+                let live = Live { page, section: stated.section, is_public: stated.is_public };
+                pulses |=
+                    self.push(live, stated.audience, replica, host) && rule("core.deputies_have_pulses");
             }
-            if stated.pulses {
+            if pulses {
                 self.audience.grown(head.clone(), stated.tree.clone(), host);
             }
             for (asker, tag, query) in stated.queries {
                 if stated.is_public && query == Query::Follow {
                     self.audience.direct(asker.gateway, head.item.ns, host);
                 }
-                answer(asker, tag, query, head.clone(), &stated.tree, replica, host);
+                if query == Query::Follow && rule("core.grants_repeat_secrets") {
+                    self.feeds.remind(head.item.ns, asker.gateway, host);
+                }
+                self.answer((asker, tag, query), head.clone(), &stated.tree, replica, host);
             }
         }
 
@@ -212,51 +215,58 @@ impl Lead {
             self.ops.push(Op::Record(chain));
         }
     }
-}
 
-fn end_readers(ns: NsId, expelled: Vec<(PublicKey, Vec<Reader>)>, host: &mut Host) {
-    for (gateway, readers) in expelled {
-        host.out.send(gateway, Message::Ended { ns, readers });
+    fn end_readers(&mut self, ns: NsId, expelled: Vec<(PublicKey, Vec<Reader>)>, host: &mut Host) {
+        for (gateway, readers) in expelled {
+            host.out.send(gateway, Message::Ended { ns, readers });
+            if rule("core.expulsions_void_secrets") {
+                self.feeds.revoke(ns, gateway);
+            }
+        }
     }
-}
 
-fn answer(
-    asker: Asker,
-    tag: Tag,
-    query: Query,
-    head: Certified<Head>,
-    tree: &Frontier,
-    replica: &Replica,
-    host: &mut Host,
-) {
-    let Head { ns, size, .. } = head.item;
-    let reading = match query {
-        Query::Read { from, limit: limit @ 1.. } if from.max(1) <= size => {
-            Reading::Page { asker, tag, head, tree: tree.clone(), from: from.max(1), limit }
-        }
-        Query::Policy { from } => Reading::Policy { asker, tag, head, from },
-        Query::Read { .. } | Query::Follow => {
-            let page = Arc::new(Page { left: tree.clone(), runs: Vec::new(), right: Vec::new(), head });
-            return host.out.answer(asker, Reply::Page { tag, page });
-        }
-        Query::Locate | Query::LocateAfter(_) => {
-            let voters = replica.raft.config().all_voters();
-            let members = voters.filter_map(|member| host.nodes.get(&member.node)).cloned().collect();
-            let location = Location {
-                chain: match query {
-                    Query::LocateAfter(known) => host.chain_after(&replica.committee, known),
-                    _ => host.chain(&replica.committee),
-                },
-                leader: host.out.me,
-                members,
-                size,
-            };
-            return host.out.answer(asker, Reply::Located { tag, location: Box::new(location) });
-        }
-    };
-    if !host.reads.has_room() {
-        return host.out.decline(asker, tag, Decline::Busy { retry_ms: super::BUSY_RETRY_MS });
+    /// The gateways where a batch in flight ends a reader, who should get the pages before that first.
+    pub(super) fn losing_readers(&self, ns: NsId) -> Vec<PublicKey> {
+        let heads = self.flights.iter().flat_map(|flight| &flight.answers.heads);
+        let heads = heads.filter(|stated| stated.head.ns == ns && rule("core.last_pages_go_direct"));
+        heads.flat_map(|stated| &stated.expelled).map(|(gateway, _)| *gateway).collect()
     }
-    let epoch = if host.spaces.is_indexed(ns, size) { 0 } else { host.storage.hurry() };
-    host.reads.push(epoch, reading);
+
+    fn answer(
+        &mut self,
+        (asker, tag, query): (Asker, Tag, Query),
+        head: Certified<Head>,
+        tree: &Frontier,
+        replica: &Replica,
+        host: &mut Host,
+    ) {
+        let item @ Head { size, .. } = head.item;
+        match query {
+            Query::Read { from, limit: limit @ 1.. } if from.max(1) <= size => {
+                let range = Range { head, tree: tree.clone(), from: from.max(1), limit };
+                self.serve(asker, tag, range, replica, host);
+            }
+            Query::Policy { from } => {
+                read(asker, tag, &item, Reading::Policy { asker, tag, head, from }, host)
+            }
+            Query::Read { .. } | Query::Follow => {
+                let page = Arc::new(Page { left: tree.clone(), runs: Vec::new(), right: Vec::new(), head });
+                host.out.answer(asker, Reply::Page { tag, page });
+            }
+            Query::Locate | Query::LocateAfter(_) => {
+                let voters = replica.raft.config().all_voters();
+                let members = voters.filter_map(|member| host.nodes.get(&member.node)).cloned().collect();
+                let location = Location {
+                    chain: match query {
+                        Query::LocateAfter(known) => host.chain_after(&replica.committee, known),
+                        _ => host.chain(&replica.committee),
+                    },
+                    leader: host.out.me,
+                    members,
+                    size,
+                };
+                host.out.answer(asker, Reply::Located { tag, location: Box::new(location) });
+            }
+        }
+    }
 }

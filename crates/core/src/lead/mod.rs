@@ -3,16 +3,21 @@
 //! Requests wait in a queue for each namespace. `cut` takes a fair share of each and makes a batch,
 //! which is in `flight` until a majority has signed it. Every answer, even "no such namespace",
 //! waits for its batch's certificate, so a leader that has been cut off answers nothing.
+//! `pages` and `ranges` get entries to readers, through `deputies` where there are many.
 
 mod audience;
 mod bulk;
 mod cut;
+mod deputies;
 mod flight;
+mod pages;
 mod queue;
+mod ranges;
 mod steer;
 
 use crate::admission::Budget;
 use crate::batch::Op;
+use crate::deputy::Lapse;
 use crate::host::{Host, Notice};
 use crate::intake::{Ask, What};
 use crate::message::MemberMessage;
@@ -20,10 +25,12 @@ use crate::repair::Care;
 use crate::replica::{Replica, charter};
 use crate::spaces::Woken;
 use audience::Audience;
+use deputies::Deputies;
 use flight::Flight;
 use keelway_format::{Decline, Member, NsId, Prefix, PublicKey};
 use keelway_marks::{mark, rule};
-use keelway_raft::Term;
+use keelway_raft::{Config, Term};
+use pages::Feeds;
 use queue::Queues;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -51,6 +58,10 @@ pub(crate) struct Lead {
     /// A running mean of the time from a batch to its certificate.
     flight_time: Duration,
     audience: Audience,
+    deputies: Deputies,
+    feeds: Feeds,
+    /// The ranges that each deputy has been given.
+    referred: BTreeMap<PublicKey, Budget>,
     duplicates: Budget,
     refusals: Budget,
     /// Large namespaces that the followers are loading, and when each may go on.
@@ -77,6 +88,9 @@ impl Lead {
             last_cut_at: Duration::ZERO,
             flight_time: Duration::ZERO,
             audience: Audience::default(),
+            deputies: Deputies::default(),
+            feeds: Feeds::default(),
+            referred: BTreeMap::new(),
             duplicates: Budget::default(),
             refusals: Budget::default(),
             warming: VecDeque::new(),
@@ -148,10 +162,29 @@ impl Lead {
 
     pub fn unfollow(&mut self, gateway: PublicKey, ns: NsId) {
         self.audience.remove(gateway, ns);
+        self.feeds.revoke(ns, gateway);
     }
 
     pub fn gateway_down(&mut self, gateway: PublicKey) {
         self.audience.remove_gateway(gateway);
+        // It may not know of the break yet, and the readers that it has will not be ended from here.
+        if rule("core.broken_links_void_secrets") {
+            self.feeds.revoke_all(gateway);
+        }
+    }
+
+    /// A gateway's word counts only for what that gateway is sent.
+    pub fn hear(&mut self, gateway: PublicKey, lapse: Lapse, config: &Config<Member>, host: &mut Host) {
+        let deputy = match lapse {
+            Lapse::Range { deputy } => Some(deputy),
+            Lapse::Pages(ns) => {
+                self.feeds.remind(ns, gateway, host);
+                self.feeds.take_deputy(ns, gateway)
+            }
+        };
+        if let Some(deputy) = deputy.filter(|node| config.members().any(|member| member.node == *node)) {
+            self.deputies.shun(deputy, gateway, host);
+        }
     }
 
     pub fn drive(&mut self, replica: &mut Replica, host: &mut Host) {

@@ -6,6 +6,7 @@ mod requests;
 
 use crate::admission::{Deferred, Quarantine};
 use crate::committees::Committees;
+use crate::deputy;
 use crate::doubts::Doubts;
 use crate::gateway::{Gateway, NAMESPACES_PER_SEEK};
 use crate::host::{Asker, Host, Notice};
@@ -19,6 +20,7 @@ use crate::roster::Errands;
 use crate::upkeep::{self};
 use crate::{Event, Input, Now, Output, Session};
 use keelway_format::PublicKey;
+use keelway_format::wire::Reply;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -146,6 +148,14 @@ impl Node {
             }
             Message::Live(page) => gateway.private(from, &page, host),
             Message::Relay(message) => gateway.relay(from, message, host),
+            Message::Deputy(message) => gateway.deputy(from, message, host),
+            Message::Complaint(complaint) => {
+                if let Some(replica) = committees.touch(&complaint.committee)
+                    && let Some(lead) = &mut replica.lead
+                {
+                    lead.hear(from, complaint.about, replica.raft.config(), host);
+                }
+            }
             Message::Ticket(ticket) => {
                 self.show_ticket(Asker { gateway: from, session: Session(0) }, *ticket)
             }
@@ -202,6 +212,16 @@ impl Node {
                 host.reads.done();
                 match *served {
                     Served::Reader(asker, reply) => host.out.answer(asker, reply),
+                    Served::Page(asker, tag, page, excess_bytes) => {
+                        if asker.gateway != host.out.me {
+                            host.reads.sent.spend_kib(excess_bytes, host.tuning.ranges, host.now.elapsed);
+                        }
+                        host.out.answer(asker, Reply::Page { tag, page });
+                    }
+                    Served::Referred { gateway, token, page } => {
+                        deputy::send_range(gateway, token, page, host)
+                    }
+                    Served::Checked(referral, page) => self.gateway.range_checked(referral, page, host),
                     Served::Member(fetch, got) => {
                         let stands = committees
                             .get(&fetch.envelope.committee)

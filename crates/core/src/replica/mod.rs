@@ -15,6 +15,7 @@ pub(crate) use ledger::{Birth, Ledger, charter};
 
 use crate::Event;
 use crate::batch::Batch;
+use crate::deputy::Referred;
 use crate::doubts::{Doubt, Doubts};
 use crate::host::Host;
 use crate::lead::Lead;
@@ -56,6 +57,8 @@ pub(crate) struct Replica {
     /// Raft's latest ticket at each place in the journal that is not flushed yet.
     tickets: VecDeque<(Pos, u64)>,
     pub lead: Option<Box<Lead>>,
+    /// Ranges to read as a deputy, once their batches are applied.
+    pub referred: VecDeque<Referred>,
     import: Option<Box<Import>>,
     /// Names the state that offers are made from. See [`crate::message::Offer::stamp`].
     pub stamp: u64,
@@ -107,6 +110,7 @@ impl Replica {
             unsigned: VecDeque::new(),
             tickets: VecDeque::new(),
             lead: None,
+            referred: VecDeque::new(),
             import: None,
             stamp: host.random.next_u64(),
             askers: BTreeSet::new(),
@@ -156,6 +160,7 @@ impl Replica {
                 let (generation, chain) = (self.raft.config().generation, host.chain(&self.committee));
                 host.out.post(self.envelope(from), MemberMessage::Admit { generation, chain });
             }
+            MemberMessage::Order(order) if self.raft.leader() == Some(from) => self.obey(*order, host),
             MemberMessage::Offer(offer) => self.on_offer(from, *offer, false, host),
             MemberMessage::BareOffer(offer) => self.on_offer(from, *offer, true, host),
             MemberMessage::Fetch { stamp, token, want } => self.on_fetch(from, stamp, token, want, host),
@@ -260,6 +265,7 @@ impl Replica {
         }
         self.sign(host);
         self.apply(host);
+        self.read_referred(host);
         self.drive_lead(host);
 
         let leader = self.raft.leader().map(|leader| leader.node).filter(|node| *node != host.out.me);
