@@ -4,14 +4,13 @@
 //! apart from the tree, so compaction never copies them. Only the newest tables' filters and
 //! block indexes are pinned, so memory does not grow with the number of namespaces.
 
+use crate::index_log::Log;
+use crate::index_view::Layers;
 use crate::{Lock, Result, at, locked};
 use fjall::compaction::Leveled;
 use fjall::config::{PartitioningPolicy, PinningPolicy};
-use fjall::{
-    Database, Keyspace, KeyspaceCreateOptions, KvSeparationOptions, PersistMode, Readable, Snapshot,
-};
-use keelway_store::{Changes, Index, StoreError, View, Visit};
-use std::ops::RangeInclusive;
+use fjall::{Database, Keyspace, KeyspaceCreateOptions, KvSeparationOptions, PersistMode};
+use keelway_store::{Changes, Index, StoreError, View};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
@@ -25,16 +24,16 @@ const LONG_ROW_BYTES: u32 = 4096;
 const OPEN_TABLES: usize = 256;
 
 pub struct Fjall {
-    /// Taken after each write. One taken at any other time could show half a write, because a
-    /// compaction that ends during the write makes its number visible.
-    latest: Mutex<Snapshot>,
+    latest: Mutex<Arc<Layers>>,
+    /// Locked for the whole of a write.
+    log: Mutex<Log>,
     rows: Keyspace,
     database: Database,
     path: PathBuf,
     _lock: Arc<Lock>,
 }
 
-fn failure(path: &Path, error: fjall::Error) -> StoreError {
+pub fn failure(path: &Path, error: fjall::Error) -> StoreError {
     match error {
         fjall::Error::Io(error) | fjall::Error::Storage(fjall::LsmError::Io(error)) => at(path)(error),
         fjall::Error::Poisoned => StoreError::Io(format!("{}: an earlier write failed", path.display())),
@@ -58,32 +57,29 @@ fn options() -> KeyspaceCreateOptions {
 
 impl Fjall {
     pub fn open(path: &Path, lock: Arc<Lock>) -> Result<Self> {
+        let log = Mutex::new(Log::cut(path)?);
         let open = || {
             let builder = Database::builder(path).cache_size(CACHE_BYTES).max_cached_files(Some(OPEN_TABLES));
             let database = builder.worker_threads(1).open()?;
             let rows = database.keyspace("rows", options)?;
-            Ok(Self {
-                latest: Mutex::new(database.snapshot()),
-                rows,
-                database,
-                path: path.into(),
-                _lock: lock,
-            })
+            let latest = Mutex::new(Arc::new(Layers::capture(&database, &rows, None)));
+            Ok(Self { latest, log, rows, database, path: path.into(), _lock: lock })
         };
         open().map_err(|error| failure(path, error))
     }
 
-    fn check<T>(&self, result: fjall::Result<T>) -> Result<T> {
-        result.map_err(|error| failure(&self.path, error))
+    fn latest(&self) -> Arc<Layers> {
+        locked(&self.latest).clone()
     }
 }
 
 impl Index for Fjall {
     fn view(&self) -> Result<Arc<dyn View + '_>> {
-        Ok(Arc::new(FjallView { index: self, snapshot: locked(&self.latest).clone() }))
+        Ok(self.latest())
     }
 
     fn write(&self, changes: Changes, sync: bool) -> Result<()> {
+        let mut log = locked(&self.log);
         let mode = if sync { PersistMode::SyncData } else { PersistMode::Buffer };
         let mut batch = self.database.batch().durability(Some(mode));
         for (key, value) in changes {
@@ -92,29 +88,11 @@ impl Index for Fjall {
                 None => batch.remove(&self.rows, key),
             }
         }
-        self.check(batch.commit())?;
-        *locked(&self.latest) = self.database.snapshot();
-        Ok(())
-    }
-}
-
-struct FjallView<'a> {
-    index: &'a Fjall,
-    snapshot: Snapshot,
-}
-
-impl View for FjallView<'_> {
-    fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>> {
-        Ok(self.index.check(self.snapshot.get(&self.index.rows, key))?.map(|value| value.to_vec()))
-    }
-
-    fn scan(&self, keys: RangeInclusive<&[u8]>, visit: &mut Visit) -> Result<()> {
-        for row in self.snapshot.range(&self.index.rows, keys) {
-            let (key, value) = self.index.check(row.into_inner())?;
-            if visit(&key, &value)?.is_break() {
-                break;
-            }
-        }
-        Ok(())
+        batch.commit().map_err(|error| failure(&self.path, error))?;
+        // Held to the end, so that a memtable is not freed while readers wait for `latest`.
+        let previous = self.latest();
+        let layers = Arc::new(Layers::capture(&self.database, &self.rows, Some(&previous)));
+        *locked(&self.latest) = layers.clone();
+        log.follow(layers.in_tables)
     }
 }

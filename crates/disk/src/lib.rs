@@ -9,6 +9,8 @@
 
 mod files;
 mod index;
+mod index_log;
+mod index_view;
 
 use keelway_store::{Disk, StoreError};
 use std::fs::{self, File, TryLockError};
@@ -16,7 +18,7 @@ use std::io;
 use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-type Result<T> = std::result::Result<T, StoreError>;
+type Result<T, E = StoreError> = std::result::Result<T, E>;
 
 /// Opens the data folder `data`, making it if need be, and locks it until the disk is dropped.
 ///

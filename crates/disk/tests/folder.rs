@@ -7,8 +7,10 @@ use bytes::Bytes;
 use keelway_store::*;
 use std::fs;
 use std::ops::ControlFlow::Continue;
+use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 use twin::{Twin, clean, file, start};
 
 fn disk(folder: &Path) -> Disk {
@@ -102,6 +104,103 @@ fn a_flipped_bit_in_the_index_is_reported_or_draws_a_start_id() {
             Err(error) => assert!(matches!(error, StoreError::Damaged(_)), "{error}"),
         }
     }
+}
+
+/// Writes `turns` batches of 100 rows, some of them long, and deletes some of the batch before.
+fn churn(index: &dyn Index, turns: Range<u32>, rows: &mut Changes) {
+    for turn in turns {
+        let key = |turn: u32, row: u32| (turn * 100 + row).wrapping_mul(0x9e37_79b9).to_be_bytes().to_vec();
+        let value = |row| vec![turn as u8; if row % 50 == 0 { 5000 } else { 500 }];
+        let mut changes: Changes = (0..100).map(|row| (key(turn, row), Some(value(row)))).collect();
+        changes.extend((45..55).map(|row| (key(turn.saturating_sub(40), row), None)));
+        rows.extend(changes.clone());
+        index.write(changes, false).unwrap();
+    }
+}
+
+fn assert_holds(view: &dyn View, rows: &Changes) {
+    assert!(rows.iter().all(|(key, value)| view.get(key).unwrap() == *value));
+    let mut kept = rows.iter().filter_map(|(key, value)| Some((&key[..], value.as_deref()?)));
+    let mut compare = |key: &[u8], value: &[u8]| {
+        assert_eq!(Some((key, value)), kept.next());
+        Ok(Continue(()))
+    };
+    view.scan(&[0][..]..=&[u8::MAX; 5][..], &mut compare).unwrap();
+    assert_eq!(kept.next(), None);
+}
+
+fn log_bytes(folder: &Path) -> u64 {
+    let logs = files_under(folder).into_iter().filter(|path| path.extension() == Some("jnl".as_ref()));
+    logs.map(|path| path.metadata().unwrap().len()).sum()
+}
+
+/// Writes until the index has moved its bookmark, which shows that tables hold most of the rows.
+fn await_bookmark(folder: &Path, index: &dyn Index) -> Vec<u8> {
+    let read = || fs::read(folder.join("data/index/bookmark")).ok();
+    let before = read();
+    for _ in 0..1000 {
+        index.write([(vec![0], Some(vec![0; 100_000]))].into(), false).unwrap();
+        index.write([(vec![0], None)].into(), false).unwrap();
+        if let Some(bookmark) = read().filter(|now| Some(now) != before.as_ref()) {
+            return bookmark;
+        }
+        std::thread::sleep(Duration::from_millis(10));
+    }
+    panic!("the bookmark stands still");
+}
+
+#[test]
+fn views_hold_their_rows_while_memtables_become_tables() {
+    let folder = tempfile::tempdir().unwrap();
+    let (index, mut rows) = (disk(folder.path()).index, Changes::new());
+    let mut earlier = (index.view().unwrap(), rows.clone());
+    for round in 0..20 {
+        churn(&*index, round * 20..(round + 1) * 20, &mut rows);
+        assert_holds(&*earlier.0, &earlier.1);
+        earlier = (index.view().unwrap(), rows.clone());
+        assert_holds(&*earlier.0, &rows);
+    }
+}
+
+#[test]
+fn a_start_cuts_what_tables_hold_from_the_index_log() {
+    let (folder, mut rows) = (tempfile::tempdir().unwrap(), Changes::new());
+    let mut index = disk(folder.path()).index;
+    // The second stretch is long enough for fjall to begin another log.
+    for turns in [0..400, 400..1800, 1800..2200] {
+        churn(&*index, turns, &mut rows);
+        await_bookmark(folder.path(), &*index);
+        drop(index);
+        index = disk(folder.path()).index;
+        assert!(log_bytes(folder.path()) < 12 << 20, "{}", log_bytes(folder.path()));
+        assert_holds(&*index.view().unwrap(), &rows);
+    }
+}
+
+#[test]
+fn a_stale_or_damaged_bookmark_cuts_nothing() {
+    let (folder, mut rows) = (tempfile::tempdir().unwrap(), Changes::new());
+    let path = folder.path().join("data/index/bookmark");
+    let reopen = |rows: &Changes| {
+        assert_holds(&*disk(folder.path()).index.view().unwrap(), rows);
+        log_bytes(folder.path())
+    };
+    let index = disk(folder.path()).index;
+    churn(&*index, 0..50, &mut rows);
+    let bookmark = await_bookmark(folder.path(), &*index);
+    drop(index);
+    fs::write(&path, &bookmark[..9]).unwrap();
+    let whole_bytes = reopen(&rows);
+    for offset in 0..bookmark.len() {
+        fs::write(&path, &bookmark).unwrap();
+        flip(&path, offset as u64);
+        assert_eq!(reopen(&rows), whole_bytes);
+    }
+    fs::write(&path, &bookmark).unwrap();
+    let cut_bytes = reopen(&rows);
+    assert!(cut_bytes < whole_bytes);
+    fs::write(&path, &bookmark).unwrap();
+    assert_eq!(reopen(&rows), cut_bytes);
 }
 
 #[test]
