@@ -75,7 +75,8 @@ impl Storage {
             next: empty_update(epoch + 1),
             next_entries: 0,
             dirty_since: None,
-            dirty: false,
+            // A restart calls for a checkpoint. Without one, a resting node reads the same segments at every start.
+            dirty: epoch > 0,
             hurried: false,
             updating: None,
             indexed: epoch,
