@@ -113,8 +113,8 @@ impl Ids {
         }
     }
 
-    /// Forgets the automatic IDs before `horizon`, the bucket of an indexed entry's time. Each was
-    /// accepted before its deadline, so before that entry, so the index holds it.
+    /// Forgets the automatic IDs before `horizon`, which the index must hold. It does if it holds every
+    /// entry, or one stamped in that bucket: each was accepted before its deadline, so before that entry.
     pub fn advance(&mut self, horizon: Bucket) {
         self.horizon = self.horizon.max(horizon);
         while let Some(oldest) = self.recent.first_entry().filter(|oldest| *oldest.key() < self.horizon) {

@@ -4,22 +4,25 @@
 //! index on first use, loaded again if a batch in it is cut, and dropped once it is indexed and has
 //! gone unused. A sleeping namespace costs no memory at all.
 
+mod lookup;
+mod tip;
+
+pub(crate) use lookup::{Loaded, Lookup};
+pub(crate) use tip::{Tip, WARM_WRITES};
+
 use crate::Tuning;
 use crate::host::Outbox;
-use crate::ids::Ids;
 use crate::job::Work;
 use crate::lead::WARMING;
 use crate::storage::Storage;
 use foldhash::HashMap;
-use keelway_format::{Bucket, Entry, Hashed, IdKey, NsId, Prefix, Refusal, Seen, Seq, Time, Verdict};
-use keelway_log::{Decision, Known, Log};
+use keelway_format::{Bucket, Hashed, IdKey, NsId, Prefix, Seq, Time};
 use keelway_marks::{mark, rule};
-use keelway_store::{Disk, Extent, Growth, Pos, StoreError, TILE_LEVEL};
+use keelway_store::Growth;
+use lookup::{Found, Sought};
 use std::collections::VecDeque;
 use std::time::Duration;
 
-/// Enough for the waits for memory to overlap, and few enough to stay in the cache.
-pub(crate) const WARM_WRITES: usize = 64;
 const LOAD_JOBS: usize = 4;
 const LOOKUPS_PER_JOB: usize = 256;
 /// A namespace stays awake one more `sleep_after` for each so many keys and IDs that it must load.
@@ -33,101 +36,12 @@ const CHEAP_WEIGHT: usize = 8;
 /// From this many keys and IDs on, loading takes long enough to hold up a batch.
 const LARGE_WEIGHT: usize = 8192;
 
-/// A namespace after every batch that has been checked.
-pub(crate) struct Tip {
-    pub log: Log,
-    ids: Ids,
-    /// The size that committed batches have reached.
-    pub applied: Seq,
-    /// The committee whose batches account for the entries past `applied`.
-    writer: Prefix,
-}
-
-impl Tip {
-    fn keys(write: &Hashed) -> impl Iterator<Item = IdKey> + use<> {
-        std::iter::once(write.id_key()).chain(write.after)
-    }
-
-    /// Whether [`Tip::judge`] has all that it needs in memory.
-    pub fn can_judge(&self, write: &Hashed) -> bool {
-        !rule("core.old_ids_are_looked_up") || Self::keys(write).all(|key| self.ids.knows(&key))
-    }
-
-    /// Brings all that [`Tip::judge`] reads for the first [`WARM_WRITES`] of these into the cache.
-    pub fn warm<'a>(&self, writes: impl Iterator<Item = &'a Hashed> + Clone) {
-        let writes = writes.take(WARM_WRITES);
-        writes.clone().for_each(Hashed::warm);
-        self.log.warm(writes.clone());
-        writes.for_each(|write| _ = std::hint::black_box(self.ids.get(&write.id_key())));
-    }
-
-    pub fn judge(&self, write: &Hashed, time: Time) -> Decision {
-        let mut seen = Self::keys(write).map(|key| self.ids.get(&key));
-        let known = Known { own: seen.next().flatten(), predecessor: seen.all(|seen| seen.is_some()) };
-        match self.log.judge(write, time, known) {
-            // A revocation counts from its number on, not from when it commits.
-            Decision::Final(Verdict::Refused(Refusal::Revoked { at }))
-                if at > self.applied && !rule("core.policy_at_tip") =>
-            {
-                Decision::Accept
-            }
-            decision => decision,
-        }
-    }
-
-    /// One replica at a time may take a namespace past its committed size.
-    pub fn is_free_for(&self, committee: Prefix) -> bool {
-        self.writer == committee || self.log.size() == self.applied
-    }
-
-    /// Starts on the next entries. The extent's place and checksum are filled in when it is applied.
-    pub fn grow(&mut self, committee: Prefix, ns: NsId, time: Time) -> Growing<'_> {
-        self.writer = committee;
-        let extent = Extent { first: self.log.size() + 1, count: 0, time, at: Pos(0), len: 0, crc: 0 };
-        let (subtrees, ids, policy) = Default::default();
-        Growing { tip: self, growth: Growth { ns, tree: Default::default(), extent, subtrees, ids, policy } }
-    }
-
-    fn weight(&self) -> usize {
-        self.log.policy().map_or(0, |policy| policy.key_count()) + self.ids.len()
-    }
-}
-
-/// A tip that is taking entries, and what the index must learn of them.
-pub(crate) struct Growing<'a> {
-    pub tip: &'a mut Tip,
-    growth: Growth,
-}
-
-impl Growing<'_> {
-    /// Appends a write that [`Tip::judge`] has accepted.
-    pub fn append(&mut self, write: &Hashed) -> Seq {
-        let (time, growth) = (self.growth.extent.time, &mut self.growth);
-        let seq = self.tip.log.append(write, time, |subtree, hash| {
-            if subtree.level >= TILE_LEVEL {
-                growth.subtrees.push((subtree, *hash));
-            }
-        });
-        self.tip.ids.insert(write.id_key(), write.seen_at(seq));
-        growth.ids.push((write.id_key(), write.seen_at(seq)));
-        growth.extent.count += 1;
-        if write.body.action.is_policy() {
-            growth.policy.push(Entry { seq, time, write: write.stripped() });
-        }
-        seq
-    }
-
-    /// `at` and `len` place the appended writes in their batch. None if there were none.
-    pub fn finish(mut self, at: usize, len: usize) -> Option<Growth> {
-        (self.growth.extent.at, self.growth.extent.len) = (Pos(at as u64), len as u32);
-        (self.growth.extent.count > 0).then(|| Growth { tree: self.tip.log.tree().clone(), ..self.growth })
-    }
-}
-
 struct Space {
     state: State,
     /// The size that the index holds.
     indexed: Seq,
+    /// The stamp of the last entry that was indexed while this space existed.
+    indexed_time: Option<Time>,
     used_at: Duration,
     is_lively: bool,
     /// The committees to wake when a load or a lookup is back.
@@ -139,6 +53,7 @@ impl Space {
         Self {
             state: State::Dropped { applied: 0 },
             indexed: 0,
+            indexed_time: None,
             used_at: now,
             is_lively: false,
             waiting: Vec::new(),
@@ -155,48 +70,6 @@ enum State {
         token: u64,
     },
     Awake(Box<Tip>),
-}
-
-/// A question for the index.
-pub(crate) struct Lookup {
-    ns: NsId,
-    token: u64,
-    what: Sought,
-}
-
-enum Sought {
-    Namespace(Bucket),
-    Ids(Vec<IdKey>),
-}
-
-pub(crate) struct Loaded {
-    ns: NsId,
-    token: u64,
-    what: Found,
-}
-
-enum Found {
-    Namespace(Box<Tip>),
-    Ids(Vec<(IdKey, Option<Seen>)>),
-}
-
-impl Lookup {
-    pub fn run(self, disk: &Disk, network: NsId) -> Result<Loaded, StoreError> {
-        let Self { ns, token, what } = self;
-        let what = match what {
-            Sought::Namespace(horizon) => {
-                let stored = keelway_store::load(disk, ns, horizon)?;
-                let log = Log::restore(network, ns, stored.tree, stored.policy);
-                let ids = Ids::new(horizon, stored.recent);
-                Found::Namespace(Box::new(Tip { applied: log.size(), log, ids, writer: Prefix::default() }))
-            }
-            Sought::Ids(keys) => {
-                let seen = keelway_store::find_ids(disk, ns, &keys)?;
-                Found::Ids(keys.into_iter().zip(seen).collect())
-            }
-        };
-        Ok(Loaded { ns, token, what })
-    }
 }
 
 /// A namespace that a committee was waiting for.
@@ -363,7 +236,7 @@ impl Spaces {
     pub fn indexed(&mut self, ns: NsId, size: Seq, time: Time, tuning: &Tuning) {
         let is_crowded = self.spaces.len() > tuning.awake_namespaces;
         let Some(space) = self.spaces.get_mut(&ns) else { return };
-        space.indexed = space.indexed.max(size);
+        (space.indexed, space.indexed_time) = (space.indexed.max(size), Some(time));
         if let State::Awake(tip) = &mut space.state {
             tip.ids.advance(Bucket::of(time));
             tip.ids.forget_others(size);
@@ -429,6 +302,10 @@ impl Spaces {
                 State::Loading { .. } => false,
                 State::Awake(tip) => {
                     tip.ids.forget_others(space.indexed);
+                    // With no later entry to move the horizon, a burst's IDs would outstay their deadlines by minutes.
+                    if let Some(time) = space.indexed_time.filter(|_| tip.log.size() == space.indexed) {
+                        tip.ids.advance(Bucket::of(time.plus_ms(unused.as_millis() as u64)));
+                    }
                     let stays = if space.is_lively { LIVELY_STAYS } else { 1 }
                         + (tip.weight() / WEIGHT_PER_STAY).min(MAX_STAYS);
                     tip.log.size() == space.indexed && unused >= tuning.sleep_after * stays as u32
@@ -451,5 +328,31 @@ impl Spaces {
     /// Late enough that one sweep serves many.
     pub fn deadline(&self, tuning: &Tuning) -> Option<Duration> {
         self.rota.front().map(|(at, _)| *at + tuning.sleep_after + tuning.sleep_after / 4)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use keelway_format::{Fingerprint, Seen};
+    use keelway_store::Stored;
+
+    #[test]
+    fn ids_leave_an_unused_namespace_at_their_deadline() {
+        let (ns, tuning, mut spaces) = (NsId([1; 32]), Tuning::default(), Spaces::default());
+        let key = |n: u128| IdKey {
+            bucket: Some(Bucket::of(Time(30_000))),
+            fingerprint: Fingerprint(n.to_le_bytes()),
+        };
+        let recent = (0..100_000).map(|n| (key(n), Seen { seq: 0, content: [0; 24] })).collect();
+        let tip = Tip::restore(ns, ns, Stored { recent, ..Stored::default() }, Bucket(0));
+        spaces.skip_to(ns, 0, Duration::ZERO);
+        spaces.spaces.get_mut(&ns).unwrap().state = State::Awake(Box::new(tip));
+        spaces.indexed(ns, 0, Time(0), &tuning);
+
+        spaces.sweep(Duration::from_secs(29), &tuning);
+        assert_eq!(spaces.tip(ns).unwrap().weight(), 100_000);
+        spaces.sweep(Duration::from_secs(31), &tuning);
+        assert_eq!(spaces.len(), 0);
     }
 }

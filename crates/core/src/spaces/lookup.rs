@@ -1,0 +1,45 @@
+//! Reading a namespace, or some of its IDs, from the index. This runs as a job.
+
+use super::Tip;
+use keelway_format::{Bucket, IdKey, NsId, Seen};
+use keelway_store::{Disk, StoreError};
+
+/// A question for the index.
+pub(crate) struct Lookup {
+    pub(super) ns: NsId,
+    pub(super) token: u64,
+    pub(super) what: Sought,
+}
+
+pub(super) enum Sought {
+    Namespace(Bucket),
+    Ids(Vec<IdKey>),
+}
+
+pub(crate) struct Loaded {
+    pub(super) ns: NsId,
+    pub(super) token: u64,
+    pub(super) what: Found,
+}
+
+pub(super) enum Found {
+    Namespace(Box<Tip>),
+    Ids(Vec<(IdKey, Option<Seen>)>),
+}
+
+impl Lookup {
+    pub fn run(self, disk: &Disk, network: NsId) -> Result<Loaded, StoreError> {
+        let Self { ns, token, what } = self;
+        let what = match what {
+            Sought::Namespace(horizon) => {
+                let stored = keelway_store::load(disk, ns, horizon)?;
+                Found::Namespace(Box::new(Tip::restore(network, ns, stored, horizon)))
+            }
+            Sought::Ids(keys) => {
+                let seen = keelway_store::find_ids(disk, ns, &keys)?;
+                Found::Ids(keys.into_iter().zip(seen).collect())
+            }
+        };
+        Ok(Loaded { ns, token, what })
+    }
+}

@@ -1,0 +1,107 @@
+//! One namespace in memory, which judges writes and takes entries.
+
+use crate::ids::Ids;
+use keelway_format::{Bucket, Entry, Hashed, IdKey, NsId, Prefix, Refusal, Seq, Time, Verdict};
+use keelway_log::{Decision, Known, Log};
+use keelway_marks::rule;
+use keelway_store::{Extent, Growth, Pos, Stored, TILE_LEVEL};
+
+/// Enough for the waits for memory to overlap, and few enough to stay in the cache.
+pub(crate) const WARM_WRITES: usize = 64;
+
+/// A namespace after every batch that has been checked.
+pub(crate) struct Tip {
+    pub log: Log,
+    pub(super) ids: Ids,
+    /// The size that committed batches have reached.
+    pub applied: Seq,
+    /// The committee whose batches account for the entries past `applied`.
+    pub(super) writer: Prefix,
+}
+
+impl Tip {
+    /// `stored` holds the automatic IDs from `horizon` on.
+    pub(super) fn restore(network: NsId, ns: NsId, stored: Stored, horizon: Bucket) -> Self {
+        let log = Log::restore(network, ns, stored.tree, stored.policy);
+        Self { applied: log.size(), log, ids: Ids::new(horizon, stored.recent), writer: Prefix::default() }
+    }
+
+    pub(super) fn keys(write: &Hashed) -> impl Iterator<Item = IdKey> + use<> {
+        std::iter::once(write.id_key()).chain(write.after)
+    }
+
+    /// Whether [`Tip::judge`] has all that it needs in memory.
+    pub fn can_judge(&self, write: &Hashed) -> bool {
+        !rule("core.old_ids_are_looked_up") || Self::keys(write).all(|key| self.ids.knows(&key))
+    }
+
+    /// Brings all that [`Tip::judge`] reads for the first [`WARM_WRITES`] of these into the cache.
+    pub fn warm<'a>(&self, writes: impl Iterator<Item = &'a Hashed> + Clone) {
+        let writes = writes.take(WARM_WRITES);
+        writes.clone().for_each(Hashed::warm);
+        self.log.warm(writes.clone());
+        writes.for_each(|write| _ = std::hint::black_box(self.ids.get(&write.id_key())));
+    }
+
+    pub fn judge(&self, write: &Hashed, time: Time) -> Decision {
+        let mut seen = Self::keys(write).map(|key| self.ids.get(&key));
+        let known = Known { own: seen.next().flatten(), predecessor: seen.all(|seen| seen.is_some()) };
+        match self.log.judge(write, time, known) {
+            // A revocation counts from its number on, not from when it commits.
+            Decision::Final(Verdict::Refused(Refusal::Revoked { at }))
+                if at > self.applied && !rule("core.policy_at_tip") =>
+            {
+                Decision::Accept
+            }
+            decision => decision,
+        }
+    }
+
+    /// One replica at a time may take a namespace past its committed size.
+    pub fn is_free_for(&self, committee: Prefix) -> bool {
+        self.writer == committee || self.log.size() == self.applied
+    }
+
+    /// Starts on the next entries. The extent's place and checksum are filled in when it is applied.
+    pub fn grow(&mut self, committee: Prefix, ns: NsId, time: Time) -> Growing<'_> {
+        self.writer = committee;
+        let extent = Extent { first: self.log.size() + 1, count: 0, time, at: Pos(0), len: 0, crc: 0 };
+        let (subtrees, ids, policy) = Default::default();
+        Growing { tip: self, growth: Growth { ns, tree: Default::default(), extent, subtrees, ids, policy } }
+    }
+
+    pub(super) fn weight(&self) -> usize {
+        self.log.policy().map_or(0, |policy| policy.key_count()) + self.ids.len()
+    }
+}
+
+/// A tip that is taking entries, and what the index must learn of them.
+pub(crate) struct Growing<'a> {
+    pub tip: &'a mut Tip,
+    growth: Growth,
+}
+
+impl Growing<'_> {
+    /// Appends a write that [`Tip::judge`] has accepted.
+    pub fn append(&mut self, write: &Hashed) -> Seq {
+        let (time, growth) = (self.growth.extent.time, &mut self.growth);
+        let seq = self.tip.log.append(write, time, |subtree, hash| {
+            if subtree.level >= TILE_LEVEL {
+                growth.subtrees.push((subtree, *hash));
+            }
+        });
+        self.tip.ids.insert(write.id_key(), write.seen_at(seq));
+        growth.ids.push((write.id_key(), write.seen_at(seq)));
+        growth.extent.count += 1;
+        if write.body.action.is_policy() {
+            growth.policy.push(Entry { seq, time, write: write.stripped() });
+        }
+        seq
+    }
+
+    /// `at` and `len` place the appended writes in their batch. None if there were none.
+    pub fn finish(mut self, at: usize, len: usize) -> Option<Growth> {
+        (self.growth.extent.at, self.growth.extent.len) = (Pos(at as u64), len as u32);
+        (self.growth.extent.count > 0).then(|| Growth { tree: self.tip.log.tree().clone(), ..self.growth })
+    }
+}
