@@ -49,7 +49,7 @@ def plan(args: argparse.Namespace) -> None:
     places = [place for place in zip(args.hosts, OPERATOR_OF_MACHINE, strict=True) for _ in range(2)]
     nodes = [
         {"name": f"node{at + 1}", "operator": f"operator{k}", "operator_key": keys[k]}
-        | {"host": host, "site": "site1", "port": FIRST_PORT + 3 * at}
+        | {"host": host, "site": f"site{k if args.sites else 1}", "port": FIRST_PORT + 3 * at}
         for at, (host, k) in enumerate(places)
     ]
     args.plan.write_text(json.dumps(nodes))
@@ -112,6 +112,7 @@ def main() -> None:
         each[run] = commands.add_parser(run.__name__, help=run.__doc__)
         each[run].set_defaults(run=run)
     each[plan].add_argument("hosts", nargs=len(OPERATOR_OF_MACHINE), metavar="HOST")
+    each[plan].add_argument("--sites", action="store_true", help="a site for each operator, and not one for all")
     for run in (boot, lead):
         each[run].add_argument("host", help="this machine, as the plan names it")
     for run in (boot, control):

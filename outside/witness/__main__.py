@@ -35,6 +35,8 @@ NEEDED_OF = {
     "hall": ["returns from public to private", "pages read just before a token expired"],
     "oddities": ["refused: bad_signature", "not_yet: not_entitled", "trims"],
 }
+DEPUTIES_AT_WORK = ["counted by nodes: sealed_pages", "counted by nodes: ranges_referred"]
+"""Only a run's own nodes can be asked, and an older build may have no deputies."""
 
 
 def arguments() -> argparse.Namespace:
@@ -109,7 +111,7 @@ def record(args: argparse.Namespace, folder: Path) -> None:
         network.close()
 
 
-def report(folder: Path, extras: list[str]) -> bool:
+def report(folder: Path, args: argparse.Namespace) -> bool:
     verdict = judge(load(sorted(folder.glob("*.jsonl"))))
     for name, count in sorted(verdict.counts.items()):
         print(f"{count:>10,} {name}")
@@ -118,7 +120,9 @@ def report(folder: Path, extras: list[str]) -> bool:
         broken[promise] += 1
         if broken[promise] <= EXAMPLES_SHOWN:
             print(f"VIOLATION of {promise}: {what}")
-    needed = NEEDED + [name for extra in extras for name in NEEDED_OF[extra]]
+    needed = NEEDED + [name for extra in args.extras for name in NEEDED_OF[extra]]
+    if "hall" in args.extras and not (args.network or args.upgrade_from):
+        needed += DEPUTIES_AT_WORK
     if missing := [name for name in needed if not verdict.counts[name]]:
         print(f"NO EVIDENCE of {', '.join(missing)}")
     print(f"{broken.total()} violations", dict(broken) or "")
@@ -128,13 +132,13 @@ def report(folder: Path, extras: list[str]) -> bool:
 def main() -> int:
     args, start = arguments(), now()
     if args.judge:
-        return not report(args.judge, args.extras)
+        return not report(args.judge, args)
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     folder = (args.record or Path(tempfile.mkdtemp(prefix="keelway-outside-"))).resolve()
     folder.mkdir(parents=True, exist_ok=not args.record)
     print(f"seed {args.seed}, recording in {folder}", flush=True)
     record(args, folder)
-    passed = report(folder, args.extras)
+    passed = report(folder, args)
     if passed and not args.record:
         shutil.rmtree(folder)
     print(f"{'passed' if passed else f'FAILED: see {folder}'}; seed {args.seed}, {now() - start:.0f} s")

@@ -13,10 +13,11 @@ from .load.client import ROOMS, STANDING, Client, Stuck
 from .load.http import BRIEFLY, BROKEN
 from .network import Network, Node
 from .proofs import Charter, Directory, bits, charter_name, prefix_text
-from .record import PROGRESS_LIMIT_S, Backlog, Fault, Outage, Trouble, now
+from .record import PROGRESS_LIMIT_S, Backlog, Counted, Fault, Outage, Trouble, now
 from .wire import data
 
 TARGETS = ["auction", "auction", "auction", "hall", "hall", "private", "door", "mixed", "ledger"]
+COUNTERS = ["sealed_pages", "ranges_referred", "deputies_replaced", "pages_withheld", "writes_held", "busy_answers"]
 BACKLOG_WRITES, BACKLOG_PAYLOAD_BYTES, BACKLOG_LIFE_MS = 6000, 1000, 200_000
 """Twice the length of queue at which a leader starts to ration keys."""
 
@@ -26,6 +27,7 @@ class Faults:
         self.client, self.network, self.directory, self.hold_s = client, network, directory, hold_s
         self.random, self.nodes = client.random, network.nodes
         self.by_key = {node.key: node for node in self.nodes}
+        self._counted: dict[tuple[str, str], int] = {}
 
     async def run(self, kinds: Sequence[str], rounds: int) -> None:
         """Each round has every kind once, in an order that the seed picks."""
@@ -98,6 +100,8 @@ class Faults:
 
     async def _ailment(self) -> str | None:
         statuses = await asyncio.gather(*(self.admin(node, "/status") for node in self.nodes))
+        for status in filter(None, statuses):
+            self._count(status)
         held = {(s["node"], r["committee"], r["generation"]) for s in statuses if s for r in s["replicas"]}
         for node, status in zip(self.nodes, statuses, strict=True):
             if not status or not status["ready"]:
@@ -108,6 +112,14 @@ class Faults:
                 if replica["gated"] or replica["catching_up"] or changing:
                     return f"{node.name} has {replica}"
         return None
+
+    def _count(self, status: dict[str, Any]) -> None:
+        """A restart loses what the node counted since it was last asked."""
+        for name in COUNTERS:
+            before, count = self._counted.get((status["node"], name), 0), status["counters"].get(name, 0)
+            self._counted[status["node"], name] = count
+            if rise := count - before if count >= before else count:
+                self.client.record(Counted(name, rise))
 
     def others(self, nodes: Sequence[Node]) -> list[Node]:
         return [node for node in self.nodes if node not in nodes]

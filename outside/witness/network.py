@@ -1,13 +1,17 @@
-"""A network that `keelway dev` founds, and whose nodes then run as children of this process, behind `Links`."""
+"""A network founded with the operators' commands. Its nodes are children of this process, behind `Links`."""
 
 import json
 import os
+import random
 import shutil
 import signal
+import socket
 import subprocess
-import tomllib
+import tempfile
+from collections.abc import Iterator
+from contextlib import suppress
+from functools import partial
 from pathlib import Path
-from typing import Any
 
 import tomli_w
 
@@ -16,31 +20,48 @@ from .links import Links, host_of
 
 REPAIR = {"review_every": "1s", "dead_after": "6s"}
 """So short that self-repair runs in the midst of other faults."""
+SITES = 3
+"""Followers send pages in their leader's place only where members are at different sites, or are slow."""
+PORTS = range(7000, 10_000)
+
+
+def _keelway(binary: Path, home: Path, *words: str | Path) -> str:
+    done = subprocess.run([binary, *words, "--home", home], capture_output=True, text=True, check=False)
+    if done.returncode:
+        raise RuntimeError(done.stderr)
+    return done.stdout.strip()
+
+
+def _free_ports() -> Iterator[int]:
+    for port in random.sample(PORTS, len(PORTS)):
+        with socket.socket() as probe, suppress(OSError):
+            probe.bind(("0.0.0.0", port))
+            probe.close()
+            yield port
 
 
 class Node:
-    def __init__(self, binary: Path, index: int, status: dict[str, Any], power_cuts: bool) -> None:
-        self.binary, self.index = binary, index
-        self.name: str = status["name"]
-        self.key: str = status["key"]
-        self.url: str = status["url"]
-        self.admin: str = status["admin"]
-        self.data = Path(status["data"])
-        self.folder = self.data.parent
-        self.disk = Disk(self.folder) if power_cuts else None
-        if self.disk:
-            founded, self.data = self.data, self.disk.root / "data"
-            self.put_data(founded)
-        config = tomllib.loads((self.folder / "node.toml").read_text())
-        self.all_notes = Path(config["notes"])
-        self.notes = self.all_notes / self.name
-        address = config["peers"]["listen"]
-        self.port = int(address.rpartition(":")[2])
-        config["peers"] = {"listen": f"{host_of(index)}:{self.port}", "advertise": address, "dial_from": host_of(index)}
-        self.config = self.folder / "proxied.toml"
-        self.config.write_text(
-            tomli_w.dumps(config | {"repair": REPAIR, "notes": str(self.notes), "data": str(self.data)})
-        )
+    def __init__(self, binary: Path, home: Path, notes: Path, index: int, ports: Iterator[int], disk: bool) -> None:
+        self.binary, self.index, self.name, self.port = binary, index, f"node{index + 1}", next(ports)
+        clients, admin, operator = f"127.0.0.1:{next(ports)}", f"127.0.0.1:{next(ports)}", f"operator{index + 1}"
+        self.url, self.admin = f"http://{clients}", f"http://{admin}"
+        self.folder, self.notes = home / self.name, notes / self.name
+        self.folder.mkdir(parents=True)
+        self.notes.mkdir()
+        self.disk = Disk(self.folder) if disk else None
+        self.data, self.config = (self.disk.root if self.disk else self.folder) / "data", self.folder / "node.toml"
+        peers = {"listen": f"{host_of(index)}:{self.port}", "advertise": f"127.0.0.1:{self.port}"}
+        settings = {
+            **{"network_file": str(home / "network.bin"), "data": str(self.data), "notes": str(self.notes)},
+            **{"peers": peers | {"dial_from": host_of(index)}, "repair": REPAIR},
+            **{"clients": {"listen": clients, "advertise": self.url}, "admin": {"listen": admin}},
+        }
+        self.config.write_text(tomli_w.dumps(settings))
+        _keelway(binary, home, "key", "new", operator)
+        card = ["--name", self.name, "--site", f"site{index % SITES + 1}", "--operator", operator]
+        self.key: str = json.loads(_keelway(binary, home, "node", "init", "--config", self.config, *card, "--json"))[
+            "key"
+        ]
         self.process: subprocess.Popen[bytes] | None = None
 
     def start(self, *flags: str) -> None:
@@ -93,19 +114,21 @@ class Node:
 
 class Network:
     def __init__(self, binary: Path, home: Path, nodes: int, members: int, power_cuts: bool) -> None:
-        self.home = home
-
-        def dev(*words: str) -> bytes:
-            command = [str(binary), "dev", *words, "--home", str(home), "--json"]
-            return subprocess.run(command, check=True, capture_output=True).stdout
-
-        status = json.loads(dev("--nodes", str(nodes), "--members", str(members), "--detach"))
-        dev("stop")
-        self.id: str = status["network"]
-        self.nodes = [Node(binary, index, node, power_cuts) for index, node in enumerate(status["nodes"])]
+        self.notes, ports = Path(tempfile.mkdtemp(prefix="keelway-outside-", dir="/dev/shm")), _free_ports()
+        self.nodes = [Node(binary, home, self.notes, index, ports, power_cuts) for index in range(nodes)]
+        keelway = partial(_keelway, binary, home)
+        keelway("key", "new", "steward")
+        terms = ["--stewards", "steward", "--members", str(members), "--no-tickets", "--out", str(home / "network.bin")]
+        self.id = keelway("network", "found", *(node.folder / "card.toml" for node in self.nodes), *terms)
         self.links = Links([node.port for node in self.nodes])
-        for node in self.nodes:
-            node.start()
+        try:
+            for node in self.nodes:
+                node.start()
+            entrance = ["--network", self.id, "--node", self.nodes[0].url, "--timeout", "60s"]
+            keelway("network", "open", "--key", "steward", *entrance)
+        except BaseException:
+            self.close()
+            raise
 
     def close(self) -> None:
         for node in self.nodes:
@@ -113,4 +136,4 @@ class Network:
             if node.disk:
                 node.disk.unmount()
         self.links.close()
-        shutil.rmtree(self.nodes[0].all_notes, ignore_errors=True)
+        shutil.rmtree(self.notes, ignore_errors=True)

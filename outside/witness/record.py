@@ -130,6 +130,13 @@ class Backlog(NamedTuple):
     end: float
 
 
+class Counted(NamedTuple):
+    """The rise of a node's own counter. It proves no promise, only that the load reached that code."""
+
+    name: str
+    rise: int
+
+
 class Trouble(NamedTuple):
     """A broken promise that shows only while running, such as a wait that never ended."""
 
@@ -137,7 +144,7 @@ class Trouble(NamedTuple):
     what: str
 
 
-Event = Attempt | Seen | Head | Vouched | Founding | Chain | Logged | Fault | Outage | Backlog | Trouble
+Event = Attempt | Seen | Head | Vouched | Founding | Chain | Logged | Fault | Outage | Backlog | Counted | Trouble
 KINDS = {k.__name__: k for k in Event.__args__}
 
 

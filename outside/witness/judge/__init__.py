@@ -12,6 +12,7 @@ from ..record import (
     Attempt,
     Backlog,
     Chain,
+    Counted,
     Event,
     Fault,
     Founding,
@@ -73,6 +74,8 @@ def judge(events: Iterable[Event]) -> Verdict:
                 outages.append(event)
             case Backlog():
                 backlogs.append(event)
+            case Counted():
+                counts[f"counted by nodes: {event.name}"] += event.rise
             case Trouble():
                 found.append(event)
     counts.update(namespaces=len(histories), certificates=len(vouched), handovers=len(handovers))

@@ -48,7 +48,7 @@ def followers(client: Client) -> list[Awaitable[None]]:
 
 
 def hall_writers(client: Client) -> list[Awaitable[None]]:
-    return [writers.steady(client, "hall", client.stage.rate * 0.4, hall.PADDING_BYTES)]
+    return [hall.speakers(client)]
 
 
 def ushers(client: Client) -> list[Awaitable[None]]:

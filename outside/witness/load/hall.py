@@ -4,10 +4,14 @@ import asyncio
 
 from .. import wire
 from ..wire import Key, Role
-from . import readers
+from . import readers, writers
 from .client import PAGE_ENTRIES, Client, Place, Stage
 
-PADDING_BYTES = 1000
+COPIES_BYTES_PER_S = 14 << 20
+"""To all readers' nodes together. Past 8 MiB/s, a leader has followers send in its place."""
+SHARE_OF_RATE = 0.4
+RANGES_AT_ONCE = 10
+"""Of 1 MiB each. A leader refers ranges to followers once it has sent 4 MiB in a burst."""
 SHORT_TOKEN_MS = 1200
 
 
@@ -21,6 +25,11 @@ async def prepare(client: Client) -> None:
     keys = [client.writers[0], *(seat_key(stage, node) for node in range(len(stage.urls)))]
     await client.change(ns, wire.grant(Role.READER, [key.public for key in keys]))
     await client.change(ns, wire.OWN_COMMITTEE)
+
+
+async def speakers(client: Client) -> None:
+    rate = client.stage.rate * SHARE_OF_RATE
+    await writers.steady(client, "hall", rate, round(COPIES_BYTES_PER_S / (len(client.stage.urls) - 1) / rate))
 
 
 async def seated(client: Client, node: int, at: Place) -> None:
@@ -41,12 +50,29 @@ async def seated(client: Client, node: int, at: Place) -> None:
         await client.pause(0.2)
 
 
+async def _rummage(client: Client, ns: bytes, token: bytes, size: int) -> None:
+    starts = [client.random.randint(1, size) for _ in range(RANGES_AT_ONCE)] + [size]
+    await asyncio.gather(*(client.any_socket().read(ns, start, PAGE_ENTRIES, token) for start in starts))
+
+
+async def _expel(client: Client, ns: bytes) -> None:
+    """The reader asks for many ranges as it is revoked. Then it does so again, while the owner loads the leader."""
+    tokens, revoke = await readers.doomed(client, ns)
+    size, owner = await client.size(ns), client.token(client.owner, ns)
+
+    async def end() -> None:
+        await asyncio.gather(_rummage(client, ns, tokens[0], size), revoke())
+        await asyncio.gather(*(_rummage(client, ns, token, size) for token in (owner, tokens[0])))
+
+    await readers.lose_right(client, ns, tokens, client.stage.urls, end)
+
+
 async def ushers(client: Client) -> None:
     """Rights end in each of three ways, on all nodes at once: a revocation, a return to private, an expiry."""
     stage, ns = client.stage, client.stage.ns("hall")
     while client.running():
         for _ in range(3):
-            await readers.expel(client, ns, stage.urls)
+            await _expel(client, ns)
         await client.change(ns, wire.MAKE_PUBLIC)
         tokens = [None, client.token(client.new_key(), ns)]
         await readers.lose_right(client, ns, tokens, stage.urls, lambda: client.change(ns, wire.MAKE_PRIVATE))

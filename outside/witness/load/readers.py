@@ -63,15 +63,16 @@ async def lose_right(
             task.cancel()
 
 
-async def expel(client: Client, ns: bytes, urls: Sequence[str], copies: int = 1) -> None:
-    """A reader is revoked, and keeps trying. So does a stranger."""
+async def doomed(client: Client, ns: bytes) -> tuple[list[bytes], Callable[[], Awaitable[None]]]:
+    """The tokens of a new reader and of a stranger, and a call that revokes the reader."""
     reader, stranger = client.new_key(), client.new_key()
     await client.change(ns, wire.grant(Role.READER, [reader.public]))
-    tokens = [client.token(key, ns) for key in [reader] * copies + [stranger]]
-    await lose_right(client, ns, tokens, urls, lambda: client.change(ns, wire.revoke(reader.public)))
+    return [client.token(key, ns) for key in (reader, stranger)], lambda: client.change(ns, wire.revoke(reader.public))
 
 
 async def expelled(client: Client) -> None:
-    """The readers of a private namespace that few nodes follow."""
+    """A reader of a private namespace that few nodes follow is revoked, and keeps trying. So does a stranger."""
+    ns = client.stage.ns("private")
     while client.running():
-        await expel(client, client.stage.ns("private"), [client.any_url()], copies=2)
+        (reader, stranger), revoke = await doomed(client, ns)
+        await lose_right(client, ns, [reader, reader, stranger], [client.any_url()], revoke)
