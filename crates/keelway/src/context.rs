@@ -99,36 +99,20 @@ impl Context {
             return Ok(client);
         }
         let network = self.network()?;
-        let founding = self.home.founding(network);
-        self.founding_was_cached.get_or_init(|| founding.is_some());
-        let trust = founding.map_or(Ok(Trust::new(network)), |founding| Trust::founded(founding.into()))?;
-        let client = self.connect(trust, 0)?;
-        Ok(self.client.get_or_init(|| client))
-    }
-
-    /// [`Context::client`], and others that start on the profile's next nodes, unless `--node` names one.
-    pub fn clients(&self, at_most: usize) -> Result<Vec<Client>> {
-        let (first, count) = (self.client()?, if self.global.node.is_some() { 1 } else { self.urls().len() });
-        let others = (1..count.min(at_most)).map(|nth| self.connect(first.trust().clone(), nth));
-        [Ok(first.clone())].into_iter().chain(others).collect()
-    }
-
-    fn urls(&self) -> Vec<String> {
         let others = self.profile().into_iter().flat_map(|profile| &profile.nodes);
         let first = self.global.node.as_ref();
-        first.into_iter().chain(others.filter(|url| Some(*url) != first)).cloned().collect()
-    }
-
-    fn connect(&self, trust: Trust, first_node: usize) -> Result<Client> {
-        let (network, mut urls) = (trust.network(), self.urls());
+        let urls: Vec<_> =
+            first.into_iter().chain(others.filter(|url| Some(*url) != first)).cloned().collect();
         if urls.is_empty() {
             bail!("no node of network {network} is known: pass --node URL");
         }
-        urls.rotate_left(first_node);
+        let founding = self.home.founding(network);
+        self.founding_was_cached.get_or_init(|| founding.is_some());
+        let trust = founding.map_or(Ok(Trust::new(network)), |founding| Trust::founded(founding.into()))?;
         let client =
             Client::start(Options { timeout: self.global.timeout, ..Options::with_trust(urls, trust) })?;
         ticket::kept(&self.home, network)?.into_iter().for_each(|ticket| client.use_ticket(ticket));
-        Ok(client)
+        Ok(self.client.get_or_init(|| client))
     }
 
     /// Who may sign for what, as far as the client has been shown.

@@ -105,8 +105,7 @@ impl Command {
 
 /// The changes' ID is their hash, so a second run finds the first run's entries and adds none.
 async fn change_all(context: &Context, out: &mut Out, app: String, changes: &[Change]) -> Result<Exit> {
-    let (gateways, signer, catalog) =
-        (&sweep::Gateways::new(context)?, &context.signer()?, context.ns(&app)?);
+    let (client, signer, catalog) = (context.client()?, &context.signer()?, context.ns(&app)?);
     let encoded = encode(changes);
     let id = &format!("app/{}", hex::encode(Sha256::digest(&encoded)));
     // A revoked key must lose the catalog too, but a writer of lots has no business listing them.
@@ -121,10 +120,7 @@ async fn change_all(context: &Context, out: &mut Out, app: String, changes: &[Ch
         |listing| listing.as_ref().map(|listing| listing.ns).unwrap_or_default(),
         |listing| async move {
             let listing = listing?;
-            anyhow::Ok((
-                change::send(gateways.of(listing.ns), signer, listing.ns, changes, Some(id), None).await,
-                listing,
-            ))
+            anyhow::Ok((change::send(client, signer, listing.ns, changes, Some(id), None).await, listing))
         },
     );
     let mut results = std::pin::pin!(results);

@@ -107,7 +107,7 @@ impl Args {
         if self.name == "-" {
             return unknown_if_unheard(creator.create_all(context, out).await);
         }
-        let (ns, report) = creator.list(creator.create(creator.client, self.name.clone()).await).await;
+        let (ns, report) = creator.list(creator.create(self.name.clone()).await).await;
         if report.exit != Exit::Done {
             return report.show(out);
         }
@@ -121,8 +121,8 @@ impl Args {
 }
 
 impl Creator<'_> {
-    async fn create(&self, client: &Client, name: String) -> Made {
-        let signer = &self.signer;
+    async fn create(&self, name: String) -> Made {
+        let Self { client, signer, .. } = self;
         let (ns, pending) = client.create(&signer.key, &name);
         let (mut written, mut step) = (pending.await, None);
         for setting in &self.settings {
@@ -175,17 +175,15 @@ impl Creator<'_> {
         };
         let names = lines::stdin(false, Default::default()).enumerate().filter_map(name);
         let owner = self.signer.key.public();
-        let names = names.map(|name| name.map(|name| (self.client.namespace(owner, &name), name)));
-        let gateways = &sweep::Gateways::new(context)?;
-        let ns_of = |named: &Result<(NsId, String)>| named.as_ref().map(|(ns, _)| *ns).unwrap_or_default();
-        let create = |named: Result<_>| async {
-            let (ns, name) = named?;
-            anyhow::Ok(self.create(gateways.of(ns), name).await)
+        let ns_of = |name: &Result<String>| {
+            name.as_ref().map(|name| self.client.namespace(owner, name)).unwrap_or_default()
         };
-        let results = sweep::in_order(names, sweep::IN_FLIGHT, ns_of, create)
-            .map(|made| async { anyhow::Ok(self.list(made?).await) })
-            .buffered(sweep::IN_FLIGHT)
-            .ready_chunks(sweep::IN_FLIGHT);
+        let results = sweep::in_order(names, sweep::IN_FLIGHT, ns_of, |name| async {
+            anyhow::Ok(self.create(name?).await)
+        })
+        .map(|made| async { anyhow::Ok(self.list(made?).await) })
+        .buffered(sweep::IN_FLIGHT)
+        .ready_chunks(sweep::IN_FLIGHT);
         let mut results = std::pin::pin!(results);
         let (mut exit, mut failures) = (Exit::Done, 0u64);
         while let Some(ready) = results.next().await {

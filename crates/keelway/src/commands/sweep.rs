@@ -1,9 +1,7 @@
 //! Work on a long list of namespaces, done in the order that a network takes fastest and reported in the list's.
 
-use crate::context::Context;
-use anyhow::Result;
 use futures::{Stream, StreamExt, stream};
-use keelway_client::{Client, bulk_order};
+use keelway_client::bulk_order;
 use keelway_format::NsId;
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -13,22 +11,7 @@ pub const IN_FLIGHT: usize = 8192;
 const GROUP_ITEMS: usize = 1 << 16;
 /// How long a group waits to fill, so that a list which trickles in is answered as it comes.
 const GROUP_WITHIN: Duration = Duration::from_millis(50);
-const GATEWAYS: usize = 8;
 const RUN_ITEMS: usize = 256;
-
-/// Several connections, since one node can pass on only so many writes.
-pub struct Gateways(Vec<Client>);
-
-impl Gateways {
-    pub fn new(context: &Context) -> Result<Self> {
-        context.clients(GATEWAYS).map(Self)
-    }
-
-    /// Neighbours go through the same one.
-    pub fn of(&self, ns: NsId) -> &Client {
-        &self.0[usize::from(ns.0[0]) % self.0.len()]
-    }
-}
 
 pub fn in_order<T, F: Future>(
     items: impl Stream<Item = T>,
