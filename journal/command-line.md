@@ -11,6 +11,23 @@ They show that a target can be met, and are too noisy to compare two designs.
 | `read --json`, 1 million entries | 980,000/s | 200,000/s |
 | `export`, then `verify`, of those | 0.9 s; 1.1 s | 9 million verified in 30 s |
 
+## Creating in bulk
+
+`ns create -` sent names in their own order, so on a large network each batch held a few. It now takes up to 65,536 names, or what comes within 50 ms, sends them in runs of
+256 neighbouring IDs, and puts the results back in order. These are 300,000 names on 200 nodes with five members, with the host to itself, in alternating runs:
+
+| | Names a second |
+|---|---|
+| In input order | 10,500 and 10,700, each stopped after 25 s |
+| **By ID, through one node, 8,192 at once** | 30,200 to 34,100, in five runs |
+| The same with 32,768 at once | 33,300 |
+| Through 8 or 16 nodes, with 8,192 to 65,536 at once | 29,800 to 37,300, in eight runs |
+| The benchmark's set-up, timed as a whole command | 42,000 and 47,400 |
+
+The benchmark's set-up has made 85,000/s on another day's host, so compare only within the table. The wrong guess was that one gateway was the limit. More gained under a tenth, with the host
+three quarters busy, and were taken out again: see the commit "Try sending a list through eight nodes". What remains of the gap to the benchmark was not found.
+`app grant` and `app revoke` use the same order, and were not measured.
+
 ## Huge pages tripled a quiet node
 
 The binary links mimalloc, which by default asks for transparent huge pages. After a few thousand writes each node held 64 to 77 MB, of which 49 to 61 MB

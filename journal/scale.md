@@ -28,7 +28,7 @@ price them. It is the one `unsafe` call in the node.
 
 It went at 25,000/s on 200 nodes, and at 6,500/s on 1,200. The creator sent namespaces in the order of their names, which spreads them over all committees, and a batch costs
 a flush and a signature on every member however little it holds. It now sorts them by ID and sends runs of 256, and keeps fewer runs out while answers are slow.
-**The gain is the client's:** `keelway ns create -` keeps its input's order, and was not measured.
+**The gain is the client's,** so [the command line does the same](command-line.md#creating-in-bulk).
 
 | Nodes, members | Namespaces | Before | In runs |
 |---|---|---|---|
