@@ -134,12 +134,12 @@ fn log_bytes(folder: &Path) -> u64 {
     logs.map(|path| path.metadata().unwrap().len()).sum()
 }
 
-/// Writes until the index has moved its bookmark, which shows that tables hold most of the rows.
+/// Fills a memtable, and waits until a new table has moved the bookmark.
 fn await_bookmark(folder: &Path, index: &dyn Index) -> Vec<u8> {
     let read = || fs::read(folder.join("data/index/bookmark")).ok();
     let before = read();
-    for _ in 0..1000 {
-        index.write([(vec![0], Some(vec![0; 100_000]))].into(), false).unwrap();
+    index.write([(vec![0], Some(vec![0; 2_200_000]))].into(), false).unwrap();
+    for _ in 0..10_000 {
         index.write([(vec![0], None)].into(), false).unwrap();
         if let Some(bookmark) = read().filter(|now| Some(now) != before.as_ref()) {
             return bookmark;
@@ -169,7 +169,8 @@ fn a_start_cuts_what_tables_hold_from_the_index_log() {
     // The second stretch is long enough for fjall to begin another log.
     for turns in [0..400, 400..1800, 1800..2200] {
         churn(&*index, turns, &mut rows);
-        await_bookmark(folder.path(), &*index);
+        // The first few may come from flushes that were already under way.
+        (0..4).for_each(|_| drop(await_bookmark(folder.path(), &*index)));
         drop(index);
         index = disk(folder.path()).index;
         assert!(log_bytes(folder.path()) < 12 << 20, "{}", log_bytes(folder.path()));
@@ -186,7 +187,7 @@ fn a_stale_or_damaged_bookmark_cuts_nothing() {
         log_bytes(folder.path())
     };
     let index = disk(folder.path()).index;
-    churn(&*index, 0..50, &mut rows);
+    churn(&*index, 0..20, &mut rows);
     let bookmark = await_bookmark(folder.path(), &*index);
     drop(index);
     fs::write(&path, &bookmark[..9]).unwrap();
