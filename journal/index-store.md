@@ -27,7 +27,7 @@ so I could not credit that to it. redb opens faster, and has none of the three p
   and `a_view_never_shows_half_a_write` failed three times out of three with plain snapshots. Readers now share a snapshot that the one writer takes after each batch.
 - **It cuts its own damaged log in silence,** and could then replay a later log over the hole. Each write puts a numbered link and deletes the one before, so a hole
   leaves two links. That works only with one keyspace, since keyspaces are flushed apart. A cut at the very end is caught by the restart note.
-- **It holds the lock that reads need while it syncs a new list of tables.** That is the likely cause of the slowest loads, 8 to 31 ms. It is not fixed. Flushes never take that lock.
+- **It holds the lock that reads need while it syncs a new list of tables.** It also deletes replaced tables under it. [Reads now go around it](start-up.md#the-slowest-cold-writes).
 
 ## Settings tried
 

@@ -70,7 +70,7 @@ Both followers took turns, and the page cache was left alone. The small size is 
 | Trickle, down for 50 ms: ready; level | 46 ms; 84 ms (6 starts) | 104 ms; 170 ms (6 starts) | +125%; +102% |
 
 **Recent IDs explain the memory in the earlier measurement, but not the time.** A start takes 30 to 60 ms longer with 15.7 times the entries, which is more than half.
-I did not measure at 10 million itself, or profile the difference. The two small networks' medians at rest were 74 and 51 ms, so the ratio is rough. Every start was far inside T12's 2 s.
+[Start-up against size](start-up.md) has the cause and the cure. The two small networks' medians at rest were 74 and 51 ms, so the ratio is rough. Every start was far inside T12's 2 s.
 Each follower's first start after the long load was its slowest, at 171 and 214 ms.
 
 **The 380 ms has nothing to do with size.** I first took it for the loading of the keys. But on one host with 6,000 entries, 12 of 15 starts were level in 60 to 80 ms, and the other three,

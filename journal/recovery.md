@@ -24,7 +24,7 @@ Four restarts each, the last two after dropping the node's files from the page c
 T12 is met with room to spare. But a start was also meant to change by no more than half from 1 to 10 million entries, and **these times about double**.
 The rows differ in more than size. The second namespace had been written for 75 s and the first for 3 to 6, so the second load brings five to ten times as many recent IDs, 300,000.
 That would explain "level" and the memory. For "ready" the suspects are the last segment, which a start reads whole, and the index's own log, which it replays: both are
-anywhere from 0 to 64 MiB, whatever the node holds. I did not separate these.
+anywhere from 0 to 64 MiB, whatever the node holds. [Both counted](start-up.md).
 
 ## Rebuilding
 

@@ -61,7 +61,7 @@ the whole process comes to 47 bytes a replica. Ten times the namespaces cost 20%
 An earlier run, before the cap on threads, gave 57, 81, 107 and 127 MiB, and cold p99s of 2.1 and 3.2 ms at 400,000 and 4 million.
 
 A cold write takes 1.1 times a warm one at the median, and 1.1 to 1.6 times at p99. Its p99.9 does grow with size. The writes began 5 s after the creation,
-so the suspect is the index's compaction, but that was not traced.
+so the suspect was the index's compaction. [It was](start-up.md#the-slowest-cold-writes).
 
 ## Namespaces that are neither hot nor quiet
 
