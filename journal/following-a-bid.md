@@ -68,6 +68,8 @@ The last is the most that any way of taking the leader's check off the path coul
 | glibc's allocator; jemalloc; mimalloc that never purges | 8.2; 9.1; 8.3 to 9.2 ms, against 7.4 to 8.5 |
 | tcmalloc, three alternating runs | 7.3 to 7.7 ms against 8.1 to 8.5. A real tenth, but it needs a C++ toolchain and keeps freed memory unless asked |
 | jemalloc on huge pages | The median fell from 4.3 to 3.4 ms, p99 hardly, and memory tripled |
+| One socket thread on every gateway, as a bound on what Tokio's extra wake-ups cost (no IFMA, the quietest of three passes) | 19.3 cores against 19.8, and reader p99 25 ms against 24 |
+| A gateway writing to up to 32 sockets itself, not 4 (the same pass) | 20.1 cores, and 28 ms |
 | Whole-program optimisation | The build had not ended after 15 minutes on a busy host |
 | Flushing to a small ring of written blocks, with the segment written later (a C sketch, five writers) | A majority's flush 192 µs against 363, for twice the bytes. The check beside it would then be the wait |
 
