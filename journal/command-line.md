@@ -24,7 +24,7 @@ They show that a target can be met, and are too noisy to compare two designs.
 | Through 8 or 16 nodes, with 8,192 to 65,536 at once | 29,800 to 37,300, in eight runs |
 | The benchmark's set-up, timed as a whole command | 42,000 and 47,400 |
 
-The benchmark's set-up has made 85,000/s on another day's host, so compare only within the table. The wrong guess was that one gateway was the limit. More gained under a tenth, with the host
+The benchmark's set-up has made 85,000/s in earlier runs, so compare only within the table. The wrong guess was that one gateway was the limit. More gained under a tenth, with the host
 three quarters busy, and were taken out again: see the commit "Try sending a list through eight nodes". What remains of the gap to the benchmark was not found.
 `app grant` and `app revoke` use the same order, and were not measured.
 
