@@ -14,6 +14,7 @@ from ..wire import Cursor, Malformed, Write, digest, maybe, u32, u64
 
 ANSWER_WAIT_S = 2.0
 REDIAL_WAIT_S = 0.2
+PING_AFTER_S = 1.0
 MESSAGE_BYTES = 8 << 20
 
 # Each variant's name, and the size of the number that it carries.
@@ -106,7 +107,7 @@ class Socket:
         page = await self._page(self._follow_tag, ns, token, b"\1", None)
         while page:
             yield page
-            page = await self._pushed.get()
+            page = await self._next_pushed()
 
     async def locate(self, ns: bytes) -> Located | None:
         reply = await self._query(next(self._tags), ns, None, b"\3")
@@ -120,6 +121,17 @@ class Socket:
     def close(self) -> None:
         if self._task:
             self._task.cancel()
+
+    async def _next_pushed(self) -> Page | None:
+        """Pings in silence, since a machine that lost power resets a connection only when it is sent something.
+
+        Silence alone ends nothing, so a node that answers pings and pushes no pages is still caught.
+        """
+        while True:
+            with suppress(TimeoutError):
+                async with asyncio.timeout(PING_AFTER_S):
+                    return await self._pushed.get()
+            self._outbox.put_nowait(b"\4")
 
     async def _page(self, tag: int, ns: bytes, token: bytes | None, query: bytes, start: int | None) -> Page | None:
         asked = now()
