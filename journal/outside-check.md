@@ -53,6 +53,7 @@ The formats page was enough. The first client written from it had its writes sav
 | A node sent a second verdict under a tag that it had answered | Nothing promises one. The check had assumed it, and now judges every verdict that comes |
 | The command line had no network | The check gave `profile add` several `--node` flags. It takes one a call, as its page shows |
 | A wiped node takes 14 to 16 s to regain its seats, against under 2 s to recover from other faults | Measured with the default review every 10 s. The check now reviews every second |
+| On separate machines, all twelve of the hall's readers stopped | [They never pinged](separate-machines.md#what-they-found), so they waited on connections to machines that had lost power |
 | Two frozen nodes died of SIGHUP, and the run failed with 759,607 violations | The run was in the background, and its shell exited just then. A frozen `sleep` dies the same way. Their committees never came back, so the final logs were not read, and all that was recorded counted as lost. Read `no-crash` and `progress` first |
 
 ## The last runs
@@ -60,5 +61,9 @@ The formats page was enough. The first client written from it had its writes sav
 `outside/run` on `a9a7fb0`: seed 1, 178 s, 382,130 acknowledgements through five kinds of client, and no violation.
 On the same commit, simulator seeds 100,000 to 119,999 all passed.
 
-`outside/run` on the release build of `29934d1`, after the last change to the product, run once: seed 1, 179 s, 30 faults, 394,253 acknowledgements through five kinds of client,
+`outside/run` on the release build of `29934d1`, run once: seed 1, 179 s, 30 faults, 394,253 acknowledgements through five kinds of client,
 354,706 entries, 235 handovers, and no violation. [On separate machines](separate-machines.md) the same build broke no promise either, but 1.5% of the benchmark's bids got no verdict.
+
+`outside/run` on the release build of `effc5c6`, run once: seed 1, 246 s, 34 faults, 664,692 acknowledgements through five kinds of client, 587,916 entries, 195 handovers, and no violation.
+The nodes counted 44,915 sealed pages and 265 referred ranges, so deputies were at work. On separate machines that build passed the drill, with every bid saved.
+It passed the harder drill at the second try, once the check's readers pinged. The run on one host came before that change to the check.

@@ -9,8 +9,8 @@ The first promise is about disks on different machines, so it was tried there.
 ## The set-up
 
 Seven virtual machines (AMD EPYC) whose network runs through tunnels. Six, with 2 cores and 8 GiB, ran two nodes each, started by `workloads/machines.py`.
-They belonged to five operators, one of which had two machines, so a committee of five had one member from each. Every machine founded the network for itself
-from the twelve public cards, and all got the same ID. The seventh, with 4 cores, ran both loads and both judges, and no fault touched it:
+They belonged to five operators, one of which had two machines, so a committee of five had one member from each. Up to run 6, every machine founded the network for itself
+from the twelve public cards, and all got the same ID. Later runs founded it once. The seventh, with 4 cores, ran both loads and both judges, and no fault touched it:
 
 | Judge | Load |
 |---|---|
@@ -38,7 +38,8 @@ Three seconds before a fault that aims at a leader, every committee is asked to 
 
 ## The runs
 
-Every run is listed, but for one start that a mistake in the script's settings ended before any load. The load machine's cores were full, and speeds through tunnels vary, so the waits say little about the product's speed.
+Every run is listed, but for one start that a mistake in the script's settings ended before any load. Speeds through tunnels vary, and so do the machines, so the waits say little about the product's speed.
+Runs 7 to 9 shared a new set of machines of the same sizes. The load machine's cores were full up to run 6, but 57% idle in run 7 and about 45% idle in runs 8 and 9.
 
 | | Build | Faults | Outside check | `bench` |
 |---|---|---|---|---|
@@ -47,17 +48,24 @@ Every run is listed, but for one start that a mistake in the script's settings e
 | 3 | `272d18e` | All six lose power for 5 s, twice in 60 s | Not run | 300,000 bids, all saved, no violation. p99 10.8 s |
 | 4 | `272d18e`, with committees of three, `dead_after` 4 s and a review every second | 26 at random, about 4 s apart: 12 losses of one machine, 3 of all, 11 partitions | 500,621 acknowledgements, 847 handovers, no violation | 1,817,003 entries, all saved, no violation. p99 3.6 s |
 | 5 | With the window's fix, as in `c5275db` | The schedule | 467,303 acknowledgements, no violation | 1,817,003 entries, all saved, no violation. p99 16.7 s |
-| 6 | **`29934d1`, the final code** | The schedule | 459,977 acknowledgements, no violation | 1,808,851 entries, no violation. **Exit 4**: 22,149 of 1,500,000 bids ended `unknown` |
+| 6 | `29934d1` | The schedule | 459,977 acknowledgements, no violation | 1,808,851 entries, no violation. **Exit 4**: 22,149 of 1,500,000 bids ended `unknown` |
+| 7 | `effc5c6` | The schedule, with run 6's load and seed | 555,001 acknowledgements, no violation | 1,817,003 entries, all saved, no violation. p99 6.6 s, longest wait 12.6 s |
+| 8 | `effc5c6` | The harder drill | 681,115 acknowledgements. **Failed**: 12 violations of `progress`, by a fault of the check | 1,817,003 entries, all saved, no violation. p99 7.2 s, longest wait 13.0 s |
+| 9 | `effc5c6`, with the check mended | The harder drill | 672,702 acknowledgements, no violation | 1,817,003 entries, all saved, no violation. p99 7.1 s, longest wait 13.4 s |
+
+[The harder drill](../outside/apart/README.md) has five sites, and adds forgeries, trims and the hall, a private namespace with a reader on every node. It also hands every committee
+to one machine while the last backlog drains. In run 9 the ten nodes on the other machines each counted about 1,590 `sealed_pages` after the last restart, so deputies were at work.
 
 In each of runs 2, 5 and 6 the unflushed control file was empty after 39 of 45 restarts of a machine, while the flushed one held 32 KB to 2.4 MB. In the other six it held
 only about the first ten blocks, from before the disk was capped, which flushes it. In run 4 it was empty after all 30.
+In each of runs 7 to 9 it was empty after 39 of 45, and otherwise held three or four blocks, while the flushed one held 45 to 741 KB.
 
 In run 6, all 12 aimed faults hit the leader of the outside check's auction, and 10 hit the benchmark's too. The former paused for 4.1 to 5.7 s
-when all machines lost power, for 6.5 s in the split with no majority, and for under 0.8 s in every other fault.
+when all machines lost power, for 6.5 s in the split with no majority, and for under 0.8 s in every other fault. In runs 7 and 9, all 12 hit both leaders.
 
 ## What they found
 
-**No acknowledged write was lost.** Three other faults were found, and the last is open.
+**No acknowledged write was lost.** Three other faults were found in the product, and one in the check.
 
 **`node init` did not flush `node.toml`.** The first power loss came three minutes after it, and left all twelve files empty. An empty file is valid, so nodes
 started on the default ports, where nobody looked for them. `strace` showed that the key, the card, the network file and profiles were all flushed, and only
@@ -69,13 +77,29 @@ the load ended. The leader had room. With a backlog, a window grew only while an
 Run 3 tried to show this with the benchmark alone, and did not: each backlog was gone about 8 s after the restart. That made the explanation look doubtful, wrongly.
 [Tidewell across three sites](across-sites.md) showed the same, and a larger least window cured it there. With that fix, run 5 saved every bid, though some still waited 27 s.
 
-**Open: an auction stayed behind after a power loss.** In run 6, the first six outages drained within about 30 s. After the seventh, the benchmark's auction took 3,000 to 5,000 bids
+**An auction stayed behind after a power loss.** In run 6, the first six outages drained within about 30 s. After the seventh, the benchmark's auction took 3,000 to 5,000 bids
 a second of the 5,000 offered, with median waits of up to 25 s, until the load ended 45 s later. Both auctions' leaders had landed on one 2-core machine. In that time the
 leader got 424,000 requests, gave 447,000 "busy" answers, and accepted 288,000 writes. No other node gave more than 16 such answers. So it may have spent its time on retries.
-`29934d1` differs from run 5 in turning away writes that have been queued for 1.5 s, but one run of each cannot tell that from where the leaders landed. The run was not repeated.
+`29934d1` differs from run 5 in turning away writes that have been queued for 1.5 s, but one run of each cannot tell that from where the leaders landed.
 All 300,000 writes to the other namespaces were saved. About 14,000 of the `unknown` bids are in the log, as that outcome allows.
+
+[The cause that was found](overload.md#backlogs-that-would-not-drain) was another: a backlog got only an equal share of each batch. `7963200` changed that, and run 7 repeated run 6 once.
+Both auctions' leaders again landed on one machine after the last outage, and in runs 8 and 9 they were put on one. Every bid was saved:
+
+| After the last restart | Run 6 | Run 7 | Run 8 | Run 9 |
+|---|---|---|---|---|
+| The benchmark's auction was back at the offered rate after | Never | 9 s | 9 s | 11 s |
+| Its highest rate meanwhile, in bids a second | About 5,000 | 17,395 | 21,494 | 22,759 |
+| Its leader's "busy" answers | 447,000 | 0 | 0 | 15,218 |
+
+The old build was not run on these machines, and their load machine had more to spare than run 6's. So the runs show that the drill passes, but not how much of that is the change's doing.
+
+**The check's readers did not notice a power loss.** In run 8, each of the hall's twelve readers got its last page within 0.1 s of the first power loss of its node's machine, at 10, 22, 22.5 or 34 s.
+They use the bare socket and sent nothing while they followed, so no reset ever came. On one host the kernel closes a killed node's connections, which had hidden this.
+The command line, Python, TypeScript and event streams all followed the hall to its end. On that same network, two bare follows then sat through one power loss: the one that pinged ended, and the other
+was still waiting after 20 s. The check now pings after 1 s of silence. It does not follow again unless the connection ends, so a node that stops pushing is still caught.
 
 ## What this does not show
 
-No machine lost real mains power, no block was torn, and no disk's cache lied. The load was 7,000 writes a second, not 40,000, and the clocks agreed.
+No machine lost real mains power, no block was torn, and no disk's cache lied. The load was about 7,000 writes a second, not 40,000, and the clocks agreed.
 The outside check judges `needs-majority` and `others-go-on` only for faults of its own, so here it would see such a failure only as a number that changed.
