@@ -7,6 +7,7 @@ use crate::host::Host;
 use crate::strain::Peak;
 use keelway_format::{NsId, Placement, Prefix, PublicKey};
 use keelway_raft::Index;
+use rand::RngExt;
 use std::time::Duration;
 
 /// How many batches' gateways say where a committee's writers are.
@@ -133,6 +134,8 @@ pub(crate) struct Care {
     pub(super) slowest_flight: Peak,
     /// The batches certified in this period and the last. Enough of them make every member's flush time fresh.
     certified: [u32; 2],
+    /// Drawn anew each period, so that leaders which see the same unevenness do not all act on it.
+    pub(super) reluctance: u8,
     /// Why it is handing over.
     pub(super) leaving: Option<&'static str>,
 }
@@ -196,6 +199,7 @@ impl Care {
         }
         (self.last_writes_per_s, self.began) = (per_s(std::mem::take(&mut self.tally).top().1, span), now);
         self.certified = [0, self.certified[0]];
+        self.reluctance = host.random.random();
         let gateways = std::mem::take(&mut self.gateways);
         let sites = || gateways.iter().filter_map(|gateway| host.nodes.get(gateway)).map(|node| &node.site);
         let most =

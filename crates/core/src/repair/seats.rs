@@ -6,7 +6,7 @@ use crate::host::Host;
 use crate::lead::Lead;
 use crate::replica::Replica;
 use keelway_format::{Member, Placement, Prefix, PublicKey};
-use keelway_marks::mark;
+use keelway_marks::{mark, rule};
 use keelway_roster::Standing;
 use keelway_roster::placement::{self, Plan, Seat, Wishes};
 
@@ -118,13 +118,18 @@ impl Review<'_> {
         let usual = usize::from(host.directory.genesis().settings.members);
         let kept = if replica.ledger.pinned { members.len() } else { members.len().max(usual) };
         let is_in_place = !replica.is_moving();
+        // If every committee of the fullest member moved, the gap would only turn round. At these odds about
+        // enough of them do to close it.
+        let fullest = seats.iter().map(|seat| seat.load).max().unwrap_or(0);
+        let odds = fullest.saturating_mul(lead.care.reluctance.into()) / 128;
+        let by_lot = |gap: u32| if rule("core.evening_out_is_by_lot") { gap.max(odds) } else { gap };
         let wishes = Wishes {
             size: asked.members.map_or(kept, usize::from),
             sites: &asked.sites,
             spread: tidy || (is_in_place && !asked.sites.is_empty() && !replica.ledger.pinned),
             load_gap: match scale {
-                Scale::Shares => tidy.then_some(SHARES_GAP),
-                Scale::Seats => tidy.then(|| SEATS_GAP.max(self.load(&host.out.me, scale, host) / 4)),
+                Scale::Shares => tidy.then(|| by_lot(SHARES_GAP)),
+                Scale::Seats => tidy.then(|| by_lot(SEATS_GAP.max(self.load(&host.out.me, scale, host) / 4))),
                 Scale::Room(_) => is_in_place.then_some(1),
             },
             salt: placement::salt(&replica.committee.ids().end().0),
