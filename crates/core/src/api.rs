@@ -45,6 +45,8 @@ pub enum Input {
 
 pub enum Output {
     Reply(Session, Reply),
+    /// Close this session, so that its client tries another node.
+    Dismiss(Session),
     Peer(PublicKey, PeerMessage),
     Job(Job),
     /// The whole address book: the nodes that may talk to this one as peers.

@@ -39,11 +39,20 @@ impl Watchdog {
         self.is_hung && keelway_marks::rule("core.hung_lanes_hand_over")
     }
 
+    /// Whether this lane is among those that hang.
+    pub fn hangs(&self, lane: Lane, now: Duration) -> bool {
+        self.is_hung && self.lanes.get(&lane).is_some_and(|(_, moved_at)| self.due_after(*moved_at) <= now)
+    }
+
     pub fn deadline(&self) -> Option<Duration> {
         self.due().filter(|_| !self.is_hung)
     }
 
     fn due(&self) -> Option<Duration> {
-        self.lanes.values().map(|(_, moved_at)| *moved_at + HUNG_AFTER + self.patience).min()
+        self.lanes.values().map(|(_, moved_at)| self.due_after(*moved_at)).min()
+    }
+
+    fn due_after(&self, moved_at: Duration) -> Duration {
+        moved_at + HUNG_AFTER + self.patience
     }
 }

@@ -231,6 +231,7 @@ impl Driver {
     fn route(self: &Arc<Self>, output: Output, errands: &mut Errands) {
         match output {
             Output::Reply(session, reply) => errands.writers.extend(self.sessions.send(session, reply)),
+            Output::Dismiss(session) => self.sessions.dismiss(session),
             Output::Peer(peer, message) => errands.writers.extend(self.peers.send(self, peer, message)),
             // A flush takes longest, so it starts first.
             Output::Job(job) if job.lane() == Lane::Journal => errands.jobs.insert(0, job),

@@ -44,7 +44,14 @@ impl Message for PeerMessage {
 
 pub struct Outbox<T> {
     queue: Mutex<Queue<T>>,
-    overflow: tokio::sync::Notify,
+    ending: tokio::sync::Notify,
+}
+
+/// Why a connection is given up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum End {
+    Overflowed,
+    Dismissed,
 }
 
 struct Queue<T> {
@@ -53,7 +60,7 @@ struct Queue<T> {
     bytes: usize,
     /// Doubles after each sweep, so that sweeping costs a constant for each message.
     sweep_at_bytes: usize,
-    overflowed: bool,
+    end: Option<End>,
     writer: Option<Waker>,
     pump: Option<Arc<Pump>>,
     /// How many more times it may be taken from while another thread stands in for the writer.
@@ -122,12 +129,12 @@ impl<T> Default for Outbox<T> {
             messages,
             bytes: 0,
             sweep_at_bytes: LIVE_BYTES,
-            overflowed: false,
+            end: None,
             writer: None,
             pump: None,
             takes_left: None,
         };
-        Self { queue: Mutex::new(queue), overflow: Default::default() }
+        Self { queue: Mutex::new(queue), ending: Default::default() }
     }
 }
 
@@ -137,7 +144,7 @@ impl<T: Message> Outbox<T> {
     pub fn push(self: &Arc<Self>, message: T) -> Option<Writer> {
         let len = borsh::object_length(&message).expect("a message has a length");
         let mut queue = self.queue.lock();
-        if queue.overflowed {
+        if queue.end.is_some() {
             return None;
         }
         queue.messages.push_back((message, len));
@@ -145,13 +152,21 @@ impl<T: Message> Outbox<T> {
         if queue.bytes > queue.sweep_at_bytes {
             queue.sweep();
             if queue.bytes > QUEUE_BYTES {
-                (queue.messages, queue.bytes, queue.overflowed) = (VecDeque::new(), 0, true);
-                self.overflow.notify_one();
+                self.give_up(&mut queue, End::Overflowed);
             }
         }
         let stand_in = || queue.pump.is_some().then(|| self.clone() as Arc<dyn StandIn>);
         let writer = queue.writer.is_some().then(stand_in)?;
         queue.writer.take().map(|task| Writer(task, writer))
+    }
+
+    pub fn dismiss(&self) {
+        self.give_up(&mut self.queue.lock(), End::Dismissed);
+    }
+
+    fn give_up(&self, queue: &mut Queue<T>, end: End) {
+        (queue.messages, queue.bytes, queue.end) = (VecDeque::new(), 0, Some(end));
+        self.ending.notify_one();
     }
 
     /// Runs `sending`, a loop around [`Outbox::take`], so that [`Writer::run_here`] can run it too.
@@ -193,9 +208,10 @@ impl<T: Message> Outbox<T> {
         self.queue.lock().bytes > QUEUE_BYTES * 3 / 4
     }
 
-    /// Resolves once a message has been lost. Nothing is taken after that.
-    pub async fn overflowed(&self) {
-        self.overflow.notified().await;
+    /// Resolves once the connection is given up. Messages may be lost, and nothing is taken after that.
+    pub async fn ended(&self) -> End {
+        self.ending.notified().await;
+        self.queue.lock().end.expect("it is set before the notice")
     }
 }
 
@@ -242,14 +258,14 @@ mod tests {
         (2..1000).for_each(|number| push(&outbox, number, Some(2)));
         let left = drain(&outbox);
         assert!(left.starts_with(&[0, 1]) && left.ends_with(&[999]) && left.is_sorted() && left.len() < 50);
-        assert_eq!(outbox.overflowed().now_or_never(), None);
+        assert_eq!(outbox.ended().now_or_never(), None);
     }
 
     #[test]
     fn nothing_follows_a_lost_answer() {
         let outbox = Arc::default();
         (0..1000).for_each(|number| push(&outbox, number, None));
-        assert_eq!(outbox.overflowed().now_or_never(), Some(()));
+        assert_eq!(outbox.ended().now_or_never(), Some(End::Overflowed));
         assert_eq!(drain(&outbox), [0; 0]);
     }
 }

@@ -2,7 +2,7 @@
 
 use crate::driver::Driver;
 use crate::inbox::Source;
-use crate::outbox::{Outbox, Writer};
+use crate::outbox::{End, Outbox, Writer};
 use borsh::BorshDeserialize;
 use foldhash::HashMap;
 use keelway_core::{Input, Session};
@@ -11,6 +11,7 @@ use keelway_format::{DecodeError, encode_into};
 use parking_lot::Mutex;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use tokio_websockets::CloseCode;
 
 /// A message is fed in parts, since 8 MiB of one-byte requests would take gigabytes once decoded.
 const PART_REQUESTS: usize = 512;
@@ -25,6 +26,10 @@ impl Sessions {
     /// Returns the writer to wake. A reply to a session that has closed is dropped.
     pub fn send(&self, session: Session, reply: Reply) -> Option<Writer> {
         self.outboxes.lock().get(&session.0)?.push(reply)
+    }
+
+    pub fn dismiss(&self, session: Session) {
+        self.outboxes.lock().get(&session.0).inspect(|outbox| outbox.dismiss());
     }
 }
 
@@ -91,10 +96,15 @@ impl OpenSession {
         message
     }
 
-    /// Resolves once the client is too far behind to be served.
-    pub async fn overflowed(&self) {
-        self.outbox.overflowed().await;
-        self.driver.metrics.slow_clients.inc();
+    /// Resolves once the client can no longer be served, with what to tell it.
+    pub async fn ended(&self) -> (CloseCode, &'static str) {
+        match self.outbox.ended().await {
+            End::Overflowed => {
+                self.driver.metrics.slow_clients.inc();
+                (CloseCode::POLICY_VIOLATION, "too many replies are unread")
+            }
+            End::Dismissed => (CloseCode::SERVICE_OVERLOAD, "this node's jobs hang: try another"),
+        }
     }
 }
 

@@ -130,6 +130,11 @@ impl World {
                 self.transmit(Socket { connection: session.0, is_dialler: false }, encode(&reply), live);
                 self.watch_reply(node, session, reply);
             }
+            Output::Dismiss(number) => {
+                let session = process.sessions[number.0 as usize];
+                say!(self, Messages, "n{node} dismisses s{}", session.0);
+                self.sever(Socket { connection: session.0, is_dialler: false }, self.plan.link_delay);
+            }
             Output::Peer(key, message) => self.send_to_peer(node, key, &message),
             Output::Job(job) => {
                 let usual = match job.lane() {

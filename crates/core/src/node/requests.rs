@@ -1,12 +1,11 @@
 //! A request's way from a client or a gateway, through intake, to the gateway or the leader here.
 
 use super::Node;
-use crate::Session;
 use crate::admission::{Sender, is_urgent_write};
 use crate::gateway::Stock;
 use crate::host::{Asker, Notice};
 use crate::intake::{Ask, Checked, Unchecked};
-use crate::roster::{self};
+use crate::{Lane, Output, Session, roster};
 use keelway_format::wire::{Reply, Request, VERSION};
 use keelway_format::{Decline, NotYet, NsId, Prefix, Refusal, Ticket, Write};
 use keelway_marks::{mark, rule};
@@ -18,6 +17,14 @@ const SUSPECT_RETRY_MS: u32 = 500;
 impl Node {
     pub(super) fn on_request(&mut self, session: Session, request: Request) {
         let host = &mut self.host;
+        // A node that can check no request would still answer pings, and so keep its clients.
+        if host.watchdog.hangs(Lane::Cpu, host.now.elapsed)
+            && !session.is_own()
+            && rule("core.hung_gateway_dismisses")
+        {
+            mark("core.client_dismissed");
+            return host.out.outputs.push(Output::Dismiss(session));
+        }
         self.gateway.greet(session);
         match request {
             Request::Ping => {

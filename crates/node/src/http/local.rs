@@ -108,7 +108,7 @@ impl Local {
         let inputs: Vec<_> = tokio::select! {
             biased;
             replies = session.next_replies() => replies.map(|reply| Input::Reply(*conn, reply)).collect(),
-            () = session.overflowed() => vec![Input::Closed(*conn, "too many replies are unread".into())],
+            (_, why) = session.ended() => vec![Input::Closed(*conn, why.into())],
             () = tokio::time::sleep(pause) => Vec::new(),
         };
         inputs.into_iter().for_each(|input| self.handle(input));

@@ -73,7 +73,7 @@ async fn converse(session: OpenSession, stream: Upgraded) {
         biased;
         () = send => None,
         complaint = receive => complaint,
-        () = session.overflowed() => Some((CloseCode::POLICY_VIOLATION, "too many replies are unread")),
+        complaint = session.ended() => Some(complaint),
     };
     drop(session);
     let farewell = async {

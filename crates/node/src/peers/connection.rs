@@ -168,7 +168,7 @@ impl Connection<'_> {
             biased;
             error = sending, if sends => Err(error),
             Err(error) = receive => Err(error),
-            () = outbox.overflowed(), if sends => Err(anyhow!("it is too far behind")),
+            _ = outbox.ended(), if sends => Err(anyhow!("it is too far behind")),
         }
     }
 

@@ -238,6 +238,23 @@ fn a_leader_whose_checks_or_reads_hang_hands_over() {
 }
 
 #[test]
+fn a_gateway_whose_checks_hang_sends_its_clients_away() {
+    needs("core.hung_gateway_dismisses", "the bid is saved", || {
+        let mut stage = Stage::with(keelway_sim::Plan::calm(8, &[&[A, B, C]]))?;
+        stage.tell(
+            "a client gives each slow node twice as long as the last, and five in a row only answer pings",
+        );
+        let hung = [D, E, F, G, 7];
+        hung.into_iter().for_each(|node| stage.hold(node, Lane::Cpu));
+        let user = stage.user(&[&hung[..], &[A]].concat(), false);
+        let draft = Draft::data(stage.app.ns, &stage.bidder, "past all five");
+        let bid = stage.send(user, draft, ms(30_000));
+        expect(stage.await_outcome(bid)? == Outcome::Saved(3), "the bid is saved")?;
+        stage.end()
+    });
+}
+
+#[test]
 fn a_hung_leader_does_not_keep_choosing_a_deaf_successor() {
     for deaf in [B, C] {
         holds(|| {
