@@ -9,7 +9,7 @@ use crate::host::{Asker, Host, Notice};
 use crate::message::Message;
 use crate::reads::{Range, Reading};
 use crate::replica::Replica;
-use keelway_format::wire::{Judged, Location, Query, Reply, Tag, Verdicts};
+use keelway_format::wire::{Judged, Query, Reply, Tag, Verdicts};
 use keelway_format::{
     Certificate, Certified, Charter, Claim, Decline, Frontier, Hash, Head, ItemTree, Member, NsId, Page,
     PublicKey, Purpose, Signature, Statement, limits,
@@ -253,20 +253,7 @@ impl Lead {
                 let page = Arc::new(Page { left: tree.clone(), runs: Vec::new(), right: Vec::new(), head });
                 host.out.answer(asker, Reply::Page { tag, page });
             }
-            Query::Locate | Query::LocateAfter(_) => {
-                let voters = replica.raft.config().all_voters();
-                let members = voters.filter_map(|member| host.nodes.get(&member.node)).cloned().collect();
-                let location = Location {
-                    chain: match query {
-                        Query::LocateAfter(known) => host.chain_after(&replica.committee, known),
-                        _ => host.chain(&replica.committee),
-                    },
-                    leader: host.out.me,
-                    members,
-                    size,
-                };
-                host.out.answer(asker, Reply::Located { tag, location: Box::new(location) });
-            }
+            Query::Locate | Query::LocateAfter(_) => self.locate((asker, tag, query), &head, replica, host),
         }
     }
 }

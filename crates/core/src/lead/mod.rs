@@ -10,6 +10,7 @@ mod bulk;
 mod cut;
 mod deputies;
 mod flight;
+mod locate;
 mod pages;
 mod queue;
 mod ranges;
@@ -30,6 +31,7 @@ use flight::Flight;
 use keelway_format::{Decline, Member, NsId, Prefix, PublicKey};
 use keelway_marks::{mark, rule};
 use keelway_raft::{Config, Term};
+use locate::Locating;
 use pages::Feeds;
 use queue::Queues;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -68,6 +70,7 @@ pub(crate) struct Lead {
     warming: VecDeque<(Duration, NsId)>,
     /// Requests for children whose births are not recorded yet.
     parked: Vec<(PublicKey, NsId)>,
+    locating: VecDeque<Locating>,
     /// The committees whose charters are on their way to being recorded.
     certifying: BTreeSet<Prefix>,
     /// The namespaces that wait to be carved out.
@@ -95,6 +98,7 @@ impl Lead {
             refusals: Budget::default(),
             warming: VecDeque::new(),
             parked: Vec::new(),
+            locating: VecDeque::new(),
             certifying: BTreeSet::new(),
             expectant: BTreeSet::new(),
             nearly_full: BTreeMap::new(),
@@ -190,6 +194,7 @@ impl Lead {
     pub fn drive(&mut self, replica: &mut Replica, host: &mut Host) {
         let now = host.now.elapsed;
         self.land(replica, host);
+        self.answer_locating(replica, host);
         let others_have_room = host.is_nearly_full() && self.majority_has_room(replica, host);
         self.care.make_way_if_unfit(others_have_room, replica, host);
         while let Some((_, ns)) = self.warming.pop_front_if(|(at, _)| *at <= now) {
@@ -243,7 +248,8 @@ impl Lead {
     pub fn end(self, committee: Prefix, host: &mut Host) {
         self.care.end(committee, host);
         let flying = self.flights.iter().flat_map(Flight::gateways);
-        let parked = self.parked.iter().map(|(gateway, _)| *gateway);
+        let locating = self.locating.iter().map(|one| one.asker.gateway);
+        let parked = self.parked.iter().map(|(gateway, _)| *gateway).chain(locating);
         for gateway in self.queues.gateways().chain(flying).chain(self.audience.gateways()).chain(parked) {
             host.out.notify(gateway, Notice::Reask(committee));
         }

@@ -3,7 +3,7 @@
 use crate::stage::*;
 use keelway_core::{Command, Lane};
 use keelway_format::{Action, Body, Change, Prefix, WriteId};
-use keelway_protocol::{Draft, Outcome};
+use keelway_protocol::{Answer, Draft, Outcome, Question};
 use keelway_sim::{Party, Plan, ms};
 
 /// A member that lags at all must catch up by namespace.
@@ -273,4 +273,25 @@ fn a_chain_too_long_for_a_message_reaches_new_clients_gateways_and_members() {
     };
     needs("core.long_chains_are_fetched", STUCK, script);
     needs("long-chains-are-fetched", "lying", script);
+}
+
+#[test]
+fn a_location_holds_the_charter_of_every_earlier_certificate() {
+    needs("core.locations_wait_for_their_charter", "the chain has the new charter", || {
+        let mut stage = Stage::with(Plan { flush: ms(20), ..plan() })?;
+        let (user, app) = (stage.via(D), stage.app.clone());
+        stage.ask(user, &app, Question::Head, ms(5_000))?.expect("the head");
+        let nodes = [A, B, E].map(|node| stage.key_of(node)).to_vec();
+        stage.command_leader(root(), Command::Move { committee: root(), nodes });
+        stage.demand("the joint charter", |world| {
+            world.replica(A, root()).is_some_and(|one| one.generation == 1)
+        })?;
+        stage
+            .tell("the new members sign batches from here on, two flushes before their charter is on record");
+        let Ok(Answer::Location(location)) = stage.ask(user, &app, Question::Locate, ms(5_000))? else {
+            return expect(false, "the namespace is located");
+        };
+        expect(!location.chain.is_empty(), "the chain has the new charter")?;
+        stage.end()
+    });
 }
