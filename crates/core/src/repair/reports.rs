@@ -30,7 +30,7 @@ pub(crate) struct Report {
     pub catching_up: u32,
     pub writes_per_s: u32,
     pub flush_us: u32,
-    /// It is stopping, hung or nearly full, and wants no more seats and no lead.
+    /// It is stopping, drained, hung or nearly full, and wants no more seats and no lead.
     pub declines: bool,
 }
 
@@ -41,6 +41,9 @@ impl Report {
         if let Some(recent) = host.reports.within(&me, host.tuning.repair.soon() / 8, now) {
             return *recent;
         }
+        // The asker's copy of the roster may be older.
+        let is_drained = host.folded.roster.nodes.get(&me).is_some_and(|listing| !listing.standing.may_sit())
+            && rule("core.drained_nodes_decline");
         let mut report = Self {
             version: host.tuning.version,
             disk: committees.disk,
@@ -50,7 +53,7 @@ impl Report {
             catching_up: 0,
             writes_per_s: host.meter.applied_per_s,
             flush_us: u32::try_from(host.meter.flush.as_micros()).unwrap_or(u32::MAX),
-            declines: host.draining || host.is_nearly_full() || host.watchdog.is_hung(),
+            declines: host.draining || is_drained || host.is_nearly_full() || host.watchdog.is_hung(),
         };
         for replica in committees.iter() {
             let shared = is_shared(replica.committee);

@@ -325,3 +325,24 @@ fn trap_32_leaders_that_see_the_same_empty_node_do_not_all_move_to_it() {
         stage.end()
     });
 }
+
+#[test]
+fn a_leader_with_an_old_roster_gives_no_seat_to_a_drained_node() {
+    needs("core.drained_nodes_decline", MOVED, || {
+        let mut stage = stage(Plan::calm(7, &[&[A, B, C], &[D, E, F]]))?;
+        let halves = [(Prefix::nth(0, 1), [A, B, C]), (Prefix::nth(1, 1), [D, E, F])];
+        let with_roster = usize::from(halves[1].0.covers(stage.roster.ns));
+        let ((_, keepers), (committee, members)) = (halves[with_roster], halves[1 - with_roster]);
+        stage.tell("one committee cannot read the roster, loses a member, and can reach only G");
+        stage.cut(&keepers, &members);
+        let (user, key) = (stage.via(G), stage.operator_keys[G].clone());
+        let (roster, record) = (stage.roster.ns, Record::Standing(stage.key_of(G), Standing::Drained));
+        stage.save(user, roster, &key, record.action())?;
+        stage.run_for(ms(3_000))?;
+        stage.kill(members[2]);
+        stage.run_for(10 * DEAD_AFTER)?;
+        expect(stage.members(committee) == members, MOVED)?;
+        stage.mend();
+        stage.end()
+    });
+}
