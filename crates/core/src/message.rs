@@ -41,12 +41,14 @@ impl PeerMessage {
         Some(Self(Message::Answer { session, reply }))
     }
 
-    /// The namespace of a live page, which a later one for that namespace makes dispensable.
-    pub fn live_ns(&self) -> Option<NsId> {
+    /// As [`Reply::live`].
+    pub fn live(&self) -> Option<(NsId, Seq)> {
         match &self.0 {
             Message::Live(page)
             | Message::Relay(RelayMessage::Page(page))
-            | Message::Deputy(DeputyMessage::Page { page, .. }) => Some(page.head.item.ns),
+            | Message::Deputy(DeputyMessage::Page { page, .. }) => {
+                Some((page.head.item.ns, page.head.item.size))
+            }
             _ => None,
         }
     }

@@ -108,6 +108,13 @@ pub enum Reply {
     },
 }
 
+impl Reply {
+    /// The namespace and size of a live page. A later one that is no smaller makes it dispensable.
+    pub fn live(&self) -> Option<(NsId, Seq)> {
+        if let Self::Live(page) = self { Some((page.head.item.ns, page.head.item.size)) } else { None }
+    }
+}
+
 /// One batch's verdicts for one connection, under one certificate and one proof. The client
 /// rebuilds each [`crate::Receipt`] from the write that it sent under that tag.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -2,14 +2,14 @@
 //!
 //! The core's turn only appends here. Encoding, TLS and system calls belong to the connection's
 //! task, which takes all that waits and writes it at once. A reader that falls behind loses live
-//! pages first, though never a namespace's latest, and then its connection.
+//! pages first, though never a namespace's largest head, and then its connection.
 
 use borsh::BorshSerialize;
-use foldhash::HashSet;
+use foldhash::HashMap;
 use futures::FutureExt;
 use futures::future::{BoxFuture, MaybeDone, maybe_done};
 use keelway_core::PeerMessage;
-use keelway_format::{NsId, wire::Reply};
+use keelway_format::{NsId, Seq, wire::Reply};
 use parking_lot::Mutex;
 use std::collections::VecDeque;
 use std::pin::Pin;
@@ -26,19 +26,19 @@ const OVERHEAD_BYTES: usize = 128;
 const WRITE_BYTES: usize = 256 << 10;
 
 pub trait Message: BorshSerialize + Send + 'static {
-    /// The namespace, if this is a live page.
-    fn live_ns(&self) -> Option<NsId>;
+    /// The namespace and its size, if this is a live page.
+    fn live(&self) -> Option<(NsId, Seq)>;
 }
 
 impl Message for Reply {
-    fn live_ns(&self) -> Option<NsId> {
-        if let Self::Live(page) = self { Some(page.head.item.ns) } else { None }
+    fn live(&self) -> Option<(NsId, Seq)> {
+        Reply::live(self)
     }
 }
 
 impl Message for PeerMessage {
-    fn live_ns(&self) -> Option<NsId> {
-        PeerMessage::live_ns(self)
+    fn live(&self) -> Option<(NsId, Seq)> {
+        PeerMessage::live(self)
     }
 }
 
@@ -217,9 +217,14 @@ impl<T: Message> Outbox<T> {
 
 impl<T: Message> Queue<T> {
     fn sweep(&mut self) {
-        let mut later = HashSet::default();
+        // A pulse, or a page that came another way, can be older than the one before it.
+        let mut largest_later = HashMap::default();
+        let mut is_needed = |(ns, size)| {
+            let is_larger = largest_later.get(&ns).is_none_or(|later| *later < size);
+            is_larger.then(|| largest_later.insert(ns, size)).is_some()
+        };
         for (message, len) in std::mem::take(&mut self.messages).into_iter().rev() {
-            if message.live_ns().is_none_or(|ns| later.insert(ns)) {
+            if message.live().is_none_or(&mut is_needed) {
                 self.messages.push_front((message, len));
             } else {
                 self.bytes -= len + OVERHEAD_BYTES;
@@ -237,8 +242,8 @@ mod tests {
     struct Numbered(u32, Option<NsId>, Vec<u8>);
 
     impl Message for Numbered {
-        fn live_ns(&self) -> Option<NsId> {
-            self.1
+        fn live(&self) -> Option<(NsId, Seq)> {
+            self.1.map(|ns| (ns, self.0.into()))
         }
     }
 
@@ -259,6 +264,15 @@ mod tests {
         let left = drain(&outbox);
         assert!(left.starts_with(&[0, 1]) && left.ends_with(&[999]) && left.is_sorted() && left.len() < 50);
         assert_eq!(outbox.ended().now_or_never(), None);
+    }
+
+    #[test]
+    fn older_heads_do_not_supersede_a_newer_page() {
+        let outbox = Arc::default();
+        push(&outbox, 5000, Some(1));
+        (0..1000).for_each(|number| push(&outbox, number, Some(1)));
+        let left = drain(&outbox);
+        assert!(left[0] == 5000 && left.len() < 50);
     }
 
     #[test]

@@ -10,7 +10,7 @@ use crate::net::{Party, Socket};
 use crate::trace::say;
 use crate::world::{Event, Failure, World};
 use keelway_core::{Input, Job, Lane, Node, Output, PeerMessage, Session, VERSION};
-use keelway_format::wire::{Reply, Request};
+use keelway_format::wire::Request;
 use keelway_format::{PublicKey, decode, encode};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -126,8 +126,11 @@ impl World {
             Output::Reply(number, reply) => {
                 let session = process.sessions[number.0 as usize];
                 say!(self, Messages, "n{node} > s{} {reply:?}", session.0);
-                let live = if let Reply::Live(page) = &reply { Some(page.head.item.ns) } else { None };
-                self.transmit(Socket { connection: session.0, is_dialler: false }, encode(&reply), live);
+                self.transmit(
+                    Socket { connection: session.0, is_dialler: false },
+                    encode(&reply),
+                    reply.live(),
+                );
                 self.watch_reply(node, session, reply);
             }
             Output::Dismiss(number) => {
@@ -211,7 +214,7 @@ impl World {
             process.links.insert(link, socket);
         }
         self.rogue.overhear_peer(&bytes);
-        self.transmit(socket, bytes, message.live_ns());
+        self.transmit(socket, bytes, message.live());
     }
 
     /// Returns whether the node takes the connection. A peer's replaces its last.

@@ -38,7 +38,7 @@ fn raft_wire(bytes: &[u8]) -> Option<RaftWire> {
 
 /// Whether it is a live page or a range.
 pub(crate) fn is_for_readers(message: &PeerMessage) -> bool {
-    message.live_ns().is_some() || (message.is_bulk() && message.busy_instead().is_some())
+    message.live().is_some() || (message.is_bulk() && message.busy_instead().is_some())
 }
 
 impl Overheard {

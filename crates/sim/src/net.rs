@@ -7,7 +7,7 @@ use crate::dice::ms;
 use crate::liar::Overheard;
 use crate::trace::say;
 use crate::world::{Event, World};
-use keelway_format::NsId;
+use keelway_format::{NsId, Seq};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fmt;
 use std::time::Duration;
@@ -48,8 +48,8 @@ enum Packet {
     Open {
         is_bulk: bool,
     },
-    /// With the namespace, if it is a live page.
-    Bytes(Vec<u8>, Option<NsId>),
+    /// With the namespace and its size, if it is a live page.
+    Bytes(Vec<u8>, Option<(NsId, Seq)>),
     /// A live page that a newer one has replaced.
     Nothing,
     Close,
@@ -105,11 +105,13 @@ impl World {
         socket
     }
 
-    pub(crate) fn transmit(&mut self, socket: Socket, bytes: Vec<u8>, live: Option<NsId>) {
+    pub(crate) fn transmit(&mut self, socket: Socket, bytes: Vec<u8>, live: Option<(NsId, Seq)>) {
         self.trace.absorb((self.now, socket, &bytes));
-        if let Some(end) = live.and_then(|_| self.net.ends.get_mut(&socket.other())) {
+        if let (Some((ns, size)), Some(end)) = (live, self.net.ends.get_mut(&socket.other())) {
             for (_, packet) in &mut end.incoming {
-                if matches!(packet, Packet::Bytes(_, older) if *older == live) && self.dice.chance(0.3) {
+                let is_covered =
+                    matches!(packet, Packet::Bytes(_, Some(older)) if older.0 == ns && older.1 <= size);
+                if is_covered && self.dice.chance(0.3) {
                     *packet = Packet::Nothing;
                 }
             }
