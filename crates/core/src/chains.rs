@@ -36,11 +36,11 @@ impl Host {
         false
     }
 
-    /// Asks again for as long as the parts bring news.
-    pub fn learn_part(&mut self, sender: PublicKey, committee: Prefix, part: &[Handover]) {
-        let before = self.directory.reach(&committee);
+    /// Asks again for as long as this node gets further than it was when it `asked`. The part itself may be no
+    /// news by now, and still not be the last.
+    pub fn learn_part(&mut self, sender: PublicKey, committee: Prefix, asked: Reach, part: &[Handover]) {
         self.learn(part);
-        if self.directory.reach(&committee) != before {
+        if self.directory.reach(&committee) != asked {
             self.ask_for_part(sender, committee);
         }
     }

@@ -120,7 +120,8 @@ pub(crate) enum Message {
 
     /// To a node that sent only the end of this committee's chain. Answered by `ChainPart`.
     ChainAfter(Prefix, Reach),
-    ChainPart(Prefix, Vec<Handover>),
+    /// With what was asked.
+    ChainPart(Prefix, Reach, Vec<Handover>),
 
     Deputy(DeputyMessage),
     Complaint(Complaint),

@@ -81,9 +81,9 @@ impl Node {
             Message::Member(..) => {}
             Message::Chain(handovers) => _ = host.learn_from(from, &handovers),
             Message::ChainAfter(committee, known) => {
-                host.out.send(from, Message::ChainPart(committee, host.chain_after(&committee, known)))
+                host.out.send(from, Message::ChainPart(committee, known, host.chain_after(&committee, known)))
             }
-            Message::ChainPart(committee, handovers) => host.learn_part(from, committee, &handovers),
+            Message::ChainPart(committee, asked, part) => host.learn_part(from, committee, asked, &part),
             Message::Ping => host.out.send(from, Message::Pong),
             Message::Pong => host.liveness.pong(from, host.now.elapsed, &host.tuning),
             Message::HowAreYou(roster_size) => repair::answer(from, roster_size, committees, host),
