@@ -1,7 +1,7 @@
 # Across machines and sites
 
 Everything before this was measured on one host. The first runs over separate machines kept every promise, and showed two faults of speed that loopback had hidden.
-One is mended. The other, the leader's fan-out, is not.
+One was gateways' windows, and the other [the leader's fan-out](fan-out.md). [The last section](#with-both-mended) has the runs after both were mended.
 
 ## The machines
 
@@ -30,7 +30,7 @@ beside 500 writes/s to the quiet namespaces and 10,000 subscribers. The largest 
 | 5 | `c5275db` | 3 | all | 79, 255, 764 ms | 82, 306 ms | 208 ms |
 | 6 | `c5275db` | 20, as in the workload | 2,190,820, or 27,800 a second. The rest were not saved, with outcomes such as `unknown: the node is busy` | 4.6 s, endless, endless | 36 s, endless | 852 ms |
 
-**So these machines hold Tidewell with three full readers, and not with the workload's twenty.**
+**So those builds held Tidewell with three full readers, and not with the workload's twenty.**
 
 "Before" is the build just ahead of `beb7c60`. Runs 3 and 6 reused the network of the run before, with the killed nodes restarted and 4 million more namespaces.
 Each run's auction had another leader, which also moves the figures: in runs 1, 3 and 4 it was in the most central site, and in run 6 in the farthest. So runs 1 and 6 do not show
@@ -55,7 +55,7 @@ that has a reader, and so do a public one's up to 32 nodes. At this rate each co
 
 **That was worse.** Seven copies should have come to about 8 GB, and the leader sent 18.5 GB, with 6% sent again on its busier connections. Most went over the links for ranges: a reader that misses
 a live page fetches it from the leader, each for itself, which takes more of the bandwidth whose lack made it fall behind. So **slow readers do touch writers once the leader's network is the limit**.
-Not tried: serving ranges from followers, sharing one fetch among a gateway's readers, holding ranges back while batches wait, and relays for private namespaces.
+[Deputies](fan-out.md) came of this.
 
 ### Gateways' windows starved
 
@@ -118,3 +118,32 @@ could not carry 2 million packets a second. Clocks agreed within 0.7 ms after th
 | 3 | 131 ms | 4.0 s | 5.2 s |
 
 In the first run nodes and readers together used 4.2 to 5.7 of each machine's 8 cores. I did not find out why the later runs were slower.
+
+## With both mended
+
+`013b9dd`, on a new set of machines of the same sizes, with a new network for each run of Tidewell and T3. Clocks agreed within 1 ms afterwards. Every write was saved, and no run broke a promise.
+T3's three runs are [with the deputies' figures](fan-out.md#measured).
+
+**Tidewell, with its twenty readers,** ran once. This time the auction's leader was among the 77 nodes that were killed. Creating the 4 million took 35 s.
+
+| ms | p50 | p99 | Longest |
+|---|---|---|---|
+| Bids' receipts | 66 | 519 | 1,199 |
+| The auction's readers | 72 | 1,774 | 4,065 |
+| Quiet writes | 89 | 273 | 2,042 |
+| Their subscribers | 68 | 266 | 1,235 |
+
+The tail is the failure's. In 56 of the 60 seconds the receipts' p99 was 70 to 190 ms, and readers took nine seconds to catch up. The kills were spread over 0.5 s, and took gateways and deputies too.
+A longest wait of 1.2 s is far past T5's 100 ms and four round trips, and I did not trace it. There were 66 elections, each because the link to a leader broke.
+
+**T11,** three runs of 200,000 connections: reader p50 64 to 73 ms, and p99 212, 215 and 1,042 ms. It is still missed. A median of that size says that handing one entry to a machine's 13,000 sockets, and reading it
+there, takes most of the 100 ms between entries. The readers' process used 2.6 of its machine's 8 cores.
+
+**T13,** with 250 namespaces for each host, 10 s a rate and one run of each:
+
+| Hosts | p99 at each rate | Saved a second when offered more |
+|---|---|---|
+| 5 | 4,000: 21 ms. 5,000: 35 ms. 6,000: 51 ms. 16,000: 161 ms | 24,000: 21,600. 32,000: 13,400. 44,000: 18,900 |
+| 40 | 24,000: 35 ms. 32,000: 39 ms. 40,000: 57 ms. 48,000: 69 ms | 130,000: 120,000. 160,000: 126,200. 220,000: 111,500 |
+
+Under 50 ms that is 80% of linear by the steps, and 78% between them. At saturation it is 73%. So T13 is just missed. Past saturation the rate, counted to the last receipt, still falls, but no write now ends `unknown`.

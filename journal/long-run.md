@@ -54,6 +54,9 @@ from the third million (48 to 73 s) to the tenth it rises by 2% at most, and p99
 Two short runs of 1 million entries on the same machines had a p99 of 17.0 and 14.5 ms in the median second, against 23.3 for the same stretch of the long run. I did not find out why.
 The final read of the long run took 242 s, at about 24 MB/s through a follower.
 
+Run again on `013b9dd`, on other machines of those sizes, it was as flat. The median second's p99 was 19.0 ms in the first minute and 15.6 to 16.9 in the rest, and each minute's worst second 62 to 69 ms.
+From the second minute the leader held 304 to 338 MiB, sampled every 20 s. The first million had a p99 of 18.8 ms and the tenth 16.2. All 15,600,000 writes were saved, with no violation.
+
 ## Start-up
 
 A follower is killed with SIGKILL and started again. "Ready" is what its status says, and "level" is when it has also applied all that the leader had committed.

@@ -23,6 +23,17 @@ Asking random nodes for their load would in time link every node to every other.
 leader plans from those, asks only the nodes in its plan, and acts on their fresh word. A node that is copying four committees gets no fifth.
 A fit member is swapped only for fewer flaws, or a node with three seats fewer, so moves come to an end: a property test checks that.
 
+**That test moves one committee at a time, and leaders do not.** In a site with two nodes, one with eight seats and one with none, every leader saw the same gap in the same review. All eight moved, and then
+seven moved back: 51 moves where four were needed, and in one simulated run they never stopped. The limit of four copies did not help, since each leader had asked before any copy began.
+
+| Option | Why not |
+|---|---|
+| The newcomer accepts one seat at a time | A new message, and a refusal in the middle of a move |
+| A fixed coin toss | With nine seats against six, half of nine still overshoots |
+| **Each period, a committee draws a number up to twice its fullest member's seats, and moves only for a gap at least that large** | Built. On average half the gap moves. The script makes eight moves |
+
+Evening out is slower for it, most of all near the end. Replacing a dead or drained member draws no lot. The figures below are from before this change.
+
 ## Wrong guesses
 - **"Leave busy committees alone."** The first rule spared any committee with 1,000 writes a second, to protect the auction's p99. Growing from 3 nodes to 100
   under 1,500 writes a second, spread over 300 namespaces, the one committee never split. The 12-node test had too little load to show it.

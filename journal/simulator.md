@@ -133,6 +133,15 @@ evidence that it holds is the later sweeps and a script. Those of 2, 4, 8, 16, 1
 | 33 | 754360 | core | A node rejected an honest batch, which pages an operator | It restarted in mid catch-up, and judged its own stale tail against the history that had replaced it. Such a tail now waits to be replaced |
 | 34 | 861474 | store | **A node deleted a segment that held live data** | A power cut had left an empty one beyond the annex's end. The cleaner, newly made to remove segments over many steps, listed it, and the annex then grew into it |
 | 35 | 945402 | core | As 11 | The leader had come back with a new disk. It answered pings, and dropped what was sent to its old self. It now resigns for that self |
+| 36 | 10722137 | core | A committee stopped | [Below](#where-it-stands) |
+| 37 | 30019422 | core | Seats moved for ever | Six leaders all moved a seat to the emptiest node, and then all moved it back. [They now draw lots](self-repair.md#where-to-go) |
+| 38 | 30071314, 30087397 | core | A write timed out beside a healthy majority | Two gateways' checks hung and they answered pings, while the client gave each slow node twice as long as the last. Such a node now closes its sessions |
+| 39 | 30098969 | core | As 37 | A leader that could not read the roster kept seating drained nodes, and the moves kept its reads failing. A drained node now declines for itself |
+| 40 | 30190931 | core | A client called an honest node a liar | New members sign before their charter is on record. Three `Locate`s in a row fell in that gap, and the TypeScript client asks only once. The answer now waits for the record |
+| 41 | 30409787 and three more | node | A follower stayed behind until its audit | A full queue kept each namespace's last page, and the last was a pulse with an older head. It now keeps the largest |
+| 42 | 30868240 | core | As 41 | A gateway stopped fetching a long chain at a part that it had just learned some other way, and never heard of the carve-out at its end |
+
+Bug 41 has a unit test and no script, since the simulator has its own copy of that rule. Bug 42 has only its seed, which fails on `3a2527d`.
 
 Two of the fixes made bugs of their own (6 and 18), and the next sweeps found both.
 
@@ -145,7 +154,7 @@ In 7415 the idle network kept flushing, in a run that sets a retention by age, w
 
 ## Where it stands
 
-Each range ran on the commit named, and a fix was followed by fresh seeds. The last million ran twice.
+Each range ran on the commit named, and a fix was followed by fresh seeds.
 
 | Seeds | Commit | Failed |
 |---|---|---|
@@ -160,9 +169,16 @@ Each range ran on the commit named, and a fix was followed by fresh seeds. The l
 | 960,000 to 1,040,000 | `52d3909` | 0 |
 | 1,040,000 to 1,560,000 | `88f0a1f` | 0 |
 | 10,000,000 to 11,005,000 | `577cf3c` | 21: eleven with the symptoms of bug 33, and ten without progress |
-| **10,000,000 to 11,005,000** | **`29934d1`** | **1: bug 36** |
+| 10,000,000 to 11,005,000 | `29934d1` | 1: bug 36 |
+| 30,000,000 to 30,100,000 | `effc5c6` | 3: bugs 37 and 38 |
+| 30,000,000 to 30,400,000 | `e3b4913` | 2: bugs 39 and 40 |
+| 30,400,000 to 30,900,000 | `3a2527d` | 5: bugs 41 and 42 |
+| **31,000,000 to 31,680,000** | **`013b9dd`** | **0** |
 
-In that last run 1,004,999 seeds passed, with 16.7 million faults and 46 million entries, and together they reach all 114 marks. It took twelve 8-core machines about ten minutes.
+The last run had 11.3 million faults and 31.5 million entries, and reached every mark but `raft.dispute_won`, which only bug 36's script does. None of bugs 37 to 42 lost data or gave a wrong answer.
+Bugs 37 to 40 were there when a million seeds passed on `29934d1`, and 37 takes only a short script. The plans have since gained shared sites, long chains and deputies. So a clean sweep speaks only for the plans that it draws.
+
+On `29934d1` 1,004,999 seeds passed, with 16.7 million faults and 46 million entries, and together they reach all 114 marks. It took twelve 8-core machines about ten minutes.
 Twenty of the 21 earlier failures passed again after other fixes had changed their stories, so only their symptoms tie them to a cause.
 
 **Twice the judge was wrong.** A gateway that spoils the end of a follow has withheld it, and the client's cure is its audit, which takes longer than the minute that the judge allowed. Two of those four seeds were read, and the other two
