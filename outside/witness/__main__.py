@@ -92,6 +92,7 @@ def record(args: argparse.Namespace, folder: Path) -> None:
             shared.Event(),
             shared.Event(),
             shared.RawArray("q", len(urls) if "hall" in args.sideshows else 0),
+            pings=bool(args.network),
         )
         asyncio.run(play(stage, args.extras, disturb))
 

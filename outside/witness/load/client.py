@@ -50,6 +50,8 @@ class Stage:
     """The last write has its verdict: readers must now reach the end."""
     seats: Any
     """Shared memory: for each node, the last entry of the hall that its seated reader has. Empty if there are none."""
+    pings: bool
+    """Silent follows ping. Only other machines need that: this one's kernel closes a dead node's connections."""
 
     def key(self, name: str) -> Key:
         return Key(hashlib.sha256(f"{self.run} {name}".encode()).digest())
@@ -80,7 +82,7 @@ class Client:
         self._healed_at: float | None = None
 
     def dial(self, url: str) -> Socket:
-        return Socket(self.http, url, self.record, self.name)
+        return Socket(self.http, url, self.record, self.name, self.stage.pings)
 
     def any_socket(self) -> Socket:
         return self.random.choice(self.sockets)

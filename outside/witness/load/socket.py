@@ -77,8 +77,8 @@ def _read_decline(cursor: Cursor) -> Answer:
 class Socket:
     """A connection to one node, dialled again when it is next used."""
 
-    def __init__(self, http: aiohttp.ClientSession, url: str, record: Recorder, name: str) -> None:
-        self.http, self.url, self.record, self.name = http, url, record, name
+    def __init__(self, http: aiohttp.ClientSession, url: str, record: Recorder, name: str, pings: bool) -> None:
+        self.http, self.url, self.record, self.name, self.pings = http, url, record, name, pings
         self._tags = itertools.count()
         self._waiting: dict[int, asyncio.Future[Reply]] = {}
         self._writes: dict[int, tuple[Write, float]] = {}
@@ -107,7 +107,7 @@ class Socket:
         page = await self._page(self._follow_tag, ns, token, b"\1", None)
         while page:
             yield page
-            page = await self._next_pushed()
+            page = await (self._next_pushed() if self.pings else self._pushed.get())
 
     async def locate(self, ns: bytes) -> Located | None:
         reply = await self._query(next(self._tags), ns, None, b"\3")
@@ -126,6 +126,7 @@ class Socket:
         """Pings in silence, since a machine that lost power resets a connection only when it is sent something.
 
         Silence alone ends nothing, so a node that answers pings and pushes no pages is still caught.
+        But a ping hides a stall that any message ends, or that it turns into a close.
         """
         while True:
             with suppress(TimeoutError):
