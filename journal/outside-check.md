@@ -56,6 +56,24 @@ The formats page was enough. The first client written from it had its writes sav
 | On separate machines, all twelve of the hall's readers stopped | [They never pinged](separate-machines.md#what-they-found), so they waited on connections to machines that had lost power |
 | Two frozen nodes died of SIGHUP, and the run failed with 759,607 violations | The run was in the background, and its shell exited just then. A frozen `sleep` dies the same way. Their committees never came back, so the final logs were not read, and all that was recorded counted as lost. Read `no-crash` and `progress` first |
 
+## The ping that made it less strict
+
+`a5a9c8e` changed the check after it had failed, in [run 8 on separate machines](separate-machines.md#what-they-found). The change was then reviewed apart from its author, with no sight of the product's source.
+
+**The diagnosis was right.** In that run's record, the twelve readers got their last pages in pairs, by machine, at 10.04, 22.05 to 22.06, 22.55 and 34.07 s: each machine's first power loss. A reader that sends nothing cannot learn of that,
+and no node could have told it. The formats page did not then tell clients to ping. It does now.
+
+**The changed check was not as strict as before.** `tests/test_follow.py` has a mock node that sends a follow's first page, and then nothing unasked:
+
+| When it is pinged, the node | Without pings | With pings |
+|---|---|---|
+| Answers, and pushes nothing | The reader stalls, which is reported | The same |
+| Wakes, and pushes what it had held | The reader stalls | It goes on |
+| Closes the connection | The reader stalls | The follow ends, and the hall's reader starts another |
+
+A client that pings, as it should, would get past the last two as well. But a lost wake-up is worth finding, and one host needs no ping. So the check now pings only with `--network`,
+where it cannot do without, and is otherwise as strict as it was. The runs on `013b9dd` below had no pings, so the product does not depend on them there.
+
 ## The last runs
 
 `outside/run` on `a9a7fb0`: seed 1, 178 s, 382,130 acknowledgements through five kinds of client, and no violation.
@@ -67,3 +85,13 @@ On the same commit, simulator seeds 100,000 to 119,999 all passed.
 `outside/run` on the release build of `effc5c6`, run once: seed 1, 246 s, 34 faults, 664,692 acknowledgements through five kinds of client, 587,916 entries, 195 handovers, and no violation.
 The nodes counted 44,915 sealed pages and 265 referred ranges, so deputies were at work. On separate machines that build passed the drill, with every bid saved.
 It passed the harder drill at the second try, once the check's readers pinged. The run on one host came before that change to the check.
+
+**These are the last runs, on the final code:** the release build of `013b9dd`, which is 0.2.0, with the SDKs built from it. Each was started once, with seed 1.
+
+| Flags | Seconds | Faults | Acknowledgements | Entries | Handovers | Sealed pages | Violations |
+|---|---|---|---|---|---|---|---|
+| none | 268 | 34 | 662,516 | 582,249 | 170 | 44,141 | 0 |
+| `--upgrade-from` the release build of 0.1.0, `--rounds 1` | 147 | 17 | 352,863 | 315,195 | 103 | 4,614 | 0 |
+
+After every fault the network was whole again within 1.5 s. The upgrade ran the clients of 0.2.0, so it shows nothing about those of 0.1.0, or about going back.
+[On separate machines](separate-machines.md#the-runs) the same build passed both drills at the first try, with every bid saved.

@@ -39,7 +39,8 @@ Three seconds before a fault that aims at a leader, every committee is asked to 
 ## The runs
 
 Every run is listed, but for one start that a mistake in the script's settings ended before any load. Speeds through tunnels vary, and so do the machines, so the waits say little about the product's speed.
-Runs 7 to 9 shared a new set of machines of the same sizes. The load machine's cores were full up to run 6, but 57% idle in run 7 and about 45% idle in runs 8 and 9.
+Runs 7 to 9 shared a new set of machines of the same sizes, and runs 10 and 11 another. The load machine's cores were full up to run 6, but 57% idle in run 7, about 45% in runs 8 and 9, 12% in run 10 and 6% in run 11.
+**Runs 10 and 11 are the last, on the final code of 0.2.0**, with the SDKs built from it. Each was started once.
 
 | | Build | Faults | Outside check | `bench` |
 |---|---|---|---|---|
@@ -52,13 +53,18 @@ Runs 7 to 9 shared a new set of machines of the same sizes. The load machine's c
 | 7 | `effc5c6` | The schedule, with run 6's load and seed | 555,001 acknowledgements, no violation | 1,817,003 entries, all saved, no violation. p99 6.6 s, longest wait 12.6 s |
 | 8 | `effc5c6` | The harder drill | 681,115 acknowledgements. **Failed**: 12 violations of `progress`, by a fault of the check | 1,817,003 entries, all saved, no violation. p99 7.2 s, longest wait 13.0 s |
 | 9 | `effc5c6`, with the check mended | The harder drill | 672,702 acknowledgements, no violation | 1,817,003 entries, all saved, no violation. p99 7.1 s, longest wait 13.4 s |
+| 10 | `013b9dd` | The schedule | 322,042 acknowledgements, no violation | 1,817,003 entries, all saved, no violation. p99 9.0 s, longest wait 13.2 s |
+| 11 | `013b9dd` | The harder drill | 339,582 acknowledgements, no violation | 1,817,003 entries, all saved, no violation. p99 7.9 s, longest wait 15.0 s |
 
 [The harder drill](../outside/apart/README.md) has five sites, and adds forgeries, trims and the hall, a private namespace with a reader on every node. It also hands every committee
-to one machine while the last backlog drains. In run 9 the ten nodes on the other machines each counted about 1,590 `sealed_pages` after the last restart, so deputies were at work.
+to one machine while the last backlog drains. In run 9 the ten nodes on the other machines each counted about 1,590 `sealed_pages` after the last restart, so deputies were at work. In run 11 they counted 69 to 130.
+
+In runs 10 and 11 the benchmark took 43 and 49 s to start, against 16 to 20 s in runs 7 to 9. The outside check's 315 s do not wait for it, so its load ended 23 and 19 s after the last restart, against 47 s in run 9.
+It still covered every fault, but with only about 58% and 50% of the acknowledgements of runs 7 and 9.
 
 In each of runs 2, 5 and 6 the unflushed control file was empty after 39 of 45 restarts of a machine, while the flushed one held 32 KB to 2.4 MB. In the other six it held
 only about the first ten blocks, from before the disk was capped, which flushes it. In run 4 it was empty after all 30.
-In each of runs 7 to 9 it was empty after 39 of 45, and otherwise held three or four blocks, while the flushed one held 45 to 741 KB.
+In each of runs 7 to 9 it was empty after 39 of 45, and otherwise held three or four blocks, while the flushed one held 45 to 741 KB. Runs 10 and 11 gave 39 of 45 too, with two to four blocks otherwise, against 45 to 1,053 KB.
 
 In run 6, all 12 aimed faults hit the leader of the outside check's auction, and 10 hit the benchmark's too. The former paused for 4.1 to 5.7 s
 when all machines lost power, for 6.5 s in the split with no majority, and for under 0.8 s in every other fault. In runs 7 and 9, all 12 hit both leaders.
@@ -84,22 +90,24 @@ leader got 424,000 requests, gave 447,000 "busy" answers, and accepted 288,000 w
 All 300,000 writes to the other namespaces were saved. About 14,000 of the `unknown` bids are in the log, as that outcome allows.
 
 [The cause that was found](overload.md#backlogs-that-would-not-drain) was another: a backlog got only an equal share of each batch. `7963200` changed that, and run 7 repeated run 6 once.
-Both auctions' leaders again landed on one machine after the last outage, and in runs 8 and 9 they were put on one. Every bid was saved:
+Both auctions' leaders again landed on one machine after the last outage, and in runs 8 and 9 they were put on one. In run 10 they landed on one, and in run 11 were put there. Every bid was saved:
 
-| After the last restart | Run 6 | Run 7 | Run 8 | Run 9 |
-|---|---|---|---|---|
-| The benchmark's auction was back at the offered rate after | Never | 9 s | 9 s | 11 s |
-| Its highest rate meanwhile, in bids a second | About 5,000 | 17,395 | 21,494 | 22,759 |
-| Its leader's "busy" answers | 447,000 | 0 | 0 | 15,218 |
+| After the last restart | Run 6 | Run 7 | Run 8 | Run 9 | Run 10 | Run 11 |
+|---|---|---|---|---|---|---|
+| The benchmark's auction was back at the offered rate after | Never | 9 s | 9 s | 11 s | 10 s | 12 s |
+| Its highest rate meanwhile, in bids a second | About 5,000 | 17,395 | 21,494 | 22,759 | 19,815 | 21,405 |
+| Its leader's "busy" answers | 447,000 | 0 | 0 | 15,218 | 3,135 | 4,472 |
 
-The old build was not run on these machines, and their load machine had more to spare than run 6's. So the runs show that the drill passes, but not how much of that is the change's doing.
+The old build was not run on these machines, and the load machine of runs 7 to 9 had more to spare than run 6's. So the runs show that the drill passes, but not how much of that is the change's doing.
 
 **The check's readers did not notice a power loss.** In run 8, each of the hall's twelve readers got its last page within 0.1 s of the first power loss of its node's machine, at 10, 22, 22.5 or 34 s.
 They use the bare socket and sent nothing while they followed, so no reset ever came. On one host the kernel closes a killed node's connections, which had hidden this.
 The command line, Python, TypeScript and event streams all followed the hall to its end. On that same network, two bare follows then sat through one power loss: the one that pinged ended, and the other
-was still waiting after 20 s. The check now pings after 1 s of silence. It does not follow again unless the connection ends, so a node that stops pushing is still caught.
+was still waiting after 20 s. The check now pings after 1 s of silence. It does not follow again unless the connection ends, so a node that only stops pushing is still caught.
+[A review of that change](outside-check.md#the-ping-that-made-it-less-strict) upheld the diagnosis, but found two kinds of stall that a ping hides.
 
 ## What this does not show
 
 No machine lost real mains power, no block was torn, and no disk's cache lied. The load was about 7,000 writes a second, not 40,000, and the clocks agreed.
 The outside check judges `needs-majority` and `others-go-on` only for faults of its own, so here it would see such a failure only as a number that changed.
+A reader follows again after each power loss, so a node that stops pushing is caught only if that begins after the last restart, and outlasts a ping.
