@@ -5,8 +5,17 @@ use std::net::TcpListener;
 
 #[test]
 fn the_data_of_0_1_0_opens_whole() {
+    opens_whole("0.1.0");
+}
+
+#[test]
+fn the_data_of_0_2_0_opens_whole() {
+    opens_whole("0.2.0");
+}
+
+fn opens_whole(release: &str) {
     let shell = Shell::offline();
-    shell.ok(&format!("tar -xzf '{}/tests/released/0.1.0.tar.gz'", env!("CARGO_MANIFEST_DIR")));
+    shell.ok(&format!("tar -xzf '{}/tests/released/{release}.tar.gz'", env!("CARGO_MANIFEST_DIR")));
     // An address that nothing else here uses, so the port stays free.
     let address = TcpListener::bind("127.0.1.1:0").unwrap().local_addr().unwrap();
     shell.ok(&format!("sed -i 's|^nodes = .*|nodes = [\"http://{address}\"]|' home/profiles/dev.toml"));
