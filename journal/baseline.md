@@ -59,3 +59,18 @@ So I ran T1 and T2 again on another such machine, T2 for 8 s with 10,000 quiet n
 
 With a quiet host the two auctions are level, since both fill the machine. `29934d1` may still suffer more from each second that is taken from it.
 On the host with IFMA, in three alternating runs of 6 s, T2's reader p99 was 9.9, 7.3 and 7.2 ms for the baseline and 5.3, 5.2 and 5.1 for `29934d1`. The baseline's median was lower, 2.8 ms against 3.2.
+
+## 0.2.0 against the baseline
+[The figures](../docs/performance.md#beside-the-baseline) are from the host with IFMA, with the flags above, but T2 for 30 s and T4 at 200,000/s for 5 s. The auction's p99 was lower in all three pairs, by 31, 57 and 47%.
+
+Two figures are worse than the baseline's, and I traced neither. The longest wait after a kill was 29 to 36 ms against 20 to 23, and the median at 200,000/s was about 10 ms against 7.
+
+An hour later the host was slower, and 250,000/s at 64 bytes, which `29934d1` had once held for 3 s, collapsed. `flooders` also took more than twice as long as it had. To tell the host from the code, the two builds took turns:
+
+| | `29934d1` | `013b9dd` |
+|---|---|---|
+| 250,000/s at 64 bytes for 5 s, p99 | 6.4, 5.1, 4.0 s | 6.1, 5.9, 4.7 s |
+| `flooders` for 10 s, reader p99 | 32, 23 ms | 28, 23 ms |
+| Its revocations' p99 | 25, 17 ms | 23, 17 ms |
+
+So it was the host. T7 is met in a good hour (7.4 ms for revocations on `29934d1`) and missed in a bad one, since the flood takes the last processors that the auction leaves.

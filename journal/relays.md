@@ -49,6 +49,8 @@ So one entry needs 1.7 core-seconds, or over 50 ms of the whole host, and entrie
 I guessed that the client's zeroing of 16 KiB before each read mattered, since it was among the top lines of a flat profile. Removing it made no difference that shows through the noise.
 A generator that only counted bytes would probably meet the target, but would no longer measure readers that check their pages.
 
+On `013b9dd`, three runs of 30 s had a p99 of 124 ms, 152 ms and 1.8 s. In the last, readers fell 2 s behind twice, 20 s apart, and I did not find out why.
+
 ## Parked readers
 The leader had a map of maps of sets, whose smallest nodes come to about 1 KiB for a namespace with one reader. Flat sets of short keys replaced it.
 A counting allocator in the simulator shows 705 bytes freed for each follow that ends, gateway and leader together, with 2,500 private namespaces followed on one connection.

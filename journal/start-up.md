@@ -76,6 +76,8 @@ A tiny namespace's policy is read from the journal, so those cold writes went to
 
 **The entries' p99 missed too, and proves little either way.** Single rounds of both sizes stalled for 75 to 150 ms, warm and cold alike, and I did not find out why. The best rounds had cold p99s of 6.1 and 8.3 ms.
 
+On `013b9dd` and a quiet host, with nodes that had run since before their fill, [every wait, start and memory figure](../docs/performance.md#size-and-time) grew by 40% or less. Recovery alone grew by 58 to 66%, or 13 ms.
+
 ## Memory
 
 After the writes a node held 72 and 89 MiB at 400,000 and 4 million namespaces, and 76 and 98 MiB at 1 and 10 million entries. After a start all four hold 21 to 24 MiB.
