@@ -73,4 +73,4 @@ An hour later the host was slower, and 250,000/s at 64 bytes, which `29934d1` ha
 | `flooders` for 10 s, reader p99 | 32, 23 ms | 28, 23 ms |
 | Its revocations' p99 | 25, 17 ms | 23, 17 ms |
 
-So it was the host. T7 is met in a good hour (7.4 ms for revocations on `29934d1`) and missed in a bad one, since the flood takes the last processors that the auction leaves.
+So it was the host. T7 is met in a good hour (7.4 ms for revocations on `29934d1`) and missed in a bad one, probably because the flood takes the last processors that the auction leaves.
