@@ -53,6 +53,7 @@ The formats page was enough. The first client written from it had its writes sav
 | A node sent a second verdict under a tag that it had answered | Nothing promises one. The check had assumed it, and now judges every verdict that comes |
 | The command line had no network | The check gave `profile add` several `--node` flags. It takes one a call, as its page shows |
 | A wiped node takes 14 to 16 s to regain its seats, against under 2 s to recover from other faults | Measured with the default review every 10 s. The check now reviews every second |
+| The short form in CI failed once, with no violation but no page read just before a token expired | Of its two expiries, one fell in a fault of the hall and one after the load. Expiry now comes first in each cycle, so one falls before any fault |
 | On separate machines, all twelve of the hall's readers stopped | [They never pinged](separate-machines.md#what-they-found), so they waited on connections to machines that had lost power |
 | Two frozen nodes died of SIGHUP, and the run failed with 759,607 violations | The run was in the background, and its shell exited just then. A frozen `sleep` dies the same way. Their committees never came back, so the final logs were not read, and all that was recorded counted as lost. Read `no-crash` and `progress` first |
 

@@ -68,13 +68,14 @@ async def _expel(client: Client, ns: bytes) -> None:
 
 
 async def ushers(client: Client) -> None:
-    """Rights end in each of three ways, on all nodes at once: a revocation, a return to private, an expiry."""
+    """Rights end in each of three ways, on all nodes at once: an expiry, a revocation, a return to private."""
     stage, ns = client.stage, client.stage.ns("hall")
     while client.running():
+        # An expiry shows nothing unless the hall is growing just then, so the first comes before any fault.
+        tokens: list[bytes | None] = [client.token(seat_key(stage, 0), ns, SHORT_TOKEN_MS)]
+        await readers.lose_right(client, ns, tokens, stage.urls, lambda: asyncio.sleep(SHORT_TOKEN_MS / 1000))
         for _ in range(3):
             await _expel(client, ns)
         await client.change(ns, wire.MAKE_PUBLIC)
         tokens = [None, client.token(client.new_key(), ns)]
         await readers.lose_right(client, ns, tokens, stage.urls, lambda: client.change(ns, wire.MAKE_PRIVATE))
-        tokens = [client.token(seat_key(stage, 0), ns, SHORT_TOKEN_MS)]
-        await readers.lose_right(client, ns, tokens, stage.urls, lambda: asyncio.sleep(SHORT_TOKEN_MS / 1000))
