@@ -107,7 +107,7 @@ pub fn file(bytes: &[u8]) {
 /// A message between nodes, or the batch inside one.
 pub fn peer(bytes: &[u8]) {
     for message in canonical::<PeerMessage>(bytes) {
-        let _ = (message.is_bulk(), message.live_ns());
+        let _ = (message.is_bulk(), message.live());
     }
     is_batch(bytes);
 }
