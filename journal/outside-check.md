@@ -87,12 +87,17 @@ On the same commit, simulator seeds 100,000 to 119,999 all passed.
 The nodes counted 44,915 sealed pages and 265 referred ranges, so deputies were at work. On separate machines that build passed the drill, with every bid saved.
 It passed the harder drill at the second try, once the check's readers pinged. The run on one host came before that change to the check.
 
-**These are the last runs, on the final code:** the release build of `013b9dd`, which is 0.2.0, with the SDKs built from it. Each was started once, with seed 1.
+**These runs were on the final code:** the release build of `013b9dd`, which is 0.2.0, with the SDKs built from it. Each was started once, with seed 1.
 
 | Flags | Seconds | Faults | Acknowledgements | Entries | Handovers | Sealed pages | Violations |
 |---|---|---|---|---|---|---|---|
 | none | 268 | 34 | 662,516 | 582,249 | 170 | 44,141 | 0 |
 | `--upgrade-from` the release build of 0.1.0, `--rounds 1` | 147 | 17 | 352,863 | 315,195 | 103 | 4,614 | 0 |
 
-After every fault the network was whole again within 1.5 s. The upgrade ran the clients of 0.2.0, so it shows nothing about those of 0.1.0, or about going back.
+After every fault of those two runs, the network was whole again within 1.5 s. The upgrade ran the clients of 0.2.0, so it shows nothing about those of 0.1.0, or about going back.
 [On separate machines](separate-machines.md#the-runs) the same build passed both drills at the first try, with every bid saved.
+
+**The last run** was `outside/run` on that build, once, after `d262cd0` put the expiry first: seed 1, 332 s, 34 faults, 722,970 acknowledgements, 637,653 entries, 184 handovers,
+1,749 pages read just before a token expired, no violation, and the network whole again within 4.1 s of every fault.
+A review apart from that change's author found its diagnosis right: in the failed run the hall gained no entry in the last 0.9 s of either token, and its readers had been given the newest one.
+The judge and the required evidence are unchanged, and each of this run's 15 cycles had an expiry, but the one before the faults can now supply that evidence alone, so a pass no longer shows that any came later.
