@@ -13,7 +13,7 @@ from collections import Counter
 from pathlib import Path
 
 from .faults import KINDS, SURVIVABLE, Faults
-from .judge import judge
+from .judge import LATE_EXPIRIES, judge
 from .load.cast import SDKS, SIDESHOWS
 from .load.client import Client, Stage
 from .network import Network
@@ -124,6 +124,9 @@ def report(folder: Path, args: argparse.Namespace) -> bool:
     needed = NEEDED + [name for extra in args.extras for name in NEEDED_OF[extra]]
     if "hall" in args.extras and not (args.network or args.upgrade_from):
         needed += DEPUTIES_AT_WORK
+    # One round can have so few expiries that each falls where the hall stands still.
+    if "hall" in args.extras and not args.network and args.rounds > 1:
+        needed.append(LATE_EXPIRIES)
     if missing := [name for name in needed if not verdict.counts[name]]:
         print(f"NO EVIDENCE of {', '.join(missing)}")
     print(f"{broken.total()} violations", dict(broken) or "")

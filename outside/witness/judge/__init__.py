@@ -28,6 +28,7 @@ from .namespace import History, Namespace
 
 CERTIFICATES_PER_TASK = 2000
 LAST_MOMENT_MS = 200
+LATE_EXPIRIES = "pages read just before a token expired, once faults had begun"
 
 
 @dataclass
@@ -44,6 +45,7 @@ def judge(events: Iterable[Event]) -> Verdict:
     handovers: dict[str, None] = {}
     vouched: dict[Vouched, None] = {}
     counts: Counter[str] = Counter()
+    first_fault, last_moments = inf, []
     for event in events:
         match event:
             case Attempt():
@@ -56,6 +58,7 @@ def judge(events: Iterable[Event]) -> Verdict:
                 counts[f"entries read via {event.via}"] += len(event.entries)
                 if event.expires and event.entries and event.expires - event.entries[-1][1] < LAST_MOMENT_MS:
                     counts["pages read just before a token expired"] += 1
+                    last_moments.append(event.done)
             case Head():
                 histories[event.ns].heads.append(event)
                 counts["heads"] += 1
@@ -70,6 +73,7 @@ def judge(events: Iterable[Event]) -> Verdict:
                 founding = event
             case Fault():
                 counts[f"fault: {event.what.split()[0]}"] += 1
+                first_fault = min(first_fault, event.start)
             case Outage():
                 outages.append(event)
             case Backlog():
@@ -79,6 +83,7 @@ def judge(events: Iterable[Event]) -> Verdict:
             case Trouble():
                 found.append(event)
     counts.update(namespaces=len(histories), certificates=len(vouched), handovers=len(handovers))
+    counts[LATE_EXPIRIES] += sum(done > first_fault for done in last_moments)
     found += _certificates(founding, handovers, list(vouched))
     for ns, history in histories.items():
         namespace = Namespace(founding.network, ns, history)
