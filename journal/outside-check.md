@@ -97,7 +97,9 @@ It passed the harder drill at the second try, once the check's readers pinged. T
 After every fault of those two runs, the network was whole again within 1.5 s. The upgrade ran the clients of 0.2.0, so it shows nothing about those of 0.1.0, or about going back.
 [On separate machines](separate-machines.md#the-runs) the same build passed both drills at the first try, with every bid saved.
 
-**The last run** was `outside/run` on that build, once, after `d262cd0` put the expiry first: seed 1, 332 s, 34 faults, 722,970 acknowledgements, 637,653 entries, 184 handovers,
+`outside/run` ran again on that build, once, after `d262cd0` put the expiry first: seed 1, 332 s, 34 faults, 722,970 acknowledgements, 637,653 entries, 184 handovers,
 1,749 pages read just before a token expired, no violation, and the network whole again within 4.1 s of every fault.
 A review apart from that change's author found its diagnosis right: in the failed run the hall gained no entry in the last 0.9 s of either token, and its readers had been given the newest one.
-The judge and the required evidence are unchanged, and each of this run's 15 cycles had an expiry, but the one before the faults can now supply that evidence alone, so a pass no longer shows that any came later.
+It also found that the expiry before the faults could now supply the evidence alone. So a run of two rounds or more must now show one among the faults too. The short form in CI need not.
+
+**The last run** had that rule, on the same build: seed 1, 296 s, 34 faults, 675,648 acknowledgements, 594,229 entries, 168 handovers, 2,512 pages read just before a token expired once faults had begun, and no violation.
