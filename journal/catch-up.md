@@ -39,7 +39,7 @@ never the new leader.
 ## Several steps at once
 A member fetched 512 KiB, waited a round trip, and asked again. That is 12 MiB/s at 30 ms, about what the auction writes, so a distant newcomer might never finish.
 The simulator gave these times for 48 MiB, in simulated time, with no limit on the links and checks that cost nothing
-(`cargo test -p keelway-sim --test traps copying_speed -- --ignored --nocapture`):
+(`cargo test -p keelway-sim --test traps copying_speed -- --nocapture`):
 
 | Round trip | One step at a time | With up to 16 more out |
 |---|---|---|

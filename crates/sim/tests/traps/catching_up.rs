@@ -353,11 +353,11 @@ fn steps_that_were_cut_for_entries_of_another_size_lose_none() {
 }
 
 #[test]
-#[ignore = "it prints figures, with the default steps"]
 fn copying_speed() {
     for round_trip_ms in [2, 30, 100] {
         let copy = || time_to_copy(round_trip_ms, 512 << 10, &[64 << 10; 768]).expect("it holds");
         let (overlapping, singly) = (copy(), keelway_marks::without_rule("core.steps_overlap", copy));
         eprintln!("48 MiB over {round_trip_ms} ms: {overlapping} ms, and {singly} ms one step at a time");
+        assert!(overlapping <= singly && (round_trip_ms < 30 || 2 * overlapping < singly));
     }
 }
