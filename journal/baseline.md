@@ -73,4 +73,6 @@ An hour later the host was slower, and 250,000/s at 64 bytes, which `29934d1` ha
 | `flooders` for 10 s, reader p99 | 32, 23 ms | 28, 23 ms |
 | Its revocations' p99 | 25, 17 ms | 23, 17 ms |
 
-So it was the host. T7 is met in a good hour (7.4 ms for revocations on `29934d1`) and missed in a bad one, probably because the flood takes the last processors that the auction leaves.
+So it was the host. T7 is met in a good hour (7.4 ms for revocations on `29934d1`) and missed in a bad one.
+In one later pair of 10 s runs, the flood took the nodes from 18.0 cores to 19.7 and the generator from 4.0 to 4.5, and left the leader at 4. The readers' median went from about 4 ms to 6,
+and revocations had a p99 of 10.8 ms against the bids' 11.7. So a revocation waits no longer than a bid, and the miss is the auction's own wait at 50,000 writes a second on this host.
