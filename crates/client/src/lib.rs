@@ -48,7 +48,7 @@ pub use writer::Writer;
 
 /// A new random signing key.
 pub fn new_key() -> format::SecretKey {
-    format::SecretKey::from_seed(entropy())
+    format::SecretKey::draw(entropy)
 }
 
 /// Straight from the operating system, so that a forked process shares none with its parent.

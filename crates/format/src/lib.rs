@@ -9,6 +9,7 @@ mod codec;
 mod directory;
 mod ids;
 pub mod json;
+mod key_text;
 pub mod limits;
 mod merkle;
 mod network;
@@ -28,6 +29,7 @@ pub use certificate::{Certificate, Certified, Head, Item, ProofError, Receipt, S
 pub use codec::{DecodeError, decode, decode_all, encode, encode_into};
 pub use directory::{Directory, Handover, Reach};
 pub use ids::{DiskId, Hash, NsId, ParseIdError, PublicKey, Seq, Time};
+pub use key_text::NotPublic;
 pub use merkle::{Frontier, Subtree, leaf_hash, next_policy_hash, subtrees};
 pub use network::{Charter, Genesis, Member, NetworkSettings, NodeInfo, Operator};
 pub use outcome::{Decline, NotYet, Refusal, Verdict};

@@ -3,8 +3,8 @@
 use crate::accept::{Before, Decision, Known};
 use crate::policy::Policy;
 use keelway_format::{
-    Entry, Frontier, Hash, Hashed, Head, NsId, Seq, Signers, Subtree, Time, Write, leaf_hash,
-    next_policy_hash,
+    Action, Entry, Frontier, Hash, Hashed, Head, NsId, Refusal, Seq, Signers, Subtree, Time, Verdict, Write,
+    leaf_hash, next_policy_hash,
 };
 
 /// Size 0 says that the namespace does not exist yet.
@@ -40,6 +40,12 @@ impl Log {
     /// A write without its payload gets the same decision.
     pub fn judge(&self, write: &Hashed, time: Time, known: Known) -> Decision {
         debug_assert_eq!(write.body.ns, self.ns, "a write is judged by its own namespace");
+        if self.ns == self.network
+            && known.own.is_none()
+            && matches!(&write.body.action, Action::Change(change) if crate::harms_roster(change))
+        {
+            return Decision::Final(Verdict::Refused(Refusal::Malformed));
+        }
         Before { network: self.network, size: self.size(), policy: self.policy() }.judge(write, time, known)
     }
 

@@ -20,7 +20,7 @@ pub fn read(path: &Path) -> Result<SecretKey> {
 
 /// Draws a key and saves it. Never replaces a file.
 pub fn create(path: &Path) -> Result<SecretKey> {
-    let key = SecretKey::from_seed(rand::random());
+    let key = SecretKey::draw(rand::random);
     let save = || {
         let mut file = fs::OpenOptions::new().write(true).create_new(true).mode(0o600).open(path)?;
         file.write_all(format!("{}\n", hex::encode(key.seed())).as_bytes())?;
