@@ -1,6 +1,6 @@
 /** Keys and a store in IndexedDB, which the page's origin alone can use. */
 
-import { createStore, del, get, keys, set, update } from "idb-keyval";
+import { createStore, del, get, keys, set, update, type UseStore } from "idb-keyval";
 import { Key } from "./key.js";
 import type { Store } from "./store.js";
 
@@ -9,9 +9,23 @@ interface Kept {
   public: string;
 }
 
-/** This browser's key of that name, made at first use. Not even the page can read its secret. */
+/** A table whose transactions complete only once they are on disk. Chromium's default does not wait. */
+function durableTable(database: string, name: string): UseStore {
+  const open = createStore(database, name);
+  return (mode, work) =>
+    open("readonly", ({ transaction }) =>
+      work(transaction.db.transaction(name, mode, { durability: "strict" }).objectStore(name)),
+    );
+}
+
+/**
+ * This browser's key of that name, made at first use. Not even the page can read its secret.
+ * It asks the browser not to evict the site's data, and `navigator.storage.persisted()` gives the answer.
+ */
 export async function browserKey(name = "default"): Promise<Key> {
-  const [table, fresh] = [createStore("keelway-keys", "keys"), await Key.generate()];
+  // The answer is not awaited, since a browser may ask the person first. Workers cannot ask at all.
+  if ("persist" in navigator.storage) navigator.storage.persist().catch(() => false);
+  const [table, fresh] = [durableTable("keelway-keys", "keys"), await Key.generate()];
   let kept: Kept = { secret: fresh.secret, public: fresh.public };
   // One transaction, so two tabs that start together agree on the key.
   await update<Kept>(name, (old) => (kept = old ?? kept), table);
@@ -19,7 +33,7 @@ export async function browserKey(name = "default"): Promise<Key> {
 }
 
 export function browserStore(name = "default"): Store {
-  const table = createStore(`keelway-store-${name}`, "values");
+  const table = durableTable(`keelway-store-${name}`, "values");
   return {
     get: (name) => get<Uint8Array>(name, table),
     set: (name, value) => set(name, value, table),

@@ -1,8 +1,8 @@
 /** The command line's keys and profiles, and a store in a folder. */
 
-import { mkdir, readdir, readFile, rm } from "node:fs/promises";
+import { mkdir, open, readdir, readFile, rm } from "node:fs/promises";
 import { homedir } from "node:os";
-import { join } from "node:path";
+import { dirname, join, resolve } from "node:path";
 import pLimit from "p-limit";
 import { parse } from "smol-toml";
 import writeAtomically from "write-file-atomic";
@@ -57,14 +57,35 @@ export async function profile(
 const FILES_OPEN = 64;
 const SUFFIX = ".keelway";
 
-/** A file for each value, flushed and then renamed into place. */
-export function folderStore(folder: string): Store {
+/** Makes a folder's list of names survive a power loss. Windows cannot open a folder, and has no such call. */
+async function syncFolder(folder: string): Promise<void> {
+  if (process.platform === "win32") return;
+  const handle = await open(folder, "r");
+  await handle.sync().finally(() => handle.close());
+}
+
+/** Makes a folder, given by its full path, and syncs the parent of each folder that was new. */
+async function makeFolder(folder: string): Promise<void> {
+  const first = await mkdir(folder, { recursive: true, mode: 0o700 });
+  for (let made = folder; first && made.length >= first.length; made = dirname(made))
+    await syncFolder(dirname(made));
+}
+
+/** A file for each value. It is flushed and renamed into place, and then the folder is flushed. */
+export function folderStore(given: string): Store {
+  const folder = resolve(given);
   const path = (name: string) => join(folder, encodeURIComponent(name) + SUFFIX);
-  const made = () => mkdir(folder, { recursive: true, mode: 0o700 });
   const limit = pLimit(FILES_OPEN);
+  let making: Promise<void> | undefined;
+  const made = () => (making ??= makeFolder(folder).finally(() => (making = undefined)));
   return {
     get: (name) => readFile(path(name)).catch(ifAbsent),
-    set: (name, value) => limit(() => made().then(() => writeAtomically(path(name), Buffer.from(value)))),
+    set: (name, value) =>
+      limit(async () => {
+        await made();
+        await writeAtomically(path(name), Buffer.from(value), { mode: 0o600 });
+        await syncFolder(folder);
+      }),
     delete: (name) => rm(path(name), { force: true }),
     async names() {
       await made();
