@@ -2,14 +2,7 @@
 
 import type { Status } from "keelway";
 import { dollars, type Price } from "../src/rules.js";
-
-/** One of this browser's bids. */
-export interface Mine {
-  amount: number;
-  /** Its number if it was saved, or else why not. With neither, it is on its way. */
-  seq?: number;
-  trouble?: string;
-}
+import type { Mine } from "./history.js";
 
 export const element = <T extends HTMLElement>(selector: string): T => document.querySelector<T>(selector)!;
 
@@ -70,13 +63,24 @@ export function showPrice({ lot, leads, bids, closed }: Price, me: string, hasBi
   element("#leads").replaceChildren(...rows);
 }
 
-export function showMine(mine: Mine[], price: Price | undefined): void {
-  const rows = mine.map(({ amount, seq, trouble }) => {
-    if (seq === undefined) return row(trouble ?? "Sending…", amount, trouble ? "bad" : "quiet");
-    const note = `Saved as number ${seq}`;
-    if (!price || price.through < seq) return row(note, amount, "");
-    if (price.leads[0]?.seq !== seq) return row(`${note}, beaten`, amount, "quiet");
-    return row(`${note}, ${price.closed ? "won" : "leading"}`, amount, "good");
+function fate({ seq, trouble }: Mine, price: Price): { text: string; tone: string } {
+  if (seq === undefined) return { text: trouble ?? "Sending…", tone: trouble ? "bad" : "quiet" };
+  const note = `Saved as number ${seq}`;
+  if (price.through < seq) return { text: note, tone: "" };
+  if (price.leads[0]?.seq !== seq) return { text: `${note}, beaten`, tone: "quiet" };
+  return { text: `${note}, ${price.closed ? "won" : "leading"}`, tone: "good" };
+}
+
+export function showMine(mine: Mine[], price: Price): void {
+  const rows = mine.map((bid) => {
+    const { text, tone } = fate(bid, price);
+    return row(text, bid.amount, tone);
   });
   element("#mine").replaceChildren(...rows);
+}
+
+/** Puts a bid's fate beside the button, since on a phone the list of bids is out of sight. */
+export function showLatest(bid: Mine, price: Price): void {
+  const { text, tone } = fate(bid, price);
+  show("#latest", `${dollars(bid.amount)}: ${text}`, tone);
 }

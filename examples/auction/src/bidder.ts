@@ -8,15 +8,16 @@ export async function fetchVenue(site: string): Promise<Venue> {
 }
 
 export class Bidder {
-  /** Whether a bid has been saved, which makes the key a writer. Until then each bid needs an invitation. */
-  private isAdmitted = false;
-
-  /** `key` is the public half of the client's key. */
+  /**
+   * `key` is the public half of the client's key. `isAdmitted` says whether one of its bids has been
+   * saved, which makes it a writer. Until then each bid needs an invitation.
+   */
   constructor(
     private readonly site: string,
     private readonly venue: Venue,
     private readonly client: Client,
     private readonly key: string,
+    private isAdmitted = false,
   ) {}
 
   /** The latest price, and then each new one until the lot is closed. */
@@ -31,9 +32,11 @@ export class Bidder {
     }
   }
 
+  /** A bid is named by its amount, so it counts once however many clicks, tabs or retries send it. */
   async bid(bid: Bid): Promise<Written> {
     const invitation = this.isAdmitted ? undefined : await this.signUp();
-    const written = await this.client.write(this.venue.bids, JSON.stringify(bid), { invitation });
+    const id = `bid ${bid.amount}`;
+    const written = await this.client.write(this.venue.bids, JSON.stringify(bid), { id, invitation });
     this.isAdmitted ||= written.outcome === "saved";
     return written;
   }

@@ -31,9 +31,10 @@ async function open(t: TestContext) {
   return house;
 }
 
-/** A person with a browser profile, and so a key, of their own. */
-async function visit(t: TestContext, url: string, name: string): Promise<Page> {
-  const page = await browser.newPage({ viewport: { width: 900, height: 720 } });
+/** A person with a browser profile, and so a key, of their own, unless this is a new tab `beside` another. */
+async function visit(t: TestContext, url: string, name: string, beside?: Page): Promise<Page> {
+  const profile = beside?.context() ?? (await browser.newContext({ viewport: { width: 900, height: 720 } }));
+  const page = await profile.newPage();
   const troubles: unknown[] = [];
   page
     .on("pageerror", (error) => troubles.push(error))
@@ -97,6 +98,85 @@ test("a bid that is on its way survives a reload, with a wrong clock, and counts
     await loggedBids(house.room.bids),
   );
   await page.getByText("You lead.").waitFor();
+});
+
+test("the amount that was typed stays when the price moves, and is not sent once it is too low", async (t) => {
+  const house = await open(t);
+  const [page, rival] = await Promise.all([visit(t, house.url, "Bidder A"), visit(t, house.url, "Bidder B")]);
+  await page.getByLabel("Your bid").fill("700");
+  await page.getByLabel("Your name").focus();
+  await bid(rival, 50_000);
+  await page.locator("#price", { hasText: "$50,000" }).waitFor();
+  assert.equal(await page.getByLabel("Your bid").inputValue(), "700");
+  await page.getByRole("button").click();
+  await bid(page, 60_000);
+  assert.deepEqual(
+    [
+      [await numberOf(rival, 50_000), 50_000],
+      [await numberOf(page, 60_000), 60_000],
+    ],
+    await loggedBids(house.room.bids),
+  );
+  assert.equal(await page.locator("#mine li").count(), 1);
+});
+
+test("a double click bids once, however slow it is, and the button keeps the focus", async (t) => {
+  const house = await open(t);
+  const page = await visit(t, house.url, "Bidder A");
+  await page.getByLabel("Your bid").fill("450");
+  await page.getByRole("button").dblclick();
+  const first = await numberOf(page, 450);
+  await page.getByText("You lead.").waitFor();
+  await page.getByRole("button").click();
+  await bid(page, 500);
+  assert.deepEqual(
+    [
+      [first, 450],
+      [await numberOf(page, 500), 500],
+    ],
+    await loggedBids(house.room.bids),
+  );
+  assert.equal(await page.locator("button:focus").count(), 1);
+});
+
+test("two tabs share one history, and the same bid from both counts once", async (t) => {
+  const house = await open(t);
+  const left = await visit(t, house.url, "Bidder A");
+  const right = await visit(t, house.url, "Bidder A again", left);
+  const tabs = [left, right];
+  await bid(left, 450);
+  await numberOf(left, 450);
+  await bid(right, 500);
+  await numberOf(right, 500);
+  for (const tab of tabs) await tab.getByLabel("Your bid").fill("600");
+  await Promise.all(tabs.map((tab) => tab.locator("form").dispatchEvent("submit")));
+  for (const tab of tabs) await tab.locator("#latest", { hasText: "$600: Saved" }).waitFor();
+  await right.reload();
+  const logged = await loggedBids(house.room.bids);
+  for (const tab of tabs) {
+    const shown = [450, 500, 600].map(async (amount) => [await numberOf(tab, amount), amount]);
+    assert.deepEqual(await Promise.all(shown), logged);
+  }
+});
+
+test("on a phone, a bid that fails says so without scrolling", async (t) => {
+  const house = await open(t);
+  const page = await visit(t, house.url, "Bidder A");
+  await page.setViewportSize({ width: 375, height: 600 });
+  await page.route("**/signup", (route) => route.fulfill({ status: 429 }));
+  await bid(page, 450);
+  const { y, height } = (await page.getByText("Not sent").first().boundingBox())!;
+  await picture(page, "failed");
+  assert.ok(y >= 0 && y + height <= 600, `the failure is shown at ${y}`);
+});
+
+test("the page asks the browser to keep its key", async (t) => {
+  const house = await open(t);
+  const page = await visit(t, house.url, "Bidder A");
+  await page.addInitScript("navigator.storage.persist = async () => (window.hasAsked = true)");
+  await page.reload();
+  await page.getByLabel("Your name").waitFor();
+  assert.equal(await page.evaluate("window.hasAsked"), true);
 });
 
 test("two bidders see one result though the leader and their gateways are killed", async (t) => {
