@@ -10,6 +10,7 @@ use crate::spaces::Spaces;
 use crate::status::{Hot, Traffic};
 use keelway_format::NsId;
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 const SLOTS: usize = 32;
@@ -34,11 +35,14 @@ struct Window {
     /// The start of each slot's ID, and its weight. They are apart from the rest so that a search is short.
     weights: Vec<(u64, u64)>,
     slots: Vec<(NsId, [u32; BUCKETS])>,
+    /// The names of the public namespaces in the slots. They are noted as batches are certified, because a
+    /// namespace may be asleep, and its policy out of memory, by the time it is reported.
+    names: BTreeMap<NsId, String>,
 }
 
 impl Hottest {
     /// A batch is certified `took` after it was made.
-    pub fn certified(&mut self, sections: &[Section], took: Duration, now: Duration) {
+    pub fn certified(&mut self, sections: &[Section], took: Duration, now: Duration, spaces: &Spaces) {
         if self.running.number != window_at(now) {
             self.last = std::mem::take(&mut self.running);
             self.running.number = window_at(now);
@@ -47,18 +51,19 @@ impl Hottest {
         for section in sections.iter().filter(|section| section.accepted.count > 0) {
             self.running.add(section.ns, section.accepted.count, bucket);
         }
+        self.running.note_names(spaces);
     }
 
     /// The last whole second.
-    pub fn report(&self, now: Duration, spaces: &Spaces) -> Traffic {
+    pub fn report(&self, now: Duration) -> Traffic {
         let is_last = |window: &&Window| window.number + 1 == window_at(now);
         let Some(window) = [&self.running, &self.last].into_iter().find(is_last) else {
             return Traffic::default();
         };
         let describe = |(ns, writes_per_s, p99_us): (NsId, u32, u32)| {
-            let public = spaces.policy(ns).filter(|policy| policy.is_public());
-            let id = if public.is_some() { ns.to_string() } else { format!("{ns:.PRIVATE_DIGITS$}") };
-            Hot { id, name: public.map(|policy| policy.name().into()), writes_per_s, p99_us }
+            let name = window.names.get(&ns).cloned();
+            let id = if name.is_some() { ns.to_string() } else { format!("{ns:.PRIVATE_DIGITS$}") };
+            Hot { id, name, writes_per_s, p99_us }
         };
         Traffic { writes_per_s: window.writes, hottest: window.top().into_iter().map(describe).collect() }
     }
@@ -70,11 +75,22 @@ impl Window {
         let held = self.weights.iter().position(|slot| slot.0 == start);
         let at = held.unwrap_or_else(|| self.vacate());
         if held.is_none() || self.slots[at].0 != ns {
+            self.names.remove(&self.slots[at].0);
             self.slots[at] = (ns, [0; BUCKETS]);
         }
         self.weights[at] = (start, self.weights[at].1 + u64::from(writes));
         self.slots[at].1[bucket] += writes;
         self.writes += u64::from(writes);
+    }
+
+    fn note_names(&mut self, spaces: &Spaces) {
+        for (ns, policy) in self.slots.iter().filter_map(|(ns, _)| Some((*ns, spaces.policy(*ns)?))) {
+            if policy.is_public() {
+                self.names.entry(ns).or_insert_with(|| policy.name().into());
+            } else {
+                self.names.remove(&ns);
+            }
+        }
     }
 
     fn vacate(&mut self) -> usize {
@@ -155,9 +171,9 @@ mod tests {
         let (mut hottest, spaces, at) = (Hottest::default(), Spaces::default(), Duration::from_millis);
         let mut section = Section::new(ns(7), 1, Default::default());
         section.accepted.count = 3;
-        hottest.certified(&[section], at(1), at(5_500));
-        let rates = [5_900, 6_100, 7_100].map(|now| hottest.report(at(now), &spaces).writes_per_s);
+        hottest.certified(&[section], at(1), at(5_500), &spaces);
+        let rates = [5_900, 6_100, 7_100].map(|now| hottest.report(at(now)).writes_per_s);
         assert_eq!(rates, [0, 3, 0]);
-        assert_eq!(hottest.report(at(6_100), &spaces).hottest[0].id, "00000007");
+        assert_eq!(hottest.report(at(6_100)).hottest[0].id, "00000007");
     }
 }

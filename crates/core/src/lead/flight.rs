@@ -154,7 +154,7 @@ impl Lead {
         let gateway = flight.answers.verdicts.last().map(|(asker, _)| asker.gateway);
         self.care.certified(&flight.batch.header.sections, took, gateway, host);
         self.deputies.certified(flight.statement.index, took, host);
-        host.hottest.certified(&flight.batch.header.sections, took, host.now.elapsed);
+        host.hottest.certified(&flight.batch.header.sections, took, host.now.elapsed, &host.spaces);
         let Flight { batch, tree, answers: Answers { mut verdicts, declines, heads, charters, .. }, .. } =
             flight;
         let sections: Vec<_> = if heads.is_empty() { Vec::new() } else { batch.sections().collect() };

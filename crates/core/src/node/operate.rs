@@ -27,7 +27,7 @@ impl Node {
             flush_age_ms: host.storage.flush_age(now.elapsed).as_millis() as u64,
             counters: host.counters,
             leader_changes: host.leader_changes.clone(),
-            traffic: host.hottest.report(now.elapsed, &host.spaces),
+            traffic: host.hottest.report(now.elapsed),
             operators: host.folded.roster.operators.clone(),
             replicas: self.committees.iter().map(Replica::status).collect(),
         }

@@ -46,8 +46,8 @@ function patchChildren(old, fresh) {
     if (!last) old.append(next);
     else if (last.isEqualNode(next)) return;
     else if (last instanceof Element && next instanceof Element && last.tagName === next.tagName) {
-      for (const name of last.getAttributeNames()) if (!next.hasAttribute(name)) last.removeAttribute(name);
       for (const { name, value } of next.attributes) last.setAttribute(name, value);
+      for (const name of last.getAttributeNames()) if (!next.hasAttribute(name)) last.removeAttribute(name);
       patchChildren(last, next);
     } else last.replaceWith(next);
   });

@@ -3,10 +3,13 @@
 import { get } from "./api.js";
 import { byId, field, show } from "./dom.js";
 import { record, showHottest } from "./hottest.js";
+import { find, remember } from "./known.js";
 import { NamespaceView } from "./namespace.js";
 import { showNetwork } from "./network.js";
 
 const REFRESH_MS = 1000;
+/** The page says that the node is silent after this long, and goes on waiting in case the link is only slow. */
+const SILENT_MS = 2500;
 
 /** @type {import("./api.js").Overview | null} */
 let overview = null;
@@ -15,13 +18,16 @@ let namespace = null;
 
 function route() {
   const [, id, until] = /^#([0-9a-f]{64})(?:\/(\d{1,15})?)?$/.exec(location.hash) ?? [];
-  if (namespace?.id !== id) {
+  const isNewView = namespace?.id !== id;
+  if (isNewView) {
     namespace?.leave();
     namespace = id ? new NamespaceView(id) : null;
   }
   if (namespace) namespace.until = until ? Number(until) : null;
   byId("network").hidden = namespace !== null;
   byId("namespace").hidden = namespace === null;
+  // The link that had the focus is now hidden, which would send a keyboard back to the top of the page.
+  if (isNewView) byId(namespace ? "namespace" : "network").focus({ preventScroll: true });
   draw();
   refreshNamespace();
 }
@@ -62,21 +68,32 @@ function setLost(lost) {
 }
 
 repeat(async () => {
+  const silence = setTimeout(setLost, SILENT_MS, true);
   /** @type {typeof overview} */
   const latest = await /** @type {Promise<typeof overview>} */ (get("console/overview.json")).catch(() => null);
+  clearTimeout(silence);
   setLost(!latest);
   if (!latest || latest.time === overview?.time) return;
   overview = latest;
+  for (const { id, name } of latest.hottest) if (name !== null) remember(id, name);
   record(latest);
   draw();
 });
-const refreshNamespace = repeat(async () => namespace?.refresh());
+const refreshNamespace = repeat(async () => namespace?.refresh(overview?.nodes ?? []));
 
 byId("open").addEventListener("submit", (event) => {
   event.preventDefault();
-  location.hash = field("id").value.trim().toLowerCase();
-  field("id").value = "";
+  const [id, ...others] = find(field("id").value.trim());
+  if (id && !others.length) {
+    location.hash = id;
+    field("id").value = "";
+    return;
+  }
+  const cause = id ? "Several namespaces match." : "This page has seen no such namespace, and nodes list none.";
+  field("id").setCustomValidity(`${cause} Give the whole ID, which \`keelway ns show NAME\` prints.`);
+  field("id").reportValidity();
 });
+field("id").addEventListener("input", () => field("id").setCustomValidity(""));
 byId("unlock").addEventListener("submit", (event) => {
   event.preventDefault();
   namespace?.unlock(field("token").value.trim());

@@ -2,8 +2,9 @@
 
 import { Problem, get } from "./api.js";
 import { byId, count, counted, html, note, short, show, table } from "./dom.js";
+import { remember } from "./known.js";
 
-/** @import {Entry, Policy} from "./api.js" */
+/** @import {Entry, NodeRow, Policy} from "./api.js" */
 /** @import {Child} from "./dom.js" */
 
 const PAGE_ENTRIES = 25;
@@ -38,19 +39,20 @@ export class NamespaceView {
     [this.token, this.#refused] = [token, false];
   }
 
-  async refresh() {
+  /** @param {NodeRow[]} nodes */
+  async refresh(nodes) {
     if (this.#refused) return;
     const token = this.token;
     try {
-      await this.#load(token);
+      await this.#load(token, nodes);
     } catch (error) {
       if (!(error instanceof Problem)) throw error;
       if (!this.#left && token === this.token) this.#explain(error);
     }
   }
 
-  /** @param {string} token */
-  async #load(token) {
+  /** @type {(token: string, nodes: NodeRow[]) => Promise<void>} */
+  async #load(token, nodes) {
     const path = `v1/ns/${this.id}`;
     /** @type {{last_seq: number, members: string[], leader: string | null}} */
     const place = await get(path);
@@ -71,9 +73,11 @@ export class NamespaceView {
     }
     if (this.#left) return;
     if (entries.some(({ seq, kind }) => kind !== "data" && seq > policy.last_seq)) this.#known = null;
+    if (byId("unlock").contains(document.activeElement)) byId("namespace").focus({ preventScroll: true });
     byId("unlock").hidden = true;
+    if (policy.public) remember(this.id, policy.name);
     this.#title(policy.name);
-    show("policy", html("div", { class: "pair" }, settings(policy, place), keys(policy)));
+    show("policy", html("div", { class: "pair" }, settings(policy, place, nodes), keys(policy)));
     show("entries", this.#entries(entries, policy.first_seq, to, place.last_seq));
   }
 
@@ -122,9 +126,12 @@ export class NamespaceView {
 
   /** @type {(entries: Entry[], first: number, to: number, last: number) => Element} */
   #entries(entries, first, to, last) {
+    // A link that leads nowhere stays a link, so that it keeps the focus.
     /** @type {(text: string, until: number | "", enabled: boolean) => Element} */
     const link = (text, until, enabled) =>
-      enabled ? html("a", { href: `#${this.id}/${until}` }, text) : html("span", { class: "quiet" }, text);
+      enabled
+        ? html("a", { href: `#${this.id}/${until}` }, text)
+        : html("a", { class: "quiet", role: "link", "aria-disabled": "true", tabindex: -1 }, text);
     const hasOlder = to - PAGE_ENTRIES >= first;
     const links = [
       link("First", first + PAGE_ENTRIES - 1, hasOlder),
@@ -177,15 +184,19 @@ function payload({ kind, data, data_b64 }) {
   );
 }
 
-/** @type {(policy: Policy, place: {members: string[], leader: string | null}) => Element} */
-function settings(policy, { members, leader }) {
+/** @type {(policy: Policy, place: {members: string[], leader: string | null}, nodes: NodeRow[]) => Element} */
+function settings(policy, { members, leader }, nodes) {
   const closing = policy.close_at ? `, until ${policy.close_at}` : "";
   const kept = [
     policy.max_age_ms !== null && `for ${counted(policy.max_age_ms / 1000, "second")}`,
     policy.max_bytes !== null && `up to ${counted(policy.max_bytes, "byte")}`,
     policy.first_seq > 1 && `from entry ${count(policy.first_seq)}`,
   ];
-  const chips = members.map((name) => html("span", { class: name === leader ? "chip leader" : "chip" }, name));
+  const chips = members.map((name) =>
+    nodes.some((node) => node.name === name && node.up === false)
+      ? html("span", { class: "chip warn" }, `${name} does not answer`)
+      : html("span", { class: name === leader ? "chip leader" : "chip" }, name, name === leader && " leads"),
+  );
   /** @type {[string, Child][]} */
   const rows = [
     ["Readers", policy.public ? "Anybody" : "Granted keys only"],

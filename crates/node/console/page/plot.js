@@ -5,19 +5,19 @@ import { html, svg } from "./dom.js";
 export const SPAN_MS = 120_000;
 /** A page that has just opened plots less, so that its few samples can be read. */
 const SHORT_SPANS_MS = [30_000, 60_000];
-/** A line breaks where its samples are further apart than this. */
-const GAP_MS = 4_000;
+/** Samples come once a second. A line breaks where one is missing, since nothing is known of that second. */
+const GAP_MS = 1_600;
 const compact = new Intl.NumberFormat("en-US", { notation: "compact", maximumSignificantDigits: 3 });
 
 /**
  * @param {string} caption
- * @param {{style: string, points: [time: number, value: number][]}[]} lines
+ * @param {{style: string, points: {time: number, value: number | undefined}[]}[]} lines
  * @param {number} now
  */
 export function plot(caption, lines, now) {
-  const age = now - Math.min(...lines.map(({ points }) => points[0]?.[0] ?? now));
+  const age = now - Math.min(...lines.map(({ points }) => points[0]?.time ?? now));
   const span = SHORT_SPANS_MS.find((span) => span >= age) ?? SPAN_MS;
-  const highest = Math.max(1, ...lines.flatMap(({ points }) => points.map(([, value]) => value)));
+  const highest = Math.max(1, ...lines.flatMap(({ points }) => points.map(({ value }) => value ?? 0)));
   const decade = 10 ** Math.floor(Math.log10(highest));
   const top = decade * ([1, 2, 3, 4, 5, 6, 8].find((step) => step * decade >= highest) ?? 10);
   const grid = [0, 50, 100].flatMap((y) => [
@@ -30,9 +30,11 @@ export function plot(caption, lines, now) {
     ["100%", "end", "now"],
   ].map(([x = "", anchor = "", text]) => svg("text", { x, y: "100%", dy: 16, "text-anchor": anchor }, text));
   const paths = lines.map(({ style, points }) => {
-    const steps = points.map(([time, value], at) => {
+    const steps = points.map(({ time, value }, at) => {
+      if (value === undefined) return "";
       const place = `${(100 - (100 * (now - time)) / span).toFixed(2)} ${(100 - (100 * value) / top).toFixed(2)}`;
-      return time - (points[at - 1]?.[0] ?? -Infinity) > GAP_MS ? `M${place}h0` : `L${place}`;
+      const last = points[at - 1];
+      return last?.value !== undefined && time - last.time <= GAP_MS ? `L${place}` : `M${place}h0`;
     });
     return svg("path", { class: style, d: steps.join("") });
   });

@@ -6,6 +6,7 @@ import { mkdtempSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { after, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { chromium } from "playwright-core";
 
 const MARKUP = `<img src=x onerror="document.title='ran'"><script>document.title='ran'</script><b>bold</b>`;
@@ -72,6 +73,45 @@ test("it plots hot namespaces, and names only public ones", async () => {
   }
 });
 
+test("bursts are plotted with the idle seconds between them, and a sleeping namespace keeps its name", async () => {
+  const bursty = json("ns", "create", "bursty", "--public").ns;
+  /** @type {(string | null)[]} */
+  const names = [];
+  // The bursts fall in different parts of their seconds, and after an early one the namespace is asleep when reported.
+  for (let burst = 0; burst < 3; burst++) {
+    keelway(["write", bursty, "--lines"], "bid\n".repeat(300));
+    for (let look = 0; look < 33; look++) {
+      /** @type {import("../page/api.js").Overview} */
+      const { hottest } = await (await fetch(`${address}overview.json`)).json();
+      names.push(...hottest.filter(({ id }) => bursty.startsWith(id)).map(({ name }) => name));
+      await sleep(100);
+    }
+  }
+  assert.deepEqual(new Set(names), new Set(["bursty"]));
+  const swatch = await page.locator("#hottest tr", { hasText: "bursty" }).locator(".swatch").getAttribute("class");
+  const line = page
+    .locator("#hottest figure")
+    .first()
+    .locator(`path.${swatch?.split(" ")[1]}`);
+  const heights = [...((await line.getAttribute("d")) ?? "").matchAll(/ ([\d.]+)/g)].map(([, y]) => Number(y));
+  assert.match(heights.map((y) => (y === 100 ? "_" : "^")).join(""), /\^_+\^/);
+});
+
+test("a namespace that has gone quiet is found by its name or the start of its ID", async () => {
+  const open = async (/** @type {string} */ text) => {
+    await page.getByLabel("Namespace ID").fill(text);
+    await page.getByRole("button", { name: "Open" }).click();
+  };
+  for (const text of [NAME, lot.slice(0, 8)]) {
+    await open(text);
+    await sees("title", lot);
+    await page.getByRole("link", { name: "Network" }).click();
+    await page.locator("#network:focus").waitFor();
+  }
+  await open("secret-name");
+  assert.match(await page.evaluate("document.getElementById('id').validationMessage"), /keelway ns show/);
+});
+
 test("names and payloads stay text", async () => {
   await page.getByRole("link", { name: NAME }).click();
   await sees("policy", "Anybody");
@@ -84,9 +124,17 @@ test("names and payloads stay text", async () => {
   assert.equal(await page.title(), "Keelway console");
 });
 
+test("a phone shows a payload across its whole width", async () => {
+  await page.setViewportSize({ width: 375, height: 700 });
+  const box = await page.locator("td.payload").first().boundingBox();
+  await page.setViewportSize({ width: 1280, height: 720 });
+  assert.ok(box && box.width > 300 && box.x + box.width <= 375, JSON.stringify(box));
+});
+
 test("it pages back to entry 1, and follows a revocation", async () => {
   await page.getByRole("link", { name: "First" }).click();
   await sees("entries", "owned by");
+  assert.equal(await page.locator(":focus").textContent(), "First");
   await page.getByRole("link", { name: "Follow" }).click();
   keelway(["key", "new", "alice"]);
   await sees("policy", `revoked at ${json("revoke", lot, "alice").seq}`);
@@ -116,6 +164,31 @@ test("a private namespace needs a reader's token", async () => {
   await page.goto(`${address}#${"0".repeat(64)}`);
   await sees("policy", "no namespace");
   assert.ok(!(await page.content()).includes("secret"));
+});
+
+test("a namespace's page marks its leader and a frozen member, and the page says when its own node hangs", async () => {
+  await page.goto(`${address}#${lot}`);
+  const { members, leader } = json("ns", "show", lot);
+  await sees("policy", `${leader} leads`);
+  const [serving, ...others] = nodes;
+  const member = others.find(({ name }) => name !== leader && members.includes(name));
+  assert.ok(serving && member);
+  /** @type {(pid: number, check: () => Promise<void>) => Promise<void>} */
+  const whileFrozen = (pid, check) => (
+    process.kill(pid, "SIGSTOP"),
+    check().finally(() => process.kill(pid, "SIGCONT"))
+  );
+  await whileFrozen(member.pid, () => sees("policy", `${member.name} does not answer`));
+
+  let abandoned = 0;
+  page.on("requestfailed", () => abandoned++);
+  await whileFrozen(serving.pid, () => sees("lost", "does not answer"));
+  assert.equal(abandoned, 0, "the page spoke up only once a request had timed out");
+  await page.locator("#lost").waitFor({ state: "hidden" });
+  await page.goto(`${address}#`);
+  await sees("committees", "Healthy");
+  await sees("figures", "5 of 5");
+  await page.goto(`${address}#${lot}`);
 });
 
 test("it says who lacks a quorum, and whom it waits for", async () => {
