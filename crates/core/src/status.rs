@@ -17,6 +17,8 @@ pub struct Status {
     pub namespaces_awake: usize,
     pub sessions: usize,
     pub disk_free_bytes: Option<u64>,
+    /// Whether the disk is down to its reserve, which leaves no room for data.
+    pub disk_full: bool,
     pub journal_bytes: u64,
     /// How long the flush that is out has taken so far.
     pub flush_age_ms: u64,
@@ -73,6 +75,8 @@ pub struct ReplicaStatus {
     pub learners: Vec<PublicKey>,
     /// The members whose answers it lacks for a quorum.
     pub waits_for: Vec<PublicKey>,
+    /// While it leads, the last index that it knows each voter to have checked and flushed.
+    pub stored: BTreeMap<PublicKey, u64>,
     pub last_index: u64,
     pub commit: u64,
     pub applied: u64,

@@ -11,6 +11,7 @@ mod console;
 mod driver;
 pub mod durable;
 mod flags;
+mod folders;
 pub mod founding;
 mod http;
 mod inbox;

@@ -2,6 +2,7 @@
 
 use crate::config::{self, Config};
 use crate::driver::{Clock, Driver};
+use crate::folders::Label;
 use crate::{admin, http, join, keyfile, peers, tcp};
 use anyhow::{Context, Result, bail};
 use keelway_core::{Command, Node};
@@ -65,6 +66,7 @@ pub fn run_with(config: Config, new_disk: bool, host: Host) -> Result<()> {
     let clock = Clock { origin: Instant::now(), wall: host.wall };
     let cores = std::thread::available_parallelism().context("cannot count the processors")?.get();
     let tuning = keelway_core::Tuning { workers: (cores / 2).clamp(2, MAX_WORKERS), ..tuning };
+    let label = Label::check(&config.data, node, network)?;
     let open = || {
         let disk = (host.wrap_disk)(keelway_disk::open(&config.data, &config.note_folder(node))?);
         let (key, founding) = (key.clone(), founding.clone());
@@ -81,13 +83,16 @@ pub fn run_with(config: Config, new_disk: bool, host: Host) -> Result<()> {
     let for_clients = tcp::bind(config.clients.listen, "clients.listen")?;
     let for_admin = tcp::bind(config.admin.listen, "admin.listen")?;
     let signals = [signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?];
+    let disk_id = keelway_store::disk_id(&disk)?;
     let driver = Driver::start(core, clock, disk, peers, runtime.handle().clone(), cores)?;
+    label.attach(disk_id, &driver.peers.nodes())?;
     if !config.join.is_empty() {
         runtime.spawn(join::roster(driver.clone(), config.join.clone(), founding.clone()));
     }
     let trust = keelway_protocol::Trust::founded(founding.clone())?;
     let clients = http::server(driver.clone(), &config.clients, founding, node)?;
     runtime.spawn(peers::serve(driver.clone(), for_peers));
+    runtime.spawn(peers::give_way_to_twin(driver.clone()));
     runtime.spawn(clients.serve(for_clients));
     runtime.spawn(admin::server(driver.clone(), trust, node).serve(for_admin));
     runtime.spawn(driver.clone().rest());

@@ -3,6 +3,7 @@
 use keelway_core::{ReplicaStatus, Status, Traffic};
 use keelway_format::{Prefix, PublicKey, Time};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 
 /// A node can hold a seat for each of very many namespaces.
 pub(crate) const LISTED_SEATS: usize = 2048;
@@ -14,6 +15,8 @@ pub struct Seats {
     pub time: u64,
     pub version: u16,
     pub roster_size: u64,
+    /// Whether it has no room for data.
+    pub disk_full: bool,
     pub total: usize,
     pub leads: usize,
     pub traffic: Traffic,
@@ -33,38 +36,34 @@ pub struct Seat {
     pub gated: bool,
     /// The members whose answers it lacks.
     pub waits_for: Vec<PublicKey>,
+    /// The last index of its log.
+    pub last_index: u64,
+    /// If it leads, the last index that it knows each voter to have checked and flushed.
+    pub stored: BTreeMap<PublicKey, u64>,
 }
 
 impl Seats {
     pub fn of(status: Status, time: Time) -> Self {
-        let Status { node, version, roster_size, traffic, mut replicas, .. } = status;
+        let Status { node, version, roster_size, disk_full, traffic, mut replicas, .. } = status;
         let (total, leads) = (replicas.len(), replicas.iter().filter(|replica| replica.leads).count());
         replicas.sort_by_key(|replica| (replica.leader.is_some() && !replica.gated, replica.committee.len()));
-        let seat = |ReplicaStatus {
-                        committee,
-                        generation,
-                        members,
-                        outgoing,
-                        learners,
-                        leads,
-                        gated,
-                        waits_for,
-                        ..
-                    }| {
-            let votes = !learners.contains(&node) && members.iter().chain(&outgoing).any(|one| *one == node);
+        let seat = |replica: ReplicaStatus| {
+            let is_voter = replica.members.contains(&node) || replica.outgoing.contains(&node);
             Some(Seat {
-                committee: committee.parse().ok()?,
-                generation,
-                members,
-                outgoing,
-                leads,
-                votes,
-                gated,
-                waits_for,
+                committee: replica.committee.parse().ok()?,
+                generation: replica.generation,
+                votes: is_voter && !replica.learners.contains(&node),
+                members: replica.members,
+                outgoing: replica.outgoing,
+                leads: replica.leads,
+                gated: replica.gated,
+                waits_for: replica.waits_for,
+                last_index: replica.last_index,
+                stored: replica.stored,
             })
         };
         let seats = replicas.into_iter().take(LISTED_SEATS).filter_map(seat).collect();
-        Self { node, time: time.0, version, roster_size, total, leads, traffic, seats }
+        Self { node, time: time.0, version, roster_size, disk_full, total, leads, traffic, seats }
     }
 
     /// The same, with no more than `limit` seats listed.

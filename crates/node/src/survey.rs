@@ -1,7 +1,7 @@
 //! Which committees have a quorum, worked out from what each node says of its own seats.
 //!
-//! It needs one node that answers, and no committee at all. It shows what this machine can reach, so a
-//! partition between the nodes can hide from it.
+//! It needs one node that answers, and no committee at all. A member may answer and yet store nothing, so
+//! whoever acts on a survey first puts its committees to a [`Trial`].
 
 use crate::seats::Seats;
 use anyhow::{Context, Result};
@@ -33,12 +33,36 @@ pub struct Committee {
     present: BTreeMap<PublicKey, bool>,
     /// The members whose answers another member lacks.
     pub(crate) unheard: BTreeSet<PublicKey>,
+    /// The highest index in any member's log.
+    pub last_index: u64,
+    /// How far its leader knows each voter to have stored. It is empty if no leader has answered for it.
+    stored: BTreeMap<PublicKey, u64>,
+    pub trial: Option<Trial>,
+}
+
+/// A committee was asked for a new batch.
+#[derive(Clone, Copy, Debug)]
+pub struct Trial {
+    /// Its last index before that. A member that has stored a later one is at work.
+    pub after_index: u64,
+    /// Whether a majority signed the batch.
+    pub certified: bool,
 }
 
 impl Committee {
     /// The members and the outgoing members, each once.
     pub fn everyone(&self) -> impl Iterator<Item = &PublicKey> {
         self.members.iter().chain(self.outgoing.iter().filter(|old| !self.members.contains(old)))
+    }
+
+    /// Whether the leader still waits for `member` to store the trial's batch.
+    fn is_behind(&self, member: &PublicKey) -> bool {
+        self.trial.zip(self.stored.get(member)).is_some_and(|(trial, stored)| *stored <= trial.after_index)
+    }
+
+    /// Whether it was put to a trial which it, or a member that answers, has yet to pass.
+    pub fn is_on_trial(&self) -> bool {
+        self.trial.is_some_and(|trial| !trial.certified) || self.present.keys().any(|one| self.is_behind(one))
     }
 }
 
@@ -53,7 +77,7 @@ pub struct Survey {
 #[derive(Debug, PartialEq, Eq, Serialize)]
 pub struct Stall {
     pub committee: Prefix,
-    /// The members that are absent.
+    /// The members that are absent, out of disk or storing nothing. It is empty if no member is to blame.
     pub waits_for: Vec<String>,
     /// The members that have restarted. It is not empty only if vouching for them would restore the quorum.
     pub vouch: Vec<String>,
@@ -81,7 +105,11 @@ impl Survey {
                 }
                 committee.present.insert(*node, seat.gated);
                 committee.unheard.extend(&seat.waits_for);
-                committee.leader = seat.leads.then_some(*node).or(committee.leader);
+                // A deposed leader may not know it yet. Its successor has stored more.
+                if seat.leads && seat.stored.values().max() >= committee.stored.values().max() {
+                    (committee.leader, committee.stored) = (Some(*node), seat.stored.clone());
+                }
+                committee.last_index = committee.last_index.max(seat.last_index);
             }
         }
         Self { nodes: nodes.into_iter().map(|node| (node.key, node)).collect(), committees, roster }
@@ -95,9 +123,12 @@ impl Survey {
         find(self.nodes.values(), text)
     }
 
-    /// None if the member is absent. A node that lists only some of its seats lists those in trouble first.
+    /// None if the member cannot help to save a write. A node that lists only some of its seats lists those in trouble first.
     pub(crate) fn is_gated(&self, committee: &Committee, member: &PublicKey) -> Option<bool> {
         let seats = self.nodes.get(member)?.seats.as_ref()?;
+        if seats.disk_full || committee.is_behind(member) {
+            return None;
+        }
         committee.present.get(member).copied().or((seats.total > seats.seats.len()).then_some(false))
     }
 
@@ -106,6 +137,18 @@ impl Survey {
         let is_unlisted =
             |member| !committee.present.contains_key(member) && self.is_gated(committee, member).is_some();
         committee.leader.is_none() && !committee.everyone().any(is_unlisted)
+    }
+
+    /// The nodes that answer and yet cannot help to save a write, by name, each with the reason.
+    pub fn unfit(&self) -> BTreeMap<String, &'static str> {
+        let behind = self
+            .committees
+            .values()
+            .flat_map(|committee| committee.present.keys().filter(|member| committee.is_behind(member)));
+        let full =
+            self.nodes.values().filter(|node| node.seats.as_ref().is_some_and(|seats| seats.disk_full));
+        let behind = behind.map(|member| (self.name(member), "does not store its leader's batches"));
+        behind.chain(full.map(|node| (node.name.clone(), "is out of disk space"))).collect()
     }
 
     /// How many committees lack a member.
@@ -131,8 +174,10 @@ impl Survey {
                 let members = halves().flatten().filter(|member| state(member) == wanted);
                 Vec::from_iter(members.map(|member| self.name(member)).collect::<BTreeSet<_>>())
             };
-            let vouch = || if has_quorum(true) { names(Some(true)) } else { Vec::new() };
-            (!has_quorum(false)).then(|| Stall { committee: *prefix, waits_for: names(None), vouch: vouch() })
+            let vouch =
+                || if has_quorum(true) && !has_quorum(false) { names(Some(true)) } else { Vec::new() };
+            let serves = has_quorum(false) && committee.trial.is_none_or(|trial| trial.certified);
+            (!serves).then(|| Stall { committee: *prefix, waits_for: names(None), vouch: vouch() })
         };
         self.committees.iter().filter_map(stall).collect()
     }

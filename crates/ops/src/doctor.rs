@@ -55,7 +55,11 @@ pub async fn examine(config: &Config, timeout: Duration) -> Vec<Finding> {
         && let Some(client) = findings.note("reach", reach(config, &directory, timeout).await)
     {
         findings.note("roster", listed(config, &client, node).await);
-        match survey::take(&client, &http).await {
+        let survey = async {
+            let survey = survey::take(&client, &http).await?;
+            survey::put_to_trial(&client, &http, survey, |committee| committee.members.contains(&node)).await
+        };
+        match survey.await {
             Ok(survey) => {
                 findings.note("clock", clock(&survey, &http, node).await);
                 findings.note("peers", peers(&survey, node, timeout).await);
@@ -169,8 +173,11 @@ async fn peers(survey: &Survey, node: PublicKey, timeout: Duration) -> Result<((
 fn committees(survey: &Survey, node: PublicKey) -> Result<((), String)> {
     let mut stalls = survey.stalls(&[]);
     stalls.retain(|stall| survey.committees[&stall.committee].members.contains(&node));
-    match stalls.len() {
-        0 => Ok(((), "each has a quorum".into())),
-        count => bail!("{count} of this node's have no quorum: `keelway status` says whom they wait for"),
+    let count = stalls.len();
+    ensure!(count == 0, "{count} of this node's have no quorum: `keelway status` says whom they wait for");
+    if let Some(why) = survey.unfit().get(&survey.name(&node)) {
+        bail!("this node {why}: its log says more");
     }
+    let seats = survey.committees.values().filter(|committee| committee.members.contains(&node)).count();
+    Ok(((), format!("{seats} of {seats} have just certified a batch")))
 }

@@ -3,16 +3,23 @@
 use crate::{Http, roster};
 use anyhow::{Context, Result};
 use futures::StreamExt;
-use keelway_client::Client;
-use keelway_node::seats::Seats;
+use keelway_client::{Client, ReadError};
+use keelway_format::{NsId, Prefix, PrefixMap};
+use keelway_node::{seats::Seats, survey::Trial};
 use serde::Deserialize;
-use std::time::Duration;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
 
 pub use keelway_node::survey::{Committee, Node, Stall, Survey, find};
 
 const CALLS_AT_ONCE: usize = 64;
+const TRIALS_AT_ONCE: usize = 512;
 /// The roster only adds detail, so a survey does not wait long for it.
 const ROSTER_PATIENCE: Duration = Duration::from_secs(2);
+/// How long a committee has to certify a batch, and each of its members to store it.
+const TRIAL_PATIENCE: Duration = Duration::from_secs(5);
+/// A node's answer about its seats may be 100 ms old, so asking sooner would show nothing new.
+const TRIAL_PAUSE: Duration = Duration::from_millis(110);
 
 /// The address book of the node that `client` talks to.
 pub async fn book(client: &Client, http: &Http) -> Result<Vec<Node>> {
@@ -25,14 +32,97 @@ pub async fn book(client: &Client, http: &Http) -> Result<Vec<Node>> {
     Ok(http.get::<Book>(&url, &format!("/v1/nodes?limit={}", u32::MAX)).await?.nodes)
 }
 
+/// What the nodes say of themselves.
 pub async fn take(client: &Client, http: &Http) -> Result<Survey> {
+    let roster = tokio::time::timeout(ROSTER_PATIENCE, roster::read(client));
+    let (nodes, roster) = tokio::join!(visit(http, book(client, http).await?), roster);
+    let directory = client.trust().directory().context("no node has been reached")?;
+    Ok(Survey::new(nodes, directory.charters(), roster.ok().and_then(Result::ok)))
+}
+
+/// Has each chosen committee that claims a quorum make a batch, and returns a survey in which a member
+/// counts only if its leader saw it store one. The batch restates a head, and adds no entry to any namespace.
+pub async fn put_to_trial(
+    client: &Client,
+    http: &Http,
+    mut survey: Survey,
+    is_chosen: impl Fn(&Committee) -> bool,
+) -> Result<Survey> {
+    let stalled: BTreeSet<_> = survey.stalls(&[]).into_iter().map(|stall| stall.committee).collect();
+    let mut prefixes = PrefixMap::default();
+    survey.committees.keys().for_each(|prefix| _ = prefixes.insert(*prefix, ()));
+    let mut trials = BTreeMap::new();
+    for (prefix, committee) in &mut survey.committees {
+        if let Some(ns) =
+            own_id(*prefix, &prefixes).filter(|_| is_chosen(committee) && !stalled.contains(prefix))
+        {
+            committee.trial = Some(Trial { after_index: committee.last_index, certified: false });
+            trials.insert(*prefix, ns);
+        }
+    }
+    let (client, began) = (client.with_timeout(TRIAL_PATIENCE), Instant::now());
+    while !trials.is_empty() && began.elapsed() < TRIAL_PATIENCE {
+        let ask = async |(prefix, ns): (&Prefix, &NsId)| (*prefix, client.locate(*ns).await);
+        let answers: Vec<_> =
+            futures::stream::iter(&trials).map(ask).buffer_unordered(TRIALS_AT_ONCE).collect().await;
+        for (prefix, answer) in answers {
+            if let Some(trial) = survey.committees.get_mut(&prefix).and_then(|one| one.trial.as_mut()) {
+                trial.certified |= !matches!(answer, Err(ReadError::Timeout(_) | ReadError::Stopped));
+            }
+        }
+        tokio::time::sleep(TRIAL_PAUSE).await;
+
+        let tried = trials.keys().flat_map(|prefix| survey.committees[prefix].everyone());
+        let members: BTreeSet<_> = tried.copied().collect();
+        let is_asked = |node: &Node| node.seats.is_some() && members.contains(&node.key);
+        let (asked, mut nodes): (Vec<_>, Vec<_>) = survey.nodes.into_values().partition(is_asked);
+        nodes.extend(visit(http, asked).await);
+        let directory = client.trust().directory().context("no node has been reached")?;
+        let earlier = survey.committees;
+        survey = Survey::new(nodes, directory.charters(), survey.roster);
+        for (prefix, committee) in &mut survey.committees {
+            committee.trial = earlier.get(prefix).and_then(|earlier| earlier.trial);
+        }
+        trials.retain(|prefix, _| survey.committees.get(prefix).is_some_and(Committee::is_on_trial));
+    }
+    Ok(survey)
+}
+
+async fn visit(http: &Http, nodes: Vec<Node>) -> Vec<Node> {
     let visit = async |node: Node| {
         let seats = http.get::<Seats>(&node.url, "/v1/seats").await.ok();
         Node { seats: seats.filter(|seats| seats.node == node.key), ..node }
     };
-    let visits = futures::stream::iter(book(client, http).await?).map(visit).buffer_unordered(CALLS_AT_ONCE);
-    let roster = tokio::time::timeout(ROSTER_PATIENCE, roster::read(client));
-    let (nodes, roster) = tokio::join!(visits.collect(), roster);
-    let directory = client.trust().directory().context("no node has been reached")?;
-    Ok(Survey::new(nodes, directory.charters(), roster.ok().and_then(Result::ok)))
+    futures::stream::iter(nodes).map(visit).buffer_unordered(CALLS_AT_ONCE).collect().await
+}
+
+/// The first ID that `committee` orders itself. There is none if its children have taken them all.
+fn own_id(committee: Prefix, all: &PrefixMap<()>) -> Option<NsId> {
+    let mut id = *committee.ids().start();
+    while committee.covers(id) {
+        let (owner, ()) = all.longest(id)?;
+        if *owner == committee {
+            return Some(id);
+        }
+        id = *owner.ids().end();
+        let last = id.0.iter().rposition(|byte| *byte < u8::MAX)?;
+        id.0[last] += 1;
+        id.0[last + 1..].fill(0);
+    }
+    None
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_committee_is_tried_with_an_id_that_no_child_has_taken() {
+        let mut all = PrefixMap::default();
+        for prefix in ["00/0", "00/2", "40/3", "80/1", "80/2", "c0/2"] {
+            all.insert(prefix.parse().unwrap(), ());
+        }
+        let first_byte = |prefix: &str| own_id(prefix.parse().unwrap(), &all).map(|id| id.0[0]);
+        assert_eq!(["00/0", "00/2", "80/1"].map(first_byte), [Some(0x60), Some(0), None]);
+    }
 }

@@ -23,6 +23,7 @@ impl Node {
             namespaces_awake: host.spaces.len(),
             sessions: self.gateway.sessions() - usize::from(self.errands.is_open()),
             disk_free_bytes: host.upkeep.free_bytes,
+            disk_full: host.is_nearly_full(),
             journal_bytes: host.storage.end().0,
             flush_age_ms: host.storage.flush_age(now.elapsed).as_millis() as u64,
             counters: host.counters,

@@ -404,6 +404,7 @@ impl Replica {
     pub fn status(&self) -> ReplicaStatus {
         let config = self.raft.config();
         let nodes = |members: &[Member]| members.iter().map(|member| member.node).collect();
+        let stored = |voter: Member| Some((voter.node, self.raft.progress(voter)?.matched));
         ReplicaStatus {
             committee: self.committee.to_string(),
             generation: config.generation,
@@ -417,6 +418,7 @@ impl Replica {
             outgoing: nodes(&config.outgoing),
             learners: nodes(&config.learners),
             waits_for: nodes(&self.raft.waits_for()),
+            stored: config.all_voters().filter_map(stored).collect(),
             last_index: self.raft.last_index(),
             commit: self.raft.commit(),
             applied: self.applied,

@@ -3,6 +3,7 @@
 //! `KEELWAY_FULL_SIZE=1` grows the network to 100 nodes.
 
 mod commands;
+mod health;
 mod load;
 mod repair;
 #[allow(dead_code, reason = "the client commands' tests use the rest")]

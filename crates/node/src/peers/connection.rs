@@ -2,7 +2,7 @@
 //! the acceptor answers with its own. Then each message is a little-endian `u32` length and its bytes.
 
 use super::tls::Stream;
-use super::{Channel, Link, LinkId};
+use super::{Channel, Link, LinkId, twin};
 use crate::driver::Driver;
 use crate::inbox::Source;
 use crate::outbox::Outbox;
@@ -77,9 +77,12 @@ pub async fn serve(driver: Arc<Driver>, listener: TcpListener) {
     }
 }
 
-/// `None` if the dialler hung up without a word, as it does when this node's own dial got there first.
+/// `None` if the dialler has this node's own key, or hung up without a word, as it does when this node's own dial got there first.
 async fn greet(driver: &Driver, stream: TcpStream) -> Result<Option<(Stream, Arc<Link>, Channel)>> {
     let (mut stream, peer) = driver.peers.tls.accept(stream).await?;
+    if peer == driver.peers.me {
+        return twin::answer(driver, stream).await.map(|()| None);
+    }
     let Ok(Greeting { link, channel }) = Greeting::read(&mut stream).await else { return Ok(None) };
     let link = driver.peers.join(&driver.inbox, peer, link, channel).with_context(|| stranger(peer))?;
     Ok(Some((stream, link, channel)))

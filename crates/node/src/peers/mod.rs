@@ -10,8 +10,10 @@
 
 mod connection;
 mod tls;
+mod twin;
 
 pub use connection::serve;
+pub use twin::give_way_to_twin;
 
 use crate::driver::Driver;
 use crate::inbox::Inbox;
@@ -46,6 +48,9 @@ enum Channel {
 struct LinkId(u64);
 
 pub struct Peers {
+    me: PublicKey,
+    /// Drawn at each start, to tell this process from another that has the same key.
+    process: u64,
     tls: tls::Tls,
     dial_from: Option<IpAddr>,
     /// Who may talk as a peer, and where to dial them.
@@ -95,6 +100,8 @@ impl Link {
 impl Peers {
     pub fn new(key: &SecretKey, network: NsId, dial_from: Option<IpAddr>) -> Result<Self> {
         Ok(Self {
+            me: key.public(),
+            process: rand::random(),
             tls: tls::Tls::new(key, network)?,
             dial_from,
             book: RwLock::default(),

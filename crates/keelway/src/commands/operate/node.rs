@@ -105,12 +105,18 @@ impl Command {
             Self::Drain { target, undo: true } => target.set(Standing::Serving, context, out).await,
             Self::Retire(target) => target.set(Standing::Retired, context, out).await,
             Self::OkToStop { nodes } => {
-                let survey = survey::take(context.client()?, &http(context)).await?;
+                let (client, http) = (context.client()?, http(context));
+                let survey = survey::take(client, &http).await?;
                 let keys = nodes.iter().map(|node| Ok(survey.find(node)?.key)).collect::<Result<Vec<_>>>()?;
+                let is_theirs = |one: &survey::Committee| one.everyone().any(|member| keys.contains(member));
+                let survey = survey::put_to_trial(client, &http, survey, is_theirs).await?;
                 let stalls = survey.stalls_without(&keys);
                 let verdict = if stalls.is_empty() { "ok to stop" } else { "not ok to stop" };
-                out.result(&json!({"ok": stalls.is_empty(), "stalled": stalls}), verdict)?;
-                status::list_stalls(out, &stalls, "would have")?;
+                out.result(
+                    &json!({"ok": stalls.is_empty(), "stalled": stalls, "unfit": survey.unfit()}),
+                    verdict,
+                )?;
+                status::list_stalls(out, &survey, &stalls, "would have")?;
                 Ok(if stalls.is_empty() { Exit::Done } else { Exit::NotYet })
             }
             Self::Vouch(flags) => {

@@ -20,7 +20,9 @@ pub struct Args {
 
 impl Args {
     pub async fn run(self, context: &Context, out: &mut Out) -> Result<Exit> {
-        let survey = survey::take(context.client()?, &super::http(context)).await?;
+        let (client, http) = (context.client()?, super::http(context));
+        let survey =
+            survey::put_to_trial(client, &http, survey::take(client, &http).await?, |_| true).await?;
         let mut nodes: Vec<&Node> = survey.nodes.values().collect();
         nodes.sort_by_key(|node| (node.name.len(), &node.name));
         let down: Vec<_> = nodes.iter().filter(|node| node.seats.is_none()).map(|node| &*node.name).collect();
@@ -36,6 +38,7 @@ impl Args {
             });
             out.json(
                 &json!({"network": context.network()?, "stalled": stalls, "degraded": degraded, "down": down,
+                             "unfit": survey.unfit(),
                              "roster_size": survey.roster.as_ref().map(|roster| roster.size),
                              "nodes": rows, "committees": committees.collect::<Value>()}),
             )?;
@@ -49,7 +52,7 @@ impl Args {
             "{} of {all} committees have a quorum, and {degraded} lack a member",
             all - stalls.len()
         ))?;
-        list_stalls(out, &stalls, "has")?;
+        list_stalls(out, &survey, &stalls, "has")?;
         if self.nodes {
             const COLUMNS: [&str; 8] =
                 ["name", "operator", "site", "standing", "seats", "leads", "version", "url"];
@@ -86,15 +89,19 @@ fn describe(node: &Node, survey: &Survey) -> Value {
 }
 
 /// Prints nothing as JSON.
-pub fn list_stalls(out: &mut Out, stalls: &[Stall], has: &str) -> Result<()> {
+pub fn list_stalls(out: &mut Out, survey: &Survey, stalls: &[Stall], has: &str) -> Result<()> {
     if out.json {
         return Ok(());
     }
+    for (name, why) in survey.unfit() {
+        out.text(format_args!("{name} answers, but {why}"))?;
+    }
     for Stall { committee, waits_for, vouch } in stalls.iter().take(STALLS_SHOWN) {
-        out.text(format_args!(
-            "committee {committee} {has} no quorum: it waits for {}",
-            waits_for.join(", ")
-        ))?;
+        let why = match waits_for.join(", ") {
+            names if names.is_empty() => "its members answer, but have certified nothing".into(),
+            names => format!("it waits for {names}"),
+        };
+        out.text(format_args!("committee {committee} {has} no quorum: {why}"))?;
         if !vouch.is_empty() {
             out.text(format_args!(
                 "  {} restarted. If the others cannot come back, run `keelway node vouch` on each of these \

@@ -1,0 +1,63 @@
+//! The health checks count only members that are at work, and a node runs once and on its own data.
+
+use crate::shell::Shell;
+use serde_json::json;
+
+fn kill(shell: &Shell, node: &str) {
+    shell.ok(&format!("kill -9 $(cat home/dev/{node}/node.pid); flock home/dev/{node}/node.pid true"));
+}
+
+/// Restarts a node with nothing listening at the address that its peers dial, and unable to dial them.
+/// Its client port answers as before.
+fn cut_off(shell: &Shell, node: &str) {
+    kill(shell, node);
+    shell.ok(&format!(
+        r#"sed -i '/^\[peers]/,/^listen/s/^listen = .*/listen = "127.0.0.1:0"\ndial_from = "::1"/' home/dev/{node}/node.toml
+           keelway dev start {node}"#
+    ));
+}
+
+#[test]
+fn a_member_that_answers_and_stores_nothing_counts_toward_no_quorum() {
+    let shell = Shell::with_network(3);
+    let doctor =
+        |node: &str| shell.run(&format!("keelway node doctor --config home/dev/{node}/node.toml")).stdout;
+    shell.ok("keelway ns create room; keelway node ok-to-stop node1");
+    cut_off(&shell, "node3");
+    shell.ok("keelway write room still");
+    let verdict = shell.json(5, "keelway node ok-to-stop node1");
+    assert_eq!(verdict["stalled"][0]["waits_for"], json!(["node1", "node3"]));
+    assert_eq!(verdict["unfit"], json!({"node3": "does not store its leader's batches"}));
+
+    cut_off(&shell, "node2");
+    std::thread::scope(|scope| {
+        scope.spawn(|| assert!(doctor("node1").contains("WRONG committees")));
+        assert_eq!(shell.json(4, "keelway status")["down"], json!([]));
+    });
+}
+
+#[test]
+fn a_copy_of_a_node_gives_way_to_the_one_at_its_address() {
+    let shell = Shell::with_network(3);
+    shell.ok("keelway ns create room");
+    kill(&shell, "node2");
+    shell.ok("cp -r home/dev/node2 home/dev/twin; keelway dev start node2");
+    let ports = "--peers-listen 127.0.0.1:0 --clients-listen 127.0.0.1:0 --admin-listen 127.0.0.1:0";
+    let twin = format!("timeout 60 keelway node run --config home/dev/twin/node.toml --notes notes {ports}");
+    shell.fails(1, &twin, "another process runs this node");
+    kill(&shell, "node3");
+    shell.ok("keelway write room served");
+}
+
+#[test]
+fn a_node_refuses_the_data_of_another() {
+    let shell = Shell::with_network(3);
+    shell.ok("keelway ns create room; keelway dev stop");
+    let run = "timeout 60 keelway node run --config home/dev/node1/node.toml --notes notes --data home/dev/node2/data";
+    shell.fails(1, run, "this folder belongs to");
+    shell.fails(1, &format!("{run} --new-disk"), "this folder belongs to");
+    // The folders of 0.2.0 have no label.
+    shell.ok("rm home/dev/node2/data/label");
+    shell.fails(1, run, "holds the data of node2");
+    shell.ok("keelway dev --detach; keelway write room served");
+}
