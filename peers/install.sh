@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Usage: install.sh DIR. Leaves nats-server, etcd, peerload and a python with matplotlib in DIR/bin.
+# Usage: install.sh DIR. Leaves nats-server, etcd, peerload, duel and a python with matplotlib in DIR/bin.
 # Debian 12's own nats-server (2.9) is too old, so this reads the `forky` suite from the mirror that
 # apt already uses, with package lists of its own. Nothing outside DIR changes.
 set -euo pipefail
@@ -16,7 +16,8 @@ apt=(apt-get -qq -o "Dir::Etc::sourcelist=$PWD/apt/sources.list" -o "Dir::Etc::s
 for deb in ./*.deb; do dpkg -x "$deb" root; rm "$deb"; done
 
 cargo build --quiet --release --locked --manifest-path "$kit/loadgen/Cargo.toml" --target-dir target
-cp root/usr/sbin/nats-server root/usr/bin/etcd target/release/peerload bin/
+cargo build --quiet --release --locked --manifest-path "$kit/duel/Cargo.toml" --features nats --target-dir target
+cp root/usr/sbin/nats-server root/usr/bin/etcd target/release/{peerload,duel} bin/
 python3 -m venv .
 bin/pip install --quiet matplotlib
 bin/nats-server -v

@@ -1,0 +1,118 @@
+//! Keelway, through its Rust client, which signs every write and checks every receipt and page.
+
+use crate::tally::{Screen, Tally};
+use crate::{Bid, Bidding, Committee, Load, System};
+use anyhow::{Context, Result};
+use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use keelway_client::format::{NsId, Role, SecretKey};
+use keelway_client::{Client, Draft, Options, Read, ReadError, Start, Trust, bulk_order, network_of};
+use sha2::{Digest, Sha256};
+use std::sync::Arc;
+
+const AUCTION: &str = "auction";
+/// Four million namespaces then belong to 30,000 apps.
+const QUIET_PER_APP: usize = 133;
+/// Quiet namespaces are created in runs of neighbouring IDs, with a few runs unanswered at a time.
+const RUN_WRITES: usize = 256;
+const OPEN_CREATIONS: usize = 16 * RUN_WRITES;
+
+pub struct Keelway {
+    urls: Vec<String>,
+    label: String,
+    trust: Trust,
+}
+
+impl Keelway {
+    pub async fn connect(urls: Vec<String>, label: String) -> Result<Self> {
+        let trust = Trust::new(network_of(&urls[0]).await?);
+        Ok(Self { urls, label, trust })
+    }
+
+    fn key(&self, role: &str, index: usize) -> SecretKey {
+        SecretKey::from_seed(Sha256::digest(format!("{} {role} {index}", self.label)).into())
+    }
+
+    fn owner(&self) -> SecretKey {
+        self.key("owner", 0)
+    }
+
+    fn auction(&self, client: &Client) -> NsId {
+        client.namespace(self.owner().public(), AUCTION)
+    }
+
+    /// The client starts on node number `node`, and fails over only to this machine's other nodes.
+    async fn dial(&self, node: usize) -> Result<Client> {
+        let mut options = Options { discover: false, ..Options::with_trust(&self.urls, self.trust.clone()) };
+        options.urls.rotate_left(node % self.urls.len());
+        Ok(Client::connect_with(options).await?)
+    }
+
+    async fn create_quiet(&self, load: &Load, clients: &[Client]) -> Result<()> {
+        let apps: Vec<_> = (0..load.quiet.div_ceil(QUIET_PER_APP)).map(|app| self.key("app", app)).collect();
+        let named = |nth: usize| (&apps[nth / QUIET_PER_APP], format!("quiet {nth}"));
+        let quiet: Vec<_> = load.share(load.quiet).map(named).collect();
+        let ids: Vec<_> = quiet.iter().map(|(app, name)| clients[0].namespace(app.public(), name)).collect();
+        let creations = bulk_order(&ids, RUN_WRITES).into_iter().enumerate().map(|(turn, at)| {
+            let (app, name) = &quiet[at];
+            clients[turn / RUN_WRITES % clients.len()].create(app, name).1
+        });
+        let mut answers = stream::iter(creations).buffer_unordered(OPEN_CREATIONS);
+        while let Some(written) = answers.next().await {
+            written.saved().context("creating a quiet namespace")?;
+        }
+        Ok(())
+    }
+}
+
+impl System for Keelway {
+    async fn create(&self, _members: usize) -> Result<()> {
+        self.dial(0).await?.create(&self.owner(), AUCTION).1.await.saved().context("creating the auction")?;
+        Ok(())
+    }
+
+    async fn locate(&self) -> Result<Committee> {
+        let client = self.dial(0).await?;
+        let location = client.locate(self.auction(&client)).await?;
+        let leader = location.members.iter().find(|member| member.key == location.leader);
+        let leader = leader.context("the leader is not among the members")?.name.clone();
+        Ok(Committee { leader, members: location.members.into_iter().map(|member| member.name).collect() })
+    }
+
+    async fn bidders(&self, load: &Load, tally: Arc<Tally>) -> Result<Bidding> {
+        let clients = try_join_all((0..load.connections as usize).map(|node| self.dial(node))).await?;
+        let auction = self.auction(&clients[0]);
+        let keys: Vec<_> = load.share(load.bidders).map(|bidder| self.key("bidder", bidder)).collect();
+        let public: Vec<_> = keys.iter().map(SecretKey::public).collect();
+        clients[0].grant(auction, &self.owner(), Role::Writer, &public).await.saved().context("granting")?;
+        self.create_quiet(load, &clients).await?;
+        Ok(Box::new(move |Bid { index, bidder, payload }| {
+            let tally = tally.clone();
+            let draft = Draft::data(auction, &keys[bidder], payload);
+            clients[bidder % clients.len()].send_with(draft, move |written| {
+                tally.answer(index, written.saved().map_err(|outcome| outcome.to_string()));
+            });
+        }))
+    }
+
+    async fn follow(&self, node: usize, screen: Screen) -> Result<()> {
+        let client = self.dial(node).await?;
+        let read = Read::new(self.auction(&client)).key(&self.owner()).start(Start::Next).follow();
+        let mut reader = client.read(read).await?;
+        tokio::spawn(async move {
+            let _connection = client;
+            loop {
+                match reader.try_next().await {
+                    Ok(Some(entry)) => {
+                        screen.see(entry.seq, entry.write.payload().map_or(&[], |bytes| bytes))
+                    }
+                    Ok(None) => return screen.give_up("its stream ended"),
+                    Err(why @ (ReadError::Fork(_) | ReadError::Diverged { .. })) => {
+                        return screen.accuse(why);
+                    }
+                    Err(why) => return screen.give_up(why),
+                }
+            }
+        });
+        Ok(())
+    }
+}

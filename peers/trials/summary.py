@@ -1,0 +1,137 @@
+"""Adds up the machines' results. To print saved ones again: python3 -m trials.summary OUT/LABEL..."""
+
+import gzip
+import json
+import math
+import sys
+from collections import Counter, defaultdict
+from pathlib import Path
+
+from . import Json
+
+RESULTS = "results.json.gz"
+SECONDS_SHOWN = 30
+MACHINES_SHOWN = 6
+
+# How many waits fell in each bucket, by the bucket's upper end in milliseconds.
+Waits = Counter[float]
+
+
+def by_second(machines: list[Json], kind: str) -> list[Waits]:
+    seconds: dict[int, Waits] = defaultdict(Counter)
+    for machine in machines:
+        for second, buckets in machine.get(kind, {}).items():
+            waits = {math.inf if us == "-1" else int(us) / 1000: n for us, n in buckets.items() if n}
+            seconds[int(second)].update(waits)
+    return [seconds[second] for second in sorted(seconds)]
+
+
+def merged(seconds: list[Waits]) -> Waits:
+    return sum(seconds, Counter())
+
+
+def quantile(waits: Waits, share: float) -> float:
+    left = share * waits.total()
+    for wait in sorted(waits):
+        left -= waits[wait]
+        if left <= 0:
+            return wait
+    return math.nan
+
+
+def ms(wait: float) -> str:
+    return f"{wait:.1f}" if wait < 10 else f"{wait:.0f}"
+
+
+def violations(machines: list[Json]) -> list[str]:
+    """What each machine found, and the first block of entries about which two readers disagree."""
+    digests: dict[int, set[int]] = defaultdict(set)
+    for machine in machines:
+        for reader in machine.get("blocks", []):
+            for last, digest in reader.items():
+                digests[int(last)].add(digest)
+    forks = [
+        f"readers differ in the entries before {last}" for last in sorted(digests) if len(digests[last]) > 1
+    ]
+    return forks[:1] + [found for machine in machines for found in machine.get("violations", [])]
+
+
+def wait_lines(machines: list[Json], kind: str) -> list[str]:
+    seconds = by_second(machines, kind)
+    if not (whole := merged(seconds)):
+        return []
+    stride = math.ceil(len(seconds) / SECONDS_SHOWN)
+    p99s = [quantile(second, 0.99) for second in seconds]
+    sites = []
+    for site in dict.fromkeys(machine["site"] for machine in machines):
+        there = merged(by_second([machine for machine in machines if machine["site"] == site], kind))
+        sites.append(f"{site} {ms(quantile(there, 0.5))}/{ms(quantile(there, 0.99))}")
+    return [
+        f"{kind} ms: p50 {ms(quantile(whole, 0.5))} p99 {ms(quantile(whole, 0.99))} worst second {ms(max(p99s))}"
+        f" max {ms(max(whole))} never {whole[math.inf]} of {whole.total()}; {', '.join(sites)}",
+        f" p99 each {stride} s: "
+        + " ".join(ms(max(p99s[at : at + stride])) for at in range(0, len(p99s), stride)),
+    ]
+
+
+def rate(machine: Json, counter: str, process: str | None = None) -> float:
+    first, last = machine["samples"][0], machine["samples"][-1]
+    grown = last[counter][process] - first[counter][process] if process else last[counter] - first[counter]
+    return float(grown / (last["time_s"] - first["time_s"]))
+
+
+def machine_of(node: str) -> int:
+    return int(node[1:].split("n")[0])
+
+
+def load_lines(machines: list[Json]) -> list[str]:
+    """The leader's machine comes first, marked with a star, then the other members' and the busiest other."""
+    committee = machines[0]["committee"]
+    members = sorted(committee["members"], key=lambda node: (node != committee["leader"], machine_of(node)))
+    shown = [(machine_of(node), node) for node in members]
+    others = set(range(len(machines))) - {at for at, _ in shown}
+    shown += [(at, "") for at in sorted(others, key=lambda at: -rate(machines[at], "busy_s"))[:1]]
+    lines = ["node site: its cores, machine's+stolen, kpackets/s in/out, MB/s in/out"]
+    for at, node in shown[:MACHINES_SHOWN]:
+        machine = machines[at]
+        cores = f"{rate(machine, 'cpu_s', node):.1f}" if node in machine["samples"][0]["cpu_s"] else "-"
+        lines.append(
+            f"{'*' if node == committee['leader'] else ' '}{node or f'm{at}'} {machine['site']}: {cores},"
+            f" {rate(machine, 'busy_s'):.1f}+{rate(machine, 'stolen_s'):.1f},"
+            f" {rate(machine, 'packets_in') / 1e3:.0f}/{rate(machine, 'packets_out') / 1e3:.0f},"
+            f" {rate(machine, 'bytes_in') / 1e6:.0f}/{rate(machine, 'bytes_out') / 1e6:.0f}"
+        )
+    busy, stolen = ([rate(machine, counter) for machine in machines] for counter in ("busy_s", "stolen_s"))
+    used = [(name, rate(one, "cpu_s", name)) for one in machines for name in one["samples"][0]["cpu_s"]]
+    load = sum(cores for name, cores in used if name == "load")
+    lag = quantile(merged(by_second(machines, "lag")), 0.99)
+    lines.append(
+        f"cores: all {sum(busy):.1f}, nodes {sum(cores for _, cores in used) - load:.1f}, load {load:.1f},"
+        f" stolen {sum(stolen):.1f} (most {max(stolen):.1f}); sender's lag p99 {ms(lag)};"
+        f" resent {sum(rate(machine, 'retransmitted') for machine in machines):.0f}/s"
+    )
+    return lines
+
+
+def event_lines(machines: list[Json]) -> list[str]:
+    events = [event for machine in machines for event in machine.get("events", [])]
+    failures: Counter[str] = sum((Counter(machine.get("failures", {})) for machine in machines), Counter())
+    events += [f"{count} x {why}" for why, count in failures.most_common(2)]
+    return ["; ".join(events)[:200]] if events else []
+
+
+def summarize(trial: Json) -> str:
+    args, machines = trial["args"], trial["machines"]
+    lines = [
+        f"== {args['label']}: {Path(args['binary']).name}, {len(machines)}x{args['nodes']} nodes,"
+        f" {args['payload']} B, {args['steps']}, set-up {machines[0]['set_up_s']:.1f} s"
+    ]
+    if broken := violations(machines):
+        return "\n".join([*lines, "A PROMISE WAS BROKEN, so this run has no speed:", *broken[:10]])
+    lines += wait_lines(machines, "read") + wait_lines(machines, "ack")
+    return "\n".join(lines + load_lines(machines) + event_lines(machines))
+
+
+if __name__ == "__main__":
+    for folder in sys.argv[1:]:
+        print(summarize(json.loads(gzip.decompress(Path(folder, RESULTS).read_bytes()))))
