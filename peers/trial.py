@@ -97,9 +97,8 @@ class Trial:
                 self.machine.children[node.name].pid, signal.SIGSTOP if kind == "freeze" else signal.SIGKILL
             )
             self.serving.remove(node)
-        if targets:
-            names = targets[0].name if len(targets) == 1 else f"{len(targets)} nodes"
-            self.events.append(f"{'froze' if kind == 'freeze' else 'killed'} {names} at {second:g} s")
+            name = "a node of the largest operator" if kind == "operator" else node.name
+            self.events.append(f"{'froze' if kind == 'freeze' else 'killed'} {name} at {second:g} s")
 
     def note_changes(self, committee: Json) -> None:
         for node in self.serving:

@@ -13,7 +13,8 @@ import zlib
 from collections import defaultdict
 from http import HTTPStatus
 from http.client import HTTPConnection, HTTPException
-from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from http.server import BaseHTTPRequestHandler
+from socketserver import ThreadingTCPServer
 from typing import Any, Self
 
 from . import Failure, Json
@@ -33,7 +34,8 @@ def unpack(data: bytes) -> Any:
     return json.loads(zlib.decompress(data))
 
 
-class Room(ThreadingHTTPServer):
+class Room(ThreadingTCPServer):
+    allow_reuse_address = daemon_threads = True
     request_queue_size = 1024
 
     def __init__(self, address: tuple[str, int], label: str, hosts: list[str]) -> None:

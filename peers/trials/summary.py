@@ -68,7 +68,7 @@ def wait_lines(machines: list[Json], kind: str) -> list[str]:
         sites.append(f"{site} {ms(quantile(there, 0.5))}/{ms(quantile(there, 0.99))}")
     return [
         f"{kind} ms: p50 {ms(quantile(whole, 0.5))} p99 {ms(quantile(whole, 0.99))} worst second {ms(max(p99s))}"
-        f" max {ms(max(whole))} never {whole[math.inf]} of {whole.total()}; {', '.join(sites)}",
+        f" max {ms(max(whole.keys() - {math.inf}, default=math.inf))} never {whole[math.inf]} of {whole.total()}; {', '.join(sites)}",
         f" p99 each {stride} s: "
         + " ".join(ms(max(p99s[at : at + stride])) for at in range(0, len(p99s), stride)),
     ]
@@ -114,7 +114,8 @@ def load_lines(machines: list[Json]) -> list[str]:
 
 
 def event_lines(machines: list[Json]) -> list[str]:
-    events = [event for machine in machines for event in machine.get("events", [])]
+    counts = Counter(event for machine in machines for event in machine.get("events", []))
+    events = [event if count == 1 else f"{count} x {event}" for event, count in counts.items()]
     failures: Counter[str] = sum((Counter(machine.get("failures", {})) for machine in machines), Counter())
     events += [f"{count} x {why}" for why, count in failures.most_common(2)]
     return ["; ".join(events)[:200]] if events else []
