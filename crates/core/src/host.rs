@@ -204,7 +204,7 @@ impl Outbox {
     }
 
     pub fn job(&mut self, work: Work) {
-        self.outputs.push(Output::Job(Job(work)));
+        self.outputs.push(Output::Job(Job(work, Default::default())));
     }
 
     pub fn event(&mut self, event: Event) {

@@ -9,6 +9,7 @@ use crate::spaces::{Loaded, Lookup};
 use crate::upkeep::{Chore, Finished};
 use keelway_format::{Hashed, NsId, Prefix, Seq};
 use keelway_store::{Disk, Flush, Pos, StoreError, Update};
+use std::time::Duration;
 
 /// The kind of thread that a job wants.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -19,7 +20,8 @@ pub enum Lane {
     Cpu,
 }
 
-pub struct Job(pub(crate) Work);
+/// Some work, and when it was handed out.
+pub struct Job(pub(crate) Work, pub(crate) Duration);
 
 pub(crate) enum Work {
     Flush(Flush),
@@ -50,7 +52,7 @@ pub(crate) enum Work {
     },
 }
 
-pub struct Done(pub(crate) Result<Outcome, StoreError>, pub(crate) Lane);
+pub struct Done(pub(crate) Result<Outcome, StoreError>, pub(crate) (Lane, Duration));
 
 pub(crate) enum Outcome {
     Flushed(Pos),
@@ -92,7 +94,7 @@ impl Job {
     /// Does the work, blocking as long as that takes.
     pub fn run(self, disk: &Disk) -> Done {
         let lane = self.lane();
-        Done(self.0.run(disk), lane)
+        Done(self.0.run(disk), (lane, self.1))
     }
 }
 

@@ -1,30 +1,43 @@
-//! Notices that a lane's jobs have stopped coming back. Such a node still answers pings, so no other
-//! would take its committees over.
+//! Notices that jobs have stopped coming back. Such a node still answers pings, so no other would take
+//! its committees over.
 
-use crate::Lane;
+use crate::{Job, Lane};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// A lane that is merely overloaded finishes something in far less.
 pub(crate) const HUNG_AFTER: Duration = Duration::from_secs(5);
 
-/// The lanes with jobs out: how many, and when the lane last moved.
 #[derive(Default)]
 pub(crate) struct Watchdog {
-    lanes: BTreeMap<Lane, (usize, Duration)>,
+    lanes: BTreeMap<Lane, Watched>,
     /// Added to [`HUNG_AFTER`] while the whole node is slow.
     patience: Duration,
     is_hung: bool,
 }
 
+#[derive(Default)]
+struct Watched {
+    /// How many jobs are out, by the time at which they were issued.
+    out: BTreeMap<Duration, usize>,
+    /// When a job last came back that shows that the others are only waiting for their turn.
+    moved_at: Duration,
+}
+
 impl Watchdog {
-    pub fn issued(&mut self, lane: Lane, now: Duration) {
-        self.lanes.entry(lane).or_insert((0, now)).0 += 1;
+    pub fn issued(&mut self, job: &mut Job, now: Duration) {
+        job.1 = now;
+        *self.lanes.entry(job.lane()).or_default().out.entry(now).or_default() += 1;
     }
 
-    pub fn finished(&mut self, lane: Lane, now: Duration) {
-        if let Some((out @ 2.., _)) = self.lanes.remove(&lane) {
-            self.lanes.insert(lane, (out - 1, now));
+    pub fn finished(&mut self, (lane, issued_at): (Lane, Duration), now: Duration) {
+        let watched = self.lanes.entry(lane).or_default();
+        if let Some(out @ 2..) = watched.out.remove(&issued_at) {
+            watched.out.insert(issued_at, out - 1);
+        }
+        // Reads run side by side, and one can hang on a bad sector while the others come back.
+        if lane != Lane::Read {
+            watched.moved_at = now;
         }
     }
 
@@ -41,7 +54,7 @@ impl Watchdog {
 
     /// Whether this lane is among those that hang.
     pub fn hangs(&self, lane: Lane, now: Duration) -> bool {
-        self.is_hung && self.lanes.get(&lane).is_some_and(|(_, moved_at)| self.due_after(*moved_at) <= now)
+        self.is_hung && self.lanes.get(&lane).and_then(|lane| self.due_of(lane)).is_some_and(|due| due <= now)
     }
 
     pub fn deadline(&self) -> Option<Duration> {
@@ -49,10 +62,44 @@ impl Watchdog {
     }
 
     fn due(&self) -> Option<Duration> {
-        self.lanes.values().map(|(_, moved_at)| self.due_after(*moved_at)).min()
+        self.lanes.values().filter_map(|lane| self.due_of(lane)).min()
     }
 
-    fn due_after(&self, moved_at: Duration) -> Duration {
-        moved_at + HUNG_AFTER + self.patience
+    fn due_of(&self, lane: &Watched) -> Option<Duration> {
+        let (oldest, _) = lane.out.first_key_value()?;
+        Some(lane.moved_at.max(*oldest) + HUNG_AFTER + self.patience)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::job::Work;
+    use keelway_format::NsId;
+
+    /// Whether the node counts as hung after one job has stayed out while others of its kind came back.
+    fn hangs_behind_others(work: fn() -> Work) -> bool {
+        let (mut watchdog, job) = (Watchdog::default(), || Job(work(), Duration::ZERO));
+        watchdog.issued(&mut job(), Duration::ZERO);
+        for now in (1..10).map(Duration::from_secs) {
+            watchdog.issued(&mut job(), now);
+            watchdog.finished((job().lane(), now), now);
+            watchdog.tick(now, Duration::ZERO);
+        }
+        let was_hung = watchdog.is_hung();
+        watchdog.finished((job().lane(), Duration::ZERO), Duration::from_secs(10));
+        watchdog.tick(Duration::from_secs(20), Duration::ZERO);
+        assert!(!watchdog.is_hung() && watchdog.deadline().is_none());
+        was_hung
+    }
+
+    #[test]
+    fn one_read_hangs_though_others_come_back() {
+        assert!(hangs_behind_others(|| Work::Load { network: NsId::default(), lookups: Vec::new() }));
+    }
+
+    #[test]
+    fn a_check_that_waits_for_its_turn_does_not_hang() {
+        assert!(!hangs_behind_others(|| Work::CheckSuspects(Vec::new())));
     }
 }

@@ -266,9 +266,9 @@ impl Node {
             self.restock_windows();
             self.dispatch();
         }
-        for output in &self.host.out.outputs {
+        for output in &mut self.host.out.outputs {
             if let Output::Job(job) = output {
-                self.host.watchdog.issued(job.lane(), now.elapsed);
+                self.host.watchdog.issued(job, now.elapsed);
             }
         }
         self.host.strain.sleeps(now.elapsed, self.deadline());
