@@ -122,7 +122,7 @@ pub enum Event {
     Rejected { committee: Prefix, why: &'static str },
     #[error(
         "cannot catch up: the leader lacks the entries of {ns} up to {last}, and no trim or retention allows that. \
-         Start this node with --new-disk under another leader, or have the owner trim them"
+         Have the owner trim them, or move this node's data folder away and start it with --new-disk under another leader"
     )]
     Unexplained { ns: NsId, last: Seq },
     #[error("the clock of node {0} is well ahead of this node's: check both")]

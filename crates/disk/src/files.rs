@@ -5,7 +5,7 @@
 
 use crate::{Lock, Result, at, locked, sync_folder, unless_missing};
 use bytes::Bytes;
-use keelway_store::{Files, SEGMENT_BYTES, Segment};
+use keelway_store::{Files, SEGMENT_BYTES, Segment, StoreError};
 use rustix::buffer::spare_capacity;
 use rustix::fs::FallocateFlags;
 use std::collections::BTreeMap;
@@ -181,7 +181,10 @@ impl Files for Folder {
             }
             notes[name].write_all_at(note, 0)
         };
-        set().map_err(at(&self.notes_path))
+        // Not `at`, which would report a full notes folder as a full data disk.
+        set().map_err(|error| {
+            StoreError::Io(format!("the notes folder {}: {error}", self.notes_path.display()))
+        })
     }
 
     fn remove_note(&self, name: &str) -> Result<()> {

@@ -15,10 +15,13 @@ mod index_view;
 use keelway_store::{Disk, StoreError};
 use std::fs::{self, File, TryLockError};
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 type Result<T, E = StoreError> = std::result::Result<T, E>;
+
+/// What a data folder holds of the node's data.
+const PARTS: [&str; 2] = ["index", "journal"];
 
 /// Opens the data folder `data`, making it if need be, and locks it until the disk is dropped.
 ///
@@ -34,14 +37,20 @@ pub fn open(data: &Path, notes: &Path) -> Result<Disk> {
     Ok(Disk { files: Arc::new(files), index: Arc::new(index) })
 }
 
-/// Deletes the journal and the index in `data`, and nothing else there, so that the node can join
-/// again as a new disk. Refuses while a process uses the folder.
-pub fn erase(data: &Path) -> Result<()> {
+/// Moves the node's data into a new folder inside `data`, so that the node can join again as a new
+/// disk, and returns that folder. Nothing is deleted, and nothing else in `data` is touched. Refuses
+/// while a process uses the folder.
+pub fn set_aside(data: &Path) -> Result<PathBuf> {
     let _lock = lock(data)?;
-    for folder in ["index", "journal"].map(|name| data.join(name)) {
-        unless_missing(fs::remove_dir_all(&folder)).map_err(at(&folder))?;
+    let mut names = (1u32..).map(|number| data.join(format!("set-aside-{number}")));
+    let aside = names.find(|aside| !aside.exists()).expect("the numbers do not end");
+    fs::create_dir(&aside).map_err(at(&aside))?;
+    for name in PARTS {
+        unless_missing(fs::rename(data.join(name), aside.join(name))).map_err(at(&aside))?;
     }
-    sync_folder(data)
+    sync_folder(&aside)?;
+    sync_folder(data)?;
+    Ok(aside)
 }
 
 /// Unlocks on drop. Closing the file is not enough, since a child process that another thread is

@@ -4,6 +4,7 @@
 mod twin;
 
 use bytes::Bytes;
+use keelway_format::DiskId;
 use keelway_store::*;
 use std::fs;
 use std::ops::ControlFlow::Continue;
@@ -29,17 +30,19 @@ fn flip(path: &Path, offset: u64) {
 }
 
 #[test]
-fn a_folder_has_one_user_and_can_be_erased() {
+fn a_folder_has_one_user_and_can_be_set_aside() {
     let folder = tempfile::tempdir().unwrap();
     let (first, data) = (disk(folder.path()), folder.path().join("data"));
     start(&first);
     assert!(matches!(keelway_disk::open(&data, folder.path()), Err(StoreError::Locked(_))));
-    assert!(matches!(keelway_disk::erase(&data), Err(StoreError::Locked(_))));
+    assert!(matches!(keelway_disk::set_aside(&data), Err(StoreError::Locked(_))));
     drop(first);
     let used_bytes: u64 = files_under(&data).iter().map(|path| path.metadata().unwrap().blocks() * 512).sum();
     assert!(used_bytes < 1 << 20);
-    keelway_disk::erase(&data).unwrap();
+    let aside = keelway_disk::set_aside(&data).unwrap();
     assert_eq!(disk_id(&disk(folder.path())), Err(StoreError::Empty));
+    assert_ne!(keelway_disk::set_aside(&data).unwrap(), aside);
+    assert_eq!(disk_id(&keelway_disk::open(&aside, folder.path()).unwrap()), Ok(DiskId([1; 16])));
 }
 
 #[test]

@@ -7,7 +7,7 @@ use crate::{admin, http, join, keyfile, peers, tcp};
 use anyhow::{Context, Result, bail};
 use keelway_core::{Command, Node};
 use keelway_format::{DiskId, PublicKey, Time};
-use keelway_store::{Disk, StoreError};
+use keelway_store::{Disk, Scrubber, StoreError};
 use std::io::IsTerminal;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
@@ -74,7 +74,7 @@ pub fn run_with(config: Config, new_disk: bool, host: Host) -> Result<()> {
         Ok((Node::open(config, &disk, rand::random(), clock.now())?, disk))
     };
     if new_disk {
-        replace_disk(&config, node, open().map(drop))?;
+        replace_disk(&config, node, open().and_then(|(_, disk)| Scrubber::check_all(&disk)))?;
     }
     let (core, disk) = open().with_context(|| config.data.display().to_string())?;
 
@@ -102,17 +102,22 @@ pub fn run_with(config: Config, new_disk: bool, host: Host) -> Result<()> {
     driver.stand_by()
 }
 
-/// Never erases data that opens, so a flag left in a service file cannot wipe a healthy node.
-fn replace_disk(config: &Config, node: PublicKey, opened: Result<(), StoreError>) -> Result<()> {
+/// Never replaces sound data, so a flag left in a service file cannot unseat a healthy node. Damaged
+/// data is kept, since it may be the best copy that is left.
+fn replace_disk(config: &Config, node: PublicKey, checked: Result<(), StoreError>) -> Result<()> {
     let data = config.data.display();
-    match opened {
-        Err(StoreError::Empty | StoreError::Damaged(_)) => {
-            keelway_disk::erase(&config.data)?;
-            init_disk(config, node, DiskId(rand::random()))
+    match checked {
+        Err(StoreError::Empty) => {}
+        Err(StoreError::Damaged(damage)) => {
+            let aside = keelway_disk::set_aside(&config.data)?;
+            tracing::warn!(%damage, folder = %aside.display(), "set the damaged data aside: delete it once `keelway status` is healthy");
         }
-        Err(error) => Err(error).context(data.to_string()),
-        Ok(()) => bail!("{data} holds this node's data. Leave out --new-disk, or delete the folder first"),
+        Err(error) => return Err(error).context(data.to_string()),
+        Ok(()) => bail!(
+            "{data} holds this node's data, and no damage was found in it. Leave out --new-disk, or move the folder away first"
+        ),
     }
+    init_disk(config, node, DiskId(rand::random()))
 }
 
 /// Every acknowledged write is on disk already, so there is nothing to save: a node stops gently

@@ -8,12 +8,16 @@ pub enum StoreError {
     #[error("the disk failed: {0}. Check the device and the data folder, then start the node again")]
     Io(String),
     #[error(
-        "the data folder is damaged: {0}. Start the node with --new-disk, and it will copy its data from the other members"
+        "the data folder is damaged: {0}. If `keelway status` shows that every committee has a quorum without this node, start it with --new-disk: it sets its data aside, and copies it anew from the other members"
     )]
     Damaged(String),
-    #[error("the disk is full. Free some space, then start the node again")]
+    #[error(
+        "the disk is full. Enlarge it, or free some space outside the data folder, then start the node again"
+    )]
     Full,
-    #[error("the data folder holds no data. Check its path, or start the node with --new-disk")]
+    #[error(
+        "the data folder holds no data. Check its path, and that its disk is mounted. If the data is lost, start the node with --new-disk"
+    )]
     Empty,
     #[error("the data folder already holds a node's data. Choose an empty folder")]
     NotEmpty,

@@ -11,6 +11,13 @@ pub struct Scrubber {
 }
 
 impl Scrubber {
+    /// Makes one whole round, and fails at the first damage.
+    pub fn check_all(disk: &Disk) -> Result<()> {
+        let mut scrubber = Self::default();
+        while scrubber.step(disk)? {}
+        Ok(())
+    }
+
     /// Reads and checks the next few MB, and returns whether this round has more. It changes
     /// nothing, so it may run beside updates.
     pub fn step(&mut self, disk: &Disk) -> Result<bool> {

@@ -2,6 +2,7 @@
 
 mod client;
 mod command;
+mod damage;
 mod faults;
 mod http;
 mod ports;
