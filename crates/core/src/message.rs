@@ -207,6 +207,8 @@ pub(crate) enum Want {
     Remains(Span, RemainsCursor),
     /// The prefixes that had been carved out at this index, from this prefix on.
     Carved(Index, Prefix),
+    /// Leave to fetch from a voter that has applied this index. It needs no stamp.
+    Witness(Index),
 }
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
@@ -232,6 +234,8 @@ pub(crate) enum Got {
     Remains(Box<Remains>),
     /// The offer does not stand any more.
     Withdrawn,
+    /// The stamp with which to fetch from a witness.
+    Witness(u64),
     Carved {
         prefixes: Vec<Prefix>,
         next: Option<Prefix>,

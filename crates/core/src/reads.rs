@@ -73,6 +73,8 @@ pub(crate) enum Reading {
         changed_since: Time,
         limit: usize,
     },
+    /// It reads nothing, but waits as a list does, so a member with a slow disk does not become the witness.
+    Witness(Fetcher),
     Entries {
         fetch: Fetcher,
         spans: Vec<Span>,
@@ -158,7 +160,7 @@ impl Reading {
             &Self::Referred(Referred { gateway, token, .. }) => {
                 Err(Served::Referred { gateway, token, page: None })
             }
-            Self::Check(..) => return self.read(disk),
+            Self::Check(..) | Self::Witness(_) => return self.read(disk),
         };
         let why = match self.read(disk) {
             Err(StoreError::Trimmed { floor }) => Decline::Trimmed { floor },
@@ -200,6 +202,7 @@ impl Reading {
                 let (sizes, next) = store::list(disk, ids, changed_since, limit)?;
                 Served::Member(fetch, Got::List { sizes, next })
             }
+            Self::Witness(fetch) => Served::Member(fetch, Got::Witness(fetch.stamp)),
             Self::Entries { fetch, spans, max_bytes } => {
                 Served::Member(fetch, entries(disk, spans, max_bytes)?)
             }

@@ -45,12 +45,14 @@ impl Replica {
     }
 
     pub(super) fn on_fetch(&mut self, from: Member, stamp: u64, token: u64, want: Want, host: &mut Host) {
-        let fetch = Fetcher { envelope: self.envelope(from), stamp, token };
+        let fetch = Fetcher { envelope: self.envelope(from), stamp: self.stamp, token };
         let mut answer = |got| host.out.post(fetch.envelope, MemberMessage::Fetched { token, got });
-        if stamp != self.stamp || !self.raft.config().is_member(from) || !host.reads.has_room() {
+        let stands = stamp == self.stamp || matches!(want, Want::Witness(_));
+        if !stands || !self.raft.config().is_member(from) || !host.reads.has_room() {
             return answer(Got::Withdrawn);
         }
         let reading = match want {
+            Want::Witness(index) if index <= self.applied => Reading::Witness(fetch),
             Want::Carved(index, start) => {
                 let Some(mut children) = self.carved.as_of(index, start) else {
                     return answer(Got::Withdrawn);
@@ -78,7 +80,7 @@ impl Replica {
             _ => return answer(Got::Withdrawn),
         };
         // What is listed is in the index already, and the list must hold all that the offer covers.
-        let is_list = matches!(reading, Reading::List { .. });
+        let is_list = matches!(reading, Reading::List { .. } | Reading::Witness(_));
         let epoch = if is_list && rule("core.list_after_index") { host.storage.hurry() } else { 0 };
         host.reads.push(epoch, reading);
     }

@@ -3,7 +3,7 @@
 //! It lists the namespaces that have changed since its own log time (`survey`), fetches the entries that it
 //! lacks (`fetches`), and checks them as it would a leader's batch. They are committed, so they go straight to
 //! the index, and a catch-up that breaks off loses nothing. Only when they are all on disk does Raft
-//! jump to the offer's position.
+//! jump to the offer's position. Before that, a second member confirms that nothing is missing (`witness`).
 //!
 //! Trimmed entries cannot be checked, but the right to trim them can. It shows in an owner's entry that
 //! may come much later, so the gap is noted, and no catch-up ends while one is unexplained.
@@ -12,6 +12,8 @@ use super::Replica;
 use super::fetches::Fetches;
 use super::ledger::Carved;
 use super::survey::Survey;
+use super::tally::Tally;
+use super::witness::{Search, Witnesses};
 use crate::Event;
 use crate::candidate::{Candidate, Check};
 use crate::host::Host;
@@ -32,7 +34,10 @@ const BATCHES_AHEAD: usize = 4;
 const CONTENTION_WAIT: Duration = Duration::from_millis(10);
 
 pub(super) struct Import {
+    leader: Member,
+    /// The leader, and later a witness.
     source: Member,
+    witnesses: Witnesses,
     survey: Survey,
     /// The survey's question that is out, and whether it is the source that has it, and not this node's index.
     asked: Option<(u64, bool)>,
@@ -44,6 +49,7 @@ pub(super) struct Import {
     pub batches: VecDeque<Candidate>,
     /// What is left of trimmed entries, to be filed after the batches.
     remains: Option<Box<Remains>>,
+    tally: Tally,
     /// The latest entry in that copy that bears on retention. The parts are in no order.
     retention: Option<Entry>,
     /// The update after which all is on disk.
@@ -66,7 +72,7 @@ impl Replica {
             return;
         }
         let within = |child: &Prefix| self.committee.is_above(child);
-        if self.import.as_ref().is_some_and(|import| import.source == from)
+        if self.import.as_ref().is_some_and(|import| import.leader == from)
             || !(offer.base.config.is_well_formed()
                 && offer.carved.iter().chain(offer.ledger.births.keys()).all(within))
         {
@@ -76,7 +82,9 @@ impl Replica {
         host.out.event(Event::CatchingUp(self.committee));
         self.rewind(host);
         self.import = Some(Box::new(Import {
+            leader: from,
             source: from,
+            witnesses: Witnesses::new(&offer, from, self.seat.member),
             survey: Survey::new(self.committee, offer, is_bare),
             asked: None,
             fetches: Fetches::default(),
@@ -84,13 +92,24 @@ impl Replica {
             not_before: now,
             batches: VecDeque::new(),
             remains: None,
+            tally: Tally::default(),
             retention: None,
             sync: None,
         }));
     }
 
     pub(super) fn on_fetched(&mut self, from: Member, token: u64, got: Got, host: &mut Host) {
-        let Some(import) = self.import.as_mut().filter(|import| import.source == from) else { return };
+        let Some(import) = self.import.as_mut() else { return };
+        if let Got::Witness(stamp) = got
+            && import.witnesses.take(from)
+        {
+            mark("core.witness_found");
+            import.source = from;
+            return import.survey.list_again(stamp);
+        }
+        if import.source != from {
+            return;
+        }
         let now = host.now.elapsed;
         if import.asked.take_if(|asked| *asked == (token, true)).is_none() {
             let bytes = if let Got::Entries(data) = &got { data.len() } else { 0 };
@@ -152,6 +171,10 @@ impl Replica {
             if !import.queue(got, host) {
                 return mark("core.offer_withdrawn");
             }
+            if !import.counts_every_id() && rule("core.copies_bring_every_id") {
+                let why = "its copy of trimmed entries lacks some of their IDs";
+                return host.out.event(Event::Rejected { committee: self.committee, why });
+            }
         }
         if !import.is_owed_an_answer() {
             import.heard = now;
@@ -165,7 +188,7 @@ impl Replica {
             let is_current =
                 survey.offer.base.term == survey.offer.term || !rule("core.new_leaders_owe_no_trim");
             match gap.filter(|_| is_current && rule("core.trims_need_a_policy")) {
-                None => import.sync = Some(host.storage.sync()),
+                None => self.seek_witness(&mut import, host),
                 Some(gap) if survey.relisted.replace(gap) == Some(gap) => {
                     return host.out.event(Event::Unexplained { ns: gap.0, last: gap.1 });
                 }
@@ -187,6 +210,21 @@ impl Replica {
             self.raft.restore(now, base);
             self.perform_effects(host);
             self.import = None;
+        }
+    }
+
+    /// Ends the copy once a witness has been heard out, or there is none to wait for.
+    fn seek_witness(&mut self, import: &mut Import, host: &mut Host) {
+        match import.witnesses.search(host.now.elapsed) {
+            Search::Over => import.sync = Some(host.storage.sync()),
+            Search::Wait(until) => self.wake_by(until),
+            Search::Ask(until) => {
+                for member in &import.witnesses.candidates {
+                    let (token, want) = (host.out.token(), Want::Witness(import.survey.offer.base.index));
+                    host.out.post(self.envelope(*member), MemberMessage::Fetch { stamp: 0, token, want });
+                }
+                self.wake_by(until);
+            }
         }
     }
 
@@ -305,6 +343,12 @@ impl Import {
             }
             _ => false,
         }
+    }
+
+    /// Tallies the remains that have just been queued, if any. False if their copy is incomplete.
+    fn counts_every_id(&mut self) -> bool {
+        let part = self.remains.as_ref().zip(self.fetches.first());
+        part.is_none_or(|(remains, span)| self.tally.add(span.from, remains))
     }
 
     /// What the trimmed entries were, the source is believed. False if it has to wait.

@@ -9,6 +9,8 @@ mod import;
 mod ledger;
 mod pipeline;
 mod survey;
+mod tally;
+mod witness;
 
 pub(crate) use fetches::Lookahead;
 pub(crate) use ledger::{Birth, Ledger, charter};

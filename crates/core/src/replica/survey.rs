@@ -36,6 +36,12 @@ impl Survey {
         survey
     }
 
+    /// Begins the list again, for the source that has given this stamp.
+    pub fn list_again(&mut self, stamp: u64) {
+        (self.offer.stamp, self.relisted) = (stamp, None);
+        self.next_listed = Some(*self.committee.ids().start());
+    }
+
     pub fn next_want(&self, changed_since: Time) -> Option<Want> {
         let carved = self.next_carved.map(|from| Want::Carved(self.offer.base.index, from));
         let list = self.next_listed.map(|from| Want::List { from, changed_since });

@@ -8,6 +8,7 @@ mod bare;
 mod catching_up;
 mod certificates;
 mod crowds;
+mod damage;
 mod deputies;
 mod elections;
 mod found;

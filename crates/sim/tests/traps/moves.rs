@@ -182,7 +182,7 @@ fn trap_33_catch_up_lists_a_namespace_that_is_not_indexed_yet() {
 
 #[test]
 fn trap_33_a_named_id_outlasts_a_trim_and_a_move() {
-    needs("store.remains_keep_named_ids", "keeps its number", || {
+    needs("store.remains_keep_named_ids", STUCK, || {
         let mut stage = Stage::new()?;
         let order = |stage: &Stage| {
             let id = WriteId::from_text("order 7", stage.time().plus_ms(1_000));

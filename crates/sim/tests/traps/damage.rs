@@ -1,0 +1,63 @@
+//! What one member's index has lost must not reach another member.
+
+use crate::stage::*;
+use keelway_core::Command;
+use keelway_format::{Action, Change, NsId, WriteId, encode};
+use keelway_sim::ms;
+use std::ops::ControlFlow::Continue;
+
+/// Deletes rows from a node's index behind its back, which no checksum can show, and makes it the leader.
+fn lose_rows(stage: &mut Stage, node: usize, is_lost: impl Fn(&[u8]) -> bool) -> Verdict {
+    stage.run_for(ms(15_000))?;
+    stage.kill(node);
+    let (index, mut lost) = (stage.hosts[node].memory.disk().index, keelway_store::Changes::new());
+    let mut note = |key: &[u8], _: &[u8]| {
+        lost.extend(is_lost(key).then(|| (key.to_vec(), None)));
+        Ok(Continue(()))
+    };
+    index.view().and_then(|view| view.scan(&[][..]..=&[u8::MAX][..], &mut note)).expect("the disk works");
+    expect(lost.len() == 1, "one row is lost")?;
+    index.write(lost, true).expect("the disk works");
+    stage.start(node);
+    stage.make_leader(root(), node)
+}
+
+fn size(stage: &Stage, node: usize, ns: NsId) -> u64 {
+    keelway_store::size(&stage.hosts[node].memory.disk(), ns).expect("the disk works")
+}
+
+#[test]
+fn a_newcomer_gets_a_namespace_that_its_leader_has_lost() {
+    needs("core.copies_have_a_witness", "D holds the auction", || {
+        let mut stage = Stage::new()?;
+        let (ns, last) = (stage.app.ns, stage.bid(A, "the only bid")?);
+        lose_rows(&mut stage, A, |key| key == encode(&(b'n', ns)))?;
+        stage.move_to(root(), &[A, B, D])?;
+        expect(size(&stage, D, ns) == last, "D holds the auction")
+    });
+}
+
+#[test]
+fn a_newcomer_takes_no_trimmed_entries_without_their_ids() {
+    needs("core.copies_bring_every_id", "D does not take the copy", || {
+        let mut stage = Stage::new()?;
+        let (ns, user) = (stage.app.ns, stage.via(A));
+        let mut order = stage.signed_bid("a named bid", 30_000);
+        order.body.id = WriteId::from_text("order 1", order.body.id.deadline());
+        let order = keelway_format::Hashed::new(order.body.sign(&stage.bidder));
+        let sent = stage.submit(user, &order, ms(10_000));
+        stage.await_outcome(sent)?;
+        let floor =
+            (0..5).try_fold(0, |_, _| stage.world.save(user, ns, &stage.bidder, Action::data("a bid")))?;
+        stage.change(Change::Trim { floor })?;
+        lose_rows(&mut stage, A, |key| key.ends_with(&order.fingerprint.0))?;
+        let nodes = [A, B, D].map(|node| stage.key_of(node)).to_vec();
+        stage.command(A, Command::Move { committee: root(), nodes });
+        stage.run_for(ms(3_000))?;
+        expect(size(&stage, D, ns) == 0, "D does not take the copy")?;
+        stage.make_leader(root(), B)?;
+        stage.insist("D catches up from B", |world| {
+            world.replica(D, root()).is_some_and(|one| one.applied > 0)
+        })
+    });
+}
