@@ -17,8 +17,8 @@ use std::sync::Arc;
 /// What a request costs in memory beyond its payload.
 pub(crate) const OVERHEAD_BYTES: usize = 512;
 const JOB_BYTES: usize = 1 << 20;
-/// Revocations have this much room of their own, whatever else is full.
-const REVOCATION_BYTES: usize = 2 << 20;
+/// Small changes of policy have this much room of their own, whatever else is full.
+const CHANGE_BYTES: usize = 2 << 20;
 /// A line is short if it holds less than the whole room over this.
 const SHORT_LINE_DIVISOR: usize = 512;
 
@@ -118,7 +118,7 @@ impl Intake {
     pub fn has_room_for(&self, sender: Sender, request: &Request, tuning: &Tuning) -> bool {
         self.has_room(tuning) || {
             let place = Place::of(sender, request);
-            let room = tuning.intake_bytes + if place.is_for_revocations() { REVOCATION_BYTES } else { 0 };
+            let room = tuning.intake_bytes + if place.is_for_changes() { CHANGE_BYTES } else { 0 };
             self.bytes < room && self.lines.is_light(place, tuning.intake_bytes / SHORT_LINE_DIVISOR)
         }
     }

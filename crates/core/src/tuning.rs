@@ -35,6 +35,8 @@ pub struct Tuning {
     pub committee_queue_bytes: usize,
     /// Requests that wait for a batch, in one namespace.
     pub namespace_queue_bytes: usize,
+    /// The size at which a namespace's policy takes no more grants, as [`keelway_log::Policy::items`] counts it.
+    pub policy_items: u64,
     /// With more answers than this owed by a committee, a gateway gives each namespace a window of this size.
     pub window_writes: usize,
     /// A write of this size is large. Large writes wait for each other, so that small ones need not.
@@ -125,6 +127,7 @@ impl Default for Tuning {
             gateway_bytes: 256 << 20,
             committee_queue_bytes: 64 << 20,
             namespace_queue_bytes: 16 << 20,
+            policy_items: 1 << 21,
             window_writes: 128,
             large_write_bytes: 32 << 10,
             large_out_bytes: 2 << 20,

@@ -86,6 +86,12 @@ impl Record {
     pub fn revoked_at(&self) -> Option<Seq> {
         self.revoked_at.map(NonZeroU64::get)
     }
+
+    /// Whether a revocation would take anything from this key. `falls` says that its grants would all fall.
+    pub fn can_lose(&self, falls: bool) -> bool {
+        (self.former_owner || !self.grants.is_empty())
+            && (self.revoked_at.is_none() || (falls && self.trusted_until > 0))
+    }
 }
 
 #[derive(Clone, Debug, Default)]

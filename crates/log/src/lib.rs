@@ -6,6 +6,7 @@
 
 mod accept;
 pub mod audit;
+mod cost;
 mod grants;
 mod log;
 mod policy;
@@ -17,6 +18,7 @@ mod table;
 mod trail;
 
 pub use accept::{Decision, Known};
+pub use cost::{FREE_ITEMS_IN_A_ROW, guard};
 pub use grants::{GRANTS_PER_ROLE, Right};
 pub use log::Log;
 pub use policy::Policy;

@@ -1,5 +1,6 @@
 //! A namespace's policy: the fold of its policy entries.
 
+use crate::cost::Size;
 use crate::grants::{Issuer, Keys, Rank, Record, Right};
 use keelway_format::{
     Action, Change, FirstPolicy, Hash, Owners, Placement, PublicKey, Retention, Role, Seq, Time, Write,
@@ -12,6 +13,7 @@ pub struct Policy {
     owners: Owners,
     recovery: Option<Hash>,
     pub(crate) keys: Keys,
+    pub(crate) size: Size,
     public: bool,
     open: bool,
     closed_at: Option<Seq>,
@@ -139,9 +141,13 @@ impl Policy {
 
     /// Folds in a policy entry that was accepted at `seq`.
     pub(crate) fn fold(policy: &mut Option<Box<Self>>, write: &Write, seq: Seq) {
+        if let Some(policy) = policy {
+            policy.count(&write.body.action, seq);
+        }
         match (&write.body.action, policy.as_deref_mut()) {
             (Action::Create(first), None) => {
                 let policy = policy.insert(Box::new(Self::bare(first, write)));
+                policy.count(&write.body.action, seq);
                 first.changes.iter().for_each(|change| policy.change(change, write, seq));
             }
             (Action::Change(change), Some(policy)) => policy.change(change, write, seq),
@@ -165,6 +171,7 @@ impl Policy {
             owners: first.owners.clone(),
             recovery: None,
             keys: Keys::default(),
+            size: Size::default(),
             public: false,
             open: false,
             closed_at: None,

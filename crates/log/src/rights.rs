@@ -146,6 +146,14 @@ impl Policy {
             }
     }
 
+    /// Whether the signers of an accepted change are the owners, those who recover the namespace, or an admin.
+    pub fn is_governed_by(&self, write: &Write) -> bool {
+        match (&write.signers, crate::guard(&write.body.action)) {
+            (Signers::Owners(_), _) | (_, Some(Change::Recover(_))) => true,
+            (Signers::Key(key, _), _) => self.rank_of(key) >= Rank::Admin,
+        }
+    }
+
     /// The rank of a key that signs alone, if it is not revoked.
     pub(crate) fn rank_of(&self, key: &PublicKey) -> Rank {
         if self.owners().threshold == 1 && self.is_owner(key) {

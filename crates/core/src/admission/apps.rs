@@ -8,7 +8,8 @@ use crate::record::Row;
 use crate::storage::Storage;
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
-use keelway_format::{Action, Change, NotYet, NsId, PublicKey, Ticket, Time, Write};
+use keelway_format::{Action, NotYet, NsId, PublicKey, Ticket, Time, Write};
+use keelway_log::{Log, Policy};
 use keelway_marks::mark;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -57,16 +58,13 @@ pub struct AppStatus {
 pub(crate) struct Apps {
     /// The roster, which needs no ticket. None if no namespace does.
     ticketed: Option<NsId>,
+    /// [`crate::Tuning::policy_items`].
+    policy_items: u64,
     apps: Vec<App>,
     places: HashMap<PublicKey, usize>,
     /// The place that was looked up last. Writes come in runs, so most need no look-up.
     last: usize,
     unsaved: Vec<usize>,
-}
-
-/// Whether a write is worth a disk's last room, or an app's.
-pub(crate) fn frees_or_guards(write: &Write) -> bool {
-    matches!(&write.body.action, Action::Change(change) if !matches!(**change, Change::Grant { .. }))
 }
 
 /// The app that a write would create a namespace for.
@@ -75,10 +73,15 @@ fn creator(write: &Write) -> Option<PublicKey> {
 }
 
 impl Apps {
-    pub fn new(network: NsId, has_tickets: bool, saved: Vec<(PublicKey, Standing)>) -> Self {
+    pub fn new(
+        network: NsId,
+        has_tickets: bool,
+        policy_items: u64,
+        saved: Vec<(PublicKey, Standing)>,
+    ) -> Self {
         let places = saved.iter().enumerate().map(|(at, (key, _))| (*key, at)).collect();
         let apps = saved.into_iter().map(|(key, standing)| App { key, standing, ..App::default() }).collect();
-        Self { ticketed: has_tickets.then_some(network), apps, places, ..Self::default() }
+        Self { ticketed: has_tickets.then_some(network), policy_items, apps, places, ..Self::default() }
     }
 
     fn find(&mut self, key: PublicKey) -> Option<&mut App> {
@@ -135,21 +138,20 @@ impl Apps {
         creator(write).and_then(|app| self.find(app)).is_some_and(|app| app.standing.blocked)
     }
 
-    /// The leader's word on a write that its namespace would accept. `app` is None if that is new.
-    pub fn admit(
-        &mut self,
-        app: Option<PublicKey>,
-        write: &Write,
-        time: Time,
-        now: Duration,
-    ) -> Result<(), NotYet> {
+    /// The leader's word on a write that `log` would accept.
+    pub fn admit(&mut self, log: &Log, write: &Write, time: Time, now: Duration) -> Result<(), NotYet> {
+        if !log.has_room_for(&write.body.action, self.policy_items) {
+            mark("core.policy_full");
+            return Err(NotYet::OverQuota);
+        }
         let ticketed = self.ticketed;
         if (ticketed.is_none() && self.apps.is_empty())
             || ticketed == Some(write.body.ns)
-            || frees_or_guards(write)
+            || log.is_free(&write.body.action)
         {
             return Ok(());
         }
+        let app = log.policy().map(Policy::creator);
         let creates = app.is_none();
         let unticketed = if creates && ticketed.is_some() { Err(NotYet::NoTicket) } else { Ok(()) };
         let Some(app) = app.or_else(|| creator(write)).and_then(|key| self.find(key)) else {

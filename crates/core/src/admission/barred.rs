@@ -2,8 +2,10 @@
 //!
 //! A gateway's view may be stale, and a revoked key's retry may be of a write that was saved. So it
 //! never answers for the leader: some writes go on, and the rest are told that the node is busy.
+//! A key's settings and revocations are barred apart from its other writes, so an owner that is over
+//! its quota can still make them.
 
-use super::{Budget, Rate, is_revocation};
+use super::{Budget, Rate};
 use foldhash::HashMap;
 use keelway_format::{Decline, NotYet, NsId, PublicKey, Refusal, Signers, Verdict, Write};
 use keelway_marks::{mark, rule};
@@ -11,9 +13,18 @@ use std::time::Duration;
 
 /// For each key and namespace.
 const TRICKLE: Rate = Rate::new(10, 16);
+/// A write counts once more for each this many bytes.
+const TRICKLE_BYTES: usize = 32 << 10;
 /// All are forgotten after this long, or when there are this many. A flood is known again in a round trip.
 const MEMORY: Duration = Duration::from_secs(10);
 const KEYS: usize = 4096;
+
+/// A namespace, a key, and whether the bar is for that key's settings and revocations.
+type Filed = (NsId, PublicKey, bool);
+
+fn filed(write: &Write, key: PublicKey) -> Filed {
+    (write.body.ns, key, keelway_log::guard(&write.body.action).is_some())
+}
 
 struct Bar {
     budget: Budget,
@@ -25,7 +36,7 @@ struct Bar {
 pub(crate) struct Barred {
     /// A bit for each value of a key's first two bytes, so that other keys cost no look-up. Empty at rest.
     sieve: Vec<u64>,
-    bars: HashMap<(NsId, PublicKey), Bar>,
+    bars: HashMap<Filed, Bar>,
     since: Duration,
 }
 
@@ -36,22 +47,25 @@ fn bit(key: &PublicKey) -> (usize, u64) {
 
 impl Barred {
     /// Where the write's bar is filed, if it may have one.
-    fn sift(&self, write: &Write) -> Option<(NsId, PublicKey)> {
+    fn sift(&self, write: &Write) -> Option<Filed> {
         if self.sieve.is_empty() {
             return None;
         }
         let Signers::Key(key, _) = &write.signers else { return None };
         let (word, mask) = bit(key);
-        (self.sieve[word] & mask != 0).then_some((write.body.ns, *key))
+        (self.sieve[word] & mask != 0).then(|| filed(write, *key))
     }
 
     /// Whether to go on with a write, whose signature need not be checked yet.
     pub fn admits(&mut self, write: &Write, now: Duration) -> bool {
         let Some(filed) = self.sift(write) else { return true };
         self.age(now);
-        let is_spared = |bar: &Bar| !bar.is_for_ever && is_revocation(write);
-        self.bars.get_mut(&filed).is_none_or(|bar| bar.budget.take(TRICKLE, now) || is_spared(bar))
-            || !rule("core.barred_keys_trickle")
+        let Some(Bar { budget, .. }) = self.bars.get_mut(&filed) else { return true };
+        if budget.is_spent(TRICKLE, now) {
+            return !rule("core.barred_keys_trickle");
+        }
+        budget.spend_many(1 + (write.encoded_len() / TRICKLE_BYTES) as u32, TRICKLE, now);
+        true
     }
 
     /// Takes note of a verdict. Returns whether it bars a new key. `write` is None if the verdict may be
@@ -89,7 +103,7 @@ impl Barred {
         let (word, mask) = bit(key);
         self.sieve[word] |= mask;
         let known = self.bars.len();
-        let bar = self.bars.entry((write.body.ns, *key));
+        let bar = self.bars.entry(filed(write, *key));
         bar.or_insert(Bar { budget: Budget::default(), is_for_ever }).is_for_ever |= is_for_ever;
         mark("core.key_barred");
         self.bars.len() > known

@@ -38,7 +38,7 @@ impl Budget {
         self.spend_many(u32::try_from(bytes.div_ceil(1 << 10)).unwrap_or(u32::MAX), rate, now);
     }
 
-    fn spend_many(&mut self, count: u32, rate: Rate, now: Duration) {
+    pub fn spend_many(&mut self, count: u32, rate: Rate, now: Duration) {
         self.full_at = (self.full_at.max(now) + rate.gap * count).min(now + 2 * rate.burst + rate.gap);
     }
 

@@ -2,9 +2,11 @@
 //!
 //! Senders take turns, and so do the namespaces that one sender writes to. So a request waits for a round
 //! of turns, however long another's line is. One sender's writes to one namespace keep their order,
-//! as do its queries and cancellations. Only a revocation overtakes those writes.
+//! as do its queries and cancellations. Changes of policy have a line of their own, which takes
+//! turns as any other does, since nobody has judged their signers yet.
 
-use super::{Sender, is_urgent_write};
+use super::urgency::is_long_list;
+use super::{Sender, may_be_urgent};
 use crate::intake::Unchecked;
 use foldhash::HashMap;
 use keelway_format::NsId;
@@ -19,7 +21,8 @@ const FEW_LINES: usize = 64;
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Topic {
-    Revocations,
+    Changes(NsId),
+    LongRevocations(NsId),
     Writes(NsId),
     Queries,
 }
@@ -32,14 +35,17 @@ impl Place {
     pub fn of(sender: Sender, request: &Request) -> Self {
         match request {
             _ if !rule("core.intake_takes_turns") => Self(Sender::Client(crate::Session(0)), Topic::Queries),
-            Request::Write { write, .. } if is_urgent_write(write) => Self(sender, Topic::Revocations),
+            Request::Write { write, .. } if may_be_urgent(write) => {
+                let topic = if is_long_list(write) { Topic::LongRevocations } else { Topic::Changes };
+                Self(sender, topic(write.body.ns))
+            }
             Request::Write { write, .. } => Self(sender, Topic::Writes(write.body.ns)),
             _ => Self(sender, Topic::Queries),
         }
     }
 
-    pub fn is_for_revocations(self) -> bool {
-        self.1 == Topic::Revocations
+    pub fn is_for_changes(self) -> bool {
+        matches!(self.1, Topic::Changes(_))
     }
 }
 
@@ -96,7 +102,7 @@ impl Lines {
     /// Whether the line has less than `short_bytes` waiting, and its sender has few others.
     pub fn is_light(&self, Place(sender, topic): Place, short_bytes: usize) -> bool {
         self.senders.members.get(&sender).is_none_or(|topics| {
-            (topics.order.len() <= FEW_LINES || topic == Topic::Revocations)
+            (topics.order.len() <= FEW_LINES || matches!(topic, Topic::Changes(_)))
                 && topics.members.get(&topic).is_none_or(|line| line.bytes < short_bytes)
         })
     }

@@ -7,20 +7,21 @@ mod budget;
 mod deferred;
 mod lines;
 mod quarantine;
+mod urgency;
 
 pub use apps::AppStatus;
-pub(crate) use apps::{Apps, Standing, frees_or_guards};
+pub(crate) use apps::{Apps, Standing};
 pub(crate) use barred::Barred;
 pub(crate) use budget::Budget;
 pub use budget::Rate;
 pub(crate) use deferred::Deferred;
 pub(crate) use lines::{Lines, Place};
 pub(crate) use quarantine::Quarantine;
+pub(crate) use urgency::{Passes, Urgency, is_revocation, may_be_urgent};
 
 use crate::Session;
 use crate::host::Asker;
-use crate::intake::{Ask, What};
-use keelway_format::{Action, Change, PublicKey, Write};
+use keelway_format::PublicKey;
 
 /// A client of this node, or another node, which should have checked what it forwards.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -33,17 +34,4 @@ impl Sender {
     pub fn of(asker: Asker, me: PublicKey) -> Self {
         if asker.gateway == me { Self::Client(asker.session) } else { Self::Gateway(asker.gateway) }
     }
-}
-
-pub(crate) fn is_revocation(write: &Write) -> bool {
-    matches!(&write.body.action, Action::Change(change) if matches!(**change, Change::Revoke { .. }))
-}
-
-/// Whether it is a revocation that waits for no other write, and so may overtake them all.
-pub(crate) fn is_urgent_write(write: &Write) -> bool {
-    is_revocation(write) && write.body.after.is_none()
-}
-
-pub(crate) fn is_urgent(ask: &Ask) -> bool {
-    matches!(&ask.what, What::Write(write) if is_urgent_write(write))
 }

@@ -22,7 +22,7 @@ pub(crate) use routes::NAMESPACES_PER_SEEK;
 pub(crate) use window::Stock;
 
 use crate::Session;
-use crate::admission::{Barred, Budget, Rate, is_urgent};
+use crate::admission::{Barred, Budget, Passes, Rate};
 use crate::host::Host;
 use crate::intake::{Ask, What};
 use crate::lead::WARNING;
@@ -72,6 +72,7 @@ struct Open {
     way: Way,
     /// Whether it is a follow that the leader has granted.
     following: bool,
+    has_pass: bool,
 }
 
 impl Open {
@@ -112,6 +113,7 @@ struct Client {
     bytes: usize,
     follows: usize,
     strangers: Budget,
+    passes: Passes,
     /// The highest tag that was given up unanswered. An answer under a tag up to this may be for another request.
     abandoned: Option<Tag>,
 }
@@ -139,6 +141,7 @@ pub(crate) struct Gateway {
     sealed: BTreeMap<NsId, Sealed>,
     referrals: Referrals,
     pub barred: Barred,
+    passes: Passes,
     /// Requests for the leaders on this node.
     pub local: Vec<(Prefix, Ask)>,
     orders: u64,
@@ -174,7 +177,8 @@ impl Gateway {
         self.orders += 1;
         let committee = host.directory.owner(ask.ns()).committee;
         let (order, way) = (self.orders, Way::Direct);
-        let mut open = Open { ask, order, committee, sent_to: None, way, following: false };
+        let has_pass = client.passes.allow(&ask, &self.passes);
+        let mut open = Open { ask, order, committee, sent_to: None, way, following: false, has_pass };
         // The last quarter of the room is for connections with little open.
         let room = host.tuning.gateway_bytes;
         let room = if client.bytes < host.tuning.session_bytes / 64 { room } else { room - room / 4 };
@@ -186,18 +190,15 @@ impl Gateway {
                     || client.strangers.is_spent(STRANGERS, host.now.elapsed)
             }
         };
-        // A revocation has room of its own.
-        let is_spared = || {
-            is_urgent(&open.ask)
-                && client.bytes < 2 * host.tuning.session_bytes
-                && self.bytes < 2 * host.tuning.gateway_bytes
-        };
-        if is_full && !is_spared() {
+        if is_full && !(has_pass && self.bytes < 2 * host.tuning.gateway_bytes) {
             mark("core.gateway_busy");
             host.counters.busy_answers += 1;
             return host
                 .out
                 .reply(session, Reply::Declined { tag, why: Decline::Busy { retry_ms: BUSY_RETRY_MS } });
+        }
+        if has_pass {
+            client.passes.take(&open.ask, &mut self.passes);
         }
         client.bytes += open.session_bytes();
         self.bytes += open.bytes();
@@ -248,6 +249,9 @@ impl Gateway {
     fn remove(&mut self, session: Session, tag: Tag, host: &mut Host) {
         let Some(client) = self.clients.get_mut(&session) else { return };
         let Some(mut open) = client.open.remove(&tag) else { return };
+        if open.has_pass {
+            client.passes.give_back(&open.ask, &mut self.passes);
+        }
         client.bytes -= open.session_bytes();
         client.follows -= usize::from(open.follower().is_some());
         self.bytes -= open.bytes();

@@ -3,14 +3,13 @@
 //! Once a committee owes this gateway many answers, each namespace gets a window: so many writes may be
 //! out, and the rest are held in their order of arrival. [`super::sizing`] says how many.
 //! Writes that are sent again after a stall go through it too.
-//! A revocation is never held, and a quiet route has no windows.
+//! A change that has a pass is never held, and a quiet route has no windows.
 //!
 //! A large write must also wait for its committee's pipe, which the windows take turns at. So little
 //! stands in front of a small write on the link, and no burst can overflow the link and break it.
 
 use super::sizing::{Objection, Round, Sizing};
 use super::{Call, Open, Way};
-use crate::admission::is_urgent;
 use crate::host::Host;
 use foldhash::HashMap;
 use keelway_format::{NsId, Prefix};
@@ -98,7 +97,7 @@ impl Windows {
     pub fn enter(&mut self, open: &Open, waiting: usize, host: &mut Host) -> Way {
         let (ns, size, large) = (open.ask.ns(), host.tuning.window_writes, large(open, host));
         let is_calm = waiting <= size && large.is_none() && !self.windows.contains_key(&ns);
-        if is_calm || is_urgent(&open.ask) || !rule("core.writes_have_windows") {
+        if is_calm || open.has_pass || !rule("core.writes_have_windows") {
             return Way::Direct;
         }
         let window = self.windows.entry(ns).or_insert_with(|| Window {

@@ -34,9 +34,7 @@ impl Company {
         }
         let (count, bytes) = queue.size();
         let is_long = now < self.until && bytes >= tuning.bulk_flight_bytes / LONG_QUEUE_DIVISOR;
-        (is_long || bytes >= count * tuning.large_write_bytes)
-            && !queue.has_revocation()
-            && rule("core.bulk_waits")
+        (is_long || bytes >= count * tuning.large_write_bytes) && rule("core.bulk_waits")
     }
 }
 

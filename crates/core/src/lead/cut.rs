@@ -4,7 +4,7 @@ use super::Lead;
 use super::flight::{Answers, Flight, Stated};
 use super::queue::Queue;
 use crate::Tuning;
-use crate::admission::{Apps, frees_or_guards, is_revocation};
+use crate::admission::{Apps, is_revocation};
 use crate::batch::{Batch, Header, Op, Section, Writes};
 use crate::host::Host;
 use crate::intake::{Ask, Question, What};
@@ -16,7 +16,7 @@ use keelway_format::{
     Action, Decline, Hash, Hashed, Item, ItemTree, NotYet, NsId, Placement, Prefix, Receipt, Ticket, Time,
     Verdict, limits,
 };
-use keelway_log::{Decision, Policy};
+use keelway_log::Decision;
 use keelway_marks::{mark, rule};
 use keelway_store::Growth;
 use std::sync::Arc;
@@ -93,6 +93,7 @@ impl Lead {
             let (is_bulk, before) = (self.company.is_bulk(ns, &queue, &host.tuning, now), draft.writes.len());
             let allowed =
                 if is_bulk { self.room_for_bulk(draft.answers.bulk_bytes, &host.tuning) } else { Some(room) };
+            let allowed = allowed.max(queue.urgent_share());
             let Some(share) = allowed.map(|allowed| allowed.min(fair.clamp(room / (turns - turn), room)))
             else {
                 self.queues.set_aside(ns, queue);
@@ -205,13 +206,12 @@ impl Lead {
             draft.bytes += ask.bytes;
             draft.tickets.extend(apps.ticket_for(write).filter(|one| draft.tickets.last() != Some(one)));
             match growing.tip.judge(write, time) {
-                Decision::Accept if draft.nearly_full && !frees_or_guards(write) => {
+                Decision::Accept if draft.nearly_full && !growing.tip.log.is_free(&write.body.action) => {
                     mark("core.data_turned_away");
                     draft.decline(&ask, Decline::NotYet(NotYet::DiskFull));
                 }
                 Decision::Accept => {
-                    let app = growing.tip.log.policy().map(Policy::creator);
-                    if let Err(why) = apps.admit(app, write, time, now) {
+                    if let Err(why) = apps.admit(&growing.tip.log, write, time, now) {
                         draft.decline(&ask, Decline::NotYet(why));
                         continue;
                     }

@@ -111,8 +111,7 @@ impl Lead {
         let may_warn = matches!(ask.what, What::Write(_)) && asker.gateway != host.out.me;
         // Windows shrink by a quarter, which must still leave enough to fill the flights.
         let bearable = BEARABLE_WAIT + self.flight_time / 2;
-        let app = || Some(host.spaces.tip(ns)?.log.policy()?.creator());
-        if let Err(ask) = self.queues.push(ask, app, &host.tuning, host.now.elapsed) {
+        if let Err(ask) = self.queues.push(ask, &host.spaces, &host.tuning, host.now) {
             mark("core.leader_busy");
             host.counters.busy_answers += 1;
             host.out.decline(ask.asker, ask.tag, Decline::Busy { retry_ms: BUSY_RETRY_MS });
@@ -129,6 +128,7 @@ impl Lead {
         if let Some(policy) = host.spaces.tip(woken.ns).and_then(|tip| tip.log.policy()) {
             self.care.saw(replica.committee, policy.placement());
         }
+        self.queues.rejudge(woken.ns, &host.spaces, host.now);
         if !woken.large {
             return self.queues.unblock(woken.ns);
         }

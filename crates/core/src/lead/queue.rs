@@ -2,13 +2,14 @@
 //!
 //! Apps take turns, and so do an app's namespaces, so a hot one cannot starve a quiet one, and one that
 //! waits for the disk holds up nobody else.
-//! Within a namespace, order of arrival is kept, except that a revocation goes
+//! Within a namespace, order of arrival is kept, except for what [`Urgency`] puts
 //! first. Once a queue is long, no key may have more than its share of it.
 //! A queue of bulk is set aside while enough bulk is in flight.
 
-use crate::Tuning;
-use crate::admission::{Budget, is_urgent};
+use crate::admission::{Budget, Urgency, is_revocation, may_be_urgent};
 use crate::intake::{Ask, What};
+use crate::spaces::Spaces;
+use crate::{Now, Tuning};
 use foldhash::{HashMap, HashSet};
 use keelway_format::{Author, Hashed, NsId, PublicKey};
 use keelway_marks::{mark, rule};
@@ -16,18 +17,42 @@ use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
 use std::time::Duration;
 
-/// Revocations have this much room of their own in each namespace, whatever else is full.
-const REVOCATION_BYTES: usize = 2 << 20;
+/// Each kind of urgent write has this much room of its own in each namespace, whatever else is full.
+const LANE_BYTES: usize = 2 << 20;
+/// A queue this short goes in one batch, so a grant or setting would gain nothing by overtaking it.
+const CALM_BYTES: usize = 32 << 10;
 /// A queue with fewer bytes than its limit over this is short, and takes requests from anybody.
 const SHORT_QUEUE_DIVISOR: usize = 4;
 /// An app with more queues than this has no part in the last quarter of the room.
 const FEW_QUEUES: usize = 64;
 
+/// Writes that go ahead of the rest, in their order of arrival.
+#[derive(Default)]
+struct Lane {
+    asks: VecDeque<Ask>,
+    bytes: usize,
+}
+
+impl Lane {
+    fn push(&mut self, ask: Ask) {
+        self.bytes += ask.bytes;
+        self.asks.push_back(ask);
+    }
+
+    fn pop(&mut self) -> Option<Ask> {
+        let ask = self.asks.pop_front()?;
+        self.bytes -= ask.bytes;
+        Some(ask)
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Queue {
     app: PublicKey,
-    revocations: VecDeque<Ask>,
-    revocation_bytes: usize,
+    revocations: Lane,
+    changes: Lane,
+    /// Whether `writes` has a change that came while the namespace was asleep.
+    has_unjudged: bool,
     /// Each with its time of arrival.
     writes: VecDeque<(Duration, Ask)>,
     pub queries: Vec<Ask>,
@@ -43,17 +68,40 @@ pub(super) struct Queue {
 
 impl Queue {
     pub fn writes(&self) -> impl Iterator<Item = &Hashed> + Clone {
-        self.revocations.iter().chain(self.writes.iter().map(|(_, ask)| ask)).filter_map(|ask| {
-            match &ask.what {
-                What::Write(write) => Some(&**write),
-                What::Query(_) => None,
+        self.write_asks().filter_map(write_of)
+    }
+
+    fn write_asks(&self) -> impl Iterator<Item = &Ask> + Clone {
+        self.revocations.asks.iter().chain(&self.changes.asks).chain(self.writes.iter().map(|(_, ask)| ask))
+    }
+
+    fn has_lane_for(&self, urgency: Urgency) -> bool {
+        match urgency {
+            Urgency::Revocation => self.revocations.bytes < LANE_BYTES,
+            Urgency::Change => self.changes.bytes < LANE_BYTES,
+            Urgency::Ordinary => false,
+        }
+    }
+
+    fn push_write(&mut self, ask: Ask, urgency: Urgency, came: Duration) {
+        match urgency {
+            Urgency::Revocation if rule("core.revocation_goes_first") => self.revocations.push(ask),
+            Urgency::Change if rule("core.changes_go_first") => {
+                // A caller that writes and then closes, without waiting in between, keeps its order in a calm.
+                if self.bytes <= CALM_BYTES && !write_of(&ask).is_some_and(|write| is_revocation(write)) {
+                    self.writes.drain(..).for_each(|(_, earlier)| self.changes.push(earlier));
+                }
+                self.changes.push(ask);
             }
-        })
+            _ => self.writes.push_back((came, ask)),
+        }
     }
 
     pub fn pop_write(&mut self) -> Option<Ask> {
-        let revocation = self.revocations.pop_front().inspect(|ask| self.revocation_bytes -= ask.bytes);
-        revocation.or_else(|| Some(self.writes.pop_front()?.1)).inspect(|ask| self.release(ask))
+        let urgent = self.revocations.pop().or_else(|| self.changes.pop());
+        let ask = urgent.or_else(|| Some(self.writes.pop_front()?.1))?;
+        self.release(&ask);
+        Some(ask)
     }
 
     fn release(&mut self, ask: &Ask) {
@@ -70,7 +118,7 @@ impl Queue {
         }
     }
 
-    /// The oldest write that is no revocation, if it came before `time`.
+    /// The oldest write that is not urgent, if it came before `time`.
     pub fn pop_older_than(&mut self, time: Duration) -> Option<Ask> {
         let (_, ask) = self.writes.pop_front_if(|(came, _)| *came < time)?;
         self.release(&ask);
@@ -84,15 +132,26 @@ impl Queue {
 
     /// How many requests it has, and their bytes.
     pub fn size(&self) -> (usize, usize) {
-        (self.revocations.len() + self.writes.len() + self.queries.len(), self.bytes)
+        (
+            self.revocations.asks.len() + self.changes.asks.len() + self.writes.len() + self.queries.len(),
+            self.bytes,
+        )
     }
 
-    pub fn has_revocation(&self) -> bool {
-        !self.revocations.is_empty()
+    /// The share of a batch that takes the urgent writes and no other, if there are any.
+    pub fn urgent_share(&self) -> Option<usize> {
+        (self.revocations.bytes + self.changes.bytes).checked_sub(1)
     }
 
     pub fn asks(&self) -> impl Iterator<Item = &Ask> {
-        self.revocations.iter().chain(self.writes.iter().map(|(_, ask)| ask)).chain(&self.queries)
+        self.write_asks().chain(&self.queries)
+    }
+}
+
+fn write_of(ask: &Ask) -> Option<&Hashed> {
+    match &ask.what {
+        What::Write(write) => Some(write),
+        What::Query(_) => None,
     }
 }
 
@@ -128,29 +187,23 @@ pub(super) struct Queues {
 }
 
 impl Queues {
-    /// Gives the request back if there is no room for it. `app` looks up the namespace's app.
-    pub fn push(
-        &mut self,
-        ask: Ask,
-        app: impl FnOnce() -> Option<PublicKey>,
-        tuning: &Tuning,
-        now: Duration,
-    ) -> Result<(), Ask> {
-        let (ns, bytes) = (ask.ns(), ask.bytes);
+    /// Gives the request back if there is no room for it.
+    pub fn push(&mut self, ask: Ask, spaces: &Spaces, tuning: &Tuning, now: Now) -> Result<(), Ask> {
+        let (ns, bytes, time, now) = (ask.ns(), ask.bytes, now.wall, now.elapsed);
+        let app = || Some(spaces.policy(ns)?.creator());
         let queue = self.queues.get(&ns);
-        let (held, revocation_bytes) =
-            queue.as_ref().map_or((0, 0), |queue| (queue.bytes, queue.revocation_bytes));
+        let held = queue.map_or(0, |queue| queue.bytes);
         let (is_new, app) = match &queue {
             Some(queue) => (false, queue.app),
             None if rule("core.apps_take_turns") => (true, app().unwrap_or_else(|| stand_in(&ask))),
             None => (true, PublicKey::default()),
         };
-        let write = match &ask.what {
-            What::Write(write) => Some(write),
-            What::Query(_) => None,
-        };
-        let urgent = is_urgent(&ask)
-            && revocation_bytes < REVOCATION_BYTES
+        let write = write_of(&ask);
+        let change = write.filter(|write| may_be_urgent(write));
+        let tip = change.and_then(|_| spaces.awake(ns));
+        let urgency = change.map_or(Urgency::Ordinary, |change| Urgency::of(change, tip, time));
+        let urgent = urgency != Urgency::Ordinary
+            && queue.is_none_or(|queue| queue.has_lane_for(urgency))
             && self.bytes < 2 * tuning.committee_queue_bytes;
         let short = tuning.namespace_queue_bytes / SHORT_QUEUE_DIVISOR;
         let author = write.filter(|_| held >= short).map(|write| write.author());
@@ -180,11 +233,11 @@ impl Queues {
         }
         queue.bytes += bytes;
         self.bytes += bytes;
+        queue.has_unjudged |= change.is_some() && tip.is_none();
         if write.is_none() {
             queue.queries.push(ask);
-        } else if urgent && rule("core.revocation_goes_first") {
-            queue.revocation_bytes += bytes;
-            queue.revocations.push_back(ask);
+        } else if urgent {
+            queue.push_write(ask, urgency, now);
             if let Some(at) = self.aside.iter().position(|aside| *aside == ns) {
                 self.aside.remove(at);
                 self.unblock(ns);
@@ -193,6 +246,19 @@ impl Queues {
             queue.writes.push_back((now, ask));
         }
         Ok(())
+    }
+
+    /// Gives their places to the changes that came while `ns` was asleep.
+    pub fn rejudge(&mut self, ns: NsId, spaces: &Spaces, now: Now) {
+        let queue = self.queues.get_mut(&ns).filter(|queue| queue.has_unjudged);
+        let Some((queue, tip)) = queue.zip(spaces.awake(ns)) else { return };
+        queue.has_unjudged = false;
+        for (came, ask) in std::mem::take(&mut queue.writes) {
+            let change = write_of(&ask).filter(|write| may_be_urgent(write));
+            let urgency = change.map(|change| Urgency::of(change, Some(tip), now.wall));
+            let urgency = urgency.filter(|urgency| queue.has_lane_for(*urgency));
+            queue.push_write(ask, urgency.unwrap_or(Urgency::Ordinary), came);
+        }
     }
 
     /// Whether to tell `gateway` that writes to `ns` wait for longer than `bearable`. It is told once in that time.

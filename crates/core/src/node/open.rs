@@ -35,7 +35,8 @@ impl Node {
         // Nodes that start together do not scrub together.
         let first_scrub = config.tuning.first_scrub.mul_f64(1.0 + random.random::<f64>());
         let upkeep = Upkeep::new(recovered.retained, recovered.unexplained, now.elapsed + first_scrub);
-        let apps = Apps::new(directory.network(), directory.genesis().settings.tickets, recovered.apps);
+        let tickets = directory.genesis().settings.tickets;
+        let apps = Apps::new(directory.network(), tickets, config.tuning.policy_items, recovered.apps);
         let mut host = Host {
             out: Outbox::new(config.key.public(), random.next_u64()),
             key: config.key,

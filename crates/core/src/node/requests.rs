@@ -1,7 +1,7 @@
 //! A request's way from a client or a gateway, through intake, to the gateway or the leader here.
 
 use super::Node;
-use crate::admission::{Sender, is_urgent_write};
+use crate::admission::{Sender, may_be_urgent};
 use crate::gateway::Stock;
 use crate::host::{Asker, Notice};
 use crate::intake::{Ask, Checked, Unchecked};
@@ -59,7 +59,7 @@ impl Node {
     fn defers(&self, session: Session, write: &Write) -> bool {
         let ns = write.body.ns;
         self.deferred.takes(ns, self.gateway.stock(ns) == Stock::Plenty)
-            && !(is_urgent_write(write) || roster::is_own(session))
+            && !(may_be_urgent(write) || roster::is_own(session))
             && rule("core.herds_are_checked_late")
     }
 

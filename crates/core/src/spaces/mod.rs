@@ -144,8 +144,13 @@ impl Spaces {
 
     /// The policy at the tip, if the namespace is awake.
     pub fn policy(&self, ns: NsId) -> Option<&keelway_log::Policy> {
+        self.awake(ns)?.log.policy()
+    }
+
+    /// As [`Spaces::tip`], to look at.
+    pub fn awake(&self, ns: NsId) -> Option<&Tip> {
         match &self.spaces.get(&ns)?.state {
-            State::Awake(tip) => tip.log.policy(),
+            State::Awake(tip) => Some(tip),
             _ => None,
         }
     }

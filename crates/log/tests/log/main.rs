@@ -1,4 +1,5 @@
 mod audit;
+mod cost;
 mod forks;
 mod histories;
 mod outcomes;

@@ -23,3 +23,4 @@ mod sleep;
 mod stage;
 mod stalls;
 mod strain;
+mod urgency;
