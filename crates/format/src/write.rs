@@ -68,13 +68,14 @@ pub enum Author {
 pub struct Fingerprint(pub [u8; 16]);
 
 impl WriteId {
-    /// The ID that `text` stands for: an automatic ID as it was printed, or else a name.
+    /// The ID that `text` stands for: an ID as it was printed, or else a name.
     pub fn from_text(text: &str, deadline_if_named: Time) -> Self {
-        let printed = text.strip_prefix("auto-").and_then(|digits| hex::FromHex::from_hex(digits).ok());
-        match printed.map(u128::from_be_bytes) {
-            Some(bits) => Self::Auto { deadline: Time((bits >> 64) as u64), nonce: bits as u64 },
-            None => Self::Named { deadline: deadline_if_named, name: Hash::of(Domain::Name, text).short() },
+        let printed = |kind| hex::FromHex::from_hex(text.strip_prefix(kind)?).ok();
+        if let Some(bits) = printed("auto-").map(u128::from_be_bytes) {
+            return Self::Auto { deadline: Time((bits >> 64) as u64), nonce: bits as u64 };
         }
+        let name = printed("named-").unwrap_or_else(|| Hash::of(Domain::Name, text).short());
+        Self::Named { deadline: deadline_if_named, name }
     }
 
     pub fn deadline(&self) -> Time {
@@ -198,6 +199,14 @@ impl Write {
 
     pub fn is_stripped(&self) -> bool {
         matches!(self.body.action, Action::Data { payload: Payload::Hash(_), .. })
+    }
+
+    /// Whether the write's hash and signatures prove what kind of write it is.
+    ///
+    /// They cover a hash of the content and not its kind, so any change or creation can be passed off as
+    /// stripped data. Only data has a payload or an invitation, so either of those settles it.
+    pub fn proves_its_kind(&self) -> bool {
+        !self.is_stripped() || self.body.action.invitation().is_some()
     }
 
     /// The same write, with the same hash, without its payload.

@@ -27,6 +27,9 @@ impl PolicyFetch {
             if !(self.next()..=page.head.item.size).contains(&entry.seq) || self.bytes > UNPROVED_BYTES {
                 return Err(Fault::lie("its policy entries are out of order or without end"));
             }
+            if !entry.write.proves_its_kind() {
+                return Err(Fault::lie("it passed a policy entry off as data"));
+            }
             self.hash = next_policy_hash(&self.hash, &entry.leaf());
             self.entries.push(entry.clone());
         }

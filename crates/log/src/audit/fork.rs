@@ -6,8 +6,8 @@
 use super::file::{Record, small_file};
 use borsh::{BorshDeserialize, BorshSerialize};
 use keelway_format::{
-    Action, Certificate, Certified, Directory, Entry, Frontier, Handover, Hash, Head, NsId, Page, Prefix,
-    ProofError, Receipt, Seq, Verdict, Write,
+    Certificate, Certified, Directory, Entry, Frontier, Handover, Hash, Head, IdKey, NsId, Page, Prefix,
+    ProofError, Receipt, Seen, Seq, Verdict, Write,
 };
 use std::{fmt, sync::Arc};
 
@@ -37,6 +37,14 @@ pub struct History {
     pub head: Certified<Head>,
     /// A page's `left`, leaves and `right`.
     pub span: Option<(Frontier, Vec<Hash>, Vec<Hash>)>,
+}
+
+/// All that evidence proves of a saved write. It has no kind, since a stripped write does not prove one.
+#[derive(PartialEq, Eq)]
+struct Numbered {
+    ns: NsId,
+    id: IdKey,
+    seen: Seen,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -145,8 +153,8 @@ impl Evidence {
         }
     }
 
-    /// A write and its number. Every `Create` is answered with number 1, so none counts.
-    fn saved(&self) -> Option<(&Write, Seq)> {
+    /// Number 1 never counts, because every repeat of a creation is answered with it.
+    fn saved(&self) -> Option<Numbered> {
         let (write, seq) = match self {
             Self::Entry { entry, .. } => (&entry.write, entry.seq),
             Self::Receipt { receipt, write } => match receipt.item.verdict {
@@ -155,18 +163,17 @@ impl Evidence {
             },
             _ => return None,
         };
-        (!matches!(write.body.action, Action::Create(_))).then_some((write, seq))
+        let (id, content) = (write.body.id.key(write.author()), write.body.action.content().short());
+        (seq > 1).then_some(Numbered { ns: write.body.ns, id, seen: Seen { seq, content } })
     }
 
     /// A retry may be signed anew, so writes are compared by identity and content, not by hash.
     fn number_conflict(&self, other: &Self) -> Option<Conflict> {
-        let ((a, at_a), (b, at_b)) = (self.saved()?, other.saved()?);
-        let same_id = a.body.id.key(a.author()) == b.body.id.key(b.author());
-        let same = same_id && a.body.action.content() == b.body.action.content();
-        match a.body.ns {
-            ns if ns != b.body.ns => None,
-            ns if at_a == at_b => (!same).then_some(Conflict::Number { ns, seq: at_a }),
-            ns => same_id.then_some(Conflict::SavedTwice { ns, at: [at_a, at_b] }),
+        let (a, b) = (self.saved()?, other.saved()?);
+        match (a.ns, [a.seen.seq, b.seen.seq]) {
+            (ns, _) if ns != b.ns => None,
+            (ns, [seq, other]) if seq == other => (a != b).then_some(Conflict::Number { ns, seq }),
+            (ns, at) => (a.id == b.id).then_some(Conflict::SavedTwice { ns, at }),
         }
     }
 

@@ -57,7 +57,12 @@ impl AuditError {
 #[derive(Clone, Debug)]
 pub enum Report {
     Export(Summary),
-    Receipt { receipt: Receipt, write: Option<Box<Write>> },
+    /// The write is left out if the file does not prove what it is. A creation that is saved at 1 proves only
+    /// that the namespace exists: entry 1 may be another owner's.
+    Receipt {
+        receipt: Receipt,
+        write: Option<Box<Write>>,
+    },
     Fork(Conflict),
 }
 
@@ -240,6 +245,7 @@ impl Verifier {
             (Part::Page(page), Subject::Export(export)) => export.apply(*page, directory)?,
             (Part::Other(Record::Receipt { receipt, write }), Subject::Awaited) => {
                 check_receipt(directory, &receipt, write.as_deref())?;
+                let write = write.filter(|write| write.proves_its_kind());
                 self.subject = Subject::Proved(Report::Receipt { receipt: receipt.item, write });
             }
             (Part::Other(Record::Fork(fork)), Subject::Awaited) => {

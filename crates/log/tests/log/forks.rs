@@ -130,3 +130,26 @@ fn made_up_evidence_frames_nobody() {
     joint.certificate = rival.quorum.sign(6, Hash([9; 32]));
     assert_eq!(Fork(honest, Evidence::Handover(joint)).check(&room.directory), Ok(None));
 }
+
+#[test]
+fn creations_that_are_passed_off_as_data_frame_nobody() {
+    let mut room = Room::new();
+    let [a, b] = [7, 8].map(|index| {
+        let again = relabelled(&room.write(&[OWNER], room.create()));
+        receipt(&room, index, &again, 1)
+    });
+    assert_eq!(conflict(&room, a.clone(), b), None);
+    assert_eq!(conflict(&room, a, Evidence::entry(&room.page(1, 1), 1).unwrap()), None);
+}
+
+#[test]
+fn a_receipt_does_not_pass_a_change_off_as_data() {
+    let mut room = Room::new();
+    let close = room.write(&[OWNER], Action::change(Change::Close));
+    let receipt = room.receipt(2, &close, Verdict::Saved(2));
+    for (shown, proved) in [(close.clone(), Some(close.clone())), (relabelled(&close), None)] {
+        let file = keelway_log::audit::receipt_file(&room.directory, &receipt, Some(&shown));
+        let Ok(Report::Receipt { write, .. }) = verify(room.network(), &file) else { panic!("no receipt") };
+        assert_eq!(write.map(|write| *write), proved);
+    }
+}

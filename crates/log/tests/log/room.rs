@@ -225,3 +225,11 @@ pub fn verify(network: NsId, file: &[u8]) -> Result<Report, AuditError> {
 pub fn variant(value: impl std::fmt::Debug) -> String {
     format!("{value:?}").chars().take_while(char::is_ascii_alphabetic).collect()
 }
+
+/// A change or a creation, passed off as stripped data under the same hash and signatures.
+pub fn relabelled(write: &Write) -> Write {
+    let action = Action::Data { payload: Payload::Hash(write.body.action.content()), invitation: None };
+    let relabelled = Write { body: Body { action, ..write.body }, signers: write.signers.clone() };
+    assert_eq!(relabelled.hash(), write.hash());
+    relabelled
+}
