@@ -188,6 +188,9 @@ fn code(error: &ReadError) -> &'static str {
         ReadError::Trimmed { .. } => "trimmed",
         ReadError::Deleted { .. } => "deleted",
         ReadError::Timeout(_) | ReadError::Stopped => "timeout",
-        ReadError::Fork(_) | ReadError::Diverged { .. } | ReadError::BadPolicy(_) => "proof_failed",
+        ReadError::Fork(_)
+        | ReadError::Diverged { .. }
+        | ReadError::Behind { .. }
+        | ReadError::BadPolicy(_) => "proof_failed",
     }
 }

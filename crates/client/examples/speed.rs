@@ -39,7 +39,7 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     for _ in 0..count {
         writer.append_with(Action::data(payload.clone()), must_be_saved).await;
     }
-    writer.flush().await;
+    writer.flush().await?;
     report("ordered writes", count, start);
 
     let mut clients = Vec::new();

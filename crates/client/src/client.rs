@@ -4,6 +4,7 @@ use crate::driver::{Callback, Driver, Listener, Message, Status};
 use crate::options::{ConnectError, Options};
 use crate::reader::Reader;
 use crate::socket::socket_uri;
+use crate::tally::Tally;
 use crate::writer::Writer;
 use bytes::Bytes;
 use futures::FutureExt;
@@ -14,19 +15,23 @@ use keelway_format::{
 };
 use keelway_log::{PolicyTrail, audit};
 use keelway_protocol::{
-    Access, Answer, Command, Doubt, Draft, Id, Outcome, Question, Read, ReadError, Trust, Tuning, Written,
+    Access, Answer, Command, Doubt, Draft, Fault, Id, Outcome, Question, Read, ReadError, Trust, Tuning,
+    Written,
 };
 use std::pin::Pin;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll};
 use std::time::Duration;
 use tokio::sync::{mpsc, oneshot, watch};
+
+pub(crate) const POISONED: &str = "no holder of this lock panics";
 
 /// One connection to a network. Clones share it, and share one view that never goes backward.
 ///
 /// A write starts when its method is called, not when it is awaited, and goes on if the [`Pending`]
 /// is dropped. The connection closes once the last handle is gone and the last write has its outcome.
+/// A process that exits does not wait for that: await [`Client::flush`] first.
 #[derive(Clone, Debug)]
 pub struct Client {
     shared: Arc<Shared>,
@@ -40,6 +45,7 @@ struct Shared {
     trust: Trust,
     tuning: Tuning,
     last_id: AtomicU64,
+    writes: Arc<Mutex<Tally>>,
 }
 
 /// A write that is under way.
@@ -88,10 +94,8 @@ impl Client {
         options.urls.iter().try_for_each(|url| socket_uri(url).map(drop))?;
         let (trust, tuning, timeout) = (options.trust.clone(), options.tuning, options.timeout);
         let (messages, status) = Driver::spawn(options);
-        Ok(Self {
-            shared: Arc::new(Shared { messages, status, trust, tuning, last_id: AtomicU64::new(0) }),
-            timeout,
-        })
+        let (last_id, writes) = Default::default();
+        Ok(Self { shared: Arc::new(Shared { messages, status, trust, tuning, last_id, writes }), timeout })
     }
 
     /// Waits, within the time-out, until a node is connected.
@@ -105,6 +109,17 @@ impl Client {
             Status::Up(_) => Ok(()),
             Status::Down(error, _) => Err(error.clone()),
         }
+    }
+
+    /// Waits until every write that was made before this call, through any clone or writer, has its outcome.
+    pub fn flush(&self) -> impl Future<Output = ()> + Send + use<> {
+        self.shared.writes.lock().expect(POISONED).flush()
+    }
+
+    /// Ends the connection now, for all clones. Open writes are `Unknown`, with the bytes that may have been
+    /// sent. Readers end with [`ReadError::Stopped`] after the entries that they already have.
+    pub fn close(&self) {
+        drop(self.shared.messages.send(Message::Close));
     }
 
     /// A handle on the same connection with another time-out.
@@ -127,11 +142,20 @@ impl Client {
     }
 
     /// The network's time for a namespace, for deadlines and expiries that the caller signs itself.
+    /// If the node and the local clock disagree on it, the committee is asked.
     pub async fn time(&self, ns: NsId) -> Result<Time, ConnectError> {
         self.ready().await?;
         let (answer, time) = oneshot::channel();
         drop(self.shared.messages.send(Message::Time(ns, answer)));
-        time.await.ok().flatten().ok_or(ConnectError::Stopped)
+        if let Some(time) = time.await.map_err(|_| ConnectError::Stopped)? {
+            return Ok(time);
+        }
+        let url = self.url().unwrap_or_default();
+        match self.ask(ns, Access::Public, Question::Time).await {
+            Ok(Answer::Head(head)) => Ok(head.item.time),
+            Err(ReadError::Stopped) => Err(ConnectError::Stopped),
+            _ => Err(ConnectError::Failed { url, why: Fault::TimeInDoubt }),
+        }
     }
 
     /// Moves to the node that leads `ns`, which saves a hop, and goes back to the leader after each
@@ -167,7 +191,27 @@ impl Client {
 
     /// If the task is gone the listener is dropped, which tells its caller so.
     pub(crate) fn command(&self, id: Id, command: Command, listener: Option<Listener>) {
-        drop(self.shared.messages.send(Message::Command(id, command.into(), listener)));
+        drop(self.try_command(id, command, listener));
+    }
+
+    /// Gives the message back if the task is gone.
+    pub(crate) fn try_command(
+        &self,
+        id: Id,
+        command: Command,
+        listener: Option<Listener>,
+    ) -> Option<Message> {
+        self.shared.messages.send(Message::Command(id, command.into(), listener)).err().map(|error| error.0)
+    }
+
+    /// Makes [`Client::flush`] wait until `done` has run.
+    pub(crate) fn counted<F: FnOnce(Written)>(&self, done: F) -> impl FnOnce(Written) + use<F> {
+        let writes = self.shared.writes.clone();
+        let number = writes.lock().expect(POISONED).open();
+        move |written| {
+            done(written);
+            writes.lock().expect(POISONED).settle(number);
+        }
     }
 }
 
@@ -244,8 +288,8 @@ impl Client {
         Some(audit::receipt_file(&self.trust().directory()?, &receipt, written.write.as_ref()))
     }
 
-    pub(crate) fn start_write(&self, command: Command, done: impl FnOnce(Written) + Send + 'static) {
-        self.command(self.id(), command, Some(Listener::Write(Callback::new(done))));
+    fn start_write(&self, command: Command, done: impl FnOnce(Written) + Send + 'static) {
+        self.command(self.id(), command, Some(Listener::Write(Callback::new(self.counted(done)))));
     }
 
     async fn change_in_parts(

@@ -25,6 +25,7 @@ const CALLER_MESSAGES: usize = 1024;
 pub(crate) enum Message {
     Command(Id, Box<Command>, Option<Listener>),
     Time(NsId, oneshot::Sender<Option<Time>>),
+    Close,
 }
 
 pub(crate) enum Listener {
@@ -75,6 +76,7 @@ pub(crate) struct Driver {
     socket: Option<(Conn, Socket)>,
     /// None once every handle is gone. The task then ends with its last open write.
     messages: Option<mpsc::UnboundedReceiver<Message>>,
+    is_closed: bool,
     jobs: Option<(mpsc::UnboundedSender<Done>, mpsc::UnboundedReceiver<Done>)>,
     listeners: BTreeMap<Id, Listener>,
     status: watch::Sender<Status>,
@@ -101,6 +103,7 @@ impl Driver {
             tls,
             socket: None,
             messages: Some(messages),
+            is_closed: false,
             jobs: None,
             listeners: BTreeMap::new(),
             status,
@@ -152,6 +155,8 @@ impl Driver {
 
     fn take_message(&mut self, now: Now, message: Message) {
         match message {
+            _ if self.is_closed => {}
+            Message::Close => self.is_closed = true,
             Message::Command(id, command, listener) => {
                 if let Some(listener) = listener {
                     self.listeners.insert(id, listener);
@@ -269,12 +274,30 @@ impl Future for Driver {
     fn poll(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<()> {
         // Input comes before timers: a task that was held up must not blame the node for it.
         let now = self.now();
-        let again = self.take_input(cx, now) | self.run_machine(cx, now) | self.set_timer(cx);
+        let more = self.take_input(cx, now);
+        if self.is_closed {
+            return Poll::Ready(());
+        }
+        let again = more | self.run_machine(cx, now) | self.set_timer(cx);
         if self.messages.is_none() && self.listeners.is_empty() {
             return Poll::Ready(());
         } else if again {
             cx.waker().wake_by_ref();
         }
         Poll::Pending
+    }
+}
+
+/// Whether the client was closed or its runtime went away, callers learn which bytes may have been sent.
+impl Drop for Driver {
+    fn drop(&mut self) {
+        let mut outputs = Vec::new();
+        self.machine.stop(&mut outputs);
+        for output in outputs {
+            if let Output::Event(event) = output {
+                self.deliver(event);
+            }
+        }
+        self.status.send_replace(Status::Down(ConnectError::Stopped, true));
     }
 }

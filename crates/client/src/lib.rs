@@ -28,7 +28,9 @@ mod driver;
 mod options;
 mod reader;
 mod socket;
+mod tally;
 mod upgrade;
+mod window;
 mod writer;
 
 pub use bulk::bulk_order;

@@ -94,6 +94,11 @@ impl Stream for Reader {
             *rest = Some((batch.entries.into_iter(), batch.page));
         }
     }
+
+    /// At least the entries that are left of the batch in hand.
+    fn size_hint(&self) -> (usize, Option<usize>) {
+        (self.rest.as_ref().map_or(0, |(entries, _)| entries.len()), None)
+    }
 }
 
 impl Feed {

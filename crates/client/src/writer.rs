@@ -1,79 +1,164 @@
 //! The ordered writer.
 
-use crate::client::{Client, Pending};
+use crate::client::{Client, POISONED, Pending};
+use crate::driver::{Callback, Listener};
+use crate::tally::Tally;
+use crate::window::Window;
 use bytes::Bytes;
-use keelway_format::{Action, Change, NsId, Payload, SecretKey, limits};
-use keelway_protocol::{Command, Id, Written};
-use std::sync::Arc;
-use tokio::sync::Semaphore;
+use futures::future::{FutureExt, OptionFuture};
+use keelway_format::{Action, NsId, SecretKey};
+use keelway_protocol::{Command, Id, Outcome, Written};
+use std::collections::VecDeque;
+use std::fmt;
+use std::sync::{Arc, Mutex, MutexGuard};
+use tokio::sync::oneshot;
+use tokio::time::Instant;
 
-/// What one writer's open writes may weigh. That is about 20,000 small ones: enough to hide a round
-/// trip of 200 ms at 100,000 writes a second.
-const WINDOW_BYTES: usize = 16 << 20;
-const OVERHEAD_BYTES: usize = 768;
-
-/// Writes one key's entries to one namespace, many at a time and in order.
+/// Writes one key's entries to one namespace, many at a time and in the order of the calls.
 ///
 /// The log gets a prefix of what is written here, with others' entries between. Once one write is not
-/// saved, every later one fails too; open a new writer to go on. Dropping a writer cancels nothing.
-#[derive(Debug)]
-pub struct Writer {
+/// saved, every later one fails too; open a new writer to go on.
+///
+/// A call takes its write at once. The future that it returns only waits for room, so that the caller
+/// does not run ahead of the link. Dropping that future, or the writer, cancels nothing.
+pub struct Writer(Arc<Shared>);
+
+struct Shared {
     client: Client,
     id: Id,
-    window: Arc<Semaphore>,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    window: Window,
+    /// The writes that wait for room, in order. Their time-outs and lifetimes have not started.
+    waiting: VecDeque<Waiting>,
+    tally: Tally,
+    /// The earliest write that has failed, by its number.
+    failure: Option<(u64, Outcome)>,
+}
+
+struct Waiting {
+    action: Action,
+    number: u64,
+    done: Box<dyn FnOnce(Written) + Send>,
+    /// Its caller waits until this is dropped.
+    _caller: Option<oneshot::Sender<()>>,
 }
 
 impl Writer {
     pub(crate) fn open(client: Client, ns: NsId, key: &SecretKey) -> Self {
         let id = client.id();
         client.command(id, Command::OpenWriter { ns, key: Arc::new(key.clone()) }, None);
-        Self { client, id, window: Arc::new(Semaphore::new(WINDOW_BYTES)) }
+        Self(Arc::new(Shared { client, id, state: Mutex::default() }))
     }
 
-    /// Waits for room in the window, not for the outcome.
-    pub async fn write(&self, payload: impl Into<Bytes>) -> Pending {
-        self.append(Action::data(payload)).await
+    /// Takes the write. Awaiting it waits for room in the window, not for the outcome.
+    pub fn write<P: Into<Bytes>>(&self, payload: P) -> impl Future<Output = Pending> + Send + use<P> {
+        self.append(Action::data(payload))
     }
 
     /// As [`Writer::write`], for data with an invitation or a change of policy. A namespace is
     /// created with [`Client::create`], before its writer starts.
-    pub async fn append(&self, action: Action) -> Pending {
+    pub fn append(&self, action: Action) -> impl Future<Output = Pending> + Send + use<> {
         let (pending, done) = Pending::new();
-        self.append_with(action, done).await;
-        pending
+        self.take(action, Box::new(self.0.client.counted(done))).map(|()| pending)
     }
 
     /// As [`Writer::append`]. `done` runs once, on the connection's task, and must not block.
     /// Outcomes may come out of order.
-    pub async fn append_with(&self, action: Action, done: impl FnOnce(Written) + Send + 'static) {
-        let room = self.window.clone().acquire_many_owned(weight(&action)).await;
-        let command = Command::Append { writer: self.id, action, timeout: self.client.timeout };
-        self.client.start_write(command, move |written| {
-            done(written);
-            drop(room);
-        });
+    pub fn append_with<F>(&self, action: Action, done: F) -> impl Future<Output = ()> + Send + use<F>
+    where
+        F: FnOnce(Written) + Send + 'static,
+    {
+        self.take(action, Box::new(self.0.client.counted(done)))
     }
 
-    /// Waits until every write so far has its outcome.
-    pub async fn flush(&self) {
-        drop(self.window.acquire_many(WINDOW_BYTES as u32).await);
+    /// Waits until every write before this call has its outcome, and gives the first that is not `Saved`.
+    pub fn flush(&self) -> impl Future<Output = Result<(), Outcome>> + Send + use<> {
+        let (shared, mut state) = (self.0.clone(), self.0.state());
+        let count = state.tally.count();
+        state.tally.flush().map(move |()| {
+            let failure = shared.state().failure.filter(|(number, _)| *number < count);
+            failure.map_or(Ok(()), |(_, outcome)| Err(outcome))
+        })
+    }
+
+    /// The outcome of the earliest write that is known to have failed.
+    pub fn failure(&self) -> Option<Outcome> {
+        self.0.state().failure.map(|(_, outcome)| outcome)
+    }
+
+    fn take(
+        &self,
+        action: Action,
+        done: Box<dyn FnOnce(Written) + Send>,
+    ) -> impl Future<Output = ()> + Send + use<> {
+        let mut state = self.0.state();
+        let (caller, room) = (!state.has_room()).then(oneshot::channel).unzip();
+        let number = state.tally.open();
+        state.waiting.push_back(Waiting { action, number, done, _caller: caller });
+        self.0.start_waiting(state);
+        OptionFuture::from(room).map(drop)
     }
 }
 
-impl Drop for Writer {
+impl State {
+    fn fail(&mut self, number: u64, outcome: Outcome) {
+        if self.failure.is_none_or(|(first, _)| number < first) {
+            self.failure = Some((number, outcome));
+        }
+    }
+
+    /// After a failure nothing more is sent, so nothing needs to wait.
+    fn has_room(&self) -> bool {
+        self.window.has_room() || self.failure.is_some()
+    }
+}
+
+impl Shared {
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect(POISONED)
+    }
+
+    /// Starts the writes that have room. The lock keeps them in order.
+    fn start_waiting(self: &Arc<Self>, mut state: MutexGuard<State>) {
+        let mut turned_back = Vec::new();
+        while state.has_room()
+            && let Some(Waiting { action, number, done, .. }) = state.waiting.pop_front()
+        {
+            let (shared, bytes, started_at) = (self.clone(), state.window.open(&action), Instant::now());
+            let done = Callback::new(move |written: Written| {
+                if let Err(outcome) = written.saved() {
+                    shared.state().fail(number, outcome);
+                }
+                done(written);
+                let mut state = shared.state();
+                state.window.close(bytes, started_at.elapsed());
+                state.tally.settle(number);
+                shared.start_waiting(state);
+            });
+            let command = Command::Append { writer: self.id, action, timeout: self.client.timeout };
+            turned_back.extend(self.client.try_command(
+                self.client.id(),
+                command,
+                Some(Listener::Write(done)),
+            ));
+        }
+        // A closed client turns writes back. Dropping them runs their callbacks, which take the lock.
+        drop(state);
+    }
+}
+
+impl Drop for Shared {
     fn drop(&mut self) {
         self.client.command(self.id, Command::Cancel, None);
     }
 }
 
-fn weight(action: &Action) -> u32 {
-    let bytes = match action {
-        Action::Data { payload: Payload::Bytes(bytes), .. } => bytes.len(),
-        Action::Change(change) => match &**change {
-            Change::Grant { keys, .. } | Change::Revoke { keys, .. } => size_of_val(&keys[..]),
-            _ => 0,
-        },
-        _ => 0,
-    };
-    (bytes.min(limits::WRITE_BYTES) + OVERHEAD_BYTES) as u32
+impl fmt::Debug for Writer {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Writer").field("failure", &self.failure()).finish_non_exhaustive()
+    }
 }

@@ -26,3 +26,5 @@ pub const DEFAULT_DEADLINE_MS: u64 = 30_000;
 pub const DEADLINE_AHEAD_MS: u64 = 300_000;
 /// How far ahead a reader's token may expire.
 pub const TOKEN_AHEAD_MS: u64 = 3_600_000;
+/// How far in the past a client lets a closing time be.
+pub const CLOSING_PAST_MS: u64 = 86_400_000;

@@ -43,6 +43,9 @@ pub enum Refusal {
     Expired { now: Time },
     #[error("the write that had to come first was never saved")]
     PredecessorLost,
+    /// Only a client says this, of a write that it has not signed. No node sends it.
+    #[error("the closing time is more than a day in the past: check its unit, or use close to close now")]
+    ClosingTimePast,
 }
 
 /// Why a write was turned away now. A copy of it could still land before its deadline.
@@ -110,6 +113,7 @@ impl Refusal {
             Self::SeqPassed { .. } => "seq_passed",
             Self::Expired { .. } => "expired",
             Self::PredecessorLost => "predecessor_lost",
+            Self::ClosingTimePast => "closing_time_past",
         }
     }
 }

@@ -1,6 +1,7 @@
 //! First policies and the changes that follow them.
 
 use crate::ids::{Domain, Hash, NsId, PublicKey, Seq, Time};
+use crate::limits;
 use crate::network::Genesis;
 use crate::signature::{Claim, Purpose, SecretKey, Signature};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -104,6 +105,14 @@ pub enum Change {
     Delete,
     SetRetention(Retention),
     SetPlacement(Placement),
+}
+
+impl Change {
+    /// Whether this sets a closing time so long before `now` that it must be a mistake, such as a time in
+    /// seconds. It would close the namespace for ever, so clients do not sign it.
+    pub fn closes_long_before(&self, now: Time) -> bool {
+        matches!(self, Self::CloseAt(Some(time)) if time.plus_ms(limits::CLOSING_PAST_MS) < now)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

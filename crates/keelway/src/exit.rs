@@ -92,7 +92,7 @@ impl From<&ReadError> for Exit {
         match error {
             NotFound | NotReader | TokenExpired | Trimmed { .. } | Deleted { .. } => Self::NotYet,
             Timeout(_) | Stopped => Self::Unknown,
-            Fork(_) | BadPolicy(_) | Diverged { .. } => Self::Broken,
+            Fork(_) | BadPolicy(_) | Diverged { .. } | Behind { .. } => Self::Broken,
         }
     }
 }

@@ -89,10 +89,10 @@ pub struct Draft {
     pub ns: NsId,
     pub key: Arc<SecretKey>,
     pub action: Action,
-    /// A name, or an automatic ID as it was printed. Without one, a new automatic ID is drawn.
+    /// A name, or an ID as it was printed. Without one, a new automatic ID is drawn.
     pub id: Option<String>,
     pub expect_seq: Option<Seq>,
-    /// How long after signing the write may still land.
+    /// How long after the call the write may still land.
     pub lifetime: Duration,
 }
 
@@ -171,6 +171,8 @@ pub enum Question {
     Head,
     Policy,
     Locate,
+    /// Answered by a fresh head of a namespace that does not exist, whose time is that of the one asked about.
+    Time,
 }
 
 #[derive(Clone, Debug)]

@@ -42,6 +42,11 @@ impl<T> Call<T> {
         self.stage
     }
 
+    /// Whether it has ever gone to a node.
+    pub fn was_sent(&self) -> bool {
+        self.doubt != Doubt::Unreachable
+    }
+
     pub fn give_up(&self) -> Duration {
         self.give_up
     }
@@ -95,6 +100,10 @@ impl<T> Calls<T> {
 
     pub fn tags(&self) -> Vec<Tag> {
         self.open.keys().copied().collect()
+    }
+
+    pub fn all_mut(&mut self) -> impl Iterator<Item = &mut T> {
+        self.open.values_mut().map(|call| &mut call.what)
     }
 
     pub fn is_empty(&self) -> bool {

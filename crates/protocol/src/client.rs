@@ -54,9 +54,10 @@ impl Client {
         }
     }
 
-    /// The network's time for a namespace, once a node has answered.
+    /// The network's time for a namespace, if a node and the local clock agree on it. [`Question::Time`]
+    /// settles it otherwise.
     pub fn time(&self, now: Now, ns: NsId) -> Option<Time> {
-        self.writes.clock.time(now, ns)
+        self.link.clock.undisputed(now, ns)
     }
 
     pub fn handle(&mut self, now: Now, input: Input) {
@@ -99,6 +100,12 @@ impl Client {
         while let Err(fault) = self.watch_link() {
             self.leave(fault);
         }
+        out.append(&mut self.link.out);
+    }
+
+    /// Ends the client. Each open write is `Unknown`, with the bytes that may have been sent.
+    pub fn stop(&mut self, out: &mut Vec<Output>) {
+        self.writes.stop(&mut self.link);
         out.append(&mut self.link.out);
     }
 
@@ -161,13 +168,15 @@ impl Client {
             Command::Read(read) => self.reads.open(link, id, read),
             Command::Consumed { bytes } => self.reads.consumed(link, id, bytes),
             Command::Ask { ns, access, question, timeout } => {
-                let query = match question {
-                    Question::Head => Query::Read { from: 1, limit: 0 },
-                    Question::Policy => Query::Policy { from: 1 },
-                    Question::Locate => Query::Locate,
+                let about = |query| Open::new(Asker::Caller(id), ns, query, access);
+                let open = match question {
+                    Question::Head => about(Query::Read { from: 1, limit: 0 }),
+                    Question::Policy => about(Query::Policy { from: 1 }),
+                    Question::Locate => about(Query::Locate),
+                    Question::Time => Open::time(Asker::Caller(id), ns, link),
                 };
                 let give_up = link.after(timeout);
-                self.reads.queries.ask(link, Open::new(Asker::Caller(id), ns, query, access), give_up);
+                self.reads.queries.ask(link, open, give_up);
             }
             Command::Cancel => {
                 self.reads.close(link, id);
@@ -198,13 +207,12 @@ impl Client {
                 checked => checked.map_err(Fault::lie)?,
             }
         }
+        if let Some((tag, error)) = self.check_head(&reply)? {
+            return self.fail_query(tag, error);
+        }
         let link = &mut self.link;
         match reply {
-            Reply::Hello { version, network, node, time } => {
-                link.greeted(version, network, node)?;
-                self.writes.clock.hear(link.now, time);
-                self.reads.queries.clock.hear(link.now, time);
-            }
+            Reply::Hello { version, network, node, time } => link.greeted(version, network, node, time)?,
             Reply::Founding(founding) => {
                 link.trust.found(founding).map_err(Fault::lie)?;
                 link.come_up();
@@ -246,6 +254,17 @@ impl Client {
             )),
             Reply::Hello { .. } | Reply::Founding(_) | Reply::Declined { .. } | Reply::Located { .. } => None,
         }
+    }
+
+    /// Holds an answer's head against its query, and returns the error if that ends the query.
+    fn check_head(&mut self, reply: &Reply) -> Result<Option<(Tag, ReadError)>, Fault> {
+        let (tag, head) = match reply {
+            Reply::Page { tag, page } => (*tag, &page.head),
+            Reply::Policy { tag, page } => (*tag, &page.head),
+            _ => return Ok(None),
+        };
+        let Some(call) = self.reads.queries.calls.get_mut(tag) else { return Ok(None) };
+        Ok(call.what.check_head(head, self.link.known_nodes())?.map(|error| (tag, error)))
     }
 
     /// Keeps a reply until the node has shown how its signers came to be the committee.
@@ -300,7 +319,7 @@ impl Client {
                     self.link.prefer(&leader.url);
                 }
             }
-            Asker::Dialler | Asker::Reader(_) => {}
+            Asker::Dialler | Asker::Reader(_) | Asker::Clock(_) => {}
         }
         Ok(())
     }
@@ -310,7 +329,6 @@ impl Client {
         let (Asker::Caller(id), Query::Policy { .. }) = (open.asker, open.query) else {
             return Err(Fault::lie("it answered another question"));
         };
-        open.check_head(&page.head.item)?;
         let fetch = self.policies.entry(tag).or_default();
         let (whole, calls) = (fetch.add(page)?, &mut self.reads.queries.calls);
         if let Some(whole) = whole {
@@ -336,12 +354,13 @@ impl Client {
             Some(Asker::Reader(id)) => {
                 // It stays open, so that it is asked again if the connection is lost before its turn.
                 self.reads.queries.calls.set(tag, Stage::Resting(NEVER));
-                self.reads.end_in_turn(&mut self.link, id, error)?;
+                self.reads.fail(&mut self.link, id, error)?;
             }
             Some(Asker::Caller(id)) => {
                 self.drop_query(tag);
                 self.link.emit(Event::Answered(id, Err(error)));
             }
+            Some(Asker::Clock(_)) => return Err(Fault::lie("it would not tell the time")),
             _ => {}
         }
         Ok(())

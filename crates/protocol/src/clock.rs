@@ -1,16 +1,19 @@
 //! The network's time, which sets deadlines and tokens' expiries.
 //!
-//! It starts from a node's `Hello` and runs on the monotonic clock. Each committee keeps its own log
-//! time, so a correction applies to one committee only.
+//! What is signed for too early a time is refused at once, and can be signed again. What is signed for too
+//! late a time stays usable by whoever holds it. So a node's word may set the time back freely, but only the
+//! local clock or a certificate can carry it forward. Each committee keeps its own time, and readings run
+//! on by the monotonic clock.
 
 use crate::api::Now;
-use keelway_format::{NsId, Prefix, PrefixMap, Time, limits};
+use keelway_format::{NsId, Prefix, PrefixMap, Time};
+use keelway_marks::mark;
 use std::time::Duration;
 
-/// How many committees' corrections are kept.
-const CORRECTIONS: usize = 1024;
-/// How far a node's word alone may put a deadline ahead of the local clock.
-const BELIEVED_AHEAD_MS: u64 = limits::DEADLINE_AHEAD_MS - 2 * limits::DEFAULT_DEADLINE_MS;
+/// How many committees' readings are kept.
+const COMMITTEES: usize = 1024;
+/// How far a node's word alone may move the time ahead.
+const BELIEVED_AHEAD_MS: u64 = 5_000;
 
 #[derive(Clone, Copy)]
 struct Reading {
@@ -24,39 +27,82 @@ impl Reading {
     }
 }
 
+/// The latest reading for each committee.
+#[derive(Default)]
+struct Readings(PrefixMap<Reading>);
+
+impl Readings {
+    fn set(&mut self, now: Now, committee: Prefix, time: Time) {
+        mark("protocol.clock-corrected");
+        if self.0.len() >= COMMITTEES {
+            self.0 = PrefixMap::default();
+        }
+        self.0.insert(committee, Reading { time, at: now.elapsed });
+    }
+
+    fn time(&self, now: Now, ns: NsId) -> Option<Time> {
+        self.0.longest(ns).map(|(_, reading)| reading.time(now))
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Clock {
-    hello: Option<Reading>,
-    corrections: PrefixMap<Reading>,
+    /// The last `Hello`, and how long it may have been under way.
+    hello: Option<(Reading, Duration)>,
+    certified: Readings,
+    /// Deadlines go by log time and tokens by the nodes' clocks, which may differ.
+    for_deadlines: Readings,
+    for_tokens: Readings,
 }
 
 impl Clock {
-    pub fn hear(&mut self, now: Now, time: Time) {
-        self.hello = Some(Reading { time, at: now.elapsed });
+    pub fn hear(&mut self, now: Now, time: Time, round_trip: Duration) {
+        self.hello = Some((Reading { time, at: now.elapsed }, round_trip));
     }
 
-    pub fn correct(&mut self, now: Now, committee: Prefix, time: Time) {
-        keelway_marks::mark("protocol.clock-corrected");
-        if self.corrections.len() >= CORRECTIONS {
-            self.corrections = PrefixMap::default();
-        }
-        self.corrections.insert(committee, Reading { time, at: now.elapsed });
+    /// A committee has certified this time.
+    pub fn certify(&mut self, now: Now, committee: Prefix, time: Time) {
+        self.certified.set(now, committee, time);
+        self.for_deadlines.set(now, committee, time);
     }
 
-    /// The best guess, once any node has spoken.
-    pub fn time(&self, now: Now, ns: NsId) -> Option<Time> {
-        self.corrected(now, ns).or(self.hello.map(|hello| hello.time(now)))
+    /// A node says that a deadline was too far ahead of this time.
+    pub fn correct_deadlines(&mut self, now: Now, committee: Prefix, time: Time) {
+        self.for_deadlines.set(now, committee, time);
     }
 
-    /// A guess that errs early when the node's clock and the local one disagree. A deadline that is
-    /// too early gets a certified refusal, after which it is safe to sign again. One that is too late
-    /// leaves the write able to land.
-    pub fn early_time(&self, now: Now, ns: NsId) -> Time {
-        let heard = self.hello.map_or(now.wall, |hello| hello.time(now));
-        self.corrected(now, ns).unwrap_or(heard.min(now.wall.plus_ms(BELIEVED_AHEAD_MS)))
+    /// A node says that a token does not fit this time.
+    pub fn correct_tokens(&mut self, now: Now, committee: Prefix, time: Time) {
+        self.for_tokens.set(now, committee, time);
     }
 
-    fn corrected(&self, now: Now, ns: NsId) -> Option<Time> {
-        self.corrections.longest(ns).map(|(_, reading)| reading.time(now))
+    /// The time from which to set a deadline.
+    pub fn for_deadline(&self, now: Now, ns: NsId) -> Time {
+        self.for_deadlines.time(now, ns).unwrap_or(self.heard(now)).min(self.latest(now, ns))
+    }
+
+    /// The time from which to set a token's expiry.
+    pub fn for_token(&self, now: Now, ns: NsId) -> Time {
+        self.for_tokens.time(now, ns).unwrap_or(self.heard(now).min(self.latest(now, ns)))
+    }
+
+    /// The latest time that is believed on a node's word.
+    pub fn latest(&self, now: Now, ns: NsId) -> Time {
+        self.certified.time(now, ns).unwrap_or_default().max(now.wall).plus_ms(BELIEVED_AHEAD_MS)
+    }
+
+    /// The time, if a node has spoken and all that is known agrees with the local clock.
+    pub fn undisputed(&self, now: Now, ns: NsId) -> Option<Time> {
+        let agrees = |time: &Time| time.0.abs_diff(now.wall.0) <= BELIEVED_AHEAD_MS;
+        let heard = self.hello.map(|_| self.heard(now)).filter(agrees);
+        heard.filter(|_| self.certified.time(now, ns).as_ref().is_none_or(agrees))
+    }
+
+    /// The local clock, moved as little as it takes to fit the last `Hello`. A `Hello` that was held up,
+    /// as in a paused process, only widens the range.
+    fn heard(&self, now: Now) -> Time {
+        let Some((hello, round_trip)) = self.hello else { return now.wall };
+        let earliest = hello.time(now);
+        now.wall.clamp(earliest, earliest.plus_ms(round_trip.as_millis() as u64))
     }
 }

@@ -15,6 +15,7 @@ mod calls;
 mod client;
 mod clock;
 mod cursor;
+mod drafted;
 mod job;
 mod link;
 mod outcome;

@@ -7,10 +7,11 @@
 
 use crate::api::{Config, Conn, Event, Now, Output, Tuning};
 use crate::calls::{NEVER, Owed};
+use crate::clock::Clock;
 use crate::job::{Job, Work};
 use crate::trust::Trust;
 use keelway_format::wire::{self, Location, Request, Tag};
-use keelway_format::{NsId, PublicKey, Ticket};
+use keelway_format::{NsId, PublicKey, Ticket, Time};
 use rand::{Rng, SeedableRng, rngs::ChaCha20Rng};
 use std::time::Duration;
 
@@ -47,6 +48,10 @@ pub enum Fault {
     WrongVersion(u16),
     #[error("the node sent something false: {0}")]
     Lied(String),
+    #[error(
+        "its clock and this machine's disagree, and it gave no certified time: set the clock, or try again"
+    )]
+    TimeInDoubt,
     #[error("another node was asked for")]
     Moved,
 }
@@ -85,6 +90,7 @@ enum State {
 pub(crate) struct Link {
     pub now: Now,
     pub trust: Trust,
+    pub clock: Clock,
     pub tuning: Tuning,
     pub out: Vec<Output>,
     urls: Vec<String>,
@@ -104,6 +110,8 @@ pub(crate) struct Link {
     quiet_since: Duration,
     progress_at: Duration,
     pinged_at: Option<Duration>,
+    /// When the dial or the ping went out that the next `Hello` answers.
+    hello_asked_at: Option<Duration>,
     lag: Duration,
     stall_check_at: Duration,
     /// The oldest open request at the last check for a stall, and since when it has been the oldest.
@@ -116,6 +124,7 @@ impl Link {
         Self {
             now: Now { elapsed: Duration::ZERO, wall: Default::default() },
             trust,
+            clock: Clock::default(),
             tuning: config.tuning,
             out: Vec::new(),
             urls: config.urls,
@@ -132,6 +141,7 @@ impl Link {
             quiet_since: Duration::ZERO,
             progress_at: Duration::ZERO,
             pinged_at: None,
+            hello_asked_at: None,
             lag: Duration::ZERO,
             stall_check_at: NEVER,
             front: (0, Duration::ZERO),
@@ -145,6 +155,10 @@ impl Link {
     /// The node at the other end, once requests may be sent.
     pub fn node(&self) -> Option<PublicKey> {
         if let State::Up { node } = self.state { Some(node) } else { None }
+    }
+
+    pub fn known_nodes(&self) -> usize {
+        self.urls.len()
     }
 
     pub fn tag(&mut self) -> Tag {
@@ -201,11 +215,14 @@ impl Link {
         (self.progress_at, self.failures, self.slow) = (self.now.elapsed, 0, 0);
     }
 
-    pub fn greeted(&mut self, version: u16, network: NsId, node: PublicKey) -> Result<(), Fault> {
+    pub fn greeted(&mut self, version: u16, network: NsId, node: PublicKey, time: Time) -> Result<(), Fault> {
         if version != wire::VERSION {
             return Err(Fault::WrongVersion(version));
         } else if network != self.trust.network() {
             return Err(Fault::WrongNetwork(network));
+        }
+        if let Some(asked_at) = self.hello_asked_at.take() {
+            self.clock.hear(self.now, time, self.now.elapsed.saturating_sub(asked_at));
         }
         match self.state {
             State::Dialling { node: None, .. } => {
@@ -295,6 +312,7 @@ impl Link {
         match self.state {
             State::Down { .. } => {
                 self.conn.0 += 1;
+                self.hello_asked_at = Some(now);
                 self.state = State::Dialling { since: now, node: None };
                 self.out.push(Output::Connect(self.conn, self.urls[self.at].clone()));
             }
@@ -316,6 +334,7 @@ impl Link {
             State::Up { .. } if self.pinged_at.is_some() => return Err(Fault::Silent),
             State::Up { .. } => {
                 self.pinged_at = Some(now);
+                self.hello_asked_at.get_or_insert(now);
                 self.send(Request::Ping);
             }
         }

@@ -60,7 +60,7 @@ impl Doubt {
 #[must_use = "a write may not have been saved"]
 pub struct Written {
     pub outcome: Outcome,
-    /// The bytes that the outcome is about. None if the write was never signed, and so never sent.
+    /// The bytes that the outcome is about. None if there are none that could ever land.
     pub write: Option<Write>,
     /// The proof, if a committee judged this write.
     pub receipt: Option<HeldReceipt>,

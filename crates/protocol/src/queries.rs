@@ -3,19 +3,22 @@
 
 use crate::api::Id;
 use crate::calls::{Calls, Stage};
-use crate::clock::Clock;
 use crate::link::{Fault, Link};
 use crate::outcome::Doubt;
 use crate::read::{Access, ReadError};
 use crate::view::View;
 use keelway_format::wire::{Query, Request, Tag};
-use keelway_format::{Decline, Head, NsId, Page, Prefix, Seq, Time, Token};
+use keelway_format::{Certified, Decline, Head, NsId, Page, Prefix, Seq, Time, Token};
 use keelway_marks::{mark, rule};
-use std::time::Duration;
+use std::{ops::RangeInclusive, time::Duration};
 
 const TOKEN_LIFETIME_MS: u64 = 600_000;
 /// Expiries are rounded down to this, so that a node sees one token many times and checks it once.
 const TOKEN_STEP_MS: u64 = 60_000;
+/// How long the client waits for a certified time that it needs for its tokens.
+const TIME_WITHIN: Duration = Duration::from_secs(10);
+/// A head that is too low counts as the log's own once each known node has shown it, within these bounds.
+const LOW_HEADS: RangeInclusive<usize> = 2..=3;
 
 /// Who wants the answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -26,6 +29,8 @@ pub(crate) enum Asker {
     Charters(Prefix),
     /// The client, to move to the leader.
     Dialler,
+    /// The client, to learn this committee's time.
+    Clock(Prefix),
 }
 
 pub(crate) struct Open {
@@ -33,30 +38,48 @@ pub(crate) struct Open {
     pub ns: NsId,
     pub query: Query,
     access: Access,
-    /// What the client had seen of the namespace when it first sent the query. It is not raised for
-    /// a later sending, which the answer to an earlier one may meet.
+    /// The size that the asker knows the namespace to have reached, such as a cursor's.
+    pub known_size: Seq,
+    /// What the client had seen of the namespace when it first sent the query on this connection. It is
+    /// not raised for a later sending, which the answer to an earlier one may meet.
     floor: Option<Seq>,
+    /// How many answers in a row have shown less than that.
+    low_heads: usize,
 }
 
 impl Open {
     pub fn new(asker: Asker, ns: NsId, query: Query, access: Access) -> Self {
-        Self { asker, ns, query, access, floor: None }
+        Self { asker, ns, query, access, known_size: 0, floor: None, low_heads: 0 }
     }
 
-    pub fn check_head(&self, head: &Head) -> Result<(), Fault> {
-        let floor = self.floor.unwrap_or(0);
-        if head.ns != self.ns {
-            Err(Fault::lie("it answered for another namespace"))
-        } else if head.size < floor && rule("view-never-goes-back") {
-            Err(Fault::lie(format!("it showed {} entries where there are {floor}", head.size)))
-        } else {
-            Ok(())
+    /// Asks for the head of a random neighbour of `ns`. It needs no token, and no earlier answer fits it, so
+    /// the time in it is both certified and fresh.
+    pub fn time(asker: Asker, mut ns: NsId, link: &mut Link) -> Self {
+        ns.0[16..24].copy_from_slice(&link.random().to_le_bytes());
+        ns.0[24..].copy_from_slice(&link.random().to_le_bytes());
+        Self::new(asker, ns, Query::Read { from: 1, limit: 0 }, Access::Public)
+    }
+
+    /// Checks that a head is for this namespace, and no lower than the client knows it to be. One node that
+    /// shows less may be replaying an old answer. If the others agree, the query ends with the error returned.
+    pub fn check_head(&mut self, head: &Certified<Head>, nodes: usize) -> Result<Option<ReadError>, Fault> {
+        let (size, seen) = (head.item.size, self.floor.unwrap_or(0).max(self.known_size));
+        if head.item.ns != self.ns {
+            return Err(Fault::lie("it answered for another namespace"));
+        } else if size >= seen || !rule("view-never-goes-back") {
+            self.low_heads = 0;
+            return Ok(None);
         }
+        head.check_inclusion().map_err(Fault::lie)?;
+        self.low_heads += 1;
+        if self.low_heads < nodes.clamp(*LOW_HEADS.start(), *LOW_HEADS.end()) {
+            return Err(Fault::lie(format!("it showed {size} entries where there are {seen}")));
+        }
+        Ok(Some(ReadError::Behind { size, seen }))
     }
 
     /// Checks that a page is the one asked for.
     pub fn check_page(&self, page: &Page) -> Result<(), Fault> {
-        self.check_head(&page.head.item)?;
         let (size, count) = (page.head.item.size, page.last() - page.left.size());
         let fits = match self.query {
             Query::Read { from, limit } if limit > 0 && from <= size => {
@@ -72,8 +95,8 @@ impl Open {
 #[derive(Default)]
 pub(crate) struct Queries {
     pub calls: Calls<Open>,
-    /// Tokens have their own clock, since any node's word corrects it.
-    pub clock: Clock,
+    /// The client's latest query for a certified time.
+    time_query: Option<Tag>,
 }
 
 impl Queries {
@@ -115,7 +138,7 @@ impl Queries {
             _ if open.query.locates() => return Err(Fault::lie("it would not locate a namespace")),
             (Decline::TokenTime { now }, Access::Key(_)) => {
                 mark("protocol.token-renewed");
-                self.clock.correct(link.now, link.trust.committee(open.ns), now);
+                self.correct_tokens(link, open.ns, now);
                 (Doubt::NoAnswer, 0)
             }
             (Decline::TokenTime { .. }, _) => return Ok(Some(ReadError::TokenExpired)),
@@ -134,6 +157,23 @@ impl Queries {
         Ok(None)
     }
 
+    /// The connection is gone, and with it every answer to an earlier sending.
+    pub fn rewind(&mut self) {
+        self.calls.all_mut().for_each(|open| open.floor = None);
+        self.calls.rewind();
+    }
+
+    /// Takes a node's word on the time, and asks for a certificate if that word is not enough.
+    fn correct_tokens(&mut self, link: &mut Link, ns: NsId, time: Time) {
+        let committee = link.trust.committee(ns);
+        link.clock.correct_tokens(link.now, committee, time);
+        let is_asking = self.time_query.is_some_and(|tag| self.calls.get(tag).is_some());
+        if time > link.clock.latest(link.now, ns) && !is_asking {
+            let (open, give_up) = (Open::time(Asker::Clock(committee), ns, link), link.after(TIME_WITHIN));
+            self.time_query = Some(self.ask(link, open, give_up));
+        }
+    }
+
     pub fn send_queued(&mut self, link: &mut Link, view: &View) {
         while link.node().is_some()
             && let Some(tag) = self.calls.next_queued()
@@ -145,7 +185,7 @@ impl Queries {
                 Access::Public => None,
                 Access::Token(token) => Some(*token),
                 Access::Key(key) => {
-                    let Time(ms) = self.clock.early_time(link.now, open.ns).plus_ms(TOKEN_LIFETIME_MS);
+                    let Time(ms) = link.clock.for_token(link.now, open.ns).plus_ms(TOKEN_LIFETIME_MS);
                     Some(Token::sign(key, open.ns, Time(ms - ms % TOKEN_STEP_MS)))
                 }
             };

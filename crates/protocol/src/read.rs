@@ -28,10 +28,13 @@ impl From<&SecretKey> for Access {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Start {
     At(Seq),
-    /// The last entry that exists when the read starts.
+    /// The first entry that has not been trimmed. Which one that is, is a node's word.
+    Earliest,
+    /// The last entry that exists when the read starts, or the next if that one has been trimmed.
     Last,
     /// The entry after that.
     Next,
+    /// The entry after a cursor's. It is an error if the log is shorter than the cursor, or differs.
     After(Cursor),
 }
 
@@ -126,7 +129,7 @@ pub(crate) fn tree_after(page: &Page, entries: &[Entry], seq: Seq) -> Frontier {
     tree
 }
 
-/// Why a read ended early. `NotFound`, `Fork` and `BadPolicy` are certified; the rest are a node's word.
+/// Why a read ended early. `NotReader`, `TokenExpired`, `Trimmed` and `Deleted` are a node's word.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ReadError {
     #[error("there is no such namespace: create it, or ask to wait for it")]
@@ -145,6 +148,11 @@ pub enum ReadError {
     Fork(Box<Fork>),
     #[error("entries 1 to {at} are not the ones that the cursor was saved after")]
     Diverged { at: Seq },
+    #[error(
+        "the log ends at entry {size}, but entry {seen} was seen before: if the network was restored from a \
+         backup, start a new client and read without the cursor"
+    )]
+    Behind { size: Seq, seen: Seq },
     #[error("the committee certified a policy that breaks the rules: {0}")]
     BadPolicy(TrailError),
     #[error("the client was shut down")]

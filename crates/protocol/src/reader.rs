@@ -9,7 +9,7 @@ use crate::cursor::Cursor;
 use crate::job::Opened;
 use crate::read::{Batch, Read, ReadError, Start, tree_after, weight};
 use keelway_format::wire::Tag;
-use keelway_format::{Frontier, Page, Seq, limits};
+use keelway_format::{Certified, Frontier, Head, Page, Seq, limits};
 use keelway_marks::rule;
 use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
 
@@ -29,6 +29,8 @@ pub(crate) struct Reader {
     pub lively: bool,
     /// The last entry delivered. None until the first head has come.
     position: Option<Seq>,
+    /// The first head, until the consumer has been told where the read starts.
+    unannounced: Option<Box<Certified<Head>>>,
     /// An empty page that proves the tree at `position`.
     witness: Option<Arc<Page>>,
     /// The largest certified size.
@@ -49,6 +51,7 @@ impl Reader {
             asked: BTreeMap::new(),
             lively: true,
             position: None,
+            unannounced: None,
             witness: None,
             size: 0,
             early: BTreeMap::new(),
@@ -63,24 +66,49 @@ impl Reader {
         match self.read.from {
             Start::At(seq) => Some(seq.max(1)),
             Start::After(cursor) => Some(cursor.seq.saturating_add(1)),
-            Start::Last | Start::Next => None,
+            Start::Earliest | Start::Last | Start::Next => None,
         }
     }
 
-    /// Fixes the range by the first head, and returns where it starts.
-    pub fn start(&mut self, size: Seq) -> Cursor {
-        let seq = match self.read.from {
+    /// Fixes the range by the first head.
+    pub fn start(&mut self, head: &Certified<Head>) {
+        let size = head.item.size;
+        self.position = Some(match self.read.from {
             Start::After(cursor) => cursor.seq,
             Start::At(seq) => seq.saturating_sub(1),
+            Start::Earliest => 0,
             Start::Last => size - 1,
             Start::Next => size,
-        };
-        let root = if let Start::After(cursor) = self.read.from { cursor.root } else { None };
+        });
         if !self.read.follow {
             self.read.to = Some(self.last().min(size));
         }
-        self.position = Some(seq);
-        Cursor { ns: self.read.ns, seq, root }
+        self.unannounced = Some(Box::new(head.clone()));
+    }
+
+    /// Whether the start may yet move past trimmed entries.
+    pub fn is_seeking(&self) -> bool {
+        self.unannounced.is_some()
+            && matches!(self.read.from, Start::Earliest | Start::Last)
+            && self.delivered() < self.size.min(self.last())
+            && self.early.first_key_value().is_none_or(|(first, _)| first - 1 > self.delivered())
+    }
+
+    /// Moves the start up to `floor`, if it may move, and returns whether it did.
+    pub fn skip_to(&mut self, floor: Seq) -> bool {
+        let moves = self.is_seeking() && floor > self.delivered() + 1;
+        if moves {
+            self.position = Some(self.size.min(floor - 1));
+        }
+        moves
+    }
+
+    /// The first head and the place from which the read goes on. It gives them once, when they are settled.
+    pub fn announce(&mut self) -> Option<(Certified<Head>, Cursor)> {
+        let is_settled = !self.is_seeking();
+        let head = self.unannounced.take_if(|_| is_settled)?;
+        let root = if let Start::After(cursor) = self.read.from { cursor.root } else { None };
+        Some((*head, Cursor { ns: self.read.ns, seq: self.delivered(), root }))
     }
 
     pub fn has_started(&self) -> bool {

@@ -73,7 +73,10 @@ impl Reads {
             None => Query::Read { from: 1, limit: 0 },
         };
         let give_up = timeout.filter(|_| !wait).map_or(NEVER, |timeout| link.after(timeout));
-        let open = Open::new(Asker::Reader(id), ns, query, access.clone());
+        let mut open = Open::new(Asker::Reader(id), ns, query, access.clone());
+        if let Start::After(cursor) = reader.read.from {
+            open.known_size = cursor.seq;
+        }
         reader.opener = Some(self.queries.ask(link, open, give_up));
         self.readers.insert(id, reader);
     }
@@ -104,8 +107,18 @@ impl Reads {
         }
     }
 
-    /// Ends a read once the pages that have already come are delivered.
-    pub fn end_in_turn(&mut self, link: &mut Link, id: Id, error: ReadError) -> Result<(), Fault> {
+    /// Ends a read once the pages that have already come are delivered, unless it can start past a trim.
+    pub fn fail(&mut self, link: &mut Link, id: Id, error: ReadError) -> Result<(), Fault> {
+        if let ReadError::Trimmed { floor } = error
+            && let Some(reader) = self.readers.get_mut(&id)
+            && reader.skip_to(floor)
+        {
+            for tag in std::mem::take(&mut reader.asked).into_keys() {
+                self.queries.cancel(link, tag);
+            }
+            self.advance(link, id);
+            return Ok(());
+        }
         self.arrivals.push_back(Arrival::End(id, error));
         self.take_arrivals(link)
     }
@@ -169,7 +182,7 @@ impl Reads {
         self.arrivals.clear();
         self.opening_bytes = 0;
         self.audited = self.audited.map(|(id, _)| (id, false));
-        self.queries.calls.rewind();
+        self.queries.rewind();
     }
 
     /// Now and then, opens one quiet follow afresh. A node cannot forge entries, but it could keep
@@ -194,6 +207,9 @@ impl Reads {
         if let Some((id, tag)) = chosen {
             self.audited = Some((id, true));
             self.queries.calls.set(tag, Stage::Queued);
+            if let Some(call) = self.queries.calls.get_mut(tag) {
+                call.what.known_size = self.readers[&id].size();
+            }
         }
     }
 
@@ -258,6 +274,10 @@ impl Reads {
                 self.queries.calls.remove(tag);
                 link.emit(Event::Answered(id, fork.map(|()| Answer::Head(opened.page.head.clone()))));
             }
+            (Some(Asker::Clock(committee)), _) => {
+                self.queries.calls.remove(tag);
+                link.clock.certify(link.now, committee, opened.page.head.item.time);
+            }
             _ => {}
         }
         Ok(())
@@ -288,7 +308,7 @@ impl Reads {
                 self.end(link, id, Err(ReadError::NotFound));
                 return Ok(());
             }
-            link.emit(Event::Started(id, opened.page.head.clone(), reader.start(size)));
+            reader.start(&opened.page.head);
         }
         let mut withheld = false;
         if reader.read.follow && reader.opener == Some(tag) {
@@ -314,6 +334,9 @@ impl Reads {
     /// Delivers what can be delivered, and asks for what is missing.
     fn advance(&mut self, link: &mut Link, id: Id) {
         let Some(reader) = self.readers.get_mut(&id) else { return };
+        if let Some((head, cursor)) = reader.announce() {
+            link.emit(Event::Started(id, head, cursor));
+        }
         loop {
             match reader.next_batch() {
                 Ok(Some(batch)) => link.emit(Event::Entries(id, batch)),
@@ -325,7 +348,9 @@ impl Reads {
         while let Some(range) = reader.next_gap(&link.tuning) {
             let Read { ns, ref access, follow, timeout, .. } = reader.read;
             let query = Query::Read { from: *range.start(), limit: (range.end() - range.start() + 1) as u32 };
-            let give_up = timeout.filter(|_| !follow).map_or(NEVER, |timeout| link.after(timeout));
+            let give_up = timeout
+                .filter(|_| !follow || reader.is_seeking())
+                .map_or(NEVER, |timeout| link.after(timeout));
             let tag =
                 self.queries.ask(link, Open::new(Asker::Reader(id), ns, query, access.clone()), give_up);
             reader.asked.insert(tag, range);

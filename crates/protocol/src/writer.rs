@@ -8,7 +8,7 @@ use crate::calls::NEVER;
 use crate::link::Link;
 use crate::outcome::Outcome;
 use keelway_format::wire::Tag;
-use keelway_format::{NotYet, NsId, Refusal, SecretKey};
+use keelway_format::{Action, NotYet, NsId, Refusal, SecretKey};
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 /// How much longer than its back-off a writer waits for the answers still under way.
@@ -61,16 +61,24 @@ impl Writer {
     }
 }
 
-/// What the writes behind a failed one come to.
-pub(crate) fn successors_outcome(failed: Outcome) -> Option<Outcome> {
+/// What a write behind a failed one comes to, if its bytes never leave the client.
+pub(crate) fn unsent_successors_outcome(failed: Outcome) -> Outcome {
     match failed {
-        Outcome::Saved(_) => None,
-        // The ID is in the log, on another write, so a successor is free to land.
-        Outcome::Refused(Refusal::Conflict { .. }) | Outcome::NotYet(_) => {
-            Some(Outcome::NotYet(NotYet::PredecessorMissing))
-        }
-        // Only the refused bytes bear the ID that the next write waits for.
-        Outcome::Refused(_) => Some(Outcome::Refused(Refusal::PredecessorLost)),
-        Outcome::Unknown(_) => Some(failed),
+        Outcome::Refused(_) => Outcome::Refused(Refusal::PredecessorLost),
+        Outcome::NotYet(_) => Outcome::NotYet(NotYet::PredecessorMissing),
+        Outcome::Saved(_) | Outcome::Unknown(_) => failed,
+    }
+}
+
+/// What a write behind a failed one comes to, if a node may hold a copy of it.
+///
+/// It waits for an ID, which the application may yet save with other bytes. So it is refused only if the
+/// certified reason also bars this write for ever.
+pub(crate) fn sent_successors_outcome(failed: Outcome, action: &Action) -> Outcome {
+    match (failed, action) {
+        (Outcome::Refused(Refusal::Revoked { .. } | Refusal::Deleted { .. }), _)
+        | (Outcome::Refused(Refusal::Closed), Action::Data { .. }) => unsent_successors_outcome(failed),
+        (Outcome::Refused(_), _) => Outcome::NotYet(NotYet::PredecessorMissing),
+        _ => unsent_successors_outcome(failed),
     }
 }

@@ -5,17 +5,17 @@
 
 use crate::api::{Draft, Event, Id};
 use crate::calls::{Calls, NEVER, Stage};
-use crate::clock::Clock;
+use crate::drafted::Drafted;
 use crate::job::Work;
 use crate::link::{Fault, Link};
 use crate::outcome::{Doubt, Outcome, Written};
 use crate::receipt::{HeldReceipt, Receipts};
 use crate::view::View;
-use crate::writer::{Writer, successors_outcome};
+use crate::writer::{Writer, sent_successors_outcome, unsent_successors_outcome};
 use keelway_format::wire::{Request, Tag, Verdicts};
 use keelway_format::{
-    Action, Body, Decline, Hash, Hashed, Network, NotYet, NsId, Receipt, Refusal, Time, Verdict, Write,
-    WriteId, check_writes,
+    Action, Decline, Hash, Hashed, Network, NotYet, NsId, Receipt, Refusal, Time, Verdict, Write, WriteId,
+    check_writes,
 };
 use keelway_marks::{mark, rule};
 use std::collections::{BTreeMap, BTreeSet};
@@ -25,8 +25,6 @@ use std::{sync::Arc, time::Duration};
 const SIGN_TOGETHER: usize = 64;
 /// About what an open write takes beside its action.
 const OVERHEAD_BYTES: usize = 768;
-/// How often a draft is signed again for a wrong clock.
-const RESIGNINGS: u8 = 3;
 
 pub(crate) struct Open {
     id: Id,
@@ -36,17 +34,9 @@ pub(crate) struct Open {
     signed: Option<(Write, Hash)>,
 }
 
-struct Drafted {
-    draft: Draft,
-    /// The ID that it was last given, and until when the client expects that to be good.
-    given: Option<(WriteId, Duration)>,
-    resignings: u8,
-}
-
 #[derive(Default)]
 pub(crate) struct Writes {
     pub calls: Calls<Open>,
-    pub clock: Clock,
     writers: BTreeMap<Id, Writer>,
     /// The writers that may have something to send.
     stirred: BTreeSet<Id>,
@@ -74,7 +64,7 @@ impl Writes {
 
     pub fn draft(&mut self, link: &mut Link, id: Id, draft: Draft, writer: Option<Id>, timeout: Duration) {
         let bytes = borsh::object_length(&draft.action).unwrap_or_default() + OVERHEAD_BYTES;
-        let draft = Some(Box::new(Drafted { draft, given: None, resignings: 0 }));
+        let draft = Some(Box::new(Drafted::new(draft, link.now.elapsed)));
         let give_up = link.after(timeout);
         self.bytes += bytes;
         let tag = self.enlist(link, Open { id, writer, bytes, draft, signed: None }, give_up);
@@ -147,7 +137,7 @@ impl Writes {
             match judged.verdict {
                 Verdict::Saved(seq) => view.raise(batch.receipts[at].1.ns, seq),
                 Verdict::Refused(Refusal::Expired { now }) => {
-                    self.clock.correct(link.now, batch.certificate.statement.committee, now);
+                    link.clock.certify(link.now, batch.certificate.statement.committee, now);
                     if self.sign_again(link, judged.tag) {
                         continue;
                     }
@@ -178,7 +168,7 @@ impl Writes {
             Decline::NotYet(NotYet::PredecessorMissing) => self.retry(link, tag, Doubt::NoAnswer, 0),
             Decline::NotYet(why) => {
                 if let NotYet::DeadlineTooFar { now } = why {
-                    self.slow_clock(link, write.body.ns, now);
+                    slow_clock(link, write.body.ns, now);
                 }
                 self.finish(link, tag, Outcome::NotYet(why), None);
             }
@@ -187,6 +177,13 @@ impl Writes {
             _ => return Err(Fault::lie("it answered a write as if it were a read")),
         }
         Ok(())
+    }
+
+    /// Gives every open write the outcome `Unknown`, with its bytes if it was signed.
+    pub fn stop(&mut self, link: &mut Link) {
+        for tag in self.calls.tags() {
+            self.finish(link, tag, Outcome::Unknown(Doubt::Stopped), None);
+        }
     }
 
     /// The connection is gone.
@@ -251,18 +248,10 @@ impl Writes {
                 let Some(drafted) = self.calls.get_mut(tag).and_then(|call| call.what.draft.as_mut()) else {
                     continue;
                 };
-                let Draft { ns, ref key, ref action, ref id, expect_seq, lifetime } = drafted.draft;
-                let lifetime_ms = u64::try_from(lifetime.as_millis()).unwrap_or(u64::MAX);
-                let deadline = self.clock.early_time(link.now, ns).plus_ms(lifetime_ms);
-                let id = match id {
-                    Some(text) => WriteId::from_text(text, deadline),
-                    None => WriteId::Auto { deadline, nonce: link.random() },
-                };
-                bodies.push((tag, key.clone(), Body { ns, id, after, expect_seq, action: action.clone() }));
-                // A printed automatic ID brings its own deadline, which signing again cannot move.
-                let good_until =
-                    if id.deadline() == deadline { link.after(lifetime) } else { Duration::ZERO };
-                drafted.given = Some((id, good_until));
+                match drafted.body(link, after) {
+                    Ok(body) => bodies.push((tag, drafted.draft.key.clone(), body)),
+                    Err(why) => self.finish(link, tag, Outcome::Refused(why), None),
+                }
             }
             link.run(Work::Sign(bodies));
         }
@@ -272,19 +261,16 @@ impl Writes {
     fn predecessor(&self, tag: Tag) -> Option<WriteId> {
         let writer = self.writers.get(&self.calls.get(tag)?.what.writer?)?;
         let before = self.calls.get(*writer.open.range(..tag).next_back()?)?;
-        Some(before.what.draft.as_ref()?.given?.0)
+        before.what.draft.as_ref()?.id()
     }
 
     /// Starts afresh with a draft that expired before its time, and with all that waited for it.
     fn sign_again(&mut self, link: &mut Link, tag: Tag) -> bool {
         let Some(open) = self.calls.get_mut(tag).map(|call| &mut call.what) else { return false };
-        let Some(drafted) = open.draft.as_mut() else { return false };
-        let early = drafted.given.is_some_and(|(_, good_until)| link.now.elapsed < good_until);
-        if !early || drafted.resignings >= RESIGNINGS {
+        if !open.draft.as_mut().is_some_and(|drafted| drafted.may_sign_again(link.now.elapsed)) {
             return false;
         }
         mark("protocol.signed-again");
-        drafted.resignings += 1;
         let writer = open.writer;
         for tag in std::iter::once(tag).chain(self.cut(writer, tag)) {
             let Some(call) = self.calls.remove(tag) else { continue };
@@ -302,13 +288,6 @@ impl Writes {
         let mut behind = writer.open.split_off(&tag);
         behind.remove(&tag);
         behind
-    }
-
-    /// A node's word may set the clock back, which is harmless, and never forward.
-    fn slow_clock(&mut self, link: &Link, ns: NsId, time: Time) {
-        if time < self.clock.early_time(link.now, ns) {
-            self.clock.correct(link.now, link.trust.committee(ns), time);
-        }
     }
 
     fn retry(&mut self, link: &mut Link, tag: Tag, doubt: Doubt, hint_ms: u32) {
@@ -330,19 +309,26 @@ impl Writes {
         let Some(id) = self.report(link, tag, outcome, receipt) else { return };
         let Some(writer) = self.writers.get_mut(&id) else { return };
         self.stirred.insert(id);
-        match successors_outcome(outcome) {
-            None => {
-                writer.open.remove(&tag);
-                writer.unsent.remove(&tag);
-                writer.tries = 0;
-            }
-            Some(outcome) => {
-                mark("protocol.writer-broken");
-                writer.broken = Some(outcome);
-                for tag in self.cut(Some(id), tag) {
-                    self.report(link, tag, outcome, None);
+        if let Outcome::Saved(_) = outcome {
+            writer.open.remove(&tag);
+            writer.unsent.remove(&tag);
+            writer.tries = 0;
+            return;
+        }
+        mark("protocol.writer-broken");
+        writer.broken = Some(unsent_successors_outcome(outcome));
+        for tag in self.cut(Some(id), tag) {
+            let Some(call) = self.calls.get_mut(tag) else { continue };
+            let was_sent = call.was_sent();
+            let outcome = match &call.what.signed {
+                Some((write, _)) if was_sent => sent_successors_outcome(outcome, &write.body.action),
+                _ => {
+                    // Bytes that nobody is given can never land.
+                    call.what.signed = None;
+                    unsent_successors_outcome(outcome)
                 }
-            }
+            };
+            self.report(link, tag, outcome, None);
         }
     }
 
@@ -362,6 +348,13 @@ impl Writes {
         self.bytes -= bytes;
         link.emit(Event::Written(id, Written { outcome, write: signed.map(|(write, _)| write), receipt }));
         writer
+    }
+}
+
+/// A node's word may set the clock back, which is harmless, and never forward.
+fn slow_clock(link: &mut Link, ns: NsId, time: Time) {
+    if time < link.clock.for_deadline(link.now, ns) {
+        link.clock.correct_deadlines(link.now, link.trust.committee(ns), time);
     }
 }
 

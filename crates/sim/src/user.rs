@@ -92,7 +92,7 @@ impl World {
                 let from = match read.from {
                     Start::At(seq) => Some(seq),
                     Start::After(cursor) => Some(cursor.seq + 1),
-                    Start::Last | Start::Next => None,
+                    Start::Earliest | Start::Last | Start::Next => None,
                 };
                 let (ns, follows) = (read.ns, read.follow && read.to.is_none());
                 let reader = self.record.reader(EVERYONE, ns, key, from);
@@ -275,7 +275,7 @@ impl World {
         match error {
             ReadError::NotFound => self.told(id, 0),
             ReadError::Fork(_) if self.users[user].is_shown_forks => {}
-            ReadError::Fork(_) | ReadError::Diverged { .. } => {
+            ReadError::Fork(_) | ReadError::Diverged { .. } | ReadError::Behind { .. } => {
                 self.fail(Failure::Forked { user, why: error.to_string() });
             }
             _ => {}

@@ -45,7 +45,7 @@ pub fn read_error(error: ReadError, trust: &Trust) -> PyErr {
         ReadError::Fork(fork) => {
             python::ProofFailed::new_err((text, trust.directory().map(|directory| fork.to_file(&directory))))
         }
-        ReadError::Diverged { .. } | ReadError::BadPolicy(_) => {
+        ReadError::Diverged { .. } | ReadError::Behind { .. } | ReadError::BadPolicy(_) => {
             python::ProofFailed::new_err((text, None::<Vec<u8>>))
         }
         ReadError::Stopped => closed(),

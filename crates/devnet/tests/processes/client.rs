@@ -48,7 +48,7 @@ async fn an_ordered_writer_and_a_follower_outlive_their_node_and_the_leader() {
                 if round % 2 == 0 { net.devnet.kill(victim) } else { net.devnet.freeze(victim) }.unwrap();
             }
         }
-        writer.flush().await;
+        writer.flush().await.unwrap();
         if round % 2 == 0 { net.devnet.start_node(victim, false) } else { net.devnet.thaw(victim) }.unwrap();
         net.devnet.wait_ready(victim).unwrap();
     }
@@ -104,7 +104,7 @@ async fn large_entries_are_read_in_pages_and_resumed_on_another_node() {
         let payload = vec![n as u8; if n % 10 == 0 { limits::PAYLOAD_BYTES } else { 10 * n }];
         writer.append_with(Action::data(payload), |written| assert!(written.saved().is_ok())).await;
     }
-    writer.flush().await;
+    writer.flush().await.unwrap();
     let read = Read::new(ns).key(&net.owner);
     let mut reader = client.read(read.clone()).await.unwrap();
     assert_eq!(reader.by_ref().take(55).count().await, 55);

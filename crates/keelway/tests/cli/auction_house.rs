@@ -248,11 +248,14 @@ fn a_reader_that_meets_a_fork_stops_and_keeps_evidence_that_verifies() {
     let shell = Shell::with_network(3);
     shell.ok("keelway ns create lot; keelway dev stop; cp -a home/dev backup; keelway dev --detach");
     shell.ok("keelway write lot first; keelway read lot --cursor place");
-    let reader = shell.start("keelway read lot --from 2 --follow --json");
+    let reader = shell.start("sh -c 'echo $$ > reader; exec keelway read lot --from 2 --follow --json'");
     assert_eq!(reader.next().unwrap()["data"], "first");
+    // A reader that saw the restored log while it was still shorter would stop for that reason.
+    shell.ok("kill -STOP $(cat reader)");
     shell.ok("keelway dev stop; rm -r home/dev; mv backup home/dev; keelway dev --detach");
+    shell.fails(6, "keelway read lot --cursor place", "the log ends at entry 1, but entry 2 was seen before");
     assert_eq!(shell.ok("keelway write lot second"), "saved at 2");
-    shell.ok("keelway write lot third");
+    shell.ok("keelway write lot third; kill -CONT $(cat reader)");
 
     assert_eq!(reader.finish(), (vec![], Some(6)));
     assert_eq!(shell.json(0, "keelway verify home/evidence/*")["kind"], "fork");

@@ -8,8 +8,8 @@ use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use futures::{StreamExt, stream};
-use keelway_format::{Entry, Seq, json::EntryJson};
-use keelway_protocol::{Command, Event, Read, ReadError, Start};
+use keelway_format::{Entry, NsId, Seq, json::EntryJson};
+use keelway_protocol::{Command, Cursor, Event, Read, ReadError, Start};
 use serde::{Deserialize, Serialize};
 use std::convert::Infallible;
 use std::io::Write;
@@ -53,7 +53,7 @@ pub async fn get(
     headers: HeaderMap,
 ) -> Result<Response, Problem> {
     let (from, access) =
-        (start(reading.from.as_deref(), &headers)?, access(reading.token.as_deref(), &headers)?);
+        (start(ns, reading.from.as_deref(), &headers)?, access(reading.token.as_deref(), &headers)?);
     let mut read = Read { access, from, to: reading.to, timeout: Some(reading.timeout.0), ..Read::new(ns) };
     if headers
         .get(header::ACCEPT)
@@ -72,18 +72,20 @@ pub async fn get(
 }
 
 /// A browser that reconnects repeats its first URL, so `Last-Event-ID` beats `from`.
-fn start(from: Option<&str>, headers: &HeaderMap) -> Result<Start, Problem> {
+fn start(ns: NsId, from: Option<&str>, headers: &HeaderMap) -> Result<Start, Problem> {
     if let Some(id) = headers.get("last-event-id").filter(|id| !id.is_empty()) {
-        let next = id.to_str().ok().and_then(|id| id.parse::<Seq>().ok()?.checked_add(1));
-        return next.map(Start::At).ok_or_else(|| Problem::bad_request("Last-Event-ID is an entry's number"));
+        let seq = id.to_str().ok().and_then(|id| id.parse().ok()).filter(|seq| *seq < Seq::MAX);
+        let resumed = seq.map(|seq| Start::After(Cursor { ns, seq, root: None }));
+        return resumed.ok_or_else(|| Problem::bad_request("Last-Event-ID is an entry's number"));
     }
     match from.unwrap_or("1") {
+        "earliest" => Ok(Start::Earliest),
         "last" => Ok(Start::Last),
         "next" => Ok(Start::Next),
         number => number
             .parse()
             .map(Start::At)
-            .map_err(|_| Problem::bad_request("from is an entry's number, last or next")),
+            .map_err(|_| Problem::bad_request("from is an entry's number, earliest, last or next")),
     }
 }
 
@@ -113,7 +115,7 @@ async fn range(mut feed: Feed, limit: usize, wait: Duration) -> Result<Response,
 }
 
 async fn events(api: &Api, read: Read) -> Result<Response, Problem> {
-    let (to, from_head) = (read.to, !matches!(read.from, Start::At(_)));
+    let (to, from_head) = (read.to, !matches!(read.from, Start::At(_) | Start::After(_)));
     let feed = Feed::open(api, read).await?;
     if to.is_some_and(|to| to < feed.next) {
         // The one answer that stops a browser from reconnecting.

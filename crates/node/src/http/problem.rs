@@ -69,6 +69,9 @@ impl From<ReadError> for Problem {
             }
             ReadError::Timeout(doubt) => doubt.into(),
             ReadError::Stopped => Doubt::Stopped.into(),
+            ReadError::Behind { size, .. } => {
+                new(StatusCode::BAD_GATEWAY, "broken_promise", "read from the start").with("last_seq", size)
+            }
             ReadError::Fork(_) | ReadError::Diverged { .. } | ReadError::BadPolicy(_) => new(
                 StatusCode::BAD_GATEWAY,
                 "broken_promise",
@@ -95,7 +98,7 @@ impl From<Refusal> for Problem {
         let invalid = |hint| new(StatusCode::UNPROCESSABLE_ENTITY, hint);
         let conflict = |hint| new(StatusCode::CONFLICT, hint);
         match why {
-            Refusal::Malformed => invalid("build the write with an SDK"),
+            Refusal::Malformed | Refusal::ClosingTimePast => invalid("build the write with an SDK"),
             Refusal::TooLarge => new(StatusCode::PAYLOAD_TOO_LARGE, "split the payload"),
             Refusal::BadSignature => invalid("sign the write after its last change"),
             Refusal::WrongNetwork => invalid("use the network ID in GET /v1/network"),

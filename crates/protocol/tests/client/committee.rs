@@ -112,6 +112,7 @@ impl Committee {
 
     pub fn answer(&self, tag: Tag, ns: NsId, token: Option<Token>, query: Query) -> Reply {
         let policy = self.logs.get(&ns).and_then(|(log, _)| log.policy());
+        let floor = policy.map(|policy| policy.floor());
         let in_time = self.time..=self.time.plus_ms(limits::TOKEN_AHEAD_MS);
         let reader = token.filter(|token| token.claim(ns).holds()).map(|token| token.key);
         match query {
@@ -126,6 +127,9 @@ impl Committee {
             }
             _ if policy.is_some_and(|policy| !policy.may_read(reader.as_ref())) => {
                 Reply::Declined { tag, why: Decline::NotReader }
+            }
+            Query::Read { from, limit: 1.. } if let Some(floor) = floor.filter(|floor| from < *floor) => {
+                Reply::Declined { tag, why: Decline::Trimmed { floor } }
             }
             Query::Read { from, limit } => Reply::Page { tag, page: self.page(ns, from, limit) },
             Query::Follow => Reply::Page { tag, page: self.page(ns, 1, 0) },

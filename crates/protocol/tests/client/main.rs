@@ -2,6 +2,8 @@
 
 mod committee;
 mod connection;
+mod floors;
 mod reading;
+mod time;
 mod world;
 mod writing;

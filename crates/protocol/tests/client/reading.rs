@@ -12,11 +12,11 @@ use std::{sync::Arc, time::Duration};
 const MOMENT: Duration = Duration::from_millis(50);
 
 impl World {
-    fn all(&self) -> Read {
+    pub fn all(&self) -> Read {
         Read::new(self.ns).key(&self.owner).timeout(TIMEOUT)
     }
 
-    fn read(&mut self, read: Read) -> Id {
+    pub fn read(&mut self, read: Read) -> Id {
         let id = self.command(Command::Read(read));
         self.run();
         id
@@ -362,4 +362,19 @@ fn a_live_page_that_overtakes_its_grant_still_moves_the_follower_on() {
         world.entries(id).len()
     };
     assert_eq!((run(), without_rule("early-live-pages-count", run)), (1, 0));
+}
+
+#[test]
+fn a_revocation_that_is_passed_off_as_data_is_not_believed() {
+    let mut world = World::new(&["bad", "good"]);
+    world.others_do(Action::change(Change::Revoke { keys: vec![key(2).public()], grants: Grants::Stand }));
+    world.tamper = editing(|reply| {
+        if let Reply::Policy { page, .. } = reply {
+            let action = &mut Arc::make_mut(page).entries[1].write.body.action;
+            *action = Action::Data { payload: Payload::Hash(action.content()), invitation: None };
+        }
+    });
+    let Ok(Answer::Policy(page)) = world.ask(Question::Policy) else { panic!() };
+    assert_eq!(page.entries, world.log());
+    assert!(world.caught_one_lie());
 }

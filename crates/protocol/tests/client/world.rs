@@ -148,6 +148,15 @@ impl World {
         batches.flatten().collect()
     }
 
+    /// The place from which a read said that it starts.
+    pub fn started(&self, id: Id) -> Cursor {
+        let cursor = self.events.iter().find_map(|event| match event {
+            Event::Started(of, _, cursor) if *of == id => Some(*cursor),
+            _ => None,
+        });
+        cursor.expect("the read has started")
+    }
+
     pub fn ended(&self, id: Id) -> Option<Result<(), ReadError>> {
         self.events.iter().find_map(|event| match event {
             Event::Ended(of, result) if *of == id => Some(result.clone()),
@@ -181,13 +190,21 @@ impl World {
         matches!(self.faults()[..], [Fault::Lied(_)])
     }
 
+    pub fn client_time(&self) -> Option<Time> {
+        self.client.time(self.now(), self.ns)
+    }
+
+    fn now(&self) -> Now {
+        Now { elapsed: self.elapsed, wall: self.wall.plus_ms(self.elapsed.as_millis() as u64) }
+    }
+
     pub fn log(&self) -> &[Entry] {
         self.committee.entries(self.ns)
     }
 
     fn step(&mut self) {
         let ms = self.elapsed.as_millis() as u64;
-        let (now, mut outputs) = (Now { elapsed: self.elapsed, wall: self.wall.plus_ms(ms) }, Vec::new());
+        let (now, mut outputs) = (self.now(), Vec::new());
         self.committee.time = self.log_time.plus_ms(ms);
         while let Some((_, input)) = self.wire.pop_front_if(|(at, _)| *at <= self.elapsed) {
             self.inputs.push(input);

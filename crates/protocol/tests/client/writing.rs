@@ -30,12 +30,12 @@ impl World {
         self.written(id).outcome
     }
 
-    fn append_all(&mut self, key: &SecretKey, actions: impl Iterator<Item = Action>) -> Vec<Id> {
+    pub fn append_all(&mut self, key: &SecretKey, actions: impl Iterator<Item = Action>) -> Vec<Id> {
         let writer = self.command(Command::OpenWriter { ns: self.ns, key: Arc::new(key.clone()) });
         actions.map(|action| self.command(Command::Append { writer, action, timeout: TIMEOUT })).collect()
     }
 
-    fn outcomes(&self, ids: &[Id]) -> Vec<Outcome> {
+    pub fn outcomes(&self, ids: &[Id]) -> Vec<Outcome> {
         ids.iter().map(|id| self.written(*id).outcome).collect()
     }
 }
@@ -349,4 +349,54 @@ fn a_writer_and_a_follower_keep_order_through_random_faults() {
         assert_eq!(world.entries(read), world.log(), "seed {seed}");
         assert!(!world.faults().iter().any(|fault| matches!(fault, Fault::Lied(_))), "seed {seed}");
     }
+}
+
+#[test]
+fn a_retry_under_the_printed_id_lands_once() {
+    let mut world = World::new(&["good"]);
+    for (draft, seq) in [(world.draft("bid").id("order 17"), 2), (world.draft("bid"), 3)] {
+        let first = world.command(Command::Write { draft, timeout: TIMEOUT });
+        world.run();
+        let printed = world.written(first).id().unwrap().to_string();
+        assert_eq!(world.outcome(world.draft("bid").id(printed)), Outcome::Saved(seq));
+    }
+}
+
+#[test]
+fn a_write_that_can_still_land_is_not_refused_for_its_predecessors_sake() {
+    let mut world = World::new(&["bad"]);
+    world.others_do(Action::change(Change::Grant { role: Role::Writer, keys: vec![key(2).public()] }));
+    // The gateway keeps its copy of the second write.
+    world.intercept = Box::new(|request| {
+        matches!(request, Request::Write { write, .. } if write.body.after.is_some()).then(Vec::new)
+    });
+    let expired = Invitation::sign(&world.owner, world.ns, key(2).public(), false, Time(1));
+    let first = Draft::data(world.ns, &key(2), "first");
+    let ids = world
+        .append_all(&key(2), [first.clone().invitation(expired).action, Action::data("second")].into_iter());
+    world.run_for(Duration::from_secs(1));
+    let told = [Outcome::Refused(Refusal::InvitationExpired), Outcome::NotYet(NotYet::PredecessorMissing)];
+    assert_eq!(world.outcomes(&ids), told);
+    let retry = first.id(world.written(ids[0]).id().unwrap().to_string());
+    assert_eq!(world.outcome(retry), Outcome::Saved(3));
+    world.committee.judge(vec![(0, world.written(ids[1]).write.clone().unwrap())]);
+    assert_eq!(world.log().len(), 4, "the copy lands");
+}
+
+#[test]
+fn writes_behind_a_failure_are_refused_if_its_reason_bars_them_or_they_never_left() {
+    let lost = Outcome::Refused(Refusal::PredecessorLost);
+    let mut world = World::new(&["good"]);
+    let huge = Action::data(vec![0; limits::PAYLOAD_BYTES + 1]);
+    let ids = world.append_all(&key(1), numbers(1).chain([huge]).chain(numbers(200)));
+    world.run();
+    assert!(
+        ids[2..].iter().all(|id| world.written(*id).outcome == lost && world.written(*id).write.is_none())
+    );
+
+    world.others_do(Action::change(Change::Close));
+    let ids = world.append_all(&key(1), numbers(2).chain([Action::change(Change::SetPublic(true))]));
+    world.run();
+    let missing = Outcome::NotYet(NotYet::PredecessorMissing);
+    assert_eq!(world.outcomes(&ids), [Outcome::Refused(Refusal::Closed), lost, missing]);
 }

@@ -83,9 +83,14 @@ fn verdicts() -> Value {
 
 /// Every variant, found by trying each tag with a field that reads as 1 in any width.
 fn outcomes() -> Value {
-    fn variants<T: borsh::BorshDeserialize + BorshSerialize + Debug>() -> Vec<Value> {
+    fn variants<T: borsh::BorshDeserialize + BorshSerialize + Debug>(end: u8) -> Vec<Value> {
         let variant = |tag| T::deserialize(&mut &[tag, 1, 0, 0, 0, 0, 0, 0, 0][..]).ok();
-        (0..=u8::MAX).map_while(variant).map(shown).collect()
+        (0..end).map_while(variant).map(shown).collect()
     }
-    json!({"refusals": variants::<Refusal>(), "not_yets": variants::<NotYet>(), "declines": variants::<Decline>()})
+    let never_sent = encode(&Refusal::ClosingTimePast)[0];
+    json!({
+        "refusals": variants::<Refusal>(never_sent),
+        "not_yets": variants::<NotYet>(u8::MAX),
+        "declines": variants::<Decline>(u8::MAX),
+    })
 }

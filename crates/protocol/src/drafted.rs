@@ -1,0 +1,55 @@
+//! A draft on its way to being signed: which ID and deadline it gets, and whether it may get others.
+
+use crate::api::Draft;
+use crate::link::Link;
+use keelway_format::{Action, Body, Refusal, Time, WriteId};
+use std::time::Duration;
+
+/// How often a draft is signed again for a wrong clock.
+const RESIGNINGS: u8 = 3;
+
+pub(crate) struct Drafted {
+    pub draft: Draft,
+    called_at: Duration,
+    /// The ID that it was last given, and until when the client expects that to be good.
+    given: Option<(WriteId, Duration)>,
+    resignings: u8,
+}
+
+impl Drafted {
+    pub fn new(draft: Draft, called_at: Duration) -> Self {
+        Self { draft, called_at, given: None, resignings: 0 }
+    }
+
+    pub fn id(&self) -> Option<WriteId> {
+        self.given.map(|(id, _)| id)
+    }
+
+    /// What to sign now. The lifetime runs from the call, however long the draft has waited since. If it is
+    /// over, the write still goes out, because only the committee knows whether its ID was saved before.
+    pub fn body(&mut self, link: &mut Link, after: Option<WriteId>) -> Result<Body, Refusal> {
+        let Draft { ns, ref action, ref id, expect_seq, lifetime, .. } = self.draft;
+        let now = link.clock.for_deadline(link.now, ns);
+        if matches!(action, Action::Change(change) if change.closes_long_before(now)) {
+            return Err(Refusal::ClosingTimePast);
+        }
+        let ms = |span: Duration| u64::try_from(span.as_millis()).unwrap_or(u64::MAX);
+        let called = Time(now.0.saturating_sub(ms(link.now.elapsed.saturating_sub(self.called_at))));
+        let deadline = called.plus_ms(ms(lifetime));
+        let id = match id {
+            Some(text) => WriteId::from_text(text, deadline),
+            None => WriteId::Auto { deadline, nonce: link.random() },
+        };
+        // A printed automatic ID brings its own deadline, which signing again cannot move.
+        let good_for = if id.deadline() == deadline { lifetime } else { Duration::ZERO };
+        self.given = Some((id, self.called_at.saturating_add(good_for)));
+        Ok(Body { ns, id, after, expect_seq, action: action.clone() })
+    }
+
+    /// Takes note that the committee has certified the deadline as past, and returns whether that came
+    /// before the lifetime was over, so that a wrong clock is to blame.
+    pub fn may_sign_again(&mut self, now: Duration) -> bool {
+        self.resignings += 1;
+        self.resignings <= RESIGNINGS && self.given.is_some_and(|(_, good_until)| now < good_until)
+    }
+}

@@ -1,0 +1,81 @@
+//! A node's word on the time gets nothing signed for the future.
+
+use crate::world::{TIMEOUT, World, YEAR_MS, editing};
+use keelway_format::wire::Reply;
+use keelway_format::*;
+use keelway_protocol::*;
+use std::time::Duration;
+
+impl World {
+    fn true_time(&self) -> Time {
+        self.log_time.plus_ms(self.elapsed.as_millis() as u64)
+    }
+}
+
+#[test]
+fn a_gateway_cannot_stretch_a_lifetime() {
+    let mut world = World::new(&["good"]);
+    world.node_time = world.wall.plus_ms(200_000);
+    let draft = world.draft("bid").lifetime(Duration::from_secs(2));
+    let id = world.command(Command::Write { draft, timeout: TIMEOUT });
+    world.run();
+    assert!(world.written(id).id().unwrap().deadline() <= world.log_time.plus_ms(7_000));
+}
+
+#[test]
+fn a_lifetime_starts_at_the_call() {
+    let mut world = World::new(&["bad"]);
+    world.tamper = Box::new(|_| Vec::new());
+    let draft = world.draft("bid").lifetime(Duration::from_secs(2));
+    let id = world.command(Command::Write { draft, timeout: 3 * TIMEOUT });
+    world.run_for(Duration::from_secs(10));
+    world.tamper = editing(|_| {});
+    world.run_for(3 * TIMEOUT);
+    assert!(matches!(world.written(id).outcome, Outcome::Refused(Refusal::Expired { .. })));
+}
+
+#[test]
+fn a_greeting_that_was_held_up_does_not_set_the_time_back() {
+    let mut world = World::new(&["good"]);
+    world.run_for(Duration::from_secs(1));
+    world.requests.clear();
+    while world.requests.is_empty() {
+        world.run_for(Duration::from_millis(1));
+    }
+    // The process is paused, with the answer to its ping in the socket.
+    world.elapsed += Duration::from_secs(4);
+    world.run_for(Duration::from_millis(10));
+    assert_eq!(world.client_time(), Some(world.true_time()));
+}
+
+#[test]
+fn a_time_on_which_the_clocks_disagree_is_settled_by_a_fresh_certificate() {
+    for (clock, ahead) in [(0, true), (0, false), (1, true), (1, false)] {
+        let mut world = World::new(&["bad", "good"]);
+        let clocks = [&mut world.wall, &mut world.node_time];
+        clocks[clock].0 = if ahead { clocks[clock].0 + YEAR_MS } else { clocks[clock].0 - YEAR_MS };
+        let old = world.committee.page(world.ns, 1, 0);
+        world.tamper = editing(move |reply| {
+            if let Reply::Page { page, .. } = reply {
+                *page = old.clone();
+            }
+        });
+        world.run();
+        assert_eq!(world.client_time(), None);
+        let asked_at = world.true_time();
+        let Ok(Answer::Head(head)) = world.ask(Question::Time) else { panic!("no head") };
+        assert!((asked_at..world.true_time()).contains(&head.item.time));
+    }
+}
+
+#[test]
+fn a_closing_time_in_seconds_is_never_signed() {
+    let mut world = World::new(&["good"]);
+    let (ns, owner, now) = (world.ns, world.owner.clone(), world.wall);
+    let close_at = |time| Draft::new(ns, &owner, Action::change(Change::CloseAt(Some(time))));
+    assert_eq!(
+        world.outcome(close_at(Time(now.0 / 1000 + 3600))),
+        Outcome::Refused(Refusal::ClosingTimePast)
+    );
+    assert_eq!(world.outcome(close_at(Time(now.0 - 60_000))), Outcome::Saved(2));
+}
