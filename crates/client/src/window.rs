@@ -8,33 +8,36 @@ use std::time::Duration;
 
 /// A link of 512 kbit/s carries this in 4 s.
 const LEAST_BYTES: usize = 256 << 10;
-/// That is about 20,000 small writes: enough to hide a round trip of 200 ms at 100,000 writes a second.
 const MOST_BYTES: usize = 16 << 20;
+/// This many hide a round trip of 200 ms at 100,000 writes a second.
+const MOST_WRITES: usize = 20_000;
 /// A write that is saved sooner than this widens the window, and a slower one narrows it.
 const PROMPT: Duration = Duration::from_secs(2);
-/// About what an open write takes beside its action.
-const OVERHEAD_BYTES: usize = 768;
+/// About what a write takes on the link beside its action.
+const OVERHEAD_BYTES: usize = 192;
 
 #[derive(Debug)]
 pub(crate) struct Window {
+    open_writes: usize,
     open_bytes: usize,
     limit_bytes: usize,
 }
 
 impl Default for Window {
     fn default() -> Self {
-        Self { open_bytes: 0, limit_bytes: LEAST_BYTES }
+        Self { open_writes: 0, open_bytes: 0, limit_bytes: LEAST_BYTES }
     }
 }
 
 impl Window {
     pub fn has_room(&self) -> bool {
-        self.open_bytes < self.limit_bytes
+        self.open_bytes < self.limit_bytes && self.open_writes < MOST_WRITES
     }
 
     /// Returns the write's weight, for [`Window::close`].
     pub fn open(&mut self, action: &Action) -> usize {
         let bytes = weight(action);
+        self.open_writes += 1;
         self.open_bytes += bytes;
         bytes
     }
@@ -42,6 +45,7 @@ impl Window {
     pub fn close(&mut self, bytes: usize, took: Duration) {
         // A window that is mostly empty says nothing about what a fuller one would take.
         let carried = self.open_bytes;
+        self.open_writes -= 1;
         self.open_bytes -= bytes;
         if took >= PROMPT {
             self.limit_bytes = self.limit_bytes.saturating_sub(bytes).max(LEAST_BYTES);
