@@ -1,14 +1,35 @@
 //! The files that commands read and write. What they write is readable by its owner alone.
 
-pub use keelway_node::durable::finish;
-
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use keelway_node::durable::{self, Readers};
-use std::{fs, io, path::Path};
+use std::path::{Path, PathBuf};
+use std::{fs, io};
 use tempfile::NamedTempFile;
 
-pub fn draft(path: &Path) -> Result<NamedTempFile> {
-    durable::draft(path, Readers::Owner)
+/// A file at a path that the user gave. It appears whole or not at all.
+pub struct Output {
+    pub file: NamedTempFile,
+    pub path: PathBuf,
+    replace: bool,
+}
+
+impl Output {
+    /// Call it before the work starts, so that a bad path fails before anything is sent.
+    pub fn open(path: &Path, replace: bool) -> Result<Self> {
+        let output = Self { file: durable::draft(path, Readers::Owner)?, path: path.into(), replace };
+        output.check_place().map(|()| output)
+    }
+
+    pub fn finish(self) -> Result<()> {
+        self.check_place()?;
+        durable::finish(self.file, &self.path)
+    }
+
+    fn check_place(&self) -> Result<()> {
+        let is_free = self.replace || self.path.symlink_metadata().is_err();
+        ensure!(is_free, "{} exists: pick another file, or add --replace", self.path.display());
+        Ok(())
+    }
 }
 
 pub fn replace(path: &Path, bytes: impl AsRef<[u8]>) -> Result<()> {
@@ -30,6 +51,6 @@ pub fn read_text_if_there(path: &Path) -> Result<Option<String>> {
     path.exists().then(|| read_text(path)).transpose()
 }
 
-pub fn decoded(source: impl io::Read) -> impl io::Read {
+fn decoded(source: impl io::Read) -> impl io::Read {
     encoding_rs_io::DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(source)
 }

@@ -1,6 +1,6 @@
 //! `KEELWAY_HOME`: keys, profiles, the dev network, and what is cached about networks.
 
-use crate::files;
+use crate::{files, keys};
 use anyhow::{Context, Result, anyhow, bail};
 use keelway_format::{FirstPolicy, NsId, PublicKey, SecretKey, decode, encode};
 use keelway_node::durable::{self, Readers};
@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::path::PathBuf;
+use std::sync::OnceLock;
 use std::{fmt, str::FromStr};
 
 /// The name of the key and of the profile that `keelway dev` makes.
@@ -57,17 +58,21 @@ pub struct Profile {
     pub names: BTreeMap<String, NsId>,
 }
 
-pub struct Home(PathBuf);
+pub struct Home {
+    path: PathBuf,
+    secrets: OnceLock<BTreeMap<[u8; 32], Label>>,
+}
 
 impl Home {
     pub fn new(path: Option<PathBuf>) -> Result<Self> {
         let path = path.or_else(|| Some(std::env::home_dir()?.join(".keelway")));
-        Ok(Self(std::path::absolute(path.context("there is no home folder: set KEELWAY_HOME")?)?))
+        let path = std::path::absolute(path.context("there is no home folder: set KEELWAY_HOME")?)?;
+        Ok(Self { path, secrets: OnceLock::new() })
     }
 
     /// Makes a folder of the home, for its owner alone.
     pub fn folder(&self, name: &str) -> Result<PathBuf> {
-        let path = self.0.join(name);
+        let path = self.path.join(name);
         let made = durable::create_folder(&path, Readers::Owner);
         made.with_context(|| {
             format!("cannot make {}: set KEELWAY_HOME to a folder of yours", path.display())
@@ -86,7 +91,7 @@ impl Home {
     }
 
     pub fn key_path(&self, name: &Label) -> PathBuf {
-        self.0.join(format!("keys/{name}.key"))
+        self.path.join(format!("keys/{name}.key"))
     }
 
     pub fn keys(&self) -> Result<Vec<Label>> {
@@ -113,29 +118,24 @@ impl Home {
 
     /// A public key in hexadecimal, or a local key's name.
     pub fn public_key(&self, text: &str) -> Result<PublicKey> {
-        if let Ok(name) = text.parse::<Label>()
-            && self.key_path(&name).exists()
-        {
-            return Ok(self.key(&name)?.public());
-        }
-        match text.parse::<PublicKey>() {
-            Ok(key) if key.is_usable() => Ok(key),
-            Ok(key) => Err(anyhow!("{key} is a weak key, for which anybody could sign: make a new one")),
-            Err(_) => {
-                let fault = match text.chars().find(|c| !c.is_ascii_hexdigit()) {
-                    Some(stray) => format!("{stray:?} is not one"),
-                    None => format!("it has {}", text.len()),
-                };
-                bail!(
-                    "{text:?} is neither the name of a local key nor a public key (64 hexadecimal digits; \
-                     {fault}): copy it again from `keelway key show NAME`"
-                )
-            }
-        }
+        keys::public_key(self, text)
+    }
+
+    /// The local key that has this secret. Key files that cannot be read are passed over.
+    pub fn key_with_secret(&self, seed: &[u8; 32]) -> Option<&Label> {
+        let read = || {
+            let names = self.path.join("keys").exists().then(|| self.keys().ok()).flatten();
+            names
+                .into_iter()
+                .flatten()
+                .filter_map(|name| Some((self.key(&name).ok()?.seed(), name)))
+                .collect()
+        };
+        self.secrets.get_or_init(read).get(seed)
     }
 
     fn profile_path(&self, name: &Label) -> PathBuf {
-        self.0.join(format!("profiles/{name}.toml"))
+        self.path.join(format!("profiles/{name}.toml"))
     }
 
     pub fn profiles(&self) -> Result<Vec<Label>> {
@@ -167,18 +167,18 @@ impl Home {
 
     /// The profile that is used when none is named.
     pub fn current(&self) -> Result<Option<Label>> {
-        let path = self.0.join("profile");
+        let path = self.path.join("profile");
         let parse = |text: String| text.trim().parse().map_err(|why| anyhow!("in {}: {why}", path.display()));
         files::read_text_if_there(&path)?.map(parse).transpose()
     }
 
     pub fn set_current(&self, name: &Label) -> Result<()> {
-        files::replace(&self.0.join("profile"), format!("{name}\n"))
+        files::replace(&self.path.join("profile"), format!("{name}\n"))
     }
 
     /// The network's first policy, if it is cached. Its hash is the network's ID, so it is never stale.
     pub fn founding(&self, network: NsId) -> Option<FirstPolicy> {
-        let bytes = fs::read(self.0.join(format!("networks/{network}"))).ok()?;
+        let bytes = fs::read(self.path.join(format!("networks/{network}"))).ok()?;
         decode(&bytes).ok().filter(|founding: &FirstPolicy| founding.id() == network)
     }
 

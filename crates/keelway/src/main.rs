@@ -9,8 +9,10 @@ mod context;
 mod exit;
 mod files;
 mod home;
+mod keys;
 mod print;
 mod report;
+mod signals;
 mod values;
 
 use args::{Cli, Command, Global, Node};
@@ -34,6 +36,7 @@ fn main() -> ExitCode {
         }
         exit
     });
+    signals::deliver();
     exit.code().into()
 }
 

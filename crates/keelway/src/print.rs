@@ -4,6 +4,7 @@
 //! cursor, start a line or reorder one, even at the far end of a pipe.
 
 use anyhow::Result;
+use icu_properties::{CodePointSetData, props::DefaultIgnorableCodePoint};
 use indicatif::{ProgressBar, ProgressStyle};
 use serde::Serialize;
 use std::fmt::{self, Display, Write as _};
@@ -19,6 +20,19 @@ fn steers_a_terminal(c: char) -> bool {
         || matches!(c, '\u{61c}' | '\u{200e}' | '\u{200f}' | '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
 }
 
+/// Whether `c` draws nothing, and so would let two names print alike. Joiners and variation selectors
+/// shape emoji and many scripts, so they pass after a visible character outside ASCII.
+fn hides(before: &str, c: char) -> bool {
+    let invisible =
+        |c: char| !c.is_ascii() && CodePointSetData::new::<DefaultIgnorableCodePoint>().contains(c);
+    let shapes = || {
+        let base = before.strip_suffix('\u{fe0f}').filter(|_| c == '\u{200d}').unwrap_or(before);
+        matches!(c, '\u{200c}' | '\u{200d}' | '\u{fe00}'..='\u{fe0f}')
+            && base.ends_with(|base: char| !base.is_ascii() && !invisible(base))
+    };
+    invisible(c) && !shapes()
+}
+
 /// Shows any bytes as one harmless line.
 pub struct Escaped<'a>(pub &'a [u8]);
 
@@ -26,7 +40,9 @@ impl Display for Escaped<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         for chunk in self.0.utf8_chunks() {
             let mut rest = chunk.valid();
-            while let Some((at, c)) = rest.char_indices().find(|(_, c)| steers_a_terminal(*c)) {
+            while let Some((at, c)) =
+                rest.char_indices().find(|&(at, c)| steers_a_terminal(c) || hides(&rest[..at], c))
+            {
                 write!(f, "{}{}", &rest[..at], c.escape_default())?;
                 rest = &rest[at + c.len_utf8()..];
             }
@@ -150,6 +166,15 @@ mod tests {
     fn text_keeps_no_control_character() {
         let bytes = [HOSTILE.as_bytes(), b"\x9b\xff"].concat();
         assert_eq!(Escaped(&bytes).to_string(), r#"a\u{1b}[2J\r\n\u{7f}\u{9b}0m\u{202e}é\"\x9b\xff"#);
+    }
+
+    #[test]
+    fn text_shows_invisible_characters_and_keeps_those_that_shape_a_script() {
+        let shown = |text: &str| Escaped(text.as_bytes()).to_string();
+        assert_eq!(shown("n\u{200b}2 n\u{200d}2 a\u{ad}\u{feff}"), r"n\u{200b}2 n\u{200d}2 a\u{ad}\u{feff}");
+        for shaped in ["می\u{200c}روم", "❤\u{fe0f}\u{200d}🔥"] {
+            assert_eq!(shown(shaped), shaped);
+        }
     }
 
     #[test]

@@ -3,9 +3,9 @@
 use crate::{exit::Exit, home::Label, print, print::Out};
 use anyhow::Result;
 use keelway_client::{Outcome, Written};
-use keelway_format::{NotYet, NsId, Refusal, Seq, WriteId};
+use keelway_format::{Change, NotYet, NsId, Refusal, Seq, WriteId};
 use serde::Serialize;
-use std::fmt;
+use std::{collections::HashSet, fmt};
 
 #[derive(Debug, Serialize)]
 pub struct Report {
@@ -22,6 +22,9 @@ pub struct Report {
     pub message: Option<String>,
     /// What `--id` takes to retry this write. None if it was never signed, and so never sent.
     pub id: Option<String>,
+    /// How many keys a grant or a revocation names.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    keys: Option<usize>,
     #[serde(skip)]
     pub exit: Exit,
 }
@@ -44,6 +47,7 @@ impl Report {
             reason,
             message: explain(written.outcome, signer),
             id: automatic.map(|id| id.to_string()).or(name.map(Into::into)),
+            keys: None,
             exit: written.outcome.into(),
         }
     }
@@ -51,6 +55,15 @@ impl Report {
     #[must_use]
     pub fn about(self, ns: NsId, name: &str) -> Self {
         Self { ns: Some(ns), name: Some(name.into()), ..self }
+    }
+
+    #[must_use]
+    pub fn counting(self, changes: &[Change]) -> Self {
+        let named = changes.iter().flat_map(|change| match change {
+            Change::Grant { keys, .. } | Change::Revoke { keys, .. } => &keys[..],
+            _ => &[],
+        });
+        Self { keys: Some(named.collect::<HashSet<_>>().len()).filter(|count| *count > 0), ..self }
     }
 
     /// For a command with one result. As text, a failure is not data and goes to standard error.

@@ -1,10 +1,9 @@
-//! Values as people type them: moments, limits and lists of keys.
+//! Values as people type them: moments, sizes and roles.
 
-use crate::{files, home::Home};
-use anyhow::{Context, Result, bail};
-use keelway_format::{PublicKey, Role, Time};
-use std::collections::HashSet;
-use std::path::PathBuf;
+use crate::files;
+use anyhow::Result;
+use bytesize::ByteSize;
+use keelway_format::{Role, Time};
 use std::str::FromStr;
 use std::time::Duration;
 
@@ -77,41 +76,15 @@ impl From<RoleName> for Role {
     }
 }
 
-#[derive(Debug, clap::Args)]
-pub struct KeyList {
-    /// Public keys, or names of local keys
-    #[arg(value_name = "KEY", required_unless_present = "keys_from")]
-    keys: Vec<String>,
-    /// A file with one key a line, or - for standard input. Blank lines and #comments are skipped
-    #[arg(long, value_name = "FILE")]
-    keys_from: Option<PathBuf>,
-}
+/// A number of bytes with its unit. A bare `10` is more often a slip than ten bytes, and a limit drops data.
+#[derive(Clone, Copy, Debug)]
+pub struct Size(pub u64);
 
-impl KeyList {
-    /// Each key once, in order. One bad line fails the whole list.
-    pub fn read(&self, home: &Home) -> Result<Vec<PublicKey>> {
-        let mut keys = self.keys.iter().map(|key| home.public_key(key)).collect::<Result<Vec<_>>>()?;
-        if let Some(path) = &self.keys_from {
-            let text = files::read_text(path)?.replace("\r\n", "\n");
-            for (number, line) in (1u64..).zip(text.split(['\n', '\r'])) {
-                let key = line.split('#').next().unwrap_or_default();
-                let key = key.trim_matches(|c: char| c.is_whitespace() || "\",;".contains(c));
-                if key.contains([',', ';', '\t']) {
-                    bail!("{}, line {number} has several columns: keep only the key", path.display());
-                }
-                if !key.is_empty() {
-                    keys.push(
-                        home.public_key(key).with_context(|| format!("{}, line {number}", path.display()))?,
-                    );
-                }
-            }
-            if keys.is_empty() {
-                bail!("{} has no keys: put one on each line", path.display());
-            }
-        }
-        let mut seen = HashSet::new();
-        keys.retain(|key| seen.insert(*key));
-        Ok(keys)
+impl FromStr for Size {
+    type Err = &'static str;
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let size = text.parse::<ByteSize>().ok().filter(|_| text.trim_end().ends_with(char::is_alphabetic));
+        size.map(|size| Self(size.as_u64())).ok_or("give a size with its unit, such as 10GB, 512MiB or 4096B")
     }
 }
 

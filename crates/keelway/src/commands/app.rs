@@ -1,5 +1,6 @@
 //! `keelway app`. An app's catalog is an ordinary namespace whose data entries name the app's others.
 
+use super::revocable::{self, Ungranted};
 use super::rights::{Granting, Revoking};
 use super::{change, sweep};
 use crate::context::{Context, Signer};
@@ -8,12 +9,14 @@ use crate::{print, print::Out, report::Report};
 use anyhow::{Result, bail};
 use futures::{Stream, StreamExt, TryStreamExt, future, stream};
 use keelway_client::{Draft, Outcome, Read, ReadError};
-use keelway_format::{Action, Change, Entry, Grants, NsId, Refusal, Seq, encode};
+use keelway_format::{Action, Change, Entry, Grants, NsId, PublicKey, Refusal, Seq, encode};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 /// Bounds the changes in flight, each of which holds its own copy of the keys.
 const BYTES_IN_FLIGHT: usize = 32 << 20;
+/// One policy may be tens of megabytes.
+const POLICIES_IN_FLIGHT: usize = 64;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -88,7 +91,8 @@ impl Command {
                 Ok(Exit::Done)
             }
             Self::Grant { app, what } => {
-                unknown_if_unheard(change_all(context, out, app, &what.changes(&context.home)?).await)
+                let keys = what.keys.read(&context.home, out)?;
+                unknown_if_unheard(change_all(context, out, app, &what.changes(&keys)).await)
             }
             Self::Revoke { app, what } => {
                 if matches!(what.grants()?, Grants::FallAfter(_)) {
@@ -97,9 +101,38 @@ impl Command {
                             .because("each namespace has its own numbers: use `--grants stand` or `fall`")
                     );
                 }
-                unknown_if_unheard(change_all(context, out, app, &what.changes(&context.home)?).await)
+                let keys = what.keys.read(&context.home, out)?;
+                if !what.ungranted {
+                    check_granted(context, context.ns(&app)?, &keys).await?;
+                }
+                unknown_if_unheard(change_all(context, out, app, &what.changes(&keys)?).await)
             }
         }
+    }
+}
+
+/// Reads the app's policies until each key has turned up in one.
+async fn check_granted(context: &Context, catalog: NsId, keys: &[PublicKey]) -> Result<()> {
+    let listed = listings(context, Read::new(catalog)).await?.map_ok(|listing| listing.ns);
+    let policies = stream::iter([Ok(catalog)])
+        .chain(listed)
+        .map(|ns| async move { revocable::policy(context, ns?).await })
+        .buffer_unordered(POLICIES_IN_FLIGHT);
+    let (mut policies, mut ungranted, mut unread) = (std::pin::pin!(policies), Ungranted::new(keys), None);
+    while !ungranted.is_empty()
+        && let Some(policy) = policies.next().await
+    {
+        match policy {
+            Ok(log) => ungranted.strike(&log)?,
+            Err(error) if revocable::is_hopeless(&error) => {}
+            Err(error) => unread = Some(error),
+        }
+    }
+    match unread {
+        Some(error) if !ungranted.is_empty() => {
+            Err(error.context("the keys cannot be checked (--ungranted leaves that out)"))
+        }
+        _ => ungranted.refuse(keys.len()),
     }
 }
 

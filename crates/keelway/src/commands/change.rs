@@ -3,8 +3,8 @@
 use super::{proof, proposal};
 use crate::context::{Context, Signer};
 use crate::values::{self, When};
-use crate::{exit::Exit, files, print::Out, report::Report};
-use anyhow::Result;
+use crate::{exit::Exit, print::Out, report::Report, signals};
+use anyhow::{Result, ensure};
 use keelway_client::{Client, Draft, Written};
 use keelway_format::{Action, Change, NsId, Seq, Time};
 use std::path::PathBuf;
@@ -20,6 +20,7 @@ pub struct Proposing {
 }
 
 #[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("keep").args(["receipt", "propose"]))]
 pub struct Delivery {
     /// A name under which at most one change is ever saved, or the ID of an earlier one to retry
     #[arg(long, conflicts_with = "propose", value_parser = clap::builder::NonEmptyStringValueParser::new())]
@@ -27,9 +28,8 @@ pub struct Delivery {
     /// Take this number or none
     #[arg(long, value_name = "N")]
     expect_seq: Option<Seq>,
-    /// Save the proof of the outcome here, for `keelway verify`
-    #[arg(long, value_name = "FILE", conflicts_with = "propose")]
-    receipt: Option<PathBuf>,
+    #[command(flatten)]
+    receipt: proof::ReceiptFile,
     #[command(flatten)]
     proposing: Proposing,
 }
@@ -46,6 +46,10 @@ impl Delivery {
         self.proposing.now(context, ns).await
     }
 
+    pub fn is_proposal(&self) -> bool {
+        self.proposing.propose.is_some()
+    }
+
     /// Prints one result: that of the first change that is not saved, or else of the last.
     pub async fn send(
         self,
@@ -54,23 +58,40 @@ impl Delivery {
         ns: NsId,
         changes: Vec<Change>,
     ) -> Result<Exit> {
+        spare_roster(context, ns, &changes)?;
         if let Some(path) = &self.proposing.propose {
             let actions = changes.into_iter().map(Action::change);
             return proposal::propose(out, path, ns, actions, self.expect_seq, self.proposing.expires);
         }
         let signer = context.signer()?;
-        let receipt_file = self.receipt.as_deref().map(files::draft).transpose()?;
+        let receipt_file = self.receipt.open()?;
+        signals::defer()?;
         // One automatic ID could not name several entries for a retry.
         let drawn =
             || (changes.len() > 1).then(|| format!("change-{}", hex::encode(rand::random::<[u8; 12]>())));
         let id = self.id.or_else(drawn);
         let written = send(context.client()?, &signer, ns, &changes, id.as_deref(), self.expect_seq).await;
-        let exit = Report::new(&written, id.as_deref(), Some(&signer.name)).show(out)?;
-        if let Some((file, path)) = receipt_file.zip(self.receipt) {
-            proof::save_receipt(context, &written, file, &path)?;
-        }
+        let exit = Report::new(&written, id.as_deref(), Some(&signer.name)).counting(&changes).show(out)?;
+        proof::save_receipt(context, &written, receipt_file)?;
         Ok(exit)
     }
+}
+
+/// Says why, where the nodes could say only "malformed".
+pub fn spare_roster<'a>(
+    context: &Context,
+    ns: NsId,
+    changes: impl IntoIterator<Item = &'a Change>,
+) -> Result<()> {
+    let is_roster = context.network().is_ok_and(|network| network == ns);
+    ensure!(
+        !(is_roster && changes.into_iter().any(keelway_log::harms_roster)),
+        Exit::Refused.because(
+            "refused: that ID is the network's roster, which every node and client needs whole. It cannot be \
+             deleted, closed, trimmed or made private: check the ID"
+        )
+    );
+    Ok(())
 }
 
 /// Sends at least one change, in order, until one is not saved. The second's ID is `id/2`, and so on.

@@ -8,7 +8,7 @@ use super::ns::{self, Settings};
 use super::{app, lines, proposal, sweep, ticket};
 use crate::context::{Context, Signer};
 use crate::exit::{Exit, unknown_if_unheard};
-use crate::{print, print::Out, report::Report};
+use crate::{print, print::Escaped, print::Out, report::Report};
 use anyhow::{Context as _, Result, bail, ensure};
 use futures::{StreamExt, future};
 use keelway_client::{Client, Outcome, Written};
@@ -44,8 +44,8 @@ pub struct Args {
 pub fn checked_name(name: &str) -> Result<&str> {
     let fault = if name.is_empty() || name.len() > limits::NAME_BYTES {
         format!("has {} bytes: use 1 to {}", name.len(), limits::NAME_BYTES)
-    } else if name.contains(char::is_control) || name.trim() != name {
-        "has a control character, or a space at one end: remove it".into()
+    } else if Escaped(name.as_bytes()).to_string() != name || name.trim() != name {
+        "has a control character, an invisible one, or a space at one end: remove it".into()
     } else if name.parse::<NsId>().is_ok() {
         "looks like an ID: pick another".into()
     } else {
@@ -72,7 +72,9 @@ struct Made {
 impl Args {
     pub async fn run(self, context: &Context, out: &mut Out) -> Result<Exit> {
         let network = context.network()?;
-        self.ticket.as_ref().map(|text| ticket::keep(context, text)).transpose()?;
+        if let Some(text) = &self.ticket {
+            ticket::keep(context, text).await?;
+        }
         let now =
             if self.settings.needs_time() { self.proposing.now(context, network).await? } else { Time(0) };
         let settings = self.settings.changes(&context.home, now, Default::default())?;
@@ -93,6 +95,7 @@ impl Args {
             );
         }
         checked_name(&self.name)?;
+        self.settings.check_placement(context).await?;
         let mut creator =
             Creator { client: context.client()?, signer: context.signer()?, settings, catalog: None };
         if let Some(app) = &self.app {

@@ -13,6 +13,7 @@ mod proof;
 mod proposal;
 mod proxy;
 mod read;
+mod revocable;
 mod rights;
 mod sweep;
 pub mod ticket;
@@ -82,7 +83,7 @@ impl UserCommand {
             Self::Revoke(args) => args.run(context, out).await,
             Self::Invite(args) => args.run(context, out),
             Self::Token(args) => args.run(context, out),
-            Self::Ticket(command) => command.run(context, out),
+            Self::Ticket(command) => command.run(context, out).await,
             Self::App(command) => command.run(context, out).await,
             Self::Sign(args) => args.run(context, out),
             Self::Submit(args) => args.run(context, out).await,

@@ -2,13 +2,13 @@
 
 use super::change::Delivery;
 use super::create;
-use crate::values::{self, OrNone, When};
+use crate::values::{self, OrNone, Size, When};
 use crate::{context::Context, exit::Exit, home::Home, print::Out};
 use anyhow::{Result, bail, ensure};
-use bytesize::ByteSize;
 use clap::builder::{BoolishValueParser, PossibleValuesParser, TypedValueParser};
 use keelway_client::ReadError;
 use keelway_format::{Change, NsId, Owners, Placement, Prefix, PublicKey, Retention, Seq, Time, limits};
+use keelway_roster::Standing;
 use serde_json::json;
 
 #[derive(clap::Subcommand)]
@@ -104,7 +104,7 @@ pub struct Settings {
     max_age: Option<OrNone<humantime::Duration>>,
     /// Drop the oldest data beyond this size, such as 10GB, or none
     #[arg(long, value_name = "SIZE")]
-    max_size: Option<OrNone<ByteSize>>,
+    max_size: Option<OrNone<Size>>,
     /// Ask for a committee that orders no other namespace
     #[arg(long, num_args = 0..=1, require_equals = true, default_missing_value = "true", value_name = "BOOL",
           value_parser = BoolishValueParser::new())]
@@ -141,6 +141,31 @@ impl Settings {
         self.own_committee.is_some() || self.members.is_some() || self.sites.is_some()
     }
 
+    /// The nodes follow a placement only as far as they can, and say nothing of the rest.
+    pub async fn check_placement(&self, context: &Context) -> Result<()> {
+        let members = self.members.and_then(|members| members.0);
+        let sites = self.sites.as_deref().filter(|sites| !is_none(sites)).unwrap_or_default();
+        if members.is_none() && sites.is_empty() {
+            return Ok(());
+        }
+        let roster = keelway_ops::roster::read(context.client()?).await?;
+        let nodes =
+            roster.nodes.values().filter(|node| matches!(node.standing, Standing::Serving | Standing::Spare));
+        let wrong = |why: String| Exit::Usage.because(format!("{why}: see `keelway status --nodes`"));
+        let (count, members) = (nodes.clone().count(), usize::from(members.unwrap_or_default()));
+        ensure!(
+            members <= count,
+            wrong(format!("the network has {count} nodes, too few for {members} members"))
+        );
+        for site in sites {
+            ensure!(
+                nodes.clone().any(|node| node.info.site == *site),
+                wrong(format!("no node is at the site {site:?}"))
+            );
+        }
+        Ok(())
+    }
+
     /// A change replaces a whole retention or placement, so the parts not given come from `old`.
     pub fn changes(&self, home: &Home, now: Time, old: (Retention, Placement)) -> Result<Vec<Change>> {
         let (retention, placement) = old;
@@ -148,7 +173,7 @@ impl Settings {
             max_age_ms: self
                 .max_age
                 .map_or(retention.max_age_ms, |age| age.0.map(|age| values::millis(*age))),
-            max_bytes: self.max_size.map_or(retention.max_bytes, |size| size.0.map(|size| size.as_u64())),
+            max_bytes: self.max_size.map_or(retention.max_bytes, |size| size.0.map(|size| size.0)),
         };
         let placement = Placement {
             own_committee: self.own_committee.unwrap_or(placement.own_committee),
@@ -210,6 +235,7 @@ async fn set(
     delivery: Delivery,
 ) -> Result<Exit> {
     let now = if settings.needs_time() { delivery.now(context, ns).await? } else { Time(0) };
+    settings.check_placement(context).await?;
     let mut old = None;
     if settings.sets_retention() || settings.sets_placement() {
         old =

@@ -1,6 +1,6 @@
 //! Receipts, `keelway export`, `verify` and `may-write`.
 
-use crate::{context::Context, exit::Exit, files, print, print::Escaped, print::Out};
+use crate::{context::Context, exit::Exit, files::Output, print, print::Escaped, print::Out};
 use anyhow::{Context as _, Result};
 use keelway_client::{Read, ReadError, Written};
 use keelway_format::{Receipt, Seq, Verdict, Write, json::EntryJson};
@@ -9,40 +9,54 @@ use rayon::prelude::*;
 use serde_json::json;
 use std::fs::File;
 use std::io::{BufReader, BufWriter, Write as _};
-use std::path::{Path, PathBuf};
-use tempfile::NamedTempFile;
+use std::path::PathBuf;
 
 const BAR: &str = "{wide_bar} {human_pos} of {human_len} entries, {eta} left";
 
-pub fn save_receipt(
-    context: &Context,
-    written: &Written,
-    mut file: NamedTempFile,
-    path: &Path,
-) -> Result<()> {
+#[derive(clap::Args)]
+pub struct ReceiptFile {
+    /// Save the proof of the outcome here, for `keelway verify`
+    #[arg(long, value_name = "FILE")]
+    receipt: Option<PathBuf>,
+    /// Let the receipt replace a file that exists
+    #[arg(long, requires = "receipt")]
+    replace: bool,
+}
+
+impl ReceiptFile {
+    pub fn open(&self) -> Result<Option<Output>> {
+        self.receipt.as_deref().map(|path| Output::open(path, self.replace)).transpose()
+    }
+}
+
+pub fn save_receipt(context: &Context, written: &Written, output: Option<Output>) -> Result<()> {
+    let Some(mut output) = output else { return Ok(()) };
     let Some(receipt) = context.client()?.receipt_file(written) else {
-        print::note(format_args!(
-            "No committee has certified this outcome, so {} is not written.",
-            path.display()
-        ));
+        let path = output.path.display();
+        print::note(format_args!("No committee has certified this outcome, so {path} is not written."));
         return Ok(());
     };
-    file.write_all(&receipt)?;
-    files::finish(file, path)
+    output.file.write_all(&receipt)?;
+    output.finish()
 }
 
 #[derive(clap::Args)]
 pub struct Export {
     /// A namespace's name or ID
     ns: String,
+    /// Where to save it
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
+    /// Replace that file if it exists
+    #[arg(long)]
+    replace: bool,
 }
 
 impl Export {
     pub async fn run(self, context: &Context, out: &mut Out) -> Result<Exit> {
         let (ns, client, access) = (context.ns(&self.ns)?, context.client()?, context.access()?);
-        let file = BufWriter::new(files::draft(&self.out)?);
+        let output = Output::open(&self.out, self.replace)?;
+        let file = BufWriter::new(output.file.as_file());
         let fetched = client.policy(ns, access.clone()).await?;
         let (head, last) = (&fetched.head, fetched.head.item.size);
         let log =
@@ -71,7 +85,8 @@ impl Export {
             bar.inc(batch.entries.len() as u64);
         }
         bar.finish_and_clear();
-        files::finish(export.finish()?.into_inner().map_err(|error| error.into_error())?, &self.out)?;
+        export.finish()?.flush()?;
+        output.finish()?;
         let text = format!("saved {} in {}", span(first, last), self.out.display());
         out.result(
             &json!({"ns": ns, "network": client.network(), "first_seq": first, "last_seq": last}),
@@ -143,7 +158,10 @@ fn show_receipt(out: &mut Out, receipt: Receipt, write: Option<Box<Write>>) -> R
     };
     let mut json = json!({"valid": true, "kind": "receipt", "ns": receipt.ns, "outcome": word, "seq": seq, "reason": reason});
     let mut text = format!("verified a receipt from {}: {outcome}", receipt.ns);
-    if let Some(write) = write {
+    // Any Create of a namespace that exists is answered "saved at 1", whoever signed it.
+    if seq == Some(1) {
+        text = format!("{text}; the namespace exists");
+    } else if let Some(write) = write {
         let entry = keelway_format::Entry { seq: 0, time: Default::default(), write: *write };
         let EntryJson { signer, data, data_b64, kind, .. } = EntryJson::new(&entry);
         let what = entry

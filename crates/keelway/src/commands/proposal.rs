@@ -3,7 +3,7 @@
 //! The file holds the exact bytes to be signed and nothing that describes them, so what an owner is
 //! shown is what the owner signs.
 
-use super::create;
+use super::{change, create};
 use crate::values::{self, When};
 use crate::{context::Context, exit::Exit, files, print, print::Out, report::Report};
 use anyhow::{Context as _, Result, bail, ensure};
@@ -20,7 +20,7 @@ const HEADER: &str = "keelway proposal 1";
 struct Proposal(Vec<Write>);
 
 impl Proposal {
-    fn load(path: &Path) -> Result<Self> {
+    fn load(context: &Context, path: &Path) -> Result<Self> {
         let text = files::read_text(path)?;
         let parse = || {
             let digits: String = text.trim_start().strip_prefix(HEADER)?.split_whitespace().collect();
@@ -35,8 +35,15 @@ impl Proposal {
             };
             writes.iter().all(sound).then_some(Self(writes))
         };
-        parse()
-            .with_context(|| format!("{} is not a proposal, or is damaged: get a fresh copy", path.display()))
+        let proposal = parse().with_context(|| {
+            format!("{} is not a proposal, or is damaged: get a fresh copy", path.display())
+        })?;
+        let changes = proposal.0.iter().filter_map(|write| match &write.body.action {
+            Action::Change(change) => Some(&**change),
+            _ => None,
+        });
+        change::spare_roster(context, proposal.0[0].body.ns, changes)?;
+        Ok(proposal)
     }
 
     fn save(&self, path: &Path) -> Result<()> {
@@ -111,7 +118,7 @@ pub struct Sign {
 
 impl Sign {
     pub fn run(self, context: &Context, out: &mut Out) -> Result<Exit> {
-        let mut proposal = Proposal::load(&self.file)?;
+        let mut proposal = Proposal::load(context, &self.file)?;
         if !self.show {
             let signer = context.signer()?;
             for write in &mut proposal.0 {
@@ -119,6 +126,9 @@ impl Sign {
                 *write = write.body.clone().with_shares(shares);
             }
             proposal.save(&self.file)?;
+        }
+        if context.network().is_ok_and(|network| network == proposal.0[0].body.ns) {
+            print::note("This changes the roster: the list of the whole network's operators and nodes.");
         }
         proposal.show(out)
     }
@@ -133,7 +143,8 @@ pub struct Submit {
 
 impl Submit {
     pub async fn run(self, context: &Context, out: &mut Out) -> Result<Exit> {
-        let copies = self.files.iter().map(|path| Proposal::load(path)).collect::<Result<Vec<_>>>()?;
+        let copies =
+            self.files.iter().map(|path| Proposal::load(context, path)).collect::<Result<Vec<_>>>()?;
         let bodies = |copy: &Proposal| copy.0.iter().map(|write| write.body.clone()).collect::<Vec<_>>();
         if let Some(other) = copies.iter().position(|copy| bodies(copy) != bodies(&copies[0])) {
             bail!(

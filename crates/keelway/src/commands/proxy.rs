@@ -5,7 +5,7 @@
 
 use super::read;
 use crate::context::{Context, Signer};
-use crate::{exit::Exit, print, print::Out, report::Report};
+use crate::{exit::Exit, print, print::Out, report::Report, signals};
 use anyhow::{Context as _, Result, ensure};
 use axum::body::{Body, Bytes};
 use axum::extract::{DefaultBodyLimit, Path, Query, Request, State};
@@ -19,10 +19,12 @@ use keelway_format::{Action, Seq, json::EntryJson, limits};
 use serde::Deserialize;
 use serde_json::json;
 use std::net::Ipv4Addr;
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 use subtle::ConstantTimeEq;
+use tokio_util::sync::CancellationToken;
 
 const MIN_TOKEN_BYTES: usize = 16;
+const LAST_ANSWERS: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 #[group(id = "proxy")]
@@ -39,6 +41,7 @@ struct Proxy {
     context: Arc<Context>,
     signer: Signer,
     token: String,
+    stop: CancellationToken,
 }
 
 impl Args {
@@ -47,8 +50,10 @@ impl Args {
         let too_short =
             format!("the token must have at least {MIN_TOKEN_BYTES} characters: leave it out to get one");
         ensure!(token.len() >= MIN_TOKEN_BYTES, Exit::Usage.because(too_short));
-        let proxy = Arc::new(Proxy { context: context.clone(), signer: context.signer()?, token });
+        let signer = context.signer()?;
         context.client()?.ready().await?;
+        let stop = signals::defer()?;
+        let proxy = Arc::new(Proxy { context: context.clone(), signer, token, stop: stop.clone() });
         let listener = (tokio::net::TcpListener::bind((Ipv4Addr::LOCALHOST, self.port)).await)
             .with_context(|| format!("cannot listen on port {}: pick another with --port", self.port))?;
         let url = format!("http://{}", listener.local_addr()?);
@@ -63,7 +68,15 @@ impl Args {
             .layer(DefaultBodyLimit::max(limits::PAYLOAD_BYTES))
             .layer(middleware::from_fn_with_state(proxy.clone(), guard))
             .with_state(proxy);
-        axum::serve(listener, routes).await?;
+        // Each write has its answer within the time-out. Only a caller that has stalled takes longer.
+        let overdue = async {
+            stop.cancelled().await;
+            tokio::time::sleep(context.global.timeout.saturating_add(LAST_ANSWERS)).await;
+        };
+        tokio::select! {
+            served = axum::serve(listener, routes).with_graceful_shutdown(stop.clone().cancelled_owned()) => served?,
+            () = overdue => {}
+        }
         Ok(Exit::Done)
     }
 }
@@ -124,6 +137,9 @@ async fn write(
     let Proxy { context, signer, .. } = &*proxy;
     let header = headers.get("idempotency-key").map(|key| str::from_utf8(key.as_bytes()).map(String::from));
     let id = id.or(header.transpose().map_err(|_| Exit::Usage.because("Idempotency-Key must be UTF-8"))?);
+    if id.as_deref() == Some("") {
+        return Err(Exit::Usage.because("the write's ID is empty: give one, or leave it out").into());
+    }
     let draft = Draft::shared(context.ns(&ns)?, signer.key.clone(), Action::data(payload));
     let written = context.client()?.send(Draft { id: id.clone(), expect_seq, ..draft }).await;
     let report = Report::new(&written, id.as_deref(), Some(&signer.name));
@@ -148,11 +164,13 @@ async fn entries(
     let from =
         from.map_or(Ok(Start::At(1)), |from| read::start(&from)).map_err(|why| Exit::Usage.because(why))?;
     let read = Read { from, to, follow, ..Read::new(proxy.context.ns(&ns)?).key(&proxy.signer.key) };
-    let pages = stream::try_unfold(proxy.context.client()?.read(read).await?, |mut reader: Reader| async {
-        let Some(batch) = reader.next_batch().await else { return anyhow::Ok(None) };
+    let reading = (proxy.context.client()?.read(read).await?, proxy.stop.clone());
+    let pages = stream::try_unfold(reading, |(mut reader, stop): (Reader, CancellationToken)| async {
+        let next = stop.run_until_cancelled(reader.next_batch()).await.context("the proxy is stopping")?;
+        let Some(batch) = next else { return anyhow::Ok(None) };
         let mut lines = Vec::new();
         batch?.entries.iter().try_for_each(|entry| print::json_line(&mut lines, &EntryJson::new(entry)))?;
-        Ok(Some((lines, reader)))
+        Ok(Some((lines, (reader, stop))))
     });
     Ok(([(header::CONTENT_TYPE, "application/x-ndjson")], Body::from_stream(pages)).into_response())
 }

@@ -1,11 +1,13 @@
 //! `keelway grant`, `revoke`, `invite` and `token`.
 
 use super::change::Delivery;
+use super::revocable::{self, Ungranted};
 use crate::context::{Context, Signer};
-use crate::values::{self, KeyList, RoleName, When};
-use crate::{exit::Exit, home::Home, print::Out};
+use crate::values::{self, RoleName, When};
+use crate::{exit::Exit, keys::KeyList, print::Out, report::Report};
 use anyhow::{Context as _, Result, bail, ensure};
-use keelway_format::{Change, Grants, Invitation, NsId, limits};
+use keelway_client::{Outcome, ReadError, Written};
+use keelway_format::{Change, Grants, Invitation, NsId, PublicKey, limits};
 use serde_json::json;
 
 #[derive(clap::Args)]
@@ -21,26 +23,26 @@ pub struct Grant {
 #[derive(clap::Args)]
 pub struct Granting {
     #[command(flatten)]
-    keys: KeyList,
+    pub keys: KeyList,
     /// One role, or several with commas
     #[arg(long, default_value = "writer", value_delimiter = ',', ignore_case = true)]
     role: Vec<RoleName>,
 }
 
 impl Granting {
-    pub fn changes(&self, home: &Home) -> Result<Vec<Change>> {
-        let keys = self.keys.read(home)?;
+    pub fn changes(&self, keys: &[PublicKey]) -> Vec<Change> {
         let grants = self.role.iter().flat_map(|&role| {
             keys.chunks(limits::KEYS_PER_CHANGE)
                 .map(move |keys| Change::Grant { role: role.into(), keys: keys.into() })
         });
-        Ok(grants.collect())
+        grants.collect()
     }
 }
 
 impl Grant {
     pub async fn run(self, context: &Context, out: &mut Out) -> Result<Exit> {
-        self.delivery.send(context, out, context.ns(&self.ns)?, self.what.changes(&context.home)?).await
+        let (ns, keys) = (context.ns(&self.ns)?, self.what.keys.read(&context.home, out)?);
+        self.delivery.send(context, out, ns, self.what.changes(&keys)).await
     }
 }
 
@@ -57,11 +59,14 @@ pub struct Revoke {
 #[derive(clap::Args)]
 pub struct Revoking {
     #[command(flatten)]
-    keys: KeyList,
+    pub keys: KeyList,
     /// What becomes of the rights that these keys gave: `stand`, `fall`, or `after N` for those given
     /// after entry N to fall
     #[arg(long, value_name = "HOW", num_args = 1..=2, default_value = "stand", action = clap::ArgAction::Set)]
     grants: Vec<String>,
+    /// Also bar keys that were never granted, such as guests whose invitations are unused
+    #[arg(long)]
+    pub ungranted: bool,
 }
 
 impl Revoking {
@@ -77,8 +82,8 @@ impl Revoking {
         })
     }
 
-    pub fn changes(&self, home: &Home) -> Result<Vec<Change>> {
-        let (grants, keys) = (self.grants()?, self.keys.read(home)?);
+    pub fn changes(&self, keys: &[PublicKey]) -> Result<Vec<Change>> {
+        let grants = self.grants()?;
         Ok(keys
             .chunks(limits::KEYS_PER_CHANGE)
             .map(|keys| Change::Revoke { keys: keys.into(), grants })
@@ -88,7 +93,29 @@ impl Revoking {
 
 impl Revoke {
     pub async fn run(self, context: &Context, out: &mut Out) -> Result<Exit> {
-        self.delivery.send(context, out, context.ns(&self.ns)?, self.what.changes(&context.home)?).await
+        self.what.grants()?;
+        let (ns, keys) = (context.ns(&self.ns)?, self.what.keys.read(&context.home, out)?);
+        if !self.what.ungranted {
+            match revocable::policy(context, ns).await {
+                Ok(log) if log.policy().is_none() && !self.delivery.is_proposal() => {}
+                Ok(log) => {
+                    let mut ungranted = Ungranted::new(&keys);
+                    ungranted.strike(&log)?;
+                    ungranted.refuse(keys.len())?;
+                }
+                Err(error) if self.delivery.is_proposal() => {
+                    return Err(error.context("the keys cannot be checked (--ungranted leaves that out)"));
+                }
+                Err(error) if revocable::is_hopeless(&error) => {}
+                Err(error) => match error.downcast_ref() {
+                    Some(&ReadError::Timeout(why)) => {
+                        return Report::new(&Written::bare(Outcome::Unknown(why)), None, None).show(out);
+                    }
+                    _ => return Err(error),
+                },
+            }
+        }
+        self.delivery.send(context, out, ns, self.what.changes(&keys)?).await
     }
 }
 
@@ -110,7 +137,7 @@ impl Invite {
     pub fn run(self, context: &Context, out: &mut Out) -> Result<Exit> {
         let (ns, issuer) = (context.ns(&self.ns)?, context.signer()?);
         let expires = self.expires.time(values::local_time());
-        for guest in self.keys.read(&context.home)? {
+        for guest in self.keys.read(&context.home, out)? {
             let text = Invitation::sign(&issuer.key, ns, guest, self.read, expires).to_string();
             out.result(&json!({"ns": ns, "key": guest, "invitation": text, "expires": expires.0}), &text)?;
         }

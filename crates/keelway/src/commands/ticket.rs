@@ -1,9 +1,8 @@
 //! `keelway ticket`. Tickets are kept in the home, one for each network and app, and shown to every node.
 
-use crate::values::{self, When};
+use crate::values::{self, Size, When};
 use crate::{context::Context, exit::Exit, files, home::Home, print::Out};
 use anyhow::{Context as _, Result, ensure};
-use bytesize::ByteSize;
 use keelway_format::{NsId, Ticket};
 use serde_json::{Value, json};
 use std::{fs, path::PathBuf};
@@ -23,7 +22,7 @@ pub enum Command {
         max_namespaces: u64,
         /// All that its namespaces may write to any one node
         #[arg(long, value_name = "SIZE", default_value = "10GiB")]
-        max_size: ByteSize,
+        max_size: Size,
     },
     /// Keep a ticket, and show it whenever its key creates a namespace
     Use {
@@ -34,17 +33,17 @@ pub enum Command {
 }
 
 impl Command {
-    pub fn run(self, context: &Context, out: &mut Out) -> Result<Exit> {
+    pub async fn run(self, context: &Context, out: &mut Out) -> Result<Exit> {
         match self {
             Self::Issue { app, expires, max_namespaces, max_size } => {
                 let (app, now) = (context.home.public_key(&app)?, values::local_time());
                 let draft = Ticket::draft(app, now, expires.time(now));
-                let ticket = Ticket { max_namespaces, max_bytes: max_size.as_u64(), ..draft }
+                let ticket = Ticket { max_namespaces, max_bytes: max_size.0, ..draft }
                     .signed(&context.signer()?.key, context.network()?);
                 out.result(&describe(&ticket), ticket)?;
             }
             Self::Use { ticket } => {
-                let ticket = keep(context, &ticket)?;
+                let ticket = keep(context, &ticket).await?;
                 let text = format_args!("{} may create namespaces until {}", ticket.app, ticket.expires);
                 out.result(&describe(&ticket), text)?;
             }
@@ -65,8 +64,8 @@ fn folder(home: &Home, network: NsId) -> Result<PathBuf> {
     home.folder(&format!("tickets/{network}"))
 }
 
-/// Checks a ticket as far as that can be done offline, and saves it. Call it before the client starts.
-pub fn keep(context: &Context, text: &str) -> Result<Ticket> {
+/// Checks a ticket, saves it in place of the app's last one, and shows it to the nodes.
+pub async fn keep(context: &Context, text: &str) -> Result<Ticket> {
     let (network, wrong) = (context.network()?, |why: &str| Exit::Usage.because(why.to_owned()));
     let ticket: Ticket = (values::text_or_file(text)?.parse())
         .map_err(|_| wrong("that is not a ticket: pass it whole, as `keelway ticket issue` printed it"))?;
@@ -75,6 +74,12 @@ pub fn keep(context: &Context, text: &str) -> Result<Ticket> {
         values::local_time() <= ticket.expires,
         wrong("the ticket has expired: ask its operator for another")
     );
+    let client = context.client()?;
+    ensure!(
+        keelway_ops::roster::read(client).await?.operators.contains_key(&ticket.operator),
+        wrong("the ticket's issuer is not in `keelway operator list`: ask an operator for one")
+    );
+    client.use_ticket(ticket);
     files::replace(
         &folder(&context.home, network)?.join(format!("{}.ticket", ticket.app)),
         ticket.to_string(),

@@ -3,17 +3,15 @@
 use super::{lines, proof, rights};
 use crate::context::Context;
 use crate::exit::{Exit, unknown_if_unheard};
-use crate::{files, print, print::Out, report::Report, values};
+use crate::{print, print::Out, report::Report, signals, values};
 use anyhow::Result;
 use bytes::Bytes;
-use futures::{FutureExt, StreamExt, TryStreamExt};
+use futures::{StreamExt, TryFutureExt, future};
 use keelway_client::Draft;
 use keelway_format::{Action, Invitation, NsId, Payload, Seq, limits};
 use std::ffi::OsString;
 use std::io::{IsTerminal, Read};
 use std::os::unix::ffi::OsStringExt;
-use std::path::PathBuf;
-use tokio_util::sync::CancellationToken;
 
 /// The most lines whose results are awaited. The client's own window is the tighter bound in bytes.
 const LINES_IN_FLIGHT: usize = 32_768;
@@ -35,13 +33,12 @@ pub struct Args {
     /// What `keelway invite` printed for this key, or a file that holds it
     #[arg(long)]
     invitation: Option<String>,
-    /// Save the proof of the outcome here, for `keelway verify`
-    #[arg(long, value_name = "FILE")]
-    receipt: Option<PathBuf>,
+    #[command(flatten)]
+    receipt: proof::ReceiptFile,
     /// One write for each line of standard input, pipelined and in order. Stops at the first failure
     #[arg(long, conflicts_with_all = ["data", "id", "expect_seq", "receipt"])]
     lines: bool,
-    /// Keep a carriage return at a line's end, and a byte order mark at the input's start
+    /// Keep a carriage return at a line's end, and any byte order mark at the input's start
     #[arg(long, requires = "lines")]
     exact: bool,
 }
@@ -57,15 +54,13 @@ impl Args {
             return unknown_if_unheard(write_lines(context, out, ns, invitation, self.exact).await);
         }
         let payload = self.data.map_or_else(standard_input, |data| Ok(data.into_vec()))?;
-        // Opened first, so that a bad path fails before anything is sent.
-        let receipt_file = self.receipt.as_deref().map(files::draft).transpose()?;
+        let receipt_file = self.receipt.open()?;
+        signals::defer()?;
         let draft = Draft::shared(ns, signer.key, data(payload.into(), invitation));
         let written =
             context.client()?.send(Draft { id: self.id.clone(), expect_seq: self.expect_seq, ..draft }).await;
         let exit = Report::new(&written, self.id.as_deref(), Some(&signer.name)).show(out)?;
-        if let Some((file, path)) = receipt_file.zip(self.receipt) {
-            proof::save_receipt(context, &written, file, &path)?;
-        }
+        proof::save_receipt(context, &written, receipt_file)?;
         Ok(exit)
     }
 }
@@ -93,14 +88,15 @@ async fn write_lines(
     exact: bool,
 ) -> Result<Exit> {
     let signer = context.signer()?;
-    let (writer, stop) = (context.client()?.writer(ns, &signer.key), CancellationToken::new());
-    let writer = &writer;
+    let (writer, stop) = (&context.client()?.writer(ns, &signer.key), signals::defer()?.child_token());
+    // A failure to read takes its turn behind the lines in flight, so that they are reported first.
     let results = lines::stdin(exact, stop.clone())
-        .and_then(|line| {
-            let action = data(line, invitation.take());
-            async move { Ok(writer.append(action).await.map(Ok)) }
+        .then(|line| {
+            let action = line.map(|line| data(line, invitation.take()));
+            async move { anyhow::Ok(writer.append(action?).await) }
         })
-        .try_buffered(LINES_IN_FLIGHT)
+        .map(|pending| future::ready(pending).and_then(|pending| async { Ok(pending.await) }))
+        .buffered(LINES_IN_FLIGHT)
         .ready_chunks(LINES_IN_FLIGHT);
     let mut results = std::pin::pin!(results);
     let (mut count, mut failure) = (0u64, None);
@@ -116,9 +112,14 @@ async fn write_lines(
         }
         out.flush()?;
     }
-    let Some((line, report)) = failure else { return Ok(Exit::Done) };
-    print::note(format_args!(
-        "line {line}: {report}\nThe lines before it are saved. None after line {count} was sent."
-    ));
-    Ok(report.exit)
+    if let Some((line, report)) = failure {
+        print::note(format_args!(
+            "line {line}: {report}\nThe lines before it are saved. None after line {count} was sent."
+        ));
+        return Ok(report.exit);
+    }
+    if signals::is_deferred() {
+        print::note(format_args!("The first {count} lines are saved. None after line {count} was sent."));
+    }
+    Ok(Exit::Done)
 }

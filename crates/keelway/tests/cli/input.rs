@@ -103,7 +103,7 @@ fn key_lists_read_the_same_however_they_were_saved() {
         shell.fails(1, &invite, words);
     }
     fs::write(shell.path("keys"), format!("{a},{b}")).unwrap();
-    shell.fails(1, &invite, "line 1 has several columns");
+    shell.fails(1, &invite, "line 1: it has several columns");
     fs::write(shell.path("keys"), "\n").unwrap();
     shell.fails(1, &invite, "has no keys");
 }

@@ -6,5 +6,7 @@ mod basics;
 mod input;
 mod released;
 mod shell;
+mod signals;
+mod slips;
 mod tickets;
 mod tutorial;

@@ -139,6 +139,27 @@ impl Running {
         }
     }
 
+    /// Waits until the command has taken over SIGTERM.
+    pub fn await_handler(&self) {
+        let (status, start) = (format!("/proc/{}/status", self.child.id()), std::time::Instant::now());
+        let is_caught = |line: &str| {
+            line.strip_prefix("SigCgt:\t")
+                .is_some_and(|mask| u64::from_str_radix(mask, 16).unwrap() >> 14 & 1 == 1)
+        };
+        let is_keelway = |status: &str| status.starts_with("Name:\tkeelway");
+        while !std::fs::read_to_string(&status)
+            .is_ok_and(|status| is_keelway(&status) && status.lines().any(is_caught))
+        {
+            assert!(start.elapsed() < PATIENCE, "SIGTERM would end it at once");
+            std::thread::sleep(Duration::from_millis(10));
+        }
+    }
+
+    pub fn signal(&self, name: &str) {
+        let kill = format!("kill -{name} {}", self.child.id());
+        assert!(Command::new("bash").args(["-c", &kill]).status().unwrap().success());
+    }
+
     /// The remaining lines and the exit code.
     pub fn finish(mut self) -> (Vec<Value>, Option<i32>) {
         (std::iter::from_fn(|| self.next()).collect(), self.child.wait().unwrap().code())

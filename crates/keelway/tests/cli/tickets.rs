@@ -21,7 +21,13 @@ fn an_app_needs_a_ticket_stays_within_it_and_can_be_blocked() {
     not_yet(&shell, "keelway ns create a", "no_ticket");
     shell.fails(2, "keelway ticket use nonsense", "not a ticket");
     shell.fails(2, &format!("keelway ticket use $({ISSUE} --expires 2020-01-01T00:00:00Z)"), "expired");
-    not_yet(&shell, "keelway ns create a --ticket $(keelway ticket issue dev --key other)", "no_ticket");
+    for command in ["ticket use", "ns create a --ticket"] {
+        shell.fails(
+            2,
+            &format!("keelway {command} $(keelway ticket issue dev --key other)"),
+            "operator list",
+        );
+    }
 
     shell.ok(&format!(
         "{ISSUE} --max-namespaces 2 --max-size 20KB > ticket; keelway ns create a --ticket ticket"

@@ -1,0 +1,64 @@
+//! Commands that are stopped while their writes are open.
+
+use crate::shell::{Shell, text};
+use std::{fs, io::Write};
+
+#[test]
+fn every_line_that_is_saved_before_a_signal_has_its_result() {
+    let shell = Shell::with_network(3);
+    shell.ok("seq 2000000 >lines");
+    for signal in ["TERM", "INT"] {
+        shell.ok(&format!("keelway ns create {signal}"));
+        let writer = shell.start(&format!("keelway write {signal} --lines --json <lines 2>said"));
+        assert_eq!(writer.next().unwrap()["seq"], 2);
+        writer.signal(signal);
+        let (results, code) = writer.finish();
+        let count = results.len() + 1;
+        assert!(code.is_none() && count < 2_000_000, "{code:?} after {count} lines");
+        assert!(results.iter().all(|result| result["outcome"] == "saved"));
+        assert_eq!(shell.json(0, &format!("keelway write {signal} last"))["seq"], count + 2);
+        assert!(shell.ok("cat said").contains(&format!("None after line {count} was sent")));
+    }
+}
+
+#[test]
+fn a_line_that_a_signal_cuts_short_is_not_written() {
+    let shell = Shell::with_network(3);
+    shell.ok("keelway ns create log; mkfifo pipe");
+    let writer = shell.start("keelway write log --lines --json <pipe");
+    let mut pipe = fs::File::create(shell.path("pipe")).unwrap();
+    pipe.write_all(b"100\n20").unwrap();
+    assert_eq!(writer.next().unwrap()["seq"], 2);
+    writer.signal("INT");
+    drop(pipe);
+    assert_eq!(writer.finish(), (vec![], None));
+    assert_eq!(shell.data("keelway read log"), ["100"]);
+}
+
+#[test]
+fn a_stopped_write_and_a_stopped_proxy_answer_for_what_they_sent() {
+    let shell = Shell::with_network(3);
+    shell.ok("keelway ns create log");
+    let proxy = shell.start("keelway proxy --json");
+    let served = proxy.next().unwrap();
+    let pids = shell.nodes().iter().map(|node| node["pid"].to_string()).collect::<Vec<_>>().join(" ");
+    shell.ok(&format!("kill -STOP {pids}"));
+
+    // Curl sends the body once the proxy has begun to handle the request, and then says so.
+    let post = shell.start(&format!(
+        "curl -sv --noproxy '*' -H 'Expect: 100-continue' -H 'Authorization: Bearer {}' -d a {}/v1/ns/log/entries 2>trace",
+        text(&served["token"]),
+        text(&served["url"])
+    ));
+    shell.ok("timeout 60 bash -c 'until grep -qs \"100 Continue\" trace; do sleep 0.02; done'");
+    let write = shell.start("keelway write log b --json");
+    write.await_handler();
+    write.signal("TERM");
+    proxy.signal("TERM");
+    shell.ok(&format!("kill -CONT {pids}"));
+
+    let (written, code) = write.finish();
+    assert_eq!((text(&written[0]["outcome"]).as_str(), code), ("saved", None));
+    assert_eq!(post.finish().0[0]["outcome"], "saved");
+    assert_eq!(proxy.finish(), (vec![], None));
+}
