@@ -27,6 +27,10 @@ Peers could notice two process IDs taking turns, but could not tell which one to
 answers at its address. So each process dials that address, and exits if another proves the same key there. That misses a
 clone to which the address also leads, as with a copied `/etc/hosts`. The trial above is then the only defence.
 
+At first the look ran beside the process's other work, and the test failed on its second run. In its few milliseconds the twin took both
+links, and by all signs the leader logged its start ID. A third member was killed next, so the real node's could never be committed again, and the
+committee stopped. A process now dials nobody until it has looked, or for 1 s if its address is silent.
+
 ## A folder that is another node's
 The disk's ID is in the roster, but only for the network that the folder belongs to, and reading it means opening the folder.
 A label file is checked before anything is opened or erased. Folders from before the label are checked against the roster once.

@@ -23,11 +23,12 @@ POLL_S = 0.5
 Node = dict[str, Any]
 
 
-def call(url: str, body: object = None) -> Any:
+def call(url: str, body: object = None, token: str = "") -> Any:
     """None if the node does not answer, or declines."""
     data = None if body is None else json.dumps(body).encode()
     try:
-        request = urllib.request.Request(url, data, {"Content-Type": "application/json"})
+        headers = {"Content-Type": "application/json", "Authorization": f"Bearer {token}"}
+        request = urllib.request.Request(url, data, headers)
         with urllib.request.urlopen(request, timeout=1) as answer:
             return json.load(answer)
     except (OSError, ValueError):
@@ -90,7 +91,8 @@ def lead(args: argparse.Namespace) -> None:
             for seat in answer["seats"]:
                 if seat["leads"] and (heirs := theirs.intersection(seat["members"])):
                     body = {"committee": seat["committee"], "to": min(heirs)}
-                    call(f"http://127.0.0.1:{node['port'] + ADMIN_OFFSET}/transfer", body)
+                    token = (args.folder / node["name"] / "data" / "admin.token").read_text()
+                    call(f"http://127.0.0.1:{node['port'] + ADMIN_OFFSET}/transfer", body, token)
 
 
 def watch(args: argparse.Namespace) -> None:
@@ -115,7 +117,7 @@ def main() -> None:
     each[plan].add_argument("--sites", action="store_true", help="a site for each operator, and not one for all")
     for run in (boot, lead):
         each[run].add_argument("host", help="this machine, as the plan names it")
-    for run in (boot, control):
+    for run in (boot, control, lead):
         each[run].add_argument("folder", type=Path)
     each[boot].add_argument("--notes", type=Path, required=True, help="the folder that `init` was given; it is emptied")
     each[lead].add_argument("operator")

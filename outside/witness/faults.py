@@ -82,7 +82,9 @@ class Faults:
     async def admin(self, node: Node, path: str, body: dict[str, Any] | None = None) -> Any:
         method = "GET" if body is None else "POST"
         with suppress(*BROKEN):
-            async with self.client.http.request(method, node.admin + path, json=body, timeout=BRIEFLY) as answer:
+            headers = {"Authorization": f"Bearer {(node.data / 'admin.token').read_text()}"} if body else {}
+            call = self.client.http.request(method, node.admin + path, json=body, headers=headers, timeout=BRIEFLY)
+            async with call as answer:
                 return await answer.json(content_type=None) if answer.ok and body is None else None
         return None
 
@@ -270,8 +272,8 @@ async def vouch(faults: Faults, target: Target) -> None:
 async def move(faults: Faults, target: Target) -> None:
     """Moves the namespace to any nodes, and in half the cases kills its leader on the way."""
     to = ",".join(node.name for node in faults.random.sample(faults.nodes, len(target.members)))
-    admin = target.leader.admin.removeprefix("http://")
-    async with cli.started(faults.client, "ns", "move", target.ns.hex(), "--to", to, "--admin", admin):
+    config = str(target.leader.config)
+    async with cli.started(faults.client, "ns", "move", target.ns.hex(), "--to", to, "--config", config):
         await faults.client.pause(0.5)
         await (_down(faults, [target.leader]) if faults.random.random() < 0.5 else faults.hold())
 

@@ -29,6 +29,8 @@ mod options;
 mod reader;
 mod socket;
 mod tally;
+#[doc(hidden)]
+pub mod tcp;
 mod upgrade;
 mod window;
 mod writer;

@@ -111,8 +111,7 @@ async fn open(
         _ => (Connector::Plain, 80),
     };
     let host = uri.host().unwrap_or_default().trim_matches(['[', ']']);
-    let stream = TcpStream::connect((host, uri.port_u16().unwrap_or(usual_port))).await?;
-    stream.set_nodelay(true)?;
+    let stream = crate::tcp::connect((host, uri.port_u16().unwrap_or(usual_port)), None).await?;
     let stream = upgrade(connector.wrap(host, stream).await?, &uri).await?;
     let limits = Limits::default().max_payload_len(Some(limits::MESSAGE_BYTES));
     Ok(ClientBuilder::new().limits(limits).take_over(stream))

@@ -181,7 +181,9 @@ impl Devnet {
     /// Makes the admin call `POST /{name}`.
     pub fn command(&self, at: usize, name: &str, body: Value) -> Result<()> {
         let node = &self.nodes[at];
-        let mut answer = self.http.post(format!("http://{}/{name}", node.admin)).send_json(body)?;
+        let token = format!("Bearer {}", std::fs::read_to_string(&node.admin_token_file)?);
+        let request = self.http.post(format!("http://{}/{name}", node.admin)).header("authorization", token);
+        let mut answer = request.send_json(body)?;
         ensure!(
             answer.status().is_success(),
             "{} refused {name}: {}",

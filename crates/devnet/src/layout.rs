@@ -67,6 +67,7 @@ pub struct DevNode {
     pub key: PublicKey,
     pub url: String,
     pub admin: SocketAddr,
+    pub admin_token_file: PathBuf,
     pub peer_listen: SocketAddr,
     pub peer_advertised: SocketAddr,
     /// The node's TOML file, which is read at each start.
@@ -101,6 +102,7 @@ impl DevNode {
             key: info.key,
             url: config.url()?,
             admin: config.admin.listen,
+            admin_token_file: config.admin_token_file(),
             peer_listen: config.peers.listen,
             peer_advertised: info.address.parse()?,
             config: beside("node.toml"),

@@ -1,9 +1,12 @@
-//! The admin port: status, metrics and an operator's commands. Whoever can reach it is trusted.
+//! The admin port. Its status, metrics and probes are open to whoever can reach it. Commands, and questions
+//! about apps and policies, need a [`Token`].
 
+use crate::config;
 use crate::driver::Driver;
-use crate::http::{Problem, Server, health, may_write};
+use crate::durable::{self, Readers};
+use crate::http::{Problem, Server, bearer, health, may_write};
 use axum::extract::{Request, State};
-use axum::http::{StatusCode, header};
+use axum::http::{StatusCode, header, uri::Authority};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
@@ -13,9 +16,23 @@ use keelway_format::{Prefix, PublicKey};
 use keelway_protocol::Trust;
 use serde::Deserialize;
 use serde_json::{Value, json};
-use std::sync::Arc;
+use std::{net::IpAddr, path::Path, sync::Arc};
+use subtle::ConstantTimeEq;
 
 type Node = State<Arc<Driver>>;
+
+/// Shows that a caller can read the node's data folder. It is new at each start, so one that was sent to
+/// another program, which held the port while the node was down, is worth nothing.
+#[derive(Clone)]
+pub struct Token(Arc<str>);
+
+impl Token {
+    pub fn issue(file: &Path) -> anyhow::Result<Self> {
+        let token = hex::encode(rand::random::<[u8; 32]>());
+        durable::replace(file, Readers::Owner, &token)?;
+        Ok(Self(token.into()))
+    }
+}
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -44,7 +61,13 @@ struct Block {
     blocked: bool,
 }
 
-pub fn server(driver: Arc<Driver>, trust: Trust, node: PublicKey) -> Server {
+pub fn server(
+    driver: Arc<Driver>,
+    config: &config::Admin,
+    token: Token,
+    trust: Trust,
+    node: PublicKey,
+) -> Server {
     let router = Router::new()
         .route("/drain", post(async |node: Node| obey(node, Command::Drain)))
         .route("/vouch", post(async |node: Node| obey(node, Command::Vouch)))
@@ -71,11 +94,13 @@ pub fn server(driver: Arc<Driver>, trust: Trust, node: PublicKey) -> Server {
             }),
         )
         .route("/may-write", may_write(driver.clone(), trust, node))
-        .layer(middleware::from_fn(refuse_web_pages))
+        .route("/apps", get(async |State(driver): Node| Json(driver.apps())))
+        .route_layer(middleware::from_fn_with_state(token, require_token))
         .merge(health())
         .route("/status", get(async |State(driver): Node| Json(driver.status())))
-        .route("/apps", get(async |State(driver): Node| Json(driver.apps())))
         .route("/metrics", get(metrics));
+    let is_local = config.listen.ip().is_loopback();
+    let router = if is_local { router.layer(middleware::from_fn(refuse_other_hosts)) } else { router };
     Server::for_admin(driver.clone(), router.with_state(driver))
 }
 
@@ -88,14 +113,30 @@ fn obey(State(driver): Node, command: Command) -> Result<Json<Value>, Problem> {
     Ok(Json(json!({ "started": true })))
 }
 
-/// Any page open in an operator's browser can post to loopback. Browsers, and only they, say so.
-async fn refuse_web_pages(request: Request, next: Next) -> Response {
-    if request.headers().contains_key(header::ORIGIN) {
-        let why = "a web page may not command a node";
-        return Problem::new(StatusCode::FORBIDDEN, "from_web_page", why, "use curl or keelway")
-            .into_response();
+async fn require_token(State(Token(token)): State<Token>, request: Request, next: Next) -> Response {
+    if bearer(request.headers()).is_some_and(|shown| shown.as_bytes().ct_eq(token.as_bytes()).into()) {
+        return next.run(request).await;
     }
-    next.run(request).await
+    let why = "this call needs the node's admin token, which changes at each start";
+    let hint = "send `Authorization: Bearer TOKEN`, with what admin.token in the node's data folder holds";
+    (
+        [(header::WWW_AUTHENTICATE, "Bearer")],
+        Problem::new(StatusCode::UNAUTHORIZED, "no_admin_token", why, hint),
+    )
+        .into_response()
+}
+
+/// A web page whose owner points its name at loopback could otherwise read a port that listens only there.
+async fn refuse_other_hosts(request: Request, next: Next) -> Response {
+    let is_local = |host: Authority| {
+        host.host().eq_ignore_ascii_case("localhost")
+            || host.host().trim_matches(['[', ']']).parse::<IpAddr>().is_ok()
+    };
+    if request.headers().get(header::HOST).is_none_or(|host| host.as_bytes().try_into().is_ok_and(is_local)) {
+        return next.run(request).await;
+    }
+    let (why, hint) = ("this port serves only its own host", "call it as localhost, or by its IP address");
+    Problem::new(StatusCode::MISDIRECTED_REQUEST, "wrong_host", why, hint).into_response()
 }
 
 async fn metrics(State(driver): Node) -> impl IntoResponse {

@@ -1,5 +1,6 @@
 //! JSON calls to nodes' client and admin ports.
 
+use crate::Config;
 use anyhow::{Context, Result, bail};
 use serde::de::DeserializeOwned;
 use serde_json::Value;
@@ -15,6 +16,35 @@ const BUFFER_BYTES: usize = 16 << 10;
 pub struct Http {
     agent: ureq::Agent,
     answer_bytes: u64,
+}
+
+/// A running node's admin port, with the right to command it.
+pub struct AdminPort {
+    http: Http,
+    address: String,
+    token: String,
+}
+
+impl AdminPort {
+    /// Reads the token of the node with these settings, which only that node's user can.
+    pub fn of(config: &Config, http: Http) -> Result<Self> {
+        let file = config.admin_token_file();
+        let token = std::fs::read_to_string(&file).with_context(|| {
+            format!(
+                "cannot read {}: run this as the node's user, with --config, while it runs",
+                file.display()
+            )
+        })?;
+        Ok(Self { http, address: config.admin.listen.to_string(), token })
+    }
+
+    pub async fn get<T: DeserializeOwned + Send + 'static>(&self, path: &str) -> Result<T> {
+        self.http.call(&self.address, path, Some(&self.token), None).await
+    }
+
+    pub async fn post(&self, path: &str, body: Value) -> Result<()> {
+        self.http.call::<Value>(&self.address, path, Some(&self.token), Some(body)).await.map(drop)
+    }
 }
 
 impl Http {
@@ -40,17 +70,14 @@ impl Http {
     }
 
     pub async fn get<T: DeserializeOwned + Send + 'static>(&self, node: &str, path: &str) -> Result<T> {
-        self.call(node, path, None).await
-    }
-
-    pub async fn post(&self, node: &str, path: &str, body: Value) -> Result<()> {
-        self.call::<Value>(node, path, Some(body)).await.map(drop)
+        self.call(node, path, None, None).await
     }
 
     async fn call<T: DeserializeOwned + Send + 'static>(
         &self,
         node: &str,
         path: &str,
+        token: Option<&str>,
         body: Option<Value>,
     ) -> Result<T> {
         let node = node.trim_end_matches('/');
@@ -59,9 +86,12 @@ impl Http {
             None => format!("http://{node}{path}"),
         };
         let (agent, answer_bytes) = (self.agent.clone(), self.answer_bytes);
+        let token = format!("Bearer {}", token.unwrap_or_default());
         let call = move || {
-            let mut answer =
-                body.map_or_else(|| agent.get(&url).call(), |body| agent.post(&url).send_json(body))?;
+            let mut answer = body.map_or_else(
+                || agent.get(&url).header("authorization", &token).call(),
+                |body| agent.post(&url).header("authorization", &token).send_json(body),
+            )?;
             let (status, body) = (answer.status(), answer.body_mut().with_config().limit(answer_bytes));
             if !status.is_success() {
                 bail!("{}", body.read_to_string()?);

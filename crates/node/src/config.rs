@@ -153,6 +153,9 @@ impl Default for Log {
 }
 
 impl Config {
+    /// What the settings are called, unless a flag says otherwise.
+    pub const FILE: &str = "node.toml";
+
     /// Paths in the file start from the file's folder.
     pub fn read(path: &Path) -> Result<Self> {
         let mut config: Self = read_toml(path)?;
@@ -192,7 +195,12 @@ impl Config {
         Ok(tuning)
     }
 
-    /// Where this node's restart note is kept.
+    /// The file that holds the admin port's token, which is new at each start.
+    pub fn admin_token_file(&self) -> PathBuf {
+        self.data.join("admin.token")
+    }
+
+    /// Where this node's restart note is kept, unless another user has taken that name.
     pub fn note_folder(&self, node: PublicKey) -> PathBuf {
         self.notes.join(format!("keelway-{node}"))
     }

@@ -6,8 +6,6 @@ use anyhow::{Context, Result};
 use keelway_format::NsId;
 use std::{net::SocketAddr, path::PathBuf};
 
-const DEFAULT_FILE: &str = "node.toml";
-
 /// The flags that override the file.
 #[derive(Debug, clap::Args)]
 pub struct Flags {
@@ -57,7 +55,7 @@ impl Flags {
 
     /// The file that [`Flags::save`] writes.
     pub fn file(&self) -> PathBuf {
-        self.config.clone().unwrap_or(DEFAULT_FILE.into())
+        self.config.clone().unwrap_or(Config::FILE.into())
     }
 
     /// Puts the flags and `network` in the file, and returns what it then says. It is rewritten only if they change it.

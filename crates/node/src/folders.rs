@@ -1,12 +1,71 @@
-//! Keeps a node to its own data folder.
+//! Keeps a node to its own folders, and the host's other users out of them.
 
+use crate::Config;
 use crate::durable::{self, Readers};
 use anyhow::{Context, Result, bail, ensure};
 use keelway_format::{DiskId, NodeInfo, NsId, PublicKey};
+use rustix::{fs::Mode, process::geteuid};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::{fs, io, sync::Arc};
 
 const CURE: &str = "Set `data`, `key_file` and `network_file` to this node's own";
+const PRIVATE: u32 = 0o700;
+
+/// Makes the data folder if need be, and closes to other users what an earlier release left open in it.
+pub fn prepare_data(data: &Path) -> Result<()> {
+    durable::create_folder(data, Readers::Owner)
+        .with_context(|| format!("cannot create {}", data.display()))?;
+    ensure!(
+        !is_writable_by_all(&fs::metadata(data)?),
+        "any user can write in {}: run `chmod o-w` on it, or set `data` to a folder of the node's own",
+        data.display()
+    );
+    for part in ["journal", "index"].map(|name| data.join(name)).iter().filter(|part| part.exists()) {
+        make_private(part)?;
+    }
+    Ok(())
+}
+
+/// Finds or makes the folder of this node's restart note.
+///
+/// Any user can make a folder in `/dev/shm`, and a node's key is public. So a folder counts only if this user owns
+/// it, and if another has taken the usual name, the folder gets a random suffix.
+pub fn prepare_notes(config: &Config, node: PublicKey) -> Result<PathBuf> {
+    let (notes, usual) = (&config.notes, config.note_folder(node));
+    let prepare = || {
+        durable::create_folder(notes, Readers::Owner)?;
+        let (shared, me) = (fs::metadata(notes)?, geteuid().as_raw());
+        let is_sticky = Mode::from_raw_mode(shared.mode()).contains(Mode::SVTX);
+        ensure!(
+            [0, me].contains(&shared.uid()) && (is_sticky || !is_writable_by_all(&shared)),
+            "another user could replace what is in it: set `notes` to /dev/shm, or to a tmpfs folder of this user's"
+        );
+        let is_own = |entry: &fs::DirEntry| {
+            entry.path().as_os_str().as_encoded_bytes().starts_with(usual.as_os_str().as_encoded_bytes())
+                && entry
+                    .metadata()
+                    .is_ok_and(|found| found.is_dir() && found.uid() == me && !is_writable_by_all(&found))
+        };
+        let entries = fs::read_dir(notes)?.collect::<io::Result<Vec<_>>>()?;
+        if let Some(own) = entries.into_iter().filter(is_own).map(|entry| entry.path()).min() {
+            return make_private(&own).map(|()| own);
+        }
+        let create = |folder: PathBuf| fs::DirBuilder::new().mode(PRIVATE).create(&folder).map(|()| folder);
+        let unguessable = usual.with_extension(format!("{:016x}", rand::random::<u64>()));
+        Ok(create(usual.clone()).or_else(|_| create(unguessable))?)
+    };
+    prepare().with_context(|| format!("cannot keep the restart note in {}", notes.display()))
+}
+
+fn is_writable_by_all(found: &fs::Metadata) -> bool {
+    Mode::from_raw_mode(found.mode()).contains(Mode::WOTH)
+}
+
+fn make_private(folder: &Path) -> Result<()> {
+    fs::set_permissions(folder, fs::Permissions::from_mode(PRIVATE))
+        .with_context(|| format!("cannot make {} private: the node's user must own it", folder.display()))
+}
 
 /// The file in a data folder that names the node and the network whose data it holds.
 pub struct Label {

@@ -24,11 +24,12 @@ mod process;
 mod rest;
 pub mod seats;
 mod sessions;
+mod sockets;
 pub mod survey;
 mod tcp;
 mod workers;
 
-pub use caller::Http;
+pub use caller::{AdminPort, Http};
 pub use command::{Command, RunArgs, run};
 pub use config::Config;
 pub use flags::Flags;

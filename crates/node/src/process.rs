@@ -2,12 +2,14 @@
 
 use crate::config::{self, Config};
 use crate::driver::{Clock, Driver};
-use crate::folders::Label;
+use crate::folders::{self, Label};
+use crate::sockets::{Share, Sockets};
 use crate::{admin, http, join, keyfile, peers, tcp};
 use anyhow::{Context, Result, bail};
 use keelway_core::{Command, Node};
 use keelway_format::{DiskId, PublicKey, Time};
 use keelway_store::{Disk, Scrubber, StoreError};
+use rustix::fs::Mode;
 use std::io::IsTerminal;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
@@ -36,7 +38,9 @@ impl Default for Host {
 
 /// Makes an empty data folder a node's, under the identity `id`.
 pub fn init_disk(config: &Config, node: PublicKey, id: DiskId) -> Result<()> {
-    let init = || keelway_store::init(&keelway_disk::open(&config.data, &config.note_folder(node))?, id);
+    folders::prepare_data(&config.data)?;
+    let notes = folders::prepare_notes(config, node)?;
+    let init = || keelway_store::init(&keelway_disk::open(&config.data, &notes)?, id);
     init().with_context(|| config.data.display().to_string())
 }
 
@@ -49,26 +53,36 @@ pub fn run_with(config: Config, new_disk: bool, host: Host) -> Result<()> {
         report(panic);
         std::process::abort();
     }));
-    rlimit::increase_nofile_limit(u64::MAX).context("cannot raise the limit on open files")?;
+    rustix::process::umask(Mode::RWXG | Mode::RWXO);
+    let files = rlimit::increase_nofile_limit(u64::MAX).context("cannot raise the limit on open files")?;
+    let sockets = Sockets::within(files)?;
+    let most = sockets.allowed(Share::Clients);
+    if most < config.clients.max_connections {
+        tracing::warn!("the limit of {files} open files leaves room for only {most} clients: raise it");
+    }
     let (key, tuning) = (keyfile::read(&config.key_file)?, config.tuning()?);
 
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(config.io_threads.get())
         .enable_all()
         .build()?;
+    // A closed terminal or a log rotator sends SIGHUP. Its handler outlasts this value, and does nothing.
+    drop(runtime.block_on(async { signal(SignalKind::hangup()) })?);
     let directory = runtime.block_on(join::network(&config))?;
     let (node, network, founding) = (key.public(), directory.network(), directory.founding().clone());
     drop(directory);
     let _entered = runtime.enter();
     // TLS takes about 50 ms to seed its generator. Better now, beside recovery, than in a handshake.
     runtime.spawn_blocking(|| rustls::crypto::aws_lc_rs::default_provider().secure_random.fill(&mut [0]));
-    let peers = peers::Peers::new(&key, network, config.peers.dial_from)?;
+    let peers = peers::Peers::new(&key, network, config.peers.dial_from, sockets)?;
     let clock = Clock { origin: Instant::now(), wall: host.wall };
     let cores = std::thread::available_parallelism().context("cannot count the processors")?.get();
     let tuning = keelway_core::Tuning { workers: (cores / 2).clamp(2, MAX_WORKERS), ..tuning };
     let label = Label::check(&config.data, node, network)?;
+    folders::prepare_data(&config.data)?;
+    let notes = folders::prepare_notes(&config, node)?;
     let open = || {
-        let disk = (host.wrap_disk)(keelway_disk::open(&config.data, &config.note_folder(node))?);
+        let disk = (host.wrap_disk)(keelway_disk::open(&config.data, &notes)?);
         let (key, founding) = (key.clone(), founding.clone());
         let config = keelway_core::Config { key, founding, tuning: tuning.clone() };
         Ok((Node::open(config, &disk, rand::random(), clock.now())?, disk))
@@ -77,6 +91,8 @@ pub fn run_with(config: Config, new_disk: bool, host: Host) -> Result<()> {
         replace_disk(&config, node, open().and_then(|(_, disk)| Scrubber::check_all(&disk)))?;
     }
     let (core, disk) = open().with_context(|| config.data.display().to_string())?;
+
+    let admin_token = admin::Token::issue(&config.admin_token_file())?;
 
     // Bound only now, so that during recovery others are refused at once and turn elsewhere.
     let for_peers = tcp::bind(config.peers.listen, "peers.listen")?;
@@ -94,7 +110,7 @@ pub fn run_with(config: Config, new_disk: bool, host: Host) -> Result<()> {
     runtime.spawn(peers::serve(driver.clone(), for_peers));
     runtime.spawn(peers::give_way_to_twin(driver.clone()));
     runtime.spawn(clients.serve(for_clients));
-    runtime.spawn(admin::server(driver.clone(), trust, node).serve(for_admin));
+    runtime.spawn(admin::server(driver.clone(), &config.admin, admin_token, trust, node).serve(for_admin));
     runtime.spawn(driver.clone().rest());
     runtime.spawn(stop_on(signals, driver.clone()));
     let (peers, clients, admin) = (config.peers.listen, config.clients.listen, config.admin.listen);

@@ -161,7 +161,7 @@ async fn peers(survey: &Survey, node: PublicKey, timeout: Duration) -> Result<((
     keys.retain(|key| survey.nodes.get(key).is_some_and(|node| node.seats.is_some()));
     let dial = async |key: &PublicKey| {
         let info = &roster.nodes.get(key)?.info;
-        let dialled = tokio::time::timeout(timeout, tokio::net::TcpStream::connect(&info.address)).await;
+        let dialled = tokio::time::timeout(timeout, keelway_client::tcp::connect(&info.address, None)).await;
         (!matches!(dialled, Ok(Ok(_)))).then(|| format!("{} ({})", info.name, info.address))
     };
     let closed: Vec<_> =

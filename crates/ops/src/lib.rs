@@ -10,4 +10,4 @@ pub mod roster;
 pub mod survey;
 
 pub use card::{Card, found};
-pub use keelway_node::Http;
+pub use keelway_node::{AdminPort, Http};

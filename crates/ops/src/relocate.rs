@@ -1,6 +1,6 @@
 //! Moves one namespace to chosen nodes, through the admin port of the node that leads it.
 
-use crate::Http;
+use crate::AdminPort;
 use anyhow::{Context, Result, bail};
 use keelway_client::{Client, ReadError};
 use keelway_format::{NsId, Prefix, PublicKey};
@@ -15,20 +15,14 @@ const REFUSALS: usize = 100;
 
 /// Gives `ns` a committee of its own if it has none, and returns once that has exactly `nodes` as members.
 /// `admins` are the admin ports that may be used. The move goes on if this is cancelled after it has begun.
-pub async fn to(
-    client: &Client,
-    http: &Http,
-    admins: &[String],
-    ns: NsId,
-    nodes: &[PublicKey],
-) -> Result<()> {
+pub async fn to(client: &Client, admins: &[AdminPort], ns: NsId, nodes: &[PublicKey]) -> Result<()> {
     #[derive(Deserialize)]
     struct Status {
         node: PublicKey,
     }
     let mut ports = BTreeMap::new();
     for admin in admins {
-        ports.extend(http.get::<Status>(admin, "/status").await.ok().map(|status| (status.node, admin)));
+        ports.extend(admin.get::<Status>("/status").await.ok().map(|status| (status.node, admin)));
     }
     let (committee, wanted) = (Prefix::whole(ns), BTreeSet::from_iter(nodes.iter().copied()));
     let (mut begun, mut refusals) = (None, 0);
@@ -49,7 +43,7 @@ pub async fn to(
         let is_told = begun == Some((step.0, location.leader));
         match ports.get(&location.leader) {
             Some(_) if is_told => {}
-            Some(admin) => match http.post(admin, step.0, step.1).await {
+            Some(admin) => match admin.post(step.0, step.1).await {
                 Ok(()) => (begun, refusals) = (Some((step.0, location.leader)), 0),
                 Err(error) if refusals == REFUSALS => return Err(error),
                 Err(_) => refusals += 1,
@@ -58,9 +52,7 @@ pub async fn to(
             None => {
                 let leader = location.members.iter().find(|member| member.key == location.leader);
                 let leader = leader.map_or_else(|| location.leader.to_string(), |leader| leader.name.clone());
-                bail!(
-                    "{leader} leads the namespace: run this on its machine, or give its admin port with --admin"
-                );
+                bail!("{leader} leads the namespace: run this on its machine, with its settings as --config");
             }
         }
         tokio::time::sleep(GLANCE).await;

@@ -128,7 +128,7 @@ fn the_admin_port_obeys_an_operator_and_no_web_page() {
     let leader = net.leader(0, ns);
     let heir = (leader + 1) % 3;
     let url = format!("http://{}/drain", net.devnet.nodes()[leader].admin);
-    assert_eq!(parse(agent().post(url).header("origin", "https://any.example").send_empty()).0, 403);
+    assert_eq!(parse(agent().post(url).header("origin", "https://any.example").send_empty()).0, 401);
     assert_eq!(net.devnet.status(leader).unwrap()["draining"], false);
 
     let transfer = json!({ "committee": "00/0", "to": net.devnet.nodes()[heir].key });

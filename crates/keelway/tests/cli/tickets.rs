@@ -64,7 +64,8 @@ fn every_node_says_who_may_write_to_a_private_namespace_and_shows_no_data() {
     for node in shell.nodes() {
         let ask = |at: u64| -> Value {
             let url = format!("{}/may-write?ns={ns}&key={}&at={at}", text(&node["admin"]), key.trim());
-            serde_json::from_str(&shell.ok(&format!("curl -sS '{url}'"))).unwrap()
+            let token = format!("Authorization: Bearer $(<'{}/admin.token')", text(&node["data"]));
+            serde_json::from_str(&shell.ok(&format!("curl -sS -H @- '{url}' <<<\"{token}\""))).unwrap()
         };
         assert_eq!(ask(2)["reason"], "not_writer");
         assert_eq!(ask(3)["may_write"], true);

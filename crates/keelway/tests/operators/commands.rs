@@ -67,11 +67,8 @@ fn three_operators_found_a_network_and_two_of_three_stewards_admit_and_remove_a_
 
     shell.ok(&format!("keelway --home dune node init --config dune/node.toml --site elsewhere && {add}"));
     shell.ok(&format!(
-        "{} ns move inside --to bolt-1,cask-1,dune-1 --admin {}:9402,{}:9402,{}:9402",
-        by("dune"),
-        ip(0),
-        ip(1),
-        ip(2)
+        "{} ns move inside --to bolt-1,cask-1,dune-1 --config acme/node.toml,bolt/node.toml,cask/node.toml",
+        by("dune")
     ));
     eventually(&shell, &format!("{} status --nodes | grep 'dune-1 *dune *elsewhere *serving'", by("acme")));
     stewards_sign("operator remove dune");

@@ -20,8 +20,9 @@ fn cut_off(shell: &Shell, node: &str) {
 #[test]
 fn a_member_that_answers_and_stores_nothing_counts_toward_no_quorum() {
     let shell = Shell::with_network(3);
-    let doctor =
-        |node: &str| shell.run(&format!("keelway node doctor --config home/dev/{node}/node.toml")).stdout;
+    let doctor = |node: &str| {
+        shell.run(&format!("keelway node doctor --timeout 3s --config home/dev/{node}/node.toml")).stdout
+    };
     shell.ok("keelway ns create room; keelway node ok-to-stop node1");
     cut_off(&shell, "node3");
     shell.ok("keelway write room still");

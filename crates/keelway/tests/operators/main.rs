@@ -4,6 +4,7 @@
 
 mod commands;
 mod health;
+mod host;
 mod load;
 mod repair;
 #[allow(dead_code, reason = "the client commands' tests use the rest")]

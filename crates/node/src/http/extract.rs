@@ -55,10 +55,15 @@ impl<'de> Deserialize<'de> for Span {
     }
 }
 
+/// The token in the `Authorization` header. The scheme's name may be in any case.
+pub fn bearer(headers: &HeaderMap) -> Option<&str> {
+    let (scheme, token) = headers.get(header::AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
+    scheme.eq_ignore_ascii_case("bearer").then(|| token.trim())
+}
+
 /// A token comes as `token=`, since a browser's `EventSource` sets no headers, or as a bearer's.
 pub fn access(token: Option<&str>, headers: &HeaderMap) -> Result<Access, Problem> {
-    let bearer = || headers.get(header::AUTHORIZATION)?.to_str().ok()?.strip_prefix("Bearer ");
-    let Some(text) = token.or_else(bearer) else { return Ok(Access::Public) };
+    let Some(text) = token.or_else(|| bearer(headers)) else { return Ok(Access::Public) };
     let why = "that is not a reader's token: pass it whole, as it was printed";
     text.trim().parse().map(Access::Token).map_err(|_| Problem::bad_request(why))
 }

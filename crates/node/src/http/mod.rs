@@ -15,6 +15,7 @@ mod server;
 mod socket;
 mod writes;
 
+pub use extract::bearer;
 pub use local::compute;
 pub use problem::Problem;
 pub use rights::may_write;

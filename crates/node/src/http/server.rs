@@ -3,7 +3,8 @@
 use super::certificate;
 use crate::config;
 use crate::driver::Driver;
-use crate::tcp::{self, Admission, Pass};
+use crate::sockets::{Admission, Pass, Share};
+use crate::tcp::{self, Patience};
 use anyhow::Result;
 use axum::Router;
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -12,7 +13,7 @@ use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::task::{Context, Poll};
 use std::{sync::Arc, time::Duration};
-use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio_rustls::TlsAcceptor;
 
@@ -20,7 +21,7 @@ use tokio_rustls::TlsAcceptor;
 const PATIENCE: Duration = Duration::from_secs(30);
 const HEADER_BYTES: usize = 64 << 10;
 const ADMIN_CONNECTIONS: usize = 64;
-const FULL: &str = r#"{"code":"too_many_connections","message":"this node takes no more connections from this address","hint":"share one connection, or use another node"}"#;
+const FULL: &str = r#"{"code":"too_many_connections","message":"this node takes no more connections, or none from this address","hint":"share one connection, or use another node"}"#;
 
 pub struct Server {
     driver: Arc<Driver>,
@@ -31,25 +32,33 @@ pub struct Server {
 
 impl Server {
     pub fn for_clients(driver: Arc<Driver>, router: Router, config: &config::Clients) -> Result<Self> {
+        let sockets = driver.peers.sockets.clone();
         Ok(Self {
             router,
             driver,
-            admission: Admission::new(config.max_connections, config.max_connections_per_address),
+            admission: Admission::new(
+                sockets,
+                Share::Clients,
+                config.max_connections,
+                config.max_connections_per_address,
+            ),
             tls: config.tls.clone().map(certificate::acceptor).transpose()?,
         })
     }
 
     pub fn for_admin(driver: Arc<Driver>, router: Router) -> Self {
-        Self { driver, router, admission: Admission::new(ADMIN_CONNECTIONS, ADMIN_CONNECTIONS), tls: None }
+        let admission =
+            Admission::new(driver.peers.sockets.clone(), Share::All, ADMIN_CONNECTIONS, ADMIN_CONNECTIONS);
+        Self { driver, router, admission, tls: None }
     }
 
     pub async fn serve(self, listener: TcpListener) {
         loop {
-            let (stream, from) = tcp::accept(&listener).await;
+            let (stream, from) = tcp::accept(&listener, Patience::CLIENT).await;
             let Some(pass) = self.admission.admit(from.ip()) else {
                 self.driver.metrics.refused_clients.inc();
                 if self.tls.is_none() {
-                    tokio::spawn(turn_away(stream));
+                    turn_away(&stream);
                 }
                 continue;
             };
@@ -77,14 +86,14 @@ async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static, 
     }
 }
 
-/// Answers without reading, so that a connection over the limit holds nothing for long.
-async fn turn_away(mut stream: TcpStream) {
+/// Answers without reading or waiting, so that connections over the limit hold one file between them.
+fn turn_away(stream: &TcpStream) {
     let headers = "content-type: application/json\r\naccess-control-allow-origin: *\r\nconnection: close";
     let answer = format!(
         "HTTP/1.1 429 Too Many Requests\r\n{headers}\r\ncontent-length: {}\r\n\r\n{FULL}",
         FULL.len()
     );
-    _ = stream.write_all(answer.as_bytes()).await;
+    _ = socket2::SockRef::from(stream).send(answer.as_bytes());
 }
 
 /// A connection that keeps its place in the count for as long as it is open, upgraded or not.

@@ -6,7 +6,8 @@ use super::{Channel, Link, LinkId, twin};
 use crate::driver::Driver;
 use crate::inbox::Source;
 use crate::outbox::Outbox;
-use crate::tcp::{self, Admission};
+use crate::sockets::{Admission, Share};
+use crate::tcp::{self, Patience};
 use anyhow::{Context, Result, anyhow, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -51,23 +52,28 @@ impl Greeting {
 
 /// Accepts other nodes' connections for ever.
 pub async fn serve(driver: Arc<Driver>, listener: TcpListener) {
-    let admission = Admission::new(HANDSHAKES, HANDSHAKES_PER_ADDRESS);
+    let admission =
+        Admission::new(driver.peers.sockets.clone(), Share::Strangers, HANDSHAKES, HANDSHAKES_PER_ADDRESS);
     loop {
-        let (stream, from) = tcp::accept(&listener).await;
-        let (driver, pass) = (driver.clone(), admission.admit(from.ip()));
+        let (stream, from) = tcp::accept(&listener, Patience::PEER).await;
+        let Some(pass) = admission.admit(from.ip()) else {
+            driver.metrics.refused_peers.inc();
+            continue;
+        };
+        let driver = driver.clone();
         tokio::spawn(async move {
             let greeted = async {
-                let _pass = pass.context("too many handshakes are under way")?;
-                timeout(HANDSHAKE, greet(&driver, stream)).await?
+                let greeted = timeout(HANDSHAKE, greet(&driver, stream)).await??;
+                anyhow::Ok((greeted, pass.into_place()))
             };
             match greeted.await {
-                Ok(Some((stream, link, channel))) => {
+                Ok((Some((stream, link, channel)), _place)) => {
                     driver.drive();
                     let sends = !link.way(channel).claimed.swap(true, Relaxed);
                     let connection = Connection { driver: &driver, link: &link, channel };
                     connection.until_ended(connection.carry(stream, sends, false)).await;
                 }
-                Ok(None) => {}
+                Ok((None, _)) => {}
                 Err(error) => {
                     driver.metrics.refused_peers.inc();
                     tracing::debug!(%from, "refused a connection to the peer port: {error:#}");
@@ -105,12 +111,15 @@ pub(super) async fn dial(
         driver.peers.tls.connect(stream, link.peer).await.with_context(|| node.address.clone())
     };
     let run = async {
+        twin::first_look(&driver).await;
         if let Some(at) = not_before {
             tokio::time::sleep_until(at.into()).await;
         }
         if claimed.load(Relaxed) {
             return Ok(());
         }
+        let _place =
+            driver.peers.sockets.take(Share::All).context("too many files are open: raise the limit")?;
         let connected = timeout(HANDSHAKE, connect).await;
         if claimed.swap(true, Relaxed) {
             return Ok(());

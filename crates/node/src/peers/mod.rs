@@ -18,6 +18,7 @@ pub use twin::give_way_to_twin;
 use crate::driver::Driver;
 use crate::inbox::Inbox;
 use crate::outbox::{Outbox, Writer};
+use crate::sockets::Sockets;
 use anyhow::Result;
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
@@ -48,9 +49,13 @@ enum Channel {
 struct LinkId(u64);
 
 pub struct Peers {
+    /// The process's, of which links may take the last.
+    pub sockets: Arc<Sockets>,
     me: PublicKey,
     /// Drawn at each start, to tell this process from another that has the same key.
     process: u64,
+    /// Set once it has looked for such a process and found none.
+    seems_alone: tokio::sync::SetOnce<()>,
     tls: tls::Tls,
     dial_from: Option<IpAddr>,
     /// Who may talk as a peer, and where to dial them.
@@ -98,10 +103,17 @@ impl Link {
 }
 
 impl Peers {
-    pub fn new(key: &SecretKey, network: NsId, dial_from: Option<IpAddr>) -> Result<Self> {
+    pub fn new(
+        key: &SecretKey,
+        network: NsId,
+        dial_from: Option<IpAddr>,
+        sockets: Arc<Sockets>,
+    ) -> Result<Self> {
         Ok(Self {
+            sockets,
             me: key.public(),
             process: rand::random(),
+            seems_alone: Default::default(),
             tls: tls::Tls::new(key, network)?,
             dial_from,
             book: RwLock::default(),

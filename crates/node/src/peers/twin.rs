@@ -16,6 +16,8 @@ use tokio::time::{sleep, timeout};
 
 const LOOK_EVERY: Duration = Duration::from_secs(30);
 const PATIENCE: Duration = Duration::from_secs(10);
+/// How long a process that has just started holds back its dials, if its address is silent.
+const HOLD_DIALS: Duration = Duration::from_secs(1);
 
 /// Runs until the process ends.
 pub async fn give_way_to_twin(driver: Arc<Driver>) {
@@ -29,8 +31,15 @@ pub async fn give_way_to_twin(driver: Arc<Driver>) {
             );
             std::process::exit(1);
         }
+        _ = driver.peers.seems_alone.set(());
         sleep(LOOK_EVERY).await;
     }
+}
+
+/// Waits for the first look. A twin that reached a leader even once would have its start ID committed, and the real
+/// node would count toward no majority until the leader had heard from it again.
+pub(super) async fn first_look(driver: &Driver) {
+    _ = timeout(HOLD_DIALS, driver.peers.seems_alone.wait()).await;
 }
 
 /// This node's address in the roster, and the process that answers there with its key.

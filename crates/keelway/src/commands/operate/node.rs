@@ -7,7 +7,7 @@ use bytesize::ByteSize;
 use keelway_format::Operator;
 use keelway_node::{AppStatus, Flags, seats::Seats};
 use keelway_ops::survey;
-use keelway_ops::{Card, doctor, roster};
+use keelway_ops::{AdminPort, Card, doctor, roster};
 use keelway_roster::Standing;
 use serde_json::json;
 use std::{path::PathBuf, time::Duration};
@@ -120,14 +120,14 @@ impl Command {
                 Ok(if stalls.is_empty() { Exit::Done } else { Exit::NotYet })
             }
             Self::Vouch(flags) => {
-                let admin = flags.load()?.admin.listen.to_string();
-                http(context).post(&admin, "/vouch", json!({})).await.context(NO_ADMIN)?;
+                let admin = AdminPort::of(&flags.load()?, http(context))?;
+                admin.post("/vouch", json!({})).await.context(NO_ADMIN)?;
                 out.result(&json!({"vouched": true}), "vouched, until the node next starts")
                     .map(|()| Exit::Done)
             }
             Self::Apps(flags) => {
-                let admin = flags.load()?.admin.listen.to_string();
-                for app in http(context).get::<Vec<AppStatus>>(&admin, "/apps").await.context(NO_ADMIN)? {
+                let admin = AdminPort::of(&flags.load()?, http(context))?;
+                for app in admin.get::<Vec<AppStatus>>("/apps").await.context(NO_ADMIN)? {
                     let (size, note) = (ByteSize(app.bytes), if app.blocked { "  blocked" } else { "" });
                     out.result(
                         &app,
@@ -137,9 +137,10 @@ impl Command {
                 Ok(Exit::Done)
             }
             Self::Block { app, undo, flags } => {
-                let (admin, app) = (flags.load()?.admin.listen.to_string(), context.home.public_key(&app)?);
+                let (admin, app) =
+                    (AdminPort::of(&flags.load()?, http(context))?, context.home.public_key(&app)?);
                 let block = json!({"app": app, "blocked": !undo});
-                http(context).post(&admin, "/block", block.clone()).await.context(NO_ADMIN)?;
+                admin.post("/block", block.clone()).await.context(NO_ADMIN)?;
                 out.result(&block, if undo { "not blocked" } else { "blocked on this node" })
                     .map(|()| Exit::Done)
             }

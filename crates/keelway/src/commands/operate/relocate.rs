@@ -4,9 +4,10 @@ use crate::{context::Context, exit::Exit, print::Out};
 use anyhow::{Result, ensure};
 use keelway_devnet::Devnet;
 use keelway_format::limits;
-use keelway_ops::{relocate, survey};
+use keelway_node::Config;
+use keelway_ops::{AdminPort, relocate, survey};
 use serde_json::json;
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, path::PathBuf};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -15,9 +16,9 @@ pub struct Args {
     /// The nodes that are to order it, with commas
     #[arg(long, value_name = "NODE", required = true, value_delimiter = ',')]
     to: Vec<String>,
-    /// The admin port of the node that leads it now [default: the dev network's, or else this machine's]
-    #[arg(long, value_name = "HOST:PORT", value_delimiter = ',')]
-    admin: Vec<String>,
+    /// The settings of the node that leads it now, or of several [default: the dev network's, or else node.toml]
+    #[arg(long, value_name = "FILE", value_delimiter = ',', env = "KEELWAY_NODE_CONFIG")]
+    config: Vec<PathBuf>,
 }
 
 impl Args {
@@ -38,19 +39,24 @@ impl Args {
                 Exit::NotYet.because(format!("{} does not answer: start it, or choose another", node.name))
             );
         }
-        let admins = if self.admin.is_empty() { default_admins(context)? } else { self.admin };
-        relocate::to(client, &http, &admins, ns, &keys).await?;
+        let files = if self.config.is_empty() { default_configs(context)? } else { self.config };
+        let admin = |file: &PathBuf| AdminPort::of(&Config::read(file)?, http.clone());
+        let admins = files.iter().map(admin).collect::<Result<Vec<_>>>()?;
+        relocate::to(client, &admins, ns, &keys).await?;
         let names: Vec<_> = nodes.iter().map(|node| &*node.name).collect();
         out.result(&json!({"ns": ns, "members": names}), format_args!("moved to {}", names.join(", ")))?;
         Ok(Exit::Done)
     }
 }
 
-fn default_admins(context: &Context) -> Result<Vec<String>> {
+fn default_configs(context: &Context) -> Result<Vec<PathBuf>> {
     let (dev, network) =
         (Devnet::attach(&context.home.folder("dev")?, &std::env::current_exe()?), context.network()?);
     Ok(match dev.ok().filter(|dev| dev.network() == network) {
-        Some(dev) => dev.nodes().iter().map(|node| node.admin.to_string()).collect(),
-        None => vec![keelway_node::Config::default().admin.listen.to_string()],
+        Some(dev) => {
+            let running = (0..dev.nodes().len()).filter(|at| dev.pid(*at).is_some());
+            running.map(|at| dev.nodes()[at].config.clone()).collect()
+        }
+        None => vec![Config::FILE.into()],
     })
 }
