@@ -20,14 +20,14 @@ Scripts are named `trap_NN_…`, and the last column says where they are:
 |---|---|---|---|---|
 | 1 | **R.** A bidder adds a small-order component to a signature. ZIP-215 accepts 200 of 200, `ed25519-dalek`'s batch check 97, its strict check and WebCrypto none. Mixed verifiers split replicas or stall readers. Under ZIP-215 a small-order key accepts any message. | One rule everywhere: ZIP-215 with `usable-keys` | Anybody signs under a small-order key | sim, format |
 | 2 | **M.** A write is refused as "not a writer", the key is granted, and a delayed copy lands. The application has bid twice. | `not-writer-is-not-final` | A refused write is in the log | sim |
-| 3 | **M.** A leader with a fast clock refuses a write as expired. Its successor accepts a copy. | `core.log_time_never_falls` | A refused write is in the log | sim |
+| 3 | **M.** A committee with fast clocks refuses a write as expired. Once they are right, its next leader accepts a copy. | `core.log_time_never_falls` | A refused write is in the log | sim |
 | 4 | **M.** A write is saved and its ID forgotten. Its retry is refused as expired. | `core.old_ids_are_looked_up` | A refused write is in the log | sim |
 | 5 | **M.** An uncommitted time stamp evicts a write's ID, the tail is cut, and the write lands twice. | `core.old_ids_are_looked_up` | A write is doubled | sim |
 | 6 | A saved write is retried after its key's revocation, and is reported as refused. | `duplicate-first` | A refused write is in the log | sim |
 | 7 | A gateway answers "refused" and forwards the write anyway. Or it gets other bytes refused, shows that refusal, and forwards the original. | `client-checks-invalid`, `client-checks-receipts` | A refused write is in the log | sim |
 | 8 | One m-of-n change is signed by {A, B} and again by {B, C}, and applies twice. | `owners-are-one-author` | It gets two numbers | sim |
 | 9 | An invitation from a revoked inviter is redeemed. A revoked key returns with a fresh invitation. | `issuer-unrevoked`, `revocation-is-for-ever` | An unauthorized entry | sim |
-| 10 | A majority's clocks jump a year ahead, an entry commits, and the clocks are corrected. The committee must go on. | `core.clock_judges_only_rises`, `core.log_time_runs_on` | Each leader is deposed in turn; deadlines stop passing | sim |
+| 10 | A majority starts with clocks a year ahead, an entry commits, and the clocks are corrected. The committee must go on. | `core.clock_judges_only_rises`, `core.log_time_runs_on` | Each leader is deposed in turn; deadlines stop passing | sim |
 
 ## Certificates
 

@@ -6,7 +6,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use keelway_format::{
-    Charter, DecodeError, Handover, Member, NsId, Prefix, Run, Seq, Time, Write, encode, encode_into,
+    Charter, DecodeError, Handover, Member, NsId, Prefix, Retention, Run, Seq, Time, Write, encode,
+    encode_into,
 };
 use std::ops::Range;
 
@@ -91,7 +92,7 @@ impl Section {
     }
 }
 
-/// A change to the committee itself.
+/// A change that adds no entry to any namespace. Batches are stored, so new kinds go last.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Op {
     /// The IDs under this prefix pass to a new committee on the same members.
@@ -104,6 +105,8 @@ pub(crate) enum Op {
     Record(Vec<Handover>),
     /// An operator chose the last aim, so it is not changed for evenness.
     Pin,
+    /// The namespace's entries below `floor` are past this retention, which is in force at the end of the batch.
+    Trim { ns: NsId, floor: Seq, retention: Retention },
 }
 
 impl Op {

@@ -1,6 +1,7 @@
 //! What every part of a node shares.
 
 use crate::admission::Apps;
+use crate::clocks::Clocks;
 use crate::hottest::Hottest;
 use crate::job::Work;
 use crate::liveness::Liveness;
@@ -28,6 +29,7 @@ pub(crate) struct Host {
     pub start: StartId,
     pub tuning: Tuning,
     pub now: Now,
+    pub clocks: Clocks,
     pub random: ChaCha8Rng,
     pub directory: Directory,
     /// The committees whose charters have changed since the node last looked.

@@ -125,6 +125,8 @@ pub(crate) enum Message {
 
     Deputy(DeputyMessage),
     Complaint(Complaint),
+    /// The time by the sender. It counts only in committees where the sender votes.
+    Clock(Time),
 }
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
@@ -209,6 +211,8 @@ pub(crate) enum Want {
     Carved(Index, Prefix),
     /// Leave to fetch from a voter that has applied this index. It needs no stamp.
     Witness(Index),
+    /// The floors that retention has raised, from this namespace on.
+    Floors(NsId),
 }
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
@@ -239,5 +243,9 @@ pub(crate) enum Got {
     Carved {
         prefixes: Vec<Prefix>,
         next: Option<Prefix>,
+    },
+    Floors {
+        floors: Vec<(NsId, Seq)>,
+        next: Option<NsId>,
     },
 }

@@ -83,6 +83,8 @@ pub(crate) enum Row {
     App(PublicKey),
     /// The last of a namespace's entries that catch-up found trimmed, while nothing in its policy allows that.
     Unexplained(NsId),
+    /// The floor that the log has agreed for a namespace that has, or has had, a retention.
+    Floor(NsId),
 }
 
 impl Row {

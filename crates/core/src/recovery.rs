@@ -8,9 +8,10 @@ use crate::record::{Checkpoint, Origin, Record, Row, Step};
 use crate::replica::Saved;
 use crate::roster::Folded;
 use crate::storage::Placed;
+use crate::upkeep::Retentions;
 use borsh::BorshDeserialize;
 use bytes::Bytes;
-use keelway_format::{Directory, NsId, Prefix, PublicKey, Retention, Seq, decode};
+use keelway_format::{Directory, Prefix, PublicKey, decode};
 use keelway_raft::{Entry, Index, Vote};
 use keelway_store::{Disk, Pos, StoreError};
 use std::collections::BTreeMap;
@@ -19,8 +20,7 @@ use std::collections::BTreeMap;
 pub(crate) struct Recovered {
     pub replicas: BTreeMap<Prefix, Saved>,
     pub tombstones: BTreeMap<Prefix, u32>,
-    pub retained: BTreeMap<NsId, Retention>,
-    pub unexplained: BTreeMap<NsId, Seq>,
+    pub retention: Retentions,
     pub apps: Vec<(PublicKey, Standing)>,
     /// The pieces so far of a long record.
     pieces: Vec<u8>,
@@ -56,11 +56,8 @@ pub(crate) fn recover(
             Row::Tombstone(committee) => {
                 recovered.tombstones.insert(committee, decode(value).map_err(damaged)?);
             }
-            Row::Retained(ns) => {
-                recovered.retained.insert(ns, decode(value).map_err(damaged)?);
-            }
-            Row::Unexplained(ns) => {
-                recovered.unexplained.insert(ns, decode(value).map_err(damaged)?);
+            row @ (Row::Retained(_) | Row::Unexplained(_) | Row::Floor(_)) => {
+                recovered.retention.restore(row, value).map_err(damaged)?
             }
             row @ (Row::Roster | Row::Listing(_) | Row::Posted(_)) => {
                 folded.restore(row, value).map_err(damaged)?

@@ -1,6 +1,10 @@
 //! A node's state, for its operator.
 
-use keelway_format::PublicKey;
+use crate::Now;
+use crate::clocks::JUMP_BELIEVED_AFTER;
+use crate::committees::Committees;
+use crate::host::Host;
+use keelway_format::{Prefix, PublicKey};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -22,6 +26,8 @@ pub struct Status {
     pub journal_bytes: u64,
     /// How long the flush that is out has taken so far.
     pub flush_age_ms: u64,
+    #[serde(default)]
+    pub clock_faults: Vec<ClockFault>,
     pub counters: Counters,
     #[serde(default)]
     pub leader_changes: LeaderChanges,
@@ -29,6 +35,61 @@ pub struct Status {
     /// The operators' names, by this node's copy of the roster.
     pub operators: BTreeMap<PublicKey, String>,
     pub replicas: Vec<ReplicaStatus>,
+}
+
+/// Something that is wrong with the time. A negative `ahead_ms` means behind.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "fault", rename_all = "snake_case")]
+pub enum ClockFault {
+    /// This node's clock has jumped, and the node does not believe it yet.
+    Jumped { node: PublicKey, ahead_ms: i64 },
+    /// A member's clock is not at the time of a committee that this node leads.
+    Differs { node: PublicKey, ahead_ms: i64 },
+    /// The log time of such a committee is ahead of its members' clocks.
+    LogAhead { committee: Prefix, ahead_ms: i64 },
+}
+
+impl ClockFault {
+    /// One for each node, and one for the first committee whose log time is ahead.
+    pub(crate) fn all(committees: &Committees, host: &Host, now: Now) -> Vec<Self> {
+        let own = host.clocks.jump_ms(now).map(|ahead_ms| Self::Jumped { node: host.out.me, ahead_ms });
+        let led = committees.iter().flat_map(|replica| replica.clock_faults(&host.clocks, now));
+        let mut named = std::collections::BTreeSet::new();
+        own.into_iter().chain(led).filter(|fault| named.insert(fault.node())).collect()
+    }
+
+    /// The node whose clock it is.
+    pub fn node(&self) -> Option<PublicKey> {
+        match *self {
+            Self::Jumped { node, .. } | Self::Differs { node, .. } => Some(node),
+            Self::LogAhead { .. } => None,
+        }
+    }
+
+    /// The cause and its cure, for an operator who knows nodes by `name`.
+    pub fn explain(&self, name: impl Fn(&PublicKey) -> String) -> String {
+        let span =
+            |ms: i64| format!("{} s {}", ms.unsigned_abs() / 1000, if ms < 0 { "behind" } else { "ahead" });
+        match *self {
+            Self::Jumped { node, ahead_ms } => format!(
+                "the clock of {} has jumped {}. The node believes a jump after {} minutes or a restart: \
+                 if the clock is wrong, set it right before either",
+                name(&node),
+                span(ahead_ms),
+                JUMP_BELIEVED_AFTER.as_secs() / 60
+            ),
+            Self::Differs { node, ahead_ms } => format!(
+                "the clock of {} is {}, by its committee's time: check NTP on the committee's members",
+                name(&node),
+                span(ahead_ms)
+            ),
+            Self::LogAhead { committee, ahead_ms } => format!(
+                "the time of committee {committee} is {}, by its members' clocks, and cannot go back. If the clocks \
+                 are right now, set closing times and expiries that much later",
+                span(ahead_ms)
+            ),
+        }
+    }
 }
 
 /// Totals since the node started, by cause. Each change is counted on one node.

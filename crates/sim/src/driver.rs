@@ -107,6 +107,7 @@ impl World {
 
     pub(crate) fn poll(&mut self, node: usize) {
         let (now, mut outputs) = (self.clock(node), Vec::new());
+        self.truth.see_clock(node, self.hosts[node].clock_ms, false);
         let Host { process: Some(process), lacks, .. } = &mut self.hosts[node] else { return };
         self.has_faulty_build |= lacks.is_some();
         match lacks {

@@ -297,9 +297,13 @@ impl Faults {
                 let step_ms = self.dice.pick(&[300, 5_000, 600_000, YEAR_MS]) * self.dice.pick(&[1, 1, -1]);
                 let is_hit =
                     |other: &usize| *other == node || (fault == Fault::StepClocks && self.dice.chance(0.8));
-                for node in world.nodes().filter(is_hit) {
+                for node in Vec::from_iter(world.nodes().filter(is_hit)) {
                     say!(world, Story, "n{node}'s clock is off by {step_ms} ms");
                     world.hosts[node].clock_ms = step_ms;
+                    // Only a node that starts with a wrong clock believes it.
+                    if world.is_running(node) && self.dice.chance(0.4) {
+                        Cure::Restart(node).apply(world);
+                    }
                 }
                 return vec![Cure::SetClocks];
             }

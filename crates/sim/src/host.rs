@@ -106,6 +106,7 @@ impl World {
             self.wipe(node);
         }
         self.hosts[node].started_at = self.now;
+        self.truth.see_clock(node, self.hosts[node].clock_ms, true);
         let (now, host) = (self.clock(node), &mut self.hosts[node]);
         let mut tuning = self.plan.tuning.clone();
         tuning.version -= u16::from(self.plan.old_nodes.contains(&node));

@@ -2,6 +2,7 @@
 
 use crate::dice::ms;
 use crate::faults::Cure;
+use crate::host::Host;
 use crate::script::App;
 use crate::world::{Failure, PATIENCE, World};
 use keelway_check::{Checker, Promise, Report};
@@ -15,12 +16,6 @@ use std::time::Duration;
 const TRIES: usize = 5;
 /// How long a network must go without a flush to count as idle.
 const REST: Duration = ms(3_000);
-
-/// What an entry says about retention by age, if anything.
-fn retains_by_age(entry: &Entry) -> Option<bool> {
-    let Action::Change(change) = &entry.write.body.action else { return None };
-    if let Change::SetRetention(retention) = **change { Some(retention.max_age_ms.is_some()) } else { None }
-}
 
 impl World {
     /// Ends every fault. An operator vouches only if a node or disk was lost, and only for disks that
@@ -111,16 +106,19 @@ impl World {
         }
         followers?;
         heads.iter().try_for_each(|head| self.await_members(head))?;
-        // Retention by age keeps log time moving, and a late write may have asked for it again.
-        let mut ages = false;
-        self.await_rest().or_else(|restless| {
-            for app in apps {
-                ages |=
-                    self.final_policy(user, app)?.entries.iter().rev().find_map(retains_by_age) == Some(true);
-            }
-            if ages { Ok(()) } else { Err(restless) }
-        })?;
+        self.await_rest()?;
+        apps.iter().try_for_each(|app| self.check_floor(user, app))?;
         Ok(report)
+    }
+
+    /// No disk has dropped an entry that readers are still given.
+    fn check_floor(&mut self, user: usize, app: &App) -> Result<(), Failure> {
+        let on_disk = |host: &Host| match keelway_store::read_runs(&host.disk, app.ns, 1, 1, 1) {
+            Err(StoreError::Trimmed { floor }) => floor,
+            _ => 1,
+        };
+        let (from, to) = (self.hosts.iter().map(on_disk).max().unwrap_or(1), self.floor(user, app)?);
+        if to < from { Err(Failure::FloorFell { ns: app.ns, from, to }) } else { Ok(()) }
     }
 
     /// With nothing asked of it, the network stops writing to its disks.

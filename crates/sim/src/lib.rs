@@ -25,6 +25,7 @@ mod storm;
 mod sweep;
 mod tally;
 mod trace;
+mod truth;
 mod user;
 mod witness;
 mod workload;

@@ -4,7 +4,7 @@ use crate::dice::ms;
 use crate::world::{Failure, PATIENCE, World};
 use keelway_core::{Command, ReplicaStatus};
 use keelway_format::{Action, Body, FirstPolicy, NsId, Prefix, SecretKey, Seq, Time, Write, WriteId};
-use keelway_protocol::{self as protocol, Answer, Draft, Id, Outcome, Question, ReadError};
+use keelway_protocol::{self as protocol, Answer, Draft, Id, Outcome, Question, Read, ReadError};
 use std::time::Duration;
 
 /// How often a script looks again at a state that it waits for.
@@ -81,6 +81,19 @@ impl World {
         );
         self.run_until(2 * timeout, |world| world.calls.answers.contains_key(&id))?;
         self.calls.answers.remove(&id).ok_or_else(|| self.stuck("a question outlives its time-out"))
+    }
+
+    /// The lowest number that the owner can read, or one past the deletion.
+    pub fn floor(&mut self, user: usize, app: &App) -> Result<Seq, Failure> {
+        let read = Read { to: Some(1), ..Read::new(app.ns).key(&app.owner).from(1) };
+        let id = self.call(user, protocol::Command::Read(read));
+        self.demand("a first entry is read", |world| world.reading(id).end.is_some())?;
+        match self.reading(id).end.clone() {
+            Some(Ok(())) => Ok(1),
+            Some(Err(ReadError::Trimmed { floor })) => Ok(floor),
+            Some(Err(ReadError::Deleted { at })) => Ok(at + 1),
+            other => Err(self.stuck(&format!("reading {:?} came to {other:?}", app.ns))),
+        }
     }
 
     pub fn replica(&self, node: usize, committee: Prefix) -> Option<ReplicaStatus> {

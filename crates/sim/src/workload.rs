@@ -169,14 +169,18 @@ impl Workload {
                 change(&owner, self.dice.pick(&[Change::SetPublic(is_on), Change::SetOpen(is_on), alone]))
             }
             Step::Prune => {
-                let by_age = Retention { max_age_ms: Some(self.dice.pick(&[50, 1_000])), max_bytes: None };
+                let by_age = Retention {
+                    max_age_ms: Some(self.dice.pick(&[50, 1_000, 60_000, 60_000])),
+                    max_bytes: None,
+                };
                 let by_size = Retention { max_age_ms: None, max_bytes: Some(self.dice.pick(&[1, 4_000])) };
-                let retain = Change::SetRetention(self.dice.pick(&[by_age, by_size]));
+                let retain =
+                    Change::SetRetention(self.dice.pick(&[by_age, by_age, by_size, Retention::default()]));
                 let trim = Change::Trim { floor: self.dice.within(1..=40) };
-                change(&owner, if self.dice.chance(0.6) { trim } else { retain })
+                change(&owner, if self.dice.chance(0.4) { trim } else { retain })
             }
             Step::End => {
-                let soon = Some(world.time().plus_ms(500));
+                let soon = Some(world.time().plus_ms(self.dice.pick(&[500, 3_000, 120_000])));
                 change(&owner, self.dice.pick(&[Change::Close, Change::CloseAt(soon), Change::Delete]))
             }
         };

@@ -9,13 +9,14 @@ use crate::plan::Plan;
 use crate::rogue::Rogue;
 use crate::script::App;
 use crate::trace::{Detail, Trace, say};
+use crate::truth::Truth;
 use crate::user::{Calls, EVERYONE, User};
 use keelway_check::{Record, Report};
 use keelway_core::{Done, Input, Session};
 use keelway_format::wire::{Reply, Request, Tag, Verdicts};
 use keelway_format::{
     Change, DiskId, FirstPolicy, Genesis, Network, NetworkSettings, NodeInfo, NsId, Operator, Owners, Prefix,
-    PublicKey, Role, SecretKey, Ticket, Time, Verdict, Write,
+    PublicKey, Role, SecretKey, Seq, Ticket, Time, Verdict, Write,
 };
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -43,6 +44,10 @@ pub enum Failure {
     Forked { user: usize, why: String },
     #[error("u{user} caught an honest node lying: {why}")]
     Lied { user: usize, why: String },
+    #[error("{0} before its true time")]
+    Untimely(String),
+    #[error("the floor fell from {from} to {to} in {ns:?}")]
+    FloorFell { ns: NsId, from: Seq, to: Seq },
     #[error("no progress: {0}")]
     Stuck(String),
     #[error("n{node} stopped, with a sound disk: {why}")]
@@ -88,6 +93,7 @@ pub struct World {
     pub(crate) calls: Calls,
     pub(crate) rogue: Rogue,
     pub(crate) record: Record,
+    pub(crate) truth: Truth,
     pub(crate) is_healed: bool,
     pub(crate) events: u64,
     /// The node that last told of a change in a committee.
@@ -160,6 +166,7 @@ impl World {
             calls: Calls::default(),
             rogue,
             record: Record::default(),
+            truth: Truth::default(),
             is_healed: false,
             events: 0,
             stirred: None,
@@ -294,6 +301,7 @@ impl World {
     }
 
     pub(crate) fn watch_request(&mut self, session: Session, request: Request) -> Input {
+        self.truth.see_request(session, &request, self.time());
         if let Request::Write { tag, write } = &request {
             let writes = self.asked.entry((session, *tag)).or_default();
             writes.extend((!writes.contains(write)).then(|| write.clone()));
@@ -304,9 +312,12 @@ impl World {
     /// Holds a node to each verdict at the moment when it gives it, whether or not a client hears.
     pub(crate) fn watch_reply(&mut self, node: usize, session: Session, reply: Reply) {
         self.rogue.hear(session, &reply);
+        self.judge_answer(session, &reply);
         let Reply::Verdicts(reply) = reply else { return };
         for judged in &reply.verdicts {
             let Some([write]) = self.asked.get(&(session, judged.tag)).map(Vec::as_slice) else { continue };
+            let write = &write.clone();
+            self.judge_verdict(write, judged.verdict);
             self.record.answered(EVERYONE, write, judged.verdict.into());
             if let (Verdict::Saved(_), Some((_, signature))) = (judged.verdict, write.signatures().next()) {
                 // Every client checks that the signers are a majority.

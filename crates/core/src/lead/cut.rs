@@ -13,8 +13,8 @@ use crate::replica::{Replica, charter};
 use crate::spaces::{Tip, WARM_WRITES};
 use keelway_format::wire::{Judged, Query};
 use keelway_format::{
-    Action, Decline, Hash, Hashed, Item, ItemTree, NotYet, NsId, Placement, Prefix, Receipt, Ticket, Time,
-    Verdict, limits,
+    Action, Decline, Hash, Hashed, Item, ItemTree, NotYet, NsId, Placement, Prefix, Receipt, Retention, Seq,
+    Ticket, Time, Verdict, limits,
 };
 use keelway_log::Decision;
 use keelway_marks::{mark, rule};
@@ -50,6 +50,8 @@ struct Turn<'a> {
     committee: Prefix,
     /// About how many bytes of requests to take.
     share: usize,
+    /// The lowest number that its retention leaves to be read.
+    floor: Seq,
     tip: &'a mut Tip,
     apps: &'a mut Apps,
     tuning: &'a Tuning,
@@ -74,11 +76,11 @@ impl Draft {
 
 impl Lead {
     /// Gives each ready namespace a turn, and proposes what comes of it, if anything does.
-    pub(super) fn cut(&mut self, replica: &mut Replica, host: &mut Host) {
+    pub(super) fn cut(&mut self, time: Time, replica: &mut Replica, host: &mut Host) {
         let (now, committee) = (host.now.elapsed, replica.committee);
         let nearly_full = host.is_nearly_full() || !self.majority_has_room(replica, host);
         let mut draft = Draft { nearly_full, ..Draft::default() };
-        draft.header.time = replica.clock.read(host.now);
+        draft.header.time = time;
         let turns = self.queues.start_round().min(MAX_SECTIONS);
         let fair = self.queues.fair_share(host.tuning.batch_bytes, MAX_SECTIONS);
         let fair = fair.filter(|_| rule("core.unused_shares_are_passed_on")).unwrap_or(0);
@@ -106,9 +108,14 @@ impl Lead {
             let ready = tip.is_some_and(|tip| tip.is_free_for(committee))
                 && (host.spaces.prepare(ns, committee, queue.writes().take(1))
                     || host.spaces.prepare(ns, committee, queue.writes().take(LOOKUP_AHEAD)));
+            let floor = if queue.queries.is_empty() { 1 } else { replica.floor(ns, host) };
             if let Some(tip) = host.spaces.tip(ns).filter(|_| ready) {
                 let (apps, tuning) = (&mut host.apps, &host.tuning);
-                self.section(&mut draft, &mut queue, Turn { ns, committee, share, tip, apps, tuning, now });
+                self.section(
+                    &mut draft,
+                    &mut queue,
+                    Turn { ns, committee, share, floor, tip, apps, tuning, now },
+                );
                 draft.answers.bulk_bytes += if is_bulk { draft.writes.len() - before } else { 0 };
                 let placement = tip.log.policy().map(|policy| policy.placement());
                 let everyone = host.directory.genesis().settings.own_committees;
@@ -123,6 +130,12 @@ impl Lead {
 
         let index = replica.raft.last_index() + 1;
         for op in self.take_ops() {
+            if matches!(op, Op::Trim { ns, retention, .. } if retention_at_tip(ns, host) != Some(retention))
+                && rule("core.lifted_retention_drops_nothing")
+            {
+                mark("core.trim_overtaken");
+                continue;
+            }
             let Ok(leaf) = replica.check_op(&op, index, host.tuning.version) else {
                 mark("core.op_overtaken");
                 continue;
@@ -135,7 +148,7 @@ impl Lead {
                     let followers = self.audience.take(prefix.ids());
                     self.park(followers.into_iter());
                 }
-                Op::Aim(_) | Op::Record(_) | Op::Pin => {}
+                Op::Aim(_) | Op::Record(_) | Op::Pin | Op::Trim { .. } => {}
             }
             draft.leaves.extend(leaf);
             draft.header.ops.push(op);
@@ -183,7 +196,7 @@ impl Lead {
     /// Takes a share of one namespace's requests. It must state the same items, in the
     /// same order, as a follower's `candidate::repeat`.
     fn section(&mut self, draft: &mut Draft, queue: &mut Queue, turn: Turn<'_>) {
-        let Turn { ns, committee, share, tip, apps, tuning, now } = turn;
+        let Turn { ns, committee, share, floor, tip, apps, tuning, now } = turn;
         let (time, start, until) = (draft.header.time, draft.writes.len(), draft.bytes + share);
         let mut section = Section::new(ns, tip.log.size() + 1, time);
         let left = tip.log.tree().clone();
@@ -254,7 +267,7 @@ impl Lead {
         let mut queries = Vec::new();
         for ask in queue.take_queries() {
             let What::Query(question) = &ask.what else { unreachable!("writes have their own list") };
-            match permit(question, ask.asker.session.is_own(), tip, time) {
+            match permit(question, ask.asker.session.is_own(), tip, floor, time) {
                 Ok(()) => {
                     let (gateway, reader) = (ask.asker.gateway, question.token.map(|token| token.key));
                     match question.query {
@@ -311,8 +324,13 @@ fn shed(queue: &mut Queue, host: &mut Host) {
     }
 }
 
+/// A namespace that is asleep has no entries that are not applied.
+fn retention_at_tip(ns: NsId, host: &Host) -> Option<Retention> {
+    host.spaces.policy(ns).map(|policy| policy.retention()).or(host.upkeep.retention.of(ns))
+}
+
 /// Whether a query may be answered. Privacy covers data, so a node needs no token for policy entries.
-fn permit(question: &Question, is_nodes_own: bool, tip: &Tip, now: Time) -> Result<(), Decline> {
+fn permit(question: &Question, is_nodes_own: bool, tip: &Tip, floor: Seq, now: Time) -> Result<(), Decline> {
     let Some(policy) = tip.log.policy() else {
         return if question.query == Query::Follow {
             Err(Decline::NotYet(NotYet::NoNamespace))
@@ -330,11 +348,10 @@ fn permit(question: &Question, is_nodes_own: bool, tip: &Tip, now: Time) -> Resu
     if !policy.may_read(question.token.as_ref().map(|token| &token.key)) {
         return Err(Decline::NotReader);
     }
+    let floor = floor.max(policy.floor());
     match (question.query, policy.deleted_at()) {
         (Query::Read { limit: 1.., .. } | Query::Follow, Some(at)) => Err(Decline::Deleted { at }),
-        (Query::Read { from, limit: 1.. }, _) if from.max(1) < policy.floor() => {
-            Err(Decline::Trimmed { floor: policy.floor() })
-        }
+        (Query::Read { from, limit: 1.. }, _) if from.max(1) < floor => Err(Decline::Trimmed { floor }),
         _ => Ok(()),
     }
 }

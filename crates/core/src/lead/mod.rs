@@ -15,6 +15,7 @@ mod pages;
 mod queue;
 mod ranges;
 mod steer;
+mod time;
 
 use crate::admission::Budget;
 use crate::batch::Op;
@@ -28,7 +29,7 @@ use crate::spaces::Woken;
 use audience::Audience;
 use deputies::Deputies;
 use flight::Flight;
-use keelway_format::{Decline, Member, NsId, Prefix, PublicKey};
+use keelway_format::{Decline, Member, NsId, Prefix, PublicKey, Retention, Seq};
 use keelway_marks::{mark, rule};
 use keelway_raft::{Config, Term};
 use locate::Locating;
@@ -57,6 +58,8 @@ pub(crate) struct Lead {
     ops: Vec<Op>,
     flights: VecDeque<Flight>,
     last_cut_at: Duration,
+    /// Whether it has heard enough of the members' clocks in this term to stamp a batch.
+    has_stamped: bool,
     /// A running mean of the time from a batch to its certificate.
     flight_time: Duration,
     audience: Audience,
@@ -89,6 +92,7 @@ impl Lead {
             ops: Vec::new(),
             flights: VecDeque::new(),
             last_cut_at: Duration::ZERO,
+            has_stamped: false,
             flight_time: Duration::ZERO,
             audience: Audience::default(),
             deputies: Deputies::default(),
@@ -157,11 +161,9 @@ impl Lead {
             || charter(replica.committee, replica.raft.config()).is_majority(has_room)
     }
 
-    /// Makes sure that a batch comes soon, so that committed log time keeps up.
-    pub fn advance_time(&mut self) {
-        if self.ops.is_empty() && self.flights.is_empty() {
-            self.ops.push(Op::Record(Vec::new()));
-        }
+    /// Proposes a floor, unless the namespace's retention has changed by the time of the next batch.
+    pub fn trim(&mut self, ns: NsId, floor: Seq, retention: Retention) {
+        self.ops.push(Op::Trim { ns, floor, retention });
     }
 
     pub fn unfollow(&mut self, gateway: PublicKey, ns: NsId) {
@@ -239,7 +241,11 @@ impl Lead {
                 replica.wake_by(due);
                 break;
             }
-            self.cut(replica, host);
+            let Some(time) = self.time_to_stamp(replica, host) else {
+                replica.wake_by(now + HELD_UP_WAIT);
+                break;
+            };
+            self.cut(time, replica, host);
         }
         self.release_parked(replica.committee, host);
     }

@@ -52,11 +52,13 @@ impl Node {
                 if self.broken.remove(&from) && keelway_marks::rule("core.broken_links_are_told") {
                     self.host.out.send(from, Message::ReaskAll);
                 }
+                self.host.clocks.tell(from, crate::clocks::TELL_EVERY, now, &mut self.host.out);
                 self.on_message(from, message.0);
             }
             Input::PeerDown(node) => {
                 self.broken.extend(self.host.nodes.contains_key(&node).then_some(node));
                 self.host.reports.link_broke(node);
+                self.host.clocks.link_broke(node);
                 self.distrust(node, true);
             }
             Input::Done(done) => match done.0 {
@@ -84,6 +86,7 @@ impl Node {
                 host.out.send(from, Message::ChainPart(committee, known, host.chain_after(&committee, known)))
             }
             Message::ChainPart(committee, asked, part) => host.learn_part(from, committee, asked, &part),
+            Message::Clock(time) => host.clocks.hear(from, time, host.now.elapsed),
             Message::Ping => host.out.send(from, Message::Pong),
             Message::Pong => host.liveness.pong(from, host.now.elapsed, &host.tuning),
             Message::HowAreYou(roster_size) => repair::answer(from, roster_size, committees, host),
@@ -207,7 +210,7 @@ impl Node {
                     replica.compared(token, lacking);
                 }
             }
-            Outcome::Finished(finished) => upkeep::finished(finished, host),
+            Outcome::Finished(finished) => upkeep::finished(finished, committees, host),
             Outcome::Served(served) => {
                 host.reads.done();
                 match *served {
@@ -237,6 +240,7 @@ impl Node {
     /// Does the work that the inputs and the time call for, and appends what the driver must do.
     pub fn poll(&mut self, now: Now, outputs: &mut Vec<Output>) {
         self.host.now = now;
+        self.host.clocks.watch(now);
         if !self.stopped {
             let Host { strain, storage, liveness, tuning, out, .. } = &mut self.host;
             strain.wakes(now.elapsed);

@@ -34,11 +34,12 @@ impl Node {
             recover(disk, opened.epoch, &opened.meta, opened.records, &mut directory, &mut folded)?;
         // Nodes that start together do not scrub together.
         let first_scrub = config.tuning.first_scrub.mul_f64(1.0 + random.random::<f64>());
-        let upkeep = Upkeep::new(recovered.retained, recovered.unexplained, now.elapsed + first_scrub);
+        let upkeep = Upkeep::new(recovered.retention, now.elapsed + first_scrub);
         let tickets = directory.genesis().settings.tickets;
         let apps = Apps::new(directory.network(), tickets, config.tuning.policy_items, recovered.apps);
         let mut host = Host {
             out: Outbox::new(config.key.public(), random.next_u64()),
+            clocks: crate::clocks::Clocks::new(config.key.public(), now),
             key: config.key,
             start: StartId(opened.start),
             tuning: config.tuning,

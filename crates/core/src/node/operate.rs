@@ -26,6 +26,7 @@ impl Node {
             disk_full: host.is_nearly_full(),
             journal_bytes: host.storage.end().0,
             flush_age_ms: host.storage.flush_age(now.elapsed).as_millis() as u64,
+            clock_faults: crate::ClockFault::all(&self.committees, host, now),
             counters: host.counters,
             leader_changes: host.leader_changes.clone(),
             traffic: host.hottest.report(now.elapsed),

@@ -28,7 +28,8 @@ impl Node {
         self.gateway.greet(session);
         match request {
             Request::Ping => {
-                let (network, node, time) = (host.directory.network(), host.out.me, host.now.wall);
+                let (network, node, time) =
+                    (host.directory.network(), host.out.me, host.clocks.own(host.now));
                 host.out.reply(session, Reply::Hello { version: VERSION, network, node, time });
             }
             Request::Founding => host.out.reply(session, Reply::Founding(host.directory.founding().clone())),

@@ -67,6 +67,11 @@ impl Replica {
                 let births = some.filter_map(|child| host.directory.handover(&child, 0)).cloned().collect();
                 return answer(Got::Births { births, next: children.next() });
             }
+            Want::Floors(from) if self.committee.covers(from) => {
+                let mut rest = host.upkeep.retention.floors(from..=*self.committee.ids().end());
+                let floors = rest.by_ref().take(host.tuning.catch_up_namespaces).collect();
+                return answer(Got::Floors { floors, next: rest.next().map(|(ns, _)| ns) });
+            }
             Want::List { from, changed_since } if self.committee.covers(from) => {
                 let (ids, limit) = (from..=*self.committee.ids().end(), host.tuning.catch_up_namespaces);
                 Reading::List { fetch, ids, changed_since, limit }

@@ -130,6 +130,7 @@ impl Replica {
                 births.chunks(1).for_each(|birth| host.learn(birth));
                 import.survey.next_birth = next;
             }
+            Got::Floors { floors, next } => import.survey.add_floors(floors, next),
             Got::List { sizes, next } => {
                 let (sizes, token) = (import.survey.listed(sizes, next), host.out.token());
                 import.asked = Some((token, false));
@@ -188,7 +189,12 @@ impl Replica {
             let is_current =
                 survey.offer.base.term == survey.offer.term || !rule("core.new_leaders_owe_no_trim");
             match gap.filter(|_| is_current && rule("core.trims_need_a_policy")) {
-                None => self.seek_witness(&mut import, host),
+                None => {
+                    for (ns, floor) in std::mem::take(&mut survey.floors) {
+                        host.upkeep.trim_to_agreed(ns, floor, &mut host.storage);
+                    }
+                    self.seek_witness(&mut import, host);
+                }
                 Some(gap) if survey.relisted.replace(gap) == Some(gap) => {
                     return host.out.event(Event::Unexplained { ns: gap.0, last: gap.1 });
                 }

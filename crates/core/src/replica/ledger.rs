@@ -1,17 +1,15 @@
 //! A committee's own replicated state: its log time, the IDs that it owns and the members that it aims at.
 
 use super::Replica;
-use crate::Now;
 use crate::batch::Op;
 use crate::host::{Host, Notice};
 use crate::message::MemberMessage;
 use crate::record::Origin;
 use borsh::{BorshDeserialize, BorshSerialize};
-use keelway_format::{Charter, Hash, Item, Member, NsId, Prefix, PrefixMap, Time, limits};
+use keelway_format::{Charter, Hash, Item, Member, NsId, Prefix, PrefixMap, Seq, Time, limits};
 use keelway_marks::{mark, rule};
 use keelway_raft::{Base, Config, Index};
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Ledger {
@@ -122,51 +120,21 @@ impl Carved {
     }
 }
 
-/// Log time at the tip. It never goes back. While it is ahead of the leader's clock, it advances by
-/// elapsed time, so deadlines still pass.
-pub(crate) struct Clock {
-    pub tip: Time,
-    /// A log time, and when it was that time.
-    anchor: (Time, Duration),
-}
-
-impl Clock {
-    /// The most that one batch adds to a log time that is ahead. Followers allow more.
-    const MAX_STEP_MS: u64 = 2_000;
-
-    pub fn new(tip: Time, now: Duration) -> Self {
-        Self { tip, anchor: (tip, now) }
-    }
-
-    /// The time that a batch made now would carry.
-    pub fn read(&self, now: Now) -> Time {
-        if !rule("core.log_time_never_falls") {
-            return now.wall;
-        }
-        let elapsed = if rule("core.log_time_runs_on") {
-            now.elapsed.saturating_sub(self.anchor.1)
-        } else {
-            Duration::ZERO
-        };
-        let run_on =
-            self.anchor.0.plus_ms(elapsed.as_millis() as u64).min(self.tip.plus_ms(Self::MAX_STEP_MS));
-        now.wall.max(run_on).max(self.tip)
-    }
-
-    pub fn set(&mut self, time: Time, now: Duration) {
-        let run_on = self.anchor.0.plus_ms(now.saturating_sub(self.anchor.1).as_millis() as u64);
-        // Keeping the anchor keeps the fractions of a millisecond between batches.
-        if time != run_on {
-            self.anchor = (time, now);
-        }
-        self.tip = time;
-    }
-}
-
 impl Replica {
     /// Whether this committee orders `ns`, at the tip.
     pub fn owns(&self, ns: NsId) -> bool {
         self.committee.covers(ns) && !(self.carved.covers(ns) && rule("core.carve_at_tip"))
+    }
+
+    /// The lowest number that retention leaves to be read, at the tip. An earlier leader may have applied, and
+    /// reported, a floor that this one has only checked.
+    pub fn floor(&self, ns: NsId, host: &Host) -> Seq {
+        let applied = host.upkeep.retention.floor(ns).filter(|_| rule("core.reads_go_by_the_agreed_floor"));
+        let Some(applied) = applied else { return 1 };
+        self.unapplied_ops().fold(applied, |highest, op| match op {
+            Op::Trim { ns: trimmed, floor, .. } if *trimmed == ns => highest.max(*floor),
+            _ => highest,
+        })
     }
 
     /// Whether it has no more use for the namespaces under `child`.
@@ -208,6 +176,7 @@ impl Replica {
             {
                 Ok(Some(stated.leaf()))
             }
+            Op::Trim { ns, .. } if self.owns(*ns) => Ok(None),
             Op::Record(_) | Op::Pin => Ok(None),
             _ => Err("it makes a change that the committee cannot make"),
         }
@@ -235,6 +204,7 @@ impl Replica {
                 (self.ledger.aim, self.ledger.pinned) = (members.clone(), false);
             }
             Op::Pin => self.ledger.pinned = true,
+            Op::Trim { ns, floor, .. } => host.upkeep.trim_to_agreed(*ns, *floor, &mut host.storage),
             Op::Certify(_) => {}
             Op::Record(handovers) => {
                 host.learn(handovers);

@@ -17,6 +17,7 @@ pub(crate) use ledger::{Birth, Ledger, charter};
 
 use crate::Event;
 use crate::batch::Batch;
+use crate::clocks::LogClock;
 use crate::deputy::Referred;
 use crate::doubts::{Doubt, Doubts};
 use crate::host::Host;
@@ -27,11 +28,11 @@ use crate::status::ReplicaStatus;
 use crate::storage::Placed;
 use bytes::Bytes;
 use import::Import;
-use keelway_format::{Member, Prefix, PublicKey, Signature, Statement, Time, limits};
+use keelway_format::{Member, Prefix, PublicKey, Signature, Statement, limits};
 use keelway_marks::{mark, rule};
 use keelway_raft::{Effect, Entry, Index, Raft, Vacancy, Vote};
 use keelway_store::Pos;
-use ledger::{Carved, Clock};
+use ledger::Carved;
 use pipeline::Slot;
 use rand::Rng;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -42,6 +43,9 @@ const CLOCK_SKEW_MS: u64 = 5_000;
 /// How long a leader goes unheard, if its clock is past that or its batch is invalid, so that another can take over.
 const SHUN_FOR: Duration = Duration::from_secs(3);
 
+/// A candidate is told the time ahead of each vote, so that it can stamp a batch as soon as it has won.
+const TELL_CANDIDATES_EVERY: Duration = Duration::from_millis(100);
+
 pub(crate) struct Replica {
     pub committee: Prefix,
     pub seat: Seat,
@@ -49,7 +53,7 @@ pub(crate) struct Replica {
     /// The committee's own state after `applied`.
     pub ledger: Ledger,
     pub carved: Carved,
-    pub clock: Clock,
+    pub clock: LogClock,
     pub applied: Index,
     /// The entries after `applied`. The first `checked` are in the tips.
     slots: VecDeque<Slot>,
@@ -103,7 +107,7 @@ impl Replica {
             committee,
             seat,
             raft,
-            clock: Clock::new(ledger.time, now),
+            clock: LogClock::new(ledger.time, now),
             ledger,
             carved: Carved::new(carved, applied),
             applied,
@@ -207,6 +211,9 @@ impl Replica {
         if self.shunned.is_some_and(|(member, until)| member == from && now < until) {
             return;
         }
+        if matches!(message, keelway_raft::Message::PreVote(_) | keelway_raft::Message::Vote(_)) {
+            host.clocks.tell(from.node, TELL_CANDIDATES_EVERY, host.now, &mut host.out);
+        }
         let mut too_early = false;
         if let keelway_raft::Message::Append { term, prev_index, entries, commit, .. } = &mut message
             && !entries.is_empty()
@@ -220,7 +227,7 @@ impl Replica {
             }
             if *term >= self.raft.term() && *prev_index <= self.raft.last_index() {
                 let settled = usize::try_from(commit.saturating_sub(*prev_index)).unwrap_or(usize::MAX);
-                too_early = self.has_future_batch(entries, *term, settled, host.now.wall);
+                too_early = self.has_future_batch(entries, *term, settled, host);
             }
         }
         if too_early {
@@ -234,11 +241,13 @@ impl Replica {
         self.dismiss_if_stray(from, host);
     }
 
-    /// Whether a new batch would take log time far past this node's clock. One that is committed or
-    /// of an earlier term is taken as it is: refusing it could stop the committee for good.
-    fn has_future_batch(&self, entries: &[Entry<Member>], term: u64, settled: usize, wall: Time) -> bool {
-        let held = self.slots.iter().rev().find_map(Slot::time).unwrap_or(self.ledger.time);
-        let mut latest = if rule("core.clock_judges_only_rises") { wall.max(held) } else { wall };
+    /// Whether a new batch would take log time far past this node's clock. A sound leader stamps only what a
+    /// majority's clocks have reached, so this guards against a faulty build. A batch that is committed or of an
+    /// earlier term is taken as it is: refusing it could stop the committee for good.
+    fn has_future_batch(&self, entries: &[Entry<Member>], term: u64, settled: usize, host: &Host) -> bool {
+        let held = self.slots.iter().rev().find_map(Slot::time).max(Some(self.clock.read(host.now.elapsed)));
+        let held = held.filter(|_| rule("core.clock_judges_only_rises")).unwrap_or_default();
+        let mut latest = host.clocks.own(host.now).max(held);
         entries.iter().enumerate().any(|(at, entry)| {
             let (before, time) = (latest, Batch::time_of(&entry.data).unwrap_or_default());
             latest = latest.max(time);

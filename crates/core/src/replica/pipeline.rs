@@ -4,6 +4,7 @@ use super::{Replica, SHUN_FOR};
 use crate::Event;
 use crate::batch::{Batch, Op};
 use crate::candidate::{Candidate, Check, Effects, Part};
+use crate::clocks::LogClock;
 use crate::host::Host;
 use crate::message::MemberMessage;
 use crate::storage::Placed;
@@ -82,7 +83,7 @@ impl Replica {
         }
         self.checked = 0;
         self.carved.rewind();
-        self.clock.set(self.ledger.time, host.now.elapsed);
+        self.clock = LogClock::new(self.ledger.time, host.now.elapsed);
     }
 
     pub(super) fn drop_slots_through(&mut self, index: Index) {

@@ -14,7 +14,10 @@ pub(super) struct Survey {
     /// Where to go on, in the order of asking.
     pub next_carved: Option<Prefix>,
     pub next_birth: Option<Prefix>,
+    next_floor: Option<NsId>,
     next_listed: Option<NsId>,
+    /// A floor rises with no new entry, so the list does not show it.
+    pub floors: Vec<(NsId, Seq)>,
     /// The unexplained gap for which its namespace was last listed anew, in case the trim was newer than the list.
     pub relisted: Option<(NsId, Seq)>,
 }
@@ -29,6 +32,8 @@ impl Survey {
             settled: PrefixMap::default(),
             next_carved: is_bare.then_some(committee),
             next_birth: None,
+            next_floor: rule("core.catch_up_carries_floors").then(|| *committee.ids().start()),
+            floors: Vec::new(),
             next_listed: Some(*committee.ids().start()),
             relisted: None,
         };
@@ -45,12 +50,22 @@ impl Survey {
     pub fn next_want(&self, changed_since: Time) -> Option<Want> {
         let carved = self.next_carved.map(|from| Want::Carved(self.offer.base.index, from));
         let list = self.next_listed.map(|from| Want::List { from, changed_since });
-        carved.or(self.next_birth.map(Want::Births)).or(list)
+        carved.or(self.next_birth.map(Want::Births)).or(self.next_floor.map(Want::Floors)).or(list)
+    }
+
+    pub fn add_floors(&mut self, mut floors: Vec<(NsId, Seq)>, next: Option<NsId>) {
+        floors.retain(|(ns, _)| self.must_copy(*ns));
+        self.floors.append(&mut floors);
+        self.next_floor = next.and_then(|next| self.skip_settled(next));
+    }
+
+    fn must_copy(&self, ns: NsId) -> bool {
+        self.committee.covers(ns) && !self.is_settled(ns)
     }
 
     /// Takes a part of the list, and returns those on it that this catch-up must copy.
     pub fn listed(&mut self, mut sizes: Vec<(NsId, Seq)>, next: Option<NsId>) -> Vec<(NsId, Seq)> {
-        sizes.retain(|(ns, _)| self.committee.covers(*ns) && !self.is_settled(*ns));
+        sizes.retain(|(ns, _)| self.must_copy(*ns));
         match self.relisted {
             Some((gap, _)) => sizes.retain(|(ns, _)| *ns == gap),
             None => self.next_listed = next.and_then(|next| self.skip_settled(next)),

@@ -6,14 +6,15 @@
 
 mod retention;
 
+pub(crate) use retention::Retentions;
+
 use crate::committees::Committees;
 use crate::host::Host;
 use crate::job::Work;
 use crate::storage::Storage;
 use keelway_format::{Action, Change, Entry, NsId, Prefix, Retention, Seq, Time};
-use keelway_marks::mark;
+use keelway_marks::{mark, rule};
 use keelway_store::{self as store, Cleaner, Disk, Pos, Removal, Scrubber, StoreError};
-use retention::Retentions;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -33,7 +34,7 @@ pub(crate) enum Chore {
 
 pub(crate) enum Finished {
     Forgot { committee: Prefix, gone: Vec<NsId>, next: Option<NsId> },
-    Floors(Vec<(NsId, Seq)>),
+    Floors(Vec<(NsId, Retention, Seq)>),
     Cleaned(Cleaner, bool),
     Scrubbed(Scrubber, bool),
     FreeBytes(u64),
@@ -52,8 +53,9 @@ impl Chore {
                 Finished::Forgot { committee, gone, next }
             }
             Self::Retain(namespaces) => {
-                let floor =
-                    |(ns, retention, now)| Ok((ns, store::retention_floor(disk, ns, retention, now)?));
+                let floor = |(ns, retention, now)| {
+                    Ok((ns, retention, store::retention_floor(disk, ns, retention, now)?))
+                };
                 Finished::Floors(namespaces.into_iter().map(floor).collect::<Result<_, StoreError>>()?)
             }
             Self::Clean(mut cleaner, pinned) => {
@@ -91,17 +93,8 @@ pub(crate) struct Upkeep {
 }
 
 impl Upkeep {
-    pub fn new(
-        retained: BTreeMap<NsId, Retention>,
-        unexplained: BTreeMap<NsId, Seq>,
-        scrub_at: Duration,
-    ) -> Self {
-        Self {
-            retention: Retentions::new(retained, unexplained),
-            scrub_at,
-            clean_after: Some(0),
-            ..Self::default()
-        }
+    pub fn new(retention: Retentions, scrub_at: Duration) -> Self {
+        Self { retention, scrub_at, clean_after: Some(0), ..Self::default() }
     }
 
     /// Forgets the committee's namespaces, once the index says that this node has left it.
@@ -116,11 +109,15 @@ impl Upkeep {
                 let floor = match *change {
                     Change::Trim { floor } => floor.min(entry.seq),
                     Change::Delete => {
-                        self.retention.set(ns, Retention::default(), storage);
+                        self.retention.forget(ns, storage);
                         entry.seq + 1
                     }
                     Change::SetRetention(retention) => {
                         self.retention.set(ns, retention, storage);
+                        if retention == Retention::default() {
+                            // A member that catches up may yet hear of a floor from before this entry.
+                            self.retention.raise(ns, 1, storage);
+                        }
                         continue;
                     }
                     _ => continue,
@@ -138,6 +135,15 @@ impl Upkeep {
         self.trim(ns, last + 1, storage);
         if !is_deleted {
             self.retention.skip(ns, last, storage);
+        }
+    }
+
+    /// Takes a committed floor. No leader's word drops the entries of a namespace that has never had a retention.
+    pub fn trim_to_agreed(&mut self, ns: NsId, floor: Seq, storage: &mut Storage) {
+        if floor > 1 && self.retention.floor(ns).is_some() {
+            self.retention.raise(ns, floor, storage);
+            // Catch-up may have brought the floor before the entries, so one that is known is trimmed to again.
+            self.trim(ns, floor, storage);
         }
     }
 
@@ -190,7 +196,7 @@ pub(crate) fn deadline(host: &Host) -> Option<Duration> {
 fn measure(host: &Host) -> Option<Chore> {
     let (at, when) = host.upkeep.measured;
     let grown = host.storage.end().0 - at.0 > host.tuning.reserve_bytes / 16
-        || (host.tuning.reserve_bytes == 0 && !keelway_marks::rule("core.measuring_waits_for_growth"));
+        || (host.tuning.reserve_bytes == 0 && !rule("core.measuring_waits_for_growth"));
     let old = when + host.tuning.retain_every <= host.now.elapsed
         && (host.is_nearly_full() || host.storage.end() > at);
     (host.upkeep.free_bytes.is_none() || grown || old).then_some(Chore::Measure)
@@ -215,7 +221,7 @@ fn forget(committees: &Committees, host: &mut Host) -> Option<Chore> {
     Some(Chore::Forget { committee, from, kept })
 }
 
-/// Age is judged by committed log time, so one member's wrong clock drops nothing.
+/// Age is judged by the time that a majority's clocks have reached, even where log time is ahead of that.
 fn retain(committees: &mut Committees, host: &mut Host) -> Option<Chore> {
     let (upkeep, now) = (&mut host.upkeep, host.now);
     let mut namespaces = Vec::new();
@@ -224,9 +230,9 @@ fn retain(committees: &mut Committees, host: &mut Host) -> Option<Chore> {
             upkeep.retention.park(ns, &mut host.storage);
             continue;
         };
-        namespaces.push((ns, retention, replica.ledger.time.min(now.wall)));
-        if let Some(lead) = replica.lead.as_mut().filter(|_| retention.max_age_ms.is_some()) {
-            lead.advance_time();
+        if replica.lead.is_some() {
+            let time = host.clocks.agreed(replica.raft.config(), now).unwrap_or_default();
+            namespaces.push((ns, retention, time));
         }
     }
     Some(Chore::Retain(namespaces))
@@ -239,7 +245,7 @@ fn clean(host: &Host) -> Option<Chore> {
     (due && storage.is_index_free()).then(|| Chore::Clean(upkeep.cleaner.clone(), storage.pinned))
 }
 
-pub(crate) fn finished(finished: Finished, host: &mut Host) {
+pub(crate) fn finished(finished: Finished, committees: &mut Committees, host: &mut Host) {
     let is_nearly_full = host.is_nearly_full();
     let Host { upkeep, storage, tuning, now, .. } = host;
     (upkeep.busy, upkeep.forgetting, storage.lent) = (false, None, false);
@@ -255,9 +261,11 @@ pub(crate) fn finished(finished: Finished, host: &mut Host) {
             }
         }
         Finished::Floors(floors) => {
-            for (ns, floor) in floors {
-                if upkeep.retention.raise(ns, floor) {
-                    upkeep.trim(ns, floor, storage);
+            for (ns, retention, floor) in floors {
+                if upkeep.retention.floor(ns).is_some_and(|agreed| agreed < floor)
+                    && let Some(lead) = committees.owner(ns).and_then(|replica| replica.lead.as_mut())
+                {
+                    lead.trim(ns, floor, retention);
                 }
             }
         }

@@ -138,6 +138,7 @@ fn an_answer_for_a_gateways_earlier_start_reaches_none_of_its_new_clients() {
         stage.request(D, read(1, Some(token)));
         stage.run_for(ms(50))?;
         stage.restart(D);
+        stage.run_for(ms(50))?;
         stage.tell("a stranger has the same session number, and uses the same tag");
         stage.request(D, read(2, None));
         stage.run_for(ms(50))?;

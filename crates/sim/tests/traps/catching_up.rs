@@ -136,8 +136,9 @@ fn a_newcomer_goes_by_the_latest_retention_among_trimmed_entries() {
         stage.change(Change::Trim { floor: lifted + 1 })?;
         stage.run_for(ms(1_000))?;
         stage.move_to(root(), &[A, B, D])?;
+        stage.make_leader(root(), D)?;
         bids(&mut stage, 100)?;
-        stage.run_for(ms(10_000))?;
+        stage.run_for(ms(30_000))?;
         expect(floor(&stage, D) == lifted + 1, "D keeps what the others keep")?;
         stage.end()
     });

@@ -106,9 +106,10 @@ fn a_late_answer_to_a_querys_first_sending_is_not_called_a_lie() {
         stage.run_for(ms(20))?;
         stage.world.save(user, stage.app.ns, &stage.bidder, Action::data("the third"))?;
         stage.tell("D gives up, and the reader asks again");
-        stage.run_for(ms(600))?;
+        stage.run_for(ms(250))?;
         stage.cut_one_way(Party::Node(B), Party::Node(A));
         stage.cut_one_way(Party::Node(C), Party::Node(A));
+        stage.run_for(ms(350))?;
         stage.release(A);
         stage.run_for(ms(20))?;
         stage.mend();

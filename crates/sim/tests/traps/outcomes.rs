@@ -31,11 +31,13 @@ fn trap_02_a_key_that_is_not_yet_a_writer_is_not_refused() {
 fn trap_03_a_write_that_a_fast_clock_expired_stays_expired() {
     needs("core.log_time_never_falls", REFUSED_BUT_SAVED, || {
         let mut stage = Stage::new()?;
-        stage.tell("A's clock is four seconds fast, so it refuses a bid that has three to live");
-        stage.hosts[A].clock_ms = 4_000;
+        stage.tell("the members' clocks are four seconds fast, so they refuse a bid that has three to live");
+        stage.restart_with_clocks(4_000)?;
         let bid = stage.signed_bid("late?", 3_000);
         expect(matches!(stage.offer(A, &bid)?, Outcome::Refused(Refusal::Expired { .. })), "it expires")?;
-        stage.tell("A dies, and a copy reaches its successor, whose clock is right");
+        stage.tell("A dies, and a copy reaches its successor once the clocks are right");
+        stage.hosts.iter_mut().for_each(|host| host.clock_ms = 0);
+        stage.run_for(ms(100))?;
         stage.kill(A);
         stage.offer(B, &bid)?;
         stage.end()
@@ -64,17 +66,24 @@ fn trap_05_a_time_stamp_that_is_cut_leaves_no_id_forgotten() {
         let (bid, app) = (stage.signed_bid("once", 100_000), stage.app.clone());
         expect(stage.offer(A, &bid)? == Outcome::Saved(3), "it is saved")?;
         stage.run_for(ms(1_000))?;
+        let set_clocks = |stage: &mut Stage, clock_ms| {
+            [A, B, C].into_iter().for_each(|node| stage.hosts[node].clock_ms = clock_ms);
+        };
+        stage.tell("the members start with fast clocks, so they believe those whenever they are fast again");
+        set_clocks(&mut stage, 200_000);
         [A, B, C].into_iter().for_each(|node| stage.restart(node));
+        set_clocks(&mut stage, 0);
         for node in [A, B] {
             stage.tell("a cut-off leader wakes the namespace for a batch stamped past the bid's deadline");
-            stage.make_leader(root(), node)?;
+            stage.make_leader(root(), C)?;
             let (user, other) = (stage.via(node), stage.app_under(root()));
-            expect(stage.ask(user, &other, Question::Head, ms(1_000))?.is_ok(), "its gateway finds it")?;
+            expect(stage.ask(user, &other, Question::Head, ms(1_000))?.is_ok(), "its client connects")?;
+            set_clocks(&mut stage, 200_000);
+            stage.make_leader(root(), node)?;
             stage.isolate(&[node]);
-            stage.hosts[node].clock_ms = 200_000;
             expect(stage.ask(user, &app, Question::Head, ms(100))?.is_err(), "it gets no answer")?;
-            stage.tell("its clock is set right, and a new leader cuts that batch");
-            stage.hosts[node].clock_ms = 0;
+            stage.tell("the clocks are set right, and a new leader cuts that batch");
+            set_clocks(&mut stage, 0);
             stage.run_for(ms(8_000))?;
             stage.isolate_instead(&[]);
             stage.run_for(ms(3_000))?;
@@ -185,13 +194,14 @@ fn trap_09_a_revoked_key_does_not_return_by_invitation() {
 fn trap_10_a_committee_goes_on_after_its_clocks_were_a_year_ahead() {
     let script = || {
         let mut stage = Stage::new()?;
-        stage.tell("every member's clock jumps a year ahead, and a bid commits");
-        [A, B, C].into_iter().for_each(|node| stage.hosts[node].clock_ms = 365 * 86_400_000);
+        stage.tell("every member's clock is a year ahead when it starts, and a bid commits");
+        stage.restart_with_clocks(365 * 86_400_000)?;
+        let term = stage.term(A);
         stage.bid(A, "from the future")?;
         stage.tell("the clocks are corrected, and bids go on");
         [A, B, C].into_iter().for_each(|node| stage.hosts[node].clock_ms = 0);
         stage.bid(D, "from the present")?;
-        expect(stage.replica(A, root()).is_some_and(|a| a.leads && a.term == 1), "nobody is deposed")?;
+        expect(stage.replica(A, root()).is_some_and(|a| a.leads && a.term == term), "nobody is deposed")?;
         stage.tell("deadlines still pass, though no clock will reach log time for a year");
         let soon = Time(stage.replica(A, root()).expect("A is a member").log_time_ms + 500);
         let late = stage.world.sign(stage.app.ns, &stage.bidder, Action::data("late"), soon);

@@ -184,8 +184,9 @@ fn trap_20_a_member_that_comes_back_with_less_loses_its_mark() {
     needs("raft.progress_resets", OVERRATED, || {
         let mut stage = Stage::new()?;
         let backup = stage.hosts[B].memory.backup();
-        stage.bid(A, "which B forgets")?;
+        // A keeps its log for C, so B is sent that, and waits for no catch-up.
         stage.isolate(&[C]);
+        stage.bid(A, "which B forgets")?;
         for is_slow in [false, true] {
             stage.tell("B is restored. The first time, it goes on to acknowledge all that A has");
             stage.restore(B, &backup);

@@ -137,6 +137,15 @@ impl Stage {
         self.start(node);
     }
 
+    /// Has A lead again after every member has started with its clock so far ahead, and so believes it.
+    pub fn restart_with_clocks(&mut self, clock_ms: i64) -> Verdict {
+        for node in [A, B, C] {
+            self.hosts[node].clock_ms = clock_ms;
+            self.restart(node);
+        }
+        self.make_leader(root(), A)
+    }
+
     /// Loses what waits on the links that are cut, and cuts off `nodes` instead.
     pub fn isolate_instead(&mut self, nodes: &[usize]) {
         self.lose_waiting();

@@ -1,0 +1,59 @@
+//! The time that a leader stamps on its batches, and what it can tell an operator about its members' clocks.
+
+use super::Lead;
+use crate::Now;
+use crate::clocks::{Clocks, TOLERANCE_MS, ahead_ms};
+use crate::host::Host;
+use crate::replica::Replica;
+use crate::status::ClockFault;
+use keelway_format::Time;
+use keelway_marks::{mark, rule};
+use std::time::Duration;
+
+/// How long a new leader waits for more clocks if one of those that it has heard is well ahead of the rest.
+const CLOCKS_WAIT: Duration = Duration::from_millis(500);
+/// A clock that is further than this from its committee's is reported. Slow links add to the difference.
+const REPORTED_MS: u64 = 2 * TOLERANCE_MS;
+
+impl Lead {
+    /// The time for a batch made now, or None if the leader must first hear more of the members' clocks.
+    ///
+    /// A leader that has just started knows only the time of its last batch, which may be long past. The
+    /// first clocks that it hears may include one that is far behind.
+    pub(super) fn time_to_stamp(&mut self, replica: &mut Replica, host: &Host) -> Option<Time> {
+        let (now, config) = (host.now, replica.raft.config());
+        let (agreed, run_on) = (host.clocks.agreed(config, now), replica.clock.read(now.elapsed));
+        let time =
+            agreed.filter(|agreed| *agreed > run_on || !rule("core.log_time_never_falls")).unwrap_or(run_on);
+        if !self.has_stamped {
+            let is_ahead = |node| host.clocks.of(node, now) > Some(time.plus_ms(TOLERANCE_MS));
+            let is_disputed = config.all_voters().any(|voter| is_ahead(voter.node));
+            let has_waited = self.care.leads_since + CLOCKS_WAIT <= now.elapsed;
+            self.has_stamped =
+                agreed.is_some() && (!is_disputed || has_waited || !rule("core.disputed_time_waits"));
+            if agreed.is_none() && has_waited {
+                // Every vote and every exchange brings a clock, so this leader has lost its majority.
+                mark("core.leader_hears_no_clocks");
+                replica.raft.resign(now.elapsed);
+            }
+        }
+        self.has_stamped.then_some(time)
+    }
+}
+
+impl Replica {
+    /// What is wrong with the committee's clocks. Only its leader hears them all.
+    pub fn clock_faults(&self, clocks: &Clocks, now: Now) -> Vec<ClockFault> {
+        let config = self.raft.config();
+        let Some(agreed) = clocks.agreed(config, now).filter(|_| self.raft.is_leader()) else {
+            return Vec::new();
+        };
+        let off = |time| Some(ahead_ms(time, agreed)).filter(|ms| ms.unsigned_abs() > REPORTED_MS);
+        let members = config.all_voters().filter_map(|voter| {
+            Some(ClockFault::Differs { node: voter.node, ahead_ms: off(clocks.of(voter.node, now)?)? })
+        });
+        let log = off(self.clock.read(now.elapsed).max(agreed))
+            .map(|ahead_ms| ClockFault::LogAhead { committee: self.committee, ahead_ms });
+        members.chain(log).collect()
+    }
+}

@@ -1,0 +1,163 @@
+//! Wrong clocks. The world itself fails any script in which something ends before its true time.
+
+use crate::stage::*;
+use keelway_core::ClockFault;
+use keelway_format::{Action, Change, Invitation, Refusal, Retention, Role};
+use keelway_protocol::{Answer, Draft, Outcome, Question};
+use keelway_sim::{Failure, ms};
+
+const HOUR_MS: u64 = 3_600_000;
+const DAY_MS: i64 = 86_400_000;
+const UNTIMELY: &str = "before its true time";
+
+/// An auction that keeps its entries for an hour, and closes in two.
+fn timed_auction() -> Result<Stage, Failure> {
+    let mut stage = Stage::new()?;
+    stage.change(Change::SetRetention(Retention { max_age_ms: Some(HOUR_MS), max_bytes: None }))?;
+    stage.change(Change::CloseAt(Some(stage.time().plus_ms(2 * HOUR_MS))))?;
+    stage.bid(A, "early")?;
+    Ok(stage)
+}
+
+/// Nothing has been dropped, the auction is open, and a new invitation works.
+fn is_unharmed(mut stage: Stage) -> Verdict {
+    stage.run_for(ms(12_000))?;
+    let (user, app, inviter, guest) = (stage.via(B), stage.app.clone(), stage.new_key(), stage.new_key());
+    expect(stage.floor(user, &app)? == 1, "every entry is kept")?;
+    let grant = Change::Grant { role: Role::Inviter, keys: vec![inviter.public()] };
+    stage.save(user, app.ns, &app.owner, Action::change(grant))?;
+    let invitation = Invitation::sign(&inviter, app.ns, guest.public(), false, stage.time().plus_ms(60_000));
+    let bid = stage.send(user, Draft::data(app.ns, &guest, "invited").invitation(invitation), ms(10_000));
+    expect(matches!(stage.await_outcome(bid)?, Outcome::Saved(_)), "a guest bids")?;
+    expect(faults(&stage).is_empty(), "no fault is left to report")?;
+    stage.end()
+}
+
+fn faults(stage: &Stage) -> Vec<ClockFault> {
+    stage.nodes().filter_map(|node| stage.status(node)).flat_map(|status| status.clock_faults).collect()
+}
+
+fn start_with_clock(stage: &mut Stage, node: usize, clock_ms: i64) {
+    stage.hosts[node].clock_ms = clock_ms;
+    stage.restart(node);
+}
+
+#[test]
+fn a_leaders_wrong_clock_ends_nothing_though_its_batch_outlives_its_term() {
+    let script = |is_restarted: bool| {
+        let mut stage = timed_auction()?;
+        stage.tell("C is down, the leader's clock is a day ahead, and somebody bids");
+        stage.kill(C);
+        stage.hosts[A].clock_ms = DAY_MS;
+        if is_restarted {
+            stage.restart(A);
+            stage.make_leader(root(), A)?;
+        }
+        let (bid, term) = (stage.signed_bid("meanwhile", 60_000), stage.term(A));
+        let outcome = stage.offer(B, &bid)?;
+        stage.tell("C returns, and the clock is put right");
+        stage.start(C);
+        stage.hosts[A].clock_ms = 0;
+        stage.run_for(ms(10_000))?;
+        stage.offer(B, &bid)?;
+        expect(outcome == Outcome::Saved(6) && stage.term(A) == term, "the committee never paused")?;
+        is_unharmed(stage)
+    };
+    holds(|| script(false));
+    needs("core.time_needs_a_majority", UNTIMELY, || script(true));
+}
+
+#[test]
+fn a_brief_jump_of_every_clock_ends_nothing_and_is_reported() {
+    needs("core.jumps_must_last", UNTIMELY, || {
+        let mut stage = timed_auction()?;
+        stage.hosts.iter_mut().for_each(|host| host.clock_ms = DAY_MS);
+        stage.run_for(ms(120_000))?;
+        stage.bid(D, "during the jump")?;
+        let jumped = ClockFault::Jumped { node: stage.key_of(B), ahead_ms: DAY_MS };
+        let is_near = |fault: &ClockFault| {
+            matches!(*fault, ClockFault::Jumped { ahead_ms, .. } if (ahead_ms - DAY_MS).abs() < 2)
+                && fault.node() == jumped.node()
+        };
+        expect(faults(&stage).iter().any(is_near), "the jump is reported")?;
+        stage.hosts.iter_mut().for_each(|host| host.clock_ms = 0);
+        is_unharmed(stage)
+    });
+}
+
+#[test]
+fn clocks_that_started_behind_and_were_put_right_are_believed_in_the_end() {
+    holds(|| {
+        let mut stage = timed_auction()?;
+        [A, B, C].into_iter().for_each(|node| stage.kill(node));
+        stage.run_for(ms(2 * HOUR_MS))?;
+        [A, B, C].into_iter().for_each(|node| start_with_clock(&mut stage, node, -DAY_MS));
+        stage.run_for(ms(1_000))?;
+        stage.hosts.iter_mut().for_each(|host| host.clock_ms = 0);
+        stage.run_for(ms(630_000))?;
+        expect(stage.try_bid(D, "late")? == Outcome::Refused(Refusal::Closed), "the auction has closed")?;
+        stage.end()
+    });
+}
+
+#[test]
+fn a_leader_whose_clock_is_ahead_keeps_the_lead_and_names_itself() {
+    holds(|| {
+        let mut stage = timed_auction()?;
+        start_with_clock(&mut stage, A, 25_000);
+        stage.make_leader(root(), A)?;
+        let term = stage.term(A);
+        for _ in 0..10 {
+            stage.run_for(ms(6_000))?;
+            stage.bid(B, "a bid")?;
+        }
+        expect(stage.term(A) == term, "nobody is deposed")?;
+        let named = Vec::from_iter(faults(&stage).iter().map(ClockFault::node));
+        expect(named == [Some(stage.key_of(A))], "its clock alone is reported")?;
+        stage.end()
+    });
+}
+
+#[test]
+fn one_slow_clock_holds_no_closing_back_from_a_leader_that_has_just_started() {
+    needs("core.disputed_time_waits", "the auction has closed", || {
+        let mut stage = Stage::new()?;
+        stage.change(Change::CloseAt(Some(stage.time().plus_ms(20_000))))?;
+        let bid = stage.signed_bid("late", 100_000);
+        [A, B, C].into_iter().for_each(|node| stage.kill(node));
+        stage.run_for(ms(40_000))?;
+        stage.tell("past the closing time A and B elect a leader, B's clock is a day slow, and C comes a moment later");
+        stage.start(A);
+        start_with_clock(&mut stage, B, -DAY_MS);
+        stage.insist("an election", |world| world.leader(root()).is_some())?;
+        let (leader, user) = (stage.leader(root()).expect("it was elected"), stage.via(A));
+        stage.plant(leader, &bid);
+        stage.run_for(ms(50))?;
+        stage.start(C);
+        let bid = stage.submit(user, &bid, ms(10_000));
+        expect(stage.await_outcome(bid)? == Outcome::Refused(Refusal::Closed), "the auction has closed")?;
+        stage.end()
+    });
+}
+
+#[test]
+fn log_time_that_a_majority_took_ahead_is_reported_and_drops_nothing_once_clocks_are_right() {
+    holds(|| {
+        let mut stage = Stage::new()?;
+        stage.bid(A, "early")?;
+        [A, B, C].into_iter().for_each(|node| start_with_clock(&mut stage, node, DAY_MS));
+        stage.bid(A, "from tomorrow")?;
+        stage.hosts.iter_mut().for_each(|host| host.clock_ms = 0);
+        stage.run_for(ms(30_000))?;
+        stage.change(Change::SetRetention(Retention { max_age_ms: Some(HOUR_MS), max_bytes: None }))?;
+        stage.run_for(ms(30_000))?;
+        let (user, app) = (stage.via(B), stage.app.clone());
+        expect(stage.floor(user, &app)? == 1, "every entry is kept")?;
+        expect(
+            matches!(stage.ask(user, &app, Question::Head, ms(1_000))?, Ok(Answer::Head(_))),
+            "tokens work",
+        )?;
+        expect(faults(&stage).iter().any(|fault| fault.node().is_none()), "log time is reported")?;
+        stage.end()
+    });
+}

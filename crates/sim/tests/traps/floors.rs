@@ -1,0 +1,79 @@
+//! A retention has one floor. The world itself fails any script in which a reader sees it fall.
+
+use crate::stage::*;
+use keelway_core::Lane;
+use keelway_format::{Change, Retention, Seq};
+use keelway_sim::{Failure, ms};
+
+const FELL: &str = "the floor fell";
+
+fn keep_bytes(max_bytes: Option<u64>) -> Change {
+    Change::SetRetention(Retention { max_age_ms: None, max_bytes })
+}
+
+fn bids(stage: &mut Stage, count: usize) -> Verdict {
+    (0..count).try_for_each(|_| stage.bid(A, "a bid").map(drop))
+}
+
+fn floor_under(stage: &mut Stage, leader: usize) -> Result<Seq, Failure> {
+    stage.make_leader(root(), leader)?;
+    let (user, app) = (stage.via(leader), stage.app.clone());
+    stage.floor(user, &app)
+}
+
+#[test]
+fn a_member_that_has_not_cleaned_its_disk_serves_nothing_below_the_floor() {
+    needs("core.reads_go_by_the_agreed_floor", FELL, || {
+        let mut stage = Stage::new()?;
+        stage.change(keep_bytes(Some(2_000)))?;
+        bids(&mut stage, 30)?;
+        stage.run_for(ms(4_000))?;
+        stage.hold(B, Lane::Index);
+        stage.run_for(ms(2_000))?;
+        let floor = floor_under(&mut stage, A)?;
+        expect(floor > 10 && floor_under(&mut stage, B)? == floor, "both report one floor")?;
+        stage.end()
+    });
+}
+
+#[test]
+fn a_floor_outlasts_its_retention_restarts_and_catch_up() {
+    needs("core.catch_up_carries_floors", FELL, || {
+        let mut plan = plan();
+        plan.tuning.log_window_bytes = 0;
+        let mut stage = Stage::with(plan)?;
+        bids(&mut stage, 30)?;
+        stage.run_for(ms(1_000))?;
+        stage.kill(C);
+        stage.change(keep_bytes(Some(2_000)))?;
+        stage.run_for(ms(7_000))?;
+        stage.change(keep_bytes(None))?;
+        let floor = floor_under(&mut stage, A)?;
+        stage.start(C);
+        stage.run_for(ms(10_000))?;
+        [A, B, C].into_iter().for_each(|node| stage.restart(node));
+        for node in [A, B, C] {
+            expect(floor > 10 && floor_under(&mut stage, node)? == floor, "all report one floor")?;
+        }
+        stage.end()
+    });
+}
+
+#[test]
+fn nothing_goes_after_a_retention_is_lifted() {
+    needs("core.lifted_retention_drops_nothing", "every entry is kept", || {
+        let mut stage = Stage::new()?;
+        bids(&mut stage, 30)?;
+        stage.tell("the leader's look for entries past the retention is held up until that is lifted");
+        stage.hold(A, Lane::Read);
+        stage.change(keep_bytes(Some(2_000)))?;
+        stage.run_for(ms(100))?;
+        stage.change(keep_bytes(None))?;
+        stage.release(A);
+        stage.run_for(ms(60_000))?;
+        for node in [A, B, C] {
+            expect(floor_under(&mut stage, node)? == 1, "every entry is kept")?;
+        }
+        stage.end()
+    });
+}

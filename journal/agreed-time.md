@@ -1,0 +1,48 @@
+# A committee's time is its majority's
+
+## The problem
+
+Log time closes auctions, expires invitations and tokens, and ages entries out. It cannot go back, or a write that was refused as expired could land later (trap 3).
+In 0.2.0 the leader stamped its own clock, and followers refused a batch that was over 5 s ahead of theirs. That check had to exempt batches of earlier terms, since Raft may have committed them.
+So with one member down, a leader whose clock had jumped a day was refused, was elected again for its longer log, and then passed. Entries with a retention of an hour were dropped, and a lot that was to close in two hours closed for ever.
+A jump on a majority passed at once. A member that was 25 s ahead was also given the lead for evenness, and lost it again, 76 times in a minute.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Refuse batches of earlier terms too | Such a batch may be committed. A committee whose clocks were once ahead would stop for good (trap 10) |
+| Let a follower vote only for a log whose time it accepts | The same: the only electable log may be the one that is ahead |
+| Let log time fall back after a jump | "Refused" would no longer be final, even for a namespace that does not exist yet, since its creation can expire |
+| Cap how fast log time may rise | After a night without writes, or a day's outage, it must leap, or bids land after the close |
+| Put each member's clock in its acknowledgement | It comes after the stamp, and an idle committee has none |
+| **Stamp only what a majority's clocks have reached** | Chosen. The wrong time never enters any log, so Raft has nothing to force on anybody |
+
+## The design
+
+- A node tells its time to a peer that talks to it, once in 10 s, and ahead of each vote. So a new leader knows a majority's clocks when it wins, with no further round trip. The cost is for each pair of nodes, not for each committee.
+- The leader carries each reading forward by its own monotonic clock. Delay only makes a reading early, and an early time ends nothing too soon.
+- The stamp is the majority's time, or else the last stamp carried forward. That loses one part in 1,024, so a monotonic clock that runs fast cannot ratchet log time ahead.
+- A node believes a forward step of over a second only once that very step has lasted 10 minutes. This is what keeps a majority's brief jump out. A step back is believed at once.
+- The followers' check stays, against a faulty build. A sound leader with a wrong clock no longer trips it, so it keeps the lead, and balancing has nothing to fight.
+
+## Wrong guesses
+
+- **That the leader should raise its time whenever it hears its members.** A majority that started with wrong clocks, and was put right before any write, still took log time ahead. Now only a stamp moves it.
+- **That two clocks of three are enough to start with.** A leader that has just restarted, and has heard only a member that is a day slow, stamped the time of its last batch, and took a bid after the close.
+  If any clock that it has heard is over a second ahead of its stamp, a new leader now waits up to 500 ms for the others.
+
+## What each part catches
+
+Seeds 2,010,000 to 2,011,000, judged by true time. All pass with every rule in place.
+
+| Rule left out | Seeds that fail |
+|---|---|
+| `core.time_needs_a_majority` | 157 |
+| `core.jumps_must_last` | 16 |
+
+## What is left
+
+- A majority that *starts* with clocks ahead, or stays ahead for 10 minutes, takes log time with it. A node cannot tell that from a long outage. `status` then names the committee, and retention still goes by the clocks.
+- A true step forward, as after a laptop's sleep, takes effect 10 minutes late if a majority takes it together. A restart makes it count at once.
+- With one member down, another's clock slow, and a leader that has just restarted, stamps are early until the third returns.
