@@ -1,5 +1,6 @@
 //! The handle that applications hold.
 
+use crate::changes::Changes;
 use crate::driver::{Callback, Driver, Listener, Message, Status};
 use crate::options::{ConnectError, Options};
 use crate::reader::Reader;
@@ -11,7 +12,7 @@ use futures::FutureExt;
 use keelway_format::wire::Location;
 use keelway_format::{
     Action, Certified, Change, FirstPolicy, Grants, Head, NodeInfo, NsId, PolicyPage, PublicKey, Role,
-    SecretKey, Time, Write, limits,
+    SecretKey, Time, Write,
 };
 use keelway_log::{PolicyTrail, audit};
 use keelway_protocol::{
@@ -271,14 +272,16 @@ impl Client {
     }
 
     /// Grants any number of keys, in as many entries as that takes. The outcome is that of the first
-    /// entry that fails, or else of the last. It is safe to repeat.
+    /// entry that fails, or else of the last. To name it, so that a repeat adds nothing, use [`Changes`].
     pub async fn grant(&self, ns: NsId, key: &SecretKey, role: Role, keys: &[PublicKey]) -> Written {
-        self.change_in_parts(ns, key, keys, |keys| Change::Grant { role, keys }).await
+        let changes = Changes::of_keys(keys, |keys| Change::Grant { role, keys });
+        self.change_all(ns, &Arc::new(key.clone()), &changes).await
     }
 
     /// Revokes keys for ever. Long lists are split as in [`Client::grant`].
     pub async fn revoke(&self, ns: NsId, key: &SecretKey, keys: &[PublicKey], grants: Grants) -> Written {
-        self.change_in_parts(ns, key, keys, |keys| Change::Revoke { keys, grants }).await
+        let changes = Changes::of_keys(keys, |keys| Change::Revoke { keys, grants });
+        self.change_all(ns, &Arc::new(key.clone()), &changes).await
     }
 
     /// A file that proves a write's outcome to anybody who knows the network ID. [`audit::verify`]
@@ -290,23 +293,6 @@ impl Client {
 
     fn start_write(&self, command: Command, done: impl FnOnce(Written) + Send + 'static) {
         self.command(self.id(), command, Some(Listener::Write(Callback::new(self.counted(done)))));
-    }
-
-    async fn change_in_parts(
-        &self,
-        ns: NsId,
-        key: &SecretKey,
-        keys: &[PublicKey],
-        change: impl Fn(Vec<PublicKey>) -> Change,
-    ) -> Written {
-        let mut parts = keys.chunks(limits::KEYS_PER_CHANGE);
-        let mut written = self.change(ns, key, change(parts.next().unwrap_or_default().to_vec())).await;
-        while written.saved().is_ok()
-            && let Some(part) = parts.next()
-        {
-            written = self.change(ns, key, change(part.to_vec())).await;
-        }
-        written
     }
 }
 

@@ -23,6 +23,7 @@
 //! this crate gives it sockets, timers and threads.
 
 mod bulk;
+mod changes;
 mod client;
 mod driver;
 mod options;
@@ -36,6 +37,7 @@ mod window;
 mod writer;
 
 pub use bulk::bulk_order;
+pub use changes::Changes;
 pub use client::{Client, Pending};
 pub use keelway_format as format;
 pub use keelway_log::{PolicyTrail, audit};

@@ -2,13 +2,13 @@
 
 use super::revocable::{self, Ungranted};
 use super::rights::{Granting, Revoking};
-use super::{change, sweep};
+use super::sweep;
 use crate::context::{Context, Signer};
 use crate::exit::{Exit, unknown_if_unheard};
 use crate::{print, print::Out, report::Report};
 use anyhow::{Result, bail};
 use futures::{Stream, StreamExt, TryStreamExt, future, stream};
-use keelway_client::{Draft, Outcome, Read, ReadError};
+use keelway_client::{Changes, Draft, Outcome, Read, ReadError};
 use keelway_format::{Action, Change, Entry, Grants, NsId, PublicKey, Refusal, Seq, encode};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
@@ -140,7 +140,8 @@ async fn check_granted(context: &Context, catalog: NsId, keys: &[PublicKey]) -> 
 async fn change_all(context: &Context, out: &mut Out, app: String, changes: &[Change]) -> Result<Exit> {
     let (client, signer, catalog) = (context.client()?, &context.signer()?, context.ns(&app)?);
     let encoded = encode(changes);
-    let id = &format!("app/{}", hex::encode(Sha256::digest(&encoded)));
+    let named =
+        &Changes::new(changes.into()).named(Some(format!("app/{}", hex::encode(Sha256::digest(&encoded)))));
     // A revoked key must lose the catalog too, but a writer of lots has no business listing them.
     let itself = matches!(changes, [Change::Revoke { .. }, ..]).then_some(Listing {
         ns: catalog,
@@ -153,7 +154,7 @@ async fn change_all(context: &Context, out: &mut Out, app: String, changes: &[Ch
         |listing| listing.as_ref().map(|listing| listing.ns).unwrap_or_default(),
         |listing| async move {
             let listing = listing?;
-            anyhow::Ok((change::send(client, signer, listing.ns, changes, Some(id), None).await, listing))
+            anyhow::Ok((client.change_all(listing.ns, &signer.key, named).await, listing))
         },
     );
     let mut results = std::pin::pin!(results);

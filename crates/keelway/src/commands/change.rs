@@ -1,11 +1,11 @@
 //! The one way in which commands change a policy: send the change, or propose it to a file.
 
 use super::{proof, proposal};
-use crate::context::{Context, Signer};
+use crate::context::Context;
 use crate::values::{self, When};
 use crate::{exit::Exit, print::Out, report::Report, signals};
 use anyhow::{Result, ensure};
-use keelway_client::{Client, Draft, Written};
+use keelway_client::Changes;
 use keelway_format::{Action, Change, NsId, Seq, Time};
 use std::path::PathBuf;
 
@@ -66,12 +66,10 @@ impl Delivery {
         let signer = context.signer()?;
         let receipt_file = self.receipt.open()?;
         signals::defer()?;
-        // One automatic ID could not name several entries for a retry.
-        let drawn =
-            || (changes.len() > 1).then(|| format!("change-{}", hex::encode(rand::random::<[u8; 12]>())));
-        let id = self.id.or_else(drawn);
-        let written = send(context.client()?, &signer, ns, &changes, id.as_deref(), self.expect_seq).await;
-        let exit = Report::new(&written, id.as_deref(), Some(&signer.name)).counting(&changes).show(out)?;
+        let changes = Changes::new(changes).named(self.id).expecting(self.expect_seq);
+        let written = context.client()?.change_all(ns, &signer.key, &changes).await;
+        let exit =
+            Report::new(&written, changes.id(), Some(&signer.name)).counting(changes.list()).show(out)?;
         proof::save_receipt(context, &written, receipt_file)?;
         Ok(exit)
     }
@@ -92,26 +90,4 @@ pub fn spare_roster<'a>(
         )
     );
     Ok(())
-}
-
-/// Sends at least one change, in order, until one is not saved. The second's ID is `id/2`, and so on.
-pub async fn send(
-    client: &Client,
-    signer: &Signer,
-    ns: NsId,
-    changes: &[Change],
-    id: Option<&str>,
-    expect_seq: Option<Seq>,
-) -> Written {
-    let mut done = 0;
-    loop {
-        let id = id.map(|id| if done == 0 { id.to_owned() } else { format!("{id}/{}", done + 1) });
-        let expect_seq = expect_seq.map(|seq| seq.saturating_add(done as u64));
-        let draft = Draft::shared(ns, signer.key.clone(), Action::change(changes[done].clone()));
-        let written = client.send(Draft { id, expect_seq, ..draft }).await;
-        done += 1;
-        if done == changes.len() || written.saved().is_err() {
-            return written;
-        }
-    }
 }

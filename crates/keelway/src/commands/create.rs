@@ -3,7 +3,7 @@
 //! Entry 1 holds only the network, the owner and the name, so those give the ID offline. Each later
 //! step has a named ID, so repeating the command finishes what was begun and changes nothing else.
 
-use super::change::{self, Proposing};
+use super::change::Proposing;
 use super::ns::{self, Settings};
 use super::{app, lines, proposal, sweep, ticket};
 use crate::context::{Context, Signer};
@@ -11,7 +11,7 @@ use crate::exit::{Exit, unknown_if_unheard};
 use crate::{print, print::Escaped, print::Out, report::Report};
 use anyhow::{Context as _, Result, bail, ensure};
 use futures::{StreamExt, future};
-use keelway_client::{Client, Outcome, Written};
+use keelway_client::{Changes, Client, Outcome, Written};
 use keelway_format::{Action, Change, FirstPolicy, Network, NsId, Prefix, Refusal, Time, limits};
 use std::time::Duration;
 
@@ -131,8 +131,8 @@ impl Creator<'_> {
         for setting in &self.settings {
             if written.saved().is_ok() {
                 let id = format!("create/{}", Action::change(setting.clone()).kind());
-                written =
-                    change::send(client, signer, ns, std::slice::from_ref(setting), Some(&id), None).await;
+                let changes = Changes::new(vec![setting.clone()]).named(Some(id));
+                written = client.change_all(ns, &signer.key, &changes).await;
                 step = Some("it exists, but a setting is not saved");
             }
         }

@@ -13,8 +13,8 @@ use std::path::PathBuf;
 pub struct Args {
     /// A namespace's name or ID
     ns: String,
-    /// The first entry: a number, `last`, or `next` for new entries only
-    #[arg(long, value_name = "N", default_value = "1", value_parser = start)]
+    /// The first entry: a number, `earliest` that is kept, `last`, or `next` for new entries only
+    #[arg(long, value_name = "N", default_value = "earliest", value_parser = start)]
     from: Start,
     /// The last entry
     #[arg(long, value_name = "N")]
@@ -35,11 +35,13 @@ pub struct Args {
 
 pub fn start(text: &str) -> Result<Start, &'static str> {
     match text.to_ascii_lowercase().as_str() {
+        "earliest" => Ok(Start::Earliest),
         "last" => Ok(Start::Last),
         "next" => Ok(Start::Next),
-        number => {
-            number.parse().map(|seq: Seq| Start::At(seq.max(1))).or(Err("give a number, `last` or `next`"))
-        }
+        number => number
+            .parse()
+            .map(|seq: Seq| Start::At(seq.max(1)))
+            .or(Err("give a number, `earliest`, `last` or `next`")),
     }
 }
 
@@ -66,7 +68,11 @@ impl Args {
             );
             read.from = Start::After(cursor);
         }
+        let from_earliest = read.from == Start::Earliest;
         let mut reader = context.client()?.read(read).await?;
+        if from_earliest && let trimmed @ 1.. = reader.cursor().seq {
+            print::note(format_args!("Entries 1 to {trimmed} have been trimmed."));
+        }
         let to_terminal = std::io::stdout().is_terminal();
         loop {
             if let Some(path) = &self.cursor {

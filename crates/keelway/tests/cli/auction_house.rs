@@ -93,7 +93,7 @@ fn the_whole_story() {
 
     // Old bids are trimmed, and later the whole lot is deleted.
     by_partners(&format!("ns trim lot --below {}", winning["seq"]));
-    shell.fails(5, "keelway read lot --key auctioneer", &format!("read from {}", winning["seq"]));
+    shell.fails(5, "keelway read lot --key auctioneer --from 1", &format!("read from {}", winning["seq"]));
     assert_eq!(shell.data(&format!("keelway read lot --key auctioneer --from {}", winning["seq"])), ["130"]);
     assert_eq!(shell.ok(&format!("{may_write} alice --at {first_bid}")), "yes");
     shell.ok("keelway export lot --out trimmed --key auctioneer");

@@ -119,3 +119,16 @@ fn keys_are_private_and_never_replaced() {
     assert_eq!(shell.json(0, "keelway key show alice"), key);
     assert!(shell.ok("keelway completions bash").contains("may-write"));
 }
+
+#[test]
+fn every_start_works_on_a_trimmed_namespace() {
+    let shell = Shell::with_network(3);
+    shell.ok("keelway ns create log; seq 4 | keelway write log --lines; keelway ns trim log --below 4");
+    let plain = shell.exits(0, "keelway read log --raw --cursor place");
+    assert_eq!((&*plain.stdout, &*plain.stderr), ("3\n4\n", "Entries 1 to 3 have been trimmed.\n"));
+    assert_eq!(shell.json(0, "keelway read log --from last")["kind"], "trim");
+    assert_eq!(shell.ok("keelway read log --from next"), "");
+    shell.fails(5, "keelway read log --from 1", "read from 4");
+    shell.ok("keelway write log a; keelway ns trim log --below 8");
+    shell.fails(5, "keelway read log --cursor place", "read from 8");
+}
