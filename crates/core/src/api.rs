@@ -40,6 +40,8 @@ pub enum Input {
     Peer(PublicKey, PeerMessage),
     /// Messages to or from this peer may have been lost.
     PeerDown(PublicKey),
+    /// From a node that has proved its key and may be no peer. See [`crate::Node::introduction`].
+    Stranger(PublicKey, Box<crate::Introduction>),
     Done(Done),
 }
 

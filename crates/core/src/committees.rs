@@ -5,12 +5,13 @@
 //! takes the place of one that is here or that this node has left under that member number.
 
 use crate::Event;
+use crate::backlog::Backlog;
 use crate::host::{Host, Notice};
 use crate::message::{Envelope, MemberMessage};
 use crate::record::{Origin, Record, Row, Seat, Step};
 use crate::replica::{Replica, Saved};
 use bytes::Bytes;
-use keelway_format::{DiskId, Handover, Member, NsId, Prefix, PrefixMap};
+use keelway_format::{DiskId, Handover, Member, NsId, Prefix, PrefixMap, PublicKey};
 use keelway_marks::{mark, rule};
 use keelway_raft::Message::{Ack, Doubt, Miss, Resign};
 use keelway_raft::Vote;
@@ -20,6 +21,7 @@ use std::time::Duration;
 
 pub(crate) struct Committees {
     pub disk: DiskId,
+    pub backlog: Backlog,
     replicas: PrefixMap<Box<Replica>>,
     tombstones: BTreeMap<Prefix, u32>,
     /// To be driven in this poll.
@@ -48,6 +50,7 @@ impl Committees {
         let replica = |(committee, saved)| (committee, Box::new(Replica::new(committee, saved, host)));
         Self {
             disk,
+            backlog: Backlog::default(),
             replicas: saved.into_iter().map(replica).collect(),
             // Some may be known from the journal alone, and need their rows at the next checkpoint.
             unsaved: dirty.iter().chain(tombstones.keys()).copied().collect(),
@@ -72,6 +75,11 @@ impl Committees {
 
     pub fn iter(&self) -> impl Iterator<Item = &Replica> {
         self.replicas.values().map(|replica| &**replica)
+    }
+
+    /// The nodes that sit with this one, some more than once.
+    pub fn colleagues(&self) -> impl Iterator<Item = PublicKey> {
+        self.iter().flat_map(|replica| replica.raft.config().members()).map(|member| member.node)
     }
 
     /// Shows `visit` every replica, and drives those for which it returns true.
@@ -138,6 +146,7 @@ impl Committees {
     fn retire(&mut self, committee: Prefix, host: &mut Host) {
         let Some(replica) = self.replicas.remove(&committee) else { return };
         mark("core.retired");
+        self.backlog.set(committee, 0);
         self.tombstones.insert(committee, replica.seat.member.number);
         if let Some(at) = replica.timer {
             self.timers.remove(&(at, committee));
@@ -283,6 +292,7 @@ impl Committees {
         while let Some(committee) = self.dirty.pop_first() {
             let Some(replica) = self.replicas.get_mut(&committee) else { continue };
             replica.drive(host);
+            self.backlog.set(committee, replica.raft.spare_bytes(replica.applied));
             self.unsaved.insert(committee);
             if replica.awaits_disk() {
                 self.awaiting_disk.insert(committee);
@@ -299,6 +309,14 @@ impl Committees {
                 self.dirty.extend(self.ancestors(committee));
             }
             self.conceive(committee, host);
+        }
+        while let Some((committee, excess)) = self.backlog.excess(host.tuning.log_window_bytes)
+            && rule("core.backlog_has_one_bound")
+        {
+            mark("core.backlog_gives_way");
+            let replica = self.replicas.get_mut(&committee).expect("a retired replica keeps nothing");
+            replica.raft.release(replica.applied, excess);
+            self.backlog.set(committee, replica.raft.spare_bytes(replica.applied));
         }
     }
 

@@ -21,6 +21,7 @@
 
 mod admission;
 mod api;
+mod backlog;
 mod batch;
 mod candidate;
 mod chains;
@@ -59,5 +60,6 @@ pub use job::{Done, Job, Lane};
 pub use keelway_store::{Disk, StoreError};
 pub use message::PeerMessage;
 pub use node::Node;
+pub use roster::Introduction;
 pub use status::{ClockFault, Counters, Hot, LeaderChanges, ReplicaStatus, Status, Traffic};
 pub use tuning::{Repair, Tuning, VERSION};

@@ -127,6 +127,10 @@ pub(crate) enum Message {
     Complaint(Complaint),
     /// The time by the sender. It counts only in committees where the sender votes.
     Clock(Time),
+
+    /// Asks for the listings of nodes that the sender's copy of the roster lacks. Answered by `Listed`.
+    Describe(Vec<PublicKey>),
+    Listed(Vec<keelway_format::NodeInfo>),
 }
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]

@@ -24,6 +24,9 @@ pub struct Status {
     /// Whether the disk is down to its reserve, which leaves no room for data.
     pub disk_full: bool,
     pub journal_bytes: u64,
+    /// The applied Raft entries that it holds in memory for members that lag.
+    #[serde(default)]
+    pub backlog_bytes: u64,
     /// How long the flush that is out has taken so far.
     pub flush_age_ms: u64,
     #[serde(default)]

@@ -69,7 +69,7 @@ pub struct Tuning {
     /// While a batch is in flight, the next waits for most of the time that certificates have lately
     /// taken, but no longer than this unless distance would use up the batches in flight.
     pub pace: Duration,
-    /// How much of its Raft log a replica holds for members that lag. Past it they catch up by namespace.
+    /// How much of their Raft logs all of a node's replicas together hold for members that lag. Past it they catch up by namespace.
     pub log_window_bytes: usize,
     /// How long applied batches may wait to be indexed.
     pub index_every: Duration,
@@ -144,7 +144,7 @@ impl Default for Tuning {
             batch_bytes: 1 << 20,
             batches_in_flight: 16,
             pace: Duration::from_millis(4),
-            log_window_bytes: 64 << 20,
+            log_window_bytes: 128 << 20,
             index_every: Duration::from_millis(250),
             index_backlog_entries: 1 << 20,
             sleep_after: Duration::from_secs(1),

@@ -167,6 +167,10 @@ impl Driver {
         core.status(self.clock.now())
     }
 
+    pub fn introduction(&self, to: keelway_format::PublicKey) -> Option<keelway_core::Introduction> {
+        self.core.lock().introduction(to)
+    }
+
     pub fn apps(&self) -> Vec<keelway_core::AppStatus> {
         self.core.lock().apps()
     }

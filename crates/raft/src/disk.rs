@@ -89,13 +89,28 @@ impl<M: Member> Raft<M> {
     /// Drops from memory the entries up to `applied` that every member holds, and further ones up to `applied`
     /// while more than `keep_bytes` are held. Entries that are not yet committed and flushed stay.
     pub fn compact(&mut self, applied: Index, keep_bytes: usize) {
-        let limit = applied.min(self.commit).min(self.flushed);
+        let limit = self.last_spare(applied);
         let mut through = self.held_by_all.min(limit).max(self.log.base_index());
         while through < limit && self.log.bytes_between(through, Index::MAX) > keep_bytes as u64 {
             through += 1;
         }
         self.log.drop_through(through);
         self.checked = self.checked.max(through);
+    }
+
+    /// The weight of the entries that are in memory only for members that lag.
+    pub fn spare_bytes(&self, applied: Index) -> u64 {
+        self.log.bytes_between(self.log.base_index(), self.last_spare(applied))
+    }
+
+    /// Drops the oldest of those, until at least `bytes` have gone or none is left.
+    pub fn release(&mut self, applied: Index, bytes: u64) {
+        let held = self.log.bytes_between(self.log.base_index(), Index::MAX);
+        self.compact(applied, held.saturating_sub(bytes) as usize);
+    }
+
+    fn last_spare(&self, applied: Index) -> Index {
+        applied.min(self.commit).min(self.flushed)
     }
 
     /// The log is on disk up to here.

@@ -226,7 +226,14 @@ impl World {
         };
         let (key, link) = (self.key_of(peer), (peer, is_bulk, false));
         let Some(process) = &mut self.hosts[node].process else { return false };
-        if !process.peers.contains(&key) || process.links.get(&link).is_some_and(|last| *last > socket) {
+        if !process.peers.contains(&key) {
+            let own = self.key_of(node);
+            if let Some(said) = self.hosts[peer].process.as_ref().and_then(|one| one.node.introduction(own)) {
+                self.feed(node, Input::Stranger(key, Box::new(said)));
+            }
+            return false;
+        }
+        if process.links.get(&link).is_some_and(|last| *last > socket) {
             return false;
         }
         if let Some(replaced) = process.links.insert(link, socket) {

@@ -164,7 +164,7 @@ impl World {
     }
 
     /// Every entry that can still be read, after the policy entries of what was trimmed.
-    fn final_log(&mut self, user: usize, app: &App) -> Result<Vec<Entry>, Failure> {
+    pub(crate) fn final_log(&mut self, user: usize, app: &App) -> Result<Vec<Entry>, Failure> {
         let mut from = 1;
         let mut entries = loop {
             let id = self.call(user, protocol::Command::Read(Read::new(app.ns).key(&app.owner).from(from)));

@@ -3,7 +3,7 @@
 use crate::dice::ms;
 use crate::script::App;
 use crate::trace::say;
-use crate::world::World;
+use crate::world::{Failure, World};
 use keelway_format::Ticket;
 use keelway_protocol::{Command, Draft};
 use keelway_roster::{Record, Standing};
@@ -25,6 +25,17 @@ impl World {
         say!(self, Story, "the owner of {:?} may use {max_namespaces} namespaces, {max_bytes} bytes", app.ns);
         self.tickets.insert(key, ticket);
         (0..self.users.len()).for_each(|user| _ = self.call(user, Command::UseTicket(Box::new(ticket))));
+    }
+
+    /// A latecomer's operator lists it through the node `via`, and it reads the roster there as a client.
+    pub fn join(&mut self, node: usize, via: usize) -> Result<(), Failure> {
+        say!(self, Story, "n{node} joins");
+        let (user, operator, roster) =
+            (self.user(&[via], false), self.operator_keys[node].clone(), self.roster.clone());
+        self.save(user, roster.ns, &operator, Record::Node(Box::new(self.cards[node].clone())).action())?;
+        let entries = self.final_log(user, &roster)?;
+        self.command(node, keelway_core::Command::Join { entries, handovers: Vec::new() });
+        self.run_for(ms(1_000))
     }
 
     /// The node's operator writes this to the roster, and does not wait.

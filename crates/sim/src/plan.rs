@@ -13,6 +13,8 @@ pub struct Plan {
     pub sites: usize,
     /// The nodes that run the version before the latest.
     pub old_nodes: Vec<usize>,
+    /// The nodes that are not among the founders, and wait for [`crate::World::join`]. They come after all that have seats.
+    pub latecomers: Vec<usize>,
     pub own_committees: bool,
     pub tickets: bool,
     pub tuning: Tuning,
@@ -40,6 +42,7 @@ impl Plan {
             committees: committees.iter().map(|seats| seats.to_vec()).collect(),
             sites: usize::MAX,
             old_nodes: Vec::new(),
+            latecomers: Vec::new(),
             own_committees: false,
             tickets: false,
             tuning: Tuning {
@@ -69,6 +72,7 @@ impl Plan {
             committees: committees.map(|_| dice.shuffled(0..nodes)[..members].to_vec()).collect(),
             sites: dice.pick(&[usize::MAX, usize::MAX, 1, 3]),
             old_nodes: dice.shuffled(0..nodes)[..dice.pick(&[0, 0, 0, nodes / 2])].to_vec(),
+            latecomers: Vec::new(),
             own_committees: dice.chance(0.1),
             tickets: dice.chance(0.15),
             tuning: node_limits(dice),

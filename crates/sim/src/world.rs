@@ -106,6 +106,8 @@ pub struct World {
     pub(crate) omen: Option<Failure>,
     /// Whether any node has ever run with a rule left out.
     pub(crate) has_faulty_build: bool,
+    /// What each node's operator lists in the roster.
+    pub cards: Vec<NodeInfo>,
     terms_led: BTreeSet<(Prefix, u64)>,
     keys: Vec<PublicKey>,
     agenda: Agenda<Event>,
@@ -129,6 +131,8 @@ impl World {
             nodes.push(NodeInfo { key: key.public(), disk, name, operator, site, address, url });
             hosts.push(Host::new(key, disk, plan.segment_bytes, plan.flush));
         }
+        let cards = nodes.clone();
+        nodes.retain(|info| plan.latecomers.iter().all(|late| cards[*late] != *info));
         let rogue = Rogue::new(hosts.pop().expect("the rogue is last").key.public(), dice.fork());
         let bits = plan.committees.len().ilog2() as u16;
         let committee = |(at, seats): (u32, &Vec<usize>)| {
@@ -160,6 +164,7 @@ impl World {
             network: founding.id(),
             roster: App::new(steward, founding.clone()),
             operator_keys,
+            cards,
             founding: Arc::new(founding),
             net: Net::default(),
             users: Vec::new(),

@@ -56,11 +56,12 @@ impl Node {
                 self.on_message(from, message.0);
             }
             Input::PeerDown(node) => {
-                self.broken.extend(self.host.nodes.contains_key(&node).then_some(node));
+                self.broken.extend(self.host.is_peer(&node).then_some(node));
                 self.host.reports.link_broke(node);
                 self.host.clocks.link_broke(node);
                 self.distrust(node, true);
             }
+            Input::Stranger(from, introduction) => self.host.meet(from, *introduction),
             Input::Done(done) => match done.0 {
                 Ok(outcome) => {
                     self.host.watchdog.finished(done.1, now.elapsed);
@@ -91,6 +92,8 @@ impl Node {
             Message::Pong => host.liveness.pong(from, host.now.elapsed, &host.tuning),
             Message::HowAreYou(roster_size) => repair::answer(from, roster_size, committees, host),
             Message::RosterSize(size) => host.folded.hear_of(size),
+            Message::Describe(nodes) => host.describe(from, &nodes),
+            Message::Listed(listed) => host.take_word(from, listed),
             Message::Report(report) => host.reports.heard(from, report, host.now.elapsed),
             // A "busy" from a node that does not lead would keep the gateway from looking for the one that does.
             Message::Ask { committee, .. }

@@ -24,6 +24,7 @@ impl Node {
             sessions: self.gateway.sessions() - usize::from(self.errands.is_open()),
             disk_free_bytes: host.upkeep.free_bytes,
             disk_full: host.is_nearly_full(),
+            backlog_bytes: self.committees.backlog.total_bytes(),
             journal_bytes: host.storage.end().0,
             flush_age_ms: host.storage.flush_age(now.elapsed).as_millis() as u64,
             clock_faults: crate::ClockFault::all(&self.committees, host, now),
@@ -33,6 +34,11 @@ impl Node {
             operators: host.folded.roster.operators.clone(),
             replicas: self.committees.iter().map(Replica::status).collect(),
         }
+    }
+
+    /// What to send to a node that has hung up on this one without a word, as it does if it does not know its key.
+    pub fn introduction(&self, to: keelway_format::PublicKey) -> Option<crate::Introduction> {
+        self.host.introduction(to, &self.committees)
     }
 
     /// What each app has put on this node.

@@ -127,8 +127,8 @@ impl Reviewer {
         if now < self.due {
             return;
         }
-        let colleagues = committees.iter().flat_map(|replica| replica.raft.config().members());
-        host.review_retired(colleagues.map(|member| member.node));
+        host.review_retired(committees.colleagues());
+        host.review_newcomers(committees.colleagues());
         if std::mem::take(&mut host.folded.news) {
             self.census = None;
         }

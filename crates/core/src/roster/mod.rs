@@ -1,14 +1,17 @@
 //! This node's copy of the roster, and the address book that comes of it.
 //!
 //! The copy is on disk and may be stale. Nothing waits for it: a write needs no more than the address
-//! book as it stands. A retired node stays in the book for as long as it is known to hold a seat.
+//! book as it stands. A retired node stays in the book for as long as it is known to hold a seat,
+//! and `newcomers` adds those that hold one before the copy lists them.
 //!
 //! No node keeps watch on the roster. The members of its committee see it grow, and read it. A node that
 //! has read tells its neighbours the new size, and they read in turn. Reviews repeat what was missed.
 
 mod errands;
+mod newcomers;
 
 pub(crate) use errands::{Errands, is_own};
+pub use newcomers::Introduction;
 
 use crate::Output;
 use crate::host::Host;
@@ -19,6 +22,7 @@ use keelway_format::{
 };
 use keelway_marks::{mark, rule};
 use keelway_roster::{Roster, Standing};
+use newcomers::Newcomers;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -31,6 +35,7 @@ pub(crate) struct Folded {
     pub held_size: Seq,
     /// The retired nodes in the book that hold no seat, and since when.
     leaving: BTreeMap<PublicKey, Duration>,
+    newcomers: Newcomers,
     /// Whether the roster or the directory has changed since the last review.
     pub news: bool,
 }
@@ -43,6 +48,7 @@ impl Folded {
             held_size,
             posted: BTreeMap::new(),
             leaving: BTreeMap::new(),
+            newcomers: Newcomers::default(),
             news: true,
         }
     }
@@ -126,7 +132,12 @@ impl Host {
     }
 
     pub fn announce_book(&mut self) {
-        self.out.outputs.push(Output::Nodes(self.nodes.values().cloned().collect()));
+        let newcomers = self.folded.newcomers.infos().filter(|info| !self.nodes.contains_key(&info.key));
+        self.out.outputs.push(Output::Nodes(self.nodes.values().chain(newcomers).cloned().collect()));
+    }
+
+    pub fn is_peer(&self, node: &PublicKey) -> bool {
+        self.nodes.contains_key(node) || self.folded.newcomers.has(node)
     }
 
     /// Drops from the book the retired nodes that have held no seat for a while, which is time for them to

@@ -5,5 +5,6 @@ mod command;
 mod damage;
 mod faults;
 mod http;
+mod newcomers;
 mod ports;
 mod support;

@@ -2,7 +2,7 @@
 //! the acceptor answers with its own. Then each message is a little-endian `u32` length and its bytes.
 
 use super::tls::Stream;
-use super::{Channel, Link, LinkId, twin};
+use super::{Channel, Link, LinkId, strangers, twin};
 use crate::driver::Driver;
 use crate::inbox::Source;
 use crate::outbox::Outbox;
@@ -32,9 +32,9 @@ const KEPT_BYTES: usize = 256 << 10;
 const LENGTH_BYTES: usize = 4;
 
 #[derive(BorshSerialize, BorshDeserialize)]
-struct Greeting {
-    link: LinkId,
-    channel: Channel,
+pub(super) struct Greeting {
+    pub link: LinkId,
+    pub channel: Channel,
 }
 
 impl Greeting {
@@ -44,7 +44,7 @@ impl Greeting {
         Ok(decode(&bytes)?)
     }
 
-    async fn write(self, stream: &mut (impl AsyncWrite + Unpin)) -> Result<()> {
+    pub async fn write(self, stream: &mut (impl AsyncWrite + Unpin)) -> Result<()> {
         stream.write_all(&encode(&self)).await?;
         Ok(stream.flush().await?)
     }
@@ -83,13 +83,17 @@ pub async fn serve(driver: Arc<Driver>, listener: TcpListener) {
     }
 }
 
-/// `None` if the dialler has this node's own key, or hung up without a word, as it does when this node's own dial got there first.
-async fn greet(driver: &Driver, stream: TcpStream) -> Result<Option<(Stream, Arc<Link>, Channel)>> {
+/// `None` if the dialler has this node's own key, only introduced itself, or hung up without a word, as it does when
+/// this node's own dial got there first.
+async fn greet(driver: &Arc<Driver>, stream: TcpStream) -> Result<Option<(Stream, Arc<Link>, Channel)>> {
     let (mut stream, peer) = driver.peers.tls.accept(stream).await?;
     if peer == driver.peers.me {
         return twin::answer(driver, stream).await.map(|()| None);
     }
     let Ok(Greeting { link, channel }) = Greeting::read(&mut stream).await else { return Ok(None) };
+    if link == strangers::NOBODY {
+        return strangers::hear(driver, peer, stream).await.map(|()| None);
+    }
     let link = driver.peers.join(&driver.inbox, peer, link, channel).with_context(|| stranger(peer))?;
     Ok(Some((stream, link, channel)))
 }
@@ -124,7 +128,12 @@ pub(super) async fn dial(
         if claimed.swap(true, Relaxed) {
             return Ok(());
         }
-        connection.carry(connected.context("it does not answer")??, true, true).await
+        let ended = connection.carry(connected.context("it does not answer")??, true, true).await;
+        if link.peers_id.get().is_none() {
+            let (driver, peer) = (driver.clone(), link.peer);
+            tokio::spawn(async move { timeout(HANDSHAKE, strangers::introduce(&driver, peer)).await });
+        }
+        ended
     };
     connection.until_ended(run).await;
 }

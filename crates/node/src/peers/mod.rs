@@ -9,6 +9,7 @@
 //! dial, which joins the link, from a peer that has started afresh, which replaces it.
 
 mod connection;
+mod strangers;
 mod tls;
 mod twin;
 
@@ -178,7 +179,7 @@ impl Table {
     fn link(&mut self, peer: PublicKey) -> Arc<Link> {
         let begin = || Link {
             peer,
-            id: LinkId(rand::random()),
+            id: LinkId(rand::random_range(1..=u64::MAX)),
             peers_id: OnceLock::new(),
             began: Instant::now(),
             ways: Default::default(),

@@ -3,6 +3,7 @@
 //! Each passes as the code stands, and must fail in the stated way once its rule is removed.
 //! Run one with `--nocapture` to read its story.
 
+mod absence;
 mod backlogs;
 mod bare;
 mod catching_up;
@@ -15,6 +16,7 @@ mod elections;
 mod floors;
 mod found;
 mod moves;
+mod newcomers;
 mod outcomes;
 mod overload;
 mod promises;
