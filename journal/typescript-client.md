@@ -45,4 +45,4 @@ to 243,000 entries a second, so neither target has room to spare on a starved ho
 
 ## A blocked thread is not a silent node
 In JavaScript a timer can fire before the socket is read: after a long computation, or when a hidden tab wakes. Judged by the wall clock, a healthy node
-would be left each time. The link counts at most 200 ms for each tick of its timer, so only time in which it could have heard counts against a node.
+would be left each time. Version 0.2.0 counted at most 200 ms for each tick of its timer, which a hidden tab slows. [Racing another dial](typescript-links.md) replaced that.

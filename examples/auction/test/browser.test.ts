@@ -179,6 +179,23 @@ test("the page asks the browser to keep its key", async (t) => {
   assert.equal(await page.evaluate("window.hasAsked"), true);
 });
 
+test("a URL that the browser refuses at once, as it does ws:// on an HTTPS page, is passed over", async (t) => {
+  const house = await open(t);
+  const page = await visit(t, house.url, "Bidder A");
+  await page.addInitScript(`
+    let refused;
+    window.WebSocket = class extends WebSocket {
+      constructor(url) {
+        if (url === (refused ??= url)) throw new DOMException("insecure", "SecurityError");
+        super(url);
+      }
+    };`);
+  await page.reload();
+  await page.getByLabel("Your name").fill("Bidder A");
+  await bid(page, 450);
+  assert.deepEqual([[await numberOf(page, 450), 450]], await loggedBids(house.room.bids));
+});
+
 test("two bidders see one result though the leader and their gateways are killed", async (t) => {
   const house = await open(t);
   const pages = await Promise.all([visit(t, house.url, "Bidder A"), visit(t, house.url, MARKUP)]);

@@ -1,13 +1,14 @@
 /** The calls that an application makes. All share one connection, which moves between nodes as needed. */
 
+import { Moment } from "./clock.js";
 import { decode, encode, toBytes } from "./format/codec.js";
 import { toHex } from "./format/hash.js";
-import { type Entry, policyEntries, policyHash } from "./format/page.js";
+import { type Entry, policyEntries, provesPolicy } from "./format/page.js";
 import { type Action, type Change, FirstPolicy, type Grants, type Invitation } from "./format/types.js";
 import { LIMITS, type NodeInfo, type Role, Write } from "./format/types.js";
-import { namespaceId, payloadOf, type Signer } from "./format/write.js";
+import { namespaceId, parseId, payloadOf, printId, type Signer } from "./format/write.js";
 import type { Span } from "./feed.js";
-import { parseInvitation, parseTicket, parseToken } from "./key.js";
+import { checkPublic, parseInvitation, parseTicket, parseToken } from "./key.js";
 import { Lane } from "./lane.js";
 import type { Status } from "./link.js";
 import { ReadError, saved, type Written } from "./outcome.js";
@@ -48,7 +49,7 @@ export interface WriteOptions {
   id?: string;
   /** The write takes this number or none. */
   expectSeq?: number;
-  /** How long after signing the write may still land. The default is 30 s. */
+  /** How long after the call the write may still land. The default is 30 s. */
   lifetimeMs?: number;
   timeoutMs?: number;
 }
@@ -61,8 +62,8 @@ export interface AccessOptions {
 }
 
 export interface ReadOptions extends AccessOptions {
-  /** The first entry: 1 by default. `next` is the one after the last. */
-  from?: number | "last" | "next";
+  /** The first entry: 1 by default. `earliest` passes over what was trimmed, and `next` is the one after the last. */
+  from?: number | "earliest" | "last" | "next";
   /** The last entry wanted. */
   to?: number;
   /** Goes on past the present end. */
@@ -118,10 +119,13 @@ export class Client {
         const timer = setTimeout(() => reject(new Error(`cannot connect: ${trouble}`)), client.timeout({}));
         connected = () => (clearTimeout(timer), resolve());
       });
-      const { writes } = client.session;
+      const { writes, probing } = client.session;
+      // If the local clock and the node disagree, `time()` is right only once a committee has settled it.
+      await probing;
       client.recovered = left.map(({ name, write }) => {
         const { ns, action } = decode(Write, write);
-        return { ns, data: payloadOf(action), written: writes.submit(write, client.timeout({}), name) };
+        const written = writes.submit(write, client.timeout({}), { name, stored: Promise.resolve() });
+        return { ns, data: payloadOf(action), written };
       });
     } catch (error) {
       client.close();
@@ -132,12 +136,12 @@ export class Client {
 
   /** The node in use, if one is connected. */
   get url(): string | undefined {
-    return this.session.link.isUp ? this.session.link.url : undefined;
+    return this.session.link.url;
   }
 
   /** The network's time, in milliseconds since the Unix epoch. Set expiries by it, not by the local clock. */
   time(): number {
-    return this.session.writes.clock.time();
+    return this.session.clock.time();
   }
 
   /** The ID of the namespace that the public key `owner` creates under `name`. It needs no node. */
@@ -169,15 +173,18 @@ export class Client {
 
   /** Opens a pipeline of ordered writes. An invitation rides with them until one is saved. */
   writer(ns: string, options: Omit<WriteOptions, "id" | "expectSeq"> & { invitation?: string } = {}): Writer {
-    const [id, lane] = [this.id(ns), new Lane(this.session.link)];
+    const [target, lane] = [this.id(ns), new Lane(this.session.link)];
     const { key, lifetimeMs, timeoutMs } = options;
-    const send = (data: string | Uint8Array, invitation: Invitation | null) =>
-      this.send(id, dataAction(data, invitation), { key, lifetimeMs, timeoutMs }, lane);
-    return new Writer(send, invitationOf(options));
+    return new Writer(
+      (data, id, invitation) =>
+        this.send(target, dataAction(data, invitation), { key, id, lifetimeMs, timeoutMs }, lane),
+      invitationOf(options),
+    );
   }
 
   /** Makes any change of policy, such as `{kind: "set_public", public: true}` or `{kind: "close"}`. */
   change(ns: string, change: Change, options: WriteOptions = {}): Promise<Written> {
+    checkPublic("keys" in change ? change.keys : "owners" in change ? change.owners.keys : []);
     return this.send(ns, { kind: "change", change: structuredClone(change) }, options);
   }
 
@@ -189,7 +196,7 @@ export class Client {
 
   /** Revokes public keys for ever. The grants that they made stand unless `grants` says otherwise. */
   revoke(ns: string, keys: string | string[], options: Bulk & { grants?: Grants } = {}): Promise<Written> {
-    const { grants = { kind: "stand" } } = options;
+    const grants = structuredClone(options.grants ?? { kind: "stand" as const });
     return this.inParts(ns, keys, (keys) => ({ kind: "revoke", keys, grants }), options);
   }
 
@@ -197,8 +204,13 @@ export class Client {
   async read(ns: string | string[], options: ReadOptions = {}): Promise<Reader> {
     const { from = 1, to = Infinity, follow = false, wait = false, resume = "", savedAs } = options;
     const isNumber = (seq: unknown) => Number.isSafeInteger(seq) && (seq as number) >= 0;
-    if (!(isNumber(from) || from === "last" || from === "next") || !(isNumber(to) || to === Infinity)) {
-      throw new RangeError('`from` and `to` are whole numbers, and `from` may be "last" or "next"');
+    if (
+      !(isNumber(from) || from === "earliest" || from === "last" || from === "next") ||
+      !(isNumber(to) || to === Infinity)
+    ) {
+      throw new RangeError(
+        '`from` and `to` are whole numbers, and `from` may be "earliest", "last" or "next"',
+      );
     }
     const { store } = this.options;
     if (savedAs !== undefined && !store) throw new TypeError("`savedAs` needs a store: connect with one");
@@ -210,9 +222,17 @@ export class Client {
     const start = typeof from === "number" ? { seq: Math.max(0, from - 1), root: undefined } : from;
     const spans = new Map<string, Span>();
     for (const id of [ns].flat().map((ns) => this.id(ns))) {
-      spans.set(id, { from: places.get(id) ?? start, to, follow, wait, timeoutMs: this.timeout(options) });
+      const place = places.get(id);
+      spans.set(id, {
+        from: place ?? start,
+        floor: place?.seq ?? 0,
+        to,
+        follow,
+        wait,
+        timeoutMs: this.timeout(options),
+      });
     }
-    return Reader.open(this.session.queries, spans, this.access(options), keptIn);
+    return Reader.open(this.session, spans, this.access(options), keptIn);
   }
 
   /** The namespace's state, certified after this call began. `lastSeq` is 0 if it does not exist. */
@@ -243,7 +263,7 @@ export class Client {
         entries = entries.concat(policyEntries(page));
         bytes = page.entries.reduce((sum, { write }) => sum + write.length, bytes);
         if (page.more) continue;
-        if (policyHash(entries) === page.head.item.policyHash) return entries;
+        if (provesPolicy(entries, page.head.item)) return entries;
         break;
       }
       link.blame("its policy entries do not match the head");
@@ -265,7 +285,7 @@ export class Client {
     return { leader: members.find(({ key }) => key === leader), members };
   }
 
-  /** Open writes become `unknown` and stay in the outbox. Open reads throw. */
+  /** Open writes become `unknown` and stay in the outbox, so flush writers first. Open reads and later calls throw. */
   close(): void {
     this.session.close();
   }
@@ -299,7 +319,7 @@ export class Client {
 
   private send(ns: string, action: Action, options: WriteOptions, lane?: Lane): Promise<Written> {
     const { id, expectSeq = null, lifetimeMs = LIFETIME_MS } = options;
-    const draft = { key: this.signer(options), action, id, expectSeq, lifetimeMs };
+    const draft = { key: this.signer(options), action, id, expectSeq, lifetimeMs, calledAt: new Moment() };
     return this.session.writes.draft(this.id(ns), draft, this.timeout(options), lane);
   }
 
@@ -310,14 +330,18 @@ export class Client {
     options: Bulk,
   ): Promise<Written> {
     const rest = [keys].flat();
-    for (;;) {
-      const written = await this.change(ns, change(rest.splice(0, LIMITS.keysPerChange)), options);
+    checkPublic(rest);
+    for (let part = 0; ; part++) {
+      const id =
+        part === 0 || options.id === undefined ? options.id : `${printId(parseId(options.id, 0))}/${part}`;
+      const action = { kind: "change", change: change(rest.splice(0, LIMITS.keysPerChange)) } as const;
+      const written = await this.send(ns, action, { ...options, id });
       if (written.outcome !== "saved" || rest.length === 0) return written;
     }
   }
 }
 
-type Bulk = Omit<WriteOptions, "id" | "expectSeq">;
+type Bulk = Omit<WriteOptions, "expectSeq">;
 
 const invitationOf = ({ invitation }: { invitation?: string }): Invitation | null =>
   invitation === undefined ? null : parseInvitation(invitation);

@@ -1,50 +1,121 @@
 /**
- * The network's time, which sets deadlines and tokens' expiries whatever the local clock says.
+ * The network's time, which sets deadlines and tokens' expiries.
  *
- * It starts from a node's `Hello` and runs on the monotonic clock. Each committee keeps its own time,
- * so a correction applies to one committee only.
+ * A node's word is only an estimate. It is bounded by an anchor that the node cannot choose: a time that a
+ * committee has certified, or else the local clock. Every time is kept as an offset from the monotonic
+ * clock. Each committee keeps its own time, so what is learned of one applies to it and its children.
  */
 
+import type { Reading } from "./connection.js";
 import { bitsOf } from "./format/types.js";
 
-/** How many committees' corrections are kept. */
-const CORRECTIONS = 1024;
-/** How far a node's word alone may put a deadline ahead of the local clock. */
-const BELIEVED_AHEAD_MS = 240_000;
+/** How far a node's word may be from the anchor. */
+const BELIEVED_MS = 5000;
+/** If the wall and monotonic clocks part by more than this, the machine has slept or its clock was set. */
+const DRIFT_MS = 1000;
+/** How many committees' times are kept. */
+const COMMITTEES = 1024;
+
+/** A moment by both local clocks. */
+export class Moment {
+  readonly at = performance.now();
+  private readonly wall = Date.now();
+
+  /** The time since, by whichever clock has run further, since the monotonic one may stop during sleep. */
+  get ageMs(): number {
+    return Math.max(performance.now() - this.at, Date.now() - this.wall);
+  }
+}
+
+class Offsets {
+  private readonly byPrefix = new Map<string, number>();
+
+  set(committee: string, time: number): void {
+    if (this.byPrefix.size === COMMITTEES) this.clear();
+    this.byPrefix.set(committee, time - performance.now());
+  }
+
+  clear(): void {
+    this.byPrefix.clear();
+  }
+
+  of(ns: string): number | undefined {
+    if (this.byPrefix.size === 0) return undefined;
+    const bits = bitsOf(ns, 256);
+    let longest: string | undefined;
+    for (const prefix of this.byPrefix.keys()) {
+      if (bits.startsWith(prefix) && prefix.length >= (longest?.length ?? 0)) longest = prefix;
+    }
+    return longest === undefined ? undefined : this.byPrefix.get(longest);
+  }
+}
 
 export class Clock {
-  private heard: number | undefined;
-  private readonly corrections = new Map<string, number>();
+  private local = Date.now() - performance.now();
+  private estimate = this.local;
+  private readonly certified = new Offsets();
+  private readonly said = new Offsets();
 
-  hear(time: number): void {
-    this.heard = time - performance.now();
+  constructor(private readonly network: string) {}
+
+  /** Moves the estimate as little as the reading demands. A reading that spans a pause demands little. */
+  hear({ time, askedAt, heardAt }: Reading): void {
+    this.now();
+    this.estimate = Math.min(Math.max(this.estimate, time - heardAt), time - askedAt);
   }
 
-  correct(committee: string, time: number): void {
-    if (this.corrections.size === CORRECTIONS) this.corrections.clear();
-    this.corrections.set(committee, time - performance.now());
+  /** Takes a node's word on one committee's time. */
+  say(committee: string, time: number): void {
+    this.now();
+    this.said.set(committee, time);
   }
 
-  /** The best guess. */
-  time(ns?: string): number {
-    const offset = (ns === undefined ? undefined : this.correction(ns)) ?? this.heard;
-    return offset === undefined ? Date.now() : Math.floor(offset + performance.now());
+  certify(committee: string, time: number): void {
+    this.say(committee, time);
+    this.certified.set(committee, time);
+  }
+
+  /** The best guess at the network's time. */
+  time(): number {
+    const now = this.now();
+    const earliest = (this.certified.of(this.network) ?? -Infinity) - BELIEVED_MS;
+    return Math.floor(now + Math.max(earliest, this.bounded(this.estimate, this.network)));
   }
 
   /**
-   * A guess that errs early when the node's clock and the local one disagree. A deadline that is too
-   * early gets a certified refusal, after which it is safe to sign again. One that is too late leaves
-   * the write able to land.
+   * The time to sign from. It errs early: a deadline that is too early gets a certified refusal, after which
+   * it is safe to sign again, and one that is too late leaves the write able to land.
    */
-  earlyTime(ns: string): number {
-    const time = this.time(ns);
-    return this.correction(ns) === undefined ? Math.min(time, Date.now() + BELIEVED_AHEAD_MS) : time;
+  signingTime(ns: string): number {
+    return Math.floor(this.now() + this.bounded(this.said.of(ns) ?? this.estimate, ns));
   }
 
-  private correction(ns: string): number | undefined {
-    if (this.corrections.size === 0) return undefined;
-    for (let bits = bitsOf(ns, 256); ; bits = bits.slice(0, -1)) {
-      if (bits === "" || this.corrections.has(bits)) return this.corrections.get(bits);
+  /** Whether a time that a node named, by default the estimate, is so far from the anchor that it needs proof. */
+  doubts(ns: string, time?: number): boolean {
+    const now = this.now();
+    return Math.abs((time === undefined ? this.estimate : time - now) - this.anchor(ns)) > BELIEVED_MS;
+  }
+
+  private anchor(ns: string): number {
+    return this.certified.of(ns) ?? this.certified.of(this.network) ?? this.local;
+  }
+
+  private bounded(offset: number, ns: string): number {
+    return Math.min(offset, this.anchor(ns) + BELIEVED_MS);
+  }
+
+  /**
+   * Reads the monotonic clock. If it has parted from the wall clock, the committees' times are forgotten.
+   * The estimate stays until the next reading: it is right after a step, and only too early after a sleep.
+   */
+  private now(): number {
+    const now = performance.now();
+    const local = Date.now() - now;
+    if (Math.abs(local - this.local) > DRIFT_MS) {
+      this.local = local;
+      this.certified.clear();
+      this.said.clear();
     }
+    return now;
   }
 }

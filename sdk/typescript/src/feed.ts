@@ -6,6 +6,7 @@
  * is one history, whichever nodes and certificates it came from. It fetches only a few pages ahead.
  */
 
+import type { Share } from "./budget.js";
 import { toHex } from "./format/hash.js";
 import type { Entry, OpenPage } from "./format/page.js";
 import { LIMITS } from "./format/types.js";
@@ -15,6 +16,9 @@ import type { Access, Queries } from "./queries.js";
 /** The most pages that are asked for at once. */
 const PAGES_ASKED = 4;
 const PAGE_ENTRIES = 8192;
+/** Until a page has shown how large the entries are, few are asked for, and each is reckoned this large. */
+const FIRST_PAGE_ENTRIES = 256;
+const UNSEEN_ENTRY_BYTES = 128 << 10;
 /** The most that waits for the consumer, beside pages that were asked for. A live page past it is read later. */
 const HELD_BYTES = 8 << 20;
 const HELD_PAGES = 1024;
@@ -28,7 +32,9 @@ export interface Place {
 }
 
 export interface Span {
-  from: Place | "last" | "next";
+  from: Place | "earliest" | "last" | "next";
+  /** A size that a cursor says the namespace has reached. */
+  floor: number;
   to: number;
   follow: boolean;
   wait: boolean;
@@ -40,31 +46,50 @@ export interface Batch {
   page: OpenPage;
 }
 
+/** The reader that a feed belongs to. */
+export interface Owner {
+  share: Share;
+  /** `next` may have something new. */
+  wake(feed: Feed): void;
+  /** The feed needs a page, and the budget has no room for it. */
+  starve(feed: Feed): void;
+}
+
+interface Ask {
+  first: number;
+  last: number;
+  release: () => void;
+  cancel?: () => void;
+}
+
 export class Feed {
   /** Where the next batch starts. It is known once `start` has resolved. */
   place: Place = { seq: 0, root: undefined };
   private to: number;
   private hasHandedOn = false;
+  /** Whether the start may still move past entries that were trimmed. */
+  private mayMove: boolean;
   /** The largest certified size. */
   private size = 0;
   /** By their first numbers. */
   private held: OpenPage[] = [];
   private heldBytes = 0;
-  private readonly asked = new Set<{ first: number; last: number; cancel?: () => void }>();
-  /** How many entries fit in a page, once a page has shown it. */
-  private pageEntries: number | undefined;
-  private unfollow: (() => void) | undefined;
+  private readonly asked = new Set<Ask>();
+  /** The mean size of an entry in the last page that was read. */
+  private entryBytes: number | undefined;
+  /** Withdraws the follow, or the first read. */
+  private withdraw: (() => void) | undefined;
   private failure: Error | undefined;
 
-  /** `wake` is called when `next` may have something new. */
   constructor(
     private readonly queries: Queries,
     readonly ns: string,
     private readonly access: Access,
     private readonly span: Span,
-    private readonly wake: () => void,
+    private readonly owner: Owner,
   ) {
     this.to = span.to;
+    this.mayMove = span.from === "earliest" || span.from === "last";
   }
 
   get isDone(): boolean {
@@ -76,14 +101,17 @@ export class Feed {
     const { from, follow, wait } = this.span;
     let page: OpenPage;
     while ((page = await this.open()).head.size === 0) {
-      this.unfollow?.();
+      this.withdraw?.();
       if (!wait) throw new ReadError("no_namespace", this.ns);
       await new Promise((resolve) => setTimeout(resolve, POLL_MS));
       if (this.failure) throw this.failure;
     }
     const { size } = page.head;
+    if (this.failure) throw this.failure;
     this.place =
-      typeof from === "object" ? from : { seq: from === "last" ? size - 1 : size, root: undefined };
+      typeof from === "object"
+        ? from
+        : { seq: { earliest: 0, last: size - 1, next: size }[from], root: undefined };
     if (!follow) this.to = Math.min(this.to, size);
     this.measure(page);
     this.hold(page);
@@ -94,7 +122,7 @@ export class Feed {
     while (this.held[0] && this.held[0].first <= this.place.seq + 1) {
       const page = this.held.shift()!;
       const { seq, root } = this.place;
-      this.heldBytes -= page.bytes;
+      this.count(-page.bytes);
       if (page.end.size < seq) continue;
       if (root !== undefined && root !== toHex(page.rootAt(seq))) {
         throw new ReadError(this.hasHandedOn ? "broken_promise" : "diverged", this.ns, { at: seq });
@@ -103,6 +131,7 @@ export class Feed {
       this.place = { seq: last, root: toHex(page.rootAt(last)) };
       this.hasHandedOn = true;
       if (last > seq) {
+        this.mayMove = false;
         this.fillGaps();
         return { page, entries: page.entries.slice(seq + 1 - page.first, last + 1 - page.first) };
       }
@@ -115,31 +144,41 @@ export class Feed {
   close(): void {
     this.fail(new ReadError("stopped", this.ns));
     this.held = [];
+    this.count(-this.heldBytes);
   }
 
   private open(): Promise<OpenPage> {
     const { ns, access } = this;
-    const { from, follow, wait } = this.span;
+    const { from, floor, follow, wait } = this.span;
+    const { share } = this.owner;
     const timeoutMs = wait ? Infinity : this.span.timeoutMs;
     if (!follow) {
+      // Without room in the budget, only the head is asked for.
       const seq = typeof from === "object" ? from.seq : undefined;
-      const limit = seq === undefined ? 0 : Math.max(0, Math.min(PAGE_ENTRIES, this.to - seq));
-      return this.queries.ask(ns, { kind: "read", from: (seq ?? 0) + 1, limit }, access, timeoutMs);
+      const limit =
+        seq === undefined || !share.mayAsk ? 0 : Math.max(0, Math.min(FIRST_PAGE_ENTRIES, this.to - seq));
+      const query = { kind: "read", from: limit > 0 ? seq! + 1 : 1, limit } as const;
+      const stalled = limit > 0 ? this.reserve(limit) : undefined;
+      return new Promise<OpenPage>((answer, fail) => {
+        this.withdraw = this.queries.start({ ns, query, access, timeoutMs, floor, stalled, answer, fail });
+      }).finally(stalled);
     }
     return new Promise((resolve, reject) => {
       let isLive = false;
-      this.unfollow = this.queries.start({
+      this.withdraw = this.queries.start({
         ns,
         query: { kind: "follow" },
         access,
         timeoutMs,
+        floor,
+        mayWait: wait,
         answer: (page) => {
           if (isLive) this.hold(page);
           isLive ||= page.head.size > 0;
           resolve(page);
         },
         fail: (error) => (isLive ? this.fail(error) : reject(error)),
-        hasRoom: () => this.heldBytes < HELD_BYTES && this.held.length < HELD_PAGES,
+        hasRoom: () => share.mayHold && this.heldBytes < HELD_BYTES && this.held.length < HELD_PAGES,
         grow: (size) => this.grow(size),
       });
     });
@@ -147,7 +186,7 @@ export class Feed {
 
   private grow(size: number): void {
     this.size = Math.max(this.size, size);
-    this.wake();
+    this.owner.wake(this);
   }
 
   private hold(page: OpenPage): void {
@@ -155,14 +194,30 @@ export class Feed {
     const isUseful = page.entries.length > 0 || (page.first <= this.place.seq + 1 && this.held.length === 0);
     if (isUseful) {
       this.held.splice(this.held.findLastIndex(({ first }) => first <= page.first) + 1, 0, page);
-      this.heldBytes += page.bytes;
+      this.count(page.bytes);
     }
     this.grow(page.head.size);
   }
 
-  /** A little under a full page, so that few answers fall short and leave a sliver to fetch. */
+  private count(bytes: number): void {
+    this.heldBytes += bytes;
+    this.owner.share.hold(bytes);
+  }
+
   private measure({ entries, bytes }: OpenPage): void {
-    if (bytes > 0) this.pageEntries = Math.ceil((0.875 * LIMITS.pageBytes * entries.length) / bytes);
+    if (bytes > 0) this.entryBytes = Math.ceil(bytes / entries.length);
+  }
+
+  /** A little under a full page, so that few answers fall short and leave a sliver to fetch. */
+  private get pageEntries(): number {
+    if (this.entryBytes === undefined) return FIRST_PAGE_ENTRIES;
+    return Math.min(PAGE_ENTRIES, Math.ceil((0.875 * this.owner.share.budget.pageBytes) / this.entryBytes));
+  }
+
+  private reserve(entries: number): () => void {
+    return this.owner.share.reserve(
+      Math.min(LIMITS.pageBytes, entries * (this.entryBytes ?? UNSEEN_ENTRY_BYTES)),
+    );
   }
 
   private fillGaps(): void {
@@ -174,14 +229,11 @@ export class Feed {
     for (const range of [...covered, { first: end + 1, last: end }]) {
       while (first < range.first && first <= end && !this.failure) {
         const hasRoom =
-          this.asked.size < (this.pageEntries ? PAGES_ASKED : 1) && this.heldBytes < HELD_BYTES / 2;
+          this.asked.size < (this.entryBytes ? PAGES_ASKED : 1) && this.heldBytes < HELD_BYTES / 2;
         // The very next entry is always asked for, or pages that wait for it could fill all the room.
         if (!hasRoom && first !== next) return;
-        const last = Math.min(
-          range.first - 1,
-          end,
-          first - 1 + Math.min(this.pageEntries ?? Infinity, PAGE_ENTRIES),
-        );
+        if (!this.owner.share.mayAsk) return first === next ? this.owner.starve(this) : undefined;
+        const last = Math.min(range.first - 1, end, first - 1 + this.pageEntries);
         this.ask(first, last);
         first = last + 1;
       }
@@ -190,28 +242,51 @@ export class Feed {
   }
 
   private ask(first: number, last: number): void {
-    const range: { first: number; last: number; cancel?: () => void } = { first, last };
+    const range: Ask = { first, last, release: this.reserve(last - first + 1) };
     this.asked.add(range);
     range.cancel = this.queries.start({
       ns: this.ns,
       query: { kind: "read", from: first, limit: last - first + 1 },
       access: this.access,
       timeoutMs: this.span.follow ? Infinity : this.span.timeoutMs,
+      // A namespace that cannot answer must not keep the reader's others from asking.
+      stalled: () => (range.release(), this.owner.wake(this)),
       answer: (page) => {
         this.asked.delete(range);
+        range.release();
         this.measure(page);
         this.hold(page);
       },
-      fail: (error) => this.fail(error),
+      fail: (error) => {
+        if (this.asked.has(range) && !this.moveTo(error)) this.fail(error);
+      },
     });
+  }
+
+  /** Moves a start that may move past the entries that an error says were trimmed. Returns whether it did. */
+  private moveTo(error: Error): boolean {
+    const floor = this.mayMove && error instanceof ReadError ? (error.floor ?? 0) : 0;
+    if (floor <= this.place.seq + 1) return false;
+    this.place = { seq: floor - 1, root: undefined };
+    this.cancelAsks();
+    this.owner.wake(this);
+    return true;
+  }
+
+  private cancelAsks(): void {
+    for (const range of this.asked) {
+      this.asked.delete(range);
+      range.release();
+      range.cancel?.();
+    }
   }
 
   /** The pages that have already come are still handed on. */
   private fail(error: Error): void {
     if (this.failure) return;
     this.failure = error;
-    this.unfollow?.();
-    for (const { cancel } of this.asked) cancel?.();
-    this.wake();
+    this.withdraw?.();
+    this.cancelAsks();
+    this.owner.wake(this);
   }
 }

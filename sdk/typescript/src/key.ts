@@ -4,7 +4,7 @@ import { ed25519 } from "@noble/curves/ed25519.js";
 import { bytesToHex, concatBytes, hexToBytes } from "@noble/hashes/utils.js";
 import { base64urlnopad } from "@scure/base";
 import { type Codec, decode, encode } from "./format/codec.js";
-import { message } from "./format/signature.js";
+import { isPoint, isUsable, message } from "./format/signature.js";
 import { Invitation, Ticket, Token } from "./format/types.js";
 import { invitationDigest, type Signer, tokenDigest } from "./format/write.js";
 
@@ -42,6 +42,25 @@ export class Key implements Signer {
 
   async sign(signed: Uint8Array<ArrayBuffer>): Promise<Uint8Array> {
     return new Uint8Array(await crypto.subtle.sign("Ed25519", this.secret, signed));
+  }
+}
+
+/** Lists up to this long get the full test for a real key, which takes over a millisecond a key. */
+const FULLY_CHECKED_KEYS = 16;
+
+/**
+ * Throws unless every key can be a public key, so that a secret one never reaches the log. The command
+ * line's secrets are never points of the curve. Of other strings, 15 in 16 fail the full test.
+ */
+export function checkPublic(keys: string[]): void {
+  const isReal = (key: string) =>
+    isPoint(key) && (keys.length > FULLY_CHECKED_KEYS || ed25519.Point.fromHex(key).isTorsionFree());
+  // A key that is misspelt or weak is left to the rules of form.
+  const at = keys.findIndex((key) => /^[0-9a-f]{64}$/i.test(key) && isUsable(key) && !isReal(key));
+  if (at >= 0) {
+    throw new TypeError(
+      `key ${at + 1} of ${keys.length} is a secret key or has a wrong digit: give the public key`,
+    );
   }
 }
 

@@ -6,10 +6,13 @@
  * lane lets those answers drain before it goes back and sends them again.
  */
 
+import type { Moment } from "./clock.js";
 import type { Action, WriteId } from "./format/types.js";
 import type { Signed, Signer } from "./format/write.js";
-import { backoffMs, type Link } from "./link.js";
+import type { Link } from "./link.js";
 import type { Doubt, Outcome, Written } from "./outcome.js";
+import { backoffMs, BULK_BYTES } from "./pace.js";
+import type { Kept } from "./store.js";
 
 /** How much longer than its back-off a lane waits for the answers still under way. */
 const DRAIN_MS = 250;
@@ -21,6 +24,8 @@ export interface Draft {
   id: string | undefined;
   expectSeq: number | null;
   lifetimeMs: number;
+  /** The lifetime starts here, whenever the write is signed. */
+  calledAt: Moment;
 }
 
 export interface OpenWrite {
@@ -28,19 +33,21 @@ export interface OpenWrite {
   readonly lane: Lane;
   readonly draft: Draft | undefined;
   readonly weight: number;
-  /** By `performance.now()`, as is `goodUntil`. */
-  readonly giveUpAt: number;
+  /** By `performance.now()`, as is `sentAt`. */
+  giveUpAt: number;
   readonly resolve: (written: Written) => void;
   readonly reject: (error: unknown) => void;
   tag: number;
   id: WriteId | undefined;
-  /** Until when the client expects the ID's deadline to be good. */
-  goodUntil: number;
+  /** How many more times it may be signed afresh. */
   resignings: number;
-  /** Present once it is signed and, if there is an outbox, kept there under `keptAs`. */
   signed: Signed | undefined;
-  keptAs: string | undefined;
-  /** By `Link.awakeMs`, while the node owes an answer. */
+  kept: Kept | undefined;
+  /** Whether it may be sent: it is signed and, if there is an outbox, stored. */
+  isReady: boolean;
+  /** Whether a node or the outbox may have a copy, which could land whatever this client does. */
+  hasLeft: boolean;
+  /** Present while the node owes an answer. */
   sentAt: number | undefined;
   doubt: Doubt;
 }
@@ -77,15 +84,17 @@ export class Lane {
     return all.slice(all.indexOf(write) + 1);
   }
 
-  /** Sends what is next, as far as it is signed. */
+  /** Sends what is next, as far as it is ready. */
   flush(): void {
     if (this.pause || !this.link.isUp) return;
     for (; this.sentUpTo < this.unsent.length; this.sentUpTo++) {
       const write = this.unsent[this.sentUpTo]!;
       if (!this.open.has(write) || write.sentAt !== undefined) continue;
-      if (!write.signed) break;
-      write.sentAt = this.link.awakeMs;
-      this.link.send({ kind: "write", tag: write.tag, write: write.signed.bytes });
+      if (!write.isReady) break;
+      const { bytes } = write.signed!;
+      write.sentAt = performance.now();
+      write.hasLeft = true;
+      this.link.send({ kind: "write", tag: write.tag, write: bytes }, bytes.length >= BULK_BYTES);
     }
     if (2 * this.sentUpTo >= this.unsent.length) {
       this.unsent = this.unsent.slice(this.sentUpTo);
@@ -122,11 +131,14 @@ export class Lane {
   }
 }
 
-/** What the writes behind a failed one come to. */
-export function successorsOutcome(failed: Outcome): Outcome {
+/** What a write comes to when one before it has failed. */
+export function successorsOutcome(failed: Outcome, hasLeft: boolean): Outcome {
   if (failed.outcome === "unknown") return { outcome: "unknown", reason: failed.reason };
-  // Only the refused bytes bear the ID that the next write waits for, unless the ID was taken.
-  return failed.outcome === "refused" && failed.reason !== "conflict"
+  // Other bytes may yet be saved under a refused write's ID, and a copy of its successor could then land.
+  // That is ruled out only by a refusal that holds for all data of this key from now on.
+  const isFinal =
+    failed.outcome === "refused" && (!hasLeft || ["revoked", "deleted", "closed"].includes(failed.reason));
+  return isFinal
     ? { outcome: "refused", reason: "predecessor_lost" }
     : { outcome: "not_yet", reason: "predecessor_missing" };
 }

@@ -1,235 +1,232 @@
 /**
- * The one connection: which node to dial, and when to give up on it.
+ * The one connection in use, and the search for another.
  *
- * A node is left when it closes the connection, misses a ping, is caught in a lie, or keeps a request
- * waiting too long. Each node in a row that is left for being slow doubles the time that the next gets.
+ * A node is left at once when it closes the connection or is caught in a lie. One that is silent or keeps
+ * a request waiting is only suspected: other nodes are dialled, and it is left when one of them answers
+ * before it does. So a slow link or a paused program costs a spare dial, and nothing that was under way.
  */
 
-import { dial, hangUp, soon } from "#platform";
-import { Input, Output } from "./format/codec.js";
-import { Directory } from "./format/directory.js";
-import { ProofError } from "./format/tree.js";
-import { LIMITS, Reply, type ReplyOf, Request, VERSION } from "./format/types.js";
+import { Connection, describe, type Listener, type Reading } from "./connection.js";
+import type { Directory } from "./format/directory.js";
+import type { Reply, Request } from "./format/types.js";
+import { Pace } from "./pace.js";
+import { Urls } from "./urls.js";
+import { Owed, Watch } from "./watch.js";
 
 const TICK_MS = 50;
-/** How long a node may be silent before it is pinged: while answers are owed, while following, and idle. */
-const PING_AFTER_MS = { answers: 250, watching: 2000, nothing: 20_000 };
-const ANSWER_WITHIN_MS = 1000;
-const DIAL_WITHIN_MS = 2000;
-/** How long a request waits on a node that answers pings and nothing else. */
-const PATIENCE_MS = 2000;
-/** A request may wait this many times as long on a node that is answering others. */
-const BUSY_NODE_FACTOR = 3;
+/** A longer gap between ticks means that the program was blocked, throttled or asleep. */
+const PAUSE_MS = 500;
+/** A dial that is slow goes on beside later ones for this long. */
+const DIAL_WITHIN_MS = 20_000;
+/** How long past its limit a silent node is kept when no other answers. */
+const LAST_CHANCE_MS = 10_000;
+/** Each node in a row that is left for stalling doubles the time that the next gets, so many times at most. */
 const DOUBLINGS = 4;
-const LONGEST_BACKOFF_MS = 1000;
-/** Requests are sent together up to this size. */
-const SEND_TOGETHER_BYTES = 256 << 10;
-const URLS = 64;
-const URL_BYTES = 2048;
+
+const SILENT = "the node did not answer in time";
+const STALLING = "the node kept a request waiting too long";
 
 export type Status = { connected: true; url: string } | { connected: false; url: string; why: string };
 
-/** What is owed to the client now. `since` is by `Link.awakeMs`. */
-export type Need = { kind: "answers"; since: number } | { kind: "watching" | "nothing" };
-
 export interface Party {
   status(status: Status): void;
+  reading(reading: Reading): void;
   reply(reply: Reply, bytes: number): void;
-  /** Called often, for time limits. */
-  tick(): Need;
-}
-
-/** How long to wait before another try, given a node's hint. */
-export function backoffMs(tries: number, hintMs = 0): number {
-  const wait = Math.min(LONGEST_BACKOFF_MS, Math.max(10 * 2 ** tries, 2 * hintMs));
-  return (wait * (1 + Math.random())) / 2;
-}
-
-function socketUrl(url: string): string | undefined {
-  const usable = /^(http|ws)s?:\/\/[^#?]*$/i.test(url) && URL.canParse(url);
-  return usable ? `${url.replace(/^http/i, "ws").replace(/\/+$/, "")}/v1/socket` : undefined;
+  /** Called often, to apply time limits and to list what the node owes. */
+  tick(owed: Owed): void;
 }
 
 export class Link {
   /** Present once the link has been up. */
   directory!: Directory;
-  isUp = false;
   /** Changes whenever a connection is lost. */
   epoch = 0;
-  /** Time for which this program could hear the node. A blocked thread or a sleep is no fault of the node's. */
-  awakeMs = 0;
+  readonly urls: Urls;
+  readonly pace = new Pace();
 
-  private socket: WebSocket | undefined;
-  private readonly outgoing = new Output();
-  private readonly ticker = setInterval(() => this.tick(), TICK_MS);
-  private redial: ReturnType<typeof setTimeout> | undefined;
-  private at = 0;
+  private current: { connection: Connection; watch: Watch } | undefined;
+  /** What the node in use is suspected of. */
+  private suspicion: string | undefined;
+  private readonly dialling = new Set<Connection>();
+  private nextDialAt = 0;
+  private stalls = 0;
   private lastTag = 0;
-  /** Connections lost since the last proved answer, and how many of them for being slow. */
-  private failures = 0;
-  private slow = 0;
-  private tickedAt = performance.now();
-  private heardAt = 0;
-  private progressAt = 0;
-  private pingedAt: number | undefined;
+  private readonly ticker: ReturnType<typeof setInterval>;
+  private ticked = { at: performance.now(), wall: Date.now(), wasLate: false };
+  private wokeAt = 0;
+  private isClosed = false;
+
+  private readonly listener: Listener = {
+    greeted: (connection, reading, directory) => this.greeted(connection, reading, directory),
+    reply: (reply, bytes) => this.receive(reply, bytes),
+    lost: (connection, why, wasLie) => {
+      if (connection !== this.current?.connection) this.dialFailed(connection, why);
+      else if (wasLie) this.blame(why);
+      else this.leave(why, true);
+    },
+  };
 
   constructor(
-    private readonly urls: string[],
+    urls: string[],
     readonly network: string,
     private readonly party: Party,
   ) {
-    const wrong = urls.length === 0 ? "an empty list" : urls.find((url) => !socketUrl(url));
-    if (wrong !== undefined) {
-      this.close();
-      throw new TypeError(`${wrong} is not a node's URL: give one like https://node.example:7400`);
-    }
-    this.redial = setTimeout(() => this.dial());
+    this.urls = new Urls(urls);
+    this.ticker = setInterval(() => this.tick(), TICK_MS);
+    this.dial();
   }
 
-  get url(): string {
-    return this.urls[this.at]!;
+  get isUp(): boolean {
+    return this.current !== undefined;
+  }
+
+  get url(): string | undefined {
+    return this.current?.connection.target.url;
   }
 
   tag(): number {
     return ++this.lastTag;
   }
 
-  /** Does nothing unless the link is up. */
-  send(request: Request): void {
-    if (this.isUp) this.queue(request);
+  /** Does nothing unless the link is up. A request `isBulk` if it is large or may have a large answer. */
+  send(request: Request, isBulk = false): void {
+    if (isBulk) this.current?.watch.ping();
+    this.current?.connection.send(request);
   }
 
   /** The node has given an answer that was proved. */
   progressed(): void {
-    this.progressAt = this.awakeMs;
-    this.failures = this.slow = 0;
-  }
-
-  /** Adds a URL that a node named. A client that was given only TLS URLs takes no others. */
-  admit(url: string): void {
-    const isTls = (url: string) => /^(https|wss):/i.test(url);
-    const fits = this.urls.length < URLS && url.length <= URL_BYTES && socketUrl(url);
-    if (fits && !this.urls.includes(url) && (isTls(url) || !this.urls.every(isTls))) this.urls.push(url);
+    if (!this.current) return;
+    this.current.watch.progressAt = performance.now();
+    this.current.connection.target.failures = this.stalls = 0;
   }
 
   /** Leaves the node of that epoch for something false that it sent. */
   blame(error: unknown, epoch = this.epoch): void {
-    const what = error instanceof Error ? error.message : String(error);
-    if (epoch === this.epoch) this.leave(`the node sent something false: ${what}`);
+    if (epoch !== this.epoch || !this.current) return;
+    // A lie counts as two failures, so that the liar rests before it is dialled again.
+    this.current.connection.target.failures++;
+    this.leave(`the node sent something false: ${describe(error)}`);
   }
 
-  /** Drops the connection. The next node is dialled at once, unless all have just failed. */
-  leave(why: string, wasSlow = false): void {
-    if (!this.socket) return;
-    const { url } = this;
-    this.hangUp();
-    this.slow = Math.min(DOUBLINGS, this.slow + Number(wasSlow));
-    const rounds = ++this.failures / this.urls.length;
-    this.at = (this.at + 1) % this.urls.length;
-    this.redial = setTimeout(() => this.dial(), Number.isInteger(rounds) ? backoffMs(rounds - 1) : 0);
-    this.party.status({ connected: false, url, why });
+  /** Drops the connection and dials another. If it `wasAccident`, a URL that the user gave comes first. */
+  leave(why: string, wasAccident = false): void {
+    if (wasAccident) this.urls.preferGiven();
+    this.drop(why);
+    this.dial();
   }
 
   close(): void {
+    this.isClosed = true;
     clearInterval(this.ticker);
-    clearTimeout(this.redial);
-    this.hangUp();
-  }
-
-  private hangUp(): void {
-    if (this.socket) hangUp(this.socket);
-    this.socket = this.pingedAt = undefined;
-    this.isUp = false;
-    this.outgoing.at = 0;
+    this.stopDialling();
+    this.current?.connection.close();
+    this.current = undefined;
     this.epoch++;
   }
 
+  private drop(why: string): void {
+    if (!this.current) return;
+    const { connection } = this.current;
+    connection.close();
+    if (performance.now() - connection.dialledAt > DIAL_WITHIN_MS) connection.target.failures = 0;
+    connection.target.failed();
+    this.current = this.suspicion = undefined;
+    this.epoch++;
+    if (why === SILENT) for (const rate of [this.pace.up, this.pace.down]) rate.forget();
+    if (why === STALLING) this.stalls = Math.min(DOUBLINGS, this.stalls + 1);
+    this.party.status({ connected: false, url: connection.target.url, why });
+  }
+
+  /** Starts one more dial, unless the last still has time to answer or every URL is resting. */
   private dial(): void {
-    const socket = (this.socket = dial(socketUrl(this.url)!, LIMITS.messageBytes));
-    const { epoch } = this;
-    this.heardAt = this.awakeMs;
-    socket.binaryType = "arraybuffer";
-    socket.onerror = socket.onclose = (event: Event) => {
-      if (epoch === this.epoch)
-        this.leave("message" in event ? String(event.message) : "the connection was closed");
-    };
-    socket.onmessage = ({ data }: MessageEvent<unknown>) => {
-      try {
-        if (!(data instanceof ArrayBuffer)) throw new ProofError("wrong_answer", "text");
-        const input = new Input(new Uint8Array(data));
-        while (!input.isEmpty && epoch === this.epoch) {
-          const start = input.at;
-          this.receive(Reply.read(input), input.at - start);
-        }
-      } catch (error) {
-        this.blame(error, epoch);
-      }
-    };
+    const now = performance.now();
+    const target = this.isClosed || now < this.nextDialAt ? undefined : this.urls.next(now);
+    if (!target) return;
+    this.dialling.add(new Connection(target, this.network, this.directory, this.listener));
+    const dials = [...this.dialling].filter((connection) => connection.target === target).length;
+    this.nextDialAt = now + this.pace.limitMs;
+    target.restsUntil = now + this.pace.limitMs * 2 ** dials;
+  }
+
+  private dialFailed(connection: Connection, why: string): void {
+    connection.close();
+    connection.target.failed();
+    this.dialling.delete(connection);
+    if (!this.current) this.party.status({ connected: false, url: connection.target.url, why });
+    this.nextDialAt = 0;
+    this.dial();
+  }
+
+  private stopDialling(): void {
+    for (const connection of this.dialling) {
+      connection.close();
+      connection.target.restsUntil = 0;
+    }
+    this.dialling.clear();
+    this.nextDialAt = 0;
+  }
+
+  private greeted(connection: Connection, reading: Reading, directory: Directory): void {
+    // The suspect may have answered since the last tick.
+    if (this.current && !this.judge(performance.now())) return;
+    this.dialling.delete(connection);
+    this.stopDialling();
+    connection.target.restsUntil = 0;
+    if (this.suspicion) this.drop(this.suspicion);
+    this.directory ??= directory;
+    const ping = () => (connection.send({ kind: "ping" }), connection.flush());
+    this.current = { connection, watch: new Watch(reading, this.pace, ping) };
+    this.party.status({ connected: true, url: connection.target.url });
+    // A dial takes two round trips or more.
+    this.take(reading, 2);
   }
 
   private receive(reply: Reply, bytes: number): void {
-    if (this.isUp) {
-      [this.heardAt, this.pingedAt] = [this.awakeMs, undefined];
-      this.party.reply(reply, bytes);
-    } else if (reply.kind === "hello") {
-      this.greet(reply);
-    } else if (reply.kind === "founding") {
-      const directory = new Directory(reply.policy.slice());
-      if (directory.network !== this.network) throw new ProofError("bad_genesis");
-      this.directory ??= directory;
-      this.comeUp();
-    }
+    const { watch } = this.current!;
+    const quietSince = watch.heardAt;
+    watch.heardAt = performance.now();
+    if (reply.kind === "page" || reply.kind === "policy")
+      this.pace.down.measure(bytes, watch.heardAt - quietSince);
+    if (reply.kind !== "hello") return this.party.reply(reply, bytes);
+    const reading = watch.hello(reply.time);
+    if (reading) this.take(reading, 1);
   }
 
-  private greet(hello: ReplyOf<"hello">): void {
-    if (hello.version !== VERSION) {
-      return this.leave(
-        `the node speaks version ${hello.version} and this client ${VERSION}: upgrade the older`,
-      );
-    }
-    if (hello.network !== this.network)
-      return this.leave(`the node belongs to another network, ${hello.network}`);
-    this.party.reply(hello, 0);
-    if (this.directory) this.comeUp();
-    else this.queue({ kind: "founding" });
-  }
-
-  private comeUp(): void {
-    this.isUp = true;
-    this.heardAt = this.awakeMs;
-    this.party.status({ connected: true, url: this.url });
-  }
-
-  private queue(request: Request): void {
-    if (this.outgoing.at === 0) soon(() => this.flush());
-    if (this.outgoing.put(Request, request).at >= SEND_TOGETHER_BYTES) this.flush();
-  }
-
-  private flush(): void {
-    if (this.outgoing.at > 0) this.socket?.send(this.outgoing.drain());
+  private take(reading: Reading, roundTrips: number): void {
+    const { askedAt, heardAt } = reading;
+    const spansPause = askedAt < this.wokeAt || heardAt - this.ticked.at > PAUSE_MS;
+    if (!spansPause) this.pace.roundTrip((heardAt - askedAt) / roundTrips);
+    this.party.reading(reading);
   }
 
   private tick(): void {
-    const sinceMs = performance.now() - this.tickedAt;
-    this.tickedAt += sinceMs;
-    const now = (this.awakeMs += Math.min(sinceMs, 4 * TICK_MS));
-    const need = this.party.tick();
-    const factor = 2 ** this.slow;
-    if (!this.isUp) {
-      if (now - this.heardAt > DIAL_WITHIN_MS * factor) this.leave("the node did not answer in time", true);
-    } else if (this.pingedAt !== undefined) {
-      if (now - this.pingedAt > ANSWER_WITHIN_MS * factor)
-        this.leave("the node did not answer in time", true);
-    } else if (now - this.heardAt > PING_AFTER_MS[need.kind]) {
-      this.pingedAt = now;
-      this.send({ kind: "ping" });
+    const [now, wall, last] = [performance.now(), Date.now(), this.ticked];
+    // The monotonic clock may stand still while the machine sleeps.
+    const wasLate = Math.max(now - last.at, wall - last.wall) > PAUSE_MS;
+    this.ticked = { at: now, wall, wasLate };
+    if (wasLate) this.wokeAt = now;
+    // What came during one pause gets a tick in which to be read. In a hidden tab every tick is late.
+    if (wasLate && !last.wasLate) return;
+    for (const connection of this.dialling) {
+      if (now - connection.dialledAt > DIAL_WITHIN_MS) this.dialFailed(connection, SILENT);
     }
-    if (this.isUp && need.kind === "answers") {
-      const patience = PATIENCE_MS * factor;
-      const servesOthers = this.failures === 0 && now - this.progressAt < patience;
-      if (now - need.since > patience * (servesOthers ? BUSY_NODE_FACTOR : 1)) {
-        this.leave("the node kept a request waiting too long", true);
-      }
-    }
+    if (this.judge(now)) this.dial();
+  }
+
+  /** Returns whether another connection is wanted. If not, it ends the search for one. */
+  private judge(now: number): boolean {
+    const owed = new Owed();
+    this.party.tick(owed);
+    if (!this.current) return true;
+    const { watch } = this.current;
+    watch.tick(now, owed, this.wokeAt);
+    const silenceMs = watch.silenceMs(now, owed);
+    const isStalling = watch.isStalling(now, owed, 2 ** this.stalls);
+    if (silenceMs > 0 && !this.suspicion) this.urls.preferGiven();
+    this.suspicion = silenceMs > 0 ? SILENT : isStalling ? STALLING : undefined;
+    if (!this.suspicion) this.stopDialling();
+    else if (silenceMs > LAST_CHANCE_MS) this.drop(SILENT);
+    return !this.current || this.suspicion !== undefined;
   }
 }

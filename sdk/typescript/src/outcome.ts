@@ -12,14 +12,14 @@ export type Outcome =
   /** In the log at `seq`, for good. */
   | { outcome: "saved"; seq: number }
   /** Not in the log, and these bytes never will be. */
-  | ({ outcome: "refused" } & Reason<Refusal>)
+  | ({ outcome: "refused" } & Reason<Refusal | { kind: "closing_time_past" }>)
   /** Turned away now, on a node's word. A copy could still land before the deadline. */
   | ({ outcome: "not_yet" } & Reason<NotYet>)
   /** No answer that can be trusted. Submit the same write again to find out. */
   | { outcome: "unknown"; reason: Doubt };
 
 export type Written = Outcome & {
-  /** The write's ID. It and `write` are absent if nothing was signed, and so nothing was sent. */
+  /** The write's ID. It and `write` are absent if nothing was sent or stored, and so the write can never land. */
   id?: string;
   /** The signed bytes that the outcome is about, for `Client.submit`. */
   write?: Uint8Array;
@@ -46,6 +46,8 @@ const EXPLANATIONS: Record<Exclude<Outcome, { outcome: "saved" }>["reason"], str
   conflict: "this ID was already saved with other content: use a new ID",
   seq_passed: "another entry took the expected number: read it, then write again",
   expired: "the deadline passed: send a new write",
+  closing_time_past:
+    "the closing time is over a day ago: give milliseconds since the Unix epoch, not seconds",
   predecessor_lost: "an earlier write of this writer failed: open a new writer",
   no_namespace: "there is no such namespace: create it, then submit the same write",
   not_writer: "the key may not write here: grant it, then submit the same write",
@@ -82,7 +84,7 @@ const READ_ERRORS = {
   trimmed: "the entries were trimmed: read from `floor`",
   deleted: "the namespace was deleted",
   broken_promise: "the committee certified two different histories",
-  diverged: "the cursor is from another history than this namespace's",
+  diverged: "the namespace is shorter than, or differs from, what the cursor or this client has seen",
   timeout: "no answer came in time: check the nodes' URLs",
   busy: "the node stayed busy: try again",
   unavailable: "the namespace's committee lacks a majority: try again later",
@@ -93,7 +95,7 @@ export class ReadError extends Error {
   override name = "ReadError";
   /** With `trimmed`, the first entry that can be read. */
   readonly floor: number | undefined;
-  /** With `deleted` and `diverged`, the entry at which it happened. */
+  /** With `deleted`, the entry that deleted it. With `diverged`, an entry that is missing or differs. */
   readonly at: number | undefined;
 
   constructor(

@@ -3,22 +3,28 @@
  * again when a node turns one away or is lost.
  */
 
-import { Clock } from "./clock.js";
+import { bytesToHex, randomBytes } from "@noble/hashes/utils.js";
+import type { Clock } from "./clock.js";
 import { checkHead } from "./format/directory.js";
 import { lastOf, OpenPage } from "./format/page.js";
 import { ProofError } from "./format/tree.js";
 import type { Decline, Page, Query, ReplyOf, Token } from "./format/types.js";
 import type { Signer } from "./format/write.js";
 import { parseToken, token } from "./key.js";
-import { backoffMs, type Link } from "./link.js";
+import type { Link } from "./link.js";
 import { type Doubt, ReadError } from "./outcome.js";
+import { backoffMs } from "./pace.js";
 import type { View } from "./view.js";
+import type { Owed } from "./watch.js";
 
 const TOKEN_LIFETIME_MS = 600_000;
 /** Expiries are rounded down to this, so that a node sees one token many times and checks it once. */
 const TOKEN_STEP_MS = 60_000;
 /** How often one quiet follow is opened afresh, to catch a node that withholds entries. */
 const AUDIT_EVERY_MS = 60_000;
+/** A head below what was seen is one node's fault until this many have shown it, or all, and at least twice. */
+const SHORT_HEADS = 3;
+const PROBE_WITHIN_MS = 10_000;
 
 /** The right to read. With neither, only a public namespace can be. */
 export interface Access {
@@ -40,6 +46,14 @@ export interface Question<Q extends Query = Query> {
   access: Access;
   /** For the first answer. */
   timeoutMs: number;
+  /** A size that a cursor says the namespace has reached. */
+  floor?: number;
+  /** For a follow: whether it waits for the namespace to be created. */
+  mayWait?: boolean;
+  /** Nobody waits for such a question, and a node that ignores it is not left for that. */
+  isBackground?: boolean;
+  /** Called when the namespace's committee is reported to lack a majority. The question stays open. */
+  stalled?(): void;
   /** Called once, or for a follow with each head and live page. */
   answer(answer: Answers[Q["kind"]]): void;
   fail(error: Error): void;
@@ -52,12 +66,15 @@ interface OpenQuery {
   readonly tag: number;
   readonly question: Question;
   giveUpAt: number;
-  /** What the client had seen when it first sent the query. An answer to that sending may meet a later one. */
-  floor?: number;
-  /** By `Link.awakeMs`, while the node owes an answer. */
+  /** What the client had seen when it first sent the query to this node, whose answer may meet a later sending. */
+  floor?: number | undefined;
+  shortHeads: number;
+  /** By `performance.now()`, while the node owes an answer. */
   sentAt?: number | undefined;
   /** For a follow: whether this node has accepted it, and when it last brought something. */
   isGranted?: boolean;
+  /** For a follow: whether a node's word that the namespace is absent is being checked. */
+  isChecking?: boolean;
   heardAt: number;
   timer?: ReturnType<typeof setTimeout>;
   tries: number;
@@ -65,22 +82,21 @@ interface OpenQuery {
 }
 
 export class Queries {
-  /** Tokens have their own clock, since any node's word corrects it. */
-  readonly clock = new Clock();
   private readonly open = new Map<number, OpenQuery>();
   private readonly follows = new Map<string, Set<OpenQuery>>();
-  private auditAt = AUDIT_EVERY_MS;
+  /** The committees whose time is being asked for. */
+  private readonly probes = new Map<string, Promise<void>>();
+  /** The last page that came, and when it had been asked for. */
+  private lastPage = { sentAt: Infinity, cameAt: 0 };
+  private auditAt = performance.now() + AUDIT_EVERY_MS;
   private audited: { open: OpenQuery; size: number } | undefined;
   private isClosed = false;
 
   constructor(
     private readonly link: Link,
     private readonly view: View,
+    private readonly clock: Clock,
   ) {}
-
-  get isFollowing(): boolean {
-    return this.follows.size > 0;
-  }
 
   /** Returns a function that withdraws the question. */
   start<Q extends Query>(question: Question<Q>): () => void {
@@ -91,6 +107,7 @@ export class Queries {
       question,
       giveUpAt,
       heardAt: 0,
+      shortHeads: 0,
       tries: 0,
       doubt: "timeout",
     };
@@ -105,6 +122,39 @@ export class Queries {
     return new Promise((answer, fail) => this.start({ ns, query, access, timeoutMs, answer, fail }));
   }
 
+  /** Asks a question that nobody waits for. It gives nothing if it fails. */
+  inquire<Q extends Query>(ns: string, query: Q, timeoutMs: number): Promise<Answers[Q["kind"]] | undefined> {
+    return new Promise((answer) => {
+      this.start({
+        ns,
+        query,
+        access: {},
+        timeoutMs,
+        isBackground: true,
+        answer,
+        fail: () => answer(undefined),
+      });
+    });
+  }
+
+  /**
+   * Learns a certified time from the committee near `ns`. It asks for the head of a random ID, which
+   * needs no token, and which no node can have had certified in advance.
+   */
+  probe(ns: string): Promise<void> {
+    const nearby = ns.slice(0, 32) + bytesToHex(randomBytes(16));
+    const committee = this.link.directory.committee(nearby);
+    let probing = this.probes.get(committee);
+    if (!probing) {
+      probing = this.inquire(nearby, { kind: "read", from: 1, limit: 0 }, PROBE_WITHIN_MS).then((page) => {
+        this.probes.delete(committee);
+        if (page) this.clock.certify(this.link.directory.committee(nearby), page.head.time);
+      });
+      this.probes.set(committee, probing);
+    }
+    return probing;
+  }
+
   connected(): void {
     for (const open of this.open.values()) this.send(open);
   }
@@ -113,27 +163,30 @@ export class Queries {
     this.audited = undefined;
     for (const open of this.open.values()) {
       clearTimeout(open.timer);
-      [open.sentAt, open.isGranted] = [undefined, false];
+      [open.sentAt, open.floor, open.isGranted] = [undefined, undefined, false];
     }
   }
 
-  /** Gives up on the queries that are out of time, and returns since when an answer is owed. */
-  tick(): number {
+  /** Gives up on the queries that are out of time, and lists those for which an answer is owed. */
+  tick(owed: Owed): void {
     const now = performance.now();
-    let since = Infinity;
     let quietest: OpenQuery | undefined;
+    owed.isFollowing = this.follows.size > 0;
     for (const open of this.open.values()) {
-      if (open.giveUpAt <= now) this.end(open, new ReadError(open.doubt, open.question.ns));
-      else since = Math.min(since, open.sentAt ?? Infinity);
-      if (open.isGranted && open.heardAt < (quietest?.heardAt ?? this.link.awakeMs - AUDIT_EVERY_MS))
-        quietest = open;
+      const { sentAt, question } = open;
+      // Time that is spent behind pages that were asked for earlier does not count.
+      if (sentAt !== undefined && sentAt >= this.lastPage.sentAt) {
+        open.giveUpAt = Math.max(open.giveUpAt, this.lastPage.cameAt + question.timeoutMs);
+      }
+      if (open.giveUpAt <= now) this.end(open, new ReadError(open.doubt, question.ns));
+      else if (sentAt !== undefined && !question.isBackground) owed.query(sentAt, isPage(question.query));
+      if (open.isGranted && open.heardAt < (quietest?.heardAt ?? now - AUDIT_EVERY_MS)) quietest = open;
     }
-    if (quietest && this.link.awakeMs >= this.auditAt) {
-      this.auditAt = this.link.awakeMs + AUDIT_EVERY_MS;
+    if (quietest && now >= this.auditAt) {
+      this.auditAt = now + AUDIT_EVERY_MS;
       this.audited = { open: quietest, size: this.view.size(quietest.question.ns) };
       this.send(quietest);
     }
-    return since;
   }
 
   close(): void {
@@ -178,14 +231,18 @@ export class Queries {
     if (reply.kind !== expected) throw new ProofError("wrong_answer", "it answered another question");
     const head = reply.page.head.item;
     if (head.ns !== ns) throw new ProofError("wrong_answer", "it answered for another namespace");
-    if (head.size < (open.floor ?? 0)) {
-      throw new ProofError("wrong_answer", `it showed ${head.size} entries where there are ${open.floor}`);
+    const floor = open.floor ?? 0;
+    if (reply.kind === "policy" || head.size < floor) checkHead(reply.page.head);
+    if (head.size < floor) {
+      const isLost = ++open.shortHeads >= Math.min(SHORT_HEADS, Math.max(2, this.link.urls.count));
+      if (isLost) this.end(open, new ReadError("diverged", ns, { at: floor }));
+      throw new ProofError("wrong_answer", `it showed ${head.size} entries where there are ${floor}`);
     }
-    if (reply.kind === "policy") checkHead(reply.page.head);
-    else if (!fits(query, reply.page))
+    if (reply.kind === "page" && !fits(query, reply.page))
       throw new ProofError("wrong_answer", "it sent other entries than those asked for");
     const answer = reply.kind === "policy" ? reply.page : new OpenPage(reply.page);
     this.link.progressed();
+    if (isPage(query)) this.lastPage = { sentAt: open.sentAt ?? Infinity, cameAt: performance.now() };
     if (!this.view.witness(head)) return this.end(open, new ReadError("broken_promise", ns));
     const wasWithheld = this.audited?.open === open && head.size > this.audited.size;
     if (this.audited?.open === open) this.audited = undefined;
@@ -203,7 +260,7 @@ export class Queries {
     if (this.audited?.open.question.ns === head.ns) this.audited = undefined;
     this.link.progressed();
     for (const open of follows) {
-      open.heardAt = this.link.awakeMs;
+      open.heardAt = performance.now();
       if (!isOneHistory) this.end(open, new ReadError("broken_promise", head.ns));
       else if (opened && takers.includes(open)) open.question.answer(opened);
       else open.question.grow?.(head.size);
@@ -216,15 +273,40 @@ export class Queries {
     const { ns, query, access } = open.question;
     const end = (code: ReadError["code"], values = {}) => this.end(open, new ReadError(code, ns, values));
     if (why.kind === "busy") return this.retry(open, "busy", why.retryMs);
-    if (why.kind === "unavailable" || why.kind === "not_yet") return this.retry(open, "unavailable");
+    if (why.kind === "unavailable" || why.kind === "not_yet") {
+      if (why.kind === "not_yet" && query.kind === "follow") this.checkAbsence(open);
+      open.question.stalled?.();
+      return this.retry(open, "unavailable");
+    }
     if (query.kind.startsWith("locate") || (why.kind === "invalid" && !access.token)) {
       throw new ProofError("wrong_answer", "it turned away a valid query");
     }
     if (why.kind === "trimmed" || why.kind === "deleted") return end(why.kind, why);
     if (why.kind !== "token_time") return end("not_reader");
     if (access.token || !access.key) return end("token_expired");
-    this.clock.correct(this.link.directory.committee(ns), why.now);
+    this.clock.say(this.link.directory.committee(ns), why.now);
+    if (this.clock.doubts(ns, why.now)) void this.probe(ns);
     this.retry(open, "timeout");
+  }
+
+  /** A follow of a namespace that does not exist is only declined. A certified head says whether that is true. */
+  private checkAbsence(open: OpenQuery): void {
+    const { ns, access, floor, mayWait } = open.question;
+    if (open.isChecking || (mayWait && !open.floor)) return;
+    open.isChecking = true;
+    const conclude = (error: Error | undefined) => {
+      open.isChecking = false;
+      if (error && !open.isGranted) this.end(open, error);
+    };
+    this.start({
+      ns,
+      query: { kind: "read", from: 1, limit: 0 },
+      access,
+      floor,
+      timeoutMs: PROBE_WITHIN_MS,
+      answer: ({ head }) => conclude(head.size === 0 ? new ReadError("no_namespace", ns) : undefined),
+      fail: (error) => conclude(error instanceof ReadError && error.code === "diverged" ? error : undefined),
+    });
   }
 
   private expecting(tag: number): OpenQuery | undefined {
@@ -237,18 +319,18 @@ export class Queries {
     const { tag, question } = open;
     const { ns, query } = question;
     const { epoch } = this.link;
-    open.floor ??= this.view.size(ns);
+    open.floor ??= Math.max(this.view.size(ns), question.floor ?? 0);
     const sendWith = (token: Token | null) => {
       if (epoch !== this.link.epoch || !this.open.has(tag)) return;
-      open.sentAt = this.link.awakeMs;
-      this.link.send({ kind: "query", tag, ns, token, query });
+      open.sentAt = performance.now();
+      this.link.send({ kind: "query", tag, ns, token, query }, isPage(query));
     };
     this.token(question).then(sendWith, (error: Error) => this.end(open, error));
   }
 
   private async token({ ns, access }: Question): Promise<Token | null> {
     if (access.token || !access.key) return access.token ?? null;
-    const expires = this.clock.earlyTime(ns) + TOKEN_LIFETIME_MS;
+    const expires = this.clock.signingTime(ns) + TOKEN_LIFETIME_MS;
     return parseToken(await token(access.key, ns, expires - (expires % TOKEN_STEP_MS)));
   }
 
@@ -260,7 +342,13 @@ export class Queries {
   private settle(open: OpenQuery, answer: Answers[keyof Answers]): void {
     open.sentAt = undefined;
     if (open.question.query.kind === "follow") {
-      Object.assign(open, { isGranted: true, heardAt: this.link.awakeMs, giveUpAt: Infinity, tries: 0 });
+      Object.assign(open, {
+        isGranted: true,
+        heardAt: performance.now(),
+        giveUpAt: Infinity,
+        tries: 0,
+        shortHeads: 0,
+      });
     } else {
       this.open.delete(open.tag);
     }
@@ -277,6 +365,9 @@ export class Queries {
     open.question.fail(error);
   }
 }
+
+const isPage = (query: Query): boolean =>
+  query.kind === "policy" || (query.kind === "read" && query.limit > 0);
 
 /** Whether a page is the one asked for. */
 function fits(query: Query, page: Page): boolean {

@@ -1,6 +1,7 @@
 /** The entries of one or more namespaces, each in its own order, and the cursor that resumes them. */
 
-import { Feed, type Place, type Span } from "./feed.js";
+import { type Budget, Share } from "./budget.js";
+import { Feed, type Owner, type Place, type Span } from "./feed.js";
 import { toBytes } from "./format/codec.js";
 import { toHex } from "./format/hash.js";
 import type { Entry, OpenPage } from "./format/page.js";
@@ -19,45 +20,55 @@ export function parseCursor(text: string, where: string): Map<string, Place> {
   return places;
 }
 
-/** Where the consumer has got to. With a page, the root is worked out from it when asked for. */
-type Progress = Place & { page?: OpenPage };
+/** The last entry that the consumer was given, and the page from which the root up to it is worked out. */
+interface Progress {
+  seq: number;
+  page: OpenPage;
+}
 
 export class Reader implements AsyncIterable<Entry> {
-  private readonly progress = new Map<Feed, Progress>();
+  /** A feed has no progress until it has handed on entries. */
+  private readonly progress = new Map<Feed, Progress | undefined>();
   private readonly running = new Set<Feed>();
   /** The feeds that may have entries, in the order in which they get a turn. */
   private readonly stirred = new Set<Feed>();
+  /** The feeds that wait for room in the budget, in the order in which they get it. */
+  private readonly starved = new Set<Feed>();
   private woken: (() => void) | undefined;
   private saving: Promise<unknown> = Promise.resolve();
 
-  private constructor(private readonly keptIn: { store: Store; name: string } | undefined) {}
+  private constructor(
+    private readonly share: Share,
+    private readonly keptIn: { store: Store; name: string } | undefined,
+  ) {}
 
   /** @internal */
   static async open(
-    queries: Queries,
+    { queries, budget }: { queries: Queries; budget: Budget },
     spans: Map<string, Span>,
     access: Access,
     keptIn: Reader["keptIn"],
   ): Promise<Reader> {
-    const reader = new Reader(keptIn);
-    for (const [ns, span] of spans) {
-      const feed: Feed = new Feed(queries, ns, access, span, () => reader.stir(feed));
-      reader.running.add(feed);
-    }
+    const reader = new Reader(new Share(budget), keptIn);
+    const owner: Owner = {
+      share: reader.share,
+      wake: (feed) => reader.stir(feed),
+      starve: (feed) => reader.starved.add(feed),
+    };
+    for (const [ns, span] of spans) reader.running.add(new Feed(queries, ns, access, span, owner));
     try {
       await Promise.all([...reader.running].map((feed) => feed.start()));
     } catch (error) {
       reader.close();
       throw error;
     }
-    for (const feed of reader.running) reader.progress.set(feed, { ...feed.place });
+    for (const feed of reader.running) reader.progress.set(feed, undefined);
     return reader;
   }
 
   /** Leaving the loop closes the reader. */
   async *[Symbol.asyncIterator](): AsyncGenerator<Entry, void> {
-    for await (const { entries, page, progress } of this.turns()) {
-      progress.page = page;
+    for await (const { entries, progress } of this.turns()) {
       for (const entry of entries) {
         if (this.running.size === 0) return;
         progress.seq = entry.seq;
@@ -68,16 +79,20 @@ export class Reader implements AsyncIterable<Entry> {
 
   /** The same entries, as many at a time as have come from one namespace. */
   async *batches(): AsyncGenerator<Entry[], void> {
-    for await (const { entries, page, progress } of this.turns()) {
-      Object.assign(progress, { page, seq: entries.at(-1)!.seq });
+    for await (const { entries, progress } of this.turns()) {
+      progress.seq = entries.at(-1)!.seq;
       yield entries;
     }
   }
 
   /** Text for `resume`, which goes on after the last entry that this reader has given, on any node. */
   cursor(): string {
-    const line = ([{ ns }, { seq, root, page }]: [Feed, Progress]) =>
-      [ns, seq, page ? toHex(page.rootAt(seq)) : root].filter((part) => part !== undefined).join(":");
+    const line = ([{ ns, place }, progress]: [Feed, Progress | undefined]) => {
+      const { seq, root } = progress
+        ? { ...progress, root: toHex(progress.page.rootAt(progress.seq)) }
+        : place;
+      return root === undefined ? `${ns}:${seq}` : `${ns}:${seq}:${root}`;
+    };
     return [...this.progress].map(line).join("\n");
   }
 
@@ -102,19 +117,29 @@ export class Reader implements AsyncIterable<Entry> {
     this.woken?.();
   }
 
+  private nextFeed(): Feed | undefined {
+    const queue = this.starved.size > 0 && this.share.mayAsk ? this.starved : this.stirred;
+    const [feed] = queue;
+    if (feed) queue.delete(feed);
+    return feed;
+  }
+
   private async *turns() {
     try {
       while (this.running.size > 0) {
-        if (this.stirred.size === 0) await new Promise<void>((resolve) => (this.woken = resolve));
-        for (const feed of this.stirred) {
-          this.stirred.delete(feed);
-          const batch = this.running.has(feed) ? feed.next() : undefined;
-          if (batch) {
-            this.stirred.add(feed);
-            yield { ...batch, progress: this.progress.get(feed)! };
-          } else if (feed.isDone && this.running.delete(feed)) {
-            feed.close();
-          }
+        const feed = this.nextFeed();
+        if (!feed) {
+          await new Promise<void>((resolve) => (this.woken = resolve));
+          continue;
+        }
+        const batch = this.running.has(feed) ? feed.next() : undefined;
+        if (batch) {
+          const progress = { seq: batch.entries[0]!.seq - 1, page: batch.page };
+          this.progress.set(feed, progress);
+          this.stirred.add(feed);
+          yield { entries: batch.entries, progress };
+        } else if (feed.isDone && this.running.delete(feed)) {
+          feed.close();
         }
       }
     } finally {

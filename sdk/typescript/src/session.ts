@@ -5,24 +5,38 @@
  * from an unknown charter steps aside until the node has shown the handovers, so it holds up no other.
  */
 
+import { Budget } from "./budget.js";
+import { Clock } from "./clock.js";
+import type { Reading } from "./connection.js";
 import { ProofError } from "./format/tree.js";
 import type { Certificate, Reply } from "./format/types.js";
-import { Link, type Need, type Party, type Status } from "./link.js";
+import { Link, type Party, type Status } from "./link.js";
 import { Queries } from "./queries.js";
 import type { Outbox } from "./store.js";
 import { View } from "./view.js";
+import type { Owed } from "./watch.js";
 import { Writes } from "./writes.js";
 
 /** The most that replies may hold while they wait to be checked. Past it the node is left. */
 const WAITING_BYTES = 128 << 20;
 /** About what a waiting reply takes beside its encoding. */
 const OVERHEAD_BYTES = 512;
-const CHARTER_WITHIN_MS = 10_000;
+const LOCATE_WITHIN_MS = 10_000;
+/** How often the client asks which nodes there are. After a change of node it asks within the shorter time. */
+const DISCOVER_MS = { always: 300_000, reconnected: 5000 };
+/** How often a node's doubtful time is checked against a certified one. */
+const PROBE_EVERY_MS = 10_000;
 
 export class Session implements Party {
   readonly link: Link;
   readonly writes: Writes;
   readonly queries: Queries;
+  readonly clock: Clock;
+  readonly budget: Budget;
+  /** The last check of a doubtful time. */
+  probing = Promise.resolve();
+  private probeAt = 0;
+  private discoverAt = performance.now() + DISCOVER_MS.always;
   private inTurn = Promise.resolve();
   private waitingBytes = 0;
   /** The charters that are being fetched, by committee and generation. */
@@ -40,8 +54,10 @@ export class Session implements Party {
   ) {
     const view = new View();
     this.link = new Link(urls, network, this);
-    this.writes = new Writes(this.link, view, options.outbox);
-    this.queries = new Queries(this.link, view);
+    this.clock = new Clock(network);
+    this.budget = new Budget(this.link.pace.down);
+    this.writes = new Writes(this.link, view, this.clock, options.outbox);
+    this.queries = new Queries(this.link, view, this.clock);
   }
 
   close(): void {
@@ -56,21 +72,29 @@ export class Session implements Party {
       if (status.connected) side.connected();
       else side.disconnected();
     }
+    // The delay is random, so that the clients of a node that has failed do not all ask at once.
+    if (this.link.epoch > 0) this.discoverAt = performance.now() + Math.random() * DISCOVER_MS.reconnected;
     queueMicrotask(() => this.options.onStatus(status));
   }
 
-  tick(): Need {
-    const since = Math.min(this.writes.tick(), this.queries.tick());
-    if (since < Infinity) return { kind: "answers", since };
-    return { kind: this.queries.isFollowing ? "watching" : "nothing" };
+  tick(owed: Owed): void {
+    this.writes.tick(owed);
+    this.queries.tick(owed);
+    if (this.options.discover && this.link.isUp && performance.now() > this.discoverAt) {
+      this.discoverAt = performance.now() + DISCOVER_MS.always;
+      void this.queries.inquire(this.link.network, { kind: "locate" }, LOCATE_WITHIN_MS);
+    }
+  }
+
+  reading(reading: Reading): void {
+    this.clock.hear(reading);
+    if (reading.heardAt >= this.probeAt && this.clock.doubts(this.link.network)) {
+      this.probeAt = reading.heardAt + PROBE_EVERY_MS;
+      this.probing = this.queries.probe(this.link.network);
+    }
   }
 
   reply(reply: Reply, bytes: number): void {
-    if (reply.kind === "hello") {
-      this.writes.clock.hear(reply.time);
-      this.queries.clock.hear(reply.time);
-      return;
-    }
     const { epoch } = this.link;
     const weight = bytes + OVERHEAD_BYTES;
     if (this.waitingBytes + weight > WAITING_BYTES)
@@ -115,7 +139,7 @@ export class Session implements Party {
     let fetched = this.fetching.get(name);
     if (!fetched) {
       fetched = this.queries
-        .ask(ns, { kind: "locate" }, {}, CHARTER_WITHIN_MS)
+        .ask(ns, { kind: "locate" }, {}, LOCATE_WITHIN_MS)
         .finally(() => this.fetching.delete(name));
       this.fetching.set(name, fetched);
     }
@@ -133,7 +157,7 @@ export class Session implements Party {
         return this.queries.live(reply.page);
       case "located":
         if ((await this.queries.located(reply)) && this.options.discover)
-          for (const { url } of reply.members) this.link.admit(url);
+          for (const { url } of reply.members) this.link.urls.admit(url);
         return;
       case "page":
       case "policy":

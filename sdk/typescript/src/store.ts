@@ -11,6 +11,12 @@ export interface Store {
   names(): Promise<string[]>;
 }
 
+/** A write's place in the outbox. */
+export interface Kept {
+  name: string;
+  stored: Promise<void>;
+}
+
 /** Signed writes whose fate nobody has been told. Sending them again is always safe. */
 export class Outbox {
   private readonly prefix: string;
@@ -24,16 +30,15 @@ export class Outbox {
     this.prefix = `outbox-${network}-`;
   }
 
-  /** Returns the name under which the write is kept. */
-  async keep(order: number, write: Uint8Array): Promise<string> {
+  keep(order: number, write: Uint8Array): Kept {
     const name = `${this.prefix}${this.run}-${String(order).padStart(16, "0")}`;
-    await this.store.set(name, write);
-    return name;
+    return { name, stored: this.store.set(name, write) };
   }
 
   /** Never fails: a write that stays is sent once more, and gets the same answer. */
-  drop(name: string): Promise<void> {
-    return this.store.delete(name).catch(() => undefined);
+  drop({ name, stored }: Kept): void {
+    const remove = () => this.store.delete(name);
+    stored.then(remove, remove).catch(() => undefined);
   }
 
   /** The writes that earlier runs left, oldest first. */

@@ -1,54 +1,85 @@
 /** Pipelined writes that land in the order in which they were made. */
 
 import type { Invitation } from "./format/types.js";
-import type { Written } from "./outcome.js";
+import { saved, type Written } from "./outcome.js";
 
-/** `ready` waits while this many writes, or bytes of payload, are open. */
+/** `ready` waits while this many writes are open, or while they fill the window. */
 const WINDOW_WRITES = 4096;
-const WINDOW_BYTES = 16 << 20;
+const WINDOW_BYTES = { least: 256 << 10, most: 16 << 20 };
+/** The window grows by each write that is saved within this time, and shrinks by each slower one. */
+const PROMPT_MS = 2000;
+/** About what a write takes on the link beside its payload. */
+const OVERHEAD_BYTES = 192;
+
+type Send = (
+  data: string | Uint8Array,
+  id: string | undefined,
+  invitation: Invitation | null,
+) => Promise<Written>;
 
 /** The log gets a prefix of a writer's writes: once one is not saved, no later one is. */
 export class Writer {
   private readonly open = new Set<Promise<Written>>();
   private openBytes = 0;
+  private windowBytes = WINDOW_BYTES.least;
   private waiting: (() => void)[] = [];
   private last: Promise<Written> | undefined;
+  private calls = 0;
+  /** The earliest call that has failed. */
+  private failure: { call: number; pending: Promise<Written> } | undefined;
 
   /** @internal */
   constructor(
-    private readonly send: (data: string | Uint8Array, invitation: Invitation | null) => Promise<Written>,
+    private readonly send: Send,
     private invitation: Invitation | null,
   ) {}
 
   /** Starts a write at once. There is no need to await it before the next. */
-  write(data: string | Uint8Array): Promise<Written> {
-    const { length } = data;
-    const pending = (this.last = this.send(data, this.invitation));
+  write(data: string | Uint8Array, options: { id?: string } = {}): Promise<Written> {
+    const pending = (this.last = this.send(data, options.id, this.invitation));
+    const [call, bytes, calledAt] = [++this.calls, data.length + OVERHEAD_BYTES, performance.now()];
     this.open.add(pending);
-    this.openBytes += length;
-    const close = (written?: Written) => {
-      if (written?.outcome === "saved") this.invitation = null;
+    this.openBytes += bytes;
+    const close = () => {
       this.open.delete(pending);
-      this.openBytes -= length;
-      if (this.hasRoom) for (const wake of this.waiting.splice(0)) wake();
+      this.openBytes -= bytes;
+      if (this.hasRoom || this.failure) for (const wake of this.waiting.splice(0)) wake();
     };
-    pending.then(close, () => close());
+    const fail = () => {
+      if (call < (this.failure?.call ?? Infinity)) this.failure = { call, pending };
+      close();
+    };
+    pending.then((written) => {
+      if (written.outcome !== "saved") return fail();
+      this.invitation = null;
+      this.adapt(bytes, performance.now() - calledAt);
+      close();
+    }, fail);
     return pending;
   }
 
-  /** Resolves when there is room for another write. Await it before each, to bound memory. */
-  ready(): Promise<void> {
-    return this.hasRoom ? Promise.resolve() : new Promise((resolve) => this.waiting.push(resolve));
+  /**
+   * Resolves when there is room for another write. Await it before each: it bounds memory, and keeps writes
+   * from outliving their lifetimes on a slow link. Once a write has failed, it throws that write's `WriteError`.
+   */
+  async ready(): Promise<void> {
+    if (!this.hasRoom && !this.failure) await new Promise<void>((resolve) => this.waiting.push(resolve));
+    if (this.failure) saved(await this.failure.pending);
   }
 
-  /** Waits for every write so far, and gives the last one's outcome. If that is `saved`, all are. */
+  /** Waits for every write so far. It gives the first outcome other than `saved`, or else the last write's. */
   async flush(): Promise<Written | undefined> {
-    const { last } = this;
-    await Promise.all(this.open);
-    return last;
+    const { last, calls } = this;
+    await Promise.allSettled(this.open);
+    return this.failure && this.failure.call <= calls ? this.failure.pending : last;
+  }
+
+  private adapt(bytes: number, tookMs: number): void {
+    const wanted = this.windowBytes + (tookMs < PROMPT_MS ? bytes : -bytes);
+    this.windowBytes = Math.min(WINDOW_BYTES.most, Math.max(WINDOW_BYTES.least, wanted));
   }
 
   private get hasRoom(): boolean {
-    return this.open.size < WINDOW_WRITES && this.openBytes < WINDOW_BYTES;
+    return this.open.size < WINDOW_WRITES && this.openBytes < this.windowBytes;
   }
 }

@@ -6,7 +6,7 @@
  * certificate, or from this client's own check of the bytes, and never from a node's word.
  */
 
-import { Clock } from "./clock.js";
+import type { Clock } from "./clock.js";
 import { decode, Input } from "./format/codec.js";
 import { checkCovers, receiptLeaf } from "./format/directory.js";
 import { climb, ProofError } from "./format/tree.js";
@@ -25,22 +25,23 @@ import {
 import { type Draft, Lane, type OpenWrite, successorsOutcome } from "./lane.js";
 import type { Link } from "./link.js";
 import { type Doubt, notYet, type Outcome, refused, type Written } from "./outcome.js";
-import type { Outbox } from "./store.js";
+import { BULK_BYTES } from "./pace.js";
+import type { Kept, Outbox } from "./store.js";
 import type { View } from "./view.js";
+import type { Owed } from "./watch.js";
 
-/** The most that open writes may hold. Further ones are `unknown` at once. */
+/** The most that open writes may hold. Further ones are not sent, and are `unknown` at the next tick. */
 const OPEN_BYTES = 256 << 20;
 /** About what an open write takes beside its payload. */
 const OVERHEAD_BYTES = 1024;
 /** How often a draft is signed again for a wrong clock. */
 const RESIGNINGS = 3;
+/** A closing time that is older than this is taken for a slip, such as seconds for milliseconds. */
+const LONG_PAST_MS = 86_400_000;
 
 export class Writes {
-  readonly clock = new Clock();
   private readonly open = new Map<number, OpenWrite>();
   private readonly lanes = new Set<Lane>();
-  /** Drafts that wait for a node to tell the time. */
-  private unsigned: OpenWrite[] = [];
   private weight = 0;
   private nonce = crypto.getRandomValues(new BigUint64Array(1))[0]!;
   private isClosed = false;
@@ -48,24 +49,30 @@ export class Writes {
   constructor(
     private readonly link: Link,
     private readonly view: View,
+    private readonly clock: Clock,
     private readonly outbox: Outbox | undefined,
   ) {}
 
+  /** Signs and stores a write at once, whether or not a node is connected. */
   draft(ns: string, draft: Draft, timeoutMs: number, lane = new Lane(this.link)): Promise<Written> {
-    const bytes = payloadOf(draft.action)?.length ?? 0;
-    return this.admit(ns, lane, draft, bytes, timeoutMs, (write) => {
-      if (this.link.isUp) this.sign(write);
-      else this.unsigned.push(write);
+    const { action } = draft;
+    const closesAt =
+      action.kind === "change" && action.change.kind === "close_at" ? action.change.time : null;
+    if (closesAt !== null && closesAt < this.clock.time() - LONG_PAST_MS) {
+      return Promise.resolve({ outcome: "refused", reason: "closing_time_past" });
+    }
+    return this.admit(ns, lane, draft, payloadOf(action)?.length ?? 0, timeoutMs, (write) => {
+      if (this.hasRoomFor(write)) this.sign(write);
     });
   }
 
-  submit(given: Uint8Array, timeoutMs: number, keptAs?: string): Promise<Written> {
+  submit(given: Uint8Array, timeoutMs: number, kept?: Kept): Promise<Written> {
     const bytes = new Uint8Array(given);
     const { ns, id, action } = decode(Write, bytes);
+    const signed = { bytes, hash: writeHash(bytes, scan(new Input(bytes))) };
     return this.admit(ns, new Lane(this.link), undefined, bytes.length, timeoutMs, (write) => {
-      Object.assign(write, { id, keptAs });
-      const signed = { bytes, hash: writeHash(bytes, scan(new Input(bytes))) };
-      this.launch(write, Promise.resolve(signed), action);
+      Object.assign(write, { id, signed, kept, hasLeft: true });
+      if (this.hasRoomFor(write)) this.launch(write, Promise.resolve(signed), action);
     });
   }
 
@@ -75,7 +82,6 @@ export class Writes {
   }
 
   connected(): void {
-    for (const write of this.unsigned.splice(0)) if (this.isOpen(write)) this.sign(write);
     for (const lane of this.lanes) lane.flush();
   }
 
@@ -84,16 +90,13 @@ export class Writes {
     for (const lane of this.lanes) lane.rewind();
   }
 
-  /** Gives up on the writes that are out of time, and returns since when an answer is owed. */
-  tick(): number {
+  /** Gives up on the writes that are out of time, and lists those for which an answer is owed. */
+  tick(owed: Owed): void {
     const now = performance.now();
-    let since = Infinity;
     for (const write of this.open.values()) {
       if (write.giveUpAt <= now) this.finish(write, { outcome: "unknown", reason: write.doubt });
-      else since = Math.min(since, write.sentAt ?? Infinity);
+      else if (write.sentAt !== undefined) owed.write(write.sentAt, write.signed!.bytes.length);
     }
-    this.unsigned = this.unsigned.filter((write) => this.isOpen(write));
-    return since;
   }
 
   close(): void {
@@ -120,11 +123,14 @@ export class Writes {
       const write = this.open.get(tag);
       if (!write) return;
       const { bytes } = write.signed!;
+      if (bytes.length >= BULK_BYTES && write.sentAt !== undefined) {
+        this.link.pace.up.measure(bytes.length, performance.now() - write.sentAt);
+      }
       write.sentAt = undefined;
       if (verdict.kind === "saved") this.view.raise(write.ns, verdict.seq);
       else if (verdict.why.kind === "expired") {
-        this.clock.correct(certificate.statement.committee, verdict.why.now);
-        if (this.signAgain(write)) return;
+        this.clock.certify(certificate.statement.committee, verdict.why.now);
+        if (this.signAgain(write, verdict.why.now)) return;
       }
       const receipt = () => {
         const own = { item: items[at]!, position, proof: climb(proof, leaves, position).proof, certificate };
@@ -145,15 +151,13 @@ export class Writes {
       case "invalid": {
         const why = await flaw(write.signed!.bytes, this.link.network);
         if (!why) throw new ProofError("wrong_answer", "it called a valid write invalid");
+        if (!this.open.has(tag)) return;
         return this.finish(write, refused(why));
       }
       case "not_yet": {
         const { why } = decline;
         if (why.kind === "predecessor_missing") return this.retry(write, write.doubt);
-        // A node's word may set the clock back, which is harmless, and never forward.
-        if (why.kind === "deadline_too_far" && why.now < this.clock.earlyTime(write.ns)) {
-          this.clock.correct(this.link.directory.committee(write.ns), why.now);
-        }
+        if (why.kind === "deadline_too_far") this.clock.say(this.link.directory.committee(write.ns), why.now);
         return this.finish(write, notYet(why));
       }
       case "busy":
@@ -174,6 +178,7 @@ export class Writes {
     start: (write: OpenWrite) => void,
   ): Promise<Written> {
     if (lane.broken) return Promise.resolve(lane.broken);
+    if (this.isClosed) return Promise.reject(new Error("the client is closed: connect again"));
     return new Promise((resolve, reject) => {
       const write: OpenWrite = {
         ns,
@@ -185,18 +190,27 @@ export class Writes {
         giveUpAt: performance.now() + timeoutMs,
         tag: 0,
         id: undefined,
-        goodUntil: 0,
-        resignings: 0,
+        resignings: RESIGNINGS,
         signed: undefined,
-        keptAs: undefined,
+        kept: undefined,
+        isReady: false,
+        hasLeft: false,
         sentAt: undefined,
         doubt: "timeout",
       };
       this.enlist(write);
-      if (this.isClosed) this.finish(write, { outcome: "unknown", reason: "timeout" });
-      else if (this.weight > OPEN_BYTES) this.finish(write, { outcome: "unknown", reason: "busy" });
-      else start(write);
+      start(write);
     });
+  }
+
+  /** A write without room is not answered at once, or a loop that retries it would never yield. */
+  private hasRoomFor(write: OpenWrite): boolean {
+    if (this.weight <= OPEN_BYTES) return true;
+    const outcome = { outcome: "unknown", reason: "busy" } as const;
+    write.lane.broken = outcome;
+    write.doubt = outcome.reason;
+    write.giveUpAt = 0;
+    return false;
   }
 
   private isOpen(write: OpenWrite): boolean {
@@ -221,13 +235,11 @@ export class Writes {
 
   private sign(write: OpenWrite): void {
     const { ns, lane } = write;
-    const { key, action, id: text, expectSeq, lifetimeMs } = write.draft!;
+    const { key, action, id: text, expectSeq, lifetimeMs, calledAt } = write.draft!;
     try {
-      const deadline = this.clock.earlyTime(ns) + lifetimeMs;
+      const deadline = Math.max(0, this.clock.signingTime(ns) - Math.floor(calledAt.ageMs)) + lifetimeMs;
       this.nonce = BigInt.asUintN(64, this.nonce + 1n);
       write.id = text === undefined ? { kind: "auto", deadline, nonce: this.nonce } : parseId(text, deadline);
-      // A printed automatic ID brings its own deadline, which signing again cannot move.
-      write.goodUntil = write.id.deadline === deadline ? performance.now() + lifetimeMs : 0;
       const after = lane.last?.id ?? null;
       lane.last = write;
       this.launch(write, sign({ ns, id: write.id, after, expectSeq, action }, key), action);
@@ -242,25 +254,37 @@ export class Writes {
     const keepAndSend = async (signed: Signed) => {
       if (!this.open.has(tag)) return;
       if (isTooLarge(action, signed.bytes.length)) return this.finish(write, refused({ kind: "too_large" }));
-      if (this.outbox && write.keptAs === undefined) {
-        const name = await this.outbox.keep(tag, signed.bytes);
-        if (!this.open.has(tag)) return this.outbox.drop(name);
-        write.keptAs = name;
-      }
       write.signed = signed;
+      if (this.outbox) {
+        write.hasLeft = true;
+        await (write.kept ??= this.outbox.keep(tag, signed.bytes)).stored;
+        if (!this.open.has(tag)) return;
+      }
+      write.isReady = true;
       write.lane.flush();
     };
     signing.then(keepAndSend).catch((error) => this.open.has(tag) && this.fail(write, error));
   }
 
-  /** Starts afresh with a draft that expired before its time, and with all that waited for it. */
-  private signAgain(expired: OpenWrite): boolean {
-    if (performance.now() >= expired.goodUntil || expired.resignings++ >= RESIGNINGS) return false;
+  /**
+   * Starts afresh with a draft that expired before its lifetime was over, and with all that waited for it.
+   * `now` is the certified time.
+   */
+  private signAgain(expired: OpenWrite, now: number): boolean {
+    const { draft } = expired;
+    if (!draft || draft.calledAt.ageMs >= draft.lifetimeMs || expired.resignings-- <= 0) return false;
     const writes = [expired, ...expired.lane.behind(expired)];
+    // A name outlives its bytes. A live copy that waits for one could land beside its replacement.
+    const mayDouble = ({ id, hasLeft }: OpenWrite, at: number) =>
+      hasLeft && id?.kind === "auto" && id.deadline >= now && writes[at - 1]?.id?.kind === "named";
+    // A printed automatic ID brings its own deadline, and a write that found no room must not be sent.
+    const isFixed = ({ id, draft }: OpenWrite) => !id || (id.kind === "auto" && draft?.id !== undefined);
+    if (writes.some(mayDouble) || writes.some(isFixed)) return false;
     for (const write of writes) {
       this.delist(write);
-      if (write.keptAs) void this.outbox?.drop(write.keptAs);
-      write.signed = write.keptAs = write.sentAt = undefined;
+      if (write.kept) this.outbox?.drop(write.kept);
+      write.signed = write.kept = write.sentAt = undefined;
+      write.isReady = false;
     }
     expired.lane.last = [...expired.lane.open].at(-1);
     expired.lane.rewind();
@@ -274,7 +298,7 @@ export class Writes {
     if (write.sentAt !== undefined) write.lane.turnedAway(write, hintMs);
   }
 
-  /** Ends a write that could not be signed or kept, and so was never sent. */
+  /** Ends a write that could not be signed or stored, and so was never sent. */
   private fail(write: OpenWrite, error: unknown): void {
     write.reject(error);
     this.finish(write, refused({ kind: "malformed" }));
@@ -285,14 +309,16 @@ export class Writes {
     const behind = outcome.outcome === "saved" ? [] : write.lane.behind(write);
     this.report(write, outcome, receipt);
     if (outcome.outcome === "saved") return;
-    const broken = (write.lane.broken = successorsOutcome(outcome));
-    for (const successor of behind) this.report(successor, broken);
+    write.lane.broken = successorsOutcome(outcome, false);
+    for (const successor of behind) this.report(successor, successorsOutcome(outcome, successor.hasLeft));
   }
 
   private report(write: OpenWrite, outcome: Outcome, receipt?: () => Uint8Array): void {
     this.delist(write);
-    const { id, signed, keptAs } = write;
-    write.resolve(signed ? { ...outcome, id: printId(id!), write: signed.bytes, receipt } : outcome);
-    if (keptAs && outcome.outcome !== "unknown") void this.outbox?.drop(keptAs);
+    const { id, signed, kept, hasLeft } = write;
+    // Bytes that were refused only because they never left must not leave now.
+    const isShown = hasLeft || (signed && outcome.outcome !== "refused");
+    write.resolve(isShown ? { ...outcome, id: printId(id!), write: signed?.bytes, receipt } : outcome);
+    if (kept && outcome.outcome !== "unknown") this.outbox?.drop(kept);
   }
 }

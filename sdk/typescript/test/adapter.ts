@@ -68,12 +68,13 @@ const ops: Record<string, (call: Call) => unknown> = {
   },
   async flush() {
     writer = undefined;
+    const all = await Promise.all(pending.splice(0));
     return {
-      seqs: (await Promise.all(pending.splice(0))).map((written) =>
-        written.outcome === "saved" ? written.seq : null,
-      ),
+      seqs: all.map((written) => (written.outcome === "saved" ? written.seq : null)),
+      outcomes: all.map(({ outcome }) => outcome),
     };
   },
+  policy: async (call: Call) => ({ kinds: (await client.policy(call.ns, call)).map(({ kind }) => kind) }),
   async open(call: Call) {
     const reader = await client.read(call.ns, { ...call, from: call.start });
     readers.set(call.ns, { reader, entries: reader[Symbol.asyncIterator]() });

@@ -2,20 +2,11 @@
 
 import assert from "node:assert/strict";
 import { join } from "node:path";
-import { test, type TestContext } from "node:test";
-import { connect, type Options, saved, type Status } from "keelway";
+import { test } from "node:test";
+import { connect, saved } from "keelway";
 import { folderStore } from "keelway/node";
 import type { Reply } from "../src/format/types.js";
-import { cli, client, dev, gateway, home, type Meddler, numbers, texts } from "./network.js";
-
-/** A client that starts on a meddling gateway, with an honest node to fall back on. */
-async function behind(t: TestContext, meddler: Meddler, options: Partial<Options> = {}) {
-  const ns = await (await client(t)).create(t.name);
-  const left: string[] = [];
-  const onStatus = (status: Status) => void (status.connected || left.push(status.why));
-  const bus = await client(t, { urls: [await gateway(t, meddler), dev.urls[1]!], onStatus, ...options });
-  return { bus, ns, left };
-}
+import { behind, cli, client, dev, home, type Meddler, numbers, texts } from "./network.js";
 
 const lies: Record<string, Meddler> = {
   "a changed verdict": {

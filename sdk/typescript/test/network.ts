@@ -7,7 +7,7 @@ import type { AddressInfo } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { after, type TestContext } from "node:test";
-import { connect, type Entry, type Options, type Reader } from "keelway";
+import { connect, type Entry, type Options, type Reader, type Status } from "keelway";
 import { profile } from "keelway/node";
 import WebSocket, { WebSocketServer } from "ws";
 import { type Codec, encode, Input } from "../src/format/codec.js";
@@ -73,4 +73,13 @@ export async function gateway(t: TestContext, meddler: Meddler): Promise<string>
   t.after(() => server.close());
   await once(server, "listening");
   return `ws://127.0.0.1:${(server.address() as AddressInfo).port}`;
+}
+
+/** A client that starts on a meddling gateway, with an honest node to fall back on. */
+export async function behind(t: TestContext, meddler: Meddler, options: Partial<Options> = {}) {
+  const ns = await (await client(t)).create(t.name);
+  const left: string[] = [];
+  const onStatus = (status: Status) => void (status.connected || left.push(status.why));
+  const bus = await client(t, { urls: [await gateway(t, meddler), dev.urls[1]!], onStatus, ...options });
+  return { bus, ns, left };
 }

@@ -1,12 +1,13 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
+import { ed25519 } from "@noble/curves/ed25519.js";
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import { bytes, type Codec, decode, DecodeError, encode, encoded, hash, Input } from "../src/format/codec.js";
 import { checkCovers, checkHead, Directory, headLeaf, receiptLeaf } from "../src/format/directory.js";
 import { toHex } from "../src/format/hash.js";
-import { Entry, OpenPage, policyEntries, policyHash } from "../src/format/page.js";
-import { isUsable, message, verify } from "../src/format/signature.js";
+import { Entry, OpenPage, policyEntries, policyHash, provesPolicy } from "../src/format/page.js";
+import { isPoint, isUsable, message, verify } from "../src/format/signature.js";
 import { climb, Frontier, ProofError, subtrees } from "../src/format/tree.js";
 import * as types from "../src/format/types.js";
 import { flaw, namespaceId, parseId, printId, scan, sign } from "../src/format/write.js";
@@ -79,6 +80,14 @@ test("keys, namespaces and write IDs", () => {
   }
 });
 
+test("the keys that a policy may hold", () => {
+  const cases = vectors<{ keys_in_policies: { key: string; valid: boolean }[] }>("ids").keys_in_policies;
+  assert.deepEqual(
+    cases.map(({ key }) => isUsable(key)),
+    cases.map(({ valid }) => valid),
+  );
+});
+
 test("both platforms hash alike", () => {
   for (const { write } of entries)
     assert.equal(webSha256(hexToBytes(write.bytes)), nodeSha256(hexToBytes(write.bytes)));
@@ -93,6 +102,13 @@ test("exactly the signatures that ZIP-215 accepts from usable keys", async () =>
     assert.equal(await verify(key, new Uint8Array(hexToBytes(message)), hexToBytes(signature)), valid, name);
   }
   assert.deepEqual(unusable_keys.filter(isUsable), []);
+});
+
+test("the quick test for a point agrees with decoding it", () => {
+  for (let n = 0; n < 500; n++) {
+    const key = Buffer.from(nodeSha256(Buffer.from(`${n}`)), "latin1");
+    assert.equal(isPoint(bytesToHex(key)), ed25519.utils.isValidPublicKey(key), bytesToHex(key));
+  }
 });
 
 test("every kind of write is signed and hashed to the same tree", async () => {
@@ -203,7 +219,7 @@ test("pages", async () => {
   }
   for (const { name, bytes, valid } of pages.policy_pages) {
     const page = roundTrip(types.PolicyPage, bytes);
-    assert.equal(policyHash(policyEntries(page)) === page.head.item.policyHash, valid, name);
+    assert.equal(provesPolicy(policyEntries(page), page.head.item), valid, name);
   }
 });
 

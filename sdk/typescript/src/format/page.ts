@@ -122,8 +122,18 @@ export class OpenPage {
 export const policyEntries = ({ entries, head }: PolicyPage): Entry[] =>
   entries.map(({ seq, time, write }) => new Entry(head.item.ns, seq, time, new Input(write)));
 
-/** Entries are all of a namespace's policy entries if this is its head's `policyHash`. */
+/** The running hash that a head holds of its policy entries. */
 export function policyHash(entries: Entry[]): Hash {
   const next = (running: Hash, leaf: Hash) => hashing(Domain.Policy).hash(running).hash(leaf).digest();
   return entries.map((entry) => entry.leaf()).reduce(next, "\0".repeat(32) as Hash);
+}
+
+/**
+ * Whether these are all of a head's policy entries, each as its true kind. A write's digest does not tell
+ * a change from data without its payload, so data counts only if it carries an invitation, which no change can.
+ */
+export function provesPolicy(entries: Entry[], head: Head): boolean {
+  const isPolicyEntry = ({ write: { ns, action } }: Entry) =>
+    ns === head.ns && (action.kind !== "data" || action.invitation !== null);
+  return entries.every(isPolicyEntry) && policyHash(entries) === head.policyHash;
 }

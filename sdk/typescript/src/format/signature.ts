@@ -5,7 +5,8 @@
  * it accepts satisfies ZIP-215, so only what it rejects goes to the library that has the last word.
  */
 
-import { ed25519 } from "@noble/curves/ed25519.js";
+import { ed25519, ED25519_TORSION_SUBGROUP } from "@noble/curves/ed25519.js";
+import { bytesToNumberLE } from "@noble/curves/utils.js";
 import { hexToBytes } from "@noble/hashes/utils.js";
 import { type Hash, Output, toBytes } from "./codec.js";
 
@@ -23,13 +24,34 @@ export function message(purpose: Purpose, digest: Hash): Uint8Array<ArrayBuffer>
   return scratch.u8(LABELS[purpose].length).raw(LABELS[purpose]).hash(digest).drain();
 }
 
-/** Whether a key is the canonical encoding of a point that is not of small order. */
+const yOf = (key: string): bigint => bytesToNumberLE(hexToBytes(key)) & ((1n << 255n) - 1n);
+const { Fp } = ed25519.Point;
+const SMALL_ORDER = new Set(ED25519_TORSION_SUBGROUP.map(yOf));
+
+/**
+ * The nodes' rule for a key: it is not of small order, and its `y` is below the prime. It need not be a
+ * point at all. Such a key is valid in a policy, and no signature ever holds under it.
+ */
 export function isUsable(key: string): boolean {
-  try {
-    return !ed25519.Point.fromHex(key, false).isSmallOrder();
-  } catch {
-    return false;
+  const y = yOf(key);
+  return y < Fp.ORDER && !SMALL_ORDER.has(y);
+}
+
+/**
+ * Whether a key is a point of the curve, which is so if `(y² - 1)(dy² + 1)` is a square. Decoding the point
+ * would tell too, but takes a square root, which is several times slower than this Jacobi symbol.
+ */
+export function isPoint(key: string): boolean {
+  const square = Fp.sqr(Fp.create(yOf(key)));
+  let [top, bottom] = [Fp.create((square - 1n) * (ed25519.Point.CURVE().d * square + 1n)), Fp.ORDER];
+  let isSquare = true;
+  while (top !== 0n) {
+    const eighth = Number(bottom & 7n);
+    for (; (top & 1n) === 0n; top >>= 1n) if (eighth === 3 || eighth === 5) isSquare = !isSquare;
+    if ((top & 3n) === 3n && (eighth & 3) === 3) isSquare = !isSquare;
+    [top, bottom] = [bottom % top, top];
   }
+  return isSquare;
 }
 
 /** How many keys are kept ready for verifying. */
@@ -45,7 +67,10 @@ export async function verify(
   if (ready === undefined) {
     if (imported.size === KEYS_KEPT) imported.clear();
     const bytes = new Uint8Array(hexToBytes(key));
-    ready = isUsable(key) ? crypto.subtle.importKey("raw", bytes, "Ed25519", false, ["verify"]) : null;
+    ready =
+      isUsable(key) && isPoint(key)
+        ? crypto.subtle.importKey("raw", bytes, "Ed25519", false, ["verify"])
+        : null;
     imported.set(key, ready);
   }
   if (ready === null) return false;

@@ -124,15 +124,14 @@ export const invitationDigest = (ns: string, guest: string, mayRead: boolean, ex
 export const tokenDigest = (ns: string, expires: number): Hash =>
   hashing(Domain.Token).put(NsId, ns).put(u64, expires).digest();
 
-/** The ID that `text` stands for: an automatic ID as it was printed, or else a name. */
+/** The ID that `text` stands for: an ID as it was printed, or else a name. */
 export function parseId(text: string, deadline: number): WriteId {
   const printed = /^auto-([0-9a-fA-F]{16})([0-9a-fA-F]{16})$/.exec(text);
   if (printed) return { kind: "auto", deadline: parseInt(printed[1]!, 16), nonce: BigInt(`0x${printed[2]}`) };
-  return {
-    kind: "named",
-    deadline,
-    name: toHex(hashing(Domain.Name).put(string, text).digest()).slice(0, 32),
-  };
+  const name = /^named-[0-9a-fA-F]{32}$/.test(text)
+    ? text.slice(-32).toLowerCase()
+    : toHex(hashing(Domain.Name).put(string, text).digest()).slice(0, 32);
+  return { kind: "named", deadline, name };
 }
 
 export function printId(id: WriteId): string {

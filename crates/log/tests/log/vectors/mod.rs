@@ -70,14 +70,28 @@ fn keys_and_ids() {
     let firsts = [plain("auction"), plain(""), plain("vente aux enchères 競売"), shared];
     let write_id = |text| {
         let id = WriteId::from_text(text, START);
+        assert_eq!(WriteId::from_text(&id.to_string(), START), id, "what is printed as an ID is that ID");
         json!({"text": text, "id": json::id(&id), "bytes": bytes(&id), "printed": id.to_string()})
     };
-    let texts = ["lot 7, bid 2", "", "auto-000001a3185c5000fedcba9876543210", "auto-1"];
+    let texts = [
+        "lot 7, bid 2",
+        "",
+        "auto-000001a3185c5000fedcba9876543210",
+        "auto-1",
+        "named-00112233445566778899aabbccddeeff",
+        "named-00112233445566778899AABBCCDDEEFF",
+        "named-1",
+    ];
+    // A y of 2 is no point of the curve, and a y of 1 is the identity. The last is the prime plus 3.
+    let y = |low, rest, high| PublicKey(std::array::from_fn(|at| [low, rest, high][at.div_ceil(30).min(2)]));
+    let in_policies = [public(1), y(2, 0, 0), y(0, 0, 0), y(1, 0, 0), y(1, 0, 0x80), y(0xf0, 0xff, 0x7f)]
+        .map(|key| json!({"key": key, "valid": key.is_usable()}));
     let vectors = json!({
         "keys": (1..=9).chain(198..=204).map(pair).collect::<Vec<_>>(),
         "network": json::first_policy(directory().founding()),
         "first_policies": firsts.each_ref().map(json::first_policy),
         "write_ids": texts.map(write_id),
+        "keys_in_policies": in_policies,
     });
     publish("ids", &vectors);
 }

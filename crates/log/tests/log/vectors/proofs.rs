@@ -2,6 +2,7 @@
 
 use super::json::{self, bytes};
 use super::{publish, story};
+use crate::room::relabelled;
 use crate::room::{variant, verify};
 use crate::support::{Quorum, charter, directory, move_away};
 use keelway_format::*;
@@ -127,11 +128,17 @@ fn pages() {
     });
     let (whole, mut short) = (room.policy_page(1, 99), room.policy_page(1, 99));
     short.entries.remove(6);
-    let policy_pages =
-        [("every policy entry", whole), ("a revocation is left out", short)].map(|(name, page)| {
-            let valid = PolicyTrail::new(room.network(), room.ns()).add(&page, &room.directory).is_ok();
-            json!({"name": name, "bytes": bytes(&page), "valid": valid})
-        });
+    let mut hidden = whole.clone();
+    hidden.entries[6].write = relabelled(&hidden.entries[6].write);
+    let policy_pages = [
+        ("every policy entry", whole),
+        ("a revocation is left out", short),
+        ("a revocation is passed off as data", hidden),
+    ]
+    .map(|(name, page)| {
+        let valid = PolicyTrail::new(room.network(), room.ns()).add(&page, &room.directory).is_ok();
+        json!({"name": name, "bytes": bytes(&page), "valid": valid})
+    });
     publish(
         "pages",
         &json!({"head": json::head(&room.head().item), "pages": pages, "policy_pages": policy_pages}),

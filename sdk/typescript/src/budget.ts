@@ -1,0 +1,72 @@
+/**
+ * The one budget for pages that a client's readers have asked for, or hold for their consumers.
+ *
+ * A reader with nothing under way may always ask for one page, so a consumer that has stopped, and whose
+ * pages fill the budget, slows the others and never stops them.
+ */
+
+import { LIMITS } from "./format/types.js";
+import type { Rate } from "./pace.js";
+
+const BUDGET_BYTES = 64 << 20;
+/** The most that is asked for at once. A node may close a connection that leaves twice this unread. */
+const ASKED_BYTES = 16 << 20;
+/** On a slow link no more is asked for than arrives in this time, since receipts queue behind it. */
+const ASKED_MS = 4000;
+const SMALLEST_PAGE_BYTES = 64 << 10;
+
+export class Budget {
+  askedBytes = 0;
+  heldBytes = 0;
+
+  constructor(private readonly down: Rate) {}
+
+  get hasRoom(): boolean {
+    return this.askedBytes + this.heldBytes < BUDGET_BYTES;
+  }
+
+  get mayAsk(): boolean {
+    return this.hasRoom && this.askedBytes < Math.min(ASKED_BYTES, this.down.bytesIn(ASKED_MS));
+  }
+
+  /** How large a page should be. */
+  get pageBytes(): number {
+    return Math.min(LIMITS.pageBytes, Math.max(SMALLEST_PAGE_BYTES, this.down.bytesIn(ASKED_MS / 2)));
+  }
+}
+
+/** One reader's part of the budget. */
+export class Share {
+  private asks = 0;
+  private heldBytes = 0;
+
+  constructor(readonly budget: Budget) {}
+
+  get mayAsk(): boolean {
+    return this.asks === 0 || this.budget.mayAsk;
+  }
+
+  /** Whether to keep a live page. One that is dropped is read later. */
+  get mayHold(): boolean {
+    return this.heldBytes === 0 || this.budget.hasRoom;
+  }
+
+  /** Sets room aside for an answer. Returns a function that gives it back, and may be called again. */
+  reserve(bytes: number): () => void {
+    let isReserved = true;
+    this.asks++;
+    this.budget.askedBytes += bytes;
+    return () => {
+      if (!isReserved) return;
+      isReserved = false;
+      this.asks--;
+      this.budget.askedBytes -= bytes;
+    };
+  }
+
+  /** Counts pages that are taken in or, if `bytes` is negative, let go. */
+  hold(bytes: number): void {
+    this.heldBytes += bytes;
+    this.budget.heldBytes += bytes;
+  }
+}

@@ -1,0 +1,75 @@
+/**
+ * Which node to dial next. The URLs that the user gave alternate with those that nodes have named,
+ * because the named ones may all lie behind a firewall, and the given ones may all have retired.
+ */
+
+import { backoffMs } from "./pace.js";
+
+/** The most named URLs that are kept. A new one replaces the one at the back of the queue. */
+const NAMED_URLS = 64;
+const URL_BYTES = 2048;
+
+export function socketUrl(url: string): string | undefined {
+  const usable = /^(http|ws)s?:\/\/[^#?]*$/i.test(url) && URL.canParse(url);
+  return usable ? `${url.replace(/^http/i, "ws").replace(/\/+$/, "")}/v1/socket` : undefined;
+}
+
+const isTls = (url: string): boolean => /^(https|wss):/i.test(url);
+
+export class Target {
+  /** By `performance.now()`. It is not dialled before then. */
+  restsUntil = 0;
+  /** The connections to it that were lost since one last worked. */
+  failures = 0;
+
+  constructor(readonly url: string) {}
+
+  /** The first failure earns no rest, since the node behind a balancer may simply have restarted. */
+  failed(): void {
+    this.restsUntil = this.failures++ === 0 ? 0 : performance.now() + backoffMs(this.failures - 2);
+  }
+}
+
+export class Urls {
+  /** Each list is a queue: a URL that is dialled goes to the back. */
+  private readonly given: Target[];
+  private readonly named: Target[] = [];
+  private isGivenNext = true;
+
+  constructor(urls: string[]) {
+    const wrong = urls.length === 0 ? "an empty list" : urls.find((url) => !socketUrl(url));
+    if (wrong !== undefined) {
+      throw new TypeError(`${wrong} is not a node's URL: give one like https://node.example:7400`);
+    }
+    this.given = [...new Set(urls)].map((url) => new Target(url));
+  }
+
+  get count(): number {
+    return this.given.length + this.named.length;
+  }
+
+  /** Adds a URL that a node named. A client that was given only TLS URLs takes no others. */
+  admit(url: string): void {
+    const isSafe = isTls(url) || !this.given.every((target) => isTls(target.url));
+    const isNew = ![...this.given, ...this.named].some((target) => target.url === url);
+    if (!isSafe || !isNew || url.length > URL_BYTES || !socketUrl(url)) return;
+    this.named.unshift(new Target(url));
+    this.named.splice(NAMED_URLS);
+  }
+
+  preferGiven(): void {
+    this.isGivenNext = true;
+  }
+
+  /** The next URL that is not resting, if there is one. */
+  next(now: number): Target | undefined {
+    for (const queue of this.isGivenNext ? [this.given, this.named] : [this.named, this.given]) {
+      const at = queue.findIndex(({ restsUntil }) => restsUntil <= now);
+      if (at < 0) continue;
+      queue.push(...queue.splice(at, 1));
+      this.isGivenNext = queue === this.named;
+      return queue.at(-1);
+    }
+    return undefined;
+  }
+}

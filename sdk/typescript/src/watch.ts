@@ -1,0 +1,109 @@
+/**
+ * Judges the node in use, by pings.
+ *
+ * A ping travels behind all that was sent before it. So a request is late only if pings that followed it
+ * keep coming back without its answer, which no slow link and no pause of this program can cause. Silence
+ * is judged by the clock, with allowances for the measured round trip and for a large message in transit.
+ */
+
+import type { Reading } from "./connection.js";
+import { LIMITS } from "./format/types.js";
+import { BULK_BYTES, type Pace } from "./pace.js";
+
+/** The time between pings: while a request waits, while a follow is silent, and at most. */
+const PING_AFTER_MS = { waiting: 250, following: 2000, always: 20_000 };
+/** How long a request waits on a node that answers pings and nothing else. */
+const PATIENCE_MS = 2000;
+/** A request may wait this many times as long on a node that is answering others. */
+const BUSY_NODE_FACTOR = 3;
+
+/** What the node owes the client now. Times are by `performance.now()`. */
+export class Owed {
+  /** When the oldest unanswered request was sent. */
+  since = Infinity;
+  /** The same, for the requests that are large or may have a large answer. */
+  bulkSince = Infinity;
+  largestWrite = 0;
+  hasPage = false;
+  isFollowing = false;
+
+  write(sentAt: number, bytes: number): void {
+    this.add(sentAt, bytes >= BULK_BYTES);
+    if (bytes >= BULK_BYTES) this.largestWrite = Math.max(this.largestWrite, bytes);
+  }
+
+  query(sentAt: number, isPage: boolean): void {
+    this.add(sentAt, isPage);
+    this.hasPage ||= isPage;
+  }
+
+  private add(sentAt: number, isBulk: boolean): void {
+    this.since = Math.min(this.since, sentAt);
+    if (isBulk) this.bulkSince = Math.min(this.bulkSince, sentAt);
+  }
+}
+
+export class Watch {
+  heardAt = performance.now();
+  /** When the node last gave an answer that was proved. */
+  progressAt = -Infinity;
+  /** When the one unanswered ping was sent. */
+  private pingedAt: number | undefined;
+  /** The last ping that was answered, or the greeting. */
+  private last: Reading;
+  /** The oldest request, and by when it is known to have reached the node. */
+  private oldest = { sentAt: Infinity, arrivedAt: Infinity };
+
+  constructor(
+    greeting: Reading,
+    private readonly pace: Pace,
+    private readonly sendPing: () => void,
+  ) {
+    this.last = greeting;
+  }
+
+  /** Pings, unless a ping is on its way. */
+  ping(): void {
+    if (this.pingedAt !== undefined) return;
+    this.pingedAt = performance.now();
+    this.sendPing();
+  }
+
+  /** Takes the answer to a ping. One that nobody asked for gives no reading. */
+  hello(time: number): Reading | undefined {
+    if (this.pingedAt === undefined) return undefined;
+    this.last = { time, askedAt: this.pingedAt, heardAt: this.heardAt };
+    this.pingedAt = undefined;
+    return this.last;
+  }
+
+  /** Pings if it is time to. `wokeAt` is the end of this program's last pause, which may have moved its clock. */
+  tick(now: number, owed: Owed, wokeAt: number): void {
+    const { askedAt, heardAt } = this.last;
+    const isDue =
+      now - Math.max(owed.since, heardAt) > PING_AFTER_MS.waiting ||
+      (owed.isFollowing && now - this.heardAt > PING_AFTER_MS.following) ||
+      now - askedAt > (askedAt < wokeAt ? PING_AFTER_MS.following : PING_AFTER_MS.always);
+    if (isDue) this.ping();
+  }
+
+  /** By how long the node's silence has passed its limit. It is negative if it has not. */
+  silenceMs(now: number, { bulkSince, largestWrite, hasPage }: Owed): number {
+    if (this.pingedAt === undefined) return -1;
+    const { limitMs, up, down } = this.pace;
+    // A ping goes ahead of a large request, so a node that has said nothing since is not merely far away.
+    const isInTransit = this.heardAt > bulkSince;
+    const bulkMs = isInTransit ? up.limitMs(largestWrite) + down.limitMs(hasPage ? LIMITS.pageBytes : 0) : 0;
+    return now - Math.max(this.heardAt, this.pingedAt) - limitMs - bulkMs;
+  }
+
+  /** Whether the node has sat on a request for over `factor` times the usual limit. */
+  isStalling(now: number, { since }: Owed, factor: number): boolean {
+    const { askedAt, heardAt } = this.last;
+    if (this.oldest.sentAt !== since) this.oldest = { sentAt: since, arrivedAt: Infinity };
+    if (askedAt > since) this.oldest.arrivedAt = Math.min(this.oldest.arrivedAt, heardAt);
+    const patience = PATIENCE_MS * factor;
+    const servesOthers = now - this.progressAt < patience;
+    return askedAt - this.oldest.arrivedAt > patience * (servesOthers ? BUSY_NODE_FACTOR : 1);
+  }
+}

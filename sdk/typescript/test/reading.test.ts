@@ -1,0 +1,97 @@
+/** Where reads start and end, and what they hold. */
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { saved } from "keelway";
+import type { Reply } from "../src/format/types.js";
+import { behind, client, gateway, numbers, texts } from "./network.js";
+import { Wire } from "./wire.js";
+
+test("a cursor past the end of the log is an error", async (t) => {
+  const bus = await client(t);
+  const [ns, absent] = [await bus.create(t.name), bus.namespace("absent")];
+  const resume = [ns, absent].map((id) => `${id}:102:${"ab".repeat(32)}`).join("\n");
+  for (const options of [{}, { follow: true }, { follow: true, wait: true }]) {
+    for (const id of [ns, absent])
+      await assert.rejects(bus.read(id, { resume, ...options }), { code: "diverged", at: 102 });
+  }
+  assert.deepEqual(await texts(bus.read(ns, { from: 103 })), []);
+});
+
+test("a follow of a namespace that does not exist says so", async (t) => {
+  await assert.rejects((await client(t)).read("absent", { follow: true, timeoutMs: 5000 }), {
+    code: "no_namespace",
+  });
+});
+
+test("a follow ends when the log comes back shorter", async (t) => {
+  let first: Reply | undefined;
+  // Every follow is answered with the first head, as it would be by a network restored from a backup.
+  const url = await gateway(t, { reply: (reply) => [reply.kind === "page" ? (first ??= reply) : reply] });
+  const wire = await Wire.to(t, url);
+  const [bus, direct] = [await client(t, { urls: wire.url, discover: false }), await client(t)];
+  const ns = await direct.create(t.name);
+  const entries = (await bus.read(ns, { from: "next", follow: true }))[Symbol.asyncIterator]();
+  const next = entries.next();
+  saved(await direct.write(ns, "lost"));
+  assert.equal((await next).value?.text, "lost");
+  wire.cut();
+  await assert.rejects(entries.next(), { code: "diverged", at: 2 });
+});
+
+test("every start works on an empty and a trimmed namespace", async (t) => {
+  const bus = await client(t);
+  const ns = await bus.create(t.name);
+  const seqs = async (from: number | "earliest" | "last" | "next") => {
+    const all = [];
+    for await (const { seq } of await bus.read(ns, { from })) all.push(seq);
+    return all;
+  };
+  assert.deepEqual([await seqs("earliest"), await seqs("last"), await seqs("next")], [[1], [1], []]);
+  for (const text of numbers(4)) saved(await bus.write(ns, text));
+  saved(await bus.change(ns, { kind: "trim", floor: 4 }));
+  await assert.rejects(seqs(1), { code: "trimmed", floor: 4 });
+  assert.deepEqual([await seqs("earliest"), await seqs("last"), await seqs("next")], [[4, 5, 6], [6], []]);
+  assert.deepEqual(await texts(bus.read(ns, { from: "earliest", follow: true }), 2), ["2", "3"]);
+});
+
+test("a client's readers share one budget, and stalled ones do not stop another", async (t) => {
+  let fetchedBytes = 0;
+  const { bus, ns } = await behind(t, {
+    reply(reply) {
+      if (reply.kind === "page") for (const { writes } of reply.page.runs) fetchedBytes += writes.length;
+      return [reply];
+    },
+  });
+  const [writer, payload] = [(await client(t)).writer(ns), new Uint8Array(1 << 18)];
+  for (let n = 0; n < 24; n++) void writer.write(payload.fill(n));
+  saved((await writer.flush())!);
+
+  const STALLED = 40;
+  for (let n = 0; n < STALLED; n++) await (await bus.read(ns))[Symbol.asyncIterator]().next();
+  for (let before = -1; before < fetchedBytes; await sleep(500)) before = fetchedBytes;
+  // Past the budget of 64 MiB, a reader has only the page in its hands and the next.
+  assert.ok(fetchedBytes >> 20 < 64 + 2 * STALLED, `${fetchedBytes >> 20} MiB were fetched`);
+  assert.equal((await texts(bus.read(ns))).length, 24);
+});
+
+test("a reader of many backlogs asks for few pages at once, and gets them all", async (t) => {
+  const asked = new Set<number>();
+  let mostAsked = 0;
+  const { bus } = await behind(t, {
+    request(request) {
+      if (request.kind === "query" && request.query.kind === "read" && request.query.limit > 0)
+        asked.add(request.tag);
+      mostAsked = Math.max(mostAsked, asked.size);
+      return [request];
+    },
+    reply: (reply) => ("tag" in reply && asked.delete(reply.tag), [reply]),
+  });
+  const rooms = await Promise.all(numbers(60).map((n) => bus.create(`backlog ${n}`)));
+  await Promise.all(
+    rooms.flatMap((room) => numbers(10).map((n) => bus.write(room, `${room} ${n}`).then(saved))),
+  );
+  assert.equal(new Set(await texts(bus.read(rooms))).size, 600);
+  assert.ok(mostAsked <= 17, `${mostAsked} pages were asked for at once`);
+});

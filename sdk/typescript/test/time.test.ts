@@ -1,0 +1,83 @@
+/** A node's word on the time is bounded, and is measured again. */
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { saved } from "keelway";
+import { Clock } from "../src/clock.js";
+import { decode } from "../src/format/codec.js";
+import { Write } from "../src/format/types.js";
+import { behind, client, texts } from "./network.js";
+
+const HOUR_MS = 3_600_000;
+const DAY_MS = 24 * HOUR_MS;
+/** The nodes share this host's clock, which the tests that skew `Date.now` still read through this. */
+const { now } = Date;
+const minutesAhead = (time: number) => Math.round((time - now()) / 60_000) + 0;
+
+test("no token or deadline is signed for a date that a node names", async (t) => {
+  const [tokens, deadlines]: [number[], number[]] = [[], []];
+  const { bus, ns } = await behind(t, {
+    request(request, answer) {
+      if (request.kind === "write") deadlines.push(decode(Write, request.write).id.deadline);
+      if (request.kind !== "query" || !request.token || tokens.push(request.token.expires) > 3)
+        return [request];
+      answer({ kind: "declined", tag: request.tag, why: { kind: "token_time", now: now() + 500 * DAY_MS } });
+      return [];
+    },
+    reply: (reply) => [reply.kind === "hello" ? { ...reply, time: reply.time + 500 * DAY_MS } : reply],
+  });
+  assert.equal((await bus.head(ns)).lastSeq, 1);
+  saved(await bus.write(ns, "bid", { id: "order 1", lifetimeMs: 10_000 }));
+  assert.ok(tokens.length === 4 && Math.max(...tokens.map(minutesAhead)) <= 10);
+  assert.deepEqual([...deadlines, bus.time()].map(minutesAhead), [0, 0]);
+});
+
+for (const skewMs of [DAY_MS, -DAY_MS]) {
+  test(`a client that starts with its clock ${skewMs} ms off learns the time`, async (t) => {
+    t.mock.method(Date, "now", () => now() + skewMs);
+    const bus = await client(t);
+    assert.equal(minutesAhead(bus.time()), 0);
+    const ns = await bus.create(t.name);
+    saved(await bus.write(ns, "bid"));
+    assert.deepEqual(await texts(bus.read(ns)), ["bid"]);
+  });
+}
+
+test("a node that is an hour behind does not set the time", async (t) => {
+  const { bus } = await behind(t, {
+    reply: (reply) => [reply.kind === "hello" ? { ...reply, time: reply.time - HOUR_MS } : reply],
+  });
+  assert.equal(minutesAhead(bus.time()), 0);
+});
+
+test("an answer that is read after a pause does not set the clock back", (t) => {
+  let elapsed = 0;
+  t.mock.method(performance, "now", () => elapsed);
+  t.mock.method(Date, "now", () => DAY_MS + elapsed);
+  const clock = new Clock("0".repeat(64));
+  // The network is 2 s ahead of the local clock.
+  clock.hear({ time: DAY_MS + 2000, askedAt: 0, heardAt: 0 });
+  elapsed = 8000;
+  clock.hear({ time: DAY_MS + 2100, askedAt: 0, heardAt: elapsed });
+  assert.equal(clock.time(), DAY_MS + 10_000);
+});
+
+test("a write that is made before the machine sleeps is not signed again after it", async (t) => {
+  let sleptMs = 0;
+  t.mock.method(Date, "now", () => now() + sleptMs);
+  const { bus, ns } = await behind(t, {
+    request: (request) => (request.kind === "write" && (sleptMs = HOUR_MS), [request]),
+  });
+  // A clock that is behind makes the deadline too early, as the passing of an hour would.
+  sleptMs = -HOUR_MS;
+  const written = await bus.write(ns, "bid");
+  assert.equal(written.outcome === "refused" && written.reason, "expired");
+});
+
+test("a closing time in seconds is refused", async (t) => {
+  const bus = await client(t);
+  const ns = await bus.create(t.name);
+  const closing = await bus.change(ns, { kind: "close_at", time: Math.floor(now() / 1000) + 7200 });
+  assert.throws(() => saved(closing), /refused: .*not seconds/);
+  assert.equal(saved(await bus.write(ns, "bid")), 2);
+});
