@@ -21,6 +21,8 @@ from pathlib import Path
 FIRST_PORT = 5_000
 # One load machine speaks for thousands of clients.
 CONNECTIONS_PER_ADDRESS = 16_000
+# The machines share a private network, and the loads that misbehave on purpose speak no TLS.
+CLEAR_TEXT = {"KEELWAY_CLEAR_TEXT": "true"}
 
 
 @dataclass
@@ -36,7 +38,7 @@ class Node:
 
 def keelway(*args: object) -> str:
     command = [os.environ.get("KEELWAY_BIN", "keelway"), *map(str, args)]
-    done = subprocess.run(command, capture_output=True, text=True, check=False)
+    done = subprocess.run(command, capture_output=True, text=True, check=False, env=os.environ | CLEAR_TEXT)
     if done.returncode != 0:
         raise SystemExit(done.stderr)
     return done.stdout
@@ -162,7 +164,7 @@ def leaders(args: argparse.Namespace) -> None:
 
 def urls(args: argparse.Namespace) -> None:
     nodes = [node for node in planned(args) if args.site in (None, node.site)]
-    print(",".join(f"http://{node.host}:{node.port}" for node in nodes))
+    print(",".join(f"{args.scheme}://{node.host}:{node.port}" for node in nodes))
 
 
 def main() -> None:
@@ -181,6 +183,7 @@ def main() -> None:
         each[run].add_argument("folder", type=lambda text: Path(text).resolve())
         each[run].add_argument("--only", nargs="+", metavar="NODE|OPERATOR")
     each[urls].add_argument("--site", help="only this site's nodes")
+    each[urls].add_argument("--scheme", choices=["http", "https"], default="http")
     each[init].add_argument("--cards", type=Path, default=Path("cards"))
     each[init].add_argument("--listen", default="0.0.0.0")
     each[init].add_argument("--notes", type=Path, default=Path("/dev/shm"))

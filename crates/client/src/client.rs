@@ -1,10 +1,10 @@
 //! The handle that applications hold.
 
 use crate::changes::Changes;
+use crate::dial::NodeUrl;
 use crate::driver::{Callback, Driver, Listener, Message, Status};
 use crate::options::{ConnectError, Options};
 use crate::reader::Reader;
-use crate::socket::socket_uri;
 use crate::tally::Tally;
 use crate::writer::Writer;
 use bytes::Bytes;
@@ -92,7 +92,7 @@ impl Client {
     /// Outside a Tokio runtime.
     pub fn start(options: Options) -> Result<Self, ConnectError> {
         options.urls.first().ok_or(ConnectError::NoUrls)?;
-        options.urls.iter().try_for_each(|url| socket_uri(url).map(drop))?;
+        options.urls.iter().try_for_each(|url| NodeUrl::parse(url).map(drop))?;
         let (trust, tuning, timeout) = (options.trust.clone(), options.tuning, options.timeout);
         let (messages, status) = Driver::spawn(options);
         let (last_id, writes) = Default::default();

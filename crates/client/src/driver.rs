@@ -3,6 +3,7 @@
 //! Each turn takes in all that is waiting, polls the machine once, and sends what results as one
 //! message. So nothing is delayed to make a batch, and a burst still makes one.
 
+use crate::dial::Dialler;
 use crate::options::{ConnectError, Options};
 use crate::socket::Socket;
 use keelway_format::{Certified, Head, NsId, Time};
@@ -12,7 +13,6 @@ use keelway_protocol::{
 };
 use std::collections::BTreeMap;
 use std::pin::Pin;
-use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::{Duration, SystemTime};
 use tokio::sync::{mpsc, oneshot, watch};
@@ -72,7 +72,7 @@ pub(crate) enum Status {
 pub(crate) struct Driver {
     machine: keelway_protocol::Client,
     origin: Instant,
-    tls: Option<Arc<rustls::ClientConfig>>,
+    dialler: Dialler,
     socket: Option<(Conn, Socket)>,
     /// None once every handle is gone. The task then ends with its last open write.
     messages: Option<mpsc::UnboundedReceiver<Message>>,
@@ -93,6 +93,7 @@ impl Driver {
         let silent = ConnectError::Failed { url: urls[0].clone(), why: Fault::Silent };
         let (status, watcher) = watch::channel(Status::Down(silent, false));
         tokio::spawn(Self {
+            dialler: Dialler::new(trust.clone(), tls),
             hopes: urls.clone(),
             machine: keelway_protocol::Client::new(
                 Config { urls, discover, tuning },
@@ -100,7 +101,6 @@ impl Driver {
                 crate::entropy(),
             ),
             origin: Instant::now(),
-            tls,
             socket: None,
             messages: Some(messages),
             is_closed: false,
@@ -183,7 +183,7 @@ impl Driver {
             for output in outputs.drain(..) {
                 match output {
                     Output::Connect(conn, url) => {
-                        self.socket = Some((conn, Socket::dial(url, self.tls.clone())));
+                        self.socket = Some((conn, Socket::dial(url, self.dialler.clone())));
                         again = true;
                     }
                     Output::Send(_, request) => {

@@ -25,9 +25,13 @@
 mod bulk;
 mod changes;
 mod client;
+#[doc(hidden)]
+pub mod dial;
 mod driver;
+mod identity;
 mod options;
 mod reader;
+mod roster;
 mod socket;
 mod tally;
 #[doc(hidden)]
@@ -39,6 +43,8 @@ mod writer;
 pub use bulk::bulk_order;
 pub use changes::Changes;
 pub use client::{Client, Pending};
+#[doc(hidden)]
+pub use identity::PUBLIC_KEY_DER;
 pub use keelway_format as format;
 pub use keelway_log::{PolicyTrail, audit};
 pub use keelway_protocol::{

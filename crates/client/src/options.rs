@@ -15,7 +15,7 @@ pub struct Options {
     /// Whether committee members that the client hears of become nodes to fail over to.
     pub discover: bool,
     pub tuning: Tuning,
-    /// In place of the system's root certificates.
+    /// In place of the system's root certificates and the roster, for URLs that name no key.
     pub tls: Option<Arc<rustls::ClientConfig>>,
 }
 
@@ -40,7 +40,9 @@ impl Options {
 pub enum ConnectError {
     #[error("no node to connect to: give at least one URL")]
     NoUrls,
-    #[error("{0:?} is not a node's URL: write it as http://HOST:PORT or https://HOST")]
+    #[error(
+        "{0:?} is not a node's URL: write it as https://HOST:PORT, https://HOST:PORT#KEY or http://HOST:PORT"
+    )]
     BadUrl(String),
     /// No node could be used. This is the last one tried.
     #[error("cannot use {url}: {why}")]

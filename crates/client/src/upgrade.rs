@@ -48,6 +48,9 @@ pub(crate) async fn upgrade<S: AsyncRead + AsyncWrite + Unpin>(
         None => Err("its answer to the WebSocket request is cut short or too long".into()),
         Some(101) if answer.headers.iter().any(accepts) => Ok(stream),
         Some(101) => Err("its answer is not for this WebSocket request".into()),
+        Some(426) => {
+            Err("it takes no clear text, or a proxy has dropped the request to upgrade: use https://".into())
+        }
         Some(code) => Err(format!("it answers with HTTP status {code}, not with a WebSocket").into()),
     }
 }

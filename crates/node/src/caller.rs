@@ -1,27 +1,33 @@
 //! JSON calls to nodes' client and admin ports.
 
 use crate::Config;
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, anyhow, ensure};
+use bytes::Bytes;
+use http_body_util::{BodyExt, Full, Limited};
+use hyper::{Method, Request, header};
+use hyper_util::rt::TokioIo;
+use keelway_client::Trust;
+use keelway_client::dial::{DialError, Dialler, NodeUrl};
+use keelway_format::wire;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
-use std::{sync::Arc, time::Duration};
-use ureq::tls::{Certificate, RootCerts, TlsConfig};
+use std::time::Duration;
 
 /// An admin port's status lists every replica.
-const ANSWER_BYTES: u64 = 256 << 20;
-/// Each way, for each call. A node makes many calls at once for its console.
-const BUFFER_BYTES: usize = 16 << 10;
+const ANSWER_BYTES: usize = 256 << 20;
 
+/// Makes a connection for each call, and checks a node's key as a client does.
 #[derive(Clone)]
 pub struct Http {
-    agent: ureq::Agent,
-    answer_bytes: u64,
+    dialler: Dialler,
+    timeout: Duration,
+    answer_bytes: usize,
 }
 
 /// A running node's admin port, with the right to command it.
 pub struct AdminPort {
     http: Http,
-    address: String,
+    url: String,
     token: String,
 }
 
@@ -35,69 +41,75 @@ impl AdminPort {
                 file.display()
             )
         })?;
-        Ok(Self { http, address: config.admin.listen.to_string(), token })
+        Ok(Self { http, url: format!("http://{}", config.admin.listen), token })
     }
 
-    pub async fn get<T: DeserializeOwned + Send + 'static>(&self, path: &str) -> Result<T> {
-        self.http.call(&self.address, path, Some(&self.token), None).await
+    pub async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
+        self.http.call(&self.url, path, Some(&self.token), None).await
     }
 
     pub async fn post(&self, path: &str, body: Value) -> Result<()> {
-        self.http.call::<Value>(&self.address, path, Some(&self.token), Some(body)).await.map(drop)
+        self.http.call::<Value>(&self.url, path, Some(&self.token), Some(body)).await.map(drop)
     }
 }
 
 impl Http {
     pub fn new(timeout: Duration) -> Self {
-        let roots = rustls_native_certs::load_native_certs().certs;
-        let tls = TlsConfig::builder()
-            .unversioned_rustls_crypto_provider(Arc::new(rustls::crypto::aws_lc_rs::default_provider()))
-            .root_certs(RootCerts::from(roots.iter().map(|root| Certificate::from_der(root).to_owned())));
-        let config = ureq::Agent::config_builder().proxy(None).max_redirects(0).http_status_as_error(false);
-        let agent = config
-            .max_idle_connections(0)
-            .input_buffer_size(BUFFER_BYTES)
-            .output_buffer_size(BUFFER_BYTES)
-            .timeout_global(Some(timeout))
-            .tls_config(tls.build())
-            .build();
-        Self { agent: agent.into(), answer_bytes: ANSWER_BYTES }
+        Self { dialler: Dialler::default(), timeout, answer_bytes: ANSWER_BYTES }
+    }
+
+    /// Lets this network's roster vouch for a node whose URL names no key.
+    #[must_use]
+    pub fn trusting(self, trust: Trust) -> Self {
+        Self { dialler: Dialler::new(trust, None), ..self }
     }
 
     #[must_use]
-    pub fn reading_at_most(self, bytes: usize) -> Self {
-        Self { answer_bytes: bytes as u64, ..self }
+    pub fn reading_at_most(self, answer_bytes: usize) -> Self {
+        Self { answer_bytes, ..self }
     }
 
-    pub async fn get<T: DeserializeOwned + Send + 'static>(&self, node: &str, path: &str) -> Result<T> {
+    pub async fn get<T: DeserializeOwned>(&self, node: &str, path: &str) -> Result<T> {
         self.call(node, path, None, None).await
     }
 
-    async fn call<T: DeserializeOwned + Send + 'static>(
+    async fn call<T: DeserializeOwned>(
         &self,
         node: &str,
         path: &str,
         token: Option<&str>,
         body: Option<Value>,
     ) -> Result<T> {
-        let node = node.trim_end_matches('/');
-        let url = match node.split_once("://") {
-            Some((scheme, rest)) => format!("{}://{rest}{path}", scheme.replace("ws", "http")),
-            None => format!("http://{node}{path}"),
-        };
-        let (agent, answer_bytes) = (self.agent.clone(), self.answer_bytes);
-        let token = format!("Bearer {}", token.unwrap_or_default());
-        let call = move || {
-            let mut answer = body.map_or_else(
-                || agent.get(&url).header("authorization", &token).call(),
-                |body| agent.post(&url).header("authorization", &token).send_json(body),
-            )?;
-            let (status, body) = (answer.status(), answer.body_mut().with_config().limit(answer_bytes));
-            if !status.is_success() {
-                bail!("{}", body.read_to_string()?);
+        let call = async {
+            let url = NodeUrl::parse(node)?;
+            let mut request = Request::builder()
+                .method(if body.is_some() { Method::POST } else { Method::GET })
+                .uri(url.socket.path().trim_end_matches(wire::PATH).to_owned() + path)
+                .header(header::HOST, url.socket.authority().map_or("", |authority| authority.as_str()))
+                .header(header::CONTENT_TYPE, "application/json");
+            if let Some(token) = token {
+                request = request.header(header::AUTHORIZATION, format!("Bearer {token}"));
             }
-            Ok(body.read_json()?)
+            let request = request.body(body.map(|body| body.to_string()).unwrap_or_default().into())?;
+            let exchange = tokio::time::timeout(self.timeout, self.exchange(&url, request));
+            let (is_success, answer) =
+                exchange.await.context("it does not answer")?.map_err(|error| anyhow!(error))?;
+            ensure!(is_success, "{}", String::from_utf8_lossy(&answer));
+            Ok(serde_json::from_slice(&answer)?)
         };
-        tokio::task::spawn_blocking(call).await?.with_context(|| node.to_owned())
+        call.await.with_context(|| node.to_owned())
+    }
+
+    async fn exchange(
+        &self,
+        url: &NodeUrl,
+        request: Request<Full<Bytes>>,
+    ) -> Result<(bool, Bytes), DialError> {
+        let stream = TokioIo::new(self.dialler.open(url).await?);
+        let (mut sender, connection) = hyper::client::conn::http1::handshake(stream).await?;
+        let _connection = tokio_util::task::AbortOnDropHandle::new(tokio::spawn(connection));
+        let answer = sender.send_request(request).await?;
+        let is_success = answer.status().is_success();
+        Ok((is_success, Limited::new(answer.into_body(), self.answer_bytes).collect().await?.to_bytes()))
     }
 }

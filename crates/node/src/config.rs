@@ -1,6 +1,7 @@
 //! A node's settings: a TOML file, which flags override.
 
 use anyhow::{Context, Result, anyhow, ensure};
+use keelway_client::dial::NodeUrl;
 use keelway_core::{Tuning, VERSION};
 use keelway_format::{NsId, PublicKey};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -71,10 +72,13 @@ pub struct Clients {
     pub max_connections: usize,
     /// Loopback is exempt, since a proxy on this host speaks for many.
     pub max_connections_per_address: usize,
-    /// The web origins whose pages may call the HTTP API. Empty means all.
+    /// The web origins whose pages may call this node. Empty means all.
     pub origins: Vec<String>,
     /// Whether to serve the console.
     pub console: bool,
+    /// Whether other hosts may call without TLS, as a proxy that ends it does.
+    pub clear_text: bool,
+    /// Without a certificate, the node's own key serves.
     pub tls: Option<Tls>,
 }
 
@@ -135,6 +139,7 @@ impl Default for Clients {
             max_connections_per_address: 256,
             origins: Vec::new(),
             console: true,
+            clear_text: false,
             tls: None,
         }
     }
@@ -207,25 +212,52 @@ impl Config {
 
     /// The address that other nodes dial.
     pub fn address(&self) -> Result<String> {
-        let address = advertised(&self.peers.advertise, "", self.peers.listen, "peers")?;
+        let Peers { advertise, listen, .. } = &self.peers;
+        let address = advertise.clone().or(dialable(*listen));
+        let address = address.with_context(|| format!("nobody can dial {listen}: set peers.advertise"))?;
         let has_port = address.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok());
         ensure!(has_port, "peers.advertise is {address}: write it as host:port");
         Ok(address)
     }
 
-    /// The URL that clients dial.
+    /// The URL that clients dial. By default it has the host that other nodes dial.
     pub fn url(&self) -> Result<String> {
-        let scheme = if self.clients.tls.is_some() { "https://" } else { "http://" };
-        let url = advertised(&self.clients.advertise, scheme, self.clients.listen, "clients")?;
+        let Clients { advertise, listen, clear_text, tls, .. } = &self.clients;
+        let url = match advertise {
+            Some(url) => url.clone(),
+            None => {
+                let beside_peers =
+                    || Some(format!("{}:{}", self.address().ok()?.rsplit_once(':')?.0, listen.port()));
+                let address = dialable(*listen).or_else(beside_peers);
+                let address =
+                    address.with_context(|| format!("nobody can dial {listen}: set clients.advertise"))?;
+                let is_clear = tls.is_none() && (*clear_text || listen.ip().is_loopback());
+                format!("{}://{address}", if is_clear { "http" } else { "https" })
+            }
+        };
         let has_scheme = url.starts_with("http://") || url.starts_with("https://");
-        ensure!(has_scheme, "clients.advertise is {url}: start it with http:// or https://");
+        ensure!(has_scheme, "clients.advertise is {url}: start it with https://");
+        let parts = NodeUrl::parse(&url).context("correct clients.advertise")?;
+        let is_local =
+            parts.host() == "localhost" || parts.host().parse().is_ok_and(|ip: IpAddr| ip.is_loopback());
+        ensure!(
+            parts.is_tls() || is_local || *clear_text,
+            "clients.advertise is {url}, so payloads and tokens would cross the network in clear text. Start it with \
+             https://, which needs no certificate, or on a private network set clients.clear_text (--clients-clear-text)"
+        );
         Ok(url)
+    }
+
+    /// The URL for the roster. It ends with the node's key if that is what clients will be shown.
+    pub fn listed_url(&self, node: PublicKey) -> Result<String> {
+        let url = self.url()?;
+        let shows_key = self.clients.tls.is_none() && !self.clients.clear_text && url.starts_with("https://");
+        Ok(if shows_key && !url.contains('#') { format!("{url}#{node}") } else { url })
     }
 }
 
-fn advertised(given: &Option<String>, scheme: &str, listen: SocketAddr, section: &str) -> Result<String> {
-    let reachable = (!listen.ip().is_unspecified()).then(|| format!("{scheme}{listen}"));
-    given.clone().or(reachable).with_context(|| format!("nobody can dial {listen}: set {section}.advertise"))
+fn dialable(listen: SocketAddr) -> Option<String> {
+    (!listen.ip().is_unspecified()).then(|| listen.to_string())
 }
 
 /// Reads a TOML file that a person wrote. An error names the file and the line.
@@ -255,10 +287,20 @@ mod tests {
         let config = config.unwrap();
         assert_eq!(config.data, folder.join("disk"));
         assert_eq!(config.address().unwrap(), "10.0.0.1:9");
-        assert_eq!(
-            config.url().unwrap_err().to_string(),
-            "nobody can dial 0.0.0.0:7400: set clients.advertise"
-        );
+    }
+
+    #[test]
+    fn clients_get_tls_beyond_loopback_unless_the_operator_says_otherwise() {
+        let key = PublicKey([7; 32]);
+        let url = |text: &str| read(text).1.unwrap().listed_url(key).map_err(|error| error.to_string());
+        let named = "peers.advertise = 'a.example:7401'\n";
+        assert_eq!(url(named), Ok(format!("https://a.example:7400#{key}")));
+        let certified = format!("{named}clients.tls = {{ certificate = 'c', key = 'k' }}");
+        assert_eq!(url(&certified).unwrap(), "https://a.example:7400");
+        assert_eq!(url(&format!("{named}clients.clear_text = true")).unwrap(), "http://a.example:7400");
+        assert_eq!(url("clients.listen = '127.0.0.1:9'").unwrap(), "http://127.0.0.1:9");
+        assert!(url("clients.advertise = 'http://a.example'").unwrap_err().contains("clear text"));
+        assert_eq!(url("").unwrap_err(), "nobody can dial 0.0.0.0:7400: set clients.advertise");
     }
 
     #[test]

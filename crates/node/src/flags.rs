@@ -36,9 +36,12 @@ pub struct Flags {
     /// Where to listen for clients [default: 0.0.0.0:7400]
     #[arg(long, value_name = "IP:PORT")]
     clients_listen: Option<SocketAddr>,
-    /// The URL that clients dial
+    /// The URL that clients dial [default: https://, with the host that other nodes dial]
     #[arg(long, value_name = "URL")]
     clients_advertise: Option<String>,
+    /// Take clients without TLS from other hosts, such as a proxy that ends it
+    #[arg(long, env = "KEELWAY_CLEAR_TEXT")]
+    clients_clear_text: bool,
     /// Where to serve status, metrics and admin calls [default: 127.0.0.1:7402]
     #[arg(long, value_name = "IP:PORT")]
     admin_listen: Option<SocketAddr>,
@@ -89,6 +92,7 @@ impl Flags {
         config.peers.advertise = self.peers_advertise.or(config.peers.advertise);
         config.clients.listen = self.clients_listen.unwrap_or(config.clients.listen);
         config.clients.advertise = self.clients_advertise.or(config.clients.advertise);
+        config.clients.clear_text |= self.clients_clear_text;
         config.admin.listen = self.admin_listen.unwrap_or(config.admin.listen);
         config.log.level = self.log_level.unwrap_or(config.log.level);
         Ok(config)

@@ -4,6 +4,15 @@ use anyhow::{Context, Result};
 use keelway_format::SecretKey;
 use std::io::Write;
 use std::{fs, os::unix::fs::OpenOptionsExt, path::Path};
+use zeroize::Zeroizing;
+
+/// The DER that comes before an Ed25519 seed (RFC 8410).
+const SEED_DER: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
+
+/// The key in the form that TLS libraries take.
+pub(crate) fn pkcs8(key: &SecretKey) -> Zeroizing<Vec<u8>> {
+    Zeroizing::new([SEED_DER, &key.seed()].concat())
+}
 
 pub fn read(path: &Path) -> Result<SecretKey> {
     let text =

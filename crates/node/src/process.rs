@@ -61,6 +61,9 @@ pub fn run_with(config: Config, new_disk: bool, host: Host) -> Result<()> {
         tracing::warn!("the limit of {files} open files leaves room for only {most} clients: raise it");
     }
     let (key, tuning) = (keyfile::read(&config.key_file)?, config.tuning()?);
+    if config.clients.advertise.is_some() {
+        config.url()?;
+    }
 
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(config.io_threads.get())
@@ -106,7 +109,7 @@ pub fn run_with(config: Config, new_disk: bool, host: Host) -> Result<()> {
         runtime.spawn(join::roster(driver.clone(), config.join.clone(), founding.clone()));
     }
     let trust = keelway_protocol::Trust::founded(founding.clone())?;
-    let clients = http::server(driver.clone(), &config.clients, founding, node)?;
+    let clients = http::server(driver.clone(), &config.clients, founding, &key)?;
     runtime.spawn(peers::serve(driver.clone(), for_peers));
     runtime.spawn(peers::give_way_to_twin(driver.clone()));
     runtime.spawn(clients.serve(for_clients));

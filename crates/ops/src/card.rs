@@ -31,7 +31,9 @@ impl Card {
     /// Gives the node with these settings a key and a data folder, and saves its card in `file`.
     /// A node that has a card there keeps both, and only the card changes.
     pub fn issue(file: &Path, config: &Config, name: &str, site: &str, operator: &Operator) -> Result<Self> {
-        let (address, url) = (config.address()?, config.url()?);
+        let address = config.address()?;
+        // Bad settings are refused before a key is made.
+        config.url()?;
         let old = file.exists().then(|| Self::read(file)).transpose()?;
         let is_new = old.is_none() && !config.key_file.exists();
         let key = if is_new { keyfile::create(&config.key_file) } else { keyfile::read(&config.key_file) }?
@@ -49,7 +51,7 @@ impl Card {
             key,
             disk: old.as_ref().map_or_else(|| DiskId(rand::random()), |old| old.disk),
             address,
-            url,
+            url: config.listed_url(key)?,
         };
         card.check(&Roster { operators: [(operator.key, String::new())].into(), ..Roster::default() })?;
         if old.is_none() {

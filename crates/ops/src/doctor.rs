@@ -52,7 +52,7 @@ pub async fn examine(config: &Config, timeout: Duration) -> Vec<Finding> {
         (directory, id)
     });
     if let Some((node, directory)) = node.zip(findings.note("network", network))
-        && let Some(client) = findings.note("reach", reach(config, &directory, timeout).await)
+        && let Some(client) = findings.note("reach", reach(config, node, &directory, timeout).await)
     {
         findings.note("roster", listed(config, &client, node).await);
         let survey = async {
@@ -98,7 +98,7 @@ fn notes(config: &Config) -> Result<((), String)> {
 }
 
 async fn running(config: &Config, http: &Http, node: Option<PublicKey>) -> Result<((), String)> {
-    let url = config.url()?;
+    let url = node.map_or_else(|| config.url(), |node| config.listed_url(node))?;
     let seats: Seats = http.get(&url, "/v1/seats").await.context("start it, or correct clients.advertise")?;
     ensure!(
         node.is_none_or(|node| node == seats.node),
@@ -107,9 +107,15 @@ async fn running(config: &Config, http: &Http, node: Option<PublicKey>) -> Resul
     Ok(((), format!("at {url}, with {} seats", seats.total)))
 }
 
-async fn reach(config: &Config, directory: &Directory, timeout: Duration) -> Result<(Client, String)> {
+async fn reach(
+    config: &Config,
+    node: PublicKey,
+    directory: &Directory,
+    timeout: Duration,
+) -> Result<(Client, String)> {
     let founders = directory.genesis().nodes.iter().map(|node| node.url.clone());
-    let urls: Vec<_> = config.join.iter().cloned().chain(config.url()).chain(founders).take(URLS).collect();
+    let urls: Vec<_> =
+        config.join.iter().cloned().chain(config.listed_url(node)).chain(founders).take(URLS).collect();
     let options =
         Options { timeout, ..Options::with_trust(urls, Trust::founded(directory.founding().clone())?) };
     let client = Client::connect_with(options).await.context("set `join` to the URL of a node that runs")?;
@@ -121,7 +127,9 @@ async fn listed(config: &Config, client: &Client, node: PublicKey) -> Result<(()
     let roster = roster::read(client).await?;
     let listing = roster.nodes.get(&node).ok_or(Ignored::NoSuchNode)?;
     ensure!(listing.standing != Standing::Retired, Ignored::Retired);
-    for (listed, set) in [(&listing.info.address, config.address()?), (&listing.info.url, config.url()?)] {
+    for (listed, set) in
+        [(&listing.info.address, config.address()?), (&listing.info.url, config.listed_url(node)?)]
+    {
         ensure!(
             *listed == set,
             "the roster has {listed} and the settings {set}: run `node init`, then `node add`"

@@ -2,28 +2,18 @@
 
 use crate::Card;
 use anyhow::{Context, Result};
-use keelway_client::{Client, Draft, Read, ReadError};
+use keelway_client::{Client, Draft, ReadError};
 use keelway_format::{PublicKey, Role, SecretKey};
 use keelway_roster::{Ignored, Listing, Record, Roster, Standing};
 
 /// The roster as it is now. The client's trust learns the handovers in it.
 pub async fn read(client: &Client) -> Result<Roster> {
-    let mut reader = match client.read(Read::new(client.network())).await {
+    match client.roster().await {
         Err(error @ ReadError::NotFound) => {
-            return Err(error)
-                .context("the roster has no entry yet: the stewards run `keelway network open`");
+            Err(error).context("the roster has no entry yet: the stewards run `keelway network open`")
         }
-        reader => reader.context("cannot read the roster")?,
-    };
-    let mut roster =
-        Roster::founded(client.trust().directory().context("no node has been reached")?.genesis());
-    while let Some(batch) = reader.next_batch().await {
-        for entry in batch?.entries {
-            // Any node may post handovers, and those that do not check are worth nothing.
-            let _ = client.trust().learn(&roster.fold(&entry).handovers);
-        }
+        roster => roster.context("cannot read the roster"),
     }
-    Ok(roster)
 }
 
 /// The node with this name or key.

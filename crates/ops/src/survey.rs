@@ -29,6 +29,7 @@ pub async fn book(client: &Client, http: &Http) -> Result<Vec<Node>> {
     }
     client.ready().await?;
     let url = client.url().context("the node has hung up: try again")?;
+    let http = http.clone().trusting(client.trust().clone());
     Ok(http.get::<Book>(&url, &format!("/v1/nodes?limit={}", u32::MAX)).await?.nodes)
 }
 

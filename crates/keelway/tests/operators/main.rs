@@ -10,3 +10,4 @@ mod repair;
 #[allow(dead_code, reason = "the client commands' tests use the rest")]
 #[path = "../cli/shell.rs"]
 mod shell;
+mod tls;

@@ -22,7 +22,7 @@ const GATHER: Duration = Duration::from_millis(300);
 const UNWATCHED_ROUNDS: usize = 10;
 /// A larger network is asked in turns, though the leaders of the hottest namespaces are asked every round.
 const CALLS_PER_ROUND: usize = 128;
-/// Each call has a thread while it lasts.
+/// Each call holds a file while it lasts.
 const CALLS_AT_ONCE: usize = 24;
 const PATIENCE: Duration = Duration::from_secs(2);
 /// The seats that are kept in all, shared out among the nodes.
@@ -64,7 +64,7 @@ impl Watcher {
 
 /// Returns once nobody has asked for a while.
 async fn watch(api: &Arc<Api>, wanted: &Notify, publish: &watch::Sender<Option<Bytes>>) {
-    let http = blocking(|| Http::new(PATIENCE)).await;
+    let http = Http::new(PATIENCE);
     let turns = Arc::new(Semaphore::new(CALLS_AT_ONCE));
     let (mut answers, mut calls, mut calling) = (Answers::new(), JoinSet::new(), BTreeSet::new());
     let (mut rounds, mut last_wanted, mut hot) = (time::interval(ROUND), 0, BTreeSet::new());

@@ -1,26 +1,46 @@
-//! TLS for clients. The files are looked at again when a client connects, at most once a second,
-//! so a renewed certificate needs no restart and an idle node no timer.
+//! TLS for clients, with the operator's certificate or else with the node's own key.
+//!
+//! The certificate's files are looked at again when a client connects, at most once a second, so a renewed one
+//! needs no restart and an idle node no timer.
 
-use crate::config;
+use crate::{config, keyfile};
 use anyhow::{Context, Result};
+use keelway_format::SecretKey;
 use parking_lot::Mutex;
-use rustls::crypto::aws_lc_rs::default_provider;
+use rustls::crypto::aws_lc_rs::{default_provider, sign::any_eddsa_type};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};
 use rustls::server::{ClientHello, ResolvesServerCert};
-use rustls::sign::CertifiedKey;
+use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tokio_rustls::TlsAcceptor;
+use zeroize::Zeroizing;
 
 const RELOAD: Duration = Duration::from_secs(1);
 
-pub fn acceptor(files: config::Tls) -> Result<TlsAcceptor> {
-    let loaded = Mutex::new((load(&files)?, Instant::now()));
+pub fn acceptor(files: Option<config::Tls>, key: &SecretKey) -> Result<TlsAcceptor> {
+    let resolver: Arc<dyn ResolvesServerCert> = match files {
+        Some(files) => Arc::new(Reloading { loaded: Mutex::new((load(&files)?, Instant::now())), files }),
+        None => Arc::new(SingleCertAndKey::from(self_signed(key)?)),
+    };
     let config = rustls::ServerConfig::builder_with_provider(Arc::new(default_provider()))
         .with_safe_default_protocol_versions()?
         .with_no_client_auth()
-        .with_cert_resolver(Arc::new(Reloading { files, loaded }));
+        .with_cert_resolver(resolver);
     Ok(Arc::new(config).into())
+}
+
+/// Wraps the node's key in a certificate, since few TLS libraries take a bare one. Clients look only at the key.
+fn self_signed(key: &SecretKey) -> Result<CertifiedKey> {
+    let secret = keyfile::pkcs8(key);
+    let pair = Zeroizing::new(rcgen::KeyPair::from_pkcs8_der_and_sign_algo(
+        &secret[..].into(),
+        &rcgen::PKCS_ED25519,
+    )?);
+    let mut params = rcgen::CertificateParams::default();
+    params.distinguished_name.push(rcgen::DnType::CommonName, key.public().to_string());
+    let certificate = params.self_signed(&*pair)?.into();
+    Ok(CertifiedKey::new(vec![certificate], any_eddsa_type(&secret[..].into())?))
 }
 
 #[derive(Debug)]

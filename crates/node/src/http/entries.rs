@@ -141,7 +141,14 @@ async fn events(api: &Api, read: Read) -> Result<Response, Problem> {
     });
     let body =
         Body::from_stream(stream::iter([opening.into_bytes()]).chain(kept_alive).map(Ok::<_, Infallible>));
-    Ok(([("content-type", EVENTS), ("cache-control", "no-store"), ("x-accel-buffering", "no")], body)
+    Ok((
+        [
+            ("content-type", "text/event-stream; charset=utf-8"),
+            ("cache-control", "no-store"),
+            ("x-accel-buffering", "no"),
+        ],
+        body,
+    )
         .into_response())
 }
 

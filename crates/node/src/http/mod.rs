@@ -8,6 +8,7 @@ mod entries;
 mod extract;
 mod local;
 mod lookups;
+mod origins;
 mod policy;
 mod problem;
 mod rights;
@@ -24,22 +25,21 @@ pub use server::Server;
 use crate::driver::Driver;
 use crate::seats::Seats;
 use crate::{config, console};
-use anyhow::Context;
-use axum::Router;
 use axum::extract::State;
-use axum::http::{Method, StatusCode, header};
+use axum::http::{HeaderValue, StatusCode, header};
 use axum::routing::{get, post};
-use keelway_format::{FirstPolicy, PublicKey, wire};
+use axum::{Router, middleware};
+use keelway_format::{FirstPolicy, PublicKey, SecretKey, wire};
 use keelway_protocol::Trust;
+use origins::Origins;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tokio::sync::Semaphore;
-use tower_http::cors::{AllowHeaders, AllowOrigin, CorsLayer};
+use tower_http::set_header::SetResponseHeaderLayer;
 
 const OPENAPI: &str = include_str!("openapi.json");
-const PREFLIGHT_CACHE: Duration = Duration::from_secs(7200);
 /// Anybody may ask for the seats, and listing them takes the core's time.
 const GLANCE_CACHE: Duration = Duration::from_millis(100);
 
@@ -83,11 +83,12 @@ pub fn server(
     driver: Arc<Driver>,
     config: &config::Clients,
     founding: Arc<FirstPolicy>,
-    node: PublicKey,
+    key: &SecretKey,
 ) -> anyhow::Result<Server> {
-    let api = Arc::new(Api::new(driver.clone(), Trust::founded(founding)?, node));
-    let router = if config.console { console::routes(api.clone()) } else { Router::new() };
-    let router = router
+    let api = Arc::new(Api::new(driver.clone(), Trust::founded(founding)?, key.public()));
+    let console = if config.console { console::routes(api.clone()) } else { Router::new() };
+    let origins = Origins::new(&config.origins)?;
+    let router = Router::new()
         .route("/v1/network", get(lookups::network))
         .route("/v1/nodes", get(lookups::nodes))
         .route("/v1/seats", get(lookups::seats))
@@ -97,15 +98,21 @@ pub fn server(
         .route("/v1/ns/{id}/entries", get(entries::get))
         .route("/v1/ns/{id}/writes", post(writes::post))
         .route("/v1/openapi.json", get(async || ([(header::CONTENT_TYPE, "application/json")], OPENAPI)))
-        .with_state(api)
+        .with_state(api.clone())
         .route(wire::PATH, get(socket::upgrade))
+        .route_layer(middleware::from_fn_with_state(origins.clone(), origins::refuse_others))
+        .merge(console.with_state(api))
         .merge(health())
         .fallback(async || Problem::no_route(StatusCode::NOT_FOUND, "no_such_path"))
         .method_not_allowed_fallback(async || {
             Problem::no_route(StatusCode::METHOD_NOT_ALLOWED, "wrong_method")
         })
-        .layer(cors(&config.origins)?);
-    Server::for_clients(driver.clone(), router.with_state(driver), config)
+        .layer(SetResponseHeaderLayer::if_not_present(
+            header::CACHE_CONTROL,
+            HeaderValue::from_static("no-store"),
+        ))
+        .layer(origins.cors());
+    Server::for_clients(driver.clone(), router.with_state(driver), config, key)
 }
 
 pub fn health() -> Router<Arc<Driver>> {
@@ -117,17 +124,4 @@ async fn ready(State(driver): State<Arc<Driver>>) -> Result<&'static str, Proble
     let not_ready =
         || Problem::new(StatusCode::SERVICE_UNAVAILABLE, "not_ready", "the node is not ready", hint);
     driver.is_ready().then_some("ready\n").ok_or_else(not_ready)
-}
-
-/// Rights come from signatures and never from cookies, so by default any page may call.
-fn cors(origins: &[String]) -> anyhow::Result<CorsLayer> {
-    let listed: Result<Vec<_>, _> =
-        origins.iter().map(|origin| origin.trim_end_matches('/').parse()).collect();
-    let listed = listed.context("write each of clients.origins like https://example.com")?;
-    let any = origins.is_empty() || origins.iter().any(|origin| origin == "*");
-    Ok(CorsLayer::new()
-        .allow_origin(if any { AllowOrigin::any() } else { AllowOrigin::list(listed) })
-        .allow_methods([Method::GET, Method::POST])
-        .allow_headers(AllowHeaders::mirror_request())
-        .max_age(PREFLIGHT_CACHE))
 }

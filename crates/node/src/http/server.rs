@@ -1,20 +1,22 @@
 //! Accepts HTTP connections, within limits.
 
-use super::certificate;
+use super::{Problem, certificate, health};
 use crate::config;
 use crate::driver::Driver;
 use crate::sockets::{Admission, Pass, Share};
 use crate::tcp::{self, Patience};
 use anyhow::Result;
-use axum::Router;
+use axum::{Router, http::StatusCode};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
+use keelway_format::SecretKey;
 use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::task::{Context, Poll};
 use std::{sync::Arc, time::Duration};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::time::{Instant, timeout_at};
 use tokio_rustls::TlsAcceptor;
 
 /// How long a connection may take over its handshake, or wait to send a request's headers.
@@ -23,16 +25,32 @@ const HEADER_BYTES: usize = 64 << 10;
 const ADMIN_CONNECTIONS: usize = 64;
 const FULL: &str = r#"{"code":"too_many_connections","message":"this node takes no more connections, or none from this address","hint":"share one connection, or use another node"}"#;
 
+/// The first byte of a TLS handshake, with which no HTTP request starts.
+const TLS_HANDSHAKE: u8 = 0x16;
+
 pub struct Server {
     driver: Arc<Driver>,
     router: Router,
     admission: Arc<Admission>,
     tls: Option<TlsAcceptor>,
+    /// What other hosts get in clear text, if not `router`.
+    insecure: Option<Router>,
 }
 
 impl Server {
-    pub fn for_clients(driver: Arc<Driver>, router: Router, config: &config::Clients) -> Result<Self> {
+    /// One port takes TLS from anybody and clear text from loopback. Others' clear text reaches only the probes,
+    /// unless the operator has chosen otherwise.
+    pub fn for_clients(
+        driver: Arc<Driver>,
+        router: Router,
+        config: &config::Clients,
+        key: &SecretKey,
+    ) -> Result<Self> {
         let sockets = driver.peers.sockets.clone();
+        let insecure = health().with_state(driver.clone()).fallback(async || {
+            let hint = "use https://. Behind a proxy that ends TLS, the operator sets clients.clear_text";
+            Problem::new(StatusCode::UPGRADE_REQUIRED, "tls_required", "this node takes no clear text", hint)
+        });
         Ok(Self {
             router,
             driver,
@@ -42,36 +60,51 @@ impl Server {
                 config.max_connections,
                 config.max_connections_per_address,
             ),
-            tls: config.tls.clone().map(certificate::acceptor).transpose()?,
+            tls: Some(certificate::acceptor(config.tls.clone(), key)?),
+            insecure: (!config.clear_text).then_some(insecure),
         })
     }
 
     pub fn for_admin(driver: Arc<Driver>, router: Router) -> Self {
         let admission =
             Admission::new(driver.peers.sockets.clone(), Share::All, ADMIN_CONNECTIONS, ADMIN_CONNECTIONS);
-        Self { driver, router, admission, tls: None }
+        Self { driver, router, admission, tls: None, insecure: None }
     }
 
     pub async fn serve(self, listener: TcpListener) {
+        let server = Arc::new(self);
         loop {
             let (stream, from) = tcp::accept(&listener, Patience::CLIENT).await;
-            let Some(pass) = self.admission.admit(from.ip()) else {
-                self.driver.metrics.refused_clients.inc();
-                if self.tls.is_none() {
+            let insecure = server.insecure.as_ref().filter(|_| !from.ip().to_canonical().is_loopback());
+            let Some(pass) = server.admission.admit(from.ip()) else {
+                server.driver.metrics.refused_clients.inc();
+                if insecure.is_none() {
                     turn_away(&stream);
                 }
                 continue;
             };
-            let (stream, router) = (Admitted { stream, _pass: pass }, self.router.clone());
-            match self.tls.clone() {
-                None => tokio::spawn(converse(stream, router)),
-                Some(tls) => tokio::spawn(async move {
-                    if let Ok(Ok(stream)) = tokio::time::timeout(PATIENCE, tls.accept(stream)).await {
-                        converse(stream, router).await;
-                    }
-                }),
-            };
+            let clear_text = insecure.unwrap_or(&server.router).clone();
+            tokio::spawn(server.clone().open(Admitted { stream, _pass: pass }, clear_text));
         }
+    }
+
+    /// Returns `None` if the caller says nothing in time, or fails its handshake.
+    async fn open(self: Arc<Self>, admitted: Admitted, clear_text: Router) -> Option<()> {
+        let (mut first, deadline) = ([0], Instant::now() + PATIENCE);
+        timeout_at(deadline, admitted.stream.peek(&mut first)).await.ok()?.ok()?;
+        match self.tls.as_ref().filter(|_| first == [TLS_HANDSHAKE]) {
+            // Boxed, so that a connection in clear text does not carry the handshake's large state.
+            Some(tls) => {
+                let secured = async {
+                    let stream = timeout_at(deadline, tls.accept(admitted)).await.ok()?.ok()?;
+                    converse(stream, self.router.clone()).await;
+                    Some(())
+                };
+                Box::pin(secured).await?
+            }
+            None => converse(admitted, clear_text).await,
+        }
+        Some(())
     }
 }
 

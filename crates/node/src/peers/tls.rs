@@ -4,14 +4,16 @@
 //! key is the one it dialled, or is in the address book, before a byte of data passes. The
 //! protocol's version and the network ID are the ALPN name, so a mismatch fails the handshake.
 
+use crate::keyfile;
 use anyhow::{Context, Result, ensure};
+use keelway_client::PUBLIC_KEY_DER;
 use keelway_format::{NsId, PublicKey, SecretKey};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
 use rustls::crypto::{
     CryptoProvider, WebPkiSupportedAlgorithms, aws_lc_rs, verify_tls13_signature_with_raw_key,
 };
-use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer, ServerName, UnixTime};
+use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::server::{AlwaysResolvesServerRawPublicKeys, NoServerSessionStorage};
 use rustls::sign::CertifiedKey;
@@ -24,9 +26,6 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 const VERSION: u16 = 1;
 /// Without a buffer, rustls reads 4 KiB a system call.
 const READ_BYTES: usize = 32 << 10;
-/// The DER that comes before an Ed25519 public key, and before a seed (RFC 8410).
-const PUBLIC_DER: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
-const SECRET_DER: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
 
 pub type Stream = TlsStream<BufReader<TcpStream>>;
 
@@ -42,9 +41,10 @@ impl Tls {
             kx_groups: vec![aws_lc_rs::kx_group::X25519],
             ..aws_lc_rs::default_provider()
         });
-        let secret = PrivatePkcs8KeyDer::from([SECRET_DER, &key.seed()].concat());
-        let public = CertificateDer::from([PUBLIC_DER, &key.public().0].concat());
-        let own = Arc::new(CertifiedKey::new(vec![public], aws_lc_rs::sign::any_eddsa_type(&secret)?));
+        let secret = keyfile::pkcs8(key);
+        let public = CertificateDer::from([PUBLIC_KEY_DER, &key.public().0].concat());
+        let own =
+            Arc::new(CertifiedKey::new(vec![public], aws_lc_rs::sign::any_eddsa_type(&secret[..].into())?));
         let verifier = Arc::new(Possession(provider.signature_verification_algorithms));
         let protocol = vec![format!("keelway/{VERSION}/{network}").into_bytes()];
 
@@ -86,7 +86,7 @@ impl Tls {
 fn proved_key(stream: &Stream) -> Result<PublicKey> {
     let (_, state) = stream.get_ref();
     ensure!(state.alpn_protocol().is_some(), "it named no network");
-    let shown = state.peer_certificates().and_then(|chain| chain.first()?.strip_prefix(PUBLIC_DER));
+    let shown = state.peer_certificates().and_then(|chain| chain.first()?.strip_prefix(PUBLIC_KEY_DER));
     shown.and_then(|key| key.try_into().ok()).map(PublicKey).context("it showed no Ed25519 key")
 }
 

@@ -189,7 +189,9 @@ impl Init {
             file.display(),
             settings.display()
         ));
-        out.fields(&json!({"name": card.name, "key": card.key, "card": file, "config": settings}))?;
+        out.fields(
+            &json!({"name": card.name, "key": card.key, "url": card.url, "card": file, "config": settings}),
+        )?;
         Ok(Exit::Done)
     }
 }

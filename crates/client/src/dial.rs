@@ -1,0 +1,160 @@
+//! Opens a connection to a node's client port, and decides who may be at the other end.
+//!
+//! Over TLS, a node shows a certificate for the URL's host from an authority that the system trusts, or else its
+//! own key. That key must be the one that follows `#` in the URL, or the one that the roster lists at that host
+//! and port. Until then nothing is sent to it but requests for the roster, which is public and certified.
+
+use crate::identity::Identity;
+use crate::{Client, ConnectError, Options, Trust};
+use http::Uri;
+use keelway_format::{NodeInfo, PublicKey, wire};
+use keelway_roster::Standing;
+use std::collections::HashMap;
+use std::error::Error;
+use std::sync::{Arc, Mutex};
+use tokio::net::TcpStream;
+use tokio_websockets::{Connector, MaybeTlsStream};
+
+pub type Stream = MaybeTlsStream<TcpStream>;
+pub type DialError = Box<dyn Error + Send + Sync>;
+
+/// A node's URL, taken apart.
+#[derive(Clone, Debug)]
+pub struct NodeUrl {
+    /// Where its WebSocket is. There may be a path before [`wire::PATH`], for a node behind a proxy.
+    pub socket: Uri,
+    pub key: Option<PublicKey>,
+}
+
+impl NodeUrl {
+    pub fn parse(url: &str) -> Result<Self, ConnectError> {
+        let parse = || {
+            let (scheme, rest) = url.trim().split_once("://")?;
+            let (rest, key) = rest.split_once('#').map_or((rest, None), |(rest, key)| (rest, Some(key)));
+            let scheme = match scheme.to_ascii_lowercase().as_str() {
+                "http" | "ws" if key.is_none() => "ws",
+                "https" | "wss" => "wss",
+                _ => return None,
+            };
+            let base = rest.trim_end_matches('/').trim_end_matches(wire::PATH);
+            let socket: Uri = format!("{scheme}://{base}{}", wire::PATH).parse().ok()?;
+            let key = key.map(str::parse).transpose().ok()?;
+            socket.path().ends_with(wire::PATH).then_some(Self { socket, key })
+        };
+        parse().ok_or_else(|| ConnectError::BadUrl(url.into()))
+    }
+
+    pub fn is_tls(&self) -> bool {
+        self.socket.scheme_str() == Some("wss")
+    }
+
+    pub fn host(&self) -> &str {
+        self.socket.host().unwrap_or_default().trim_matches(['[', ']'])
+    }
+
+    pub fn port(&self) -> u16 {
+        self.socket.port_u16().unwrap_or(if self.is_tls() { 443 } else { 80 })
+    }
+
+    fn place(&self) -> (String, u16) {
+        (self.host().to_ascii_lowercase(), self.port())
+    }
+}
+
+/// The default believes only certificates, and keys in URLs.
+#[derive(Clone, Default)]
+pub struct Dialler {
+    /// The network whose roster may vouch for a key.
+    trust: Option<Trust>,
+    /// Decides alone, for a URL that names no key.
+    tls: Option<Arc<rustls::ClientConfig>>,
+    /// The keys that the roster has vouched for, by host and port.
+    listed: Arc<Mutex<HashMap<(String, u16), PublicKey>>>,
+}
+
+impl Dialler {
+    pub fn new(trust: Trust, tls: Option<Arc<rustls::ClientConfig>>) -> Self {
+        Self { trust: Some(trust), tls, listed: Arc::default() }
+    }
+
+    pub async fn open(&self, url: &NodeUrl) -> Result<Stream, DialError> {
+        if !url.is_tls() {
+            return connect(url, Connector::Plain).await;
+        }
+        if let Some(tls) = self.tls.clone().filter(|_| url.key.is_none()) {
+            return connect(url, Connector::Rustls(tls.into())).await;
+        }
+        let listed = self.listed.lock().expect("no panic").get(&url.place()).copied();
+        let identity = Identity::new(url.key.or(listed));
+        let (error, shown) = match connect(url, identity.connector()).await {
+            Ok(stream) => return Ok(stream),
+            Err(error) => (error, identity.refused_key()),
+        };
+        let (shown, trust) = match (shown, url.key, &self.trust) {
+            (None, ..) => return Err(error),
+            (Some(shown), Some(_), _) => {
+                return Err(format!("it has another key than the URL's, {shown}").into());
+            }
+            (Some(_), None, None) => return Err(format!("it has no certificate: {NAME_THE_KEY}").into()),
+            (Some(shown), None, Some(trust)) => (shown, trust),
+        };
+        if !is_listed(url, shown, trust).await? {
+            return Err(format!(
+                "it has no certificate, and the roster does not list its key at this address: {NAME_THE_KEY}"
+            )
+            .into());
+        }
+        self.listed.lock().expect("no panic").insert(url.place(), shown);
+        connect(url, Identity::new(Some(shown)).connector()).await
+    }
+}
+
+const NAME_THE_KEY: &str = "use the URL with #KEY that `keelway status --nodes` shows";
+
+async fn connect(url: &NodeUrl, connector: Connector) -> Result<Stream, DialError> {
+    let stream = crate::tcp::connect((url.host(), url.port()), None).await?;
+    Ok(connector.wrap(url.host(), stream).await?)
+}
+
+/// Whether the roster has `key` at the host and port of `url`, which is asked for the proof.
+async fn is_listed(url: &NodeUrl, key: PublicKey, trust: &Trust) -> Result<bool, DialError> {
+    let is_it = |node: &NodeInfo| {
+        node.key == key && NodeUrl::parse(&node.url).is_ok_and(|listed| listed.place() == url.place())
+    };
+    // The founders are reached before the roster has an entry, and while its committee is down.
+    let is_founder = || trust.directory().is_some_and(|known| known.genesis().nodes.iter().any(is_it));
+    if is_founder() {
+        return Ok(true);
+    }
+    let options = Options::with_trust([format!("{}#{key}", url.socket)], trust.clone());
+    let client = Client::connect_with(Options { discover: false, ..options }).await?;
+    if is_founder() {
+        return Ok(true);
+    }
+    let roster =
+        client.roster().await.map_err(|error| format!("cannot look its key up in the roster: {error}"))?;
+    Ok(roster
+        .nodes
+        .get(&key)
+        .is_some_and(|listing| listing.standing != Standing::Retired && is_it(&listing.info)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn urls_lead_to_the_socket_or_are_refused() {
+        let uri = |url: &str| NodeUrl::parse(url).map(|url| url.socket.to_string()).ok();
+        assert_eq!(uri("http://a:1").as_deref(), Some("ws://a:1/v1/socket"));
+        assert_eq!(uri(" HTTPS://a/bus/\r\n").as_deref(), Some("wss://a/bus/v1/socket"));
+        assert_eq!(uri("ws://[::1]:2/v1/socket").as_deref(), Some("ws://[::1]:2/v1/socket"));
+        let key = crate::new_key().public();
+        assert_eq!(uri(&format!("https://a:1/#{key}")).as_deref(), Some("wss://a:1/v1/socket"));
+        let unchecked = format!("http://a#{key}");
+        for bad in ["", "a:1", "ftp://a", "http://", "http://a b", "http://a?x=1", "https://a#ab", &unchecked]
+        {
+            assert_eq!(uri(bad), None, "{bad}");
+        }
+    }
+}
