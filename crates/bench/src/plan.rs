@@ -182,7 +182,7 @@ impl Stream {
             let blank = || Invitation {
                 issuer: PublicKey::default(),
                 may_read: false,
-                expires: Time(0),
+                expires: Default::default(),
                 signature: UNSIGNED,
             };
             let invitation = redeems.then(|| Box::new(blank()));

@@ -74,6 +74,14 @@ impl<'a> LogCheck<'a> {
         if seq <= self.size {
             return flag(Breach::LogGap { expected: self.size + 1, got: seq });
         }
+        // It stands for an entry that was trimmed, and tells only of the rights that this gave.
+        if entry.write.is_redemption() {
+            match self.policy.allows(seq, time, &entry.write) {
+                Ok(()) => self.policy.apply(seq, &entry.write),
+                Err(why) => flag(Breach::Unauthorized { seq, why }),
+            }
+            return self.readers.push(entry, &self.policy);
+        }
         if seq > self.size + 1 {
             self.holes.push((self.size + 1, seq));
         }

@@ -202,7 +202,7 @@ impl Policy {
         require(!self.is_closed(time), Forbidden::Closed)?;
         match (invitation, signers) {
             (Some(invitation), _) => {
-                require(invitation.expires >= time, Forbidden::InvitationExpired)?;
+                require(invitation.expires.time() >= time, Forbidden::InvitationExpired)?;
                 require(self.rank_of_key(&invitation.issuer) >= Rank::Inviter, Forbidden::NotEntitled)
             }
             (None, Signers::Key(key, _)) => require(self.is_writer(key), Forbidden::NotWriter),

@@ -3,7 +3,6 @@
 use crate::ids::{Domain, Hash, NsId, PublicKey, Seq, Time};
 use crate::limits;
 use crate::network::Genesis;
-use crate::signature::{Claim, Purpose, SecretKey, Signature};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 /// Entry 1 of a namespace. Its hash is the namespace's ID.
@@ -137,28 +136,4 @@ pub struct Placement {
     /// 3, 5 or 7. The default is the network's.
     pub members: Option<u8>,
     pub sites: Vec<String>,
-}
-
-/// A right to write, signed offline for one key. It rides with that key's first write.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Invitation {
-    pub issuer: PublicKey,
-    /// Whether the key becomes a reader too.
-    pub may_read: bool,
-    pub expires: Time,
-    pub signature: Signature,
-}
-
-impl Invitation {
-    pub fn sign(issuer: &SecretKey, ns: NsId, guest: PublicKey, may_read: bool, expires: Time) -> Self {
-        let mut invitation =
-            Self { issuer: issuer.public(), may_read, expires, signature: Signature([0; 64]) };
-        invitation.signature = issuer.sign(Purpose::Invitation, &invitation.claim(ns, guest).digest);
-        invitation
-    }
-
-    pub fn claim(&self, ns: NsId, guest: PublicKey) -> Claim {
-        let digest = Hash::of(Domain::Invitation, &(ns, guest, self.may_read, self.expires));
-        Claim { key: self.issuer, purpose: Purpose::Invitation, digest, signature: self.signature }
-    }
 }

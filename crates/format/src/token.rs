@@ -54,4 +54,4 @@ macro_rules! as_text {
 
 as_text!(Token);
 as_text!(crate::ticket::Ticket);
-as_text!(crate::policy::Invitation);
+as_text!(crate::Invitation);

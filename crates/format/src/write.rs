@@ -1,9 +1,10 @@
 //! A write: what a key signs.
 
 use crate::ids::{Domain, Hash, NsId, PublicKey, Seq, Time};
+use crate::invitation::Invitation;
 use crate::limits;
 use crate::outcome::Refusal;
-use crate::policy::{Change, FirstPolicy, Invitation, Owners};
+use crate::policy::{Change, FirstPolicy, Owners};
 use crate::seen::IdKey;
 use crate::signature::{Claim, Purpose, SecretKey, Signature, verify_each};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -134,7 +135,7 @@ impl Action {
         }
     }
 
-    /// Whether an entry with this action is part of the policy's running hash.
+    /// Whether an entry with this action can change the policy.
     pub fn is_policy(&self) -> bool {
         !matches!(self, Self::Data { invitation: None, .. })
     }

@@ -7,7 +7,7 @@
 
 use crate::Log;
 use crate::policy::Policy;
-use keelway_format::{Action, Change, Grants, PublicKey, Seq};
+use keelway_format::{Action, Change, Grants, PublicKey, Seq, Write};
 
 /// How many items of settings and revocations a namespace may take in a row without being metered.
 pub const FREE_ITEMS_IN_A_ROW: u64 = 1024;
@@ -87,10 +87,14 @@ impl Log {
     }
 
     /// Whether the policy may grow by an accepted write, if it is to hold `limit` items.
-    pub fn has_room_for(&self, action: &Action, limit: u64) -> bool {
+    pub fn has_room_for(&self, write: &Write, limit: u64) -> bool {
+        let action = &write.body.action;
         let limit = limit + guard(action).map_or(0, |_| limit / RESERVE_DIVISOR);
-        let policy = self.policy().filter(|_| action.is_policy());
-        policy.is_none_or(|policy| policy.items() + items(action) <= limit || is_essential(policy, action))
+        self.policy().is_none_or(|policy| {
+            policy.items() + items(action) <= limit
+                || is_essential(policy, action)
+                || Policy::entry_for(Some(policy), write).is_none()
+        })
     }
 }
 

@@ -6,6 +6,7 @@ use keelway_format::{
     Action, Entry, Frontier, Hash, Hashed, Head, NsId, Refusal, Seq, Signers, Subtree, Time, Verdict, Write,
     leaf_hash, next_policy_hash,
 };
+use std::borrow::Cow;
 
 /// Size 0 says that the namespace does not exist yet.
 #[derive(Clone, Debug)]
@@ -65,10 +66,18 @@ impl Log {
         let seq = self.size() + 1;
         let leaf = leaf_hash(seq, time, &write.hash);
         self.tree.push_subtree(0, leaf, completed);
-        if write.body.action.is_policy() {
-            self.fold(write, seq, &leaf);
+        match Policy::entry_for(self.policy(), write) {
+            Some(Cow::Borrowed(write)) => self.fold(write, seq, &leaf),
+            Some(Cow::Owned(stand_in)) => self.fold(&stand_in, seq, &leaf_hash(seq, time, &stand_in.hash())),
+            None => {}
         }
         seq
+    }
+
+    /// What [`Log::restore`] and policy pages need of an accepted write that is appended next, if anything.
+    pub fn policy_entry(&self, write: &Write, time: Time) -> Option<Entry> {
+        let write = Policy::entry_for(self.policy(), write)?.stripped();
+        Some(Entry { seq: self.size() + 1, time, write })
     }
 
     fn fold(&mut self, write: &Write, seq: Seq, leaf: &Hash) {

@@ -1,10 +1,11 @@
 //! A namespace's policy: the fold of its policy entries.
 
 use crate::cost::Size;
-use crate::grants::{Issuer, Keys, Rank, Record, Right};
+use crate::grants::{GRANTS_PER_ROLE, Issuer, Keys, Rank, Record, Right};
 use keelway_format::{
     Action, Change, FirstPolicy, Hash, Owners, Placement, PublicKey, Retention, Role, Seq, Time, Write,
 };
+use std::borrow::Cow;
 
 #[derive(Clone, Debug)]
 pub struct Policy {
@@ -137,6 +138,30 @@ impl Policy {
 
     fn unrevoked(&self, key: &PublicKey) -> Option<&Record> {
         self.keys.table.get(key).filter(|record| record.revoked_at().is_none())
+    }
+
+    /// The policy entry that an accepted write makes, if it makes one. `policy` is the one before it.
+    pub(crate) fn entry_for<'a>(policy: Option<&Self>, write: &'a Write) -> Option<Cow<'a, Write>> {
+        if !write.body.action.is_policy() {
+            return None;
+        }
+        match write.redemption() {
+            Some(redemption) => policy?.is_first_use(write).then_some(Cow::Owned(redemption)),
+            None => Some(Cow::Borrowed(write)),
+        }
+    }
+
+    /// Whether a write's invitation would record a grant that its guest lacks.
+    fn is_first_use(&self, write: &Write) -> bool {
+        let Some((invitation, (guest, _))) = write.body.action.invitation().zip(write.signatures().next())
+        else {
+            return false;
+        };
+        let records = |role: Role| {
+            let held = || self.rights(&guest).filter(move |right| right.role == role);
+            held().count() < GRANTS_PER_ROLE && held().all(|right| right.issuer != Some(invitation.issuer))
+        };
+        records(Role::Writer) || (invitation.may_read && records(Role::Reader))
     }
 
     /// Folds in a policy entry that was accepted at `seq`.

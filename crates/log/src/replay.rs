@@ -7,8 +7,9 @@ use crate::accept::{Before, Decision, Known};
 use crate::policy::Policy;
 use keelway_format::{
     Action, Bucket, Entry, Fingerprint, Hash, Hashed, IdKey, NotYet, NsId, Payload, Refusal, Seq, Time,
-    Verdict, WriteId, check_writes, leaf_hash, limits, next_policy_hash,
+    Verdict, WriteId, check_writes, leaf_hash, limits, next_policy_hash, verify_each,
 };
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 /// An entry that no honest committee would have numbered, or that was damaged since.
@@ -51,6 +52,8 @@ pub(crate) struct Prepared {
     /// Whether it came with its payload, if it has one.
     pub is_whole: bool,
     pub leaf: Hash,
+    /// Whether it came as a redemption, which has no ID and no signature but its issuer's.
+    is_redemption: bool,
     form: Result<(), Refusal>,
 }
 
@@ -59,11 +62,16 @@ pub(crate) fn prepare(entries: impl IntoIterator<Item = Entry>) -> Vec<Prepared>
     let hash = |Entry { seq, time, write }| {
         let write = Hashed::new(write);
         let (leaf, is_whole) = (leaf_hash(seq, time, &write.hash), !write.is_stripped());
-        Prepared { seq, time, write, is_whole, leaf, form: Ok(()) }
+        Prepared { seq, time, is_redemption: write.is_redemption(), write, is_whole, leaf, form: Ok(()) }
     };
     let mut prepared: Vec<Prepared> = entries.into_iter().map(hash).collect();
-    let forms = check_writes(prepared.iter().map(|entry| &entry.write));
-    for (entry, form) in prepared.iter_mut().zip(forms) {
+    let (redemptions, writes): (Vec<_>, Vec<_>) = prepared.iter_mut().partition(|entry| entry.is_redemption);
+    let invitations: Vec<_> = redemptions.iter().filter_map(|entry| entry.write.claims().last()).collect();
+    for (entry, holds) in redemptions.into_iter().zip(verify_each(&invitations)) {
+        entry.form = if holds { Ok(()) } else { Err(Refusal::BadSignature) };
+    }
+    let forms = check_writes(writes.iter().map(|entry| &entry.write));
+    for (entry, form) in writes.into_iter().zip(forms) {
         entry.form = form;
         if let Action::Data { payload, .. } = &mut entry.write.write.body.action {
             *payload = Payload::Hash(entry.write.content);
@@ -113,9 +121,13 @@ impl Replay {
         let IdKey { bucket, fingerprint } = write.id_key();
         let ids = bucket.map_or(&mut self.named, |bucket| self.automatic.entry(bucket).or_default());
         ids.insert(fingerprint, *seq);
-        if write.body.action.is_policy() {
-            self.policy_hash = next_policy_hash(&self.policy_hash, leaf);
-            Policy::fold(&mut self.policy, write, *seq);
+        if let Some(kept) = Policy::entry_for(self.policy.as_deref(), write) {
+            let leaf = match &kept {
+                Cow::Borrowed(_) => *leaf,
+                Cow::Owned(stand_in) => leaf_hash(*seq, entry.time, &stand_in.hash()),
+            };
+            self.policy_hash = next_policy_hash(&self.policy_hash, &leaf);
+            Policy::fold(&mut self.policy, &kept, *seq);
         }
         self.last = *seq;
         Ok(())
@@ -125,7 +137,9 @@ impl Replay {
     pub fn step_policy(&mut self, entry: &Prepared, last_allowed: Seq) -> Result<(), BadEntry> {
         let fault = if entry.seq > last_allowed {
             Fault::OutOfOrder
-        } else if !entry.write.body.action.is_policy() {
+        } else if Policy::entry_for(self.policy.as_deref(), &entry.write).as_deref()
+            != Some(&entry.write.write)
+        {
             Fault::NotPolicy
         } else {
             return self.step(entry);
@@ -145,7 +159,10 @@ impl Replay {
         if time < self.time {
             return Err(Fault::TimeGoesBack);
         }
-        self.advance(time, seq - self.last > 1);
+        self.advance(time, seq - self.last > 1 || entry.is_redemption);
+        if let Some(policy) = self.policy.as_deref().filter(|_| entry.is_redemption) {
+            return policy.rule_on(write, time).map_err(Fault::Refused)?.map_err(Fault::NotAllowed);
+        }
         if let Some(of) = self.find(write.id_key()) {
             return Err(Fault::Duplicate { of });
         }

@@ -83,7 +83,7 @@ impl Policy {
                     return Err(Refusal::IssuerRevoked { at });
                 }
                 self.check_not_closed(time)?;
-                if invitation.expires < time {
+                if invitation.expires.time() < time {
                     return Err(Refusal::InvitationExpired);
                 }
                 Ok(entitled(self.rank_of(&invitation.issuer) >= Rank::Inviter))

@@ -87,7 +87,7 @@ impl World {
             }
             (Verdict::Refused(Refusal::Expired { now }), _) => latest < now,
             (Verdict::Refused(Refusal::InvitationExpired), Action::Data { invitation: Some(one), .. }) => {
-                latest < one.expires
+                latest < one.expires.time()
             }
             (Verdict::Refused(Refusal::Closed), _) => !namespace.changes.iter().any(|change| match change {
                 Change::CloseAt(Some(time)) => *time <= latest,

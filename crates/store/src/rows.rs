@@ -171,8 +171,12 @@ impl Summary {
     }
 
     /// Whether the whole log is so short that reading it is cheaper than storing its policy twice.
+    /// Only the accept function can tell which writes make redemptions, so a policy that has one is stored.
     pub fn is_tiny(&self) -> bool {
-        self.shelf.is_none() && self.trimmed.size() == 0 && self.bytes <= Self::TINY_BYTES
+        self.shelf.is_none()
+            && self.trimmed.size() == 0
+            && self.bytes <= Self::TINY_BYTES
+            && !self.policy.iter().any(|entry| entry.write.is_redemption())
     }
 
     pub fn fill_policy(&mut self, disk: &Disk) -> Result<()> {

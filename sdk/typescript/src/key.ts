@@ -73,7 +73,9 @@ export interface Terms {
 
 /** Lets `guest` into the namespace with this ID at its first write. `issuer` must rank as an inviter then. */
 export async function invite(issuer: Signer, ns: string, guest: string, terms: Terms): Promise<string> {
-  const { expires, mayRead = false } = terms;
+  const { mayRead = false } = terms;
+  // The top 16 bits of an invitation's expiry hold its version, which is 1.
+  const expires = 2 ** 48 + Math.max(0, Math.min(terms.expires, 2 ** 48 - 1));
   const signature = await issuer.sign(message("invitation", invitationDigest(ns, guest, mayRead, expires)));
   return base64urlnopad.encode(encode(Invitation, { issuer: issuer.public, mayRead, expires, signature }));
 }

@@ -43,8 +43,13 @@ test("a guest writes in order by invitation, reads by token, and is revoked", as
   saved(await writer.write("2"));
   assert.deepEqual(
     (await bus.policy(ns)).map(({ seq }) => seq),
-    [1, 2, 3],
+    [1, 2],
   );
+  const invited: number[] = [];
+  for await (const { seq, write } of bus.read(ns)) {
+    if (write.action.kind === "data" && write.action.invitation) invited.push(seq);
+  }
+  assert.deepEqual(invited, [2, 3]);
 
   const anybody = await client(t, { key: undefined });
   assert.deepEqual(

@@ -140,7 +140,7 @@ impl Apps {
 
     /// The leader's word on a write that `log` would accept.
     pub fn admit(&mut self, log: &Log, write: &Write, time: Time, now: Duration) -> Result<(), NotYet> {
-        if !log.has_room_for(&write.body.action, self.policy_items) {
+        if !log.has_room_for(write, self.policy_items) {
             mark("core.policy_full");
             return Err(NotYet::OverQuota);
         }

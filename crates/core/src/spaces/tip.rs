@@ -1,7 +1,7 @@
 //! One namespace in memory, which judges writes and takes entries.
 
 use crate::ids::Ids;
-use keelway_format::{Bucket, Entry, Hashed, IdKey, NsId, Prefix, Refusal, Seq, Time, Verdict};
+use keelway_format::{Bucket, Hashed, IdKey, NsId, Prefix, Refusal, Seq, Time, Verdict};
 use keelway_log::{Decision, Known, Log};
 use keelway_marks::rule;
 use keelway_store::{Extent, Growth, Pos, Stored, TILE_LEVEL};
@@ -85,6 +85,7 @@ impl Growing<'_> {
     /// Appends a write that [`Tip::judge`] has accepted.
     pub fn append(&mut self, write: &Hashed) -> Seq {
         let (time, growth) = (self.growth.extent.time, &mut self.growth);
+        growth.policy.extend(self.tip.log.policy_entry(write, time));
         let seq = self.tip.log.append(write, time, |subtree, hash| {
             if subtree.level >= TILE_LEVEL {
                 growth.subtrees.push((subtree, *hash));
@@ -93,9 +94,6 @@ impl Growing<'_> {
         self.tip.ids.insert(write.id_key(), write.seen_at(seq));
         growth.ids.push((write.id_key(), write.seen_at(seq)));
         growth.extent.count += 1;
-        if write.body.action.is_policy() {
-            growth.policy.push(Entry { seq, time, write: write.stripped() });
-        }
         seq
     }
 

@@ -44,12 +44,14 @@ fn a_full_policy_takes_data_and_real_revocations_and_a_few_settings() {
     let mut room = Room::new();
     room.must(&[OWNER], grant(Role::Writer, &Vec::from_iter(2..17)));
     assert_eq!(room.policy().items(), 16);
-    let (one_more, setting) = (grant(Role::Writer, &[17]), Action::change(Change::SetOpen(false)));
-    assert!(room.log.has_room_for(&one_more, 17));
-    assert!(!room.log.has_room_for(&one_more, 16));
-    assert!(!room.log.has_room_for(&room.invited(OWNER, 17, false), 16));
-    assert!(room.log.has_room_for(&setting, 16));
+    let fits =
+        |room: &Room, action: Action, limit| room.log.has_room_for(&room.clone().write(&[17], action), limit);
+    let setting = Action::change(Change::SetOpen(false));
+    assert!(fits(&room, grant(Role::Writer, &[17]), 17));
+    assert!(!fits(&room, grant(Role::Writer, &[17]), 16));
+    assert!(!fits(&room, room.invited(OWNER, 17, false), 16));
+    assert!(fits(&room, setting.clone(), 16));
     room.must(&[OWNER], setting.clone());
-    assert!(!room.log.has_room_for(&setting, 16));
-    assert!(room.log.has_room_for(&bid(), 16) && room.log.has_room_for(&revoke(&[2, 3], Grants::Fall), 16));
+    assert!(!fits(&room, setting, 16));
+    assert!(fits(&room, bid(), 16) && fits(&room, revoke(&[2, 3], Grants::Fall), 16));
 }

@@ -3,6 +3,7 @@ mod cost;
 mod forks;
 mod histories;
 mod outcomes;
+mod redemptions;
 mod rights;
 mod room;
 #[path = "../../../format/tests/support/mod.rs"]

@@ -46,6 +46,7 @@ pub struct Room {
     pub log: Log,
     pub time: Time,
     pub entries: Vec<Entry>,
+    policy_entries: Vec<Entry>,
     ids: BTreeMap<IdKey, Seen>,
     nonce: u64,
 }
@@ -70,6 +71,7 @@ impl Room {
             log,
             time: START,
             entries: Vec::new(),
+            policy_entries: Vec::new(),
             ids: BTreeMap::new(),
             nonce: 0,
         }
@@ -96,6 +98,17 @@ impl Room {
         let invitation =
             Invitation::sign(&key(issuer), self.ns(), public(guest), may_read, self.time.plus_ms(60_000));
         Action::Data { payload: Payload::Bytes("first bid".into()), invitation: Some(Box::new(invitation)) }
+    }
+
+    /// The same with an invitation such as 0.1.0 and 0.2.0 signed.
+    pub fn invited_by_version_0(&self, issuer: u8, guest: u8, may_read: bool) -> Action {
+        let mut action = self.invited(issuer, guest, may_read);
+        if let Action::Data { invitation: Some(invitation), .. } = &mut action {
+            invitation.expires = Expiry(invitation.expires.time().0);
+            let digest = invitation.claim(self.ns(), public(guest)).digest;
+            invitation.signature = key(issuer).sign(Purpose::Invitation, &digest);
+        }
+        action
     }
 
     /// With a fresh automatic ID.
@@ -128,6 +141,7 @@ impl Room {
     /// Appends a write unjudged, as a lying committee would.
     pub fn force(&mut self, write: &Write) -> Seq {
         let hashed = Hashed::new(write.clone());
+        self.policy_entries.extend(self.log.policy_entry(write, self.time));
         let seq = self.log.append(&hashed, self.time, |_, _| {});
         self.ids.insert(hashed.id_key(), hashed.seen_at(seq));
         self.entries.push(Entry { seq, time: self.time, write: hashed.write });
@@ -178,8 +192,7 @@ impl Room {
     }
 
     pub fn policy_entries(&self) -> Vec<Entry> {
-        let policy = self.entries.iter().filter(|entry| entry.write.body.action.is_policy());
-        policy.map(|entry| Entry { write: entry.write.stripped(), ..*entry }).collect()
+        self.policy_entries.clone()
     }
 
     /// At most `limit` entries for a policy query.

@@ -15,6 +15,7 @@ mod deputies;
 mod elections;
 mod floors;
 mod found;
+mod invitations;
 mod moves;
 mod newcomers;
 mod outcomes;

@@ -67,7 +67,7 @@ pub fn invitation(invitation: &Invitation) -> Value {
     json!({
         "issuer": invitation.issuer,
         "may_read": invitation.may_read,
-        "expires": invitation.expires.0,
+        "expires": invitation.expires.time().0,
         "signature": bytes(&invitation.signature),
         "bytes": bytes(invitation),
     })

@@ -36,7 +36,7 @@ fn story() -> Room {
     let body =
         Body { id, after, expect_seq: Some(8), ..room.body(Action::data(vec![0, 0xff, b'\r', b'\n'])) };
     assert_eq!(room.offer(&sign(body, &[6])), Decision::Accept);
-    room.must(&[8], room.invited(5, 8, true));
+    room.must(&[8], room.invited_by_version_0(5, 8, true));
     let rest: [(&[u8], Action); 15] = [
         (&[5], revoke(&[7], Grants::Stand)),
         (&[4], revoke(&[5], Grants::FallAfter(4))),
@@ -133,7 +133,7 @@ fn invalid_writes() -> Vec<Value> {
     let weak = Change::Grant { role: Role::Writer, keys: vec![PublicKey([0; 32])] };
     let too_few = Change::SetOwners(Owners::new(2, keys(&[1])));
     let misnamed = Action::Create(Box::new(FirstPolicy { name: "other".into(), ..room.first.clone() }));
-    let (borrowed, undecodable) = (room.invited(1, 8, false), "Undecodable");
+    let (borrowed, undecodable) = (room.invited_by_version_0(1, 8, false), "Undecodable");
     let cases = [
         ("a byte too many", edited(|bytes| bytes.push(0)), undecodable),
         ("a byte too few", edited(|bytes| bytes.truncate(bytes.len() - 1)), undecodable),
@@ -214,5 +214,18 @@ fn invitations_and_tokens() {
         "bytes": bytes(&token),
         "text": token.to_string(),
     });
-    publish("capabilities", &json!({"invitations": ([false, true].map(invitation)), "tokens": [token]}));
+    let mut room = Room::new();
+    let before = room.head().item.policy_hash;
+    room.must(&[8], room.invited(OWNER, 8, true));
+    let redemption = json!({
+        "entry_bytes": bytes(&room.entries[1]),
+        "policy_entry_bytes": bytes(&room.policy_entries()[1]),
+        "policy_hash_before": before,
+        "policy_hash_after": room.head().item.policy_hash,
+    });
+    let invitations = [false, true].map(invitation);
+    publish(
+        "capabilities",
+        &json!({"invitations": invitations, "redemptions": [redemption], "tokens": [token]}),
+    );
 }

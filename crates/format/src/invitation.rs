@@ -1,0 +1,77 @@
+//! Invitations, and what a policy keeps of one.
+//!
+//! An invitation rides with a data write, and the policy outlives that write's payload. So the policy keeps a
+//! *redemption* in the write's place: the invitation and the guest's key in an otherwise blank write. The payload's
+//! hash and the guest's signature are left out, since either would confirm a guess at the payload.
+
+use crate::ids::{Domain, Hash, NsId, PublicKey, Time};
+use crate::signature::{Claim, Purpose, SecretKey, Signature};
+use crate::write::{Action, Body, Payload, Signers, Write, WriteId};
+use borsh::{BorshDeserialize, BorshSerialize};
+
+/// A right to write, signed offline for one key. It rides with that key's first write.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Invitation {
+    pub issuer: PublicKey,
+    /// Whether the key becomes a reader too.
+    pub may_read: bool,
+    pub expires: Expiry,
+    pub signature: Signature,
+}
+
+/// When an invitation ends, and its version.
+///
+/// Version 1 has the version in the top 16 bits and the time below them. Any other value is version 0, and is all
+/// time. Every write that carries a version 0 invitation is itself a policy entry, as stored logs require.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Expiry(pub u64);
+
+impl Expiry {
+    const TIME_BITS: u32 = 48;
+    const LATEST: u64 = (1 << Self::TIME_BITS) - 1;
+
+    /// Version 1. A time past the year 10,000 is brought forward to about then.
+    pub fn at(time: Time) -> Self {
+        Self(1 << Self::TIME_BITS | time.0.min(Self::LATEST))
+    }
+
+    pub fn time(self) -> Time {
+        Time(if self.is_version_1() { self.0 & Self::LATEST } else { self.0 })
+    }
+
+    fn is_version_1(self) -> bool {
+        self.0 >> Self::TIME_BITS == 1
+    }
+}
+
+impl Invitation {
+    pub fn sign(issuer: &SecretKey, ns: NsId, guest: PublicKey, may_read: bool, expires: Time) -> Self {
+        let (expires, signature) = (Expiry::at(expires), Signature([0; 64]));
+        let mut invitation = Self { issuer: issuer.public(), may_read, expires, signature };
+        invitation.signature = issuer.sign(Purpose::Invitation, &invitation.claim(ns, guest).digest);
+        invitation
+    }
+
+    pub fn claim(&self, ns: NsId, guest: PublicKey) -> Claim {
+        let digest = Hash::of(Domain::Invitation, &(ns, guest, self.may_read, self.expires));
+        Claim { key: self.issuer, purpose: Purpose::Invitation, digest, signature: self.signature }
+    }
+}
+
+impl Write {
+    /// What the policy keeps of this write if it is its invitation's first use. None unless it carries a
+    /// version 1 invitation.
+    pub fn redemption(&self) -> Option<Self> {
+        let invitation = self.body.action.invitation().filter(|one| one.expires.is_version_1())?;
+        let Signers::Key(guest, _) = self.signers else { return None };
+        let invitation = Some(Box::new(invitation.clone()));
+        let action = Action::Data { payload: Payload::Hash(Hash::default()), invitation };
+        let body = Body::new(self.body.ns, WriteId::Auto { deadline: Time(0), nonce: 0 }, action);
+        Some(Self { body, signers: Signers::Key(guest, Signature([0; 64])) })
+    }
+
+    /// Whether this stands for a write on a policy page. It is in no log, and only its issuer has signed it.
+    pub fn is_redemption(&self) -> bool {
+        self.is_stripped() && self.redemption().as_ref() == Some(self)
+    }
+}
