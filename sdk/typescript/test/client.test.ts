@@ -46,7 +46,7 @@ test("a guest writes in order by invitation, reads by token, and is revoked", as
     [1, 2],
   );
   const invited: number[] = [];
-  for await (const { seq, write } of bus.read(ns)) {
+  for await (const { seq, write } of await bus.read(ns)) {
     if (write.action.kind === "data" && write.action.invitation) invited.push(seq);
   }
   assert.deepEqual(invited, [2, 3]);
