@@ -73,6 +73,7 @@ pub(crate) struct Driver {
     machine: keelway_protocol::Client,
     origin: Instant,
     dialler: Dialler,
+    lies: Option<std::sync::mpsc::Sender<ConnectError>>,
     socket: Option<(Conn, Socket)>,
     /// None once every handle is gone. The task then ends with its last open write.
     messages: Option<mpsc::UnboundedReceiver<Message>>,
@@ -88,7 +89,7 @@ pub(crate) struct Driver {
 
 impl Driver {
     pub fn spawn(options: Options) -> (mpsc::UnboundedSender<Message>, watch::Receiver<Status>) {
-        let Options { urls, trust, discover, tuning, tls, .. } = options;
+        let Options { urls, trust, discover, tuning, tls, lies, .. } = options;
         let (sender, messages) = mpsc::unbounded_channel();
         let silent = ConnectError::Failed { url: urls[0].clone(), why: Fault::Silent };
         let (status, watcher) = watch::channel(Status::Down(silent, false));
@@ -101,6 +102,7 @@ impl Driver {
                 crate::entropy(),
             ),
             origin: Instant::now(),
+            lies,
             socket: None,
             messages: Some(messages),
             is_closed: false,
@@ -222,6 +224,9 @@ impl Driver {
                 match why {
                     Fault::Lied(_) => tracing::warn!(url, %why, "left a node"),
                     _ => tracing::debug!(url, %why, "left a node"),
+                }
+                if let (Fault::Lied(_), Some(lies)) = (&why, &self.lies) {
+                    _ = lies.send(ConnectError::Failed { url: url.clone(), why: why.clone() });
                 }
                 if matches!(why, Fault::WrongNetwork(_) | Fault::WrongVersion(_)) {
                     self.hopes.retain(|hope| *hope != url);

@@ -2,7 +2,8 @@
 
 use keelway_format::{NsId, limits};
 use keelway_protocol::{Fault, Trust, Tuning};
-use std::{sync::Arc, time::Duration};
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
 
 #[derive(Clone, Debug)]
 pub struct Options {
@@ -17,6 +18,8 @@ pub struct Options {
     pub tuning: Tuning,
     /// In place of the system's root certificates and the roster, for URLs that name no key.
     pub tls: Option<Arc<rustls::ClientConfig>>,
+    /// Is told of each node that sends something false. The client leaves that node, and goes on through another.
+    pub lies: Option<mpsc::Sender<ConnectError>>,
 }
 
 impl Options {
@@ -32,6 +35,7 @@ impl Options {
             discover: true,
             tuning: Tuning::default(),
             tls: None,
+            lies: None,
         }
     }
 }
