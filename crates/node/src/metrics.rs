@@ -12,6 +12,9 @@ pub struct Metrics {
     index_seconds: Histogram,
     read_seconds: Histogram,
     cpu_seconds: Histogram,
+    pub peer_sent_messages: Counter,
+    pub peer_received_messages: Counter,
+    pub peer_socket_writes: Counter,
     pub peer_sent_bytes: Counter,
     pub peer_received_bytes: Counter,
     pub links_lost: Counter,
@@ -30,6 +33,9 @@ impl Default for Metrics {
             index_seconds: seconds(),
             read_seconds: seconds(),
             cpu_seconds: seconds(),
+            peer_sent_messages: Counter::default(),
+            peer_received_messages: Counter::default(),
+            peer_socket_writes: Counter::default(),
             peer_sent_bytes: Counter::default(),
             peer_received_bytes: Counter::default(),
             links_lost: Counter::default(),
@@ -70,6 +76,9 @@ impl Metrics {
             registry.register(name, help, histogram.clone());
         }
         for (name, help, counter) in [
+            ("peer_sent_messages", "Messages sent to other nodes", &self.peer_sent_messages),
+            ("peer_received_messages", "Messages received from other nodes", &self.peer_received_messages),
+            ("peer_socket_writes", "Writes to the sockets of other nodes", &self.peer_socket_writes),
             ("peer_sent_bytes", "Bytes sent to other nodes", &self.peer_sent_bytes),
             ("peer_received_bytes", "Bytes received from other nodes", &self.peer_received_bytes),
             ("links_lost", "Links to other nodes that closed or could not be dialled", &self.links_lost),

@@ -213,6 +213,7 @@ impl Connection<'_> {
             }
             buffer.drain(..used);
             buffer.shrink_to(KEPT_BYTES);
+            driver.metrics.peer_received_messages.inc_by(inputs.len() as u64);
             driver.metrics.peer_received_bytes.inc_by(used as u64);
             let room = driver.inbox.room(Source::Peer, used + size_of_val(&inputs[..])).await;
             {
@@ -233,6 +234,7 @@ async fn send(
     loop {
         let messages = outbox.take().await;
         let mut frames = Vec::with_capacity(messages.iter().map(|(_, len)| LENGTH_BYTES + len).sum());
+        driver.metrics.peer_sent_messages.inc_by(messages.len() as u64);
         for (message, len) in messages {
             ensure!(len <= MESSAGE_BYTES, "a message to it has {len} bytes, which is over the limit");
             frames.extend_from_slice(&(len as u32).to_le_bytes());
@@ -240,6 +242,7 @@ async fn send(
         }
         writer.write_all(&frames).await?;
         writer.flush().await?;
+        driver.metrics.peer_socket_writes.inc();
         driver.metrics.peer_sent_bytes.inc_by(frames.len() as u64);
     }
 }
