@@ -31,6 +31,8 @@ pub(crate) enum Command {
     },
     #[command(hide = true)]
     FaultyNode(NodeArgs),
+    #[command(hide = true)]
+    Links,
 }
 
 #[derive(Debug, Default, clap::Args)]

@@ -1,8 +1,8 @@
 //! The network that a run starts for itself, in a folder that is removed afterwards.
 
 use crate::faults::host::Conditions;
-use crate::faults::proxy::Proxy;
 use crate::leaders::Census;
+use crate::links::Proxy;
 use crate::usage::Sample;
 use crate::workload::Workload;
 use anyhow::{Context, Result};
@@ -47,7 +47,10 @@ impl Cluster {
             spec.run_args = vec!["bench".into(), "faulty-node".into()];
         }
         let devnet = Arc::new(Devnet::found(folder.path(), &std::env::current_exe()?, &spec)?);
-        let proxy = spec.proxied.then(|| Proxy::start(devnet.nodes(), network)).transpose()?;
+        let proxy = spec
+            .proxied
+            .then(|| Proxy::start(devnet.nodes(), network, workload.connections(), folder.path()))
+            .transpose()?;
         let cluster = Self { devnet, proxy, folder };
         cluster.clean_up_if_interrupted(keep, runtime)?;
         if workload.needs_faulty_hosts() {
@@ -55,8 +58,27 @@ impl Cluster {
                 Conditions::change(&node.config, |host| host.least_flush_ms = network.least_flush_ms)?;
             }
         }
-        cluster.devnet.start_all()?;
+        cluster.devnet.start_all().map_err(|error| cluster.blame(error))?;
         Ok(cluster)
+    }
+
+    /// Why the network was not the one that the workload describes. Every fault must have been undone.
+    pub fn failures(&self) -> Vec<String> {
+        let nodes = self.devnet.nodes().iter().enumerate();
+        let stopped = nodes.filter(|(at, _)| self.devnet.pid(*at).is_none()).map(|(_, node)| {
+            let log = std::fs::read_to_string(&node.log).unwrap_or_default();
+            format!("{} stopped by itself: {}", node.name, log.trim_end().lines().last().unwrap_or_default())
+        });
+        let proxy = self.proxy.as_ref().and_then(|proxy| proxy.check().err());
+        proxy.map(|error| format!("{error:#}")).into_iter().chain(stopped).collect()
+    }
+
+    /// Adds a proxy's failure to an error that it may have caused.
+    pub fn blame(&self, error: anyhow::Error) -> anyhow::Error {
+        match self.proxy.as_ref().map(Proxy::check) {
+            Some(Err(cause)) => error.context(cause),
+            _ => error,
+        }
     }
 
     pub fn sample(&self) -> Sample {

@@ -4,7 +4,7 @@ use crate::args::Options;
 use crate::report::Report;
 use crate::workload::Workload;
 use crate::{Ending, play, print};
-use anyhow::{Context, Result};
+use anyhow::Result;
 use keelway_check::Promise;
 use std::path::PathBuf;
 
@@ -34,8 +34,7 @@ pub fn demo(DemoArgs { data, page }: DemoArgs, json: bool) -> Result<Ending> {
             workload.network.nodes, workload.keys[0].count, workload.writes[0].rate
         ));
     }
-    let report = play(&workload, &Options { data, page, ..Options::default() }, !json)?
-        .context("there is no report")?;
+    let report = play(&workload, &Options { data, page, ..Options::default() }, !json)?;
     print(&if json { serde_json::to_string(&report)? } else { story(&report) });
     Ok(report.ending())
 }

@@ -12,17 +12,20 @@ mod demo;
 mod faults;
 mod hecklers;
 mod leaders;
+mod links;
 mod net;
 mod parts;
 mod plan;
 mod progress;
 mod readers;
+mod replicas;
 mod report;
 mod run;
 mod schedule;
 mod setup;
 mod tally;
 mod time;
+mod traffic;
 mod usage;
 mod verify;
 mod waits;
@@ -37,7 +40,7 @@ use args::{Command, Options};
 use keelway_format::NsId;
 use progress::Progress;
 use report::Report;
-use std::io::{BufReader, Write};
+use std::io::{BufReader, Read, Write};
 use std::path::Path;
 use tally::Verdict;
 use workload::Workload;
@@ -48,7 +51,7 @@ const DEFAULT_AUCTION_S: f64 = 30.0;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Ending {
     Kept,
-    /// The promises held, but a write went unsaved, a reader fell short or a fault failed.
+    /// The promises held, but a write went unsaved, a reader fell short, a node stopped or a fault failed.
     Missed,
     /// A promise was broken.
     Broken,
@@ -60,6 +63,7 @@ pub fn run(Args { command, options }: Args, network: Option<NsId>, json: bool) -
     let options = Options { network, ..options };
     let mut workload = match (command, &options.file) {
         (Some(Command::FaultyNode(args)), _) => return faults::host::run_node(args).map(|()| Ending::Kept),
+        (Some(Command::Links), _) => return links::serve().map(|()| Ending::Kept),
         (Some(Command::Check { saved }), None) => return check(&saved, json),
         (Some(Command::Auction(auction)), None) => {
             auction.workload(options.seconds.unwrap_or(DEFAULT_AUCTION_S))?
@@ -74,23 +78,32 @@ pub fn run(Args { command, options }: Args, network: Option<NsId>, json: bool) -
     }
     options.seconds.inspect(|seconds| workload.stretch(*seconds));
     workload.validate()?;
-    let Some(report) = play(&workload, &options, false)? else { return Ok(Ending::Kept) };
-    print(&if json { serde_json::to_string(&report)? } else { report.to_string() });
+    let report = play(&workload, &options, false)?;
+    if options.part.is_none_or(parts::Part::is_first) {
+        print(&if json { serde_json::to_string(&report)? } else { report.to_string() });
+    }
     Ok(report.ending())
 }
 
-fn play(workload: &Workload, options: &Options, narrate: bool) -> Result<Option<Report>> {
-    // A path that can't be written should fail before the run, not after it.
-    for path in options.page.iter().chain(&options.record) {
-        std::fs::File::create(path).with_context(|| format!("cannot write {}", path.display()))?;
-    }
+fn play(workload: &Workload, options: &Options, narrate: bool) -> Result<Report> {
+    options.page.iter().try_for_each(|path| reserve(path, report::PAGE_START.as_bytes()))?;
+    options.record.iter().try_for_each(|path| reserve(path, &keelway_check::ARCHIVE_MAGIC))?;
     let progress = Progress::new(narrate, options.stages);
     let report = run::run(workload, options, &progress);
     progress.finish();
-    if let (Ok(Some(report)), Some(path)) = (&report, &options.page) {
+    if let (Ok(report), Some(path)) = (&report, &options.page) {
         std::fs::write(path, report.page()).with_context(|| format!("cannot write {}", path.display()))?;
     }
     report
+}
+
+/// Fails before the run if its output could not be written, or would replace a file that does not begin with `start`.
+fn reserve(path: &Path, start: &[u8]) -> Result<()> {
+    let file = std::fs::File::options().read(true).append(true).create(true).open(path);
+    let (file, mut found) = (file.with_context(|| format!("cannot write {}", path.display()))?, Vec::new());
+    file.take(start.len() as u64).read_to_end(&mut found)?;
+    ensure!(start.starts_with(&found), "{} is not from an earlier run: choose another name", path.display());
+    Ok(())
 }
 
 fn check(path: &Path, json: bool) -> Result<Ending> {

@@ -1,12 +1,15 @@
 //! The network under load, as clients see it: who the gateways are, and connections to them.
 
 use crate::cast::Seed;
+use crate::tally::Verdict;
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
-use keelway_client::{Client, Options, Trust};
+use keelway_check::Promise;
+use keelway_client::{Client, ConnectError, Options, Trust};
 use keelway_format::{Directory, NsId, Time};
 use rand::seq::SliceRandom;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Mutex, mpsc};
 use std::time::{Duration, SystemTime};
 
 /// How many other nodes a client can turn to when its own fails.
@@ -39,14 +42,28 @@ pub struct Net {
     handed_out: AtomicUsize,
     /// For questions that are no part of the load.
     pub control: Client,
+    /// What every client's options start from.
+    options: Options,
+    lies: Mutex<mpsc::Receiver<ConnectError>>,
 }
 
 impl Net {
     pub async fn new(mut urls: Vec<String>, trust: Trust, seed: Seed) -> Result<Self> {
         urls.shuffle(&mut seed.rng("gateways", ""));
-        let options = Options { timeout: PATIENCE, ..Options::with_trust(urls.clone(), trust.clone()) };
-        let control = Client::connect_with(options).await?;
-        Ok(Self { trust, urls, handed_out: AtomicUsize::new(0), control })
+        let (tell, lies) = mpsc::channel();
+        let options = Options::with_trust(Vec::<String>::new(), trust.clone());
+        let options = Options { timeout: PATIENCE, lies: Some(tell), ..options };
+        let control = Client::connect_with(Options { urls: urls.clone(), ..options.clone() }).await?;
+        Ok(Self { trust, urls, handed_out: AtomicUsize::new(0), control, options, lies: Mutex::new(lies) })
+    }
+
+    /// A client hides a false answer, such as a head that goes backward, by asking another node. Each is a violation.
+    pub fn lies(&self) -> Verdict {
+        let mut verdict = Verdict::default();
+        for lie in self.lies.lock().expect("no holder panics").try_iter() {
+            verdict.add(Verdict::alarm(Promise::OneSequence, format!("a client {lie}")));
+        }
+        verdict
     }
 
     /// The first committees, which are the same for every load process.
@@ -81,6 +98,13 @@ impl Net {
         Ok(Entrance { width: gateways.min(urls.len()), urls, leader_of: None })
     }
 
+    /// For the `nth` client that enters by `entrance`.
+    pub fn options(&self, entrance: &Entrance, nth: usize) -> Options {
+        let in_turn = entrance.urls.iter().cycle().skip(nth % entrance.width);
+        let urls = in_turn.take(entrance.urls.len().min(1 + SPARE_NODES)).cloned().collect();
+        Options { urls, discover: entrance.leader_of.is_some(), ..self.options.clone() }
+    }
+
     /// One client with one connection for each of `numbers`. They run on the caller's runtime.
     pub async fn connect(
         &self,
@@ -89,10 +113,7 @@ impl Net {
         timeout: Duration,
     ) -> Result<Vec<Client>> {
         let connect = async |nth: usize| {
-            let in_turn = entrance.urls.iter().cycle().skip(nth % entrance.width);
-            let urls: Vec<String> = in_turn.take(entrance.urls.len().min(1 + SPARE_NODES)).cloned().collect();
-            let options = Options::with_trust(urls, self.trust.clone());
-            let options = Options { timeout: PATIENCE, discover: entrance.leader_of.is_some(), ..options };
+            let options = self.options(entrance, nth);
             let client =
                 Client::connect_with(options).await.with_context(|| format!("opening connection {nth}"))?;
             if let Some(ns) = entrance.leader_of {

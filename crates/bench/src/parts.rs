@@ -14,6 +14,9 @@ use std::str::FromStr;
 use std::time::Duration;
 
 const CHUNK_BYTES: usize = 512 << 10;
+/// The exit codes of a part that ran to its end, and has handed in a tally that says what went wrong.
+const MISSED: i32 = 4;
+const BROKEN: i32 = 6;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Part {
@@ -74,7 +77,7 @@ impl Children {
 
     fn check(&mut self) -> Result<()> {
         for child in &mut self.0 {
-            if child.try_wait()?.is_some_and(|status| !status.success()) {
+            if child.try_wait()?.is_some_and(|status| !matches!(status.code(), Some(0 | MISSED | BROKEN))) {
                 let said = child.stderr.take().map(std::io::read_to_string).transpose()?;
                 bail!("another load process failed: {}", said.unwrap_or_default().trim_end());
             }

@@ -84,6 +84,11 @@ pub struct Planned {
 }
 
 impl Planned {
+    /// When these bytes are first meant to be sent. It is earlier than `at` for a replay.
+    pub fn first_at(&self) -> Moment {
+        self.nonce.at()
+    }
+
     /// A namespace's creation is timed as part of its first write.
     pub fn is_measured(&self) -> bool {
         !matches!(self.form, Form::Create(_))
@@ -99,6 +104,8 @@ pub struct Stream {
     pub planned: Vec<Planned>,
     /// When and where every process's data writes are due at readers, if all must be saved.
     pub due: Vec<(Moment, u32)>,
+    /// For each namespace of the group, whether any process writes to it.
+    pub is_written: Vec<bool>,
     keys: Option<usize>,
     cast: Arc<Cast>,
     payloads: Payloads,
@@ -117,6 +124,7 @@ pub fn streams(workload: &Workload, cast: &Arc<Cast>, part: Part) -> Vec<Stream>
         expect: Expect::AllSaved,
         planned: Vec::new(),
         due: Vec::new(),
+        is_written: vec![false; cast.groups[workload.group(group)].ids.len()],
         keys: None,
         cast: cast.clone(),
         payloads: payloads.clone(),
@@ -164,6 +172,7 @@ impl Stream {
         let (mut made, mut guests) = (HashSet::new(), HashSet::new());
         for (nth, &Intent { at, ns, key, payload_bytes }) in intents.iter().enumerate() {
             let (creates, redeems) = (unmade && made.insert(ns), invited && guests.insert((ns, key)));
+            self.is_written[ns as usize] = true;
             if !part.has(nth) {
                 continue;
             }

@@ -10,7 +10,7 @@ use crate::parts::Part;
 use crate::plan::{Nonce, Stream};
 use crate::tally::{ReaderTally, Verdict};
 use crate::time::{Clock, Window};
-use crate::waits::Waits;
+use crate::waits::{Timing, Waits};
 use crate::workload::{Expect, Readers, Reading, Workload};
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -28,20 +28,20 @@ use tokio::task::JoinHandle;
 const READERS_PER_THREAD: usize = 5;
 /// Readers share this many histograms, since one each would not fit 50,000 readers.
 const SHARDS: usize = 64;
+/// This many readers of a group note when they got each page, for the check of order in real time.
+const TIMED_READERS: usize = 64;
 const QUESTIONS_AT_ONCE: usize = 256;
 /// Each reader has a record of its own.
 const ME: ClientId = ClientId(0);
 
 /// Each followed namespace's size once the load has ended.
-type Ends = Option<Arc<HashMap<NsId, Seq>>>;
+type Ends = Option<Arc<HashMap<NsId, Result<Seq, ReadError>>>>;
 
 struct Shared {
     spec: Readers,
-    window: Window,
+    timing: Timing,
     clock: watch::Sender<Option<Clock>>,
     ends: watch::Sender<Ends>,
-    /// By stream: whether its entries are timed.
-    timed: Vec<bool>,
     waits: [Mutex<Waits>; SHARDS],
     alarm: OnceLock<Verdict>,
 }
@@ -65,12 +65,12 @@ impl Audience {
         net: &Net,
         part: Part,
     ) -> Result<Self> {
+        let timed = (0..workload.writes.len()).map(|at| streams[at].expect == Expect::AllSaved).collect();
         let shared = Arc::new(Shared {
             spec: spec.clone(),
-            window: Window::of(workload),
+            timing: Timing { window: Window::of(workload), timed },
             clock: watch::Sender::new(None),
             ends: watch::Sender::new(None),
-            timed: (0..workload.writes.len()).map(|at| streams[at].expect == Expect::AllSaved).collect(),
             waits: std::array::from_fn(|_| Mutex::default()),
             alarm: OnceLock::new(),
         });
@@ -86,6 +86,13 @@ impl Audience {
             let gateways = spec.gateways.unwrap_or(connections.min(net.node_count()));
             let entrance = net.entrance(namespaces.ids[0], gateways).await?;
             let clients = net.connect(&entrance, part.share(connections), PATIENCE).await?;
+            if let Some(at) = spec.reconnect_at {
+                let (shared, clients) = (shared.clone(), clients.clone());
+                tokio::spawn(async move {
+                    shared.clock().await.until(shared.timing.window.at(at)).await;
+                    clients.iter().for_each(Client::switch_node);
+                });
+            }
             let start = async |&nth: &usize| {
                 let at = nth % namespaces.ids.len();
                 let key = match spec.kind {
@@ -127,8 +134,7 @@ impl Audience {
         runtime.block_on(async {
             let end = async |at: usize| {
                 let (ns, owner) = (namespaces.ids[at], Arc::new(namespaces.owner(at).clone()));
-                // A namespace that can't be asked fails the final read too.
-                (ns, net.control.head(ns, Access::Key(owner)).await.map_or(0, |head| head.item.size))
+                (ns, net.control.head(ns, Access::Key(owner)).await.map(|head| head.item.size))
             };
             let followed = (0..followers.len()).filter(|at| followers[*at] > 0);
             let ends = stream::iter(followed).map(end).buffer_unordered(QUESTIONS_AT_ONCE).collect().await;
@@ -145,7 +151,7 @@ impl Audience {
             for (at, ns) in
                 streams.iter().filter(|stream| stream.group == group).flat_map(|stream| &stream.due)
             {
-                if let Some(second) = shared.window.second(*at) {
+                if let Some(second) = shared.timing.window.second(*at) {
                     expected.resize(expected.len().max(second + 1), 0);
                     expected[second] += followers[*ns as usize];
                 }
@@ -171,9 +177,9 @@ impl Shared {
             .expect("it is set")
     }
 
-    async fn end_of(&self, ns: NsId) -> Seq {
+    async fn end_of(&self, ns: NsId) -> Result<Seq> {
         let ends = self.ends.subscribe().wait_for(Option::is_some).await.ok().and_then(|ends| ends.clone());
-        ends.expect("they are set")[&ns]
+        ends.expect("they are set")[&ns].clone().context("asking for the end of the log")
     }
 }
 
@@ -210,11 +216,10 @@ impl Task {
         if let Some(reader) = reader {
             return self.follow(reader, Start::Next, clock).await;
         }
-        clock.until(shared.window.at(shared.spec.from.unwrap_or(0.0))).await;
+        clock.until(shared.timing.window.at(shared.spec.from.unwrap_or(0.0))).await;
         if let Some((url, token)) = stall {
             let _socket = hecklers::stall(&url, self.ns, token).await?;
-            shared.end_of(self.ns).await;
-            return Ok(());
+            return shared.end_of(self.ns).await.map(drop);
         }
         let from = match shared.spec.kind {
             Reading::Snooping => return self.snoop().await,
@@ -247,7 +252,7 @@ impl Task {
                 }
                 None => tokio::select! {
                     biased;
-                    size = &mut ending => { end = Some(size); continue }
+                    size = &mut ending => { end = Some(size?); continue }
                     batch = reader.next_batch() => batch,
                 },
             };
@@ -256,11 +261,19 @@ impl Task {
                 self.audit(policy, &entries);
             }
             if last >= backlog {
-                self.time(&entries, clock);
+                let nonces = entries.iter().filter_map(|entry| match entry.write.body.id {
+                    WriteId::Auto { nonce, .. } => Some(Nonce(nonce)),
+                    _ => None,
+                });
+                let mut waits = shared.waits[self.nth % SHARDS].lock().expect("no reader panicked");
+                self.tally.early += shared.timing.record(nonces, clock.now(), &mut waits);
             }
             self.record.read(id, &entries);
             self.tally.entries += entries.len() as u64;
             let before = std::mem::replace(&mut last, entries.last().map_or(0, |entry| entry.seq));
+            if self.nth < TIMED_READERS {
+                self.record.timed_read(self.ns, last, clock.now().0);
+            }
             if before < backlog && backlog <= last {
                 (self.tally.caught_up_entries, self.tally.caught_up_s) =
                     (last, started.elapsed().as_secs_f64());
@@ -268,26 +281,13 @@ impl Task {
             match kind {
                 Reading::Slow => tokio::time::sleep(every).await,
                 Reading::Hopping if Instant::now() >= hop_at => {
-                    self.hop().await;
+                    self.hop().await?;
                     hop_at = Instant::now() + every;
                 }
                 _ => {}
             }
         }
         Ok(())
-    }
-
-    fn time(&self, entries: &[Entry], clock: Clock) {
-        let (Shared { window, timed, waits, .. }, now) = (&*self.shared, clock.now());
-        let mut waits = waits[self.nth % SHARDS].lock().expect("no reader panicked");
-        for entry in entries {
-            let WriteId::Auto { nonce, .. } = entry.write.body.id else { continue };
-            let (stream, at) = (Nonce(nonce).stream(), Nonce(nonce).at());
-            if let Some(second) = window.second(at).filter(|_| at <= now && timed.get(stream) == Some(&true))
-            {
-                waits.record(second, now.micros_after(at));
-            }
-        }
     }
 
     fn audit(&self, policy: &mut Policy, entries: &[Entry]) {
@@ -303,12 +303,15 @@ impl Task {
         }
     }
 
-    async fn hop(&mut self) {
+    async fn hop(&mut self) -> Result<(), ReadError> {
         self.client.switch_node();
         let ask = self.record.ask(ME, self.ns);
-        if let Ok(head) = self.client.head(self.ns, self.access()).await {
-            self.record.told(ask, head.item.size);
+        match self.client.head(self.ns, self.access()).await {
+            Ok(head) => self.record.told(ask, head.item.size),
+            Err(ReadError::Timeout(_)) => {}
+            Err(error) => return Err(error),
         }
+        Ok(())
     }
 
     /// Being turned away is what should happen. The checker judges anything that is given.

@@ -10,21 +10,23 @@ use crate::parts::{Children, Meeting, Part};
 use crate::plan::{self, Stream};
 use crate::progress::Progress;
 use crate::readers::Audience;
+use crate::replicas::{self, FinalLogs};
 use crate::report::{Idle, Observed, Report};
 use crate::setup::Setup;
 use crate::tally::Tally;
 use crate::time::{Clock, Window};
+use crate::traffic::Totals;
 use crate::usage::{Sample, Usage};
 use crate::verify::verify;
 use crate::waits::Waits;
-use crate::workload::{Amend, Changes, Conduct, Expect, Made, Workload};
+use crate::workload::{Act, Amend, Changes, Conduct, Expect, Made, Workload};
 use crate::writers::{Outlet, Sending};
 use anyhow::{Context, Result, ensure};
 use keelway_check::Record;
 use keelway_client::Trust;
 use keelway_format::{Hash, Purpose, Time};
 use rayon::prelude::*;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 use tokio::runtime::Runtime;
 
@@ -48,8 +50,8 @@ pub struct Run<'a> {
     window: Window,
 }
 
-/// Returns the report, unless this is a part other than the first.
-pub fn run(workload: &Workload, options: &Options, progress: &Progress) -> Result<Option<Report>> {
+/// Every part's report covers the whole load, but only the first knows of the nodes and the faults.
+pub fn run(workload: &Workload, options: &Options, progress: &Progress) -> Result<Report> {
     let seed = options.seed.or(workload.seed).map_or_else(Seed::fresh, Seed);
     let setup_only = options.setup == Some(SetupPhase::Only);
     ensure!(!setup_only || options.part.is_none(), "one process sets up: drop --part");
@@ -90,9 +92,14 @@ pub fn run(workload: &Workload, options: &Options, progress: &Progress) -> Resul
     let run = Run { workload, progress, cast, net, runtime, options, part, window: Window::of(workload) };
     let mut observed = Observed { seed: seed.0, nodes: run.net.node_count(), start_s, ..Observed::default() };
     observed.kept_in = cluster.as_ref().filter(|_| options.keep).map(|cluster| cluster.folder.path().into());
-    let tally = run.go(cluster.as_ref(), meeting, &mut observed)?;
+    let tally = match &cluster {
+        Some(cluster) => {
+            run.go(Some(cluster), meeting, &mut observed).map_err(|error| cluster.blame(error))?
+        }
+        None => run.go(None, meeting, &mut observed)?,
+    };
     progress.stage("cleaning up", 0);
-    Ok(part.is_first().then(|| Report::new(workload, tally, observed)))
+    Ok(Report::new(workload, tally, observed))
 }
 
 impl Run<'_> {
@@ -127,12 +134,13 @@ impl Run<'_> {
         let sendings: Vec<_> = streams.into_iter().zip(outlets).map(Sending::new).collect();
         let set_up = cluster.map(Cluster::census);
         observed.setup_leader_changes = set_up.as_ref().zip(founded).map(|(now, then)| now.since(&then));
+        let totals = cluster.map(Totals::take);
         let start = meet(&[])?.map_or(wall_time(), |(time, _)| time).plus_ms(500 * part.count.min(3) as u64);
         ensure!(
             start <= origin.plus_ms(LATEST_START_MS),
             "signing took far longer than foreseen: try on a quieter machine"
         );
-        let clock = Clock::starting_in(Duration::from_millis(start.0).saturating_sub(since_epoch()));
+        let clock = Clock::starting_at(start);
 
         audiences.iter().for_each(|audience| audience.start(clock));
         let (lags, usage) = self.load(&sendings, injector.as_ref(), cluster, clock);
@@ -140,6 +148,8 @@ impl Run<'_> {
         (observed.usage, observed.events) = (usage, events);
         observed.leader_changes = cluster.zip(set_up).map(|(cluster, then)| cluster.census().since(&then));
         meet(&[])?;
+        observed.traffic =
+            cluster.zip(totals).map(|(cluster, then)| Totals::take(cluster).since(&then)).unwrap_or_default();
 
         progress.stage("waiting for readers", 0);
         let (mut tally, mut record) = (Tally::default(), Record::default());
@@ -162,15 +172,52 @@ impl Run<'_> {
         observed.setup = setup.steps;
         observed.idle = cluster.filter(|_| workload.idle > 0.0).map(|cluster| self.rest(cluster, &empty));
 
-        if part.count > 1 || !self.options.url.is_empty() {
-            record.allow_strangers();
+        // The first part reads every log that any part wrote to, and each entry that it did not send must be claimed
+        // by another. The others read after it, so that a write which lands late is never seen by the first alone.
+        if !part.is_first() {
+            meet(&[])?;
         }
+        let shared_from = if cluster.is_none() { Some(start) } else { (part.count > 1).then_some(Time(0)) };
         let save_to = self.options.record.as_deref();
-        tally.verdict.add(runtime.block_on(verify(record, &checked, cast, net, save_to, progress))?);
+        let verified =
+            runtime.block_on(verify(record, shared_from, &checked, cast, net, save_to, progress))?;
+        if part.is_first() {
+            tally.strangers = verified.others;
+            meet(&[])?;
+        } else {
+            tally.claimed = verified.own;
+        }
+        tally.verdict.add(verified.verdict);
+        tally.verdict.add(net.lies());
         for other in meet(&serde_json::to_vec(&tally)?)?.into_iter().flat_map(|(_, others)| others) {
             tally.add(serde_json::from_slice(&other)?);
         }
+        tally.judge_strangers();
+        if let Some(cluster) = cluster {
+            self.inspect(cluster, &verified.logs, start, &mut tally, observed);
+        }
         Ok(tally)
+    }
+
+    /// Checks what no client can see. It stops the nodes.
+    fn inspect(
+        &self,
+        cluster: &Cluster,
+        logs: &FinalLogs,
+        start: Time,
+        tally: &mut Tally,
+        observed: &mut Observed,
+    ) {
+        self.progress.stage("comparing the members' disks", 0);
+        observed.failures = cluster.failures();
+        let was_damaged = self.workload.faults.iter().any(|fault| fault.act == Act::FlipBits);
+        match replicas::compare(&cluster.devnet, logs, start, was_damaged) {
+            Ok(compared) => {
+                observed.replica_entries = Some(compared.entries);
+                tally.verdict.add(compared.verdict);
+            }
+            Err(error) => observed.failures.push(format!("the members' disks were not compared: {error:#}")),
+        }
     }
 
     /// Each stream's connections, and the URL of a node that the first stream enters by.
@@ -187,10 +234,18 @@ impl Run<'_> {
             }
             gateway.get_or_insert_with(|| entrance.url(0).to_owned());
             let numbers = self.part.share(connections.max(self.part.count));
-            let timeout = if stream.expect == Expect::AllSaved { PATIENCE } else { SHORT_PATIENCE };
+            let patience = if stream.expect == Expect::AllSaved { PATIENCE } else { SHORT_PATIENCE };
+            let timeout =
+                writes.and_then(|writes| writes.retry_after).map_or(patience, Duration::from_secs_f64);
             outlets.push(match stream.conduct {
                 Conduct::HalfSent => {
                     Outlet::Half(runtime.block_on(async { HalfSender::new(&entrance, numbers) }))
+                }
+                _ if writes.is_some_and(|writes| writes.new_connections) => {
+                    let options =
+                        |nth| keelway_client::Options { timeout, ..self.net.options(&entrance, nth) };
+                    let clients = numbers.map(|nth| (options(nth), OnceLock::new())).collect();
+                    Outlet::Newcomers(clients, runtime.handle().clone())
                 }
                 _ => Outlet::Clients(runtime.block_on(self.net.connect(&entrance, numbers, timeout))?),
             });
@@ -293,6 +348,9 @@ impl Run<'_> {
         let mut checked: Vec<_> = self.cast.groups.iter().map(sampled).collect();
         for stream in streams {
             stream.planned.iter().for_each(|planned| checked[stream.group][planned.ns as usize] = true);
+            for (checked, is_written) in checked[stream.group].iter_mut().zip(&stream.is_written) {
+                *checked |= self.part.is_first() && *is_written;
+            }
         }
         for audience in audiences {
             checked[audience.group]
@@ -309,9 +367,7 @@ fn sample(cluster: Option<&Cluster>) -> Sample {
 }
 
 fn allow_open_files(workload: &Workload, part: Part) -> Result<()> {
-    let writers = workload.writes.iter().map(|writes| writes.connection_count());
-    let readers = workload.readers.iter().map(|readers| readers.connections.unwrap_or(readers.count));
-    let needed = writers.chain(readers).sum::<usize>() / part.count + SPARE_FILES;
+    let needed = workload.connections() / part.count + SPARE_FILES;
     let limit = rlimit::increase_nofile_limit(u64::MAX)?;
     ensure!(
         limit >= needed as u64,

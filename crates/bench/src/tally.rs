@@ -15,6 +15,9 @@ pub struct Tally {
     pub streams: Vec<StreamTally>,
     pub readers: Vec<ReaderTally>,
     pub verdict: Verdict,
+    /// Where logs are shared: how many of their entries the first process did not send, and how many the others did.
+    pub strangers: u64,
+    pub claimed: u64,
 }
 
 /// Of the writes meant for the measured time, but `unexpected` covers the warm-up too.
@@ -42,6 +45,8 @@ pub struct Outcomes {
 pub struct ReaderTally {
     pub entries: u64,
     pub read: Waits,
+    /// Entries that came before they were due to be sent, by the reader's clock.
+    pub early: u64,
     /// What late readers read before they had caught up, and their times added together.
     pub caught_up_entries: u64,
     pub caught_up_s: f64,
@@ -68,6 +73,17 @@ impl Tally {
         self.streams.iter_mut().zip(other.streams).for_each(|(sum, other)| sum.add(other));
         self.readers.iter_mut().zip(other.readers).for_each(|(sum, other)| sum.add(other));
         self.verdict.add(other.verdict);
+        self.strangers += other.strangers;
+        self.claimed += other.claimed;
+    }
+
+    /// Call it once, when all processes' tallies have been added.
+    pub fn judge_strangers(&mut self) {
+        if self.strangers > self.claimed {
+            let what =
+                format!("{} entries are writes that no load process sent", self.strangers - self.claimed);
+            self.verdict.add(Verdict::alarm(keelway_check::Promise::Authorized, what));
+        }
     }
 }
 
@@ -122,9 +138,29 @@ impl StreamTally {
 }
 
 impl ReaderTally {
+    /// What this group of readers was meant to get and did not.
+    pub fn misses(&self, name: &str) -> Vec<String> {
+        let Self { failed, early, .. } = self;
+        let (mut misses, endless) = (Vec::new(), self.read.summary().endless);
+        if let Some(example) = &self.example {
+            misses.push(format!("{failed} readers of \"{name}\" stopped short, such as: {example}"));
+        }
+        if endless > 0 {
+            misses.push(format!("{endless} entries never reached the readers of \"{name}\""));
+        }
+        if *early > 0 {
+            misses.push(format!(
+                "{early} entries reached the readers of \"{name}\" before they were due to be sent, so their \
+                 waits are wrong: synchronize the load machines' clocks"
+            ));
+        }
+        misses
+    }
+
     pub fn add(&mut self, other: Self) {
         self.entries += other.entries;
         self.read.add(&other.read);
+        self.early += other.early;
         self.caught_up_entries += other.caught_up_entries;
         self.caught_up_s += other.caught_up_s;
         self.failed += other.failed;

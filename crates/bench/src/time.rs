@@ -1,6 +1,8 @@
 //! A run's own time line, which starts with its warm-up.
 
+use crate::net::since_epoch;
 use crate::workload::Workload;
+use keelway_format::Time;
 use std::time::{Duration, Instant};
 
 /// Microseconds from the start of the warm-up.
@@ -52,8 +54,11 @@ pub struct Clock {
 }
 
 impl Clock {
-    pub fn starting_in(delay: Duration) -> Self {
-        Self { origin: Instant::now() + delay }
+    /// `start` may have passed. All processes of a host that are given the same time get the same clock.
+    pub fn starting_at(start: Time) -> Self {
+        // A pause between the two readings makes the origin early, so the latest of a few is the best.
+        let origin = |_| Instant::now() + Duration::from_millis(start.0) - since_epoch();
+        Self { origin: (0..3).map(origin).max().expect("there are three") }
     }
 
     /// Zero until the start.

@@ -1,5 +1,7 @@
 //! Waits, second by second of their intended send time. One that never ended counts as endless.
 
+use crate::plan::Nonce;
+use crate::time::{Moment, Window};
 use hdrhistogram::Histogram;
 use serde::{Deserialize, Serialize};
 
@@ -140,9 +142,54 @@ impl Waits {
     }
 }
 
+/// Which entries readers time.
+pub struct Timing {
+    pub window: Window,
+    /// By stream.
+    pub timed: Vec<bool>,
+}
+
+impl Timing {
+    /// Records the waits of entries that arrive `now`. Returns how many were not yet due, which only a
+    /// difference between their writer's clock and this one explains.
+    pub fn record(&self, nonces: impl Iterator<Item = Nonce>, now: Moment, waits: &mut Waits) -> u64 {
+        let mut early = 0;
+        for nonce in nonces.filter(|nonce| self.timed.get(nonce.stream()) == Some(&true)) {
+            if let Some(second) = self.window.second(nonce.at()) {
+                waits.record(second, now.micros_after(nonce.at()));
+                early += u64::from(now < nonce.at());
+            }
+        }
+        early
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::tally::ReaderTally;
+
+    /// What two entries that are due at 50 ms come to, if these arrive at `now_ms`.
+    fn misses(arrived: usize, now_ms: u64) -> Vec<String> {
+        let timing =
+            Timing { window: Window { start: Moment(0), end: Moment(1_000_000) }, timed: vec![true] };
+        let (mut tally, nonces) =
+            (ReaderTally::default(), (0..arrived).map(|nth| Nonce::new(0, Moment(50_000), nth)));
+        tally.early = timing.record(nonces, Moment(now_ms * 1000), &mut tally.read);
+        tally.read.fill_to(0, 2);
+        tally.misses("screens")
+    }
+
+    #[test]
+    fn an_entry_that_never_arrives_fails_the_run() {
+        assert_eq!(misses(2, 60), [""; 0]);
+        assert_eq!(misses(1, 60), ["1 entries never reached the readers of \"screens\""]);
+    }
+
+    #[test]
+    fn a_slow_clock_is_named_and_makes_no_wait_endless() {
+        assert!(matches!(&misses(2, 40)[..], [miss] if miss.ends_with("clocks")));
+    }
 
     #[test]
     fn unanswered_writes_push_percentiles_up_and_then_make_them_infinite() {

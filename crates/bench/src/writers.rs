@@ -12,20 +12,23 @@ use crate::time::{Clock, Moment, Window};
 use crate::waits::Waits;
 use crate::workload::Expect;
 use keelway_check::{Promise, Record};
-use keelway_client::{Client, Outcome, Written};
+use keelway_client::{Client, Doubt, Options, Outcome, Written};
 use keelway_format::Write;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
+use tokio::runtime::Handle;
 
 /// A stream gets one more pacer, and one more thread for its clients, for each this many writes in its busiest second.
 const WRITES_PER_THREAD: usize = 10_000;
 const MOST_PACERS: usize = 8;
-/// How soon an application tries again after `not_yet`.
+/// How soon an application tries again after `not_yet`, or after it has given up a call.
 const RETRY_AFTER: Duration = Duration::from_millis(10);
 
 pub enum Outlet {
     Clients(Vec<Client>),
+    /// Each client starts on this runtime when its first write is due.
+    Newcomers(Vec<(Options, OnceLock<Client>)>, Handle),
     Half(HalfSender),
 }
 
@@ -98,23 +101,31 @@ impl Sending {
 
     fn send(self: &Arc<Self>, slot: usize, write: Write) {
         let route = self.stream.planned[slot].route as usize;
-        match &self.outlet {
-            Outlet::Clients(clients) => {
-                let this = self.clone();
-                clients[route % clients.len()].submit_with(write, move |written| this.hear(slot, written));
+        let client = match &self.outlet {
+            Outlet::Clients(clients) => &clients[route % clients.len()],
+            Outlet::Newcomers(clients, runtime) => {
+                let ((options, client), _inside) = (&clients[route % clients.len()], runtime.enter());
+                client.get_or_init(|| Client::start(options.clone()).expect("these URLs have been used"))
             }
             Outlet::Half(sender) => {
                 sender.send(route, write);
                 self.answered.fetch_add(1, Ordering::Relaxed);
+                return;
             }
-        }
+        };
+        let this = self.clone();
+        client.submit_with(write, move |written| this.hear(slot, written));
     }
 
     fn hear(self: Arc<Self>, slot: usize, written: Written) {
         let now = self.clock().now();
         let patient = || now < self.stream.planned[slot].at.plus_s(PATIENCE.as_secs_f64());
         match (written.outcome, written.write) {
-            (Outcome::NotYet(_), Some(write)) if self.stream.expect == Expect::AllSaved && patient() => {
+            (
+                Outcome::NotYet(_)
+                | Outcome::Unknown(Doubt::Unreachable | Doubt::NoAnswer | Doubt::Busy | Doubt::Unavailable),
+                Some(write),
+            ) if self.stream.expect == Expect::AllSaved && patient() => {
                 tokio::spawn(async move {
                     tokio::time::sleep(RETRY_AFTER).await;
                     self.send(slot, write);
@@ -159,6 +170,9 @@ impl Sending {
             // A write that can't land is left out, so that its entry would be one that nobody sent.
             if stream.may_land(planned) {
                 record.exchanged(ids[planned.ns as usize], planned.digest, outcome);
+            }
+            if let Some((at, Outcome::Saved(seq))) = answer.get() {
+                record.timed_write(ids[planned.ns as usize], *seq, planned.first_at().0, at.0);
             }
             if planned.is_measured() {
                 tally.count(stream.expect, window.second(planned.at), planned.at, answer.get());

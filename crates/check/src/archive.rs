@@ -3,19 +3,22 @@
 
 use crate::checker::{Checker, Report};
 use crate::digest::{Digest, Logged};
+use crate::order::Sightings;
 use crate::record::Record;
 use borsh::{BorshDeserialize, BorshSerialize};
 use keelway_format::{Hashed, NsId, Seq, Time, Write};
 use std::collections::BTreeMap;
 use std::io;
 
-const MAGIC: [u8; 16] = *b"keelway record 1";
+/// What every archive starts with.
+pub const MAGIC: [u8; 16] = *b"keelway record 1";
 
 #[derive(BorshSerialize, BorshDeserialize)]
 enum Frame {
     Entries(NsId, Vec<(Seq, Time, Write, Option<Digest>)>),
     EndOfLog(NsId, Seq),
     End,
+    Sightings(Sightings),
 }
 
 /// Logs may be interleaved, each in its own order.
@@ -24,6 +27,7 @@ pub struct ArchiveWriter<W>(W);
 impl<W: io::Write> ArchiveWriter<W> {
     pub fn new(mut out: W, network: NsId, record: &Record) -> io::Result<Self> {
         (MAGIC, network, record).serialize(&mut out)?;
+        Frame::Sightings(record.sightings.clone()).serialize(&mut out)?;
         Ok(Self(out))
     }
 
@@ -47,8 +51,8 @@ pub fn check_archive(mut input: impl io::Read) -> io::Result<Report> {
         return Err(io::Error::new(io::ErrorKind::InvalidData, "this is not a saved record"));
     }
     let (network, record) = BorshDeserialize::deserialize_reader(&mut input)?;
-    let checker = Checker::new(network, record);
-    let mut open = BTreeMap::new();
+    let mut checker = Checker::new(network, record);
+    let (mut open, mut sightings) = (BTreeMap::new(), Sightings::new());
     loop {
         match Frame::deserialize_reader(&mut input)? {
             Frame::Entries(ns, entries) => {
@@ -58,9 +62,11 @@ pub fn check_archive(mut input: impl io::Read) -> io::Result<Report> {
                 }
             }
             Frame::EndOfLog(ns, size) => open.remove(&ns).unwrap_or_else(|| checker.log(ns)).finish_at(size),
+            Frame::Sightings(saved) => sightings = saved,
             Frame::End => break,
         }
     }
     drop(open);
+    checker.record.sightings = sightings;
     Ok(checker.finish())
 }

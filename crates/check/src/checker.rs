@@ -82,9 +82,15 @@ pub(crate) struct Claims<'a> {
     pub strangers: bool,
 }
 
+impl Claims<'_> {
+    pub fn has(&self, bytes: Digest) -> bool {
+        !with_key(self.rows, |row| row.write.bytes, bytes).is_empty()
+    }
+}
+
 pub struct Checker {
     network: NsId,
-    record: Record,
+    pub(crate) record: Record,
     done: Mutex<(Report, BTreeSet<NsId>)>,
 }
 
@@ -123,6 +129,9 @@ impl Checker {
         let (mut report, seen) = self.done.into_inner().expect("no check panicked");
         for ns in self.record.namespaces.difference(&seen) {
             report.flag(*ns, Breach::Unread);
+        }
+        for (ns, sightings) in self.record.sightings {
+            crate::order::judge(sightings, &mut |breach| report.flag(ns, breach));
         }
         report
     }

@@ -35,6 +35,11 @@ impl Digest {
     }
 }
 
+/// Covers every byte of an entry, for comparing copies of it.
+pub fn entry_digest(entry: &Entry) -> u64 {
+    Digest::of_entry(entry).0
+}
+
 /// All that the checker needs to know of a write that was sent.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct WriteDigest {
@@ -65,6 +70,13 @@ pub struct Logged {
     pub(crate) write: Hashed,
     /// None if the entry came without its payload.
     pub(crate) digest: Option<Digest>,
+}
+
+impl Logged {
+    /// The entry's time, and its [`entry_digest`] unless it came without its payload.
+    pub fn stamp(&self) -> (Time, Option<u64>) {
+        (self.time, self.digest.map(|digest| digest.0))
+    }
 }
 
 impl From<Entry> for Logged {

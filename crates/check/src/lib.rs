@@ -1,7 +1,7 @@
 //! Judges what clients sent, were told and read, against each namespace's final log.
 //!
-//! While a run goes on, clients fill a [`Record`] with small digests: 48 bytes for a write, and
-//! 24 for each few thousand entries that a reader sees. Afterwards a [`Checker`] is shown each log
+//! While a run goes on, clients fill a [`Record`] with small digests: 48 bytes for a write, 24 for its
+//! times, and 24 for each few thousand entries that a reader sees. Afterwards a [`Checker`] is shown each log
 //! once, in order, and names every [`Violation`].
 //!
 //! The checker shares no logic with the nodes. It has its own [`Policy`], written to be plainly
@@ -31,14 +31,15 @@ mod archive;
 mod checker;
 mod digest;
 mod log;
+mod order;
 mod policy;
 mod readers;
 mod record;
 mod violation;
 
-pub use archive::{ArchiveWriter, check_archive};
+pub use archive::{ArchiveWriter, MAGIC as ARCHIVE_MAGIC, check_archive};
 pub use checker::{Checker, Report};
-pub use digest::{Logged, WriteDigest};
+pub use digest::{Logged, WriteDigest, entry_digest};
 pub use log::LogCheck;
 pub use policy::{Forbidden, Policy};
 pub use record::{Ask, ClientId, Outcome, ReaderId, Record};

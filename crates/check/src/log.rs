@@ -98,8 +98,7 @@ impl<'a> LogCheck<'a> {
             self.afters.push((seq, Digest::of_identity(after.fingerprint(entry.write.author()))));
         }
         let WriteDigest { bytes, identity, content, .. } = WriteDigest::of(&entry.write);
-        let stranger =
-            self.claims.strangers && with_key(self.claims.rows, |row| row.write.bytes, bytes).is_empty();
+        let stranger = self.claims.strangers && !self.claims.has(bytes);
         if stranger && check_writes([&entry.write].into_iter())[0].is_err() {
             flag(Breach::Forged { seq });
         }
@@ -110,6 +109,11 @@ impl<'a> LogCheck<'a> {
         self.readers.push(entry, &self.policy);
         self.entries.push(Kept { seq, time, bytes, identity, content });
         (self.size, self.time) = (seq, time);
+    }
+
+    /// Whether the record has this entry's write. Records that share a log can tell by it whether each entry was in one of them.
+    pub fn was_sent(&self, entry: &Logged) -> bool {
+        self.claims.has(WriteDigest::of(&entry.write).bytes)
     }
 
     /// Ends the log, and judges everything that clients were told about it.

@@ -1,6 +1,7 @@
 //! What clients sent, were told and read.
 
 use crate::digest::{Digest, WriteDigest};
+use crate::order::{Sighting, Sightings};
 use borsh::{BorshDeserialize, BorshSerialize};
 use keelway_format::{Action, Entry, Hashed, NsId, PublicKey, Refusal, Seq, Verdict, Write};
 use std::collections::{BTreeMap, BTreeSet};
@@ -91,6 +92,9 @@ pub struct Record {
     pub(crate) views: Vec<View>,
     pub(crate) namespaces: BTreeSet<NsId>,
     pub(crate) strangers: bool,
+    /// An archive holds these in a frame of their own.
+    #[borsh(skip)]
+    pub(crate) sightings: Sightings,
     #[borsh(skip)]
     highest: BTreeMap<(ClientId, NsId), Seq>,
 }
@@ -118,6 +122,17 @@ impl Record {
     pub fn exchanged(&mut self, ns: NsId, write: WriteDigest, outcome: Outcome) {
         self.namespaces.insert(ns);
         self.rows.push(Row { write, claim: claim_of(outcome) });
+    }
+
+    /// Notes that the write at `seq` was first sent at `sent_us` or later, and that its receipt had come by
+    /// `known_us`. All times in records that are merged must be from one clock.
+    pub fn timed_write(&mut self, ns: NsId, seq: Seq, sent_us: u64, known_us: u64) {
+        self.sightings.entry(ns).or_default().push(Sighting { seq, sent_us, known_us });
+    }
+
+    /// Notes that a reader had got entry `seq` by `known_us`, on the same clock.
+    pub fn timed_read(&mut self, ns: NsId, seq: Seq, known_us: u64) {
+        self.timed_write(ns, seq, 0, known_us);
     }
 
     /// Opens a read or follow by `key`. It must see `from` first, if that is given, and then every
@@ -182,6 +197,9 @@ impl Record {
         self.readings.append(&mut other.readings);
         self.views.append(&mut other.views);
         self.namespaces.extend(other.namespaces);
+        for (ns, mut sightings) in other.sightings {
+            self.sightings.entry(ns).or_default().append(&mut sightings);
+        }
         self.strangers |= other.strangers;
     }
 

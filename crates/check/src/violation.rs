@@ -46,6 +46,8 @@ pub enum Breach {
     UnexpectedSeq { seq: Seq, expected: Seq },
     #[error("entry {seq} is not preceded by the write that it had to follow")]
     OutOfOrder { seq: Seq },
+    #[error("entry {seq} was first sent after entry {known} was known")]
+    NumberedInThePast { seq: Seq, known: Seq },
     #[error("entry {seq} is not allowed: {why}")]
     Unauthorized { seq: Seq, why: Forbidden },
     #[error("entry {seq} is a write that no client sent")]
@@ -77,7 +79,7 @@ impl Breach {
         use Breach::*;
         match self {
             LostAck { .. } | ChangedAck { .. } | LostRead { .. } | Unread => Promise::Durable,
-            NumberReused { .. } | Renumbered { .. } => Promise::FinalNumbers,
+            NumberReused { .. } | Renumbered { .. } | NumberedInThePast { .. } => Promise::FinalNumbers,
             Unauthorized { .. } | NeverSent { .. } | Forged { .. } | Leaked { .. } => Promise::Authorized,
             RefusedInLog { .. } | FalseRefusal { .. } | PastDeadline { .. } => Promise::HonestOutcomes,
             Doubled { .. }

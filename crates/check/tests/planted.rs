@@ -102,6 +102,25 @@ fn a_sound_history_is_clean() {
 }
 
 #[test]
+fn a_write_numbered_below_an_entry_that_was_known_before_it_was_sent() {
+    let history = |sent_us, is_read| {
+        let mut h = History::new();
+        h.record.timed_write(h.ns, 1, 90, 95);
+        h.record.timed_write(h.ns, 4, sent_us, 40);
+        if is_read {
+            h.record.timed_read(h.ns, 5, 20)
+        } else {
+            h.record.timed_write(h.ns, 5, 10, 20)
+        }
+        h.breaches()
+    };
+    for is_read in [false, true] {
+        assert_eq!(history(20, is_read), []);
+        assert_eq!(history(21, is_read), [Breach::NumberedInThePast { seq: 4, known: 5 }]);
+    }
+}
+
+#[test]
 fn a_lost_ack() {
     let mut h = History::new();
     h.log.pop();

@@ -48,6 +48,7 @@ fn small(name: &str) -> Value {
     let report = report(home.path(), &["bench", file.to_str().unwrap(), SMALL[0], SMALL[1]]);
     assert!(report["sent"].as_u64() > Some(0) && report["saved"] == report["sent"]);
     assert!(report["checked"]["receipts"].as_u64() > Some(0) && report["violations"] == 0);
+    assert!(report["replica_entries"].as_u64() > Some(0));
     report
 }
 
@@ -77,9 +78,22 @@ workloads!(
     auction, three_sites, neighbours, kill_leader, freeze_leader, cut_off_leader, lose_operator, move_committee,
     kill_in_mid_move, rolling_restart, revocation_race, no_majority, roster_down, power_cuts, partitions, bad_disks,
     lost_disk, bad_hosts, herd, large, invited, flooders, idle, cold, catch_up, crowd, recovery, spread, own_committees, handovers, everyday,
-    tidewell;
-    misbehaving
+    tidewell, overload, overload_spread, wake_up, lose_site, lose_all, impatient_herd, restless_crowd;
+    misbehaving, thin_links
 );
+
+#[test]
+fn thin_links() {
+    let report = small("thin_links");
+    let nodes = report["traffic"].as_array().unwrap();
+    let total = |count: &str| nodes.iter().map(|node| node[count].as_u64().unwrap()).sum::<u64>();
+    assert_eq!(Some(nodes.len() as u64), report["nodes"].as_u64());
+    assert!(Some(total("requests")) >= report["sent"].as_u64());
+    assert!(total("messages_sent") >= total("socket_writes") && total("socket_writes") > 0);
+    assert!(
+        ["messages_received", "packets_sent", "packets_received"].map(total).iter().all(|count| *count > 0)
+    );
+}
 
 #[test]
 fn misbehaving() {

@@ -5,11 +5,11 @@
 
 mod aim;
 pub mod host;
-pub mod proxy;
 mod words;
 
 use crate::cast::Cast;
 use crate::cluster::Cluster;
+use crate::links::Rule;
 use crate::net::Net;
 use crate::progress::Progress;
 use crate::time::{Clock, Moment, Window};
@@ -18,7 +18,6 @@ use aim::Seats;
 use anyhow::{Context, Result, bail, ensure};
 use host::Conditions;
 use keelway_format::{Directory, NsId, Prefix};
-use proxy::Rule;
 use rand::RngExt;
 use serde::Serialize;
 use serde_json::json;
@@ -259,8 +258,7 @@ impl<'a> Injector<'a> {
     }
 
     fn set_rule(&self, nth: usize, rule: Option<Rule>) -> Result<()> {
-        self.cluster.proxy.as_ref().context("the network has no proxy")?.set(nth, rule);
-        Ok(())
+        self.cluster.proxy.as_ref().context("the network has no proxy")?.set(nth, rule)
     }
 
     fn change_hosts(&self, targets: &[usize], change: impl Fn(&mut Conditions)) -> Result<()> {

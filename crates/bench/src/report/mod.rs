@@ -4,12 +4,15 @@
 mod page;
 mod text;
 
+pub use page::PAGE_START;
+
 use crate::Ending;
 use crate::faults::Event;
 use crate::leaders::Changes;
 use crate::setup::Step;
 use crate::tally::{Outcomes, Tally, Verdict};
 use crate::time::{Moment, Window};
+use crate::traffic::Traffic;
 use crate::usage::Usage;
 use crate::waits::{OneSecond, Summary, Waits};
 use crate::workload::{Expect, Workload};
@@ -27,6 +30,10 @@ pub struct Observed {
     pub leader_changes: Option<Changes>,
     pub setup_leader_changes: Option<Changes>,
     pub usage: Vec<Usage>,
+    pub traffic: Vec<Traffic>,
+    pub replica_entries: Option<u64>,
+    /// Of the benchmark's own network.
+    pub failures: Vec<String>,
     pub idle: Option<Idle>,
     pub kept_in: Option<PathBuf>,
 }
@@ -67,10 +74,14 @@ pub struct Report {
     pub usage: Usage,
     pub idle: Option<Idle>,
     pub checked: Verdict,
+    /// How many entries on the members' disks were compared with the final logs.
+    pub replica_entries: Option<u64>,
     pub kept_in: Option<PathBuf>,
     pub streams: Vec<StreamReport>,
     pub readers: Vec<ReadersReport>,
     pub usage_by_second: Vec<Usage>,
+    /// From the start of the warm-up to the last answer.
+    pub traffic: Vec<Traffic>,
 }
 
 #[derive(Debug, Serialize)]
@@ -98,7 +109,7 @@ pub struct ReadersReport {
 
 impl Report {
     pub fn new(workload: &Workload, tally: Tally, observed: Observed) -> Self {
-        let (window, mut missed) = (Window::of(workload), Vec::new());
+        let (window, mut missed) = (Window::of(workload), observed.failures);
         let (mut streams, mut readers) = (Vec::new(), Vec::new());
         let (mut lag, mut must_be_saved) = (Waits::default(), Waits::default());
         let writes = workload.writes.iter().map(|writes| (&writes.name, workload.expects(writes)));
@@ -123,10 +134,7 @@ impl Report {
             });
         }
         for (spec, group) in workload.readers.iter().zip(tally.readers) {
-            let why = |example| {
-                format!("{} readers of \"{}\" stopped short, such as: {example}", group.failed, spec.name)
-            };
-            missed.extend(group.example.as_ref().map(why));
+            missed.extend(group.misses(&spec.name));
             readers.push(ReadersReport {
                 name: spec.name.clone(),
                 count: spec.count,
@@ -165,6 +173,8 @@ impl Report {
             usage: Usage::over(&observed.usage),
             idle: observed.idle,
             checked: tally.verdict,
+            replica_entries: observed.replica_entries,
+            traffic: observed.traffic,
             kept_in: observed.kept_in,
             streams,
             readers,

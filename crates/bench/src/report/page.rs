@@ -4,6 +4,7 @@ use super::Report;
 use crate::usage::Usage;
 use crate::waits::OneSecond;
 
+pub const PAGE_START: &str = "<!doctype html>\n<html lang=en>";
 const WIDTH: f64 = 640.0;
 const HEIGHT: f64 = 220.0;
 const LEFT: f64 = 56.0;
@@ -58,7 +59,7 @@ impl Report {
         let traffic = [("disk", used(|u| u.disk_mib_per_s)), ("loopback", used(|u| u.loopback_mib_per_s))];
         plots += &self.plot("MiB each second", &traffic, false);
         format!(
-            "<!doctype html>\n<html lang=en><meta charset=utf-8><meta name=viewport content='width=device-width'>\
+            "{PAGE_START}<meta charset=utf-8><meta name=viewport content='width=device-width'>\
              <title>Keelway benchmark</title><style>{STYLE}</style>\n<pre>{}</pre>\n\
              <p>Each point is one second of intended send time. Dashed lines are faults, and \u{221e} is a wait that never ended.\n\
              <main>\n{plots}</main>\n",

@@ -6,6 +6,8 @@ use crate::usage::Usage;
 use crate::waits::Summary;
 use std::fmt::{Display, Formatter, Result};
 
+const BUSIEST_NODES: usize = 3;
+
 impl Display for Report {
     fn fmt(&self, f: &mut Formatter<'_>) -> Result {
         if !self.about.is_empty() {
@@ -53,6 +55,7 @@ impl Display for Report {
         if let Some(changes) = &self.leader_changes {
             writeln!(f, "\nnodes: {}\n{changes}", self.usage)?;
         }
+        self.write_traffic(f)?;
         if let Some(idle) = &self.idle {
             writeln!(f, "at rest: {}; grown by {:.0} bytes a replica", idle.usage, idle.bytes_per_replica)?;
         }
@@ -68,6 +71,19 @@ impl Display for Report {
 }
 
 impl Report {
+    fn write_traffic(&self, f: &mut Formatter<'_>) -> Result {
+        let rate = |count: u64| count as f64 / (self.warm_up_s + self.seconds);
+        for node in self.traffic.iter().take(BUSIEST_NODES) {
+            let (sent, received) = (rate(node.messages_sent), rate(node.messages_received));
+            write!(f, "{} a second, out/in: {sent:.0}/{received:.0} messages", node.node)?;
+            if let Some((sent, received)) = node.packets_sent.zip(node.packets_received) {
+                write!(f, ", {:.0}/{:.0} packets", rate(sent), rate(received))?;
+            }
+            writeln!(f, ", {:.1}/{:.1} MB", rate(node.bytes_sent) / 1e6, rate(node.bytes_received) / 1e6)?;
+        }
+        Ok(())
+    }
+
     fn write_waits(&self, f: &mut Formatter<'_>) -> Result {
         let receipts =
             self.streams.iter().map(|stream| (format!("{}, to an answer", stream.name), stream.ack_ms));

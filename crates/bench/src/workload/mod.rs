@@ -10,7 +10,7 @@ mod validate;
 
 pub use fault::{Act, Fault, Target};
 
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use std::path::PathBuf;
 
 #[derive(Clone, Debug, Deserialize)]
@@ -47,7 +47,7 @@ pub struct Workload {
     pub faults: Vec<Fault>,
 }
 
-#[derive(Clone, Debug, Deserialize)]
+#[derive(Clone, Debug, Deserialize, Serialize)]
 #[serde(deny_unknown_fields, default)]
 pub struct Network {
     pub nodes: usize,
@@ -59,7 +59,15 @@ pub struct Network {
     pub sites: usize,
     /// One for each pair of sites, in the order 1-2, 1-3, 2-3, 1-4. A short list repeats.
     pub round_trips_ms: Vec<f64>,
+    /// Between each client and its node.
+    pub client_round_trip_ms: f64,
     pub jitter_ms: f64,
+    /// What each node's link carries in each direction.
+    pub link_mb_per_s: Option<f64>,
+    /// What each node's link carries, in and out together.
+    pub link_packets_per_s: Option<f64>,
+    /// The most data in one packet.
+    pub packet_bytes: usize,
     pub least_flush_ms: f64,
 }
 
@@ -73,7 +81,11 @@ impl Default for Network {
             own_committees: false,
             sites: 1,
             round_trips_ms: Vec::new(),
+            client_round_trip_ms: 0.0,
             jitter_ms: 0.0,
+            link_mb_per_s: None,
+            link_packets_per_s: None,
+            packet_bytes: 60_000,
             least_flush_ms: 0.0,
         }
     }
@@ -165,6 +177,11 @@ pub struct Writes {
     pub gateways: usize,
     /// The default is one for each gateway.
     pub connections: Option<usize>,
+    /// Whether each connection is opened by its first write, and not before the run.
+    #[serde(default)]
+    pub new_connections: bool,
+    /// After this many seconds with no answer, the application gives up the call and makes it again.
+    pub retry_after: Option<f64>,
     #[serde(default)]
     pub conduct: Conduct,
     pub expect: Option<Expect>,
@@ -224,6 +241,8 @@ pub struct Readers {
     pub kind: Reading,
     /// When they connect. Live readers default to before the warm-up, late ones to 0.
     pub from: Option<f64>,
+    /// When all of them drop their connections, and go to other nodes.
+    pub reconnect_at: Option<f64>,
     /// A slow reader's pause after each page, and a hopping reader's time on each node.
     #[serde(default = "one_second")]
     pub every: f64,
@@ -293,12 +312,27 @@ impl Workload {
         })
     }
 
+    /// Of all writers and readers, in all load processes.
+    pub fn connections(&self) -> usize {
+        let readers = self.readers.iter().map(|readers| readers.connections.unwrap_or(readers.count));
+        self.writes.iter().map(Writes::connection_count).chain(readers).sum()
+    }
+
     pub fn needs_proxy(&self) -> bool {
-        !self.network.round_trips_ms.is_empty() || self.faults.iter().any(|fault| fault.act.is_on_links())
+        let Network { round_trips_ms, link_mb_per_s, link_packets_per_s, .. } = &self.network;
+        let is_limited = link_mb_per_s.or(*link_packets_per_s).is_some();
+        let has_distances = !round_trips_ms.is_empty() || self.network.has_distant_clients();
+        is_limited || has_distances || self.faults.iter().any(|fault| fault.act.is_on_links())
     }
 
     pub fn needs_faulty_hosts(&self) -> bool {
         self.network.least_flush_ms > 0.0 || self.faults.iter().any(|fault| fault.act.is_on_host())
+    }
+}
+
+impl Network {
+    pub fn has_distant_clients(&self) -> bool {
+        self.client_round_trip_ms > 0.0
     }
 }
 

@@ -52,7 +52,11 @@ impl Workload {
             times.extend(writes.curve.iter_mut().map(|point| &mut point.0));
             times.extend(writes.bursts.iter_mut().map(|burst| &mut burst.at));
         }
-        times.extend(self.readers.iter_mut().filter_map(|readers| readers.from.as_mut()));
+        times.extend(
+            self.readers
+                .iter_mut()
+                .flat_map(|readers| readers.from.iter_mut().chain(&mut readers.reconnect_at)),
+        );
         times.extend(self.changes.iter_mut().filter_map(|changes| changes.at.as_mut()));
         times.extend(self.faults.iter_mut().flat_map(|fault| fault.lasts.iter_mut().chain([&mut fault.at])));
         times.into_iter().for_each(|time| *time *= factor);

@@ -105,6 +105,10 @@ impl Workload {
         let delays = network.round_trips_ms.is_empty() || network.sites > 1;
         at.require(delays, "round_trips_ms", "is between sites: set `sites` to 2 or more")?;
         network.round_trips_ms.iter().try_for_each(|ms| at.within("round_trips_ms", *ms, 0.0, 10_000.0))?;
+        at.within("client_round_trip_ms", network.client_round_trip_ms, 0.0, 10_000.0)?;
+        at.within("link_mb_per_s", network.link_mb_per_s.unwrap_or(1.0), 0.01, 100_000.0)?;
+        at.within("link_packets_per_s", network.link_packets_per_s.unwrap_or(1.0), 1.0, HIGHEST_RATE)?;
+        at.within("packet_bytes", network.packet_bytes, 500, 65_536)?;
         at.within("jitter_ms", network.jitter_ms, 0.0, 10_000.0)?;
         at.within("least_flush_ms", network.least_flush_ms, 0.0, 10_000.0)
     }
@@ -183,6 +187,9 @@ impl Workload {
                 writes.payload,
                 PAYLOAD_BYTES,
             )?;
+            at.within("retry_after", writes.retry_after.unwrap_or(1.0), 0.01, 30.0)?;
+            let can_wait = !writes.new_connections || writes.gateways > 0;
+            at.require(can_wait, "new_connections", "cannot dial the leader: set `gateways` to 1 or more")?;
             at.within("skew", writes.skew, 0.0, 10.0)?;
             at.within("gateways", writes.gateways, 0, MOST_NODES)?;
             at.count("connections", writes.connections.unwrap_or(1))?;
@@ -205,6 +212,7 @@ impl Workload {
             self.check_exists(at, "of", &readers.of)?;
             at.count("count", readers.count)?;
             self.check_time(at, "from", readers.from)?;
+            self.check_time(at, "reconnect_at", readers.reconnect_at)?;
             at.within("every", readers.every, 0.001, LONGEST_RUN_S)?;
             at.within("gateways", readers.gateways.unwrap_or(1), 0, MOST_NODES)?;
             at.within("connections", readers.connections.unwrap_or(1), 1, readers.count)?;
