@@ -40,7 +40,7 @@ pub use policy::{Change, FirstPolicy, Grants, Network, Owners, Placement, Retent
 pub use prefix::{ParsePrefixError, Prefix, PrefixMap};
 pub use proof::{ItemTree, Proof};
 pub use seen::{Bucket, IdKey, Seen};
-pub use signature::{Claim, Purpose, SecretKey, Signature, backend, verify_each};
+pub use signature::{Claim, Purpose, SecretKey, Signature, backend, verify_both_ways, verify_each};
 pub use ticket::Ticket;
 pub use token::Token;
 pub use write::{Action, Author, Body, Fingerprint, Hashed, Payload, Signers, Write, WriteId, check_writes};

@@ -2,12 +2,17 @@
 //!
 //! ZIP-215 gives the same answer for a signature alone and in a batch, so members that batch
 //! differently still agree. What is signed is always `len(purpose) ‖ purpose ‖ digest`.
+//!
+//! There are two verifiers. `ed25519-zebra` is the reference. Processors with AVX-512 IFMA get a faster one, which
+//! its makers mark as alpha, unless `KEELWAY_NO_IFMA` is set. The tests and a fuzz target hold the two together.
 
 use crate::encode;
 use crate::ids::{Domain, Hash, PublicKey};
 use borsh::{BorshDeserialize, BorshSerialize};
 use rand::{SeedableRng, rngs::ChaCha20Rng};
-use std::{fmt, sync::LazyLock};
+use std::fmt;
+use std::sync::{Arc, LazyLock};
+use zeroize::Zeroizing;
 
 /// What a signature is for, so that one made for one purpose serves no other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize)]
@@ -46,15 +51,17 @@ impl fmt::Debug for Signature {
     }
 }
 
-/// A signing key. Its secret is wiped on drop.
+/// A signing key. Its clones share one copy of the secret on the heap, which the last of them wipes.
+/// Copies that the compiler leaves on the stack, while a key is made or signs, are not wiped.
 #[derive(Clone)]
-pub struct SecretKey(ed25519_zebra::SigningKey);
+pub struct SecretKey(Arc<Zeroizing<ed25519_zebra::SigningKey>>);
 
 impl SecretKey {
     pub fn from_seed(seed: [u8; 32]) -> Self {
-        Self(seed.into())
+        Self(Arc::new(Zeroizing::new(seed.into())))
     }
 
+    /// A copy of the secret, which is the caller's to wipe.
     pub fn seed(&self) -> [u8; 32] {
         self.0.to_bytes()
     }
@@ -113,7 +120,7 @@ impl Claim {
     pub fn holds(&self) -> bool {
         // Trap 1: under a small-order key, ZIP-215 accepts a signature that anybody can make.
         let usable = self.key.is_usable() || !keelway_marks::rule("usable-keys");
-        usable && (self.is_known() || if has_ifma() { ifma::one(self) } else { reference::one(self) })
+        usable && (self.is_known() || if uses_ifma() { ifma::one(self) } else { reference::one(self) })
     }
 
     /// Whether a simulation has seen this very signature made. It is false in a real node.
@@ -134,7 +141,7 @@ pub fn verify_each(claims: &[Claim]) -> Vec<bool> {
     {
         // The batch's weights come from a hash of the batch, so its author cannot choose them.
         let mut weights = ChaCha20Rng::from_seed(Hash::of(Domain::Weights, claims).0);
-        let all = if has_ifma() { ifma::all } else { reference::all };
+        let all = if uses_ifma() { ifma::all } else { reference::all };
         if all(claims, &mut weights) {
             return vec![true; claims.len()];
         }
@@ -142,9 +149,25 @@ pub fn verify_each(claims: &[Claim]) -> Vec<bool> {
     claims.iter().map(Claim::holds).collect()
 }
 
-/// The arithmetic that this processor gets.
+/// Whether each claim holds by ZIP-215 and whether all do as a batch: first by the reference, then by the other verifier.
+#[doc(hidden)]
+pub fn verify_both_ways(claims: &[Claim]) -> [(Vec<bool>, bool); 2] {
+    let weights = || ChaCha20Rng::from_seed(Hash::of(Domain::Weights, claims).0);
+    [
+        (claims.iter().map(reference::one).collect(), reference::all(claims, &mut weights())),
+        (claims.iter().map(ifma::one).collect(), ifma::all(claims, &mut weights())),
+    ]
+}
+
+/// The arithmetic that this process uses.
 pub fn backend() -> &'static str {
-    if has_ifma() { "eight-lane AVX-512 IFMA" } else { "AVX2 or portable" }
+    if uses_ifma() { "eight-lane AVX-512 IFMA" } else { "AVX2 or portable" }
+}
+
+fn uses_ifma() -> bool {
+    static USES_IFMA: LazyLock<bool> =
+        LazyLock::new(|| has_ifma() && std::env::var_os("KEELWAY_NO_IFMA").is_none());
+    *USES_IFMA
 }
 
 fn has_ifma() -> bool {

@@ -17,6 +17,7 @@ pub(crate) fn pkcs8(key: &SecretKey) -> Zeroizing<Vec<u8>> {
 pub fn read(path: &Path) -> Result<SecretKey> {
     let text =
         fs::read_to_string(path).with_context(|| format!("cannot read the key file {}", path.display()))?;
+    let text = Zeroizing::new(text);
     let seed =
         hex::FromHex::from_hex(text.trim_start_matches('\u{feff}').trim()).ok().with_context(|| {
             format!(
@@ -32,7 +33,7 @@ pub fn create(path: &Path) -> Result<SecretKey> {
     let key = SecretKey::draw(rand::random);
     let save = || {
         let mut file = fs::OpenOptions::new().write(true).create_new(true).mode(0o600).open(path)?;
-        file.write_all(format!("{}\n", hex::encode(key.seed())).as_bytes())?;
+        writeln!(file, "{}", *Zeroizing::new(hex::encode(key.seed())))?;
         file.sync_all()?;
         crate::durable::sync_name(path)
     };

@@ -117,7 +117,7 @@ pub fn run_with(config: Config, new_disk: bool, host: Host) -> Result<()> {
     runtime.spawn(driver.clone().rest());
     runtime.spawn(stop_on(signals, driver.clone()));
     let (peers, clients, admin) = (config.peers.listen, config.clients.listen, config.admin.listen);
-    tracing::info!(%node, %network, %peers, %clients, %admin, "started");
+    tracing::info!(%node, %network, %peers, %clients, %admin, verifier = keelway_format::backend(), "started");
     driver.stand_by()
 }
 

@@ -1,12 +1,13 @@
 //! What a node tells anybody about its committees, so that one operator can see another's part in a quorum.
 
-use keelway_core::{ReplicaStatus, Status, Traffic};
+use keelway_core::{ClockFault, ReplicaStatus, Status, Traffic};
 use keelway_format::{Prefix, PublicKey, Time};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
 /// A node can hold a seat for each of very many namespaces.
 pub(crate) const LISTED_SEATS: usize = 2048;
+const LISTED_CLOCK_FAULTS: usize = 32;
 
 /// The answer to `GET /v1/seats`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -17,6 +18,7 @@ pub struct Seats {
     pub roster_size: u64,
     /// Whether it has no room for data.
     pub disk_full: bool,
+    pub clock_faults: Vec<ClockFault>,
     pub total: usize,
     pub leads: usize,
     pub traffic: Traffic,
@@ -44,7 +46,9 @@ pub struct Seat {
 
 impl Seats {
     pub fn of(status: Status, time: Time) -> Self {
-        let Status { node, version, roster_size, disk_full, traffic, mut replicas, .. } = status;
+        let Status { node, version, roster_size, disk_full, mut clock_faults, traffic, mut replicas, .. } =
+            status;
+        clock_faults.truncate(LISTED_CLOCK_FAULTS);
         let (total, leads) = (replicas.len(), replicas.iter().filter(|replica| replica.leads).count());
         replicas.sort_by_key(|replica| (replica.leader.is_some() && !replica.gated, replica.committee.len()));
         let seat = |replica: ReplicaStatus| {
@@ -63,7 +67,18 @@ impl Seats {
             })
         };
         let seats = replicas.into_iter().take(LISTED_SEATS).filter_map(seat).collect();
-        Self { node, time: time.0, version, roster_size, disk_full, total, leads, traffic, seats }
+        Self {
+            node,
+            time: time.0,
+            version,
+            roster_size,
+            disk_full,
+            clock_faults,
+            total,
+            leads,
+            traffic,
+            seats,
+        }
     }
 
     /// The same, with no more than `limit` seats listed.
@@ -72,6 +87,7 @@ impl Seats {
         Self {
             seats: self.seats.iter().take(limit).cloned().collect(),
             traffic: self.traffic.clone(),
+            clock_faults: self.clock_faults.clone(),
             ..*self
         }
     }

@@ -5,6 +5,7 @@
 
 use crate::seats::Seats;
 use anyhow::{Context, Result};
+use keelway_core::ClockFault;
 use keelway_format::{Charter, Member, Prefix, PublicKey};
 use keelway_roster::Roster;
 use serde::{Deserialize, Serialize};
@@ -149,6 +150,15 @@ impl Survey {
             self.nodes.values().filter(|node| node.seats.as_ref().is_some_and(|seats| seats.disk_full));
         let behind = behind.map(|member| (self.name(member), "does not store its leader's batches"));
         behind.chain(full.map(|node| (node.name.clone(), "is out of disk space"))).collect()
+    }
+
+    /// What is wrong with each node's clock, with the cure. `None` stands for a committee's time.
+    pub fn clock_faults(&self) -> BTreeMap<Option<PublicKey>, String> {
+        let answers = self.nodes.values().filter_map(|node| node.seats.as_ref());
+        let mut faults: Vec<_> = answers.flat_map(|seats| &seats.clock_faults).collect();
+        // The last one for each node is kept, and a node's own word about a jump says the most.
+        faults.sort_by_key(|fault| matches!(fault, ClockFault::Jumped { .. }));
+        faults.into_iter().map(|fault| (fault.node(), fault.explain(|key| self.name(key)))).collect()
     }
 
     /// How many committees lack a member.

@@ -143,6 +143,9 @@ async fn clock(survey: &Survey, http: &Http, node: PublicKey) -> Result<((), Str
     struct Network {
         time: u64,
     }
+    if let Some(fault) = survey.clock_faults().get(&Some(node)) {
+        bail!("{fault}");
+    }
     let mut skews = Vec::new();
     for other in survey.nodes.values().filter(|other| other.key != node && other.seats.is_some()).take(SAMPLE)
     {

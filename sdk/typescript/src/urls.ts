@@ -10,8 +10,9 @@ const NAMED_URLS = 64;
 const URL_BYTES = 2048;
 
 export function socketUrl(url: string): string | undefined {
-  const usable = /^(http|ws)s?:\/\/[^#?]*$/i.test(url) && URL.canParse(url);
-  return usable ? `${url.replace(/^http/i, "ws").replace(/\/+$/, "")}/v1/socket` : undefined;
+  const [, base, key = ""] = /^((?:http|ws)s?:\/\/[^#?]*)(#[0-9a-f]{64})?$/i.exec(url) ?? [];
+  if (!base || !URL.canParse(base) || (key && !isTls(base))) return undefined;
+  return `${base.replace(/^http/i, "ws").replace(/\/+$/, "")}/v1/socket${key.toLowerCase()}`;
 }
 
 const isTls = (url: string): boolean => /^(https|wss):/i.test(url);

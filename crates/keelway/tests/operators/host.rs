@@ -99,3 +99,10 @@ fn a_hang_up_does_not_end_a_node() {
     let _node = run_alone(&shell, ":");
     shell.ok("kill -HUP $(cat pid); keelway write room after");
 }
+
+#[test]
+fn the_alpha_verifier_can_be_turned_off() {
+    let shell = with_room();
+    let _node = run_alone(&shell, "export KEELWAY_NO_IFMA=1");
+    shell.ok("keelway write room checked; grep 'verifier=.AVX2 or portable' log");
+}

@@ -4,7 +4,9 @@ import { sha256 as digest } from "@noble/hashes/sha2.js";
 
 export const sha256 = (bytes: Uint8Array): string => String.fromCharCode(...digest(bytes));
 
-export const dial: (url: string, messageBytes: number) => WebSocket = (url) => new WebSocket(url);
+/** A page cannot check the key that may end a URL, so the node needs a certificate. */
+export const dial: (url: string, messageBytes: number) => WebSocket = (url) =>
+  new WebSocket(url.split("#")[0]!);
 
 export const hangUp = (socket: WebSocket): void => socket.close();
 

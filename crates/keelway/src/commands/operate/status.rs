@@ -38,7 +38,7 @@ impl Args {
             });
             out.json(
                 &json!({"network": context.network()?, "stalled": stalls, "degraded": degraded, "down": down,
-                             "unfit": survey.unfit(),
+                             "unfit": survey.unfit(), "clock_faults": Vec::from_iter(survey.clock_faults().values()),
                              "roster_size": survey.roster.as_ref().map(|roster| roster.size),
                              "nodes": rows, "committees": committees.collect::<Value>()}),
             )?;
@@ -53,6 +53,9 @@ impl Args {
             all - stalls.len()
         ))?;
         list_stalls(out, &survey, &stalls, "has")?;
+        for fault in survey.clock_faults().values() {
+            out.text(fault)?;
+        }
         if self.nodes {
             const COLUMNS: [&str; 8] =
                 ["name", "operator", "site", "standing", "seats", "leads", "version", "url"];
