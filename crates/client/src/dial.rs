@@ -5,6 +5,7 @@
 //! and port. Until then nothing is sent to it but requests for the roster, which is public and certified.
 
 use crate::identity::Identity;
+use crate::metered::Metered;
 use crate::{Client, ConnectError, Options, Trust};
 use http::Uri;
 use keelway_format::{NodeInfo, PublicKey, wire};
@@ -12,10 +13,9 @@ use keelway_roster::Standing;
 use std::collections::HashMap;
 use std::error::Error;
 use std::sync::{Arc, Mutex};
-use tokio::net::TcpStream;
 use tokio_websockets::{Connector, MaybeTlsStream};
 
-pub type Stream = MaybeTlsStream<TcpStream>;
+pub type Stream = MaybeTlsStream<Metered>;
 pub type DialError = Box<dyn Error + Send + Sync>;
 
 /// A node's URL, taken apart.
@@ -113,7 +113,7 @@ const NAME_THE_KEY: &str = "use the URL with #KEY that `keelway status --nodes` 
 
 async fn connect(url: &NodeUrl, connector: Connector) -> Result<Stream, DialError> {
     let stream = crate::tcp::connect((url.host(), url.port()), None).await?;
-    Ok(connector.wrap(url.host(), stream).await?)
+    Ok(connector.wrap(url.host(), Metered::new(stream)?).await?)
 }
 
 /// Whether the roster has `key` at the host and port of `url`, which is asked for the proof.

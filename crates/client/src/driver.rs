@@ -135,6 +135,7 @@ impl Driver {
                 Err(why) => self.closed(now, why),
             }
         }
+        self.report_carried(now);
         let more = taken == SOCKET_MESSAGES;
         while let Some((_, jobs)) = &mut self.jobs
             && let Poll::Ready(Some(done)) = jobs.poll_recv(cx)
@@ -168,6 +169,14 @@ impl Driver {
                 self.machine.handle(now, Input::Command(id, *command));
             }
             Message::Time(ns, answer) => drop(answer.send(self.machine.time(now, ns))),
+        }
+    }
+
+    fn report_carried(&mut self, now: Now) {
+        if let Some((conn, socket)) = &mut self.socket
+            && socket.take_carried()
+        {
+            self.machine.handle(now, Input::Carried(*conn));
         }
     }
 
@@ -211,6 +220,7 @@ impl Driver {
             self.closed(now, why);
             again = true;
         }
+        self.report_carried(now);
         again
     }
 

@@ -29,6 +29,7 @@ mod client;
 pub mod dial;
 mod driver;
 mod identity;
+mod metered;
 mod options;
 mod reader;
 mod roster;

@@ -10,9 +10,6 @@ use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use tokio::sync::mpsc;
 
-/// Consumption is reported in steps of this fraction of the read-ahead, so a live page costs no message.
-const REPORT_STEPS: usize = 32;
-
 /// Yields consecutive verified entries, with no gap and no repeat, across any number of nodes. It
 /// fetches a bounded amount ahead, so it may be left unread for any time. An error ends it.
 #[derive(Debug)]
@@ -109,7 +106,8 @@ impl Feed {
         let end = match ready!(self.events.poll_recv(cx)) {
             Some(ReadEvent::Entries(batch)) => {
                 self.unreported_bytes += batch.weight();
-                if self.unreported_bytes >= self.client.tuning().read_ahead_bytes / REPORT_STEPS {
+                // It is reported in steps, so that a small live page costs no message.
+                if self.unreported_bytes >= self.client.tuning().least_read_ahead_bytes() / 2 {
                     let bytes = std::mem::take(&mut self.unreported_bytes);
                     self.client.command(self.id, Command::Consumed { bytes }, None);
                 }

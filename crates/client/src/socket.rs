@@ -12,7 +12,7 @@ use std::collections::VecDeque;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 use tokio::io::BufReader;
-use tokio_websockets::{ClientBuilder, Limits, Message, WebSocketStream};
+use tokio_websockets::{ClientBuilder, Limits, MaybeTlsStream, Message, WebSocketStream};
 
 /// A message ends with the request that takes it past this size, so the node can start on a burst
 /// before all of it has come.
@@ -69,6 +69,15 @@ impl Socket {
                     Some(Err(error)) => return Poll::Ready(Err(error.to_string())),
                 },
             }
+        }
+    }
+
+    /// Whether bytes have crossed the link since the last call.
+    pub fn take_carried(&mut self) -> bool {
+        let State::Open(stream) = &mut self.state else { return false };
+        match stream.get_mut().get_mut() {
+            MaybeTlsStream::Plain(stream) => stream.take_carried(),
+            MaybeTlsStream::Rustls(stream) => stream.get_mut().0.take_carried(),
         }
     }
 

@@ -63,6 +63,9 @@ pub struct Tuning {
     pub open_write_bytes: usize,
     /// The most that one read fetches ahead of its consumer.
     pub read_ahead_bytes: usize,
+    /// What all reads share for that. One that finds it used up still gets an even part, so together they
+    /// hold about twice this at most.
+    pub all_read_ahead_bytes: usize,
     /// The most entries asked for in one page.
     pub page_entries: u32,
 }
@@ -78,8 +81,17 @@ impl Default for Tuning {
             poll_every: Duration::from_millis(500),
             open_write_bytes: 256 << 20,
             read_ahead_bytes: 24 << 20,
+            all_read_ahead_bytes: 64 << 20,
             page_entries: 8192,
         }
+    }
+}
+
+impl Tuning {
+    /// What a read may fetch ahead however many others there are. Its consumer must report what it has
+    /// consumed before that adds up to this.
+    pub fn least_read_ahead_bytes(&self) -> usize {
+        self.read_ahead_bytes.min(64 << 10)
     }
 }
 
@@ -188,6 +200,8 @@ pub enum Answer {
 pub enum Input {
     Command(Id, Command),
     Reply(Conn, Reply),
+    /// Part of a message has arrived, or has left after waiting for the link.
+    Carried(Conn),
     /// The connection, or the attempt to make it, failed for this reason.
     Closed(Conn, String),
     Done(Done),

@@ -102,10 +102,6 @@ impl<T> Calls<T> {
         self.open.keys().copied().collect()
     }
 
-    pub fn all_mut(&mut self) -> impl Iterator<Item = &mut T> {
-        self.open.values_mut().map(|call| &mut call.what)
-    }
-
     pub fn is_empty(&self) -> bool {
         self.open.is_empty()
     }
@@ -125,6 +121,15 @@ impl<T> Calls<T> {
     /// The call has proved itself: it has no time limit from now on, and its back-off starts afresh.
     pub fn keep_open(&mut self, tag: Tag) {
         self.change(tag, |call| (call.give_up, call.tries) = (NEVER, 0));
+    }
+
+    pub fn set_give_up(&mut self, tag: Tag, give_up: Duration) {
+        self.change(tag, |call| call.give_up = give_up);
+    }
+
+    /// The time that the call has waited so far is not held against the node.
+    pub fn excuse(&mut self, tag: Tag) {
+        self.change(tag, |call| call.since = None);
     }
 
     /// Notes that the call is going out now.

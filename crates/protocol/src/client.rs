@@ -5,7 +5,7 @@ use crate::calls::{NEVER, Stage};
 use crate::job::Finished;
 use crate::link::{Fault, Link, Need};
 use crate::policy::PolicyFetch;
-use crate::queries::{Asker, Open};
+use crate::queries::{Asker, HEAD, Open};
 use crate::read::{Access, ReadError};
 use crate::reads::Reads;
 use crate::trust::Trust;
@@ -22,6 +22,8 @@ const PARKED_BYTES: usize = 64 << 20;
 const PARKINGS: u8 = 3;
 /// After this, a client that wanted the leader makes do with the node that it has.
 const LEADER_SEARCH: Duration = Duration::from_secs(15);
+/// How long the client waits to hear which nodes there are.
+const SCOUTING: Duration = Duration::from_secs(10);
 
 /// Feed it all waiting input with [`Client::handle`], call [`Client::poll`], and do as it says. Poll
 /// again after more input, or at [`Client::deadline`].
@@ -69,7 +71,11 @@ impl Client {
                 self.reply(reply, 0)
             }
             Input::Closed(conn, why) if self.link.is_current(conn) => Err(Fault::Closed(why)),
-            Input::Reply(..) | Input::Closed(..) => Ok(()),
+            Input::Carried(conn) if self.link.is_current(conn) => {
+                self.link.carried();
+                Ok(())
+            }
+            Input::Reply(..) | Input::Carried(_) | Input::Closed(..) => Ok(()),
             Input::Done(done) => match done.0 {
                 Finished::Signed(writes) => {
                     self.writes.signed(&mut self.link, writes);
@@ -85,20 +91,17 @@ impl Client {
 
     pub fn poll(&mut self, now: Now, out: &mut Vec<Output>) {
         self.link.now = now;
-        while let Some((tag, doubt)) = self.reads.queries.calls.next_expired(now.elapsed) {
-            match self.drop_query(tag) {
-                Some(Asker::Reader(id)) => self.reads.end(&mut self.link, id, Err(ReadError::Timeout(doubt))),
-                Some(Asker::Caller(id)) => {
-                    self.link.emit(Event::Answered(id, Err(ReadError::Timeout(doubt))))
-                }
-                _ => {}
-            }
-        }
+        self.expire_queries();
         self.writes.poll(&mut self.link);
         self.reads.audit(&mut self.link);
+        if self.link.take_scouting() {
+            let (roster, give_up) = (self.link.trust.network(), self.link.after(SCOUTING));
+            self.reads.queries.ask(&mut self.link, locate(Asker::Scout, roster), give_up);
+        }
         self.reads.queries.send_queued(&mut self.link, &self.reads.view);
         while let Err(fault) = self.watch_link() {
             self.leave(fault);
+            self.expire_queries();
         }
         out.append(&mut self.link.out);
     }
@@ -112,7 +115,23 @@ impl Client {
     /// When to poll again, by `elapsed`.
     pub fn deadline(&self) -> Option<Duration> {
         let (link, writes, reads) = (self.link.deadline(), self.writes.deadline(), self.reads.deadline());
-        Some(link.min(writes).min(reads).min(self.reads.queries.calls.deadline())).filter(|at| *at < NEVER)
+        let queries = self.reads.queries.calls.deadline().min(self.link.scout_deadline());
+        Some(link.min(writes).min(reads).min(queries)).filter(|at| *at < NEVER)
+    }
+
+    fn expire_queries(&mut self) {
+        while let Some((tag, doubt)) = self.reads.queries.calls.next_expired(self.link.now.elapsed) {
+            if self.reads.extend(&self.link, tag) {
+                continue;
+            }
+            match self.drop_query(tag) {
+                Some(Asker::Reader(id)) => self.reads.end(&mut self.link, id, Err(ReadError::Timeout(doubt))),
+                Some(Asker::Caller(id)) => {
+                    self.link.emit(Event::Answered(id, Err(ReadError::Timeout(doubt))))
+                }
+                _ => {}
+            }
+        }
     }
 
     fn watch_link(&mut self) -> Result<(), Fault> {
@@ -170,7 +189,7 @@ impl Client {
             Command::Ask { ns, access, question, timeout } => {
                 let about = |query| Open::new(Asker::Caller(id), ns, query, access);
                 let open = match question {
-                    Question::Head => about(Query::Read { from: 1, limit: 0 }),
+                    Question::Head => about(HEAD),
                     Question::Policy => about(Query::Policy { from: 1 }),
                     Question::Locate => about(Query::Locate),
                     Question::Time => Open::time(Asker::Caller(id), ns, link),
@@ -264,7 +283,7 @@ impl Client {
             _ => return Ok(None),
         };
         let Some(call) = self.reads.queries.calls.get_mut(tag) else { return Ok(None) };
-        Ok(call.what.check_head(head, self.link.known_nodes())?.map(|error| (tag, error)))
+        Ok(call.what.check_head(head, self.link.nodes.count())?.map(|error| (tag, error)))
     }
 
     /// Keeps a reply until the node has shown how its signers came to be the committee.
@@ -314,12 +333,12 @@ impl Client {
             }
             Asker::Dialler if self.link.node() != Some(location.leader) => {
                 let leader = location.members.iter().find(|member| member.key == location.leader);
-                if let Some(leader) = leader.filter(|leader| self.link.admit(&leader.url)) {
+                if let Some(leader) = leader.filter(|leader| self.link.nodes.admit(&leader.url)) {
                     self.leave(Fault::Moved);
-                    self.link.prefer(&leader.url);
+                    self.link.nodes.prefer(&leader.url);
                 }
             }
-            Asker::Dialler | Asker::Reader(_) | Asker::Clock(_) => {}
+            Asker::Dialler | Asker::Reader(_) | Asker::Clock(_) | Asker::Scout => {}
         }
         Ok(())
     }

@@ -3,21 +3,19 @@
 //! A node is left when it closes the connection, misses a ping, is caught in a lie, or keeps a
 //! request waiting for too long. Each node in a row that is left for being slow doubles the time
 //! that the next one gets, so an overloaded network is not also hit by a storm of reconnections.
-//! The limits also stretch to fit slow pings, which is what a large page on a thin link causes.
+//! The limits also stretch to fit slow pings and dials, and do not run out while a long message is crossing.
 
 use crate::api::{Config, Conn, Event, Now, Output, Tuning};
 use crate::calls::{NEVER, Owed};
 use crate::clock::Clock;
 use crate::job::{Job, Work};
+use crate::nodes::Nodes;
 use crate::trust::Trust;
 use keelway_format::wire::{self, Location, Request, Tag};
 use keelway_format::{NsId, PublicKey, Ticket, Time};
 use rand::{Rng, SeedableRng, rngs::ChaCha20Rng};
 use std::time::Duration;
 
-/// Discovery stops once this many URLs are known.
-const URLS: usize = 64;
-const URL_BYTES: usize = 2048;
 /// The most that time limits are doubled.
 const DOUBLINGS: u32 = 4;
 const FIRST_BACKOFF: Duration = Duration::from_millis(10);
@@ -32,6 +30,14 @@ const LAG_FACTOR: u32 = 3;
 const LAG_DECAY: u32 = 16;
 /// A follow that had entries this recently is watched almost as closely as a waiting request.
 const LIVELY: Duration = Duration::from_secs(10);
+
+/// The longest that one message may hold the link: a full page at 28 kbit/s.
+const LONGEST_CROSSING: Duration = Duration::from_secs(300);
+/// A link whose pings take this long is given one page at a time, so that other answers can pass.
+const THIN_LAG: Duration = Duration::from_secs(3);
+/// About how often the client asks which nodes there are, and how soon it does after losing one.
+const SCOUT_EVERY: Duration = Duration::from_secs(300);
+const SCOUT_AFTER_LOSS: Duration = Duration::from_secs(5);
 
 /// Why a node was left.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -93,11 +99,11 @@ pub(crate) struct Link {
     pub clock: Clock,
     pub tuning: Tuning,
     pub out: Vec<Output>,
-    urls: Vec<String>,
+    pub nodes: Nodes,
     discover: bool,
+    /// When to ask which nodes there are.
+    scout_at: Duration,
     tickets: Vec<Ticket>,
-    /// The node in use, or the next to try.
-    at: usize,
     conn: Conn,
     state: State,
     rng: ChaCha20Rng,
@@ -110,6 +116,8 @@ pub(crate) struct Link {
     quiet_since: Duration,
     progress_at: Duration,
     pinged_at: Option<Duration>,
+    /// When part of a long message last crossed the link.
+    carried_at: Duration,
     /// When the dial or the ping went out that the next `Hello` answers.
     hello_asked_at: Option<Duration>,
     lag: Duration,
@@ -120,17 +128,16 @@ pub(crate) struct Link {
 
 impl Link {
     pub fn new(config: Config, trust: Trust, entropy: [u8; 32]) -> Self {
-        assert!(!config.urls.is_empty(), "a client needs a node's URL");
         Self {
             now: Now { elapsed: Duration::ZERO, wall: Default::default() },
             trust,
             clock: Clock::default(),
             tuning: config.tuning,
             out: Vec::new(),
-            urls: config.urls,
+            nodes: Nodes::new(config.urls),
+            scout_at: NEVER,
             discover: config.discover,
             tickets: Vec::new(),
-            at: 0,
             conn: Conn(0),
             state: State::Down { until: Duration::ZERO },
             rng: ChaCha20Rng::from_seed(entropy),
@@ -141,6 +148,7 @@ impl Link {
             quiet_since: Duration::ZERO,
             progress_at: Duration::ZERO,
             pinged_at: None,
+            carried_at: Duration::ZERO,
             hello_asked_at: None,
             lag: Duration::ZERO,
             stall_check_at: NEVER,
@@ -155,10 +163,6 @@ impl Link {
     /// The node at the other end, once requests may be sent.
     pub fn node(&self) -> Option<PublicKey> {
         if let State::Up { node } = self.state { Some(node) } else { None }
-    }
-
-    pub fn known_nodes(&self) -> usize {
-        self.urls.len()
     }
 
     pub fn tag(&mut self) -> Tag {
@@ -177,9 +181,13 @@ impl Link {
     /// When to try again, after `tries` earlier retries and a node's hint.
     pub fn backoff(&mut self, tries: u32, hint_ms: u32) -> Duration {
         let wait = (FIRST_BACKOFF * (1 << tries.min(10))).max(Duration::from_millis(2 * u64::from(hint_ms)));
-        let half = wait.min(LONGEST_BACKOFF) / 2;
-        let jitter = half * (self.random() % 1024) as u32 / 1024;
-        self.after(half + jitter)
+        self.jittered(wait.min(LONGEST_BACKOFF))
+    }
+
+    /// A random time in the second half of this wait.
+    fn jittered(&mut self, wait: Duration) -> Duration {
+        let jitter = wait / 2 * (self.random() % 1024) as u32 / 1024;
+        self.after(wait / 2 + jitter)
     }
 
     /// Does nothing unless the connection is up.
@@ -210,6 +218,25 @@ impl Link {
         (self.quiet_since, self.pinged_at) = (now, None);
     }
 
+    /// Part of a long message has arrived, or has left after waiting for the link.
+    pub fn carried(&mut self) {
+        self.carried_at = self.now.elapsed;
+    }
+
+    /// Whether the node's silence is owed to a long message that is still crossing.
+    pub fn is_carrying(&self) -> bool {
+        self.pinged_at.is_some_and(|at| at < self.carried_at) && self.now.elapsed < self.ping_deadline()
+    }
+
+    pub fn is_thin(&self) -> bool {
+        self.lag >= THIN_LAG
+    }
+
+    /// Whether the node has lately given answers that were proved.
+    pub fn is_progressing(&self) -> bool {
+        self.now.elapsed < self.progress_at + self.stretch(self.tuning.patience) && self.failures == 0
+    }
+
     /// The node has given an answer that was proved.
     pub fn progressed(&mut self) {
         (self.progress_at, self.failures, self.slow) = (self.now.elapsed, 0, 0);
@@ -225,7 +252,9 @@ impl Link {
             self.clock.hear(self.now, time, self.now.elapsed.saturating_sub(asked_at));
         }
         match self.state {
-            State::Dialling { node: None, .. } => {
+            State::Dialling { node: None, since } => {
+                // A dial takes two round trips or more.
+                self.lag = self.lag.max(self.now.elapsed.saturating_sub(since) / 2);
                 self.state = State::Dialling { since: self.now.elapsed, node: Some(node) };
                 if !self.trust.is_founded() {
                     self.out.push(Output::Send(self.conn, Request::Founding));
@@ -245,7 +274,8 @@ impl Link {
         {
             self.state = State::Up { node };
             self.tickets.clone().into_iter().for_each(|ticket| self.send(Request::Ticket(ticket.into())));
-            self.emit(Event::Connected { url: self.urls[self.at].clone(), node });
+            self.emit(Event::Connected { url: self.nodes.current().into(), node });
+            self.scout_within(if self.failures > 0 { SCOUT_AFTER_LOSS } else { SCOUT_EVERY });
         }
     }
 
@@ -257,37 +287,44 @@ impl Link {
         keelway_marks::mark("protocol.fail-over");
         self.failures = self.failures.saturating_add(u32::from(why != Fault::Moved));
         self.slow = DOUBLINGS.min(self.slow + u32::from(matches!(why, Fault::Silent | Fault::Stalled)));
-        let (rounds, within) =
-            (self.failures / self.urls.len() as u32, self.failures % self.urls.len() as u32);
+        let known = self.nodes.count() as u32;
+        let (rounds, within) = (self.failures / known, self.failures % known);
         let until = if rounds > 0 && within == 0 { self.backoff(rounds - 1, 0) } else { self.now.elapsed };
         self.out.push(Output::Close(self.conn));
-        self.emit(Event::Disconnected { url: self.urls[self.at].clone(), why });
-        self.at = (self.at + 1) % self.urls.len();
+        let (url, was_up) = (self.nodes.current().into(), self.node().is_some());
+        if was_up && self.failures <= 1 {
+            self.nodes.start_over(matches!(why, Fault::Closed(_)));
+        } else {
+            self.nodes.try_another();
+        }
+        self.emit(Event::Disconnected { url, why });
         (self.state, self.pinged_at, self.stall_check_at) = (State::Down { until }, None, NEVER);
     }
 
-    /// Makes `url` the next to be dialled. Call it after [`Link::leave`].
-    pub fn prefer(&mut self, url: &str) {
-        self.at = self.urls.iter().position(|known| known == url).unwrap_or(self.at);
+    /// Whether it is time to ask which nodes there are. A client that is idle must still hear of new ones
+    /// before all those that it knows are gone.
+    pub fn take_scouting(&mut self) -> bool {
+        let is_due = self.scout_deadline() <= self.now.elapsed;
+        if is_due {
+            self.scout_at = self.jittered(SCOUT_EVERY);
+        }
+        is_due
     }
 
-    /// Adds a URL that a node named, and says whether it is now known. A client that was given only
-    /// TLS URLs takes no others.
-    pub fn admit(&mut self, url: &str) -> bool {
-        let is_tls = |url: &str| url.starts_with("https://") || url.starts_with("wss://");
-        let known = self.urls.iter().any(|known| known == url);
-        let fits = self.urls.len() < URLS && url.len() <= URL_BYTES;
-        let new = !known && fits && (is_tls(url) || !self.urls.iter().all(|known| is_tls(known)));
-        if new {
-            self.urls.push(url.into());
+    pub fn scout_deadline(&self) -> Duration {
+        if self.node().is_some() { self.scout_at } else { NEVER }
+    }
+
+    fn scout_within(&mut self, wait: Duration) {
+        if self.discover {
+            self.scout_at = self.scout_at.min(self.jittered(wait));
         }
-        known || new
     }
 
     pub fn discover(&mut self, location: &Location) {
         if self.discover {
             for member in &location.members {
-                self.admit(&member.url);
+                self.nodes.admit(&member.url);
             }
         }
     }
@@ -314,19 +351,18 @@ impl Link {
                 self.conn.0 += 1;
                 self.hello_asked_at = Some(now);
                 self.state = State::Dialling { since: now, node: None };
-                self.out.push(Output::Connect(self.conn, self.urls[self.at].clone()));
+                self.out.push(Output::Connect(self.conn, self.nodes.current().into()));
             }
             State::Dialling { .. } => return Err(Fault::Silent),
             State::Up { .. } if self.stall_check_at <= now => {
                 let patience = self.stretch(self.tuning.patience);
-                let serves_others = now < self.progress_at + patience && self.failures == 0;
-                let allowed = if serves_others { patience * BUSY_NODE_FACTOR } else { patience };
+                let allowed = if self.is_progressing() { patience * BUSY_NODE_FACTOR } else { patience };
                 // Time spent behind requests that have since been answered does not count.
                 let Owed { since, tag } = oldest().unwrap_or(Owed { since: now, tag: 0 });
                 if tag != self.front.0 {
                     self.front = (tag, since.max(self.progress_at));
                 }
-                if self.front.1.max(since) + allowed <= now {
+                if self.front.1.max(since) + allowed <= now && !self.is_carrying() {
                     return Err(Fault::Stalled);
                 }
                 self.stall_check_at = self.after(self.tuning.patience / 4);
@@ -345,6 +381,12 @@ impl Link {
         (limit * (1 << self.slow)).max(self.lag * LAG_FACTOR).min(limit * (1 << DOUBLINGS))
     }
 
+    /// When the ping that is under way is missed.
+    fn ping_deadline(&self) -> Duration {
+        let since = |at: Duration| self.carried_at.clamp(at, at + LONGEST_CROSSING);
+        self.pinged_at.map_or(NEVER, |at| since(at) + self.stretch(self.tuning.answer_within))
+    }
+
     pub fn deadline(&self) -> Duration {
         let Tuning { ping_after, idle_ping_after, answer_within, .. } = self.tuning;
         let answer_within = self.stretch(answer_within);
@@ -358,7 +400,7 @@ impl Link {
                     Need::Watching => idle_ping_after / 4,
                     Need::Nothing => idle_ping_after,
                 };
-                let ping = self.pinged_at.map_or(self.quiet_since + quiet, |at| at + answer_within);
+                let ping = self.pinged_at.map_or(self.quiet_since + quiet, |_| self.ping_deadline());
                 ping.min(self.stall_check_at)
             }
         }

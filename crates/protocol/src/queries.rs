@@ -2,15 +2,18 @@
 //! again when a node turns one away.
 
 use crate::api::Id;
-use crate::calls::{Calls, Stage};
+use crate::calls::{Calls, NEVER, Stage};
 use crate::link::{Fault, Link};
 use crate::outcome::Doubt;
 use crate::read::{Access, ReadError};
 use crate::view::View;
 use keelway_format::wire::{Query, Request, Tag};
-use keelway_format::{Certified, Decline, Head, NsId, Page, Prefix, Seq, Time, Token};
+use keelway_format::{Certified, Decline, Head, NotYet, NsId, Page, Prefix, Seq, Time, Token};
 use keelway_marks::{mark, rule};
 use std::{ops::RangeInclusive, time::Duration};
+
+/// Asks for an empty page at the head.
+pub(crate) const HEAD: Query = Query::Read { from: 1, limit: 0 };
 
 const TOKEN_LIFETIME_MS: u64 = 600_000;
 /// Expiries are rounded down to this, so that a node sees one token many times and checks it once.
@@ -31,6 +34,8 @@ pub(crate) enum Asker {
     Dialler,
     /// The client, to learn this committee's time.
     Clock(Prefix),
+    /// The client, to hear of new nodes. Nothing waits for it, so no node is left for its sake.
+    Scout,
 }
 
 pub(crate) struct Open {
@@ -40,6 +45,8 @@ pub(crate) struct Open {
     access: Access,
     /// The size that the asker knows the namespace to have reached, such as a cursor's.
     pub known_size: Seq,
+    /// Whether it is open past its time-out, because the link is busy with pages.
+    pub is_overdue: bool,
     /// What the client had seen of the namespace when it first sent the query on this connection. It is
     /// not raised for a later sending, which the answer to an earlier one may meet.
     floor: Option<Seq>,
@@ -49,7 +56,7 @@ pub(crate) struct Open {
 
 impl Open {
     pub fn new(asker: Asker, ns: NsId, query: Query, access: Access) -> Self {
-        Self { asker, ns, query, access, known_size: 0, floor: None, low_heads: 0 }
+        Self { asker, ns, query, access, known_size: 0, is_overdue: false, floor: None, low_heads: 0 }
     }
 
     /// Asks for the head of a random neighbour of `ns`. It needs no token, and no earlier answer fits it, so
@@ -57,7 +64,7 @@ impl Open {
     pub fn time(asker: Asker, mut ns: NsId, link: &mut Link) -> Self {
         ns.0[16..24].copy_from_slice(&link.random().to_le_bytes());
         ns.0[24..].copy_from_slice(&link.random().to_le_bytes());
-        Self::new(asker, ns, Query::Read { from: 1, limit: 0 }, Access::Public)
+        Self::new(asker, ns, HEAD, Access::Public)
     }
 
     /// Checks that a head is for this namespace, and no lower than the client knows it to be. One node that
@@ -107,11 +114,10 @@ impl Queries {
     }
 
     /// Puts another query in an answered one's place. Its tag is new, so that no second answer to the first can meet it.
-    pub fn replace(&mut self, link: &mut Link, tag: Tag, query: Query) {
-        if let Some(call) = self.calls.remove(tag) {
-            let give_up = call.give_up();
-            self.ask(link, Open { query, ..call.what }, give_up);
-        }
+    pub fn replace(&mut self, link: &mut Link, tag: Tag, query: Query) -> Option<Tag> {
+        let call = self.calls.remove(tag)?;
+        let give_up = call.give_up();
+        Some(self.ask(link, Open { query, ..call.what }, give_up))
     }
 
     pub fn cancel(&mut self, link: &mut Link, tag: Tag) -> Option<Asker> {
@@ -150,6 +156,10 @@ impl Queries {
             (Decline::Deleted { at }, _) => return Ok(Some(ReadError::Deleted { at })),
         };
         if let Some(call) = self.calls.get_mut(tag) {
+            if why == Decline::NotYet(NotYet::NoNamespace) && call.what.query == Query::Follow {
+                // Only a head can prove that the namespace does not exist.
+                call.what.query = HEAD;
+            }
             let until = link.backoff(call.tries, hint_ms);
             (call.doubt, call.tries) = (doubt, call.tries + 1);
             self.calls.set(tag, Stage::Resting(until));
@@ -159,7 +169,13 @@ impl Queries {
 
     /// The connection is gone, and with it every answer to an earlier sending.
     pub fn rewind(&mut self) {
-        self.calls.all_mut().for_each(|open| open.floor = None);
+        for tag in self.calls.tags() {
+            let Some(call) = self.calls.get_mut(tag) else { continue };
+            call.what.floor = None;
+            if call.what.is_overdue && call.give_up() != NEVER {
+                self.calls.set_give_up(tag, Duration::ZERO);
+            }
+        }
         self.calls.rewind();
     }
 
@@ -190,6 +206,9 @@ impl Queries {
                 }
             };
             link.send(Request::Query { tag, ns: open.ns, token, query: open.query });
+            if open.asker == Asker::Scout {
+                self.calls.excuse(tag);
+            }
         }
     }
 }

@@ -118,8 +118,13 @@ impl Batch {
 
 /// About the memory that a page takes once it is opened.
 pub(crate) fn weight(page: &Page) -> usize {
+    weight_of(page.payload_bytes())
+}
+
+/// The same, for a page whose writes take this many bytes.
+pub(crate) const fn weight_of(payload_bytes: usize) -> usize {
     const PROOF_BYTES: usize = 2048;
-    2 * page.payload_bytes() + PROOF_BYTES
+    2 * payload_bytes + PROOF_BYTES
 }
 
 /// The tree after entry `seq`, which is in the page or just before it. `entries` are the page's.

@@ -4,10 +4,11 @@
 //! entry that it delivered, and takes a page only if the two trees are the same. So what it delivers
 //! is one history, whichever nodes and certificates it came from.
 
-use crate::api::Tuning;
 use crate::cursor::Cursor;
 use crate::job::Opened;
-use crate::read::{Batch, Read, ReadError, Start, tree_after, weight};
+use crate::link::Link;
+use crate::read::{Batch, Read, ReadError, Start, tree_after, weight, weight_of};
+use crate::read_ahead::Share;
 use keelway_format::wire::Tag;
 use keelway_format::{Certified, Frontier, Head, Page, Seq, limits};
 use keelway_marks::rule;
@@ -17,14 +18,18 @@ use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
 const PAGES_ASKED: usize = 8;
 /// The most live pages that wait behind a gap.
 const PAGES_EARLY: usize = 1024;
-/// What a page that has been asked for is expected to weigh.
-const PAGE_WEIGHT: usize = 2 * limits::PAGE_BYTES;
+/// What a full page weighs.
+pub(crate) const PAGE_WEIGHT: usize = weight_of(limits::PAGE_BYTES);
+/// A read with no room for a full page asks for at most this many times the entries of its last one, since
+/// the next entries may be far larger.
+const GROWTH: u64 = 4;
 
 pub(crate) struct Reader {
     pub read: Read,
     /// The request that starts the read, and that a follow keeps open.
     pub opener: Option<Tag>,
     pub asked: BTreeMap<Tag, RangeInclusive<Seq>>,
+    pub share: Share,
     /// Whether a live page has come since the last audit.
     pub lively: bool,
     /// The last entry delivered. None until the first head has come.
@@ -39,8 +44,8 @@ pub(crate) struct Reader {
     early: BTreeMap<Seq, Opened>,
     early_bytes: usize,
     unconsumed_bytes: usize,
-    /// How many entries fit in a page, once a page has shown it.
-    page_entries: Option<u64>,
+    /// The entries in the last page that was asked for, and their mean size.
+    measured: Option<(u64, usize)>,
 }
 
 impl Reader {
@@ -49,6 +54,7 @@ impl Reader {
             read,
             opener: None,
             asked: BTreeMap::new(),
+            share: Share::default(),
             lively: true,
             position: None,
             unannounced: None,
@@ -57,7 +63,7 @@ impl Reader {
             early: BTreeMap::new(),
             early_bytes: 0,
             unconsumed_bytes: 0,
-            page_entries: None,
+            measured: None,
         }
     }
 
@@ -132,19 +138,41 @@ impl Reader {
     }
 
     /// Whether there is room for a live page. One that is passed over is read later.
-    pub fn has_room(&self, tuning: &Tuning) -> bool {
-        self.unconsumed_bytes < tuning.read_ahead_bytes
-            && self.early_bytes < tuning.read_ahead_bytes / 2
+    pub fn has_room(&self, allowance: usize) -> bool {
+        self.unconsumed_bytes < allowance
+            && self.early_bytes < allowance / 2
             && self.early.len() < PAGES_EARLY
+    }
+
+    /// What the read holds, and expects of the pages that it has asked for.
+    pub fn held_bytes(&self) -> usize {
+        let expected = |range: &RangeInclusive<Seq>| match self.measured {
+            Some((_, entry_bytes)) => weight_of(entry_bytes * (range.end() - range.start() + 1) as usize),
+            None => PAGE_WEIGHT,
+        };
+        self.unconsumed_bytes + self.early_bytes + self.asked.values().map(expected).sum::<usize>()
     }
 
     /// Learns from a page that was asked for how many entries to ask for next.
     pub fn measure(&mut self, opened: &Opened) {
-        let entry_bytes = opened.page.payload_bytes().checked_div(opened.entries.len());
-        if let Some(entry_bytes) = entry_bytes {
-            // A little under a full page, so that few answers fall short and leave a sliver to fetch.
-            self.page_entries = Some((limits::PAGE_BYTES * 7 / 8 / entry_bytes.max(1)).max(1) as u64);
+        if let Some(entry_bytes) = opened.page.payload_bytes().checked_div(opened.entries.len()) {
+            self.measured = Some((opened.entries.len() as u64, entry_bytes.max(1)));
         }
+    }
+
+    /// How many entries to ask for in one page.
+    pub fn page_entries(&self, allowance: usize, link: &Link) -> u64 {
+        let is_squeezed = allowance < link.tuning.read_ahead_bytes.min(PAGE_WEIGHT);
+        let entries = match self.measured {
+            None if is_squeezed => GROWTH,
+            None => u64::MAX,
+            Some((last, entry_bytes)) if is_squeezed => {
+                (GROWTH * last).min((allowance / 4 / entry_bytes) as u64)
+            }
+            // A little under a full page, so that few answers fall short and leave a sliver to fetch.
+            Some((_, entry_bytes)) => (limits::PAGE_BYTES * 7 / 8 / entry_bytes) as u64,
+        };
+        entries.min(link.tuning.page_entries.into()).max(1)
     }
 
     pub fn hold(&mut self, opened: Opened) {
@@ -203,10 +231,10 @@ impl Reader {
     }
 
     /// The next range to ask for: the start of the first gap, if there is room for it.
-    pub fn next_gap(&self, tuning: &Tuning) -> Option<RangeInclusive<Seq>> {
+    pub fn next_gap(&self, allowance: usize, link: &Link) -> Option<RangeInclusive<Seq>> {
         let (next, end) = (self.position?.checked_add(1)?, self.size.min(self.last()));
-        let at_once = if self.page_entries.is_some() { PAGES_ASKED } else { 1 };
-        if next > end || self.unconsumed_bytes >= tuning.read_ahead_bytes {
+        let at_once = if self.measured.is_some() && !link.is_thin() { PAGES_ASKED } else { 1 };
+        if next > end || self.unconsumed_bytes >= allowance {
             return None;
         }
         let held = self.early.iter().map(|(first, opened)| (*first, opened.end.left.size()));
@@ -220,9 +248,8 @@ impl Reader {
             }
             from = from.max(last + 1);
         }
-        let expected = self.unconsumed_bytes + self.early_bytes + self.asked.len() * PAGE_WEIGHT;
-        let has_room = self.asked.len() < at_once && expected < tuning.read_ahead_bytes;
-        let entries = self.page_entries.unwrap_or(u64::MAX).min(tuning.page_entries.into());
+        let has_room = self.asked.len() < at_once && self.held_bytes() < allowance;
+        let entries = self.page_entries(allowance, link);
         // The very next entry is always asked for, or pages that wait for it could fill all the room.
         (from <= to && (has_room || from == next)).then(|| from..=to.min(from + entries - 1))
     }

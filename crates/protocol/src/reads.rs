@@ -7,9 +7,10 @@ use crate::api::{Answer, Event, Id};
 use crate::calls::{NEVER, Stage};
 use crate::job::{Opened, Work};
 use crate::link::{Fault, Link};
-use crate::queries::{Asker, Open, Queries};
+use crate::queries::{Asker, HEAD, Open, Queries};
 use crate::read::{Read, ReadError, Start, weight};
-use crate::reader::Reader;
+use crate::read_ahead::Budget;
+use crate::reader::{PAGE_WEIGHT, Reader};
 use crate::view::View;
 use keelway_format::wire::{Query, Tag};
 use keelway_format::{NsId, Page, ProofError};
@@ -19,6 +20,8 @@ use std::{sync::Arc, time::Duration};
 
 /// Past this, pages that nobody asked for are not opened. Only their heads count.
 const OPENING_BYTES: usize = 64 << 20;
+/// Pages that come this close together keep the link busy.
+const FETCHING: Duration = Duration::from_secs(2);
 
 enum Recipient {
     Query(Tag),
@@ -41,6 +44,9 @@ pub(crate) struct Reads {
     pub queries: Queries,
     pub view: View,
     readers: BTreeMap<Id, Reader>,
+    budget: Budget,
+    /// When a page of entries that was asked for last came.
+    fetched_at: Option<Duration>,
     followers: BTreeSet<(NsId, Id)>,
     arrivals: VecDeque<Arrival>,
     /// The ticket of the first arrival. The rest count up from it.
@@ -64,13 +70,14 @@ impl Reads {
         }
         let mut reader = Reader::new(read);
         let Read { ns, ref access, to, follow, wait, timeout, .. } = reader.read;
+        let allowance = self.budget.allowance(&reader.share, self.readers.len() + 1, &link.tuning);
         let query = match reader.fixed_start() {
             _ if follow => Query::Follow,
             Some(from) => {
                 let wanted = to.map_or(u64::MAX, |to| to.saturating_sub(from - 1));
-                Query::Read { from, limit: wanted.min(link.tuning.page_entries.into()) as u32 }
+                Query::Read { from, limit: wanted.min(reader.page_entries(allowance, link)) as u32 }
             }
-            None => Query::Read { from: 1, limit: 0 },
+            None => HEAD,
         };
         let give_up = timeout.filter(|_| !wait).map_or(NEVER, |timeout| link.after(timeout));
         let mut open = Open::new(Asker::Reader(id), ns, query, access.clone());
@@ -78,6 +85,9 @@ impl Reads {
             open.known_size = cursor.seq;
         }
         reader.opener = Some(self.queries.ask(link, open, give_up));
+        if matches!(query, Query::Read { limit: 1.., .. }) && !wait {
+            self.budget.charge(&mut reader.share, allowance.min(PAGE_WEIGHT), &link.tuning);
+        }
         self.readers.insert(id, reader);
     }
 
@@ -90,7 +100,8 @@ impl Reads {
 
     /// Returns whether the read was open.
     pub fn close(&mut self, link: &mut Link, id: Id) -> bool {
-        let Some(reader) = self.readers.remove(&id) else { return false };
+        let Some(mut reader) = self.readers.remove(&id) else { return false };
+        self.budget.charge(&mut reader.share, 0, &link.tuning);
         self.followers.remove(&(reader.read.ns, id));
         if self.followers.is_empty() {
             self.audit_at = None;
@@ -123,6 +134,19 @@ impl Reads {
         self.take_arrivals(link)
     }
 
+    /// Gives more time to a page that waits only for the link, and returns whether it did.
+    pub fn extend(&mut self, link: &Link, tag: Tag) -> bool {
+        let is_busy =
+            link.is_carrying() || self.fetched_at.is_some_and(|at| link.now.elapsed < at + FETCHING);
+        let Some(call) = self.queries.calls.get_mut(tag) else { return false };
+        let waits = is_busy && call.stage() == Stage::Sent && matches!(call.what.asker, Asker::Reader(_));
+        if waits {
+            call.what.is_overdue = true;
+            self.queries.calls.set_give_up(tag, link.after(FETCHING));
+        }
+        waits
+    }
+
     pub fn is_following(&self, ns: NsId) -> bool {
         self.followers_of(ns).next().is_some()
     }
@@ -131,6 +155,9 @@ impl Reads {
     pub fn page(&mut self, link: &mut Link, tag: Tag, page: Arc<Page>) -> Result<(), Fault> {
         let Some(open) = self.queries.expecting(tag) else { return Ok(()) };
         open.check_page(&page)?;
+        if !page.runs.is_empty() {
+            self.fetched_at = Some(link.now.elapsed);
+        }
         self.queries.calls.set(tag, Stage::Answered);
         self.arrive(link, Recipient::Query(tag), page)
     }
@@ -143,7 +170,7 @@ impl Reads {
             opener.is_some_and(|call| call.stage() == Stage::Answered)
         };
         let granted: Vec<Id> = self.followers_of(ns).filter(is_granted).collect();
-        let has_room = |id| self.readers.get(id).is_some_and(|reader| reader.has_room(&link.tuning));
+        let has_room = |id: &Id| self.has_room(link, *id);
         if self.opening_bytes < OPENING_BYTES && granted.iter().any(has_room) {
             return self.arrive(link, Recipient::Followers(granted), page);
         }
@@ -217,6 +244,14 @@ impl Reads {
         self.audit_at.unwrap_or(NEVER)
     }
 
+    fn allowance(&self, link: &Link, reader: &Reader) -> usize {
+        self.budget.allowance(&reader.share, self.readers.len(), &link.tuning)
+    }
+
+    fn has_room(&self, link: &Link, id: Id) -> bool {
+        self.readers.get(&id).is_some_and(|reader| reader.has_room(self.allowance(link, reader)))
+    }
+
     fn followers_of(&self, ns: NsId) -> impl Iterator<Item = Id> {
         self.followers.range((ns, Id(0))..=(ns, Id(u64::MAX))).map(|(_, id)| *id)
     }
@@ -285,13 +320,12 @@ impl Reads {
 
     /// A follow that is not granted only learns the size, and must show its right to read up to it.
     fn take_live(&mut self, link: &mut Link, id: Id, is_granted: bool, opened: Result<Opened, ReadError>) {
+        let has_room = self.has_room(link, id);
         let Some(reader) = self.readers.get_mut(&id) else { return };
         reader.lively = true;
         match opened {
             Err(fork) => return self.end(link, id, Err(fork)),
-            Ok(opened) if is_granted && reader.has_started() && reader.has_room(&link.tuning) => {
-                reader.hold(opened)
-            }
+            Ok(opened) if is_granted && reader.has_started() && has_room => reader.hold(opened),
             Ok(opened) => reader.grow(opened.page.head.item.size),
         }
         self.advance(link, id);
@@ -300,6 +334,13 @@ impl Reads {
     fn take_answer(&mut self, link: &mut Link, id: Id, tag: Tag, opened: Opened) -> Result<(), Fault> {
         let Some(reader) = self.readers.get_mut(&id) else { return Ok(()) };
         let size = opened.page.head.item.size;
+        let is_follows_opener = reader.read.follow && reader.opener == Some(tag);
+        let asked_for_head = self.queries.calls.get(tag).is_some_and(|call| call.what.query == HEAD);
+        if is_follows_opener && asked_for_head && size > 0 {
+            // The namespace exists, though the follow was told otherwise.
+            reader.opener = self.queries.replace(link, tag, Query::Follow);
+            return Ok(());
+        }
         if !reader.has_started() {
             if size == 0 && reader.read.wait {
                 self.queries.calls.set(tag, Stage::Resting(link.after(link.tuning.poll_every)));
@@ -311,7 +352,7 @@ impl Reads {
             reader.start(&opened.page.head);
         }
         let mut withheld = false;
-        if reader.read.follow && reader.opener == Some(tag) {
+        if is_follows_opener {
             self.queries.calls.keep_open(tag);
             if self.audited == Some((id, true)) {
                 self.audited = Some((id, false));
@@ -333,6 +374,7 @@ impl Reads {
 
     /// Delivers what can be delivered, and asks for what is missing.
     fn advance(&mut self, link: &mut Link, id: Id) {
+        let reads = self.readers.len();
         let Some(reader) = self.readers.get_mut(&id) else { return };
         if let Some((head, cursor)) = reader.announce() {
             link.emit(Event::Started(id, head, cursor));
@@ -345,7 +387,8 @@ impl Reads {
                 Err(error) => return self.end(link, id, Err(error)),
             }
         }
-        while let Some(range) = reader.next_gap(&link.tuning) {
+        let allowance = self.budget.allowance(&reader.share, reads, &link.tuning);
+        while let Some(range) = reader.next_gap(allowance, link) {
             let Read { ns, ref access, follow, timeout, .. } = reader.read;
             let query = Query::Read { from: *range.start(), limit: (range.end() - range.start() + 1) as u32 };
             let give_up = timeout
@@ -355,5 +398,7 @@ impl Reads {
                 self.queries.ask(link, Open::new(Asker::Reader(id), ns, query, access.clone()), give_up);
             reader.asked.insert(tag, range);
         }
+        let held_bytes = reader.held_bytes();
+        self.budget.charge(&mut reader.share, held_bytes, &link.tuning);
     }
 }

@@ -165,14 +165,14 @@ impl Writes {
                 [Err(why)] => self.finish(link, tag, Outcome::Refused(why), None),
                 _ => return Err(Fault::lie("it called a valid write invalid")),
             },
-            Decline::NotYet(NotYet::PredecessorMissing) => self.retry(link, tag, Doubt::NoAnswer, 0),
+            Decline::NotYet(NotYet::PredecessorMissing) => self.wait_turn(link, tag, Doubt::NoAnswer, 0),
             Decline::NotYet(why) => {
                 if let NotYet::DeadlineTooFar { now } = why {
                     slow_clock(link, write.body.ns, now);
                 }
                 self.finish(link, tag, Outcome::NotYet(why), None);
             }
-            Decline::Busy { retry_ms } => self.retry(link, tag, Doubt::Busy, retry_ms),
+            Decline::Busy { retry_ms } => self.wait_turn(link, tag, Doubt::Busy, retry_ms),
             Decline::Unavailable => self.retry(link, tag, Doubt::Unavailable, 0),
             _ => return Err(Fault::lie("it answered a write as if it were a read")),
         }
@@ -288,6 +288,15 @@ impl Writes {
         let mut behind = writer.open.split_off(&tag);
         behind.remove(&tag);
         behind
+    }
+
+    /// A node that turns some writes away while it saves others is busy, not broken. Leaving it would send
+    /// every open write again, to a node that has the same leader.
+    fn wait_turn(&mut self, link: &mut Link, tag: Tag, doubt: Doubt, hint_ms: u32) {
+        if link.is_progressing() {
+            self.calls.excuse(tag);
+        }
+        self.retry(link, tag, doubt, hint_ms);
     }
 
     fn retry(&mut self, link: &mut Link, tag: Tag, doubt: Doubt, hint_ms: u32) {

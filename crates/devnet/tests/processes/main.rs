@@ -5,6 +5,7 @@ mod command;
 mod damage;
 mod faults;
 mod http;
+mod interruptions;
 mod newcomers;
 mod ports;
 mod support;

@@ -122,6 +122,9 @@ impl Committee {
                     (self.chain.clone(), node(self.leader).key, self.head(ns).item.size);
                 Reply::Located { tag, location: Box::new(Location { chain, leader, members, size }) }
             }
+            Query::Follow if policy.is_none() => {
+                Reply::Declined { tag, why: Decline::NotYet(NotYet::NoNamespace) }
+            }
             _ if token.is_some_and(|token| !in_time.contains(&token.expires)) => {
                 Reply::Declined { tag, why: Decline::TokenTime { now: self.time } }
             }

@@ -1,7 +1,7 @@
 //! Where a read may start: never past the log's end by a cursor, and past a trim only if it asks to.
 
 use crate::world::{World, editing};
-use keelway_format::wire::Reply;
+use keelway_format::wire::{Query, Reply, Request};
 use keelway_format::*;
 use keelway_protocol::*;
 
@@ -108,4 +108,23 @@ fn a_trim_after_the_first_entry_is_an_error_for_the_earliest_start_too() {
         (&world.entries(id)[..], world.ended(id)),
         (&world.log()[..7], Some(Err(ReadError::Trimmed { floor: 15 })))
     );
+}
+
+#[test]
+fn a_follow_believes_only_a_head_that_its_namespace_is_absent() {
+    let mut world = World::new(&["bad"]);
+    let mut lies = 1..3;
+    world.intercept = Box::new(move |request| match *request {
+        Request::Query { tag, query: Query::Follow, .. } if lies.next().is_some() => {
+            Some(vec![Reply::Declined { tag, why: Decline::NotYet(NotYet::NoNamespace) }])
+        }
+        _ => None,
+    });
+    let id = world.read(world.all().follow());
+    world.others_write(2);
+    world.run();
+    assert_eq!((&world.entries(id)[..], world.ended(id)), (world.log(), None));
+    let absent = Cursor { ns: NsId::default(), seq: 9, root: None };
+    let id = world.read(Read::new(absent.ns).start(Start::After(absent)).follow().wait());
+    assert_eq!(world.ended(id), Some(Err(ReadError::Behind { size: 0, seen: 9 })));
 }

@@ -3,6 +3,8 @@
 mod committee;
 mod connection;
 mod floors;
+mod interruptions;
+mod links;
 mod reading;
 mod time;
 mod world;

@@ -36,9 +36,16 @@ pub struct World {
     pub consuming: bool,
     /// How long each page or verdict takes to cross the link. They go one at a time.
     pub crossing: Duration,
+    /// Whether the socket tells the client of a reply that is still crossing.
+    pub trickles: bool,
     pub events: Vec<Event>,
     pub requests: Vec<Request>,
     pub url: String,
+    pub dialled: Vec<String>,
+    /// Whether a dial to this URL gets no answer.
+    pub is_hidden: fn(&str) -> bool,
+    /// How long every reply takes, however many are under way.
+    pub round_trip: Duration,
     client: Client,
     conn: Option<Conn>,
     follows: BTreeMap<Tag, NsId>,
@@ -53,11 +60,17 @@ impl World {
     }
 
     pub fn tuned(urls: &[&str], tuning: Tuning) -> Self {
+        Self::configured(Config {
+            urls: urls.iter().map(|url| url.to_string()).collect(),
+            discover: false,
+            tuning,
+        })
+    }
+
+    pub fn configured(config: Config) -> Self {
         let (committee, owner) = (Committee::new(EPOCH), key(1));
         let trust = Trust::new(committee.founding.id());
         let first = FirstPolicy::plain(trust.network(), owner.public(), "auction");
-        let config =
-            Config { urls: urls.iter().map(|url| url.to_string()).collect(), discover: false, tuning };
         let mut world = Self {
             client: Client::new(config, trust.clone(), [7; 32]),
             ns: first.id(),
@@ -72,10 +85,14 @@ impl World {
             intercept: Box::new(|_| None),
             consuming: true,
             crossing: Duration::ZERO,
+            trickles: false,
             wire: VecDeque::new(),
             events: Vec::new(),
             requests: Vec::new(),
             url: String::new(),
+            dialled: Vec::new(),
+            is_hidden: |_| false,
+            round_trip: Duration::ZERO,
             conn: None,
             follows: BTreeMap::new(),
             inputs: Vec::new(),
@@ -114,6 +131,16 @@ impl World {
 
     pub fn cut_connection(&mut self) {
         self.inputs.extend(self.conn.take().map(|conn| Input::Closed(conn, "reset".into())));
+    }
+
+    /// Ends the client, as closing it does.
+    pub fn stop(&mut self) {
+        let (now, mut outputs) = (self.now(), Vec::new());
+        let commands = self.inputs.drain(..).filter(|input| matches!(input, Input::Command(..)));
+        commands.for_each(|input| self.client.handle(now, input));
+        self.client.stop(&mut outputs);
+        let event = |output| if let Output::Event(event) = output { Some(event) } else { None };
+        self.events.extend(outputs.into_iter().filter_map(event));
     }
 
     pub fn run_for(&mut self, time: Duration) {
@@ -209,6 +236,7 @@ impl World {
         while let Some((_, input)) = self.wire.pop_front_if(|(at, _)| *at <= self.elapsed) {
             self.inputs.push(input);
         }
+        self.inputs.extend(self.conn.filter(|_| self.trickles && !self.wire.is_empty()).map(Input::Carried));
         std::mem::take(&mut self.inputs).into_iter().for_each(|input| self.client.handle(now, input));
         self.client.poll(now, &mut outputs);
         assert!(self.client.deadline() > Some(self.elapsed), "a poll leaves nothing due");
@@ -219,7 +247,10 @@ impl World {
                     (self.conn, self.url) = (Some(conn), url);
                     self.follows.clear();
                     self.wire.clear();
-                    self.serve(Request::Ping, &mut writes);
+                    self.dialled.push(self.url.clone());
+                    if !(self.is_hidden)(&self.url) {
+                        self.serve(Request::Ping, &mut writes);
+                    }
                 }
                 Output::Send(conn, request) if self.conn == Some(conn) => {
                     self.requests.push(request.clone());
@@ -290,7 +321,8 @@ impl World {
         let Some(conn) = self.conn else { return };
         let replies = if self.url.starts_with("bad") { (self.tamper)(reply) } else { vec![reply] };
         for reply in replies {
-            let start = self.wire.back().map_or(self.elapsed, |(at, _)| *at);
+            let start =
+                self.wire.back().map_or(self.elapsed, |(at, _)| *at).max(self.elapsed + self.round_trip);
             let is_bulky = matches!(reply, Reply::Page { .. } | Reply::Verdicts(_));
             self.wire
                 .push_back((if is_bulky { start + self.crossing } else { start }, Input::Reply(conn, reply)));

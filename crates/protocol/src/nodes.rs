@@ -1,0 +1,88 @@
+//! The nodes that a client knows, and the order in which it tries them.
+//!
+//! The user's URLs may be the only ones that work, as behind a load balancer, and the ones that nodes name
+//! may be the only ones left, once the first nodes have retired. So the two kinds take turns.
+
+/// The most URLs that are kept of those that nodes have named.
+const HEARD: usize = 64;
+const URL_BYTES: usize = 2048;
+
+pub(crate) struct Nodes {
+    given: Ring,
+    heard: Ring,
+    /// The node in use, or the next to try.
+    current: String,
+}
+
+#[derive(Default)]
+struct Ring {
+    urls: Vec<String>,
+    next: usize,
+}
+
+impl Ring {
+    fn has(&self, url: &str) -> bool {
+        self.urls.iter().any(|known| known == url)
+    }
+
+    fn turn(&mut self) -> Option<String> {
+        let at = self.next.checked_rem(self.urls.len())?;
+        self.next = at + 1;
+        Some(self.urls[at].clone())
+    }
+}
+
+impl Nodes {
+    pub fn new(urls: Vec<String>) -> Self {
+        let mut given = Ring { urls, next: 0 };
+        let current = given.turn().expect("a client needs a node's URL");
+        Self { given, heard: Ring::default(), current }
+    }
+
+    pub fn count(&self) -> usize {
+        self.given.urls.len() + self.heard.urls.len()
+    }
+
+    pub fn current(&self) -> &str {
+        &self.current
+    }
+
+    /// Chooses the node to try after a connection that had worked. `may_return` says whether the same URL
+    /// will do, as it will if the connection was merely closed.
+    pub fn start_over(&mut self, may_return: bool) {
+        self.choose(may_return || self.given.urls.len() > 1 || !self.given.has(&self.current));
+    }
+
+    /// Chooses the node to try after one that did not work.
+    pub fn try_another(&mut self) {
+        self.choose(!self.given.has(&self.current));
+    }
+
+    fn choose(&mut self, is_givens_turn: bool) {
+        let ring =
+            if is_givens_turn || self.heard.urls.is_empty() { &mut self.given } else { &mut self.heard };
+        let url = ring.turn().filter(|url| *url != self.current).or_else(|| ring.turn());
+        self.current = url.expect("the ring is not empty");
+    }
+
+    /// Makes a known URL the next to be tried.
+    pub fn prefer(&mut self, url: &str) {
+        self.current = url.into();
+    }
+
+    /// Adds a URL that a node named, and says whether it is now known. A client that was given only
+    /// TLS URLs takes no others. The URL that was named longest ago makes way.
+    pub fn admit(&mut self, url: &str) -> bool {
+        let is_tls = |url: &str| url.starts_with("https://") || url.starts_with("wss://");
+        if self.given.has(url) || self.heard.has(url) {
+            return true;
+        } else if url.len() > URL_BYTES || (!is_tls(url) && self.given.urls.iter().all(|known| is_tls(known)))
+        {
+            return false;
+        } else if self.heard.urls.len() == HEARD {
+            self.heard.urls.remove(0);
+        }
+        self.heard.urls.push(url.into());
+        true
+    }
+}

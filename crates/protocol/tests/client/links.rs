@@ -1,0 +1,153 @@
+//! Thin, long and guarded links cost a client time, and nothing else.
+
+use crate::committee::key;
+use crate::world::{TIMEOUT, World};
+use keelway_format::wire::{Query, Reply, Request};
+use keelway_format::*;
+use keelway_protocol::*;
+use std::time::Duration;
+
+const fn secs(count: u64) -> Duration {
+    Duration::from_secs(count)
+}
+
+fn discovering(url: &str) -> World {
+    World::configured(Config::new(vec![url.into()]))
+}
+
+#[test]
+fn pages_that_take_longer_than_every_limit_arrive_on_one_connection() {
+    let mut world = World::new(&["one", "other"]);
+    (world.crossing, world.trickles) = (secs(45), true);
+    world.others_write(100);
+    let id = world.command(Command::Read(world.all()));
+    world.run_for(secs(1000));
+    assert!(world.entries(id) == world.log());
+    assert_eq!((world.ended(id), world.faults()), (Some(Ok(())), vec![]));
+}
+
+#[test]
+fn a_message_that_never_ends_does_not_hold_the_client() {
+    let mut world = World::new(&["one", "other"]);
+    (world.crossing, world.trickles) = (secs(10_000), true);
+    let id = world.command(Command::Read(world.all()));
+    world.run_for(secs(400));
+    assert_eq!(world.ended(id), Some(Err(ReadError::Timeout(Doubt::NoAnswer))));
+}
+
+#[test]
+fn a_page_does_not_time_out_behind_the_clients_other_pages() {
+    let mut world = World::new(&["one", "other"]);
+    world.crossing = Duration::from_millis(500);
+    world.others_write(6);
+    let ids: Vec<Id> = (0..100).map(|_| world.command(Command::Read(world.all()))).collect();
+    world.run_for(secs(200));
+    assert!(ids.iter().all(|id| world.entries(*id) == world.log()));
+    assert_eq!(world.faults(), []);
+}
+
+#[test]
+fn a_long_round_trip_is_learned_from_the_dial() {
+    let mut world = World::new(&["one"]);
+    world.round_trip = Duration::from_millis(1400);
+    for seq in 2..6 {
+        assert_eq!(world.bid(), Outcome::Saved(seq));
+    }
+    world.round_trip = secs(2);
+    for seq in 6..10 {
+        assert_eq!(world.bid(), Outcome::Saved(seq));
+    }
+    assert_eq!(world.faults(), []);
+}
+
+#[test]
+fn a_node_that_is_busy_and_saves_other_writes_is_kept() {
+    let mut world = World::new(&["bad", "other"]);
+    world.intercept = Box::new(|request| match request {
+        Request::Write { tag, write } if write.payload().is_some_and(|payload| payload == "unlucky") => {
+            Some(vec![Reply::Declined { tag: *tag, why: Decline::Busy { retry_ms: 50 } }])
+        }
+        _ => None,
+    });
+    world.command(Command::Write { draft: world.draft("unlucky"), timeout: TIMEOUT });
+    for _ in 0..100 {
+        world.command(Command::Write { draft: world.draft("bid"), timeout: TIMEOUT });
+        world.run_for(Duration::from_millis(100));
+    }
+    assert_eq!((world.faults(), world.log().len()), (vec![], 101));
+    world.run();
+    assert_eq!(
+        (world.faults(), world.log().len()),
+        (vec![Fault::Stalled], 102),
+        "it is left once nothing moves"
+    );
+}
+
+#[test]
+fn the_users_url_is_dialled_before_members_that_may_be_hidden() {
+    let mut world = discovering("balancer");
+    world.is_hidden = |url| url != "balancer";
+    world.ask(Question::Locate).unwrap();
+    world.cut_connection();
+    assert_eq!(world.bid(), Outcome::Saved(2));
+    assert_eq!(world.dialled, ["balancer"; 2]);
+
+    world.is_hidden = |_| true;
+    world.cut_connection();
+    world.run_for(secs(60));
+    assert_eq!(world.dialled[2..7], ["balancer", "member0", "balancer", "member1", "balancer"]);
+}
+
+#[test]
+fn an_idle_client_hears_of_new_nodes_before_the_old_ones_are_gone() {
+    let mut world = discovering("member0");
+    assert_eq!(world.bid(), Outcome::Saved(2));
+    world.committee.replace_members();
+    world.run_for(secs(300));
+    world.is_hidden = |url| url < "member3";
+    world.cut_connection();
+    assert_eq!((world.bid(), &*world.url), (Outcome::Saved(3), "member3"));
+
+    world.committee.replace_members();
+    world.cut_connection();
+    world.run();
+    world.is_hidden = |url| url < "member6";
+    world.cut_connection();
+    world.run_for(secs(200));
+    assert_eq!((world.bid(), &*world.url), (Outcome::Saved(4), "member6"));
+}
+
+#[test]
+fn a_node_is_not_left_because_the_roster_does_not_answer() {
+    let mut world = discovering("bad");
+    world.intercept = Box::new(|request| matches!(request, Request::Query { .. }).then(Vec::new));
+    world.run_for(secs(1000));
+    let is_scout = |request: &&Request| matches!(request, Request::Query { query: Query::Locate, .. });
+    assert!((3..7).contains(&world.requests.iter().filter(is_scout).count()));
+    assert_eq!(world.faults(), []);
+}
+
+#[test]
+fn many_stalled_consumers_share_one_budget_and_each_can_still_finish() {
+    const BUDGET: usize = 4 << 20;
+    let mut world = World::tuned(&["good"], Tuning { all_read_ahead_bytes: BUDGET, ..Tuning::default() });
+    world.consuming = false;
+    (0..40).for_each(|_| world.others_do(Action::data(vec![0; 20_000])));
+    let follow = Read::new(world.ns).key(&key(1)).follow();
+    let ids: Vec<Id> = (0..30).map(|_| world.command(Command::Read(follow.clone()))).collect();
+    world.run();
+    let held = |world: &World, id| {
+        let batches = world.events.iter().filter_map(|event| match event {
+            Event::Entries(of, batch) if *of == id => Some(batch.weight()),
+            _ => None,
+        });
+        batches.sum::<usize>()
+    };
+    let all: usize = ids.iter().map(|id| held(&world, *id)).sum();
+    assert!(all < 3 * BUDGET, "{all} of a backlog that weighs {}", 30 * 40 * 40_000);
+
+    world.consuming = true;
+    world.command_under(ids[29], Command::Consumed { bytes: held(&world, ids[29]) });
+    world.run();
+    assert!(world.entries(ids[29]) == world.log());
+}
