@@ -83,7 +83,7 @@ impl Clock {
 
     /// The time from which to set a token's expiry.
     pub fn for_token(&self, now: Now, ns: NsId) -> Time {
-        self.for_tokens.time(now, ns).unwrap_or(self.heard(now).min(self.latest(now, ns)))
+        self.for_tokens.time(now, ns).unwrap_or(self.heard(now)).min(self.latest(now, ns))
     }
 
     /// The latest time that is believed on a node's word.

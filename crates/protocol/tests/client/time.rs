@@ -1,7 +1,7 @@
 //! A node's word on the time gets nothing signed for the future.
 
 use crate::world::{TIMEOUT, World, YEAR_MS, editing};
-use keelway_format::wire::Reply;
+use keelway_format::wire::{Reply, Request};
 use keelway_format::*;
 use keelway_protocol::*;
 use std::time::Duration;
@@ -10,6 +10,25 @@ impl World {
     fn true_time(&self) -> Time {
         self.log_time.plus_ms(self.elapsed.as_millis() as u64)
     }
+}
+
+#[test]
+fn no_token_is_signed_for_a_date_that_a_gateway_names() {
+    let mut world = World::new(&["bad", "good"]);
+    let now = world.wall.plus_ms(YEAR_MS);
+    world.intercept = Box::new(move |request| match *request {
+        Request::Query { tag, token: Some(_), .. } => {
+            Some(vec![Reply::Declined { tag, why: Decline::TokenTime { now } }])
+        }
+        _ => None,
+    });
+    let id = world.read(world.all());
+    assert_eq!(world.entries(id), world.log());
+    let expiries = world.requests.iter().filter_map(|request| match request {
+        Request::Query { token, .. } => Some(token.as_ref()?.expires),
+        _ => None,
+    });
+    assert!(expiries.max().unwrap() < world.true_time().plus_ms(11 * 60_000));
 }
 
 #[test]
