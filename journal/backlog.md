@@ -15,3 +15,5 @@ Only the last was built.
 | **The committee that keeps the most gives way** | Chosen. Each gets all that it needs, or as much as any other. |
 
 The bound is 128 MiB. With 24 committees waiting, each keeps about 5 MiB, which is half a second of 40,000 bids a second for a follower that is only late.
+
+One run of the same trial on a busy host, with a debug build: 20 s after 1,440 MiB were written, the survivors held 210 and 185 MiB, against 12 and 10 MiB with all three up.

@@ -23,6 +23,8 @@ The policy hash commits to the stand-in itself, so none can be swapped for anoth
 The version is the issuer's, so a guest cannot choose the old rule. It sits in the top bits of the expiry because that is the only field in which 0.2.0 decodes any value.
 An old invitation is misread only if it expires between the years 10,889 and 19,809.
 
+After 400,000 bids under one invitation and 30 s of quiet, the lot's next write took 15 ms and another lot's 11 ms, in one run of a debug build on a busy host.
+
 ## What remains
 - Entries with old invitations keep their hashes, since their heads are certified. Their repeats count toward the policy's limit.
 - A named ID is unique for ever, and a member must tell its retry from a conflict. So members keep 24 bytes of its payload's hash, which no reader is sent.

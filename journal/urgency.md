@@ -31,3 +31,7 @@ their revocation must work on a full disk too. A rate would be unbounded over ti
 So the allowance is for a run of such changes in the log: every member derives it, and a namespace that takes no data cannot renew it.
 
 A wrong guess: revocations first counted toward the policy's limit. The simulator's script then showed that revoking everybody in a full policy used up the room kept for settings.
+
+## Measured
+One run each, of a debug build on a busy host. Beside a stranger's flood of long revocations, the owner's revocation had a median of 4 ms, against 5 ms beside as much data, and there was no election.
+An extension sent 499 ms before the end, into a rush of 192,000 bids, was saved after 110 ms. The blocked app stored none of its lists.
