@@ -40,3 +40,12 @@ On the same relay, 1 MB in 1,000 entries arrived in 19 s over one connection, be
 Grants check that each key is a point of the curve, so that a secret key cannot be published by mistake. Decoding a point with the library takes
 150 µs, which is 30 s for 200,000 bidders. A Jacobi symbol gives the same answer in 32 µs. The test for the prime-order subgroup takes 1.5 ms,
 and is kept for lists of up to 16 keys.
+
+## What the budget for reading cost
+
+Past the budget, a read starts with the head alone, so a quiet namespace takes two questions. For 3,000 namespaces of two entries, processor time
+went from 2.9 to 3.1 s up to 4.0 to 4.2 s. The answers of one batch all carry one certificate, which was checked for each. Checking it once brought
+that to 2.1 to 2.8 s, and a follow of them from 3.7 to 4.2 s down to 1.4 to 2.1 s.
+
+One writer and one reader cost what they did: medians of eight alternating runs of 50,000 writes were 150 µs a write and 8.3 µs an entry before,
+and 149 and 7.8 after. The host's load average was about 30, and single runs were up to a quarter away from the median.

@@ -59,6 +59,14 @@ void describe("links", { concurrency: true }, () => {
     });
   }
 
+  test("at 512 kbit/s, a follow gets all of a burst of 1 MB", async (t) => {
+    const { bus, ns } = await over(t, { downBytesPerS: 64_000 });
+    const following = texts(await bus.read(ns, { follow: true }), 1000);
+    const payloads = numbers(1000).map((text) => text.padEnd(1000));
+    await fill(t, ns, payloads);
+    assert.deepEqual(await following, payloads);
+  });
+
   test("a node that froze before a read is not given the time that a page may take", async (t) => {
     const wire = await Wire.to(t, dev.urls[0]!);
     const bus = await client(t, { urls: [wire.url, dev.urls[1]!], timeoutMs: 10_000 });

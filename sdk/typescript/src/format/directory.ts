@@ -3,11 +3,12 @@
  * committees, and every later charter comes in a handover that the committee before it certified.
  */
 
+import { equalBytes } from "@noble/curves/utils.js";
 import { bytes, type Codec, decode, encode, type Hash, Output, toBytes, u16 } from "./codec.js";
 import { Domain, hashing } from "./hash.js";
 import { message, verify } from "./signature.js";
 import { climb, type Placed, ProofError } from "./tree.js";
-import { bitsOf, type Certificate, certified, type Certified, Charter, FirstPolicy } from "./types.js";
+import { bitsOf, Certificate, certified, type Certified, Charter, FirstPolicy } from "./types.js";
 import { Handover, Head, LIMITS, NsId, type Proof, Receipt, Statement } from "./types.js";
 import { namespaceId } from "./write.js";
 
@@ -42,6 +43,7 @@ export class Directory {
   readonly network: string;
   /** Each committee's generations from 0, without a gap. A founding charter has no handover. */
   private readonly committees = new Map<string, { charter: Charter; handover?: Handover }[]>();
+  private last: { encoded: Uint8Array; checked: Promise<void> } | undefined;
 
   /** The caller compares `network` with the ID that it trusts. */
   constructor(private readonly founding: Uint8Array) {
@@ -75,10 +77,14 @@ export class Directory {
     return { committee, generation: (this.committees.get(committee)?.length ?? 1) - 1 };
   }
 
-  /** Checks a certificate's signatures. */
+  /** Checks a certificate's signatures. The answers from one batch come in a row, and share one check. */
   async verify(certificate: Certificate): Promise<void> {
     const { committee, generation } = certificate.statement;
-    await this.verifyUnder(this.charter(committee, generation), certificate);
+    const encoded = encode(Certificate, certificate);
+    if (!this.last || !equalBytes(this.last.encoded, encoded)) {
+      this.last = { encoded, checked: this.verifyUnder(this.charter(committee, generation), certificate) };
+    }
+    await this.last.checked;
   }
 
   /** Checks a handover and adds it. */
