@@ -10,7 +10,7 @@ import { invite, Key, saved, type Written } from "keelway";
 import { folderStore } from "keelway/node";
 import { decode, encode } from "../src/format/codec.js";
 import { Domain, hashing } from "../src/format/hash.js";
-import { Action, Write } from "../src/format/types.js";
+import { Action, type Request, Write } from "../src/format/types.js";
 import { sign } from "../src/format/write.js";
 import { behind, client, dev, home, numbers, owner, texts } from "./network.js";
 import { Wire } from "./wire.js";
@@ -105,22 +105,15 @@ test("a write made offline is in the outbox, and its lifetime starts at the call
   assert.deepEqual(await texts(second.read(ns)), ["kept"]);
 });
 
-test("a write is not refused for its predecessor's sake while a copy of it could land", async (t) => {
+test("a write is not refused for its predecessor's sake once a copy of it has left", async (t) => {
   const [bus, guest] = [await client(t), await Key.generate()];
   const ns = await bus.create(t.name);
   saved(await bus.grant(ns, guest.public));
-  const copies: Uint8Array[] = [];
-  const { bus: guests } = await behind(
-    t,
-    {
-      request(request) {
-        if (request.kind === "write") copies.push(request.write.slice());
-        return [request];
-      },
-      reply: (reply) => (reply.kind === "verdicts" && copies.length < 2 ? [] : [reply]),
-    },
-    { key: guest },
-  );
+  // The gateway keeps the second write, and passes on the first once it has both.
+  const held: Request[] = [];
+  const request = (request: Request) =>
+    request.kind !== "write" ? [request] : held.push(request) === 2 ? held.slice(0, 1) : [];
+  const { bus: guests } = await behind(t, { request }, { key: guest });
   const writer = guests.writer(ns, { invitation: await invite(owner, ns, guest.public, { expires: 1 }) });
   const [first, second] = await Promise.all([writer.write("0"), writer.write("1")]);
   assert.deepEqual([first, second].map(fate), ["refused invitation_expired", "not_yet predecessor_missing"]);

@@ -137,6 +137,7 @@ test("it pages back to entry 1, and follows a revocation", async () => {
   assert.equal(await page.locator(":focus").textContent(), "First");
   await page.getByRole("link", { name: "Follow" }).click();
   keelway(["key", "new", "alice"]);
+  keelway(["grant", lot, "alice"]);
   await sees("policy", `revoked at ${json("revoke", lot, "alice").seq}`);
 });
 
