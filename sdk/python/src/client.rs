@@ -1,14 +1,20 @@
 //! One connection. Namespaces are IDs here; Python resolves names.
 
-use crate::errors::{closed, connect_error, parse, read_error};
+use crate::errors::{Subject, connect_error, parse};
 use crate::key::{Key, seconds, time};
-use crate::reader::Feed;
-use crate::task::{Task, check_process, enter_runtime};
-use crate::writer::{Data, Lane, saved};
-use keelway_client::format::{Change, FirstPolicy, Grants, PublicKey, Role};
-use keelway_client::{Access, Client, Draft, Options, Read, Start};
+use crate::outcome::{Failure, Saved};
+use crate::reader::{Feed, Places, Source};
+use crate::session::Session;
+use crate::task::{Task, enter_runtime, is_forked};
+use crate::writer::{Data, Lane};
+use futures::{StreamExt, TryFutureExt, channel::oneshot, stream};
+use keelway_client::format::{Action, Change, FirstPolicy, Grants, NsId, Role};
+use keelway_client::{Access, Changes, Draft, Options, Read, Start, Written};
 use pyo3::{exceptions::PyValueError, prelude::*};
-use std::{sync::Mutex, time::Duration};
+use std::{sync::Arc, time::Duration};
+
+/// The most reads of one list that wait for their first head at a time.
+const READS_OPENING: usize = 256;
 
 /// The ID of the namespace that `owner` creates under `name`. It needs no connection.
 #[pyfunction]
@@ -41,12 +47,42 @@ enum Value {
 }
 
 #[pyclass(frozen, module = "keelway._native")]
-pub struct Connection(Mutex<Option<Client>>);
+pub struct Connection(Arc<Session>);
 
 impl Connection {
-    fn client(&self) -> PyResult<Client> {
-        check_process()?;
-        self.0.lock().expect("no holder panics").clone().ok_or_else(closed)
+    /// Takes the write now. The task only waits for its outcome.
+    fn send(&self, draft: Draft) -> PyResult<impl Future<Output = PyResult<Saved>> + use<>> {
+        let (done, result) = self.reporter(draft.ns, draft.id.clone());
+        self.0.open()?.send_with(draft, done);
+        Ok(result)
+    }
+
+    fn change_all(&self, ns: &str, key: &Key, changes: Changes, id: Option<String>) -> PyResult<Task> {
+        let (client, ns, key) = (self.0.open()?.clone(), parse(ns)?, key.0.clone());
+        let changes = changes.named(write_id(id)?);
+        let (done, result) = self.reporter(ns, changes.id().map(Into::into));
+        let _runtime = enter_runtime()?;
+        self.0.changes.spawn(async move { done(client.change_all(ns, &key, &changes).await) });
+        Ok(Task::new(result))
+    }
+
+    /// A callback for one outcome, and the wait for it. The callback holds the session.
+    fn reporter(
+        &self,
+        ns: NsId,
+        name: Option<String>,
+    ) -> (impl FnOnce(Written) + Send + use<>, impl Future<Output = PyResult<Saved>> + use<>) {
+        let ((sender, receiver), session) = (oneshot::channel(), self.0.clone());
+        let done = move |written: Written| {
+            let failure = Failure::none(ns, name);
+            failure.see(0, &written);
+            drop(sender.send((failure, written, session)));
+        };
+        let result = async move {
+            let (failure, written, session) = receiver.await.expect("each write gets its outcome");
+            failure.result(written, session.client.trust())
+        };
+        (done, result)
     }
 }
 
@@ -56,46 +92,44 @@ impl Connection {
     fn new(urls: Vec<String>, network: &str, timeout: f64) -> PyResult<Self> {
         let timeout = Duration::try_from_secs_f64(timeout)
             .map_err(|_| PyValueError::new_err("timeout is a number of seconds, 0 or more"))?;
-        check_process()?;
-        let _runtime = enter_runtime();
-        let client = Client::start(Options { timeout, ..Options::new(urls, parse(network)?) });
-        Ok(Self(Mutex::new(Some(client.map_err(connect_error)?))))
+        Session::start(Options { timeout, ..Options::new(urls, parse(network)?) }).map(Self)
     }
 
     fn ready(&self) -> PyResult<Task> {
-        let client = self.client()?;
-        Ok(Task::new(async move { client.ready().await.map_err(connect_error) }))
+        self.0.ask(|client| async move { client.ready().await.map_err(connect_error) })
     }
 
-    fn close(&self) {
-        self.0.lock().expect("no holder panics").take();
+    /// Closes now. The task, if there is one, waits for the open writes. A forked child has none.
+    fn close(&self) -> Option<Task> {
+        self.0.close();
+        (!is_forked()).then(|| Task::new(self.0.clone().flush()))
     }
 
     fn url(&self) -> PyResult<Option<String>> {
-        Ok(self.client()?.url())
+        Ok(self.0.open()?.url())
     }
 
     fn time(&self, ns: &str) -> PyResult<Task> {
-        let (client, ns) = (self.client()?, parse(ns)?);
-        Ok(Task::new(async move { client.time(ns).await.map(seconds).map_err(connect_error) }))
+        let ns = parse(ns)?;
+        self.0.ask(|client| async move { client.time(ns).await.map(seconds).map_err(connect_error) })
     }
 
-    fn dial_leader(&self, ns: &str) -> PyResult<Task> {
-        let (client, ns) = (self.client()?, parse(ns)?);
-        Ok(Task::new(async move {
-            client.dial_leader(ns).await.map_err(|error| read_error(error, client.trust()))
-        }))
+    fn dial_leader(&self, subject: Subject) -> PyResult<Task> {
+        self.0.ask(|client| async move {
+            client.dial_leader(subject.ns).await.map_err(|error| subject.error(error, client.trust()))
+        })
     }
 
     fn use_ticket(&self, ticket: &str) -> PyResult<()> {
-        self.client()?.use_ticket(parse(ticket)?);
+        self.0.open()?.use_ticket(parse(ticket)?);
         Ok(())
     }
 
     fn create(&self, name: &str, key: &Key) -> PyResult<Task> {
-        let client = self.client()?;
-        let (ns, pending) = client.create(&key.0, name);
-        Ok(Task::new(async move { saved(pending.await, None, client.trust()).map(|_| ns.to_string()) }))
+        let first = FirstPolicy::plain(self.0.client.network(), key.0.public(), name);
+        let ns = first.id();
+        let saved = self.send(Draft::shared(ns, key.0.clone(), Action::Create(first.into())))?;
+        Ok(Task::new(saved.map_ok(move |_| ns.to_string())))
     }
 
     fn write(
@@ -107,87 +141,120 @@ impl Connection {
         expect_seq: Option<u64>,
         invitation: Option<&str>,
     ) -> PyResult<Task> {
-        let client = self.client()?;
-        let mut draft =
-            Draft { id: id.clone(), expect_seq, ..Draft::shared(parse(ns)?, key.0.clone(), data.action()) };
+        let mut draft = Draft {
+            id: write_id(id)?,
+            expect_seq,
+            ..Draft::shared(parse(ns)?, key.0.clone(), data.action())
+        };
         if let Some(invitation) = invitation {
             draft = draft.invitation(parse(invitation)?);
         }
-        let pending = client.send(draft);
-        Ok(Task::new(async move { saved(pending.await, id, client.trust()) }))
+        self.send(draft).map(Task::new)
     }
 
-    fn grant(&self, ns: &str, key: &Key, keys: Vec<String>, role: &str) -> PyResult<Task> {
-        let (client, ns, key, keys) = (self.client()?, parse(ns)?, key.0.clone(), public_keys(&keys)?);
+    fn grant(
+        &self,
+        ns: &str,
+        key: &Key,
+        keys: Vec<String>,
+        role: &str,
+        id: Option<String>,
+    ) -> PyResult<Task> {
         let role = [Role::Reader, Role::Writer, Role::Inviter, Role::Admin]
             .into_iter()
             .find(|known| known.name() == role);
         let role =
             role.ok_or_else(|| PyValueError::new_err("role is 'reader', 'writer', 'inviter' or 'admin'"))?;
-        Ok(Task::new(async move { saved(client.grant(ns, &key, role, &keys).await, None, client.trust()) }))
+        let changes = Changes::of_keys(&key.public_keys(&keys)?, |keys| Change::Grant { role, keys });
+        self.change_all(ns, key, changes, id)
     }
 
-    fn revoke(&self, ns: &str, key: &Key, keys: Vec<String>, fall_after: Option<u64>) -> PyResult<Task> {
-        let (client, ns, key, keys) = (self.client()?, parse(ns)?, key.0.clone(), public_keys(&keys)?);
+    fn revoke(
+        &self,
+        ns: &str,
+        key: &Key,
+        keys: Vec<String>,
+        fall_after: Option<u64>,
+        id: Option<String>,
+    ) -> PyResult<Task> {
         let grants = match fall_after {
             None => Grants::Stand,
             Some(0) => Grants::Fall,
             Some(seq) => Grants::FallAfter(seq),
         };
-        Ok(Task::new(
-            async move { saved(client.revoke(ns, &key, &keys, grants).await, None, client.trust()) },
-        ))
+        let changes = Changes::of_keys(&key.public_keys(&keys)?, |keys| Change::Revoke { keys, grants });
+        self.change_all(ns, key, changes, id)
     }
 
-    fn change(&self, ns: &str, key: &Key, kind: &str, value: Option<Value>) -> PyResult<Task> {
+    fn change(
+        &self,
+        ns: &str,
+        key: &Key,
+        kind: &str,
+        value: Option<Value>,
+        id: Option<String>,
+    ) -> PyResult<Task> {
         let change = match (kind, value) {
             ("set_public", Some(Value::Flag(on))) => Change::SetPublic(on),
             ("set_open", Some(Value::Flag(on))) => Change::SetOpen(on),
             ("close", None) => Change::Close,
             ("close_at", None) => Change::CloseAt(None),
-            ("close_at", Some(Value::Real(at))) => Change::CloseAt(Some(time(at))),
+            ("close_at", Some(Value::Real(at))) => Change::CloseAt(Some(time(at)?)),
             ("trim", Some(Value::Whole(floor))) => Change::Trim { floor },
             ("delete", None) => Change::Delete,
             _ => return Err(PyValueError::new_err(format!("{kind} does not take this value"))),
         };
-        let client = self.client()?;
-        let pending = client.change(parse(ns)?, &key.0, change);
-        Ok(Task::new(async move { saved(pending.await, None, client.trust()) }))
+        self.change_all(ns, key, Changes::new(vec![change]), id)
     }
 
     fn writer(&self, ns: &str, key: &Key) -> PyResult<Lane> {
-        let client = self.client()?;
-        Ok(Lane::new(client.writer(parse(ns)?, &key.0), client.trust().clone()))
+        Lane::new(&self.0, parse(ns)?, &key.0)
     }
 
-    fn head(&self, ns: &str, key: Option<&Key>, token: Option<&str>) -> PyResult<Task> {
-        let (client, ns, access) = (self.client()?, parse(ns)?, access(key, token)?);
-        Ok(Task::new(async move {
-            let head = client.head(ns, access).await.map_err(|error| read_error(error, client.trust()))?.item;
-            PyResult::Ok(Head {
-                ns: ns.to_string(),
-                size: head.size,
-                root: head.root.to_string(),
-                time: seconds(head.time),
-            })
-        }))
+    fn head(&self, subject: Subject, key: Option<&Key>, token: Option<&str>) -> PyResult<Task> {
+        let access = access(key, token)?;
+        self.0.ask(|client| async move {
+            let head = client.head(subject.ns, access).await;
+            let head = head.map_err(|error| subject.error(error, client.trust()))?.item;
+            let (ns, root) = (head.ns.to_string(), head.root.to_string());
+            Ok(Head { ns, size: head.size, root, time: seconds(head.time) })
+        })
     }
 
-    fn read(&self, ns: &str, key: Option<&Key>, token: Option<&str>, range: Range) -> PyResult<Task> {
-        let Range(start, to, follow, wait) = range;
-        let from = match start {
-            Place::Seq(seq) => Start::At(seq),
-            Place::Text(text) if text == "last" => Start::Last,
-            Place::Text(text) if text == "next" => Start::Next,
-            Place::Text(cursor) => Start::After(parse(&cursor)?),
+    /// A lone read's failure to start is the task's. Those of a list come among the entries.
+    fn read(
+        &self,
+        subjects: Subjects,
+        key: Option<&Key>,
+        token: Option<&str>,
+        places: Option<&Places>,
+        range: Range,
+    ) -> PyResult<Task> {
+        let (Range(start, to, follow, wait), access) = (range, access(key, token)?);
+        let start = start.try_into()?;
+        let open = |subject: Subject| {
+            let from = places.and_then(|places| places.get(subject.ns)).map_or(start, Start::After);
+            let read = Read { access: access.clone(), from, to, follow, wait, ..Read::new(subject.ns) };
+            Source::open(self.0.clone(), subject, read)
         };
-        let read = Read { access: access(key, token)?, from, to, follow, wait, ..Read::new(parse(ns)?) };
-        let client = self.client()?;
-        Ok(Task::new(async move {
-            let reader = client.read(read).await.map_err(|error| read_error(error, client.trust()))?;
-            PyResult::Ok(Feed::new(reader, client.trust().clone()))
-        }))
+        let (is_lone, opening) = match subjects {
+            Subjects::One(subject) => (true, vec![open(subject)]),
+            Subjects::Many(subjects) => (false, subjects.into_iter().map(open).collect()),
+        };
+        self.0.ask(|_| async move {
+            let sources: Vec<_> = stream::iter(opening).buffered(READS_OPENING).collect().await;
+            if is_lone {
+                sources[0].check()?;
+            }
+            Ok(Feed::new(sources))
+        })
     }
+}
+
+#[derive(FromPyObject)]
+enum Subjects {
+    One(Subject),
+    Many(Vec<Subject>),
 }
 
 /// Start, end, follow and wait.
@@ -200,6 +267,21 @@ enum Place {
     Text(String),
 }
 
+impl TryFrom<Place> for Start {
+    type Error = PyErr;
+    fn try_from(place: Place) -> PyResult<Self> {
+        Ok(match place {
+            Place::Seq(seq) => Self::At(seq),
+            Place::Text(text) if text == "earliest" => Self::Earliest,
+            Place::Text(text) if text == "last" => Self::Last,
+            Place::Text(text) if text == "next" => Self::Next,
+            Place::Text(_) => {
+                return Err(PyValueError::new_err("start is a number, 'earliest', 'last' or 'next'"));
+            }
+        })
+    }
+}
+
 fn access(key: Option<&Key>, token: Option<&str>) -> PyResult<Access> {
     Ok(match (token, key) {
         (Some(token), _) => Access::Token(parse(token)?),
@@ -208,6 +290,10 @@ fn access(key: Option<&Key>, token: Option<&str>) -> PyResult<Access> {
     })
 }
 
-fn public_keys(keys: &[String]) -> PyResult<Vec<PublicKey>> {
-    keys.iter().map(|key| parse(key)).collect()
+/// An empty ID is a missing value, and would make all such writes one.
+fn write_id(id: Option<String>) -> PyResult<Option<String>> {
+    if id.as_deref() == Some("") {
+        return Err(PyValueError::new_err("the write's id is empty: give one, or leave it out"));
+    }
+    Ok(id)
 }

@@ -1,8 +1,11 @@
 //! The client's errors as the exceptions of `keelway._errors`.
 
-use keelway_client::{ConnectError, Outcome, ReadError, Trust};
+use keelway_client::{ConnectError, Outcome, ReadError, Trust, format::NsId};
 use pyo3::{exceptions::PyValueError, prelude::*};
 use std::{fmt::Display, str::FromStr};
+
+/// A message quotes only the start of a bad value, which may be most of a secret.
+const QUOTED_CHARS: usize = 16;
 
 mod python {
     macro_rules! import {
@@ -34,8 +37,28 @@ pub fn write_error(outcome: Outcome, id: Option<String>) -> PyErr {
     }
 }
 
-pub fn read_error(error: ReadError, trust: &Trust) -> PyErr {
-    let text = error.to_string();
+/// The namespace that a read is about, and the name or ID by which the caller gave it.
+#[derive(FromPyObject)]
+#[pyo3(from_item_all)]
+pub struct Subject {
+    #[pyo3(from_py_with = ns_id)]
+    pub ns: NsId,
+    given: String,
+}
+
+fn ns_id(text: &Bound<PyAny>) -> PyResult<NsId> {
+    parse(text.extract()?)
+}
+
+impl Subject {
+    /// Only Python's own threads call this, as they poll a task.
+    pub fn error(&self, error: ReadError, trust: &Trust) -> PyErr {
+        let error = read_error(format!("{:?}: {error}", self.given), error, trust);
+        Python::attach(|py| error.value(py).setattr("ns", self.ns.to_string())).err().unwrap_or(error)
+    }
+}
+
+fn read_error(text: String, error: ReadError, trust: &Trust) -> PyErr {
     match error {
         ReadError::NotFound => python::NotFound::new_err(text),
         ReadError::NotReader | ReadError::TokenExpired => python::NotReader::new_err(text),
@@ -54,5 +77,9 @@ pub fn read_error(error: ReadError, trust: &Trust) -> PyErr {
 
 pub fn parse<T: FromStr<Err: Display>>(text: &str) -> PyResult<T> {
     let text = text.trim_start_matches('\u{feff}').trim();
-    text.parse().map_err(|error| PyValueError::new_err(format!("{text:?}: {error}")))
+    text.parse().map_err(|error| {
+        let start: String = text.chars().take(QUOTED_CHARS).collect();
+        let more = if start.len() < text.len() { "…" } else { "" };
+        PyValueError::new_err(format!("{start:?}{more}: {error}"))
+    })
 }

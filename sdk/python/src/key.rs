@@ -1,13 +1,32 @@
 //! Signing keys, and what they sign offline.
 
 use crate::errors::parse;
-use keelway_client::format::{Hash, Invitation, SecretKey, Time, Token};
+use keelway_client::format::{Hash, Invitation, PublicKey, SecretKey, Time, Token};
 use pyo3::{exceptions::PyValueError, prelude::*};
-use std::{fs::OpenOptions, io::Write, os::unix::fs::OpenOptionsExt, path::PathBuf, sync::Arc};
+use std::{path::PathBuf, sync::Arc};
+
+/// The end of the year 9999. Any time of today in milliseconds is past it.
+const LAST_SECOND: f64 = 253_402_300_799.0;
 
 /// An Ed25519 signing key.
 #[pyclass(frozen, module = "keelway")]
 pub struct Key(pub Arc<SecretKey>);
+
+impl Key {
+    /// The public keys that this key is to grant, revoke or invite. A log would keep a secret for ever.
+    pub fn public_keys(&self, texts: &[impl AsRef<str>]) -> PyResult<Vec<PublicKey>> {
+        let keys = texts.iter().map(|text| parse(text.as_ref())).collect::<PyResult<Vec<PublicKey>>>()?;
+        let wrong = |index: usize, why: &dyn std::fmt::Display| {
+            PyValueError::new_err(format!("key {} of {}: {why}: give a `Key.public`", index + 1, keys.len()))
+        };
+        let secret = self.0.seed();
+        if let Some(index) = keys.iter().position(|key| key.0 == secret) {
+            return Err(wrong(index, &"it is the secret key that signs"));
+        }
+        PublicKey::check_real(&keys).map_err(|error| wrong(error.index, &error))?;
+        Ok(keys)
+    }
+}
 
 #[pymethods]
 impl Key {
@@ -36,10 +55,9 @@ impl Key {
     }
 
     /// Writes a new key file that only this user can read. It never replaces one.
-    fn save(&self, path: PathBuf) -> PyResult<()> {
-        let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(path)?;
-        writeln!(file, "{}", Hash(self.0.seed()))?;
-        Ok(file.sync_all()?)
+    fn save(&self, py: Python, path: PathBuf) -> PyResult<()> {
+        let seed = Hash(self.0.seed()).to_string();
+        py.import("keelway._files")?.call_method1("create_secret", (path, seed)).map(drop)
     }
 
     #[getter]
@@ -50,13 +68,14 @@ impl Key {
     /// Lets `guest` write to the namespace with this ID, if its first write comes before `expires`.
     #[pyo3(signature = (ns, guest, *, expires, may_read = false))]
     fn invite(&self, ns: &str, guest: &str, expires: f64, may_read: bool) -> PyResult<String> {
-        Ok(Invitation::sign(&self.0, parse(ns)?, parse(guest)?, may_read, time(expires)).to_string())
+        Ok(Invitation::sign(&self.0, parse(ns)?, self.public_keys(&[guest])?[0], may_read, time(expires)?)
+            .to_string())
     }
 
     /// Lets its bearer read the namespace with this ID until `expires`, at most an hour away.
     #[pyo3(signature = (ns, *, expires))]
     fn token(&self, ns: &str, expires: f64) -> PyResult<String> {
-        Ok(Token::sign(&self.0, parse(ns)?, time(expires)).to_string())
+        Ok(Token::sign(&self.0, parse(ns)?, time(expires)?).to_string())
     }
 
     fn __repr__(&self) -> String {
@@ -65,8 +84,13 @@ impl Key {
 }
 
 /// From seconds since the Unix epoch.
-pub fn time(seconds: f64) -> Time {
-    Time((seconds * 1000.0).round() as u64)
+pub fn time(seconds: f64) -> PyResult<Time> {
+    if !(0.0..=LAST_SECOND).contains(&seconds) {
+        return Err(PyValueError::new_err(format!(
+            "{seconds} is not a time: give seconds since the Unix epoch"
+        )));
+    }
+    Ok(Time((seconds * 1000.0).round() as u64))
 }
 
 pub fn seconds(time: Time) -> f64 {

@@ -7,7 +7,9 @@
 mod client;
 mod errors;
 mod key;
+mod outcome;
 mod reader;
+mod session;
 mod task;
 mod writer;
 
@@ -17,8 +19,10 @@ mod _native {
     use crate::{
         client::{Connection, Head, namespace_id},
         key::Key,
-        reader::{Entry, Feed},
+        outcome::Saved,
+        reader::{Entry, Feed, Places},
+        session::settle,
         task::{Bell, Task},
-        writer::{Lane, Outcome, Saved},
+        writer::{Lane, Outcome},
     };
 }

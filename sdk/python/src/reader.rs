@@ -1,14 +1,17 @@
 //! Entries, and reads alone or merged.
 
-use crate::errors::read_error;
+use crate::errors::Subject;
 use crate::key::seconds;
-use crate::task::Task;
-use futures::stream::{BoxStream, StreamExt, poll_fn, select_all};
-use futures::task::AtomicWaker;
-use keelway_client::{Cursor, Reader, Trust, format};
-use pyo3::prelude::*;
+use crate::session::Session;
+use crate::task::{Task, is_forked};
+use futures::stream::{BoxStream, SelectAll, Stream, StreamExt, poll_fn};
+use futures::{FutureExt, task::AtomicWaker};
+use keelway_client::format::{self, NsId};
+use keelway_client::{Cursor, Read, ReadError, Reader, Start};
+use pyo3::{exceptions::PyValueError, prelude::*};
+use std::collections::HashMap;
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::task::Poll;
+use std::task::{Context, Poll, ready};
 
 /// A write that has a number.
 #[pyclass(frozen, module = "keelway")]
@@ -56,45 +59,123 @@ impl Entry {
     }
 }
 
-/// One read. The entry that is taken from it goes straight to Python, so its cursor is exact.
-struct Source {
+/// One namespace's read. The entry that is taken from it goes straight to Python, so its cursor is exact.
+pub struct Source {
+    subject: Subject,
+    follows: bool,
     state: Mutex<State>,
     /// Woken when the read is closed under it.
     waiter: AtomicWaker,
-    trust: Trust,
+    session: Arc<Session>,
 }
 
 enum State {
     Open(Box<Reader>),
-    Closed(Cursor),
+    /// The error, if any, has yet to be raised. A read that never started has the cursor that it was given.
+    Ended(Option<Cursor>, Option<ReadError>),
 }
 
 impl Source {
+    /// A read that fails to start gives a source that raises that failure.
+    pub async fn open(session: Arc<Session>, subject: Subject, read: Read) -> Arc<Self> {
+        let given = if let Start::After(cursor) = read.from { Some(cursor) } else { None };
+        let follows = read.follow;
+        let state = Mutex::new(match session.client.read(read).await {
+            Ok(reader) => State::Open(Box::new(reader)),
+            Err(error) => State::Ended(given, Some(error)),
+        });
+        let source = Arc::new(Self { subject, follows, state, waiter: AtomicWaker::new(), session });
+        source.session.readers.add(&source);
+        source
+    }
+
+    /// Fails if the read has ended with an error.
+    pub fn check(&self) -> PyResult<()> {
+        let State::Ended(_, error) = &mut *self.state() else { return Ok(()) };
+        error.take().map_or(Ok(()), |error| Err(self.subject.error(error, self.session.client.trust())))
+    }
+
+    /// A follow just stops. A read that has an end fails, so that nobody takes part of it for the whole.
+    pub fn end_with_client(&self) {
+        self.end((!self.follows).then_some(ReadError::Stopped));
+    }
+
+    /// The consumer wants no more, not even an error.
+    fn close(&self) {
+        self.end(None);
+        if let State::Ended(_, error) = &mut *self.state() {
+            *error = None;
+        }
+    }
+
+    fn end(&self, error: Option<ReadError>) {
+        let mut state = self.state();
+        if let State::Open(reader) = &mut *state {
+            *state = State::Ended(Some(reader.cursor()), error);
+        }
+        self.waiter.wake();
+    }
+
     fn state(&self) -> MutexGuard<'_, State> {
         self.state.lock().expect("no holder panics")
     }
 
-    fn entries(self: Arc<Self>) -> BoxStream<'static, PyResult<Entry>> {
-        poll_fn(move |cx| {
-            self.waiter.register(cx.waker());
-            let State::Open(reader) = &mut *self.state() else { return Poll::Ready(None) };
-            reader.poll_next_unpin(cx).map_ok(Entry).map_err(|error| read_error(error, &self.trust))
-        })
-        .boxed()
+    /// The next entry, if it is in the page that the last one came from.
+    fn next_in_page(&self) -> Option<Entry> {
+        let State::Open(reader) = &mut *self.state() else { return None };
+        (reader.size_hint().0 > 0).then(|| reader.next().now_or_never()??.ok().map(Entry))?
+    }
+
+    fn poll_next(&self, cx: &mut Context) -> Poll<Option<PyResult<Entry>>> {
+        self.waiter.register(cx.waker());
+        let next = match &mut *self.state() {
+            State::Open(reader) => ready!(reader.poll_next_unpin(cx)),
+            State::Ended(..) => None,
+        };
+        match next {
+            Some(Ok(entry)) => return Poll::Ready(Some(Ok(Entry(entry)))),
+            Some(Err(error)) => self.end(Some(error)),
+            None => self.end(None),
+        }
+        Poll::Ready(self.check().err().map(Err))
     }
 }
 
+/// The entries of any number of sources. One source's failure leaves the others running.
 #[pyclass(frozen, module = "keelway._native")]
 pub struct Feed {
     sources: Vec<Arc<Source>>,
-    entries: Arc<Mutex<BoxStream<'static, PyResult<Entry>>>>,
+    turns: Arc<Mutex<Turns>>,
+}
+
+/// Sources take turns by the page, so that only one page at a time lies outside the client's budget.
+struct Turns {
+    all: SelectAll<BoxStream<'static, (Arc<Source>, PyResult<Entry>)>>,
+    current: Option<Arc<Source>>,
+}
+
+impl Turns {
+    fn next_in_page(&self) -> Option<Entry> {
+        self.current.as_ref()?.next_in_page()
+    }
+
+    fn poll_next(&mut self, cx: &mut Context) -> Poll<PyResult<Option<Entry>>> {
+        if let Some(entry) = self.next_in_page() {
+            return Poll::Ready(Ok(Some(entry)));
+        }
+        let (source, entry) = ready!(self.all.poll_next_unpin(cx)).unzip();
+        self.current = source;
+        Poll::Ready(entry.transpose())
+    }
 }
 
 impl Feed {
-    pub fn new(reader: Reader, trust: Trust) -> Self {
-        let state = Mutex::new(State::Open(Box::new(reader)));
-        let source = Arc::new(Source { state, waiter: AtomicWaker::new(), trust });
-        Self { sources: vec![source.clone()], entries: Arc::new(Mutex::new(source.entries())) }
+    pub fn new(sources: Vec<Arc<Source>>) -> Self {
+        let entries = |source: Arc<Source>| {
+            poll_fn(move |cx| source.poll_next(cx).map(|next| Some((source.clone(), next?)))).boxed()
+        };
+        let all = sources.iter().cloned().map(entries).collect();
+        Self { sources, turns: Arc::new(Mutex::new(Turns { all, current: None })) }
     }
 }
 
@@ -102,34 +183,56 @@ impl Feed {
 impl Feed {
     #[staticmethod]
     fn merge(feeds: Vec<PyRef<Self>>) -> Self {
-        let sources: Vec<_> = feeds.iter().flat_map(|feed| feed.sources.clone()).collect();
-        let entries = select_all(sources.iter().cloned().map(Source::entries)).boxed();
-        Self { sources, entries: Arc::new(Mutex::new(entries)) }
+        Self::new(feeds.iter().flat_map(|feed| feed.sources.clone()).collect())
+    }
+
+    /// The next entry, if it is at hand. This is much cheaper than `next`.
+    fn take(&self) -> Option<Entry> {
+        self.turns.lock().expect("no holder panics").next_in_page()
     }
 
     /// Gives the next entry, or None at the end.
     fn next(&self) -> Task {
-        let entries = self.entries.clone();
-        Task::new(std::future::poll_fn(move |cx| {
-            entries.lock().expect("no holder panics").poll_next_unpin(cx).map(Option::transpose)
-        }))
+        let turns = self.turns.clone();
+        Task::new(std::future::poll_fn(move |cx| turns.lock().expect("no holder panics").poll_next(cx)))
     }
 
     fn cursors(&self) -> Vec<String> {
         let cursor = |source: &Arc<Source>| match &mut *source.state() {
-            State::Open(reader) => reader.cursor().to_string(),
-            State::Closed(cursor) => cursor.to_string(),
+            State::Open(reader) => Some(reader.cursor()),
+            State::Ended(cursor, _) => *cursor,
         };
-        self.sources.iter().map(cursor).collect()
+        self.sources.iter().filter_map(cursor).map(|cursor| cursor.to_string()).collect()
     }
 
     fn close(&self) {
-        for source in &self.sources {
-            let mut state = source.state();
-            if let State::Open(reader) = &mut *state {
-                *state = State::Closed(reader.cursor());
-            }
-            source.waiter.wake();
+        if !is_forked() {
+            self.sources.iter().for_each(|source| source.close());
         }
+    }
+}
+
+/// A saved cursor, with a place for each of its namespaces.
+#[pyclass(frozen, module = "keelway._native")]
+pub struct Places(HashMap<NsId, Cursor>);
+
+impl Places {
+    pub fn get(&self, ns: NsId) -> Option<Cursor> {
+        self.0.get(&ns).copied()
+    }
+}
+
+#[pymethods]
+impl Places {
+    /// `origin` names the text in messages.
+    #[new]
+    fn new(text: &[u8], origin: &str) -> PyResult<Self> {
+        let text = String::from_utf8_lossy(text);
+        let lines = (1..).zip(text.trim_start_matches('\u{feff}').lines());
+        let place = |(number, line): (u64, &str)| match line.parse::<Cursor>() {
+            Ok(cursor) => Ok((cursor.ns, cursor)),
+            Err(error) => Err(PyValueError::new_err(format!("{origin}, line {number}: {error}"))),
+        };
+        lines.filter(|(_, line)| !line.trim().is_empty()).map(place).collect::<PyResult<_>>().map(Self)
     }
 }

@@ -4,7 +4,7 @@ use futures::future::{BoxFuture, FutureExt};
 use pyo3::{IntoPyObjectExt, exceptions::PyRuntimeError, prelude::*};
 use std::io::Write;
 use std::os::{fd::AsRawFd, unix::net::UnixStream};
-use std::sync::{Arc, LazyLock, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::task::{Context, Poll, Wake, Waker};
 use std::{thread, time::Duration};
 use tokio::runtime::{Builder, EnterGuard, Runtime};
@@ -14,29 +14,37 @@ const SIGNAL_CHECK: Duration = Duration::from_millis(100);
 /// Each connection is one task. Signing and checking pages have a pool of their own.
 const RUNTIME_THREADS: usize = 2;
 
-static RUNTIME: LazyLock<(Runtime, u32)> = LazyLock::new(|| {
-    let mut builder = Builder::new_multi_thread();
-    builder.worker_threads(RUNTIME_THREADS).thread_name("keelway").enable_all();
-    (builder.build().expect("the client's threads start"), std::process::id())
-});
+/// With the process that started it.
+static RUNTIME: OnceLock<(Runtime, u32)> = OnceLock::new();
 
-/// Fails in a forked child, which has none of the runtime's threads and would wait for ever.
-pub fn check_process() -> PyResult<()> {
-    if RUNTIME.1 == std::process::id() {
-        return Ok(());
-    }
-    Err(PyRuntimeError::new_err(
-        "keelway was in use before this process was forked: connect only after the fork, or use the 'spawn' start method",
-    ))
+/// Whether this is a forked child, which has none of the runtime's threads.
+pub fn is_forked() -> bool {
+    RUNTIME.get().is_some_and(|(_, process)| *process != std::process::id())
 }
 
-pub fn enter_runtime() -> EnterGuard<'static> {
-    RUNTIME.0.enter()
+/// Fails in a forked child, where a write would never be sent and a wait would never end.
+pub fn check_process() -> PyResult<()> {
+    if is_forked() {
+        return Err(PyRuntimeError::new_err(
+            "keelway was in use before this process was forked: connect only after the fork, or use the 'spawn' start method",
+        ));
+    }
+    Ok(())
+}
+
+pub fn enter_runtime() -> PyResult<EnterGuard<'static>> {
+    check_process()?;
+    let (runtime, _) = RUNTIME.get_or_init(|| {
+        let mut builder = Builder::new_multi_thread();
+        builder.worker_threads(RUNTIME_THREADS).thread_name("keelway").enable_all();
+        (builder.build().expect("the client's threads start"), std::process::id())
+    });
+    Ok(runtime.enter())
 }
 
 type Finish = Box<dyn FnOnce(Python) -> PyResult<Py<PyAny>> + Send>;
 
-/// Runs only while it is waited for. Dropping it loses nothing.
+/// A wait. Whatever it writes was taken before it was made, so dropping it loses nothing.
 #[pyclass(frozen, generic, module = "keelway._native")]
 pub struct Task(Mutex<Option<BoxFuture<'static, Finish>>>);
 
@@ -52,12 +60,11 @@ impl Task {
     }
 
     fn step(&self, waker: &Waker) -> PyResult<Poll<Finish>> {
-        let (_runtime, mut slot) = (enter_runtime(), self.0.lock().expect("no future panics"));
+        let (_runtime, mut slot) = (enter_runtime()?, self.0.lock().expect("no future panics"));
         let mut future = slot.take().ok_or_else(|| PyRuntimeError::new_err("the task has finished"))?;
         let polled = future.poll_unpin(&mut Context::from_waker(waker));
         if polled.is_pending() {
             *slot = Some(future);
-            check_process()?;
         }
         Ok(polled)
     }
@@ -66,15 +73,20 @@ impl Task {
 #[pymethods]
 impl Task {
     /// Blocks this thread, and lets the others run.
-    fn wait(&self, py: Python) -> PyResult<Py<PyAny>> {
+    pub fn wait(&self, py: Python) -> PyResult<Py<PyAny>> {
         thread_local!(static UNPARK: Waker = Arc::new(Unpark(thread::current())).into());
         loop {
             if let Poll::Ready(finish) = UNPARK.with(|waker| self.step(waker))? {
                 return finish(py);
             }
             py.detach(|| thread::park_timeout(SIGNAL_CHECK));
-            py.check_signals()?;
+            py.check_signals().inspect_err(|_| self.abandon())?;
         }
+    }
+
+    /// Frees what the wait holds. A traceback can keep the task itself for any time.
+    fn abandon(&self) {
+        self.0.lock().expect("no future panics").take();
     }
 
     /// The result in a tuple of one. Or None, and `bell` will ring with `token` when to poll again.

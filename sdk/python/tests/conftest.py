@@ -5,6 +5,7 @@ import os
 import signal
 import subprocess
 from collections.abc import Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -28,6 +29,17 @@ class Network:
         status = self.run("dev", "status")
         self.id: str = status["network"]
         self.urls: list[str] = [node["url"] for node in status["nodes"]]
+
+    @contextmanager
+    def frozen(self) -> Iterator[None]:
+        pids = [node["pid"] for node in self.run("dev", "status")["nodes"]]
+        for pid in pids:
+            os.kill(pid, signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            for pid in pids:
+                os.kill(pid, signal.SIGCONT)
 
     def kill(self, url: str | None) -> str:
         """Kills the node at this URL, and returns its name."""

@@ -2,44 +2,45 @@
 
 from __future__ import annotations
 
+import atexit
+import functools
 import os
 import re
+import sys
 from collections.abc import Iterable
+from collections.abc import Set as AbstractSet
 from pathlib import Path
 from typing import TYPE_CHECKING, Literal, TypeAlias
-from weakref import WeakSet
 
-from ._native import Connection, Feed, Head, Key, Saved, Task, namespace_id
-from ._streams import AsyncWriter, Reader, Writer
+from ._native import Connection, Feed, Head, Key, Places, Saved, Task, namespace_id, settle
+from ._streams import AsyncWriter, OnError, Reader, Writer
 from ._tasks import awaiting, blocking, finish
 
 if TYPE_CHECKING:
     from typing_extensions import Self
 
 Role: TypeAlias = Literal["reader", "writer", "inviter", "admin"]
-Start: TypeAlias = int | Literal["last", "next"]
+Start: TypeAlias = int | Literal["earliest", "last", "next"]
 Resume: TypeAlias = str | os.PathLike[str] | None
 
 _ID = re.compile("[0-9a-fA-F]{64}")
 
 
 def _many(values: str | Iterable[str]) -> list[str]:
-    return [values] if isinstance(values, str) else list(values)
+    """A set is sorted, so that a named change has the same bytes in the process that retries it."""
+    if isinstance(values, str):
+        return [values]
+    return sorted(values) if isinstance(values, AbstractSet) else list(values)
 
 
-def _cursor(ns: str, resume: Resume) -> str | None:
-    """This namespace's line in a saved cursor. A file that does not exist yet has none."""
-    where = "the cursor"
-    if isinstance(resume, os.PathLike):
-        path = Path(resume)
-        where, resume = str(path), path.read_text("utf-8-sig") if path.exists() else None
-    found = None
-    for number, line in enumerate((resume or "").lower().splitlines(), 1):
-        if line.strip() and not re.fullmatch(rf"{_ID.pattern}:\d+(:{_ID.pattern})?", line.strip()):
-            raise ValueError(f"{where}, line {number}: give a reader's cursor as it was saved")
-        if line.strip().startswith(ns):
-            found = line
-    return found
+atexit.register(settle)
+
+
+@functools.cache
+def _settle_when_worker_ends() -> None:
+    """The workers that `multiprocessing` forks skip `atexit`, and run only its own handlers."""
+    if workers := sys.modules.get("multiprocessing.util"):
+        workers.Finalize(None, settle, exitpriority=0)
 
 
 class _Operations:
@@ -51,7 +52,8 @@ class _Operations:
     ) -> None:
         """Connects in the background. `timeout` is the seconds that a write or one page may take."""
         self._connection = Connection(_many(urls), network, timeout)
-        self._readers: WeakSet[Reader] = WeakSet()
+        self._resumed: tuple[bytes | str, Places] | None = None
+        _settle_when_worker_ends()
         self.network = network
         self.key = key
 
@@ -64,11 +66,23 @@ class _Operations:
         """The ID of the namespace that the public key `owner` creates under `name`."""
         return namespace_id(self.network, owner or self._signer(None).public, name)
 
-    def close(self) -> None:
-        """Ends all reads. Writes that are under way go on to their outcomes."""
-        self._connection.close()
-        for reader in list(self._readers):
-            reader.close()
+    def _subject(self, ns: str) -> dict[str, str]:
+        return {"ns": self._id(ns), "given": ns}
+
+    def _places(self, resume: Resume) -> Places | None:
+        """A file that does not exist yet has none. The last cursor is kept parsed, since reads of many
+        namespaces give the same one."""
+        text: bytes | str | None
+        if isinstance(resume, os.PathLike):
+            path = Path(resume)
+            origin, text = str(path), path.read_bytes() if path.exists() else None
+        else:
+            origin, text = "the cursor", resume
+        if text is None:
+            return None
+        if (last := self._resumed) is None or last[0] != text:
+            last = self._resumed = text, Places(text.encode() if isinstance(text, str) else text, origin)
+        return last[1]
 
     def _id(self, ns: str) -> str:
         return ns.lower() if _ID.fullmatch(ns) else self.namespace(ns)
@@ -88,7 +102,7 @@ class _Operations:
 
     def _dial_leader(self, ns: str) -> Task[None]:
         """Moves to the node that leads the namespace, which saves a hop."""
-        return self._connection.dial_leader(self._id(ns))
+        return self._connection.dial_leader(self._subject(ns))
 
     def use_ticket(self, ticket: str) -> None:
         """Shows an operator's ticket to every node, so that its key may create namespaces."""
@@ -113,10 +127,17 @@ class _Operations:
         return self._connection.write(self._id(ns), self._signer(key), data, id, expect_seq, invitation)
 
     def _grant(
-        self, ns: str, keys: str | Iterable[str], role: Role = "writer", *, key: Key | None = None
+        self,
+        ns: str,
+        keys: str | Iterable[str],
+        role: Role = "writer",
+        *,
+        key: Key | None = None,
+        id: str | None = None,
     ) -> Task[Saved]:
-        """Gives a role to any number of public keys, and returns the last entry that this took."""
-        return self._connection.grant(self._id(ns), self._signer(key), _many(keys), role)
+        """Gives a role to any number of public keys, and returns the last entry that this took. As in
+        every change, `id` works as it does in `write`."""
+        return self._connection.grant(self._id(ns), self._signer(key), _many(keys), role, id)
 
     def _revoke(
         self,
@@ -125,56 +146,61 @@ class _Operations:
         *,
         grants_fall_after: int | None = None,
         key: Key | None = None,
+        id: str | None = None,
     ) -> Task[Saved]:
         """Revokes public keys for ever. The grants that they made stand, except those at numbers above
         `grants_fall_after`."""
-        return self._connection.revoke(self._id(ns), self._signer(key), _many(keys), grants_fall_after)
+        return self._connection.revoke(self._id(ns), self._signer(key), _many(keys), grants_fall_after, id)
 
-    def _change(self, ns: str, key: Key | None, kind: str, value: float | None = None) -> Task[Saved]:
-        return self._connection.change(self._id(ns), self._signer(key), kind, value)
+    def _change(
+        self, ns: str, key: Key | None, id: str | None, kind: str, value: float | None = None
+    ) -> Task[Saved]:
+        return self._connection.change(self._id(ns), self._signer(key), kind, value, id)
 
-    def _set_public(self, ns: str, public: bool = True, *, key: Key | None = None) -> Task[Saved]:
+    def _set_public(
+        self, ns: str, public: bool = True, *, key: Key | None = None, id: str | None = None
+    ) -> Task[Saved]:
         """Lets anybody read."""
-        return self._change(ns, key, "set_public", public)
+        return self._change(ns, key, id, "set_public", public)
 
-    def _set_open(self, ns: str, open: bool = True, *, key: Key | None = None) -> Task[Saved]:
+    def _set_open(
+        self, ns: str, open: bool = True, *, key: Key | None = None, id: str | None = None
+    ) -> Task[Saved]:
         """Lets any key that is not revoked write."""
-        return self._change(ns, key, "set_open", open)
+        return self._change(ns, key, id, "set_open", open)
 
-    def _close_namespace(self, ns: str, *, key: Key | None = None) -> Task[Saved]:
+    def _close_namespace(self, ns: str, *, key: Key | None = None, id: str | None = None) -> Task[Saved]:
         """Refuses all data from here on."""
-        return self._change(ns, key, "close")
+        return self._change(ns, key, id, "close")
 
-    def _close_at(self, ns: str, time: float | None, *, key: Key | None = None) -> Task[Saved]:
+    def _close_at(
+        self, ns: str, time: float | None, *, key: Key | None = None, id: str | None = None
+    ) -> Task[Saved]:
         """Sets, moves or clears the time from which data is refused."""
-        return self._change(ns, key, "close_at", None if time is None else float(time))
+        return self._change(ns, key, id, "close_at", None if time is None else float(time))
 
-    def _trim(self, ns: str, floor: int, *, key: Key | None = None) -> Task[Saved]:
+    def _trim(self, ns: str, floor: int, *, key: Key | None = None, id: str | None = None) -> Task[Saved]:
         """Drops the data entries numbered below `floor`."""
-        return self._change(ns, key, "trim", floor)
+        return self._change(ns, key, id, "trim", floor)
 
-    def _delete(self, ns: str, *, key: Key | None = None) -> Task[Saved]:
+    def _delete(self, ns: str, *, key: Key | None = None, id: str | None = None) -> Task[Saved]:
         """Drops all data, for ever."""
-        return self._change(ns, key, "delete")
+        return self._change(ns, key, id, "delete")
 
     def _head(self, ns: str, *, key: Key | None = None, token: str | None = None) -> Task[Head]:
         """The namespace's present state. Its size is 0 if it does not exist."""
-        return self._connection.head(self._id(ns), key or self.key, token)
+        return self._connection.head(self._subject(ns), key or self.key, token)
 
     def _read(
         self,
-        ns: str,
+        ns: str | Iterable[str],
         key: Key | None,
         token: str | None,
         resume: Resume,
         span: tuple[Start, int | None, bool, bool],
     ) -> Task[Feed]:
-        ns = self._id(ns)
-        return self._connection.read(ns, key or self.key, token, (_cursor(ns, resume) or span[0], *span[1:]))
-
-    def _reader(self, feed: Feed) -> Reader:
-        self._readers.add(reader := Reader(feed))
-        return reader
+        subjects = self._subject(ns) if isinstance(ns, str) else [self._subject(one) for one in ns]
+        return self._connection.read(subjects, key or self.key, token, self._places(resume), span)
 
 
 class Client(_Operations):
@@ -200,7 +226,7 @@ class Client(_Operations):
 
     def read(
         self,
-        ns: str,
+        ns: str | Iterable[str],
         start: Start = 1,
         to: int | None = None,
         *,
@@ -209,17 +235,29 @@ class Client(_Operations):
         resume: Resume = None,
         key: Key | None = None,
         token: str | None = None,
+        on_error: OnError = None,
     ) -> Reader:
         """Reads from `start` to `to`, both included, or to the present end. `follow` goes on past that
         end, and `wait` waits for the namespace to be created. `resume` is a cursor, or the `Path` of a
-        saved one; if it has a place in this namespace, that replaces `start`."""
-        return self._reader(self._read(ns, key, token, resume, (start, to, follow, wait)).wait())
+        saved one; if it has a place in this namespace, that replaces `start`.
+
+        Several namespaces are opened together and read as `merge` does, with its `on_error`."""
+        return Reader(self._read(ns, key, token, resume, (start, to, follow, wait)).wait(), on_error)
+
+    def close(self) -> None:
+        """Ends all reads, and waits for the open writes. If a writer has failed and no call has raised
+        that yet, this does."""
+        if flushed := self._connection.close():
+            flushed.wait()
 
     def __enter__(self) -> Self:
         return self
 
-    def __exit__(self, *_: object) -> None:
-        self.close()
+    def __exit__(self, error: type[BaseException] | None, *_: object) -> None:
+        if error is None:
+            self.close()
+        else:
+            self._connection.close()
 
 
 class AsyncClient(_Operations):
@@ -245,7 +283,7 @@ class AsyncClient(_Operations):
 
     async def read(
         self,
-        ns: str,
+        ns: str | Iterable[str],
         start: Start = 1,
         to: int | None = None,
         *,
@@ -254,15 +292,28 @@ class AsyncClient(_Operations):
         resume: Resume = None,
         key: Key | None = None,
         token: str | None = None,
+        on_error: OnError = None,
     ) -> Reader:
         """See `Client.read`."""
-        return self._reader(await finish(self._read(ns, key, token, resume, (start, to, follow, wait))))
+        return Reader(await finish(self._read(ns, key, token, resume, (start, to, follow, wait))), on_error)
+
+    def close(self) -> None:
+        """Ends all reads. The open writes go on, and the process waits for them before it exits."""
+        self._connection.close()
+
+    async def aclose(self) -> None:
+        """See `Client.close`."""
+        if flushed := self._connection.close():
+            await finish(flushed)
 
     async def __aenter__(self) -> Self:
         return self
 
-    async def __aexit__(self, *_: object) -> None:
-        self.close()
+    async def __aexit__(self, error: type[BaseException] | None, *_: object) -> None:
+        if error is None:
+            await self.aclose()
+        else:
+            self.close()
 
 
 def connect(
@@ -273,7 +324,7 @@ def connect(
     try:
         client.ready()
     except BaseException:
-        client.close()
+        client._connection.close()
         raise
     return client
 
@@ -290,6 +341,6 @@ async def connect_async(
     try:
         await client.ready()
     except BaseException:
-        client.close()
+        client._connection.close()
         raise
     return client

@@ -40,7 +40,9 @@ class Unknown(WriteError):
 
 
 class ReadError(KeelwayError):
-    pass
+    """A read ended early. `ns` is the ID of its namespace."""
+
+    ns: str
 
 
 class NotFound(ReadError):

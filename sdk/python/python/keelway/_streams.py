@@ -2,17 +2,24 @@
 
 from __future__ import annotations
 
+import asyncio
 import os
-import tempfile
-from collections.abc import Generator
-from pathlib import Path
-from typing import TYPE_CHECKING, Any
+from collections.abc import Callable, Coroutine, Generator
+from typing import TYPE_CHECKING, Any, TypeAlias
 
-from ._native import Entry, Feed, Lane, Outcome, Saved
-from ._tasks import finish
+from ._errors import ReadError
+from ._files import replace_cursor
+from ._native import Entry, Feed, Lane, Outcome, Saved, Task
+from ._tasks import finish, is_time_to_give_way
 
 if TYPE_CHECKING:
     from typing_extensions import Self
+
+OnError: TypeAlias = Callable[[ReadError], object] | None
+
+
+def _raise(error: ReadError) -> None:
+    raise error
 
 
 class Reader:
@@ -21,8 +28,9 @@ class Reader:
     It fetches a bounded amount ahead, so it may be left unread for any time.
     """
 
-    def __init__(self, feed: Feed) -> None:
+    def __init__(self, feed: Feed, on_error: OnError = None) -> None:
         self._feed = feed
+        self._on_error = on_error or _raise
 
     @property
     def cursor(self) -> str:
@@ -31,15 +39,8 @@ class Reader:
         return "\n".join(self._feed.cursors())
 
     def save(self, path: str | os.PathLike[str]) -> None:
-        """Replaces a file with the cursor, atomically. A read with `resume=Path(path)` takes it up."""
-        with tempfile.NamedTemporaryFile("w", dir=Path(path).parent, delete=False) as file:
-            try:
-                print(self.cursor, file=file, flush=True)
-                os.fsync(file.fileno())
-                os.replace(file.name, path)
-            except BaseException:
-                Path(file.name).unlink(missing_ok=True)
-                raise
+        """Replaces a file with the cursor, durably. A read with `resume=Path(path)` takes it up."""
+        replace_cursor(path, self.cursor)
 
     def close(self) -> None:
         """Ends the iteration, also from another thread or task."""
@@ -49,16 +50,32 @@ class Reader:
         return self
 
     def __next__(self) -> Entry:
-        if (entry := self._feed.next().wait()) is None:
-            raise StopIteration
-        return entry
+        return self._feed.take() or self._wait()
+
+    def _wait(self) -> Entry:
+        while True:
+            try:
+                entry = self._feed.next().wait()
+            except ReadError as error:
+                self._on_error(error)
+            else:
+                if entry is None:
+                    raise StopIteration
+                return entry
 
     def __aiter__(self) -> Self:
         return self
 
     async def __anext__(self) -> Entry:
-        if (entry := await finish(self._feed.next())) is None:
-            raise StopAsyncIteration
+        if is_time_to_give_way():
+            await asyncio.sleep(0)
+        entry = self._feed.take()
+        while entry is None:
+            try:
+                if (entry := await finish(self._feed.next())) is None:
+                    raise StopAsyncIteration
+            except ReadError as error:
+                self._on_error(error)
         return entry
 
     def __enter__(self) -> Self:
@@ -68,9 +85,13 @@ class Reader:
         self.close()
 
 
-def merge(*readers: Reader) -> Reader:
-    """One reader over many, in the order of arrival. Each namespace keeps its own order."""
-    return Reader(Feed.merge([reader._feed for reader in readers]))
+def merge(*readers: Reader, on_error: OnError = None) -> Reader:
+    """One reader over many, in the order of arrival. Each namespace keeps its own order.
+
+    One namespace's `ReadError` ends only that namespace. It goes to `on_error`, or else it is raised,
+    and iterating again goes on with the others.
+    """
+    return Reader(Feed.merge([reader._feed for reader in readers]), on_error)
 
 
 class Pending:
@@ -89,15 +110,16 @@ class Pending:
 
 
 class Writer:
-    """Writes many entries at a time, in order. The log gets a prefix of them: after one fails, so do
-    the rest, and `write`, `flush` and the end of a `with` block raise that first failure."""
+    """Writes many entries at a time, in the order of the calls. The log gets a prefix of them: after one
+    fails, so do the rest, and `write`, `flush` and the end of a `with` block raise that first failure."""
 
     def __init__(self, lane: Lane) -> None:
         self._lane = lane
 
     def write(self, data: bytes | str) -> Pending:
-        """Waits for room among the open writes, not for this one's outcome."""
-        return Pending(self._lane.write(data).wait())
+        """Takes the write, and then waits for room among the open writes, not for this one's outcome."""
+        taken = self._lane.write(data)
+        return Pending(taken if isinstance(taken, Outcome) else taken.wait())
 
     def flush(self) -> None:
         """Waits until all that was written is saved."""
@@ -111,14 +133,24 @@ class Writer:
             self.flush()
 
 
+async def _when_room(taken: Outcome | Task[Outcome]) -> Pending:
+    if not isinstance(taken, Outcome):
+        return Pending(await finish(taken))
+    if is_time_to_give_way():
+        await asyncio.sleep(0)
+    return Pending(taken)
+
+
 class AsyncWriter:
     """`Writer` for asyncio."""
 
     def __init__(self, lane: Lane) -> None:
         self._lane = lane
 
-    async def write(self, data: bytes | str) -> Pending:
-        return Pending(await finish(self._lane.write(data)))
+    def write(self, data: bytes | str) -> Coroutine[Any, Any, Pending]:
+        """The call itself takes the write, so no scheduling or cancelling of tasks can reorder or skip one.
+        Awaiting it waits for room."""
+        return _when_room(self._lane.write(data))
 
     async def flush(self) -> None:
         await finish(self._lane.flush())

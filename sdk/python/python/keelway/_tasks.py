@@ -16,6 +16,7 @@ T = TypeVar("T")
 _GIVE_WAY_EVERY = 1024
 
 _tokens = itertools.count(1)
+_steps = itertools.count(1)
 
 
 class _Waiters:
@@ -24,7 +25,6 @@ class _Waiters:
     def __init__(self, loop: asyncio.AbstractEventLoop) -> None:
         self.bell = Bell()
         self.futures: dict[int, asyncio.Future[None]] = {}
-        self.tasks = 0
         loop.add_reader(self.bell.fileno(), self._wake)
 
     def _wake(self) -> None:
@@ -37,21 +37,27 @@ class _Waiters:
 _waiters: WeakKeyDictionary[asyncio.AbstractEventLoop, _Waiters] = WeakKeyDictionary()
 
 
+def is_time_to_give_way() -> bool:
+    return next(_steps) % _GIVE_WAY_EVERY == 0
+
+
 async def finish(task: Task[T]) -> T:
     """Waits for a task. There is no suspension between its end and the return, so a cancellation
     cannot lose its result."""
     loop = asyncio.get_running_loop()
     waiters = _waiters.get(loop) or _waiters.setdefault(loop, _Waiters(loop))
-    waiters.tasks += 1
-    if waiters.tasks % _GIVE_WAY_EVERY == 0:
-        await asyncio.sleep(0)
     token = next(_tokens)
-    while (result := task.poll(waiters.bell, token)) is None:
-        future = waiters.futures[token] = loop.create_future()
-        try:
+    try:
+        if is_time_to_give_way():
+            await asyncio.sleep(0)
+        while (result := task.poll(waiters.bell, token)) is None:
+            future = waiters.futures[token] = loop.create_future()
             await future
-        finally:
-            del waiters.futures[token]
+    except BaseException:
+        task.abandon()
+        raise
+    finally:
+        waiters.futures.pop(token, None)
     return result[0]
 
 

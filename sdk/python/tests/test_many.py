@@ -1,0 +1,66 @@
+"""Readers of many namespaces."""
+
+import pickle
+from itertools import islice
+from pathlib import Path
+
+import keelway
+import pytest
+from keelway import Client, ReadError
+
+
+def test_one_bad_namespace_is_named_and_the_others_go_on(client: Client) -> None:
+    gone, absent = client.create("gone"), client.namespace("absent")
+    client.delete(gone)
+    client.write("room", "bid")
+    errors: list[ReadError] = []
+    reader = client.read(["gone", "absent", "room"], resume=f"{gone}:1", on_error=errors.append)
+    assert [entry.seq for entry in reader] == [1, 2]
+    assert {error.ns: type(error) for error in errors} == {gone: keelway.Deleted, absent: keelway.NotFound}
+    assert f"{gone}:1" in reader.cursor
+
+    reader = client.read(["absent", "room"])
+    with pytest.raises(keelway.NotFound, match='"absent"') as raised:
+        next(reader)
+    assert pickle.loads(pickle.dumps(raised.value)).ns == absent
+    assert len(list(reader)) == 2
+
+
+def test_a_merge_finishes_one_page_before_it_takes_the_next(client: Client) -> None:
+    ids = [client.create(name) for name in "abc"]
+    for ns in ids:
+        with client.writer(ns) as writer:
+            for _ in range(5):
+                writer.write("bid")
+    order = [entry.ns for entry in client.read(ids, 2)]
+    assert order == [ns for ns in order[::5] for _ in range(5)]
+
+
+def test_a_saved_cursor_is_parsed_once_until_it_changes(
+    client: Client, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    ids, saved, parsed = [client.create(name) for name in "abc"], tmp_path / "cursor", list[bytes]()
+
+    def parse(text: bytes, origin: str) -> keelway._native.Places:
+        parsed.append(text)
+        return keelway._native.Places(text, origin)
+
+    monkeypatch.setattr("keelway._client.Places", parse)
+    for taken in (2, 1):
+        reader = keelway.merge(*(client.read(ns, resume=saved) for ns in ids))
+        assert len(list(islice(reader, taken))) == taken
+        reader.save(saved)
+    assert [entry for ns in ids for entry in client.read(ns, resume=saved)] == []
+    assert len(parsed) == 2
+
+
+@pytest.mark.parametrize("follow", [False, True])
+def test_a_cursor_past_the_end_is_an_error(follow: bool, client: Client) -> None:
+    with pytest.raises(keelway.ProofFailed, match="ends at entry 1"):
+        client.read("room", follow=follow, resume=f"{client.namespace('room')}:102")
+
+
+def test_the_earliest_start_passes_over_trimmed_entries(client: Client) -> None:
+    client.write("room", "old")
+    client.trim("room", 3)
+    assert [entry.kind for entry in client.read("room", "earliest")] == ["trim"]
