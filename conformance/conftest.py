@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator
 from contextlib import ExitStack
+from functools import partial
 from pathlib import Path
 from shutil import rmtree
 
@@ -22,16 +23,20 @@ def network(tmp_path: Path) -> Iterator[Network]:
             rmtree(data)
 
 
-@pytest.fixture(params=ADAPTERS)
-def connect(request: pytest.FixtureRequest, network: Network) -> Iterator[Connect]:
+@pytest.fixture
+def any_client(network: Network) -> Iterator[Connect]:
+    """Connects a client in the language that a scenario names."""
     with ExitStack() as clients:
 
-        def connect(
-            urls: list[str] = network.urls, timeout_ms: int = 30_000, language: str = request.param
-        ) -> Client:
+        def connect(urls: list[str] = network.urls, timeout_ms: int = 30_000, *, language: str) -> Client:
             client = Client(language)
             clients.callback(client.stop)
             client.send(urls=urls, network=network.id, timeout_ms=timeout_ms)
             return client
 
         yield connect
+
+
+@pytest.fixture(params=ADAPTERS)
+def connect(request: pytest.FixtureRequest, any_client: Connect) -> Connect:
+    return partial(any_client, language=request.param)

@@ -1,19 +1,17 @@
-"""What a scenario works with: a real network, a client behind its adapter, and a gateway that meddles."""
+"""What a scenario works with: a real network, and a client behind its adapter."""
 
 import base64
 import json
 import os
 import signal
-import socket
 import subprocess
 import sys
-import threading
+import time
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
-from urllib.parse import urlsplit
 
 Json = dict[str, Any]
 
@@ -74,6 +72,8 @@ class Network:
             if node["url"] in urls:
                 os.kill(node["pid"], signal.SIGSTOP)
                 self.frozen.append(node["pid"])
+                while not _is_stopped(node["pid"]):
+                    time.sleep(0.001)
 
     def thaw(self) -> None:
         while self.frozen:
@@ -95,6 +95,13 @@ class Network:
 
     def payloads(self, ns: str) -> list[bytes]:
         return [bytes.fromhex(entry["data"]) for entry in self.log(ns) if entry["kind"] == "data"]
+
+
+def _is_stopped(pid: int) -> bool:
+    """Until one of its threads is given a processor and takes the signal, a process's others run on."""
+    with suppress(FileNotFoundError, ProcessLookupError):
+        return all("State:\tT" in status.read_text() for status in Path(f"/proc/{pid}").glob("task/*/status"))
+    return False
 
 
 class Client:
@@ -137,33 +144,6 @@ class Client:
 
     def url(self) -> str:
         return str(self.send(op="url")["url"])
-
-
-class Gateway:
-    """Relays one connection to a node. `meddle` changes the bytes that the node sends back."""
-
-    def __init__(self, url: str) -> None:
-        self.meddle: Callable[[bytes], bytes] = bytes
-        self.left = threading.Event()
-        listener = socket.create_server(("127.0.0.1", 0))
-        self.url = f"http://127.0.0.1:{listener.getsockname()[1]}"
-        threading.Thread(target=self._serve, args=(listener, urlsplit(url).port), daemon=True).start()
-
-    def _serve(self, listener: socket.socket, port: int) -> None:
-        with listener:
-            near, _ = listener.accept()
-        with near, socket.create_connection(("127.0.0.1", port)) as far:
-            threading.Thread(
-                target=_relay, args=(far, near, lambda data: self.meddle(data)), daemon=True
-            ).start()
-            _relay(near, far, bytes)
-        self.left.set()
-
-
-def _relay(source: socket.socket, sink: socket.socket, change: Callable[[bytes], bytes]) -> None:
-    with suppress(OSError):
-        while data := source.recv(1 << 20):
-            sink.sendall(change(data))
 
 
 Connect = Callable[..., Client]

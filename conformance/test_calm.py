@@ -61,13 +61,16 @@ def test_reading(network: Network, connect: Connect) -> None:
     assert client.read(ns, start="next") == client.read(ns, start=400) == []
     assert client.read(ns, resume=f"{ns}:7:{'00' * 32}") == "proof_failed"
     assert client.read(ns, None) == client.read(ns, BOB) == "not_reader"
-    assert client.read("ab" * 32) == "no_namespace"
+    assert client.read("ab" * 32) == client.read("ab" * 32, follow=True) == "no_namespace"
+    past_the_end = f"{ns}:301:{'00' * 32}"
+    assert client.read(ns, resume=past_the_end) == "proof_failed"
+    assert client.read(ns, resume=past_the_end, follow=True) == "proof_failed"
 
     network.cli("ns", "set", ns, "--public")
     assert client.read(ns, None, to=3) == log[:3]
     network.cli("ns", "trim", ns, "--below", "100")
     assert client.read(ns) == "trimmed"
-    assert client.read(ns, start=100, to=300) == log[99:]
+    assert client.read(ns, start=100, to=300) == client.read(ns, start="earliest", to=300) == log[99:]
     network.cli("ns", "delete", ns)
     assert client.read(ns) == "deleted"
 
@@ -86,6 +89,7 @@ def test_what_one_client_makes_serves_every_other(network: Network, connect: Con
     for seq, other in enumerate(others, 4):
         assert fate(other.write(ns, b"automatic", id=automatic["id"])) == 2
         assert fate(other.write(ns, b"named", id="order 1")) == 3
+        assert fate(other.write(ns, b"named", id=named["id"])) == 3
         assert fate(other.write(ns, b"stolen", BOB, invitation=invitation)) == "refused: bad_signature"
         assert fate(other.write(ns, b"guest", ALICE, invitation=invitation)) == seq
         assert other.read(ns, None, token=token, resume=cursor) == network.log(ns)[2:]

@@ -4,7 +4,8 @@ from collections.abc import Callable
 
 import pytest
 
-from rig import Client, Connect, Gateway, Network, fate, numbered
+from gateways import Gateway
+from rig import Client, Connect, Network, fate, numbered
 
 WRITES = 500
 

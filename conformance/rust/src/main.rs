@@ -60,6 +60,7 @@ enum Op {
         data: Vec<String>,
     },
     Flush,
+    Policy,
     Open {
         start: Option<Value>,
         to: Option<u64>,
@@ -134,9 +135,14 @@ impl Adapter {
                 let all = futures::future::join_all(pending).await;
                 json!({"seqs": all.iter().map(|written| written.saved().ok()).collect::<Vec<_>>()})
             }
+            Op::Policy => {
+                let entries = client.policy(ns, key()?.into()).await?.entries;
+                json!({"kinds": entries.iter().map(|entry| entry.write.body.action.kind()).collect::<Vec<_>>()})
+            }
             Op::Open { start, to, follow, resume, token } => {
                 let start = match (resume, start) {
                     (Some(cursor), _) => Start::After(cursor.parse()?),
+                    (_, Some(start)) if start == "earliest" => Start::Earliest,
                     (_, Some(start)) if start == "last" => Start::Last,
                     (_, Some(start)) if start == "next" => Start::Next,
                     (_, start) => Start::At(start.and_then(|start| start.as_u64()).unwrap_or(1)),

@@ -1,0 +1,65 @@
+"""A gateway that speaks the protocol well, and lies in it, gets nothing believed and nothing signed."""
+
+import hashlib
+import time
+
+import pytest
+
+from gateways import Liar
+from rig import ALICE, Connect, Network, fate
+
+YEAR_MS = 365 * 86_400_000
+LIES = 5
+# The first bytes of messages, as docs/formats.md numbers them.
+HELLO, QUERY, DECLINED, TOKEN_TIME = b"\0", b"\1", b"\3", b"\5"
+
+
+def now_ms() -> int:
+    return round(time.time() * 1000)
+
+
+def u64(number: int) -> bytes:
+    return number.to_bytes(8, "little")
+
+
+@pytest.mark.parametrize("language", ["rust", "typescript"])
+def test_a_revocation_is_not_passed_off_as_data(network: Network, any_client: Connect, language: str) -> None:
+    # A change, which revokes one key and lets its grants stand.
+    revocation = b"\2\1\1\0\0\0\0" + bytes.fromhex(ALICE.public) + b"\0"
+    as_data = b"\0\1" + hashlib.sha256(b"\6" + revocation).digest() + b"\0"
+    liar = Liar(network.urls[0], down=lambda message: message.replace(revocation, as_data))
+    client = any_client([liar.url, network.urls[1]], language=language)
+    ns = client.create()
+    assert [fate(client.call(op, ns, keys=[ALICE.public])) for op in ("grant", "revoke")] == [2, 3]
+    assert client.url() == liar.url
+    assert client.call("policy", ns)["kinds"] == ["create", "grant", "revoke"]
+    assert client.url() != liar.url
+
+
+def test_no_token_is_signed_for_a_date_that_a_gateway_names(network: Network, connect: Connect) -> None:
+    expiries: list[int] = []
+
+    def answer(message: bytes) -> bytes | None:
+        # After its kind come a query's tag, namespace and token, and in that the key and the expiry.
+        if not message.startswith(QUERY) or not message[41] or len(expiries) > LIES:
+            return None
+        expiries.append(int.from_bytes(message[75:83], "little"))
+        return DECLINED + message[1:9] + TOKEN_TIME + u64(now_ms() + YEAR_MS)
+
+    client = connect([Liar(network.urls[0], answer=answer).url, network.urls[1]])
+    ns = client.create()
+    assert client.read(ns) == network.log(ns)
+    assert len(expiries) > 1
+    assert max(expiries) < now_ms() + 11 * 60_000
+
+
+@pytest.mark.parametrize("off_ms", [200_000, -YEAR_MS])
+def test_a_false_greeting_does_not_move_a_deadline(network: Network, connect: Connect, off_ms: int) -> None:
+    def down(message: bytes) -> bytes:
+        # A greeting's time follows its version, network and key.
+        return message[:68] + u64(now_ms() + off_ms) + message[76:] if message.startswith(HELLO) else message
+
+    client = connect([Liar(network.urls[0], down=down).url])
+    written = client.write(client.create(), b"bid")
+    assert fate(written) == 2
+    assert int(written["id"].removeprefix("auto-")[:16], 16) <= now_ms() + 35_000
