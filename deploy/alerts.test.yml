@@ -23,3 +23,23 @@ tests:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
         eval_time: 30m
         exp_samples: [{ labels: '{alertname="KeelwayCatchUpStalled", instance="stuck"}', value: 1 }]
+
+  - name: a host that dies with its scraper pages
+    interval: 1m
+    input_series:
+      - { series: 'up{job="keelway", instance="alive"}', values: 1x30 }
+      - { series: 'up{job="keelway", instance="dead"}', values: 1x5 }
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples: [{ labels: '{alertname="KeelwayHostGone", instance="dead"}', value: 1 }]
+
+  - name: an expired certificate pages
+    interval: 1m
+    input_series:
+      - { series: 'keelway_certificate_expiry_timestamp_seconds{instance="fresh"}', values: 7776000x10 }
+      - { series: 'keelway_certificate_expiry_timestamp_seconds{instance="expired"}', values: 60x10 }
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples: [{ labels: '{alertname="KeelwayCertificateExpired", instance="expired"}', value: 1 }]

@@ -10,6 +10,15 @@ groups:
           summary: "{{ $labels.instance }}: The node does not answer"
           action: "Read its log and run `keelway node doctor`. Its seats go to other nodes after repair.dead_after."
 
+      # A scraper on the node's own host dies with it, and then `up` is missing, and not 0.
+      - alert: KeelwayHostGone
+        expr: last_over_time(up{job="keelway"}[1d]) unless up{job="keelway"}
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }}: Nothing reports on the node any more"
+          action: "Check its host and its scraper. If it was removed on purpose, silence this for a day."
+
       - alert: KeelwayNoLeader
         expr: keelway_replicas_leaderless > 0
         for: 30s
@@ -27,7 +36,7 @@ groups:
           action: "Start the members that `keelway status` names. Vouch only for a disk that was never restored."
 
       - alert: KeelwayFlushStuck
-        expr: keelway_flush_age_ms > 2000
+        expr: keelway_flush_age_seconds > 2
         for: 30s
         labels: { severity: page }
         annotations:
@@ -48,6 +57,29 @@ groups:
         annotations:
           summary: "{{ $labels.instance }}: It rejected a leader's batch"
           action: "Its log says why. Check both clocks; any other cause is a faulty or dishonest leader."
+
+      - alert: KeelwayCertificateExpired
+        expr: keelway_certificate_expiry_timestamp_seconds - time() < 86400
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }}: Its certificate has expired, or will within a day"
+          action: "Renew the files in clients.tls. The node picks them up by itself."
+
+      - alert: KeelwayCertificateExpiring
+        expr: keelway_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        for: 1h
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }}: Its certificate expires in {{ $value | humanizeDuration }}"
+          action: "Find out why the files in clients.tls have not been renewed."
+
+      - alert: KeelwayClockWrong
+        expr: keelway_clock_faults > 0
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }}: Its clock or a fellow member's is wrong"
+          action: "`keelway status` names the clock and the cure."
 
       - alert: KeelwayDiskFilling
         expr: predict_linear(keelway_disk_free_bytes[6h], 2 * 86400) < 0

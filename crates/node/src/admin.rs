@@ -141,5 +141,5 @@ async fn refuse_other_hosts(request: Request, next: Next) -> Response {
 
 async fn metrics(State(driver): Node) -> impl IntoResponse {
     let text = driver.metrics.encode(&driver.status(), driver.peers.link_count());
-    ([(header::CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], text)
+    ([(header::CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], text)
 }

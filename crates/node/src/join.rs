@@ -6,11 +6,11 @@
 use crate::config::Config;
 use crate::driver::Driver;
 use crate::durable::{self, Readers};
-use crate::founding;
+use crate::{Http, founding};
 use anyhow::{Context, Result, ensure};
 use keelway_client::{Client, Options, Read, Trust};
 use keelway_core::Command;
-use keelway_format::{Directory, FirstPolicy, encode};
+use keelway_format::{Directory, FirstPolicy, PublicKey, encode};
 use std::{sync::Arc, time::Duration};
 
 /// How long one reading of the roster may take.
@@ -18,6 +18,8 @@ const PATIENCE: Duration = Duration::from_secs(20);
 /// The wait before another try, for a node that is not in the roster and for one that is.
 const RETRY_UNLISTED: Duration = Duration::from_secs(1);
 const RETRY_LISTED: Duration = Duration::from_secs(300);
+/// How often a node that is not ready asks where the `join` nodes are.
+const ASK_ADDRESSES: Duration = Duration::from_secs(2);
 
 /// Reads the network file, after fetching it if it is missing and the settings say from where.
 pub async fn network(config: &Config) -> Result<Directory> {
@@ -53,6 +55,27 @@ pub async fn roster(driver: Arc<Driver>, urls: Vec<String>, founding: Arc<FirstP
         }
         tokio::time::sleep(if listed { RETRY_LISTED } else { RETRY_UNLISTED }).await;
     }
+}
+
+/// From the start until the node is ready, asks the `join` nodes for their peer ports. If every address has
+/// changed, the roster cannot say so until its own committee has met again.
+pub async fn addresses(driver: Arc<Driver>, urls: Vec<String>, trust: Trust) {
+    #[derive(serde::Deserialize)]
+    struct Whereabouts {
+        node: PublicKey,
+        peer_address: String,
+    }
+    let http = Http::new(PATIENCE).trusting(trust).reading_at_most(4 << 10);
+    let follow = async |url: &String| loop {
+        tokio::time::sleep(ASK_ADDRESSES).await;
+        if let Ok(Whereabouts { node, peer_address }) = http.get(url, "/v1/network").await {
+            driver.peers.hint(node, peer_address);
+        }
+        if driver.is_ready() {
+            break;
+        }
+    };
+    futures::future::join_all(urls.iter().map(follow)).await;
 }
 
 async fn read(driver: &Arc<Driver>, urls: &[String], founding: &Arc<FirstPolicy>) -> Result<()> {

@@ -27,6 +27,7 @@ mod sessions;
 mod sockets;
 pub mod survey;
 mod tcp;
+mod unread;
 mod workers;
 
 pub use caller::{AdminPort, Http};

@@ -1,10 +1,13 @@
 //! Prometheus metrics. None is labelled by namespace, so their number never grows with use.
 
+use crate::http::Certificate;
 use keelway_core::{Lane, ReplicaStatus, Status};
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 pub struct Metrics {
     pub turn_seconds: Histogram,
@@ -21,6 +24,8 @@ pub struct Metrics {
     pub refused_peers: Counter,
     pub refused_clients: Counter,
     pub slow_clients: Counter,
+    /// Set if the operator has given the node one.
+    pub certificate: OnceLock<Arc<Certificate>>,
 }
 
 impl Default for Metrics {
@@ -42,6 +47,7 @@ impl Default for Metrics {
             refused_peers: Counter::default(),
             refused_clients: Counter::default(),
             slow_clients: Counter::default(),
+            certificate: OnceLock::new(),
         }
     }
 }
@@ -56,16 +62,26 @@ impl Metrics {
         }
     }
 
-    /// Everything, as OpenMetrics text.
+    /// Everything, in Prometheus's text format.
     pub fn encode(&self, status: &Status, links: usize) -> String {
         let (mut registry, mut text) = (Registry::with_prefix("keelway"), String::new());
         self.register(&mut registry);
         register_status(status, links, &mut registry);
-        prometheus_client::encoding::text::encode(&mut text, &registry).expect("a string takes any text");
+        prometheus_client::encoding::prometheus_text::encode(&mut text, &registry)
+            .expect("a string takes any text");
         text
     }
 
     fn register(&self, registry: &mut Registry) {
+        if let Some(certificate) = self.certificate.get() {
+            let (help, expires) =
+                ("When the clients' certificate expires, as Unix time", certificate.expires());
+            registry.register(
+                "certificate_expiry_timestamp_seconds",
+                help,
+                ConstGauge::new(expires.as_secs_f64()),
+            );
+        }
         for (name, help, histogram) in [
             ("turn_seconds", "Runs of the state machine, one at a time", &self.turn_seconds),
             ("flush_seconds", "Writes and flushes of the journal", &self.flush_seconds),
@@ -105,7 +121,8 @@ fn register_status(status: &Status, links: usize, registry: &mut Registry) {
         ("replicas_leading", "Committees that this node leads", count(|one| one.leads)),
         ("replicas_catching_up", "Replicas that are copying data", count(|one| one.catching_up)),
         ("namespaces_awake", "Namespaces in memory", status.namespaces_awake as u64),
-        ("flush_age_ms", "How long the flush under way has taken", status.flush_age_ms),
+        ("disk_full", "Whether the disk has no room for data", status.disk_full.into()),
+        ("clock_faults", "Wrong clocks that it knows of", status.clock_faults.len() as u64),
         ("sessions", "Open client sessions", status.sessions as u64),
         ("links", "Links to other nodes", links as u64),
     ];
@@ -113,6 +130,8 @@ fn register_status(status: &Status, links: usize, registry: &mut Registry) {
     for (name, help, value) in gauges.into_iter().chain(free) {
         registry.register(name, help, ConstGauge::new(i64::try_from(value).unwrap_or(i64::MAX)));
     }
+    let flush_age = ConstGauge::new(Duration::from_millis(status.flush_age_ms).as_secs_f64());
+    registry.register("flush_age_seconds", "How long the flush under way has taken", flush_age);
     for (name, value) in serde_json::json!(status.counters).as_object().into_iter().flatten() {
         if let Some(value) = value.as_u64() {
             registry.register(name, "The counter of this name in /status", ConstCounter::new(value));

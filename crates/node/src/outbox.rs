@@ -160,8 +160,8 @@ impl<T: Message> Outbox<T> {
         queue.writer.take().map(|task| Writer(task, writer))
     }
 
-    pub fn dismiss(&self) {
-        self.give_up(&mut self.queue.lock(), End::Dismissed);
+    pub fn end(&self, end: End) {
+        self.give_up(&mut self.queue.lock(), end);
     }
 
     fn give_up(&self, queue: &mut Queue<T>, end: End) {

@@ -77,7 +77,7 @@ pub fn run_with(config: Config, new_disk: bool, host: Host) -> Result<()> {
     let _entered = runtime.enter();
     // TLS takes about 50 ms to seed its generator. Better now, beside recovery, than in a handshake.
     runtime.spawn_blocking(|| rustls::crypto::aws_lc_rs::default_provider().secure_random.fill(&mut [0]));
-    let peers = peers::Peers::new(&key, network, config.peers.dial_from, sockets)?;
+    let peers = peers::Peers::new(&key, network, &config, sockets)?;
     let clock = Clock { origin: Instant::now(), wall: host.wall };
     let cores = std::thread::available_parallelism().context("cannot count the processors")?.get();
     let tuning = keelway_core::Tuning { workers: (cores / 2).clamp(2, MAX_WORKERS), ..tuning };
@@ -105,10 +105,11 @@ pub fn run_with(config: Config, new_disk: bool, host: Host) -> Result<()> {
     let disk_id = keelway_store::disk_id(&disk)?;
     let driver = Driver::start(core, clock, disk, peers, runtime.handle().clone(), cores)?;
     label.attach(disk_id, &driver.peers.nodes())?;
+    let trust = keelway_protocol::Trust::founded(founding.clone())?;
     if !config.join.is_empty() {
+        runtime.spawn(join::addresses(driver.clone(), config.join.clone(), trust.clone()));
         runtime.spawn(join::roster(driver.clone(), config.join.clone(), founding.clone()));
     }
-    let trust = keelway_protocol::Trust::founded(founding.clone())?;
     let clients = http::server(driver.clone(), &config.clients, founding, &key)?;
     runtime.spawn(peers::serve(driver.clone(), for_peers));
     runtime.spawn(peers::give_way_to_twin(driver.clone()));

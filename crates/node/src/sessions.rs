@@ -3,6 +3,7 @@
 use crate::driver::Driver;
 use crate::inbox::Source;
 use crate::outbox::{End, Outbox, Writer};
+use crate::unread::{Account, Budget};
 use borsh::BorshDeserialize;
 use foldhash::HashMap;
 use keelway_core::{Input, Session};
@@ -10,7 +11,7 @@ use keelway_format::wire::{Reply, Request};
 use keelway_format::{DecodeError, encode_into};
 use parking_lot::Mutex;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use tokio_websockets::CloseCode;
 
 /// A message is fed in parts, since 8 MiB of one-byte requests would take gigabytes once decoded.
@@ -19,17 +20,34 @@ const PART_REQUESTS: usize = 512;
 #[derive(Default)]
 pub struct Sessions {
     opened: AtomicU64,
-    outboxes: Mutex<HashMap<u64, Arc<Outbox<Reply>>>>,
+    outlets: Mutex<HashMap<u64, Arc<Outlet>>>,
+    budget: Budget,
+}
+
+/// Where one session's replies wait.
+struct Outlet {
+    outbox: Arc<Outbox<Reply>>,
+    unread: Account,
 }
 
 impl Sessions {
     /// Returns the writer to wake. A reply to a session that has closed is dropped.
     pub fn send(&self, session: Session, reply: Reply) -> Option<Writer> {
-        self.outboxes.lock().get(&session.0)?.push(reply)
+        let mut outlets = self.outlets.lock();
+        if self.budget.is_exceeded() {
+            for number in self.budget.shed(outlets.iter().map(|(number, outlet)| (*number, &outlet.unread))) {
+                outlets.remove(&number).inspect(|outlet| outlet.outbox.end(End::Overflowed));
+            }
+        }
+        let outlet = outlets.get(&session.0)?;
+        if reply.live().is_none() {
+            outlet.unread.charge(borsh::object_length(&reply).expect("a reply has a length"));
+        }
+        outlet.outbox.push(reply)
     }
 
     pub fn dismiss(&self, session: Session) {
-        self.outboxes.lock().get(&session.0).inspect(|outbox| outbox.dismiss());
+        self.outlets.lock().get(&session.0).inspect(|outlet| outlet.outbox.end(End::Dismissed));
     }
 }
 
@@ -37,7 +55,9 @@ impl Sessions {
 pub struct OpenSession {
     driver: Arc<Driver>,
     number: u64,
-    outbox: Arc<Outbox<Reply>>,
+    outlet: Arc<Outlet>,
+    /// The charge for what was last taken, which the connection holds until it comes for more.
+    sending: AtomicUsize,
 }
 
 impl OpenSession {
@@ -52,12 +72,13 @@ impl OpenSession {
     }
 
     fn numbered_from(first: u64, driver: Arc<Driver>) -> Self {
-        let (number, outbox) =
-            (first + driver.sessions.opened.fetch_add(1, Relaxed), Arc::<Outbox<_>>::default());
-        driver.sessions.outboxes.lock().insert(number, outbox.clone());
+        let Sessions { opened, outlets, budget } = &driver.sessions;
+        let number = first + opened.fetch_add(1, Relaxed);
+        let outlet = Arc::new(Outlet { outbox: Arc::default(), unread: budget.open_account() });
+        outlets.lock().insert(number, outlet.clone());
         driver.inbox.push(Input::Request(Session(number), Request::Ping));
         driver.drive();
-        Self { driver, number, outbox }
+        Self { driver, number, outlet, sending: AtomicUsize::new(0) }
     }
 
     /// Feeds the core the requests in one message, waiting while it is behind.
@@ -84,13 +105,21 @@ impl OpenSession {
         self.driver.drive();
     }
 
+    async fn take(&self) -> Vec<(Reply, usize)> {
+        self.outlet.unread.release(self.sending.swap(0, Relaxed));
+        let replies = self.outlet.outbox.take().await;
+        let charged = replies.iter().filter(|(reply, _)| reply.live().is_none());
+        self.sending.store(charged.map(|(_, len)| len).sum(), Relaxed);
+        replies
+    }
+
     pub async fn next_replies(&self) -> impl Iterator<Item = Reply> + use<> {
-        self.outbox.take().await.into_iter().map(|(reply, _)| reply)
+        self.take().await.into_iter().map(|(reply, _)| reply)
     }
 
     /// Waits for replies, and encodes those that wait as one message.
     pub async fn next_message(&self) -> Vec<u8> {
-        let replies = self.outbox.take().await;
+        let replies = self.take().await;
         let mut message = Vec::with_capacity(replies.iter().map(|(_, len)| len).sum());
         replies.iter().for_each(|(reply, _)| encode_into(reply, &mut message));
         message
@@ -98,7 +127,7 @@ impl OpenSession {
 
     /// Resolves once the client can no longer be served, with what to tell it.
     pub async fn ended(&self) -> (CloseCode, &'static str) {
-        match self.outbox.ended().await {
+        match self.outlet.outbox.ended().await {
             End::Overflowed => {
                 self.driver.metrics.slow_clients.inc();
                 (CloseCode::POLICY_VIOLATION, "too many replies are unread")
@@ -110,7 +139,7 @@ impl OpenSession {
 
 impl Drop for OpenSession {
     fn drop(&mut self) {
-        self.driver.sessions.outboxes.lock().remove(&self.number);
+        self.driver.sessions.outlets.lock().remove(&self.number);
         self.driver.inbox.push(Input::Closed(Session(self.number)));
         self.driver.drive();
     }

@@ -104,6 +104,11 @@ pub fn found(
             );
         }
     }
+    if let Some(members) = members.filter(|members| usize::from(*members) > cards.len()) {
+        anyhow::bail!(
+            "committees of {members} need at least {members} founding nodes: add cards, or leave out --members"
+        );
+    }
     let members = members.unwrap_or(founding::default_members(roster.operators.len()));
     founding::found(Founders {
         stewards,

@@ -4,6 +4,7 @@ mod client;
 mod command;
 mod damage;
 mod faults;
+mod headers;
 mod http;
 mod interruptions;
 mod newcomers;

@@ -161,3 +161,24 @@ fn readers_who_ask_for_more_than_a_link_carries_do_not_break_it() {
         assert!(!log.contains("too far behind"), "{log}");
     }
 }
+
+/// Each stays far below its own connection's limit, so only the node's budget can drop any.
+#[test]
+fn many_clients_that_never_read_share_one_budget() {
+    let net = Net::start(1);
+    let ns = net.create("large", true);
+    net.save(0, ns, Action::data(vec![7; 1 << 20]));
+    let query = wire::Query::Read { from: 2, limit: 1 };
+    let reads = (0..16).flat_map(|tag| encode(&Request::Query { tag, ns, token: None, query }));
+    let (reads, mut deaf) = (Message::binary(Vec::from_iter(reads)), Vec::new());
+    let metrics = format!("http://{}/metrics", net.devnet.nodes()[0].admin);
+    eventually("some are dropped", || {
+        if deaf.len() < 200 {
+            deaf.push(socket(&net).unwrap());
+            deaf.last_mut().unwrap().send(reads.clone()).unwrap();
+        }
+        let metrics = agent().get(&metrics).call().unwrap().body_mut().read_to_string().unwrap();
+        !metrics.contains("\nkeelway_slow_clients_total 0\n")
+    });
+    assert_eq!(net.save(0, ns, Action::data("still")), 3);
+}

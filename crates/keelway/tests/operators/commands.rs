@@ -32,6 +32,11 @@ fn three_operators_found_a_network_and_two_of_three_stewards_admit_and_remove_a_
             "keelway network found {cards} --stewards {stewards} --threshold 2 --out {who}/network.bin"
         ))
     };
+    shell.fails(
+        1,
+        "keelway network found */card.toml --stewards $(keelway --home acme key show acme) --members 7",
+        "at least 7",
+    );
     let network = found("acme", "{acme,bolt,cask}/card.toml");
     assert_eq!([found("bolt", "{cask,bolt,acme}/card.toml"), found("cask", "*/card.toml")], [&*network; 2]);
     let run = |who: &str| shell.start(&format!("keelway node run --config {who}/node.toml 2>{who}/node.log"));

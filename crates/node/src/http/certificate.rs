@@ -14,13 +14,14 @@ use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tokio_rustls::TlsAcceptor;
+use x509_cert::der::Decode;
 use zeroize::Zeroizing;
 
 const RELOAD: Duration = Duration::from_secs(1);
 
-pub fn acceptor(files: Option<config::Tls>, key: &SecretKey) -> Result<TlsAcceptor> {
-    let resolver: Arc<dyn ResolvesServerCert> = match files {
-        Some(files) => Arc::new(Reloading { loaded: Mutex::new((load(&files)?, Instant::now())), files }),
+pub fn acceptor(certificate: Option<Arc<Certificate>>, key: &SecretKey) -> Result<TlsAcceptor> {
+    let resolver: Arc<dyn ResolvesServerCert> = match certificate {
+        Some(certificate) => certificate,
         None => Arc::new(SingleCertAndKey::from(self_signed(key)?)),
     };
     let config = rustls::ServerConfig::builder_with_provider(Arc::new(default_provider()))
@@ -43,33 +44,58 @@ fn self_signed(key: &SecretKey) -> Result<CertifiedKey> {
     Ok(CertifiedKey::new(vec![certificate], any_eddsa_type(&secret[..].into())?))
 }
 
+/// The operator's certificate.
 #[derive(Debug)]
-struct Reloading {
+pub struct Certificate {
     files: config::Tls,
-    loaded: Mutex<(Arc<CertifiedKey>, Instant)>,
+    loaded: Mutex<(Loaded, Instant)>,
 }
 
-impl ResolvesServerCert for Reloading {
-    fn resolve(&self, _: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
-        let (certificate, at) = &mut *self.loaded.lock();
+#[derive(Clone, Debug)]
+struct Loaded {
+    pair: Arc<CertifiedKey>,
+    /// Since the Unix epoch.
+    expires: Duration,
+}
+
+impl Certificate {
+    pub fn open(files: config::Tls) -> Result<Arc<Self>> {
+        Ok(Arc::new(Self { loaded: Mutex::new((load(&files)?, Instant::now())), files }))
+    }
+
+    /// When the one that clients are shown expires, since the Unix epoch.
+    pub fn expires(&self) -> Duration {
+        self.current().expires
+    }
+
+    fn current(&self) -> Loaded {
+        let (loaded, at) = &mut *self.loaded.lock();
         if at.elapsed() >= RELOAD {
             *at = Instant::now();
             match load(&self.files) {
-                Ok(renewed) => *certificate = renewed,
+                Ok(renewed) => *loaded = renewed,
                 Err(error) => tracing::warn!("keeping the last good certificate: {error:#}"),
             }
         }
-        Some(certificate.clone())
+        loaded.clone()
     }
 }
 
-fn load(files: &config::Tls) -> Result<Arc<CertifiedKey>> {
+impl ResolvesServerCert for Certificate {
+    fn resolve(&self, _: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
+        Some(self.current().pair)
+    }
+}
+
+fn load(files: &config::Tls) -> Result<Loaded> {
     let (certificate, key) = (files.certificate.display(), files.key.display());
     let chain = CertificateDer::pem_file_iter(&files.certificate).and_then(Iterator::collect);
     let chain = chain.with_context(|| format!("cannot read PEM certificates from {certificate}"))?;
     let secret = PrivateKeyDer::from_pem_file(&files.key);
     let secret = secret.with_context(|| format!("cannot read a PEM private key from {key}"))?;
-    let pair = CertifiedKey::from_der(chain, secret, &default_provider());
-    pair.map(Arc::new)
-        .with_context(|| format!("{key} is not the key of the first certificate in {certificate}"))
+    let pair = CertifiedKey::from_der(chain, secret, &default_provider())
+        .with_context(|| format!("{key} is not the key of the first certificate in {certificate}"))?;
+    let first = x509_cert::Certificate::from_der(pair.end_entity_cert()?)
+        .with_context(|| format!("cannot read the dates of the first certificate in {certificate}"))?;
+    Ok(Loaded { expires: first.tbs_certificate().validity().not_after.to_unix_duration(), pair: pair.into() })
 }

@@ -37,7 +37,9 @@ pub struct Listing {
 
 pub async fn network(State(api): State<Arc<Api>>) -> Json<Value> {
     let (network, time) = (api.trust.network(), api.driver.clock.now().wall);
-    Json(json!({ "network": network, "node": api.node, "time": time.0, "version": wire::VERSION }))
+    Json(
+        json!({ "network": network, "node": api.node, "peer_address": api.driver.peers.advertised, "time": time.0, "version": wire::VERSION }),
+    )
 }
 
 /// A random sample, so that clients who take the first spread themselves out.

@@ -16,6 +16,7 @@ mod server;
 mod socket;
 mod writes;
 
+pub use certificate::Certificate;
 pub use extract::bearer;
 pub use local::compute;
 pub use problem::Problem;

@@ -1,6 +1,6 @@
 //! Accepts HTTP connections, within limits.
 
-use super::{Problem, certificate, health};
+use super::{Certificate, Problem, certificate, health};
 use crate::config;
 use crate::driver::Driver;
 use crate::sockets::{Admission, Pass, Share};
@@ -47,6 +47,8 @@ impl Server {
         key: &SecretKey,
     ) -> Result<Self> {
         let sockets = driver.peers.sockets.clone();
+        let given = config.tls.clone().map(Certificate::open).transpose()?;
+        let given = given.map(|given| driver.metrics.certificate.get_or_init(|| given).clone());
         let insecure = health().with_state(driver.clone()).fallback(async || {
             let hint = "use https://. Behind a proxy that ends TLS, the operator sets clients.clear_text";
             Problem::new(StatusCode::UPGRADE_REQUIRED, "tls_required", "this node takes no clear text", hint)
@@ -60,7 +62,7 @@ impl Server {
                 config.max_connections,
                 config.max_connections_per_address,
             ),
-            tls: Some(certificate::acceptor(config.tls.clone(), key)?),
+            tls: Some(certificate::acceptor(given, key)?),
             insecure: (!config.clear_text).then_some(insecure),
         })
     }

@@ -109,10 +109,7 @@ pub(super) async fn dial(
         (Connection { driver: &driver, link: &link, channel }, &link.way(channel).claimed);
     let connect = async {
         let node = driver.peers.node(link.peer).with_context(|| stranger(link.peer))?;
-        let stream = tcp::connect(&node.address, driver.peers.dial_from)
-            .await
-            .with_context(|| node.address.clone())?;
-        driver.peers.tls.connect(stream, link.peer).await.with_context(|| node.address.clone())
+        driver.peers.connect(&node).await
     };
     let run = async {
         twin::first_look(&driver).await;

@@ -20,7 +20,8 @@ use crate::driver::Driver;
 use crate::inbox::Inbox;
 use crate::outbox::{Outbox, Writer};
 use crate::sockets::Sockets;
-use anyhow::Result;
+use crate::{Config, tcp};
+use anyhow::{Context, Result};
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
 use keelway_core::{Input, PeerMessage};
@@ -59,6 +60,10 @@ pub struct Peers {
     seems_alone: tokio::sync::SetOnce<()>,
     tls: tls::Tls,
     dial_from: Option<IpAddr>,
+    /// This node's address by its own settings, which the roster may not have yet.
+    pub advertised: Option<String>,
+    /// What the `join` nodes say of their own addresses. A wrong one costs a dial, since the handshake checks the key.
+    hints: RwLock<HashMap<PublicKey, String>>,
     /// Who may talk as a peer, and where to dial them.
     book: RwLock<HashMap<PublicKey, Arc<NodeInfo>>>,
     table: Mutex<Table>,
@@ -104,19 +109,16 @@ impl Link {
 }
 
 impl Peers {
-    pub fn new(
-        key: &SecretKey,
-        network: NsId,
-        dial_from: Option<IpAddr>,
-        sockets: Arc<Sockets>,
-    ) -> Result<Self> {
+    pub fn new(key: &SecretKey, network: NsId, config: &Config, sockets: Arc<Sockets>) -> Result<Self> {
         Ok(Self {
             sockets,
             me: key.public(),
             process: rand::random(),
             seems_alone: Default::default(),
             tls: tls::Tls::new(key, network)?,
-            dial_from,
+            dial_from: config.peers.dial_from,
+            advertised: config.address().ok(),
+            hints: RwLock::default(),
             book: RwLock::default(),
             table: Mutex::default(),
         })
@@ -155,6 +157,25 @@ impl Peers {
 
     pub fn nodes(&self) -> Vec<Arc<NodeInfo>> {
         self.book.read().values().cloned().collect()
+    }
+
+    /// Has `node` dialled at `address` as well as at the address in the roster.
+    pub fn hint(&self, node: PublicKey, address: String) {
+        if self.node(node).is_some() {
+            self.hints.write().insert(node, address);
+        }
+    }
+
+    /// The first of the node's addresses at which it proves its key.
+    async fn connect(&self, node: &NodeInfo) -> Result<tls::Stream> {
+        let hint = self.hints.read().get(&node.key).filter(|hint| **hint != node.address).cloned();
+        let attempt = async |address: String| {
+            let stream = tcp::connect(&address, self.dial_from).await.with_context(|| address.clone())?;
+            self.tls.connect(stream, node.key).await.context(address)
+        };
+        let attempts =
+            hint.into_iter().chain([node.address.clone()]).map(|address| Box::pin(attempt(address)));
+        Ok(futures::future::select_ok(attempts).await?.0)
     }
 
     pub fn link_count(&self) -> usize {

@@ -214,7 +214,10 @@ impl Target {
         if self.wait {
             let (http, hint) =
                 (http(context), "the node does not answer: its committees replace it all the same");
-            while http.get::<Seats>(&node.url, "/v1/seats").await.context(hint)?.total > 0 {
+            // A retired node that was cut off may be shut out before it hears that its seats have gone.
+            while survey::book(client, &http).await?.iter().any(|listed| listed.key == node.key)
+                && http.get::<Seats>(&node.url, "/v1/seats").await.context(hint)?.total > 0
+            {
                 tokio::time::sleep(GLANCE).await;
             }
         } else if !standing.may_sit() {

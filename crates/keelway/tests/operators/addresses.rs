@@ -1,0 +1,19 @@
+//! Nodes that come back somewhere else.
+
+use crate::shell::{Shell, text};
+
+#[test]
+fn a_network_goes_on_after_every_node_has_changed_its_address() {
+    let shell = Shell::with_network(3);
+    let nodes = shell.nodes();
+    shell.ok("keelway ns create room; keelway write room before; keelway dev stop");
+    shell.ok(r"sed -i 's/127\.0\.0\.1:/127.0.0.2:/' home/dev/node?/node.toml home/profiles/dev.toml");
+    let urls = Vec::from_iter(nodes.iter().map(|node| text(&node["url"]).replace("127.0.0.1", "127.0.0.2")))
+        .join(",");
+    let run = |at: usize| {
+        shell.start(&format!("keelway node run --config home/dev/node{at}/node.toml --notes notes --join {urls} 2>home/dev/node{at}/node.log"))
+    };
+    let _nodes = [1, 2, 3].map(run);
+    shell.ok("keelway write room after");
+    assert_eq!(shell.data("keelway read room"), ["before", "after"]);
+}
