@@ -30,3 +30,7 @@ and reads before the others do. The price is that the violation does not name it
 processes, each in front of some nodes. A node's limit on packets covers what it sends too, which passes through all of them, so the
 limits live in a mapped file of atomics. That is the crate's one use of `unsafe`. Traffic control in the kernel, which `capped.sh`
 used for bytes, needed root and stopped at 250 nodes.
+
+With 4,096 files a process, 200 nodes in three sites that all wrote to 5,000 namespaces got 23 proxies, which held 48,539 files
+at the peak. Every write was saved and checked. The waits were 10 s on a 32-core host whose load average reached 260 with other
+work, so that run shows only that the files suffice.

@@ -82,7 +82,8 @@ impl Cluster {
     }
 
     pub fn sample(&self) -> Sample {
-        Sample::take((0..self.devnet.nodes().len()).filter_map(|at| self.devnet.pid(at)))
+        let nodes = (0..self.devnet.nodes().len()).filter_map(|at| self.devnet.pid(at));
+        Sample::take(nodes, self.proxy.as_ref().map_or(&[], |proxy| &proxy.pids))
     }
 
     pub fn census(&self) -> Census {

@@ -148,6 +148,7 @@ impl Run<'_> {
         (observed.usage, observed.events) = (usage, events);
         observed.leader_changes = cluster.zip(set_up).map(|(cluster, then)| cluster.census().since(&then));
         meet(&[])?;
+        observed.traffic_s = clock.now().0 as f64 / 1e6;
         observed.traffic =
             cluster.zip(totals).map(|(cluster, then)| Totals::take(cluster).since(&then)).unwrap_or_default();
 
@@ -363,7 +364,7 @@ impl Run<'_> {
 }
 
 fn sample(cluster: Option<&Cluster>) -> Sample {
-    cluster.map_or_else(|| Sample::take([]), Cluster::sample)
+    cluster.map_or_else(|| Sample::take([], &[]), Cluster::sample)
 }
 
 fn allow_open_files(workload: &Workload, part: Part) -> Result<()> {

@@ -40,6 +40,7 @@ pub struct Sample {
     at: Instant,
     nodes: HashMap<u32, Process>,
     own: Process,
+    proxy_ticks: u64,
     loopback_bytes: u64,
 }
 
@@ -55,12 +56,13 @@ pub struct Usage {
     pub disk_mib_per_s: f64,
     /// Of the whole host.
     pub loopback_mib_per_s: f64,
+    pub proxy_cores: f64,
     pub generator_cores: f64,
     pub generator_mib: f64,
 }
 
 impl Sample {
-    pub fn take(pids: impl IntoIterator<Item = u32>) -> Self {
+    pub fn take(pids: impl IntoIterator<Item = u32>, proxies: &[u32]) -> Self {
         let loopback = || {
             read_to_string("/proc/net/dev").ok()?.split_once("lo:")?.1.split_whitespace().next()?.parse().ok()
         };
@@ -68,6 +70,7 @@ impl Sample {
             at: Instant::now(),
             nodes: pids.into_iter().filter_map(|pid| Some((pid, Process::read(pid)?))).collect(),
             own: Process::read(std::process::id()).unwrap_or_default(),
+            proxy_ticks: proxies.iter().filter_map(|pid| Some(Process::read(*pid)?.cpu_ticks)).sum(),
             loopback_bytes: loopback().unwrap_or(0),
         }
     }
@@ -87,6 +90,7 @@ impl Sample {
             loopback_mib_per_s: self.loopback_bytes.saturating_sub(earlier.loopback_bytes) as f64
                 / MIB
                 / seconds,
+            proxy_cores: self.proxy_ticks.saturating_sub(earlier.proxy_ticks) as f64 / TICKS_PER_S / seconds,
             generator_cores: cores(&self.own, earlier.own),
             generator_mib: self.own.resident_bytes as f64 / MIB,
             ..Usage::default()
@@ -117,6 +121,7 @@ impl Usage {
             largest_node_mib: peak(|usage| usage.largest_node_mib),
             disk_mib_per_s: mean(|usage| usage.disk_mib_per_s),
             loopback_mib_per_s: mean(|usage| usage.loopback_mib_per_s),
+            proxy_cores: mean(|usage| usage.proxy_cores),
             generator_cores: mean(|usage| usage.generator_cores),
             generator_mib: peak(|usage| usage.generator_mib),
         }

@@ -26,6 +26,7 @@ use std::sync::Mutex;
 const SPARE_FILES: usize = 256;
 
 pub struct Proxy {
+    pub pids: Vec<u32>,
     meters: Meters,
     state: Mutex<(Rules, Vec<Process>)>,
 }
@@ -56,7 +57,8 @@ impl Proxy {
             process.tell(&Plan { ends, served: served.to_vec(), network, meters_file })?;
             processes.push(process);
         }
-        Ok(Self { meters, state: Mutex::new((Rules::new(), processes)) })
+        let pids = processes.iter().map(|process| process.child.id()).collect();
+        Ok(Self { pids, meters, state: Mutex::new((Rules::new(), processes)) })
     }
 
     /// Returns once the rule is in force, or lifted. It is an error if a proxy has failed at any time.

@@ -31,6 +31,7 @@ pub struct Observed {
     pub setup_leader_changes: Option<Changes>,
     pub usage: Vec<Usage>,
     pub traffic: Vec<Traffic>,
+    pub traffic_s: f64,
     pub replica_entries: Option<u64>,
     /// Of the benchmark's own network.
     pub failures: Vec<String>,
@@ -80,8 +81,9 @@ pub struct Report {
     pub streams: Vec<StreamReport>,
     pub readers: Vec<ReadersReport>,
     pub usage_by_second: Vec<Usage>,
-    /// From the start of the warm-up to the last answer.
+    /// From the start of the warm-up to the last answer, which took `traffic_s`.
     pub traffic: Vec<Traffic>,
+    pub traffic_s: f64,
 }
 
 #[derive(Debug, Serialize)]
@@ -175,6 +177,7 @@ impl Report {
             checked: tally.verdict,
             replica_entries: observed.replica_entries,
             traffic: observed.traffic,
+            traffic_s: observed.traffic_s,
             kept_in: observed.kept_in,
             streams,
             readers,

@@ -64,6 +64,9 @@ impl Display for Report {
             "generator: {:.1} cores, {:.0} MiB",
             self.usage.generator_cores, self.usage.generator_mib
         )?;
+        if self.usage.proxy_cores > 0.0 {
+            writeln!(f, "proxies: {:.1} cores", self.usage.proxy_cores)?;
+        }
         self.kept_in.iter().try_for_each(|folder| writeln!(f, "data kept in {}", folder.display()))?;
         self.missed.iter().try_for_each(|miss| writeln!(f, "MISSED: {miss}"))?;
         write!(f, "\n{}", self.checked)
@@ -72,7 +75,7 @@ impl Display for Report {
 
 impl Report {
     fn write_traffic(&self, f: &mut Formatter<'_>) -> Result {
-        let rate = |count: u64| count as f64 / (self.warm_up_s + self.seconds);
+        let rate = |count: u64| count as f64 / self.traffic_s;
         for node in self.traffic.iter().take(BUSIEST_NODES) {
             let (sent, received) = (rate(node.messages_sent), rate(node.messages_received));
             write!(f, "{} a second, out/in: {sent:.0}/{received:.0} messages", node.node)?;
