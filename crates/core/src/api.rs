@@ -1,7 +1,6 @@
 //! What goes into a node and what comes out.
 
-use crate::{Done, Job, PeerMessage, Tuning};
-use borsh::{BorshDeserialize, BorshSerialize};
+use crate::{Done, Job, PeerMessage, Session, Tuning};
 use keelway_format::wire::{Reply, Request};
 use keelway_format::{Entry, FirstPolicy, Handover, NodeInfo, NsId, Prefix, PublicKey, SecretKey, Seq, Time};
 use std::{sync::Arc, time::Duration};
@@ -12,19 +11,6 @@ pub struct Now {
     pub elapsed: Duration,
     /// May be wrong, and may jump.
     pub wall: Time,
-}
-
-/// A client's connection. The driver never uses a number twice in one start, or one of 2^63 or more.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
-pub struct Session(pub u64);
-
-impl Session {
-    /// Sessions above this number are the node's own, which may fetch any namespace's policy entries.
-    pub const FIRST_OWN: u64 = 1 << 63;
-
-    pub(crate) fn is_own(self) -> bool {
-        self.0 >= Self::FIRST_OWN
-    }
 }
 
 #[derive(Clone, Debug)]

@@ -18,11 +18,14 @@ use crate::watchdog::Watchdog;
 use crate::{Counters, Event, Job, LeaderChanges, Now, Output, PeerMessage, Session, Tuning};
 use keelway_format::wire::{Reply, Tag};
 use keelway_format::{Decline, Directory, Head, NodeInfo, Prefix, PublicKey, SecretKey, Ticket};
-use keelway_marks::rule;
+use keelway_peer::{Asker, ToGateway};
 use keelway_raft::StartId;
 use keelway_store::{Growth, Pos};
 use rand::rngs::ChaCha8Rng;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+/// How soon a request that a member has no room for may be tried again.
+pub(crate) const BUSY_RETRY_MS: u32 = 50;
 
 pub(crate) struct Host {
     pub key: SecretKey,
@@ -59,6 +62,10 @@ pub(crate) struct Host {
 }
 
 impl Host {
+    pub fn context(&self) -> keelway_gateway::Context<'_> {
+        keelway_gateway::Context { now: self.now.elapsed, directory: &self.directory, nodes: &self.nodes }
+    }
+
     /// Takes in committed entries. Their extent is relative to `batch`, which stands at `at` in the journal.
     pub fn apply(&mut self, growth: Growth, batch: &[u8], at: Pos) {
         if growth.ns == self.directory.network() {
@@ -111,7 +118,7 @@ impl Host {
     pub fn send_notices(&mut self) {
         for (node, notice) in std::mem::take(&mut self.out.notices) {
             let message = match notice {
-                Notice::Reask(committee) => Message::Reask(committee),
+                Notice::Reask(committee) => Message::Gateway(ToGateway::Reask(committee)),
                 Notice::Chain(committee) => Message::Chain(self.chain(&committee)),
             };
             if !matches!(&message, Message::Chain(chain) if chain.is_empty()) {
@@ -121,11 +128,13 @@ impl Host {
     }
 }
 
-/// A client, as a leader knows it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Asker {
-    pub session: Session,
+/// A request that this node answers as a member.
+#[derive(Clone, Copy)]
+pub(crate) struct Recipient {
+    pub committee: Prefix,
     pub gateway: PublicKey,
+    pub session: Session,
+    pub tag: Tag,
 }
 
 /// News for another node that many requests may call for at once. Chains go first.
@@ -144,7 +153,6 @@ pub(crate) struct Outbox {
     pub own_replies: Vec<(Session, Reply)>,
     notices: BTreeSet<(PublicKey, Notice)>,
     tokens: u64,
-    session_mask: u64,
 }
 
 impl Outbox {
@@ -157,11 +165,6 @@ impl Outbox {
             own_replies: Vec::new(),
             notices: BTreeSet::new(),
             tokens: first_token,
-            session_mask: if rule("core.sessions_differ_by_start") {
-                first_token % Session::FIRST_OWN
-            } else {
-                0
-            },
         }
     }
 
@@ -173,12 +176,6 @@ impl Outbox {
         }
     }
 
-    /// Turns a session's number into the one that `peer` knows it by, and back. Every start numbers its sessions
-    /// afresh, and a leader may yet answer an earlier start's, with a page that is not for the new one's client.
-    pub fn alias(&self, session: Session, peer: PublicKey) -> Session {
-        if peer == self.me { session } else { Session(session.0 ^ self.session_mask) }
-    }
-
     pub fn post(&mut self, envelope: Envelope, message: MemberMessage) {
         self.send(envelope.to.node, Message::Member(envelope, message));
     }
@@ -187,13 +184,28 @@ impl Outbox {
         self.notices.insert((node, notice));
     }
 
-    /// Answers a request through the gateway that it came by.
-    pub fn answer(&mut self, asker: Asker, reply: Reply) {
-        self.send(asker.gateway, Message::Answer { session: asker.session, reply });
+    pub fn answer(&mut self, Recipient { committee, gateway, session, .. }: Recipient, reply: Reply) {
+        self.send(gateway, Message::Gateway(ToGateway::Answer { committee, session, reply }));
     }
 
-    pub fn decline(&mut self, asker: Asker, tag: Tag, why: Decline) {
-        self.answer(asker, Reply::Declined { tag, why });
+    pub fn answer_busy(&mut self, to: Recipient) {
+        self.answer(to, Reply::Declined { tag: to.tag, why: Decline::Busy { retry_ms: BUSY_RETRY_MS } });
+    }
+
+    /// Turns away a request to a committee that this node leads, by the way that it came.
+    pub fn decline(
+        &mut self,
+        committee: Prefix,
+        Asker { via, gateway, session }: Asker,
+        tag: Tag,
+        why: Decline,
+    ) {
+        match via {
+            Some(follower) => {
+                self.send(follower, Message::Declined { committee, gateway, session, tag, why })
+            }
+            None => self.answer(Recipient { committee, gateway, session, tag }, Reply::Declined { tag, why }),
+        }
     }
 
     /// Answers a client of this node.

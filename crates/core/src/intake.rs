@@ -6,62 +6,21 @@
 
 use crate::Tuning;
 use crate::admission::{Lines, Place, Sender};
-use crate::host::{Asker, Outbox};
+use crate::host::Outbox;
 use crate::job::Work;
-use keelway_format::wire::{Query, Request, Tag};
-use keelway_format::{Hashed, NsId, Prefix, Refusal, Signers, Token, check_writes, verify_each};
-use keelway_marks::{mark, rule};
+use keelway_format::wire::{Request, Tag};
+use keelway_format::{Hashed, Prefix, Refusal, check_writes, verify_each};
+use keelway_marks::mark;
+use keelway_peer::{Ask, Asker, Question, What, request_bytes};
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
-/// What a request costs in memory beyond its payload.
-pub(crate) const OVERHEAD_BYTES: usize = 512;
 const JOB_BYTES: usize = 1 << 20;
 /// Small changes of policy have this much room of their own, whatever else is full.
 const CHANGE_BYTES: usize = 2 << 20;
 /// A line is short if it holds less than the whole room over this.
 const SHORT_LINE_DIVISOR: usize = 512;
-
-/// A request whose signatures hold.
-#[derive(Clone)]
-pub(crate) struct Ask {
-    pub asker: Asker,
-    pub tag: Tag,
-    /// What it counts for in a bounded queue.
-    pub bytes: usize,
-    pub what: What,
-}
-
-#[derive(Clone)]
-pub(crate) enum What {
-    Write(Arc<Hashed>),
-    Query(Arc<Question>),
-}
-
-pub(crate) struct Question {
-    pub ns: NsId,
-    pub token: Option<Token>,
-    pub query: Query,
-}
-
-impl Ask {
-    pub fn ns(&self) -> NsId {
-        match &self.what {
-            What::Write(write) => write.body.ns,
-            What::Query(question) => question.ns,
-        }
-    }
-
-    pub fn request(&self) -> Request {
-        let tag = self.tag;
-        match &self.what {
-            What::Write(write) => Request::Write { tag, write: write.write.clone() },
-            What::Query(asked) => {
-                Request::Query { tag, ns: asked.ns, token: asked.token, query: asked.query }
-            }
-        }
-    }
-}
 
 pub(crate) struct Unchecked {
     pub asker: Asker,
@@ -69,19 +28,12 @@ pub(crate) struct Unchecked {
     pub committee: Option<Prefix>,
     pub request: Request,
     pub bytes: usize,
+    came_at: Duration,
 }
 
 impl Unchecked {
-    pub fn new(asker: Asker, committee: Option<Prefix>, request: Request) -> Self {
-        let bytes = match &request {
-            Request::Write { write, .. } => match (&write.signers, write.payload()) {
-                (Signers::Key(..), Some(payload)) => payload.len(),
-                (_, Some(payload)) if !rule("core.signatures_take_room") => payload.len(),
-                _ => write.encoded_len(),
-            },
-            _ => 0,
-        };
-        Self { asker, committee, request, bytes: bytes + OVERHEAD_BYTES }
+    pub fn new(asker: Asker, committee: Option<Prefix>, request: Request, came_at: Duration) -> Self {
+        Self { asker, committee, bytes: request_bytes(&request), request, came_at }
     }
 }
 
@@ -190,7 +142,7 @@ impl Intake {
 
 /// The worker's part.
 pub(crate) fn check(requests: Vec<Unchecked>) -> Vec<Checked> {
-    let hash = |Unchecked { asker, committee, request, bytes }| {
+    let hash = |Unchecked { asker, committee, request, bytes, came_at }| {
         let (tag, what) = match request {
             Request::Write { tag, write } => (tag, What::Write(Arc::new(Hashed::new(write)))),
             Request::Query { tag, ns, token, query } => {
@@ -199,7 +151,7 @@ pub(crate) fn check(requests: Vec<Unchecked>) -> Vec<Checked> {
             Request::Cancel { tag } => return Some(Checked::Cancel(asker, tag)),
             Request::Founding | Request::Ping | Request::Ticket(_) => return None,
         };
-        Some(Checked::Ask { ask: Ask { asker, tag, bytes, what }, committee, validity: Ok(()) })
+        Some(Checked::Ask { ask: Ask { asker, tag, bytes, came_at, what }, committee, validity: Ok(()) })
     };
     let mut checked: Vec<Checked> = requests.into_iter().filter_map(hash).collect();
 

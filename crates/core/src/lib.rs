@@ -3,13 +3,14 @@
 //! The driver feeds [`Input`]s to a [`Node`], polls it, and carries out the [`Output`]s. Anything
 //! slow is a [`Job`], whose result comes back as an input, late and in any order.
 //!
-//! A write passes through these modules in turn:
+//! A write passes through these parts in turn:
 //!
 //! 1. `intake` checks its signature, on the gateway and again on the leader;
-//! 2. `gateway` sends it to the leader, and again to the next leader if need be;
+//! 2. [`keelway_gateway`] sends it to a member, whose `frontend` forwards it unless that member leads;
 //! 3. `lead` queues it, numbers it against the tip in `spaces`, and puts it in a `batch`;
-//! 4. `replica` replicates the batch, which followers check in `candidate` and `storage` flushes;
-//! 5. `lead` gathers the members' signatures, and sends out receipts and pages, or has a `deputy` send the pages.
+//! 4. `replica` replicates the batch, which followers check in `candidate` and `storage` flushes, and makes a
+//!    certificate of the members' signatures;
+//! 5. each member's `frontend` sends its own gateways their receipts, and their pages through [`keelway_feed`].
 //!
 //! Beside that path, `roster` keeps the address book, and `repair` mends and balances committees.
 //!
@@ -27,9 +28,8 @@ mod candidate;
 mod chains;
 mod clocks;
 mod committees;
-mod deputy;
 mod doubts;
-mod gateway;
+mod frontend;
 mod host;
 mod hottest;
 mod ids;
@@ -39,6 +39,7 @@ mod lead;
 mod liveness;
 mod message;
 mod node;
+mod parked;
 mod reads;
 mod record;
 mod recovery;
@@ -53,10 +54,12 @@ mod tuning;
 mod upkeep;
 mod watchdog;
 
-pub use admission::{AppStatus, Rate};
-pub use api::{Command, CommandError, Config, Event, Input, Now, Output, Session};
+pub use admission::AppStatus;
+pub use api::{Command, CommandError, Config, Event, Input, Now, Output};
 pub use batch::Batch;
 pub use job::{Done, Job, Lane};
+pub use keelway_flow::Rate;
+pub use keelway_peer::{Packer, Session, Unpacker};
 pub use keelway_store::{Disk, StoreError};
 pub use message::PeerMessage;
 pub use node::Node;

@@ -1,19 +1,23 @@
 //! What nodes say to each other. The driver authenticates the sender, and nothing else is trusted.
+//!
+//! What concerns gateways is in [`keelway_peer`].
 
-use crate::Session;
-use crate::deputy::{self, Complaint, DeputyMessage, Order};
-use crate::gateway::RelayMessage;
+use crate::batch::Batch;
+use crate::frontend::{Forward, Manifest};
 use crate::repair::Report;
 use crate::replica::Ledger;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use keelway_format::wire::{Reply, Request};
+use keelway_format::wire::{Reply, Tag};
 use keelway_format::{
-    Decline, Handover, Member, NsId, Page, Prefix, PublicKey, Reach, Seq, Signature, Ticket, Time,
+    Certificate, Decline, DecodeError, Handover, Member, NsId, Prefix, PublicKey, Reach, Seq, Signature,
+    Ticket, Time,
 };
-use keelway_raft::{Base, Index, Term};
+use keelway_peer::{Packer, Session, ToGateway, ToMember, Unpacker};
+use keelway_raft::{Base, Index, Standing, Term};
 use keelway_store::{Remains, RemainsCursor};
 use std::sync::Arc;
+use std::time::Duration;
 
 const FULL_LINK_RETRY_MS: u32 = 100;
 
@@ -25,42 +29,67 @@ impl PeerMessage {
     pub fn is_bulk(&self) -> bool {
         match &self.0 {
             Message::Member(_, MemberMessage::Fetched { .. }) => true,
-            Message::Answer { reply: Reply::Page { page, .. }, .. } => !page.runs.is_empty(),
-            Message::Deputy(DeputyMessage::Range { page, .. }) => page.is_some(),
+            Message::Gateway(ToGateway::Answer { reply: Reply::Page { page, .. }, .. }) => {
+                !page.runs.is_empty()
+            }
+            Message::Gateway(ToGateway::Answer { reply: Reply::Policy { .. }, .. }) => true,
             _ => false,
         }
     }
 
     /// What may go in place of a reader's page when the link has no room for it.
     pub fn busy_instead(&self) -> Option<Self> {
-        if let Message::Deputy(DeputyMessage::Range { token, .. }) = self.0 {
-            return Some(Self(Message::Deputy(DeputyMessage::Range { token, page: None })));
-        }
-        let Message::Answer { session, reply: Reply::Page { tag, .. } } = self.0 else { return None };
+        let Message::Gateway(ToGateway::Answer { committee, session, ref reply }) = self.0 else {
+            return None;
+        };
+        let (Reply::Page { tag, .. } | Reply::Policy { tag, .. }) = *reply else { return None };
         let reply = Reply::Declined { tag, why: Decline::Busy { retry_ms: FULL_LINK_RETRY_MS } };
-        Some(Self(Message::Answer { session, reply }))
+        Some(Self(Message::Gateway(ToGateway::Answer { committee, session, reply })))
     }
 
     /// As [`Reply::live`].
     pub fn live(&self) -> Option<(NsId, Seq)> {
         match &self.0 {
-            Message::Live(page)
-            | Message::Relay(RelayMessage::Page(page))
-            | Message::Deputy(DeputyMessage::Page { page, .. }) => {
+            Message::Gateway(ToGateway::Page { page, .. } | ToGateway::Relayed(page)) => {
                 Some((page.head.item.ns, page.head.item.size))
             }
             _ => None,
         }
     }
 
-    /// The version that brought in this kind. It is sent only to a node that has reported as much.
-    pub fn since(&self) -> u16 {
-        match self.0 {
-            Message::Deputy(_) | Message::Complaint(_) | Message::Member(_, MemberMessage::Order(_)) => {
-                deputy::SINCE
-            }
-            _ => 1,
+    /// Shrinks the writes that it carries. It is of no use until the other end has called [`PeerMessage::unpack`].
+    pub fn pack(&mut self, packer: &mut Packer, now: Duration) {
+        let is_append = matches!(self.0, Message::Member(..));
+        for bytes in self.runs_of_writes() {
+            let header = is_append.then(|| Batch::parse(bytes.clone()).ok()).flatten();
+            *bytes = packer.pack(bytes, header.map_or(0, |batch| batch.writes_at), now).into();
         }
+    }
+
+    pub fn unpack(&mut self, unpacker: &mut Unpacker) -> Result<(), DecodeError> {
+        self.runs_of_writes()
+            .into_iter()
+            .try_for_each(|bytes| unpacker.unpack(bytes).map(|whole| *bytes = whole.into()))
+    }
+
+    /// The batches of an append, or the runs of a page.
+    fn runs_of_writes(&mut self) -> Vec<&mut Bytes> {
+        match &mut self.0 {
+            Message::Member(_, MemberMessage::Raft(keelway_raft::Message::Append { entries, .. })) => {
+                entries.iter_mut().map(|entry| &mut entry.data).collect()
+            }
+            Message::Gateway(
+                ToGateway::Page { page, .. }
+                | ToGateway::Relayed(page)
+                | ToGateway::Answer { reply: Reply::Page { page, .. }, .. },
+            ) => Arc::make_mut(page).runs.iter_mut().map(|run| &mut run.writes).collect(),
+            _ => Vec::new(),
+        }
+    }
+
+    /// Whether it carries entries that its sender has from another gateway.
+    pub fn is_relayed(&self) -> bool {
+        matches!(self.0, Message::Gateway(ToGateway::Relayed(_)))
     }
 }
 
@@ -76,46 +105,21 @@ pub(crate) enum Message {
     RosterSize(Seq),
     Report(Report),
 
-    // From a gateway to a committee.
-    Ask {
+    ToMember(ToMember),
+    Gateway(ToGateway),
+    /// From a follower to its leader.
+    Forward(Envelope, Forward),
+    /// From a leader, at once: it turns away a request that the receiver forwarded.
+    Declined {
         committee: Prefix,
+        gateway: PublicKey,
         session: Session,
-        request: Request,
+        tag: Tag,
+        why: Decline,
     },
-    /// Answered by the leader alone: now, or once there is a new one.
-    Who(Prefix),
-    /// Answered with a chain for each namespace that is known to have been carved out of `committee`.
-    Whose {
-        committee: Prefix,
-        namespaces: Vec<NsId>,
-    },
-    Unfollow {
-        committee: Prefix,
-        ns: NsId,
-    },
-
-    // From a committee to a gateway.
-    Answer {
-        session: Session,
-        reply: Reply,
-    },
-    Leads {
-        committee: Prefix,
-        term: Term,
-    },
-    /// Some of the receiver's requests were dropped: it should find the leader and ask again.
-    Reask(Prefix),
     /// A link has broken since the last of these, perhaps unseen by the receiver: it should ask everything again.
     ReaskAll,
-    Live(Arc<Page>),
-    /// These readers may read no further. None stands for those without a key.
-    Ended {
-        ns: NsId,
-        readers: Vec<Option<PublicKey>>,
-    },
-
-    Relay(RelayMessage),
-    /// From a gateway before a creation, and from a leader to its followers after one.
+    /// From a leader to its followers, after a creation.
     Ticket(Box<Ticket>),
 
     /// To a node that sent only the end of this committee's chain. Answered by `ChainPart`.
@@ -123,8 +127,6 @@ pub(crate) enum Message {
     /// With what was asked.
     ChainPart(Prefix, Reach, Vec<Handover>),
 
-    Deputy(DeputyMessage),
-    Complaint(Complaint),
     /// The time by the sender. It counts only in committees where the sender votes.
     Clock(Time),
 
@@ -154,6 +156,7 @@ pub(crate) enum MemberMessage {
     Signed {
         term: Term,
         index: Index,
+        standing: Standing,
         signature: Signature,
     },
     /// The sender's disk is nearly full.
@@ -185,7 +188,25 @@ pub(crate) enum MemberMessage {
     },
     /// An offer that would be too long with its lists of carved prefixes. They are left empty, to be fetched.
     BareOffer(Box<Offer>),
-    Order(Box<Order>),
+    /// From the leader.
+    Manifest(Manifest),
+    /// From the leader, to a follower that has somebody waiting for that batch.
+    Certified(Arc<Certificate>),
+    /// From the leader of a busy committee: measure the round trips to the other voters.
+    Survey,
+    /// Answered by `Echoed`, with the same time. That is the sender's own, in microseconds.
+    Echo(u64),
+    Echoed(u64),
+    /// To the leader: the sender's round trip to this voter, in microseconds.
+    Distance(Member, u64),
+    /// From the leader: it has read the [`Forward`] with this mark.
+    Confirmed(u64),
+    /// To the leader: the sender has no subscribers to these, as of the batch that it checked last.
+    Unfollowed {
+        term: Term,
+        checked: Index,
+        namespaces: Vec<NsId>,
+    },
 }
 
 /// A leader's invitation to catch up to `base` by fetching namespaces.

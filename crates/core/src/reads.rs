@@ -1,19 +1,14 @@
 //! Reads from disk on others' behalf: pages for readers, and namespaces for members that catch up.
-//! Only a few run at once, so that they never crowd out the loads that writes wait for.
+//! Only a few run at once, so that they never crowd out the loads that writes wait for. Readers and catch-up each have
+//! a queue and a share of their own.
 
 use crate::Tuning;
-use crate::admission::Budget;
 use crate::batch::{Batch, Header, Section, Writes};
-use crate::deputy::Referred;
-use crate::gateway::Referral;
-use crate::host::{Asker, Outbox};
+use crate::host::{Outbox, Recipient};
 use crate::job::Work;
 use crate::message::{Envelope, Got, Span};
-use borsh::{BorshDeserialize, BorshSerialize};
-use keelway_format::wire::{Reply, Tag};
-use keelway_format::{
-    Certified, Decline, Frontier, Head, NsId, Page, PolicyPage, PublicKey, Seq, Time, limits,
-};
+use keelway_format::wire::Reply;
+use keelway_format::{Certified, Decline, Frontier, Head, NsId, Page, PolicyPage, Seq, Time};
 use keelway_marks::rule;
 use keelway_store::{self as store, Disk, RemainsCursor, StoreError};
 use std::collections::VecDeque;
@@ -26,11 +21,7 @@ const WAITING: usize = 4096;
 /// How many steps of catch-up may follow each other at once after a pause.
 const BURST_STEPS: u32 = 4;
 
-/// What an entry is taken to weigh before it has been read.
-const LIKELY_ENTRY_BYTES: usize = 512;
-
 /// What a reader may have: some entries under a head, whose tree this is.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Range {
     pub head: Certified<Head>,
     pub tree: Frontier,
@@ -39,11 +30,6 @@ pub(crate) struct Range {
 }
 
 impl Range {
-    pub fn likely_bytes(&self) -> usize {
-        let entries = (self.head.item.size + 1 - self.from).min(self.limit.into());
-        limits::PAGE_BYTES.min((entries as usize).saturating_mul(LIKELY_ENTRY_BYTES))
-    }
-
     fn read(self, disk: &Disk) -> Result<Arc<Page>, StoreError> {
         let Self { head, tree, from, limit } = self;
         let store::Slice { left, runs, right } = store::read(disk, head.item.ns, from, limit, &tree)?;
@@ -53,17 +39,11 @@ impl Range {
 
 pub(crate) enum Reading {
     Page {
-        asker: Asker,
-        tag: Tag,
+        to: Recipient,
         range: Range,
     },
-    /// As a deputy.
-    Referred(Referred),
-    /// As a gateway, of what a deputy has sent. It needs no disk, but takes too long for a turn of the node.
-    Check(Referral, Arc<Page>),
     Policy {
-        asker: Asker,
-        tag: Tag,
+        to: Recipient,
         head: Certified<Head>,
         from: Seq,
     },
@@ -73,8 +53,6 @@ pub(crate) enum Reading {
         changed_since: Time,
         limit: usize,
     },
-    /// It reads nothing, but waits as a list does, so a member with a slow disk does not become the witness.
-    Witness(Fetcher),
     Entries {
         fetch: Fetcher,
         spans: Vec<Span>,
@@ -85,6 +63,8 @@ pub(crate) enum Reading {
         span: Span,
         cursor: RemainsCursor,
     },
+    /// It reads nothing, but waits as a list does, so a member with a slow disk does not become the witness.
+    Witness(Fetcher),
 }
 
 /// A member that is catching up, and the offer that it holds.
@@ -96,43 +76,56 @@ pub(crate) struct Fetcher {
 }
 
 pub(crate) enum Served {
-    Reader(Asker, Reply),
-    /// With the bytes by which it was heavier than it seemed.
-    Page(Asker, Tag, Arc<Page>, usize),
+    Reader(Recipient, Reply),
     Member(Fetcher, Got),
-    Referred {
-        gateway: PublicKey,
-        token: u64,
-        page: Option<Arc<Page>>,
-    },
-    Checked(Referral, Option<Arc<Page>>),
+}
+
+#[derive(Default)]
+struct Queue {
+    /// Each with the epoch that the index must have reached.
+    waiting: VecDeque<(u64, Reading)>,
+    running: usize,
 }
 
 #[derive(Default)]
 pub(crate) struct Reads {
-    /// Each with the epoch that the index must have reached.
-    waiting: VecDeque<(u64, Reading)>,
-    running: usize,
+    readers: Queue,
+    members: Queue,
     /// When what this node has fetched for its own catch-ups will have been paid for.
     fetched_until: Duration,
-    /// The ranges that this node has sent to others as a leader.
-    pub sent: Budget,
 }
 
 impl Reads {
     pub fn has_room(&self) -> bool {
-        self.waiting.len() < WAITING
+        self.members.waiting.len() < WAITING
+    }
+
+    pub fn has_room_for_readers(&self) -> bool {
+        self.readers.waiting.len() < WAITING
+    }
+
+    fn queue(&mut self, is_for_reader: bool) -> &mut Queue {
+        if is_for_reader || !rule("core.catch_up_has_its_own_reads") {
+            &mut self.readers
+        } else {
+            &mut self.members
+        }
     }
 
     pub fn push(&mut self, epoch: u64, reading: Reading) {
-        self.waiting.push_back((epoch, reading));
+        self.queue(matches!(reading, Reading::Page { .. } | Reading::Policy { .. }))
+            .waiting
+            .push_back((epoch, reading));
     }
 
     pub fn dispatch(&mut self, indexed: u64, out: &mut Outbox) {
-        while self.running < RUNNING {
-            let Some((_, reading)) = self.waiting.pop_front_if(|(epoch, _)| *epoch <= indexed) else { break };
-            self.running += 1;
-            out.job(Work::Read(Box::new(reading)));
+        for Queue { waiting, running } in [&mut self.members, &mut self.readers] {
+            while let Some((_, reading)) =
+                waiting.pop_front_if(|(epoch, _)| *running < RUNNING && *epoch <= indexed)
+            {
+                *running += 1;
+                out.job(Work::Read(Box::new(reading)));
+            }
         }
     }
 
@@ -144,8 +137,8 @@ impl Reads {
         self.fetched_until
     }
 
-    pub fn done(&mut self) {
-        self.running -= 1;
+    pub fn done(&mut self, served: &Served) {
+        self.queue(matches!(served, Served::Reader(..))).running -= 1;
     }
 }
 
@@ -153,14 +146,11 @@ impl Reading {
     /// Entries can be trimmed or moved away while a read waits, and that is no fault of the disk.
     pub fn run(self, disk: &Disk) -> Result<Served, StoreError> {
         let whom = match &self {
-            Self::Page { asker, tag, .. } | Self::Policy { asker, tag, .. } => Ok((*asker, *tag)),
+            Self::Page { to, .. } | Self::Policy { to, .. } => Ok(*to),
             Self::List { fetch, .. } | Self::Entries { fetch, .. } | Self::Remains { fetch, .. } => {
                 Err(Served::Member(*fetch, Got::Withdrawn))
             }
-            &Self::Referred(Referred { gateway, token, .. }) => {
-                Err(Served::Referred { gateway, token, page: None })
-            }
-            Self::Check(..) | Self::Witness(_) => return self.read(disk),
+            Self::Witness(_) => return self.read(disk),
         };
         let why = match self.read(disk) {
             Err(StoreError::Trimmed { floor }) => Decline::Trimmed { floor },
@@ -168,7 +158,7 @@ impl Reading {
             other => return other,
         };
         Ok(match whom {
-            Ok((asker, tag)) => Served::Reader(asker, Reply::Declined { tag, why }),
+            Ok(to) => Served::Reader(to, Reply::Declined { tag: to.tag, why }),
             Err(nothing) => nothing,
         })
     }
@@ -179,23 +169,14 @@ impl Reading {
                 let remains = store::read_remains(disk, span.ns, span.from, Some(cursor))?;
                 Served::Member(fetch, Got::Remains(Box::new(remains)))
             }
-            Self::Page { asker, tag, range } => {
-                let (likely, page) = (range.likely_bytes(), range.read(disk)?);
-                let excess = page.payload_bytes().saturating_sub(likely);
-                Served::Page(asker, tag, page, excess)
+            Self::Page { to, range } => {
+                Served::Reader(to, Reply::Page { tag: to.tag, page: range.read(disk)? })
             }
-            Self::Referred(Referred { gateway, token, range }) => {
-                Served::Referred { gateway, token, page: Some(range.read(disk)?) }
-            }
-            Self::Check(referral, page) => {
-                let page = referral.is_met_by(&page).then_some(page);
-                Served::Checked(referral, page)
-            }
-            Self::Policy { asker, tag, head, from } => {
+            Self::Policy { to, head, from } => {
                 let (entries, more) = store::read_policy(disk, head.item.ns, from, head.item.size)?;
                 Served::Reader(
-                    asker,
-                    Reply::Policy { tag, page: Arc::new(PolicyPage { entries, more, head }) },
+                    to,
+                    Reply::Policy { tag: to.tag, page: Arc::new(PolicyPage { entries, more, head }) },
                 )
             }
             Self::List { fetch, ids, changed_since, limit } => {

@@ -164,14 +164,14 @@ pub struct Counters {
     /// Received from a relay, and found good.
     pub relayed_pages: u64,
     pub relays_replaced: u64,
-    /// Received from a leader's deputy, and found good.
-    pub sealed_pages: u64,
-    /// Left to deputies while leading.
-    pub ranges_referred: u64,
-    /// On a gateway's complaint, while leading.
-    pub deputies_replaced: u64,
-    /// Copies of live pages that were left out to spare replication, while leading.
-    pub pages_withheld: u64,
+    /// How often this gateway has left a member for a better one.
+    pub members_left: u64,
+    /// Sent by this gateway a second time, because a member had failed or had dropped them.
+    pub requests_resent: u64,
+    /// Copies of live pages that this node has sent to gateways as a member.
+    pub pages_sent: u64,
+    /// Told to prefer another member, because this one lagged or its link was needed for batches.
+    pub gateways_sent_away: u64,
     /// Made while leading.
     pub batches: u64,
     /// Numbered while leading.

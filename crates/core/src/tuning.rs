@@ -4,8 +4,7 @@ use crate::Rate;
 use keelway_raft::Timing;
 use std::time::Duration;
 
-/// The latest version of what committees' logs may hold, and of what nodes may say to each other.
-/// [`crate::batch::Op::since`] and [`crate::PeerMessage::since`] date each kind.
+/// The latest version of what committees' logs may hold. [`crate::batch::Op::since`] dates each kind.
 pub const VERSION: u16 = 3;
 
 #[derive(Clone, Debug)]
@@ -37,8 +36,8 @@ pub struct Tuning {
     pub namespace_queue_bytes: usize,
     /// The size at which a namespace's policy takes no more grants, as [`keelway_log::Policy::items`] counts it.
     pub policy_items: u64,
-    /// With more answers than this owed by a committee, a gateway gives each namespace a window of this size.
-    pub window_writes: usize,
+    /// The writes that a gateway may have outstanding at a committee whose leader has no standing queue, at the least.
+    pub first_credit_bytes: usize,
     /// A write of this size is large. Large writes wait for each other, so that small ones need not.
     pub large_write_bytes: usize,
     /// The large writes that a gateway has out to one committee.
@@ -52,17 +51,16 @@ pub struct Tuning {
     pub restated_heads: Rate,
     /// How many nodes get a public namespace's pages from one source. At least 2.
     pub fan_out: usize,
-    /// How long relays and deputies have to pass a page on.
+    /// How long relays have to pass a page on.
     pub pulse_every: Duration,
-    /// In KiB. A namespace whose live pages come to more, over all their copies, has deputies send them.
-    pub busy_feed: Rate,
-    /// How many copies of those the leader may send itself. With no more gateways than this, it sends all.
-    pub own_copies: usize,
-    /// In KiB. The ranges that a node sends before it turns to deputies, and the most that it or they
-    /// send while replication is strained.
-    pub ranges: Rate,
-    /// How far a deputy may be behind a majority.
-    pub deputy_lag: Duration,
+    /// How long a member may take to check a batch that a majority has signed, before its gateways go to others.
+    pub member_lag: Duration,
+    /// The requests that a follower may have on their way to its leader.
+    pub forward_bytes: usize,
+    /// A committee with more writes than this is busy: gateways send them through their nearest members, at a pace.
+    pub busy_writes: Rate,
+    /// The longest that a gateway or a follower holds a request back in order to send it with others.
+    pub senders_pace: Duration,
     pub batch_bytes: usize,
     /// Batches that wait for their certificates, in one committee.
     pub batches_in_flight: usize,
@@ -111,6 +109,35 @@ pub struct Tuning {
     pub first_scrub: Duration,
 }
 
+impl Tuning {
+    /// All gateways together get no more than a leader can take in, or a follower forward.
+    pub(crate) fn credit(&self) -> keelway_flow::Bounds {
+        keelway_flow::Bounds { first_bytes: self.first_credit_bytes, most_bytes: self.intake_bytes / 2 }
+    }
+
+    pub(crate) fn gateway(&self) -> keelway_gateway::Limits {
+        let Self {
+            session_bytes,
+            gateway_bytes,
+            first_credit_bytes,
+            large_write_bytes,
+            large_out_bytes,
+            fan_out,
+            give_up,
+            ..
+        } = *self;
+        keelway_gateway::Limits {
+            session_bytes,
+            gateway_bytes,
+            first_credit_bytes,
+            large_write_bytes,
+            large_out_bytes,
+            fan_out,
+            give_up,
+        }
+    }
+}
+
 impl Default for Tuning {
     fn default() -> Self {
         Self {
@@ -128,7 +155,7 @@ impl Default for Tuning {
             committee_queue_bytes: 64 << 20,
             namespace_queue_bytes: 16 << 20,
             policy_items: 1 << 21,
-            window_writes: 128,
+            first_credit_bytes: 96 << 10,
             large_write_bytes: 32 << 10,
             large_out_bytes: 2 << 20,
             bulk_flight_bytes: 1 << 20,
@@ -137,10 +164,10 @@ impl Default for Tuning {
             restated_heads: Rate::new(50_000, 200_000),
             fan_out: 32,
             pulse_every: Duration::from_millis(500),
-            busy_feed: Rate::new(8 << 10, 1 << 10),
-            own_copies: 3,
-            ranges: Rate::new(32 << 10, 4 << 10),
-            deputy_lag: Duration::from_millis(100),
+            member_lag: Duration::from_millis(100),
+            forward_bytes: 16 << 20,
+            busy_writes: Rate::new(2000, 256),
+            senders_pace: Duration::from_millis(2),
             batch_bytes: 1 << 20,
             batches_in_flight: 16,
             pace: Duration::from_millis(4),

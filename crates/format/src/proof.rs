@@ -31,6 +31,11 @@ impl ItemTree {
         Self { levels }
     }
 
+    /// How many items the batch has.
+    pub fn items(&self) -> u32 {
+        self.levels[0].len() as u32
+    }
+
     /// Zero for a batch with no items.
     pub fn root(&self) -> Hash {
         self.levels.last().and_then(|top| top.first()).copied().unwrap_or_default()
@@ -38,7 +43,7 @@ impl ItemTree {
 
     /// `positions` must be ascending and within the tree.
     pub fn prove(&self, positions: impl IntoIterator<Item = u32>) -> Proof {
-        let items = self.levels[0].len() as u32;
+        let items = self.items();
         let mut siblings = Vec::new();
         let known = positions.into_iter().map(|at| (at, ())).collect();
         let record = |level: usize, at: u32| {

@@ -53,7 +53,8 @@ impl<M: Member> Raft<M> {
         self.retry_soon(now);
     }
 
-    pub(crate) fn standing(&self) -> Standing {
+    /// What this replica says of itself in every answer and beside every signature.
+    pub fn standing(&self) -> Standing {
         let known = if rule("raft.gate_lifts_on_commit") { self.commit } else { self.log.last_index() };
         let gate = match self.vote.lifted {
             _ if self.vouched || !rule("raft.restart_gate") => Gate::Vouched,
@@ -70,7 +71,7 @@ impl<M: Member> Raft<M> {
     }
 
     /// Whether an answer of `member` counts as ungated.
-    pub(crate) fn believes(&self, member: M, standing: Standing) -> bool {
+    pub fn believes(&self, member: M, standing: Standing) -> bool {
         let since = match standing.gate {
             Gate::Closed => return false,
             Gate::Vouched => return true,

@@ -9,7 +9,7 @@ use crate::liar::is_for_readers;
 use crate::net::{Party, Socket};
 use crate::trace::say;
 use crate::world::{Event, Failure, World};
-use keelway_core::{Input, Job, Lane, Node, Output, PeerMessage, Session, VERSION};
+use keelway_core::{Input, Job, Lane, Node, Output, PeerMessage, Session};
 use keelway_format::wire::Request;
 use keelway_format::{PublicKey, decode, encode};
 use std::collections::{BTreeMap, BTreeSet};
@@ -200,9 +200,6 @@ impl World {
         let known = process.links.get(&link).copied();
         if bytes.len() > keelway_format::limits::MESSAGE_BYTES {
             return self.fail(Failure::Oversized { node, bytes: bytes.len() });
-        }
-        if message.since() >= VERSION && self.plan.old_nodes.contains(&peer) {
-            return self.fail(Failure::Unreadable { node, peer });
         }
         if let Some((real, forged)) = self.hosts[node].forges.filter(|_| is_for_readers(message))
             && let Some(at) = memchr::memmem::find(&bytes, real)

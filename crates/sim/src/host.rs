@@ -48,7 +48,6 @@ pub struct Host {
     pub(crate) lies_as_member: bool,
     pub(crate) lies_as_relay: bool,
     pub(crate) lies_as_gateway: bool,
-    pub(crate) has_led: bool,
     pub(crate) held: Vec<Lane>,
     lives: u32,
     /// The origin of its monotonic clock.
@@ -84,7 +83,6 @@ impl Host {
             lies_as_member: false,
             lies_as_relay: false,
             lies_as_gateway: false,
-            has_led: false,
             held,
             lives,
             started_at: Duration::ZERO,

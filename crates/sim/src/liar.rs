@@ -77,10 +77,10 @@ impl World {
         self.feed(to, Input::Peer(self.key_of(from), decode(&encode(&wire)).expect("it has the same form")));
     }
 
-    /// A lying relay or deputy may flip a bit of the page that it passes on. A leader's pages are not checked on the way.
+    /// A lying relay may flip a bit of the page that it passes on. A member's pages are not checked on the way.
     pub(crate) fn lie_as_relay(&mut self, node: usize, message: &PeerMessage, bytes: &mut [u8]) {
         let host = &self.hosts[node];
-        if host.lies_as_relay && !host.has_led && is_for_readers(message) && self.dice.chance(LIE_CHANCE) {
+        if host.lies_as_relay && message.is_relayed() && self.dice.chance(LIE_CHANCE) {
             // The first two bytes say what kind of message it is.
             self.flip_bit::<PeerMessage>(bytes, 2);
         }

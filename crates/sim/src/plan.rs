@@ -117,7 +117,7 @@ fn node_limits(dice: &mut Dice) -> Tuning {
         gateway_bytes: [8 << 10, 32 << 10],
         committee_queue_bytes: [4 << 10, 16 << 10],
         namespace_queue_bytes: [2 << 10, 8 << 10],
-        window_writes: [1, 4],
+        first_credit_bytes: [1, 2 << 10],
         large_write_bytes: [520, 1 << 10],
         large_out_bytes: [1, 4 << 10],
         bulk_flight_bytes: [1, 2 << 10],
@@ -126,7 +126,8 @@ fn node_limits(dice: &mut Dice) -> Tuning {
         restated_heads: [Rate::new(200, 4)],
         fan_out: [2],
         pulse_every: [ms(5), ms(100)],
-        deputy_lag: [ms(1), ms(10)],
+        member_lag: [ms(1), ms(10)],
+        forward_bytes: [1, 4 << 10],
         batch_bytes: [1, 2 << 10, 8 << 10],
         batches_in_flight: [1, 2, 4],
         pace: [us(0), ms(5)],
@@ -146,11 +147,9 @@ fn node_limits(dice: &mut Dice) -> Tuning {
         retain_every: [ms(50), ms(200), ms(500)],
         first_scrub: [ms(0), ms(300), ms(1000)],
     }
-    // These decide together whether deputies have any work.
+    // With the default, no run has enough writes to send them through followers.
     if dice.chance(0.5) {
-        limits.own_copies = dice.pick(&[0, 0, 1]);
-        limits.busy_feed = dice.pick(&[Rate::new(1, 1), Rate::new(50, 4)]);
-        limits.ranges = dice.pick(&[Rate::new(20, 1), Rate::new(200, 1)]);
+        limits.busy_writes = dice.pick(&[Rate::new(1, 1), Rate::new(20, 2)]);
     }
     limits.offer_bytes = limits.offer_bytes.min(limits.catch_up_bytes);
     limits.reserve_bytes = dice.pick(&[0, 4 << 10, 32 << 10]);

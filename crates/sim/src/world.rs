@@ -54,8 +54,6 @@ pub enum Failure {
     Stopped { node: usize, why: String },
     #[error("n{node} sends a message of {bytes} bytes, which is over the limit")]
     Oversized { node: usize, bytes: usize },
-    #[error("n{node} sends n{peer} a message that its version cannot read")]
-    Unreadable { node: usize, peer: usize },
     #[error("the script expected that {0}")]
     Unexpected(&'static str),
     #[error("a panic: {0}")]
@@ -289,14 +287,10 @@ impl World {
 
     pub(crate) fn watch_event(&mut self, node: usize, event: keelway_core::Event) {
         let omen = match event {
-            keelway_core::Event::Leading { committee, term, .. } => {
-                self.hosts[node].has_led = true;
-                (!self.terms_led.insert((committee, term))).then_some(Failure::LedTwice {
-                    node,
-                    committee,
-                    term,
-                })
-            }
+            keelway_core::Event::Leading { committee, term, .. } => (!self
+                .terms_led
+                .insert((committee, term)))
+            .then_some(Failure::LedTwice { node, committee, term }),
             keelway_core::Event::Rejected { why, .. } if !self.has_faulty_build => {
                 Some(Failure::Rejected { node, why })
             }

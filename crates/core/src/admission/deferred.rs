@@ -1,7 +1,7 @@
 //! A herd's writes, before their signatures are checked.
 //!
-//! Once a namespace's window holds plenty of checked writes, checking another at once gains nothing.
-//! So the rest wait here in order, and are checked as the window drains: in large groups, which cost less
+//! Once the gateway holds plenty of a namespace's checked writes, checking another at once gains nothing.
+//! So the rest wait here in order, and are checked as those get credit: in large groups, which cost less
 //! than half as much, and at the leader's pace, not the herd's.
 
 use crate::intake::Unchecked;
@@ -18,7 +18,7 @@ pub(crate) struct Deferred {
 }
 
 impl Deferred {
-    /// Whether a write to `ns` must wait here. `is_stocked` says whether its window holds plenty.
+    /// Whether a write to `ns` must wait here. `is_stocked` says whether the gateway holds plenty.
     pub fn takes(&self, ns: NsId, is_stocked: bool) -> bool {
         self.herds.contains_key(&ns) || (is_stocked && self.herds.len() < NAMESPACES)
     }

@@ -5,13 +5,13 @@
 //! as do its queries and cancellations. Changes of policy have a line of their own, which takes
 //! turns as any other does, since nobody has judged their signers yet.
 
-use super::urgency::is_long_list;
-use super::{Sender, may_be_urgent};
+use super::Sender;
 use crate::intake::Unchecked;
 use foldhash::HashMap;
 use keelway_format::NsId;
 use keelway_format::wire::Request;
 use keelway_marks::rule;
+use keelway_peer::{is_long_list, may_be_urgent};
 use std::collections::VecDeque;
 
 /// Taking several requests in a turn spreads the cost of its look-ups.

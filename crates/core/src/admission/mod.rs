@@ -2,8 +2,6 @@
 //! it, and its answers are "busy" or "not yet", never a refusal. `docs/limits.md` lists the limits.
 
 mod apps;
-mod barred;
-mod budget;
 mod deferred;
 mod lines;
 mod quarantine;
@@ -11,27 +9,26 @@ mod urgency;
 
 pub use apps::AppStatus;
 pub(crate) use apps::{Apps, Standing};
-pub(crate) use barred::Barred;
-pub(crate) use budget::Budget;
-pub use budget::Rate;
 pub(crate) use deferred::Deferred;
 pub(crate) use lines::{Lines, Place};
 pub(crate) use quarantine::Quarantine;
-pub(crate) use urgency::{Passes, Urgency, is_revocation, may_be_urgent};
+pub(crate) use urgency::Urgency;
 
-use crate::Session;
-use crate::host::Asker;
 use keelway_format::PublicKey;
+use keelway_peer::{Asker, Session};
 
 /// A client of this node, or another node, which should have checked what it forwards.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(crate) enum Sender {
     Client(Session),
-    Gateway(PublicKey),
+    /// With the follower that forwarded the request unchecked. So a forger harms neither that follower's other gateways,
+    /// nor can a follower harm a gateway that does not use it.
+    Gateway(PublicKey, Option<PublicKey>),
 }
 
 impl Sender {
     pub fn of(asker: Asker, me: PublicKey) -> Self {
-        if asker.gateway == me { Self::Client(asker.session) } else { Self::Gateway(asker.gateway) }
+        let is_client = asker.gateway == me && asker.via.is_none();
+        if is_client { Self::Client(asker.session) } else { Self::Gateway(asker.gateway, asker.via) }
     }
 }

@@ -3,13 +3,15 @@
 //! One bad signature makes a whole batch be checked again singly. So for a while its sender's requests
 //! wait in a line of their own, which has one worker and a small budget, and holds up no other.
 
-use super::{Budget, Rate, Sender};
-use crate::host::{Asker, Outbox};
+use super::Sender;
+use crate::host::Outbox;
 use crate::intake::{Checked, Unchecked};
 use crate::job::Work;
 use foldhash::HashMap;
+use keelway_flow::{Budget, Rate};
 use keelway_format::PublicKey;
 use keelway_marks::{mark, rule};
+use keelway_peer::Asker;
 use std::time::Duration;
 
 /// How long after its last bad signature a sender is kept apart.
@@ -40,7 +42,7 @@ pub(crate) struct Quarantine {
 fn bit(sender: Sender) -> u128 {
     match sender {
         Sender::Client(session) => 1 << (session.0 % 128),
-        Sender::Gateway(key) => 1 << (key.0[0] % 128),
+        Sender::Gateway(key, _) => 1 << (key.0[0] % 128),
     }
 }
 

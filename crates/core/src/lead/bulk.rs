@@ -41,7 +41,7 @@ impl Company {
 impl Lead {
     /// How much more bulk may be in flight beside `drafted_bytes` of it, if any.
     pub(super) fn room_for_bulk(&self, drafted_bytes: usize, tuning: &Tuning) -> Option<usize> {
-        let flying: usize = self.flights.iter().map(|flight| flight.bulk_bytes()).sum();
+        let flying: usize = self.flights.iter().map(|flight| flight.bulk_bytes).sum();
         let steps = self.care.quickest.unwrap_or_default().as_micros() / ROOM_PER_FLIGHT.as_micros();
         (tuning.bulk_flight_bytes * (1 + steps as usize)).checked_sub(flying + drafted_bytes)
     }

@@ -1,23 +1,25 @@
 //! Makes a batch: the one place where writes get numbers.
 
 use super::Lead;
-use super::flight::{Answers, Flight, Stated};
+use super::flight::Answers;
 use super::queue::Queue;
 use crate::Tuning;
-use crate::admission::{Apps, is_revocation};
+use crate::admission::Apps;
 use crate::batch::{Batch, Header, Op, Section, Writes};
-use crate::host::Host;
-use crate::intake::{Ask, Question, What};
+use crate::frontend::{Answer, ShortKey};
+use crate::host::{BUSY_RETRY_MS, Host};
 use crate::message::Message;
-use crate::replica::{Replica, charter};
+use crate::replica::Replica;
 use crate::spaces::{Tip, WARM_WRITES};
-use keelway_format::wire::{Judged, Query};
+use keelway_format::wire::Query;
 use keelway_format::{
-    Action, Decline, Hash, Hashed, Item, ItemTree, NotYet, NsId, Placement, Prefix, Receipt, Retention, Seq,
-    Ticket, Time, Verdict, limits,
+    Decline, Hash, Hashed, Item, ItemTree, NotYet, NsId, Placement, Prefix, Receipt, Retention, Seq, Ticket,
+    Time, Verdict, limits,
 };
 use keelway_log::Decision;
 use keelway_marks::{mark, rule};
+use keelway_peer::{Ask, Question, What, is_revocation};
+use keelway_raft::Index;
 use keelway_store::Growth;
 use std::sync::Arc;
 use std::time::Duration;
@@ -31,10 +33,13 @@ const LOOKUP_AHEAD: usize = 4096;
 
 #[derive(Default)]
 struct Draft {
+    index: Index,
     header: Header,
     writes: Writes,
     /// What its requests counted for in their queues.
     bytes: usize,
+    /// Their waits at this node, each times its bytes.
+    waited_byte_us: u64,
     leaves: Vec<Hash>,
     growths: Vec<Growth>,
     answers: Answers,
@@ -66,11 +71,12 @@ impl Draft {
 
     fn settle(&mut self, ask: &Ask, write: &Hashed, verdict: Verdict) {
         let position = self.state(&Receipt { ns: write.body.ns, write: write.hash, verdict });
-        self.answers.verdicts.push((ask.asker, Judged { tag: ask.tag, position, verdict }));
+        self.answers.push(ask.asker, ask.tag, Answer::Verdict { position, verdict });
+        self.answers.gateway = Some(ask.asker.gateway);
     }
 
     fn decline(&mut self, ask: &Ask, why: Decline) {
-        self.answers.declines.push((ask.asker, ask.tag, why));
+        self.answers.push(ask.asker, ask.tag, Answer::Declined(why));
     }
 }
 
@@ -79,7 +85,7 @@ impl Lead {
     pub(super) fn cut(&mut self, time: Time, replica: &mut Replica, host: &mut Host) {
         let (now, committee) = (host.now.elapsed, replica.committee);
         let nearly_full = host.is_nearly_full() || !self.majority_has_room(replica, host);
-        let mut draft = Draft { nearly_full, ..Draft::default() };
+        let mut draft = Draft { index: replica.raft.last_index() + 1, nearly_full, ..Draft::default() };
         draft.header.time = time;
         let turns = self.queues.start_round().min(MAX_SECTIONS);
         let fair = self.queues.fair_share(host.tuning.batch_bytes, MAX_SECTIONS);
@@ -89,7 +95,7 @@ impl Lead {
             let (ns, mut queue) = self.queues.take_turn().expect("it was counted");
             if !replica.owns(ns) {
                 mark("core.parked_for_child");
-                self.park(queue.asks().map(|ask| (ask.asker.gateway, ns)));
+                self.parked.extend(queue.asks().map(|ask| (ask.asker.gateway, ns)));
                 continue;
             }
             let (is_bulk, before) = (self.company.is_bulk(ns, &queue, &host.tuning, now), draft.writes.len());
@@ -123,12 +129,11 @@ impl Lead {
                     placement.inspect(|asked| self.care.saw(committee, asked));
                     self.carve_in_turn(ns, replica);
                 }
-                shed(&mut queue, host);
+                shed(committee, &mut queue, host);
             }
             self.queues.put_back(ns, queue, !ready);
         }
 
-        let index = replica.raft.last_index() + 1;
         for op in self.take_ops() {
             if matches!(op, Op::Trim { ns, retention, .. } if retention_at_tip(ns, host) != Some(retention))
                 && rule("core.lifted_retention_drops_nothing")
@@ -136,19 +141,12 @@ impl Lead {
                 mark("core.trim_overtaken");
                 continue;
             }
-            let Ok(leaf) = replica.check_op(&op, index, host.tuning.version) else {
+            let Ok(leaf) = replica.check_op(&op, draft.index, host.tuning.version) else {
                 mark("core.op_overtaken");
                 continue;
             };
-            match &op {
-                Op::Certify(charter) => {
-                    draft.answers.charters.push((draft.leaves.len() as u32, charter.clone()))
-                }
-                Op::Carve(prefix) => {
-                    let followers = self.audience.take(prefix.ids());
-                    self.park(followers.into_iter());
-                }
-                Op::Aim(_) | Op::Record(_) | Op::Pin | Op::Trim { .. } => {}
+            if let Op::Certify(charter) = &op {
+                draft.answers.charters.push((draft.leaves.len() as u32, charter.clone()));
             }
             draft.leaves.extend(leaf);
             draft.header.ops.push(op);
@@ -183,14 +181,15 @@ impl Lead {
             host.counters.writes_accepted += u64::from(growth.extent.count);
         }
         host.counters.batches += 1;
-        replica.raft.propose(host.now.elapsed, batch.data.clone()).expect("the caller asked can_propose");
+        self.pacing.proposed(batch.write_count(), &host.tuning, host.now.elapsed);
+        if let Some(wait_us) = draft.waited_byte_us.checked_div(draft.bytes as u64) {
+            let (wait, service) = (Duration::from_micros(wait_us), self.pacing.flight_time);
+            self.pool.batched(wait, service, host.tuning.credit(), host.now.elapsed);
+        }
+        self.announce(draft.answers, replica, host);
+        replica.raft.propose(host.now.elapsed, batch.data).expect("the caller asked can_propose");
         replica.perform_effects(host);
-        let tree = ItemTree::new(draft.leaves);
-        let statement =
-            replica.accept_next(draft.growths, Some(tree.root()), host).expect("a batch has a time");
-        let signers = charter(replica.committee, replica.raft.config_at(statement.index));
-        self.last_cut_at = host.now.elapsed;
-        self.flights.push_back(Flight::new(statement, signers, batch, tree, draft.answers, host));
+        replica.accept_next(draft.growths, Some(ItemTree::new(draft.leaves)), host);
     }
 
     /// Takes a share of one namespace's requests. It must state the same items, in the
@@ -199,9 +198,7 @@ impl Lead {
         let Turn { ns, committee, share, floor, tip, apps, tuning, now } = turn;
         let (time, start, until) = (draft.header.time, draft.writes.len(), draft.bytes + share);
         let mut section = Section::new(ns, tip.log.size() + 1, time);
-        let left = tip.log.tree().clone();
-        let (mut judged, mut has_change, mut has_other): (Vec<(Ask, Arc<Hashed>)>, _, _) =
-            (Vec::new(), false, false);
+        let (mut judged, mut has_other): (Vec<(Ask, Arc<Hashed>)>, _) = (Vec::new(), false);
         let (mut growing, mut taken) = (tip.grow(committee, ns, time), 0);
         // A revocation opens a section, so a reader that it cuts off has had every entry before it.
         let may_go = |write: &Hashed, tip: &Tip, has_other: bool| {
@@ -217,6 +214,8 @@ impl Lead {
             let ask = queue.pop_write().expect("there is a next write");
             let What::Write(write) = &ask.what else { unreachable!("queries have their own list") };
             draft.bytes += ask.bytes;
+            draft.waited_byte_us += ask.bytes as u64 * now.saturating_sub(ask.came_at).as_micros() as u64;
+            self.pool.took(ShortKey::of(ask.asker.gateway), ask.bytes, now);
             draft.tickets.extend(apps.ticket_for(write).filter(|one| draft.tickets.last() != Some(one)));
             match growing.tip.judge(write, time) {
                 Decision::Accept if draft.nearly_full && !growing.tip.log.is_free(&write.body.action) => {
@@ -229,7 +228,6 @@ impl Lead {
                         continue;
                     }
                     draft.writes.push(write, &mut section.accepted);
-                    has_change |= matches!(write.body.action, Action::Change(_));
                     has_other |= !is_revocation(write);
                     let seq = growing.append(write);
                     draft.settle(&ask, write, Verdict::Saved(seq));
@@ -240,7 +238,7 @@ impl Lead {
                 }
                 Decision::Final(_) => {
                     mark("core.verdict_over_budget");
-                    draft.decline(&ask, Decline::Busy { retry_ms: super::BUSY_RETRY_MS });
+                    draft.decline(&ask, Decline::Busy { retry_ms: BUSY_RETRY_MS });
                 }
                 Decision::NotYet(why) => draft.decline(&ask, Decline::NotYet(why)),
             }
@@ -255,50 +253,20 @@ impl Lead {
             }
         }
 
-        let may_read = |reader: &Option<_>| {
-            tip.log
-                .policy()
-                .is_some_and(|policy| policy.deleted_at().is_none() && policy.may_read(reader.as_ref()))
-        };
-        let expelled = if has_change { self.audience.expel(ns, may_read) } else { Vec::new() };
-        let audience = if section.accepted.count > 0 { self.audience.of(ns) } else { Vec::new() };
-        let is_public = may_read(&None);
-        let pulses = is_public && section.accepted.count > 0 && self.audience.far_of(ns).next().is_some();
-        let mut queries = Vec::new();
         for ask in queue.take_queries() {
             let What::Query(question) = &ask.what else { unreachable!("writes have their own list") };
-            match permit(question, ask.asker.session.is_own(), tip, floor, time) {
-                Ok(()) => {
-                    let (gateway, reader) = (ask.asker.gateway, question.token.map(|token| token.key));
-                    match question.query {
-                        Query::Follow if is_public => {
-                            self.audience.add_public(gateway, ns, reader, tuning.fan_out)
-                        }
-                        Query::Follow => self.audience.add_private(gateway, ns, reader),
-                        _ => {}
-                    }
-                    queries.push((ask.asker, ask.tag, question.query));
-                }
-                Err(why) => draft.decline(&ask, why),
+            let (query, reader) = (question.query, Box::new(question.token.map(|token| token.key)));
+            let allowed = Answer::Query { section: draft.header.sections.len() as u32, query, reader };
+            let permit = permit(question, ask.asker.session.is_own(), tip, floor, time);
+            if let (Ok(()), Query::Follow, Some(follower)) = (permit, query, ask.asker.via) {
+                self.followed.insert((ns, follower), draft.index);
             }
+            draft.answers.push(ask.asker, ask.tag, permit.map_or_else(Answer::Declined, |()| allowed));
         }
-        let head = tip.log.head(time);
-        let position = draft.state(&head);
-        if pulses || !(expelled.is_empty() && audience.is_empty() && queries.is_empty()) {
-            let (section, tree) = (draft.header.sections.len(), tip.log.tree().clone());
-            draft.answers.heads.push(Stated {
-                section,
-                head,
-                position,
-                left,
-                tree,
-                expelled,
-                audience,
-                is_public,
-                pulses,
-                queries,
-            });
+        if section.accepted.count > 0 {
+            self.followers_of(ns).for_each(|follower| _ = draft.answers.of(Some(follower)));
         }
+        draft.state(&tip.log.head(time));
         draft.header.sections.push(section);
     }
 
@@ -313,14 +281,14 @@ impl Lead {
 
 /// Turns away the writes that have waited so long that their gateways will soon give up. Or a leader that
 /// had fallen behind would spend all its batches on copies that nobody waits for, and never catch up.
-fn shed(queue: &mut Queue, host: &mut Host) {
+fn shed(committee: Prefix, queue: &mut Queue, host: &mut Host) {
     let stale = host.now.elapsed.saturating_sub(host.tuning.give_up / 2);
     while rule("core.stale_writes_are_shed")
         && let Some(ask) = queue.pop_older_than(stale)
     {
         mark("core.stale_write_shed");
         host.counters.busy_answers += 1;
-        host.out.decline(ask.asker, ask.tag, Decline::Busy { retry_ms: super::BUSY_RETRY_MS });
+        host.out.decline(committee, ask.asker, ask.tag, Decline::Busy { retry_ms: BUSY_RETRY_MS });
     }
 }
 

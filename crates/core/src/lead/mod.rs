@@ -1,55 +1,48 @@
 //! What a replica does while it leads, for one term.
 //!
-//! Requests wait in a queue for each namespace. `cut` takes a fair share of each and makes a batch,
-//! which is in `flight` until a majority has signed it. Every answer, even "no such namespace",
-//! waits for its batch's certificate, so a leader that has been cut off answers nothing.
-//! `pages` and `ranges` get entries to readers, through `deputies` where there are many.
+//! Requests wait in a queue for each namespace. `cut` takes a fair share of each and makes a batch, at the pace that
+//! `pacing` sets. The batch is in `flight` until a majority has signed it. Every answer, even "no such namespace",
+//! waits for its batch's certificate, so a leader that has been cut off answers nothing. The answers themselves go out
+//! through the [`crate::frontend`] of the member that took the request.
 
-mod audience;
 mod bulk;
 mod cut;
-mod deputies;
+mod distances;
 mod flight;
-mod locate;
-mod pages;
+mod pacing;
 mod queue;
-mod ranges;
 mod steer;
 mod time;
 
-use crate::admission::Budget;
+use crate::Tuning;
 use crate::batch::Op;
-use crate::deputy::Lapse;
-use crate::host::{Host, Notice};
-use crate::intake::{Ask, What};
-use crate::message::MemberMessage;
+use crate::frontend::ShortKey;
+use crate::host::{BUSY_RETRY_MS, Host};
+use crate::message::{Envelope, MemberMessage};
+use crate::parked::Parked;
 use crate::repair::Care;
 use crate::replica::{Replica, charter};
 use crate::spaces::Woken;
-use audience::Audience;
-use deputies::Deputies;
+use distances::Distances;
 use flight::Flight;
-use keelway_format::{Decline, Member, NsId, Prefix, PublicKey, Retention, Seq};
+use keelway_flow::{Budget, Pool};
+use keelway_format::{Certificate, Decline, Member, NsId, Prefix, PublicKey, Retention, Seq};
 use keelway_marks::{mark, rule};
-use keelway_raft::{Config, Term};
-use locate::Locating;
-use pages::Feeds;
+use keelway_peer::Ask;
+use keelway_raft::{Index, Term};
+use pacing::Pacing;
 use queue::Queues;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 /// The head start that followers get on loading a large namespace.
 pub(crate) const WARMING: Duration = Duration::from_millis(100);
 /// How soon a leader whose disk or followers are behind looks again, if nothing wakes it first.
 const HELD_UP_WAIT: Duration = Duration::from_millis(4);
-const BUSY_RETRY_MS: u32 = 50;
-/// Gateways are warned once writes are queued for this long, and for half a flight more.
-const BEARABLE_WAIT: Duration = Duration::from_millis(20);
-/// Tells a gateway to send less, and turns nothing away: the write that it names is still queued.
-/// A gateway that passes it on only makes its client send a duplicate.
-pub(crate) const WARNING: Decline = Decline::Busy { retry_ms: 0 };
 
 pub(crate) struct Lead {
+    committee: Prefix,
     pub term: Term,
     pub care: Care,
     queues: Queues,
@@ -57,23 +50,22 @@ pub(crate) struct Lead {
     /// For the next batch.
     ops: Vec<Op>,
     flights: VecDeque<Flight>,
-    last_cut_at: Duration,
+    pacing: Pacing,
+    /// The credit that it grants to gateways.
+    pool: Pool<ShortKey>,
+    distances: Distances,
+    /// Certificates that wait to go to followers.
+    unsent: Vec<(Envelope, Arc<Certificate>)>,
+    /// The followers that have subscribers to each namespace, with the batch that granted the last of them.
+    followed: BTreeMap<(NsId, PublicKey), Index>,
     /// Whether it has heard enough of the members' clocks in this term to stamp a batch.
     has_stamped: bool,
-    /// A running mean of the time from a batch to its certificate.
-    flight_time: Duration,
-    audience: Audience,
-    deputies: Deputies,
-    feeds: Feeds,
-    /// The ranges that each deputy has been given.
-    referred: BTreeMap<PublicKey, Budget>,
     duplicates: Budget,
     refusals: Budget,
     /// Large namespaces that the followers are loading, and when each may go on.
     warming: VecDeque<(Duration, NsId)>,
     /// Requests for children whose births are not recorded yet.
-    parked: Vec<(PublicKey, NsId)>,
-    locating: VecDeque<Locating>,
+    parked: Parked,
     /// The committees whose charters are on their way to being recorded.
     certifying: BTreeSet<Prefix>,
     /// The namespaces that wait to be carved out.
@@ -83,26 +75,25 @@ pub(crate) struct Lead {
 }
 
 impl Lead {
-    pub fn new(term: Term, now: Duration) -> Self {
+    pub fn new(committee: Prefix, term: Term, now: Duration) -> Self {
         Self {
+            committee,
             term,
             care: Care::new(now),
             queues: Queues::default(),
             company: bulk::Company::default(),
             ops: Vec::new(),
             flights: VecDeque::new(),
-            last_cut_at: Duration::ZERO,
+            pacing: Pacing::default(),
+            pool: Pool::default(),
+            distances: Distances::default(),
+            unsent: Vec::new(),
+            followed: BTreeMap::new(),
             has_stamped: false,
-            flight_time: Duration::ZERO,
-            audience: Audience::default(),
-            deputies: Deputies::default(),
-            feeds: Feeds::default(),
-            referred: BTreeMap::new(),
             duplicates: Budget::default(),
             refusals: Budget::default(),
             warming: VecDeque::new(),
-            parked: Vec::new(),
-            locating: VecDeque::new(),
+            parked: Parked::default(),
             certifying: BTreeSet::new(),
             expectant: BTreeSet::new(),
             nearly_full: BTreeMap::new(),
@@ -111,20 +102,10 @@ impl Lead {
 
     /// Queues a request for a namespace that the committee covers.
     pub fn ask(&mut self, ask: Ask, host: &mut Host) {
-        let (ns, asker, tag, now) = (ask.ns(), ask.asker, ask.tag, host.now.elapsed);
-        let may_warn = matches!(ask.what, What::Write(_)) && asker.gateway != host.out.me;
-        // Windows shrink by a quarter, which must still leave enough to fill the flights.
-        let bearable = BEARABLE_WAIT + self.flight_time / 2;
         if let Err(ask) = self.queues.push(ask, &host.spaces, &host.tuning, host.now) {
             mark("core.leader_busy");
             host.counters.busy_answers += 1;
-            host.out.decline(ask.asker, ask.tag, Decline::Busy { retry_ms: BUSY_RETRY_MS });
-        } else if may_warn
-            && self.queues.warns(ns, asker.gateway, bearable, now)
-            && rule("core.slow_queues_warn")
-        {
-            mark("core.gateway_warned");
-            host.out.decline(asker, tag, WARNING);
+            host.out.decline(self.committee, ask.asker, ask.tag, Decline::Busy { retry_ms: BUSY_RETRY_MS });
         }
     }
 
@@ -166,51 +147,75 @@ impl Lead {
         self.ops.push(Op::Trim { ns, floor, retention });
     }
 
-    pub fn unfollow(&mut self, gateway: PublicKey, ns: NsId) {
-        self.audience.remove(gateway, ns);
-        self.feeds.revoke(ns, gateway);
+    fn followers_of(&self, ns: NsId) -> impl Iterator<Item = PublicKey> {
+        let all = (ns, PublicKey([0; 32]))..=(ns, PublicKey([0xff; 32]));
+        self.followed.range(all).map(|((_, follower), _)| *follower)
     }
 
-    pub fn gateway_down(&mut self, gateway: PublicKey) {
-        self.audience.remove_gateway(gateway);
-        // It may not know of the break yet, and the readers that it has will not be ended from here.
-        if rule("core.broken_links_void_secrets") {
-            self.feeds.revoke_all(gateway);
+    /// `follower` had no subscribers to these after the batch at `checked`. A later batch may have granted it one.
+    pub fn unfollowed(&mut self, follower: PublicKey, namespaces: &[NsId], checked: Index) {
+        for ns in namespaces {
+            if self.followed.get(&(*ns, follower)).is_some_and(|granted| *granted <= checked) {
+                self.followed.remove(&(*ns, follower));
+            }
         }
     }
 
-    /// A gateway's word counts only for what that gateway is sent.
-    pub fn hear(&mut self, gateway: PublicKey, lapse: Lapse, config: &Config<Member>, host: &mut Host) {
-        let deputy = match lapse {
-            Lapse::Range { deputy } => Some(deputy),
-            Lapse::Pages(ns) => {
-                self.feeds.remind(ns, gateway, host);
-                self.feeds.take_deputy(ns, gateway)
-            }
-        };
-        if let Some(deputy) = deputy.filter(|node| config.members().any(|member| member.node == *node)) {
-            self.deputies.shun(deputy, gateway, host);
+    /// Whether batches have lately taken far longer than they can, as they do when the leader's link is full.
+    pub fn is_strained(&self, tuning: &Tuning) -> bool {
+        self.care
+            .quickest
+            .is_some_and(|quickest| self.pacing.flight_time > 2 * quickest + tuning.member_lag / 2)
+    }
+
+    pub fn is_busy(&self, now: Duration) -> bool {
+        self.pacing.is_busy(now)
+    }
+
+    pub fn measured(&mut self, one: Member, other: Member, round_trip: Duration) {
+        self.distances.measured(one, other, round_trip);
+    }
+
+    /// While the committee is busy, surveys the distances between its members, and hands over to a better placed one.
+    fn seek_shortest_path(&mut self, replica: &mut Replica, host: &mut Host) {
+        let (now, me) = (host.now.elapsed, replica.seat.member);
+        let may_move = host.tuning.repair.balance && rule("core.leaders_take_the_shortest_path");
+        if !(self.pacing.is_busy(now) && self.distances.is_due(now) && may_move) || replica.is_moving() {
+            return;
+        }
+        let voters = &replica.raft.config().voters;
+        for follower in voters.iter().filter(|voter| **voter != me) {
+            host.out.post(replica.envelope(*follower), MemberMessage::Survey);
+            let (every, roster_size) = (host.tuning.repair.review_every, host.folded.roster.size);
+            host.reports.ask(follower.node, every, roster_size, now, &mut host.out);
+        }
+        replica.measure_distances(host);
+        let may_lead = |member| crate::repair::is_fit_to_lead(member, replica, host);
+        if let Some(to) = self.distances.review(me, voters, may_lead, now) {
+            mark("core.shorter_path");
+            self.care.hand_over(Some(to), "another member has a shorter path", replica, host);
         }
     }
 
     pub fn drive(&mut self, replica: &mut Replica, host: &mut Host) {
         let now = host.now.elapsed;
-        self.land(replica, host);
-        self.answer_locating(replica, host);
+        self.expire_flights(now);
         let others_have_room = host.is_nearly_full() && self.majority_has_room(replica, host);
         self.care.make_way_if_unfit(others_have_room, replica, host);
         while let Some((_, ns)) = self.warming.pop_front_if(|(at, _)| *at <= now) {
             self.queues.unblock(ns);
         }
 
+        self.seek_shortest_path(replica, host);
         self.resume_bulk(&host.tuning);
         self.propose_all(replica, host);
-        self.audience.pulse(host).into_iter().for_each(|at| replica.wake_by(at));
+        if self.flights.is_empty() || !self.pacing.is_busy(now) {
+            self.send_certificates(host);
+        }
         let warmed_at = self.warming.front().map(|(at, _)| *at);
-        warmed_at
-            .into_iter()
-            .chain(self.flights.front().map(|flight| flight.expires_at))
-            .for_each(|at| replica.wake_by(at));
+        for at in warmed_at.into_iter().chain(self.expire_flights(now)) {
+            replica.wake_by(at);
+        }
     }
 
     fn propose_all(&mut self, replica: &mut Replica, host: &mut Host) {
@@ -225,13 +230,7 @@ impl Lead {
             && replica.raft.can_propose()
             && (self.queues.has_ready() || !self.ops.is_empty())
         {
-            let due = if self.flights.is_empty() {
-                now
-            } else {
-                // Over a long distance the batches are spread out, or they would all go at once and then stall.
-                let spread = self.flight_time * 4 / (3 * host.tuning.batches_in_flight as u32);
-                self.last_cut_at + (self.flight_time * 5 / 6).min(host.tuning.pace.max(spread))
-            };
+            let due = if self.flights.is_empty() { now } else { self.pacing.next_batch_at(&host.tuning) };
             if self.flights.len() >= host.tuning.batches_in_flight || host.storage.is_backlogged(&host.tuning)
             {
                 replica.wake_by(now + HELD_UP_WAIT);
@@ -247,17 +246,11 @@ impl Lead {
             };
             self.cut(time, replica, host);
         }
-        self.release_parked(replica.committee, host);
+        self.parked.release(replica.committee, host);
     }
 
-    /// The gateways of all that is unanswered are told to ask again.
-    pub fn end(self, committee: Prefix, host: &mut Host) {
-        self.care.end(committee, host);
-        let flying = self.flights.iter().flat_map(Flight::gateways);
-        let locating = self.locating.iter().map(|one| one.asker.gateway);
-        let parked = self.parked.iter().map(|(gateway, _)| *gateway).chain(locating);
-        for gateway in self.queues.gateways().chain(flying).chain(self.audience.gateways()).chain(parked) {
-            host.out.notify(gateway, Notice::Reask(committee));
-        }
+    /// The members' frontends tell the gateways of all that is unanswered.
+    pub fn end(self, host: &mut Host) {
+        self.care.end(self.committee, host);
     }
 }

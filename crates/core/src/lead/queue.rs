@@ -6,13 +6,14 @@
 //! first. Once a queue is long, no key may have more than its share of it.
 //! A queue of bulk is set aside while enough bulk is in flight.
 
-use crate::admission::{Budget, Urgency, is_revocation, may_be_urgent};
-use crate::intake::{Ask, What};
+use crate::admission::Urgency;
 use crate::spaces::Spaces;
 use crate::{Now, Tuning};
-use foldhash::{HashMap, HashSet};
+use foldhash::HashMap;
+use keelway_flow::Budget;
 use keelway_format::{Author, Hashed, NsId, PublicKey};
 use keelway_marks::{mark, rule};
+use keelway_peer::{Ask, What, is_revocation, may_be_urgent};
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
 use std::time::Duration;
@@ -59,9 +60,6 @@ pub(super) struct Queue {
     bytes: usize,
     /// What each author has added since the queue was last short, less what it has had taken.
     added: HashMap<Author, usize>,
-    /// The gateways that have been told that it is slow, and when that began.
-    warned: HashSet<PublicKey>,
-    warned_at: Duration,
     /// Whether it is out of the rota until its namespace is woken.
     blocked: bool,
 }
@@ -188,7 +186,7 @@ pub(super) struct Queues {
 
 impl Queues {
     /// Gives the request back if there is no room for it.
-    pub fn push(&mut self, ask: Ask, spaces: &Spaces, tuning: &Tuning, now: Now) -> Result<(), Ask> {
+    pub fn push(&mut self, ask: Ask, spaces: &Spaces, tuning: &Tuning, now: Now) -> Result<(), Box<Ask>> {
         let (ns, bytes, time, now) = (ask.ns(), ask.bytes, now.wall, now.elapsed);
         let app = || Some(spaces.policy(ns)?.creator());
         let queue = self.queues.get(&ns);
@@ -214,11 +212,11 @@ impl Queues {
         let is_light = || held < short / 64 && self.apps.get(&app).is_none_or(|app| app.queues <= FEW_QUEUES);
         let has_room = self.bytes < room - room / 4 || (self.bytes < room && is_light());
         if !(urgent || (is_fair && held < tuning.namespace_queue_bytes && has_room)) {
-            return Err(ask);
+            return Err(ask.into());
         }
         // A query that joins a queue shares a head that would be stated anyway.
         if is_new && write.is_none() && !self.restated_heads.take(tuning.restated_heads, now) {
-            return Err(ask);
+            return Err(ask.into());
         }
 
         let queue = self.queues.entry(ns).or_insert_with(|| {
@@ -259,19 +257,6 @@ impl Queues {
             let urgency = urgency.filter(|urgency| queue.has_lane_for(*urgency));
             queue.push_write(ask, urgency.unwrap_or(Urgency::Ordinary), came);
         }
-    }
-
-    /// Whether to tell `gateway` that writes to `ns` wait for longer than `bearable`. It is told once in that time.
-    pub fn warns(&mut self, ns: NsId, gateway: PublicKey, bearable: Duration, now: Duration) -> bool {
-        let Some(queue) = self.queues.get_mut(&ns) else { return false };
-        if queue.writes.front().is_none_or(|(came, _)| now < *came + bearable) {
-            return false;
-        }
-        if now >= queue.warned_at + bearable {
-            queue.warned.clear();
-            queue.warned_at = now;
-        }
-        queue.warned.insert(gateway)
     }
 
     pub fn has_ready(&self) -> bool {
@@ -358,10 +343,5 @@ impl Queues {
         {
             self.next.push((queue.app, ns));
         }
-    }
-
-    /// In no fixed order.
-    pub fn gateways(&self) -> impl Iterator<Item = PublicKey> {
-        self.queues.values().flat_map(Queue::asks).map(|ask| ask.asker.gateway)
     }
 }

@@ -7,14 +7,12 @@
 use super::Lead;
 use crate::CommandError;
 use crate::batch::Op;
-use crate::host::{Host, Notice};
+use crate::host::Host;
 use crate::message::MemberMessage;
 use crate::replica::{Replica, charter};
 use keelway_format::{Charter, Member, NsId, Prefix, PublicKey, limits};
 use keelway_marks::{mark, rule};
 
-/// Past this, a gateway's requests wait for its own time-out.
-const MAX_PARKED: usize = 65_536;
 /// A parent does work for each unfinished birth whenever it runs, so it starts only this many at once.
 const BIRTHS_AT_ONCE: usize = 128;
 /// Past this, a namespace is carved out after its next request.
@@ -97,15 +95,6 @@ impl Lead {
         }
     }
 
-    /// Remembers to send these gateways on once the committees that now own these namespaces are on record.
-    pub(super) fn park(&mut self, waiting: impl Iterator<Item = (PublicKey, NsId)>) {
-        for one in waiting {
-            if self.parked.len() < MAX_PARKED && self.parked.last() != Some(&one) {
-                self.parked.push(one);
-            }
-        }
-    }
-
     pub(super) fn steer(&mut self, replica: &mut Replica, host: &mut Host) {
         let committee = replica.committee;
         let config = replica.raft.config();
@@ -133,16 +122,6 @@ impl Lead {
         if replica.ledger.births.is_empty() && !carving && !aiming && move_on(replica, host) {
             replica.wake_by(host.now.elapsed);
         }
-    }
-
-    pub(super) fn release_parked(&mut self, committee: Prefix, host: &mut Host) {
-        self.parked.retain(|(gateway, ns)| {
-            let owner = host.directory.owner(*ns).committee;
-            if owner != committee {
-                host.out.notify(*gateway, Notice::Chain(owner));
-            }
-            owner == committee
-        });
     }
 
     fn certify(&mut self, charter: Charter) {

@@ -1,15 +1,14 @@
 //! The node: hands each input to the part that it concerns, and runs the parts in order.
 
+mod gateways;
 mod open;
 mod operate;
 mod requests;
 
 use crate::admission::{Deferred, Quarantine};
 use crate::committees::Committees;
-use crate::deputy;
 use crate::doubts::Doubts;
-use crate::gateway::{Gateway, NAMESPACES_PER_SEEK};
-use crate::host::{Asker, Host, Notice};
+use crate::host::{Host, Recipient};
 use crate::intake::Intake;
 use crate::job::Outcome;
 use crate::message::{Got, MemberMessage, Message};
@@ -21,6 +20,8 @@ use crate::upkeep::{self};
 use crate::{Event, Input, Now, Output, Session};
 use keelway_format::PublicKey;
 use keelway_format::wire::Reply;
+use keelway_gateway::Gateway;
+use keelway_peer::Asker;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -46,7 +47,7 @@ impl Node {
         match input {
             _ if self.stopped => {}
             Input::Request(session, request) => self.on_request(session, request),
-            Input::Closed(session) => self.gateway.close(session, &mut self.host),
+            Input::Closed(session) => self.gateway.close(session),
             Input::Peer(from, message) => {
                 self.host.liveness.heard(from, now.elapsed);
                 if self.broken.remove(&from) && keelway_marks::rule("core.broken_links_are_told") {
@@ -95,90 +96,43 @@ impl Node {
             Message::Describe(nodes) => host.describe(from, &nodes),
             Message::Listed(listed) => host.take_word(from, listed),
             Message::Report(report) => host.reports.heard(from, report, host.now.elapsed),
-            // A "busy" from a node that does not lead would keep the gateway from looking for the one that does.
-            Message::Ask { committee, .. }
-                if !self.intake.has_room(&host.tuning)
-                    && committees.get(&committee).is_none_or(|replica| replica.lead.is_none())
-                    && keelway_marks::rule("core.full_nodes_send_gateways_on") =>
-            {
-                host.out.notify(from, Notice::Reask(committee));
+            Message::ToMember(message) => self.on_gateway_message(from, message),
+            Message::Gateway(message) => gateway.receive(from, message, host.context()),
+            Message::Forward(envelope, bundle) if envelope.from.node == from => {
+                self.on_forward(envelope, bundle)
             }
-            Message::Ask { committee, session, request } => {
-                // A leader numbers nothing until it holds its committee's birth, and may have left the parent without it.
-                if host.directory.latest(&committee).is_none()
-                    && keelway_marks::rule("core.births_are_asked_for")
-                {
-                    host.out.send(from, Message::Who(committee));
-                }
-                self.take_in(Asker { gateway: from, session }, Some(committee), request);
-            }
-            Message::Who(committee) => {
-                host.out.notify(from, Notice::Chain(committee));
-                if let Some(replica) = committees.touch(&committee) {
-                    replica.askers.insert(from);
-                    // The gateway may have noticed a silence that an idle follower has not.
-                    if let Some(leader) = replica.raft.leader() {
-                        host.liveness.doubt(leader.node, host.now.elapsed, &host.tuning, &mut host.out);
-                        if let Some(doubt) = self.doubts.take_leader(committee, leader.node) {
-                            replica.doubt(doubt, leader.node, host.now.elapsed);
-                        }
-                    }
+            Message::Forward(..) => {}
+            Message::Declined { committee, gateway, session, tag, why } => {
+                let leader = committees.get(&committee).and_then(|replica| replica.raft.leader());
+                if leader.is_some_and(|leader| leader.node == from) {
+                    host.out
+                        .answer(Recipient { committee, gateway, session, tag }, Reply::Declined { tag, why });
                 }
             }
-            Message::Whose { committee, namespaces } => {
-                for ns in namespaces.into_iter().take(NAMESPACES_PER_SEEK) {
-                    let owner = host.directory.owner(ns).committee;
-                    if committee.is_above(&owner) {
-                        host.out.notify(from, Notice::Chain(owner));
-                    }
-                }
-            }
-            Message::Unfollow { committee, ns } => {
-                let lead = committees.touch(&committee).and_then(|replica| replica.lead.as_mut());
-                lead.into_iter().for_each(|lead| lead.unfollow(from, ns));
-            }
-            Message::Answer { session, reply } => {
-                gateway.answer(from, host.out.alias(session, from), reply, host)
-            }
-            Message::Leads { committee, term } => gateway.leads(from, committee, term, host),
-            Message::Reask(committee) => gateway.distrust(from, Some(committee), host),
             Message::ReaskAll => {
-                gateway.distrust(from, None, host);
+                gateway.link_lost_messages(from, host.context());
                 committees.visit(|replica| {
-                    let follows = replica.raft.leader().is_some_and(|leader| leader.node == from);
+                    let follows = replica.lost_messages(from, host);
                     if follows {
                         replica.remind_leader(host.now.elapsed);
                     }
                     follows
                 });
             }
-            Message::Live(page) => gateway.private(from, &page, host),
-            Message::Relay(message) => gateway.relay(from, message, host),
-            Message::Deputy(message) => gateway.deputy(from, message, host),
-            Message::Complaint(complaint) => {
-                if let Some(replica) = committees.touch(&complaint.committee)
-                    && let Some(lead) = &mut replica.lead
-                {
-                    lead.hear(from, complaint.about, replica.raft.config(), host);
-                }
-            }
-            Message::Ticket(ticket) => {
-                self.show_ticket(Asker { gateway: from, session: Session(0) }, *ticket)
-            }
-            Message::Ended { ns, readers } => gateway.ended(from, ns, &readers, host),
+            Message::Ticket(ticket) => self.show_ticket(Asker::direct(from, Session(0)), *ticket),
         }
     }
 
     /// The link to `node` broke (`reset`), or the node has gone silent.
     fn distrust(&mut self, node: PublicKey, reset: bool) {
         self.committees.visit(|replica| {
-            replica.distrust(node, reset, &mut self.doubts);
+            replica.distrust(node, reset, &mut self.doubts, &mut self.host);
             replica.abandon_import_from(node)
         });
-        if reset || !keelway_marks::rule("core.silence_resends_nothing") {
-            self.gateway.distrust(node, None, &mut self.host);
+        if reset {
+            self.gateway.link_broke(node, self.host.context());
         } else {
-            self.gateway.doubt(node, &mut self.host);
+            self.gateway.silent(node, self.host.context());
         }
     }
 
@@ -215,19 +169,9 @@ impl Node {
             }
             Outcome::Finished(finished) => upkeep::finished(finished, committees, host),
             Outcome::Served(served) => {
-                host.reads.done();
+                host.reads.done(&served);
                 match *served {
-                    Served::Reader(asker, reply) => host.out.answer(asker, reply),
-                    Served::Page(asker, tag, page, excess_bytes) => {
-                        if asker.gateway != host.out.me {
-                            host.reads.sent.spend_kib(excess_bytes, host.tuning.ranges, host.now.elapsed);
-                        }
-                        host.out.answer(asker, Reply::Page { tag, page });
-                    }
-                    Served::Referred { gateway, token, page } => {
-                        deputy::send_range(gateway, token, page, host)
-                    }
-                    Served::Checked(referral, page) => self.gateway.range_checked(referral, page, host),
+                    Served::Reader(to, reply) => host.out.answer(to, reply),
                     Served::Member(fetch, got) => {
                         let stands = committees
                             .get(&fetch.envelope.committee)
@@ -270,7 +214,7 @@ impl Node {
             upkeep::dispatch(&mut self.committees, &mut self.host);
             self.reviewer.poll(&mut self.committees, &mut self.errands, &mut self.host);
             while self.settle() {}
-            self.restock_windows();
+            self.restock();
             self.dispatch();
         }
         for output in &mut self.host.out.outputs {
@@ -294,9 +238,9 @@ impl Node {
         let learned = std::mem::take(&mut host.learned);
         if !learned.is_empty() {
             learned.iter().for_each(|committee| committees.learned(*committee, host));
-            gateway.learned(&learned, host);
+            gateway.learned(&learned, host.context());
         }
-        gateway.poll(host);
+        gateway.poll(host.context());
         for woken in std::mem::take(&mut host.spaces.woken) {
             if let Some(replica) = committees.touch(&woken.committee)
                 && let Some(mut lead) = replica.lead.take()
@@ -305,9 +249,7 @@ impl Node {
                 replica.lead = Some(lead);
             }
         }
-        for (committee, ask) in std::mem::take(&mut gateway.local) {
-            self.lead(committee, ask);
-        }
+        self.carry_out_gateway();
         let Self { host, committees, .. } = self;
         committees.drive(host);
         host.send_notices();

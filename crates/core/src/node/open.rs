@@ -3,7 +3,6 @@
 use super::Node;
 use crate::admission::{Apps, Quarantine};
 use crate::committees::Committees;
-use crate::gateway::Gateway;
 use crate::host::{Host, Outbox};
 use crate::intake::Intake;
 use crate::record::Seat;
@@ -15,6 +14,7 @@ use crate::storage::Storage;
 use crate::upkeep::Upkeep;
 use crate::{Config, Counters, Now};
 use keelway_format::{Directory, Time};
+use keelway_gateway::Gateway;
 use keelway_marks::rule;
 use keelway_raft::StartId;
 use keelway_store::{Disk, StoreError};
@@ -70,12 +70,14 @@ impl Node {
         };
         host.announce_book();
         let committees = Committees::new(opened.disk_id, recovered.replicas, recovered.tombstones, &mut host);
+        let gateway =
+            Gateway::new(host.out.me, host.tuning.gateway(), ChaCha8Rng::from_rng(&mut host.random));
         let mut node = Self {
             host,
             intake: Intake::default(),
             deferred: Default::default(),
             quarantine: Quarantine::default(),
-            gateway: Gateway::default(),
+            gateway,
             committees,
             doubts: Default::default(),
             errands: Errands::default(),

@@ -2,7 +2,7 @@
 
 use super::Node;
 use crate::replica::Replica;
-use crate::{AppStatus, Command, CommandError, Now, Status};
+use crate::{AppStatus, Command, CommandError, Counters, Now, Status};
 
 impl Node {
     pub fn status(&self, now: Now) -> Status {
@@ -28,7 +28,7 @@ impl Node {
             journal_bytes: host.storage.end().0,
             flush_age_ms: host.storage.flush_age(now.elapsed).as_millis() as u64,
             clock_faults: crate::ClockFault::all(&self.committees, host, now),
-            counters: host.counters,
+            counters: self.counters(),
             leader_changes: host.leader_changes.clone(),
             traffic: host.hottest.report(now.elapsed),
             operators: host.folded.roster.operators.clone(),
@@ -39,6 +39,20 @@ impl Node {
     /// What to send to a node that has hung up on this one without a word, as it does if it does not know its key.
     pub fn introduction(&self, to: keelway_format::PublicKey) -> Option<crate::Introduction> {
         self.host.introduction(to, &self.committees)
+    }
+
+    fn counters(&self) -> Counters {
+        let (own, gateway) = (self.host.counters, self.gateway.counters());
+        Counters {
+            busy_answers: own.busy_answers + gateway.busy_answers,
+            writes_held: gateway.writes_held,
+            crowd_queries: gateway.crowd_queries,
+            relayed_pages: gateway.relayed_pages,
+            relays_replaced: gateway.relays_replaced,
+            members_left: gateway.members_left,
+            requests_resent: gateway.requests_resent,
+            ..own
+        }
     }
 
     /// What each app has put on this node.

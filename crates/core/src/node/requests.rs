@@ -1,14 +1,15 @@
 //! A request's way from a client or a gateway, through intake, to the gateway or the leader here.
 
 use super::Node;
-use crate::admission::{Sender, may_be_urgent};
-use crate::gateway::Stock;
-use crate::host::{Asker, Notice};
-use crate::intake::{Ask, Checked, Unchecked};
+use crate::admission::Sender;
+use crate::host::Notice;
+use crate::intake::{Checked, Unchecked};
 use crate::{Lane, Output, Session, roster};
 use keelway_format::wire::{Reply, Request, VERSION};
 use keelway_format::{Decline, NotYet, NsId, Prefix, Refusal, Ticket, Write};
+use keelway_gateway::Stock;
 use keelway_marks::{mark, rule};
+use keelway_peer::{Ask, Asker, may_be_urgent};
 
 const BUSY_RETRY_MS: u32 = 100;
 /// For those who are being slowed down.
@@ -33,10 +34,8 @@ impl Node {
                 host.out.reply(session, Reply::Hello { version: VERSION, network, node, time });
             }
             Request::Founding => host.out.reply(session, Reply::Founding(host.directory.founding().clone())),
-            Request::Ticket(ticket) => {
-                self.show_ticket(Asker { gateway: self.host.out.me, session }, *ticket)
-            }
-            Request::Write { tag, write } if !self.gateway.barred.admits(&write, host.now.elapsed) => {
+            Request::Ticket(ticket) => self.show_ticket(Asker::direct(self.host.out.me, session), *ticket),
+            Request::Write { tag, write } if !self.gateway.admits(&write, host.now.elapsed) => {
                 host.counters.busy_answers += 1;
                 let why = Decline::Busy { retry_ms: SUSPECT_RETRY_MS };
                 host.out.reply(session, Reply::Declined { tag, why });
@@ -46,10 +45,10 @@ impl Node {
             }
             request => {
                 host.counters.requests += u64::from(!roster::is_own(session));
-                let asker = Asker { gateway: host.out.me, session };
+                let asker = Asker::direct(host.out.me, session);
                 match &request {
                     Request::Write { write, .. } if self.defers(session, write) => {
-                        self.defer(write.body.ns, Unchecked::new(asker, None, request))
+                        self.defer(write.body.ns, Unchecked::new(asker, None, request, self.host.now.elapsed))
                     }
                     _ => self.take_in(asker, None, request),
                 }
@@ -59,7 +58,7 @@ impl Node {
 
     fn defers(&self, session: Session, write: &Write) -> bool {
         let ns = write.body.ns;
-        self.deferred.takes(ns, self.gateway.stock(ns) == Stock::Plenty)
+        self.deferred.takes(ns, self.gateway.stock(ns, self.host.context()) == Stock::Plenty)
             && !(may_be_urgent(write) || roster::is_own(session))
             && rule("core.herds_are_checked_late")
     }
@@ -75,12 +74,12 @@ impl Node {
         self.deferred.pop(ns).map(|write| self.take_in(write.asker, None, write.request)).is_some()
     }
 
-    /// Has a job's worth checked for each window that runs low. That waits for the last such job, unless
-    /// the window is empty.
-    pub(super) fn restock_windows(&mut self) {
+    /// Has a job's worth checked for each namespace whose held writes run low. That waits for the last such job, unless
+    /// none is left.
+    pub(super) fn restock(&mut self) {
         let was_idle = self.intake.is_idle();
         for ns in self.deferred.namespaces() {
-            let stock = self.gateway.stock(ns);
+            let stock = self.gateway.stock(ns, self.host.context());
             if stock == Stock::Empty || (stock == Stock::Low && was_idle) {
                 // Those that are turned away make no job, whose end would bring the next poll.
                 let mut taken = 0;
@@ -105,7 +104,7 @@ impl Node {
         let Self { host, quarantine, .. } = self;
         if quarantine.has_room(asker, host.out.me, host.now.elapsed) {
             host.counters.quarantined_requests += 1;
-            quarantine.push(Unchecked::new(asker, committee, request));
+            quarantine.push(Unchecked::new(asker, committee, request, host.now.elapsed));
         } else {
             self.turn_away(asker, committee, request, SUSPECT_RETRY_MS);
         }
@@ -117,7 +116,11 @@ impl Node {
         }
         let (sender, tuning) = (Sender::of(asker, self.host.out.me), &self.host.tuning);
         if self.intake.has_room_for(sender, &request, tuning) {
-            self.intake.push(sender, Unchecked::new(asker, committee, request), tuning);
+            self.intake.push(
+                sender,
+                Unchecked::new(asker, committee, request, self.host.now.elapsed),
+                tuning,
+            );
         } else {
             self.turn_away(asker, committee, request, BUSY_RETRY_MS);
         }
@@ -138,17 +141,14 @@ impl Node {
     /// Turns away a request that no gateway or leader here has taken on.
     fn decline(&mut self, asker: Asker, committee: Option<Prefix>, tag: u64, why: Decline) {
         match committee {
-            Some(_) => self.host.out.decline(asker, tag, why),
+            Some(committee) => self.host.out.decline(committee, asker, tag, why),
             None => self.host.out.reply(asker.session, Reply::Declined { tag, why }),
         }
     }
 
     pub(super) fn on_checked(&mut self, checked: Checked) {
         match checked {
-            Checked::Cancel(asker, tag) if asker.gateway == self.host.out.me => {
-                self.gateway.cancel(asker.session, tag, &mut self.host);
-            }
-            Checked::Cancel(..) => {}
+            Checked::Cancel(asker, tag) => self.gateway.cancel(asker.session, tag),
             Checked::Ask { ask, committee, validity: Err(why) } => {
                 self.host.counters.invalid_requests += 1;
                 if why == Refusal::BadSignature {
@@ -156,7 +156,7 @@ impl Node {
                 }
                 self.decline(ask.asker, committee, ask.tag, Decline::Invalid(why));
             }
-            Checked::Ask { ask, committee: None, .. } => self.gateway.ask(ask, &mut self.host),
+            Checked::Ask { ask, committee: None, .. } => self.gateway.ask(ask, self.host.context()),
             Checked::Ask { ask, committee: Some(committee), .. } => self.lead(committee, ask),
         }
     }
@@ -166,9 +166,11 @@ impl Node {
         let host = &mut self.host;
         match self.committees.touch(&committee).and_then(|replica| replica.lead.as_mut()) {
             Some(_) if !committee.covers(ask.ns()) => {
-                host.out.decline(ask.asker, ask.tag, Decline::Unavailable)
+                host.out.decline(committee, ask.asker, ask.tag, Decline::Unavailable)
             }
             Some(lead) => lead.ask(ask, host),
+            // The follower that forwarded it will learn that the term is over, and tell its gateways.
+            None if ask.asker.via.is_some() => {}
             None => {
                 host.out.notify(ask.asker.gateway, Notice::Chain(host.directory.owner(ask.ns()).committee));
                 host.out.notify(ask.asker.gateway, Notice::Reask(committee));

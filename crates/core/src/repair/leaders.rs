@@ -20,6 +20,7 @@ struct Heir<'a> {
     member: Member,
     report: &'a Report,
     site: &'a str,
+    has_slow_disk: bool,
 }
 
 impl Review<'_> {
@@ -35,28 +36,35 @@ impl Review<'_> {
     }
 }
 
-fn successor(lead: &mut Lead, replica: &Replica, host: &Host) -> Option<(Member, &'static str)> {
-    let (now, repair, me) = (host.now.elapsed, &host.tuning.repair, replica.seat.member);
+/// The voters that could lead, those that lead least first.
+fn heirs<'a>(replica: &Replica, host: &'a Host) -> Vec<Heir<'a>> {
     let fit = |member: &Member| {
         let listing = host.folded.roster.nodes.get(&member.node).filter(|one| one.standing.may_sit())?;
-        let report = host.reports.within(&member.node, 2 * repair.review_every, now)?;
-        let is_ready = *member == me || replica.raft.is_caught_up(*member);
-        (is_ready && !report.declines && !host.reports.is_silent(&member.node, host)).then_some(Heir {
-            member: *member,
-            report,
-            site: &listing.info.site,
-        })
+        let report =
+            host.reports.within(&member.node, 2 * host.tuning.repair.review_every, host.now.elapsed)?;
+        let is_ready = *member == replica.seat.member || replica.raft.is_caught_up(*member);
+        let heir = Heir { member: *member, report, site: &listing.info.site, has_slow_disk: false };
+        (is_ready && !report.declines && !host.reports.is_silent(&member.node, host)).then_some(heir)
     };
     let mut heirs: Vec<Heir> = replica.raft.config().voters.iter().filter_map(fit).collect();
     heirs.sort_by_key(|heir| heir.report.leads);
     let quickest =
         heirs.iter().map(|heir| heir.report.flush_us).filter(|us| *us > 0).min().unwrap_or(u32::MAX);
-    let is_slow = |heir: &Heir| {
-        heir.report.flush_us
-            > quickest.saturating_mul(SLOW_FACTOR).max(quickest.saturating_add(SLOW_MARGIN_US))
-    };
+    let slow_us = quickest.saturating_mul(SLOW_FACTOR).max(quickest.saturating_add(SLOW_MARGIN_US));
+    heirs.iter_mut().for_each(|heir| heir.has_slow_disk = heir.report.flush_us > slow_us);
+    heirs
+}
+
+/// Whether a review would leave the lead with `member`.
+pub(crate) fn is_fit_to_lead(member: Member, replica: &Replica, host: &Host) -> bool {
+    heirs(replica, host).iter().any(|heir| heir.member == member && !heir.has_slow_disk)
+}
+
+fn successor(lead: &mut Lead, replica: &Replica, host: &Host) -> Option<(Member, &'static str)> {
+    let (now, repair, me) = (host.now.elapsed, &host.tuning.repair, replica.seat.member);
+    let heirs = heirs(replica, host);
     let best = |suits: &dyn Fn(&Heir) -> bool, why| {
-        let heir = heirs.iter().find(|heir| heir.member != me && !is_slow(heir) && suits(heir))?;
+        let heir = heirs.iter().find(|heir| heir.member != me && !heir.has_slow_disk && suits(heir))?;
         Some((heir.member, why))
     };
 
@@ -65,7 +73,7 @@ fn successor(lead: &mut Lead, replica: &Replica, host: &Host) -> Option<(Member,
         return best(&|_| is_leaving, "this node is drained or retired");
     };
     let is_fresh = lead.care.keeps_disks_busy() || !rule("core.disks_are_compared_at_work");
-    let slow_since = (is_slow(own) && is_fresh).then(|| lead.care.slow_since.unwrap_or(now));
+    let slow_since = (own.has_slow_disk && is_fresh).then(|| lead.care.slow_since.unwrap_or(now));
     lead.care.slow_since = slow_since;
     if let Some(since) = slow_since {
         return best(&|_| now >= since + 2 * repair.review_every, "this node's disk is slow");
@@ -73,7 +81,9 @@ fn successor(lead: &mut Lead, replica: &Replica, host: &Host) -> Option<(Member,
     if !repair.balance || replica.is_moving() {
         return None;
     }
-    let writers = lead.care.writers.as_ref();
+    // A busy leader measures distances, and picks its site by those.
+    let is_busy = lead.is_busy(now);
+    let writers = lead.care.writers.as_ref().filter(|_| !is_busy);
     if let Some((site, since)) = writers.filter(|(site, _)| site != own.site)
         && heirs.iter().any(|heir| heir.site == site)
     {
@@ -82,7 +92,8 @@ fn successor(lead: &mut Lead, replica: &Replica, host: &Host) -> Option<(Member,
             "its writers are at another site",
         );
     }
-    let is_no_farther = |heir: &Heir| writers.is_none_or(|(site, _)| site != own.site || heir.site == site);
+    let is_no_farther =
+        |heir: &Heir| heir.site == own.site || (!is_busy && writers.is_none_or(|(site, _)| site != own.site));
     let is_lighter = |heir: &Heir| heir.report.leads.saturating_add(LEADS_GAP) <= own.report.leads;
     let is_strained = host.strain.patience(now) > host.tuning.ping_timeout;
     let may_even_out = is_shared(replica.committee) && !is_strained && is_calm(lead, replica, host);

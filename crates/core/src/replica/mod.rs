@@ -4,10 +4,12 @@
 //! *checked* against the tips, *signed* once it is also flushed, and *applied* once it is committed.
 
 mod catch_up;
+mod certifier;
 mod fetches;
 mod import;
 mod ledger;
 mod pipeline;
+mod serving;
 mod survey;
 mod tally;
 mod witness;
@@ -18,17 +20,18 @@ pub(crate) use ledger::{Birth, Ledger, charter};
 use crate::Event;
 use crate::batch::Batch;
 use crate::clocks::LogClock;
-use crate::deputy::Referred;
 use crate::doubts::{Doubt, Doubts};
+use crate::frontend::Frontend;
 use crate::host::Host;
 use crate::lead::Lead;
-use crate::message::{Envelope, MemberMessage, Message};
+use crate::message::{Envelope, MemberMessage};
 use crate::record::{Checkpoint, Origin, Record, Row, Seat, Step};
 use crate::status::ReplicaStatus;
 use crate::storage::Placed;
 use bytes::Bytes;
+use certifier::Certifier;
 use import::Import;
-use keelway_format::{Member, Prefix, PublicKey, Signature, Statement, limits};
+use keelway_format::{Member, Prefix, PublicKey, limits};
 use keelway_marks::{mark, rule};
 use keelway_raft::{Effect, Entry, Index, Raft, Vacancy, Vote};
 use keelway_store::Pos;
@@ -58,18 +61,14 @@ pub(crate) struct Replica {
     /// The entries after `applied`. The first `checked` are in the tips.
     slots: VecDeque<Slot>,
     checked: usize,
-    /// What to vouch for in each checked batch of this term once it is flushed, perhaps signed already.
-    unsigned: VecDeque<(Statement, Option<Signature>)>,
+    certifier: Certifier,
     /// Raft's latest ticket at each place in the journal that is not flushed yet.
     tickets: VecDeque<(Pos, u64)>,
     pub lead: Option<Box<Lead>>,
-    /// Ranges to read as a deputy, once their batches are applied.
-    pub referred: VecDeque<Referred>,
+    pub frontend: Frontend,
     import: Option<Box<Import>>,
     /// Names the state that offers are made from. See [`crate::message::Offer::stamp`].
     pub stamp: u64,
-    /// Gateways to tell if this replica comes to lead.
-    pub askers: BTreeSet<PublicKey>,
     /// The latest message for each child that is carved out but not born here yet.
     pub early: BTreeMap<Prefix, (Envelope, MemberMessage)>,
     /// Voters that this replica's log does not show yet, on the word of a member that it knows.
@@ -113,13 +112,12 @@ impl Replica {
             applied,
             slots,
             checked: 0,
-            unsigned: VecDeque::new(),
+            certifier: Certifier::default(),
             tickets: VecDeque::new(),
             lead: None,
-            referred: VecDeque::new(),
+            frontend: Frontend::new(committee, seat.member),
             import: None,
             stamp: host.random.next_u64(),
-            askers: BTreeSet::new(),
             early: BTreeMap::new(),
             introduced: VecDeque::new(),
             shunned: None,
@@ -142,8 +140,12 @@ impl Replica {
         if !(self.knows(from, host) || (resigns && self.raft.leader() == Some(from))) {
             return self.on_stranger(from, message, host);
         }
+        let is_leader = self.raft.leader() == Some(from);
         match message {
-            MemberMessage::Raft(message) => self.step(from, message, host),
+            MemberMessage::Raft(message) => {
+                self.step(from, message, host);
+                self.update_frontend(host);
+            }
             MemberMessage::WhoIs(member) if self.raft.config().is_voter(member) => {
                 host.out.post(self.envelope(from), MemberMessage::Introduce(member));
             }
@@ -153,20 +155,37 @@ impl Replica {
                 self.introduced.truncate(2 * limits::MEMBERS);
             }
             MemberMessage::Admit { chain, .. } => _ = host.learn_from(from.node, &chain),
-            MemberMessage::Signed { term, index, signature } => {
+            MemberMessage::Signed { term, index, standing, signature } => {
+                self.certifier.on_signed(from, (term, index), (standing, signature), &self.raft);
+            }
+            MemberMessage::Manifest(manifest) if is_leader => self.expect(manifest, host),
+            MemberMessage::Certified(certificate) if is_leader => {
+                self.certifier.on_certified(&certificate, &self.raft)
+            }
+            MemberMessage::Survey if is_leader => self.measure_distances(host),
+            MemberMessage::Echo(sent_us) => {
+                host.out.post(self.envelope(from), MemberMessage::Echoed(sent_us))
+            }
+            MemberMessage::Echoed(sent_us) => self.on_echoed(from, sent_us, host),
+            MemberMessage::Distance(to, took_us) if self.raft.config().is_voter(to) => {
                 if let Some(lead) = &mut self.lead {
-                    lead.signed(from, term, index, signature, host);
+                    lead.measured(from, to, Duration::from_micros(took_us.min(u32::MAX.into())));
+                }
+            }
+            MemberMessage::Confirmed(mark) if is_leader => self.frontend.confirm(mark),
+            MemberMessage::Unfollowed { term, checked, namespaces } => {
+                if let Some(lead) = self.lead.as_mut().filter(|lead| lead.term == term) {
+                    lead.unfollowed(from.node, &namespaces, checked);
                 }
             }
             MemberMessage::NearlyFull => self.lead.iter_mut().for_each(|lead| lead.nearly_full(from, now)),
-            MemberMessage::Warm(ns) if self.raft.leader() == Some(from) && self.owns(ns) => {
+            MemberMessage::Warm(ns) if is_leader && self.owns(ns) => {
                 host.spaces.want(ns, self.committee, self.clock.tip, now, &mut host.storage);
             }
             MemberMessage::Missing if self.raft.config().is_member(from) => {
                 let (generation, chain) = (self.raft.config().generation, host.chain(&self.committee));
                 host.out.post(self.envelope(from), MemberMessage::Admit { generation, chain });
             }
-            MemberMessage::Order(order) if self.raft.leader() == Some(from) => self.obey(*order, host),
             MemberMessage::Offer(offer) => self.on_offer(from, *offer, false, host),
             MemberMessage::BareOffer(offer) => self.on_offer(from, *offer, true, host),
             MemberMessage::Fetch { stamp, token, want } => self.on_fetch(from, stamp, token, want, host),
@@ -271,13 +290,17 @@ impl Replica {
         }
         self.perform_effects(host);
         self.drive_import(host);
+        self.update_frontend(host);
         if self.check(host) {
             self.perform_effects(host);
         }
-        self.sign(host);
+        self.certifier.sign(&self.raft, host);
         self.apply(host);
-        self.read_referred(host);
+        if self.deliver(host) {
+            self.perform_effects(host);
+        }
         self.drive_lead(host);
+        self.drive_frontend(host);
 
         let leader = self.raft.leader().map(|leader| leader.node).filter(|node| *node != host.out.me);
         host.liveness.watch(&mut self.watched, leader, now, &host.tuning);
@@ -286,17 +309,14 @@ impl Replica {
     fn drive_lead(&mut self, host: &mut Host) {
         let term = self.raft.is_leader().then(|| self.raft.term());
         if let Some(lead) = self.lead.take_if(|lead| Some(lead.term) != term) {
-            lead.end(self.committee, host);
+            lead.end(host);
         }
         let Some(term) = term else { return };
         let mut lead = self.lead.take().unwrap_or_else(|| {
             host.began_to_lead(self.committee, term, self.raft.vacancy());
             host.folded.news = true;
-            Box::new(Lead::new(term, host.now.elapsed))
+            Box::new(Lead::new(self.committee, term, host.now.elapsed))
         });
-        for gateway in std::mem::take(&mut self.askers) {
-            host.out.send(gateway, Message::Leads { committee: self.committee, term });
-        }
         lead.drive(self, host);
         self.lead = Some(lead);
         self.perform_effects(host);
@@ -353,17 +373,27 @@ impl Replica {
     }
 
     /// The link to `node` broke (`reset`), or the node has gone silent. Raft hears of it in its turn.
-    pub fn distrust(&mut self, node: PublicKey, reset: bool, doubts: &mut Doubts) {
+    pub fn distrust(&mut self, node: PublicKey, reset: bool, doubts: &mut Doubts, host: &mut Host) {
         if self.raft.leader().is_some_and(|leader| leader.node == node) {
             let why = if reset { Vacancy::BrokenLink } else { Vacancy::Silence };
             doubts.add(Doubt::Leader(why), self.committee, node);
         }
         if reset {
-            self.lead.iter_mut().for_each(|lead| lead.gateway_down(node));
+            self.frontend.forget(node);
+            self.lost_messages(node, host);
             if self.raft.config().members().any(|member| member.node == node) {
                 doubts.add(Doubt::Link, self.committee, node);
             }
         }
+    }
+
+    /// Messages to or from `node` may have been lost. Returns whether that is the leader.
+    pub fn lost_messages(&mut self, node: PublicKey, host: &mut Host) -> bool {
+        let is_leader = self.raft.leader().is_some_and(|leader| leader.node == node);
+        if is_leader && rule("core.lost_manifests_reset_the_frontend") {
+            self.frontend.reset(host);
+        }
+        is_leader
     }
 
     pub fn doubt(&mut self, doubt: Doubt, node: PublicKey, now: Duration) {
@@ -408,7 +438,7 @@ impl Replica {
         if let Some(lead) = self.lead.take() {
             self.raft.resign(host.now.elapsed);
             self.perform_effects(host);
-            lead.end(self.committee, host);
+            lead.end(host);
         }
     }
 

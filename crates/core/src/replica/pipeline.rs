@@ -6,9 +6,8 @@ use crate::batch::{Batch, Op};
 use crate::candidate::{Candidate, Check, Effects, Part};
 use crate::clocks::LogClock;
 use crate::host::Host;
-use crate::message::MemberMessage;
 use crate::storage::Placed;
-use keelway_format::{Hash, Hashed, ItemTree, Member, Purpose, Statement, Time};
+use keelway_format::{Hashed, ItemTree, Member, Statement, Time};
 use keelway_marks::{mark, rule};
 use keelway_raft::{Entry, Index, Term};
 use keelway_store::{Growth, Pos};
@@ -16,8 +15,6 @@ use std::time::Duration;
 
 /// How many batches may be worked on ahead of the first unchecked one.
 const LOOK_AHEAD: usize = 32;
-/// A member that cannot sign yet keeps this many batches to sign later.
-const MAX_UNSIGNED: usize = 64;
 const CONTENTION_WAIT: Duration = Duration::from_millis(10);
 
 pub(super) struct Slot {
@@ -70,7 +67,7 @@ impl Replica {
         }
         self.checked = self.checked.min(keep);
         self.slots.truncate(keep);
-        self.unsigned.retain(|(statement, _)| statement.index < from);
+        self.certifier.cut(from);
     }
 
     /// Takes every unapplied batch out of the tips, to be checked again.
@@ -82,6 +79,7 @@ impl Replica {
             }
         }
         self.checked = 0;
+        self.frontend.reset(host);
         self.carved.rewind();
         self.clock = LogClock::new(self.ledger.time, host.now.elapsed);
     }
@@ -116,7 +114,7 @@ impl Replica {
             let index = self.applied + self.checked as Index + 1;
             match self.check_next(index, host) {
                 Check::Valid(Effects { growths, leaves }) => {
-                    self.accept_next(growths, leaves.map(|leaves| ItemTree::new(leaves).root()), host);
+                    self.accept_next(growths, leaves.map(ItemTree::new), host);
                     news = true;
                 }
                 Check::Waiting => break,
@@ -202,50 +200,22 @@ impl Replica {
         Check::Valid(effects)
     }
 
-    /// The next batch is now in the tips, whether this replica made it or checked it.
-    pub fn accept_next(
-        &mut self,
-        growths: Vec<Growth>,
-        root: Option<Hash>,
-        host: &Host,
-    ) -> Option<Statement> {
+    /// The next batch is now in the tips, whether this replica made it or checked it. `items` is None if this
+    /// replica had some of its entries already, and so cannot sign for it or answer from it.
+    pub fn accept_next(&mut self, growths: Vec<Growth>, items: Option<ItemTree>, host: &mut Host) {
         let slot = &mut self.slots[self.checked];
         slot.growths = growths;
         self.checked += 1;
         let (term, index) = (slot.term, self.applied + self.checked as Index);
         self.raft.checked(host.now.elapsed, index);
-        self.clock.set(slot.time()?, host.now.elapsed);
-        let generation = self.raft.config_at(index).generation;
-        let statement = Statement { committee: self.committee, generation, term, index, root: root? };
-        if self.unsigned.back().is_none_or(|(last, _)| last.index < index) {
-            self.unsigned.push_back((statement, None));
-        }
-        if self.unsigned.len() > MAX_UNSIGNED {
-            self.unsigned.pop_front();
-        }
-        Some(statement)
-    }
-
-    /// Gives the leader signatures for this term's batches that this replica has acknowledged.
-    pub(super) fn sign(&mut self, host: &mut Host) {
-        let term = self.raft.term();
-        self.unsigned.retain(|(statement, _)| statement.term == term);
-        let Some(leader) = self.raft.leader().filter(|_| !self.raft.gated()) else { return };
-        let envelope = self.envelope(leader);
-        while let Some((statement, signature)) = self.unsigned.front_mut() {
-            let index = statement.index;
-            if self.raft.config_at(index).is_voter(self.seat.member) {
-                // It is made while the flush is still out, and goes nowhere until that is back.
-                let sign = || host.key.sign(Purpose::Batch, &statement.digest(host.directory.network()));
-                let signature = *signature.get_or_insert_with(sign);
-                if index <= self.raft.acked() {
-                    host.out.post(envelope, MemberMessage::Signed { term, index, signature });
-                }
-            }
-            if self.unsigned.pop_front_if(|_| index <= self.raft.acked()).is_none() {
-                break;
-            }
-        }
+        let Some(time) = slot.time() else { return };
+        self.clock.set(time, host.now.elapsed);
+        let Some(items) = items else { return self.frontend.reset(host) };
+        let config = self.raft.config_at(index);
+        let generation = config.generation;
+        let statement = Statement { committee: self.committee, generation, term, index, root: items.root() };
+        self.certifier.checked(statement, &self.raft);
+        self.frontend.accept((statement, config), items, &slot.candidate.batch, &slot.growths, host);
     }
 
     /// Hands committed batches to the index. They need not be flushed here yet: an update waits for that.

@@ -7,11 +7,11 @@
 //! only a hint, because a link proves the key at its other end.
 
 use super::seated;
-use crate::admission::{Budget, Rate};
 use crate::committees::Committees;
 use crate::host::Host;
 use crate::message::Message;
 use borsh::{BorshDeserialize, BorshSerialize};
+use keelway_flow::{Budget, Rate};
 use keelway_format::{Handover, NodeInfo, Prefix, PublicKey};
 use keelway_marks::{mark, rule};
 use rand::seq::IteratorRandom;

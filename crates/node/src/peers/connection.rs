@@ -11,7 +11,7 @@ use crate::tcp::{self, Patience};
 use anyhow::{Context, Result, anyhow, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use keelway_core::{Input, PeerMessage};
+use keelway_core::{Input, Packer, PeerMessage, Unpacker};
 use keelway_format::limits::MESSAGE_BYTES;
 use keelway_format::{PublicKey, decode, encode, encode_into};
 use std::convert::Infallible;
@@ -192,7 +192,7 @@ impl Connection<'_> {
 
     async fn receive(&self, mut reader: impl AsyncRead + Unpin) -> Result<Infallible> {
         let Self { driver, link, .. } = self;
-        let mut buffer = Vec::new();
+        let (mut buffer, mut unpacker) = (Vec::new(), Unpacker::default());
         loop {
             buffer.reserve(READ_BYTES);
             match reader.read_buf(&mut buffer).await {
@@ -202,7 +202,9 @@ impl Connection<'_> {
             }
             let (mut rest, mut inputs) = (&buffer[..], Vec::new());
             while let Some(frame) = next_frame(&mut rest)? {
-                inputs.push(Input::Peer(link.peer, decode(frame)?));
+                let mut message: PeerMessage = decode(frame)?;
+                message.unpack(&mut unpacker)?;
+                inputs.push(Input::Peer(link.peer, message));
             }
             let used = buffer.len() - rest.len();
             if used == 0 {
@@ -228,14 +230,19 @@ async fn send(
     outbox: Arc<Outbox<PeerMessage>>,
     mut writer: impl AsyncWrite + Unpin,
 ) -> Result<Infallible> {
+    let mut packer = Packer::default();
     loop {
         let messages = outbox.take().await;
         let mut frames = Vec::with_capacity(messages.iter().map(|(_, len)| LENGTH_BYTES + len).sum());
         driver.metrics.peer_sent_messages.inc_by(messages.len() as u64);
-        for (message, len) in messages {
-            ensure!(len <= MESSAGE_BYTES, "a message to it has {len} bytes, which is over the limit");
-            frames.extend_from_slice(&(len as u32).to_le_bytes());
+        for (mut message, _) in messages {
+            message.pack(&mut packer, driver.clock.origin.elapsed());
+            let at = frames.len();
+            frames.extend_from_slice(&[0; LENGTH_BYTES]);
             encode_into(&message, &mut frames);
+            let len = frames.len() - at - LENGTH_BYTES;
+            ensure!(len <= MESSAGE_BYTES, "a message to it has {len} bytes, which is over the limit");
+            frames[at..][..LENGTH_BYTES].copy_from_slice(&(len as u32).to_le_bytes());
         }
         writer.write_all(&frames).await?;
         writer.flush().await?;

@@ -59,8 +59,8 @@ fn a_key_may_write_again_to_a_queue_that_stays_long() {
 
 #[test]
 fn gateways_hold_a_backlog_that_would_wait_too_long_at_the_leader() {
-    needs("core.slow_queues_warn", "nothing is turned away", || {
-        let mut stage = slow_committee(2, |tuning| tuning.window_writes = 8)?;
+    needs("gateway.writes_need_credit", "nothing is turned away", || {
+        let mut stage = slow_committee(2, |tuning| tuning.first_credit_bytes = 8 * 512)?;
         let users = [D, E, F, G].map(|node| stage.via(node));
         let backlog = users.map(|user| flood(&mut stage, user, 200)).concat();
         let backlog = outcomes(&mut stage, backlog)?;

@@ -11,7 +11,6 @@ mod certificates;
 mod clocks;
 mod crowds;
 mod damage;
-mod deputies;
 mod elections;
 mod floors;
 mod found;

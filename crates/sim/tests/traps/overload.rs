@@ -93,9 +93,9 @@ fn a_leader_short_of_room_for_refusals_still_answers_every_duplicate() {
 
 #[test]
 fn a_herd_waits_at_its_gateways_even_when_it_is_sent_again() {
-    needs("core.writes_have_windows", "no leader is swamped", || {
+    needs("gateway.writes_need_credit", "no leader is swamped", || {
         let mut plan = plan();
-        (plan.tuning.window_writes, plan.tuning.batch_bytes) = (8, 1 << 10);
+        (plan.tuning.first_credit_bytes, plan.tuning.batch_bytes) = (8 * 512, 1 << 10);
         (plan.tuning.namespace_queue_bytes, plan.tuning.pace) = (512 << 10, ms(2));
         let mut stage = Stage::with(plan)?;
         stage.change(Change::SetOpen(true))?;
@@ -121,9 +121,9 @@ fn a_herd_waits_at_its_gateways_even_when_it_is_sent_again() {
 fn a_steady_writer_keeps_its_rate_when_its_gateways_link_gets_slower() {
     // The first is within a window's least rate, and the second far past it.
     for (per_tick, within_ms) in [(1, 1_000), (6, 4_000)] {
-        needs("core.windows_outgrow_delay", "no backlog builds up", || {
+        needs("gateway.credit_is_granted", "no backlog builds up", || {
             let mut plan = plan();
-            plan.tuning.window_writes = 4;
+            plan.tuning.first_credit_bytes = 4 * 512;
             let mut stage = Stage::with(plan)?;
             let (user, mut bids) = (stage.via(D), Vec::new());
             for tick in 0..400 {
@@ -211,7 +211,7 @@ fn slow_checks() -> Plan {
 fn a_neighbour_passes_a_herd_that_waits_for_its_checks_at_the_same_gateway_and_leader() {
     needs("core.intake_takes_turns", "the neighbour overtakes", || {
         let mut plan = slow_checks();
-        plan.tuning.window_writes = 1000;
+        plan.tuning.first_credit_bytes = 1000 * 512;
         let mut stage = Stage::with(plan)?;
         let (app, users) = (neighbour(&mut stage)?, [D, E, F].map(|node| stage.via(node)));
         let herd = users.map(|user| flood(&mut stage, user, 400)).concat();
@@ -255,7 +255,7 @@ fn a_revocation_and_a_neighbour_have_room_in_an_intake_that_a_flood_has_filled()
 fn a_gateway_checks_a_herd_only_as_fast_as_the_leader_takes_it() {
     needs("core.herds_are_checked_late", "most of the herd is still unchecked", || {
         let mut plan = plan();
-        (plan.tuning.window_writes, plan.tuning.requests_per_job) = (4, 8);
+        (plan.tuning.first_credit_bytes, plan.tuning.requests_per_job) = (4 * 512, 8);
         (plan.tuning.batch_bytes, plan.tuning.batches_in_flight, plan.flush) = (1, 1, ms(5));
         let mut stage = Stage::with(plan)?;
         let (user, mut herd) = (stage.via(D), Vec::new());

@@ -23,7 +23,8 @@ fn send(stage: &mut Stage, user: usize, key: &SecretKey, change: Change) -> Id {
 /// The leader takes about 100 writes a second.
 fn slow_leader() -> Plan {
     let mut plan = plan();
-    (plan.tuning.window_writes, plan.tuning.requests_per_job, plan.tuning.give_up) = (8, 8, ms(30_000));
+    (plan.tuning.first_credit_bytes, plan.tuning.requests_per_job, plan.tuning.give_up) =
+        (8 * 512, 8, ms(30_000));
     (plan.tuning.batch_bytes, plan.tuning.batches_in_flight, plan.flush) = (1, 1, ms(10));
     plan
 }

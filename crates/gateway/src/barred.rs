@@ -5,8 +5,8 @@
 //! A key's settings and revocations are barred apart from its other writes, so an owner that is over
 //! its quota can still make them.
 
-use super::{Budget, Rate};
 use foldhash::HashMap;
+use keelway_flow::{Budget, Rate};
 use keelway_format::{Decline, NotYet, NsId, PublicKey, Refusal, Signers, Verdict, Write};
 use keelway_marks::{mark, rule};
 use std::time::Duration;

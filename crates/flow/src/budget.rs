@@ -19,7 +19,7 @@ impl Rate {
 
 /// It starts full.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Budget {
+pub struct Budget {
     full_at: Duration,
 }
 

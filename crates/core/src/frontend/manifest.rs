@@ -1,0 +1,65 @@
+//! What a leader tells its followers of a batch just before it sends the batch.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use keelway_format::wire::{Query, Tag};
+use keelway_format::{Decline, PublicKey, Verdict};
+use keelway_peer::{Reader, Session, Throttle};
+use keelway_raft::{Index, Term};
+use std::ops::RangeInclusive;
+
+/// A manifest with more answers than this travels in parts.
+pub(crate) const ANSWERS_PER_MANIFEST: usize = 16_384;
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Manifest {
+    pub term: Term,
+    pub index: Index,
+    /// The numbers of the followers that have somebody waiting for this batch, and so want its signatures.
+    pub assemblers: Vec<u32>,
+    pub throttle: Throttle,
+    /// For the requests that the receiver forwarded.
+    pub answers: Vec<Routed<ShortKey>>,
+}
+
+/// The start of a gateway's key, by which the member that forwarded its requests finds it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub(crate) struct ShortKey(u64);
+
+impl ShortKey {
+    pub fn of(key: PublicKey) -> Self {
+        Self(u64::from_be_bytes(std::array::from_fn(|at| key.0[at])))
+    }
+
+    /// All the keys that start so.
+    pub(super) fn keys(self) -> RangeInclusive<PublicKey> {
+        let filled =
+            |with| PublicKey(std::array::from_fn(|at| self.0.to_be_bytes().get(at).copied().unwrap_or(with)));
+        filled(0)..=filled(0xff)
+    }
+}
+
+/// An answer that waits for its batch's certificate, with whom it is for.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Routed<Gateway = PublicKey> {
+    pub gateway: Gateway,
+    pub session: Session,
+    pub tag: Tag,
+    pub answer: Answer,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Answer {
+    /// With its place among the batch's items.
+    Verdict {
+        position: u32,
+        verdict: Verdict,
+    },
+    Declined(Decline),
+    /// The policy after this section allows the query, which is answered from the section's head. The leader made the
+    /// batch after the query reached it, so that head is no older than anything that the client has been told.
+    Query {
+        section: u32,
+        query: Query,
+        reader: Box<Reader>,
+    },
+}

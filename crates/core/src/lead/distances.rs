@@ -1,0 +1,94 @@
+//! The round trips between a busy committee's members, and which member would lead it fastest.
+//!
+//! A write goes from its member to the leader, and is certified about one round trip to a majority later. So the
+//! longest path under a leader is half its round trip to the farthest writers, plus its round trip to a majority.
+
+use keelway_format::{Member, PublicKey};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+/// The first surveys come quickly, since the first round trip on a link includes its dial.
+const FIRST_SURVEYS: u32 = 3;
+const FIRST_GAP: Duration = Duration::from_millis(200);
+const LATER_GAP: Duration = Duration::from_secs(5);
+/// A member's writers count if they send more than one write in this many.
+const WRITERS_SHARE: u64 = 50;
+/// Members that are this close together can share their site's readers.
+const SAME_SITE: Duration = Duration::from_millis(5);
+/// A leader with no such neighbour serves its site's readers itself, on the link that carries its batches.
+const LONELY_PENALTY_PERCENT: u32 = 15;
+/// A change of leader holds writes up for a few round trips, so the path must shrink by this much, and by a tenth.
+const LEAST_GAIN: Duration = Duration::from_millis(3);
+
+#[derive(Default)]
+pub(super) struct Distances {
+    /// The shortest seen in this term, by the members' numbers, lower first.
+    round_trips: BTreeMap<(u32, u32), Duration>,
+    /// Since the last survey, by the follower that forwarded them.
+    writes: Vec<(Option<PublicKey>, u64)>,
+    surveys: u32,
+    next_at: Duration,
+}
+
+fn pair(one: Member, other: Member) -> (u32, u32) {
+    (one.number.min(other.number), one.number.max(other.number))
+}
+
+impl Distances {
+    pub fn measured(&mut self, one: Member, other: Member, round_trip: Duration) {
+        let known = self.round_trips.entry(pair(one, other)).or_insert(round_trip);
+        *known = round_trip.min(*known);
+    }
+
+    pub fn count_writes(&mut self, via: Option<PublicKey>, count: usize) {
+        match self.writes.iter_mut().find(|(member, _)| *member == via) {
+            Some((_, total)) => *total += count as u64,
+            None => self.writes.push((via, count as u64)),
+        }
+    }
+
+    pub fn is_due(&self, now: Duration) -> bool {
+        self.next_at <= now
+    }
+
+    /// Ends a period. Returns the member that should lead in place of `me`, of those that `may_lead`.
+    pub fn review(
+        &mut self,
+        me: Member,
+        voters: &[Member],
+        may_lead: impl Fn(Member) -> bool,
+        now: Duration,
+    ) -> Option<Member> {
+        self.surveys += 1;
+        self.next_at = now + if self.surveys <= FIRST_SURVEYS { FIRST_GAP } else { LATER_GAP };
+        let writes = std::mem::take(&mut self.writes);
+        let all: u64 = writes.iter().map(|(_, count)| count).sum();
+        let has_writers = |voter: &Member| {
+            let is_its = |via: Option<PublicKey>| via.unwrap_or(me.node) == voter.node;
+            writes.iter().any(|(via, count)| is_its(*via) && count * WRITERS_SHARE > all)
+        };
+        let writers: Vec<Member> = voters.iter().copied().filter(has_writers).collect();
+        let own = self.path(me, voters, &writers).filter(|_| self.surveys > FIRST_SURVEYS)?;
+        let others = voters.iter().copied().filter(|voter| *voter != me && may_lead(*voter));
+        let (path, best) =
+            others.filter_map(|voter| Some((self.path(voter, voters, &writers)?, voter))).min()?;
+        (path + LEAST_GAIN.max(own / 10) <= own).then_some(best)
+    }
+
+    /// None if a distance that it needs is not known.
+    fn path(&self, leader: Member, voters: &[Member], writers: &[Member]) -> Option<Duration> {
+        let to = |other: &Member| {
+            if *other == leader {
+                Some(Duration::ZERO)
+            } else {
+                self.round_trips.get(&pair(leader, *other)).copied()
+            }
+        };
+        let farthest = writers.iter().map(to).collect::<Option<Vec<_>>>()?.into_iter().max()?;
+        let mut trips: Vec<Duration> = voters.iter().filter_map(to).collect();
+        trips.sort_unstable();
+        let path = farthest / 2 + *trips.get(voters.len() / 2)?;
+        let is_lonely = trips.get(1).is_some_and(|nearest| *nearest > SAME_SITE);
+        Some(if is_lonely { path * (100 + LONELY_PENALTY_PERCENT) / 100 } else { path })
+    }
+}

@@ -1,0 +1,177 @@
+//! Joins this node's gateway to the rest of it, and other nodes' gateways to its replicas.
+
+use super::Node;
+use crate::admission::Apps;
+use crate::frontend::Forward;
+use crate::host::Notice;
+use crate::message::{Envelope, MemberMessage, Message};
+use keelway_format::wire::Request;
+use keelway_format::{NsId, Prefix, PublicKey};
+use keelway_gateway::Output;
+use keelway_marks::{mark, rule};
+use keelway_peer::{Ask, Asker, Forwarded, NAMESPACES_PER_SEEK, ToMember};
+
+/// Puts each creation's ticket before it.
+fn with_tickets(requests: Vec<Forwarded>, apps: &mut Apps) -> Vec<Forwarded> {
+    if !apps.has_tickets() {
+        return requests;
+    }
+    let mut all = Vec::with_capacity(requests.len());
+    for one in requests {
+        if let Request::Write { write, .. } = &one.request
+            && let Some(ticket) = apps.ticket_for(write)
+        {
+            all.push(Forwarded { session: one.session, request: Request::Ticket(Box::new(ticket)) });
+        }
+        all.push(one);
+    }
+    all
+}
+
+fn namespace(request: &Forwarded) -> Option<NsId> {
+    match &request.request {
+        Request::Write { write, .. } => Some(write.body.ns),
+        Request::Query { ns, .. } => Some(*ns),
+        _ => None,
+    }
+}
+
+impl Node {
+    pub(super) fn carry_out_gateway(&mut self) {
+        let now = self.host.now.elapsed;
+        for output in self.gateway.take_outputs() {
+            let host = &mut self.host;
+            match output {
+                Output::Reply(session, reply) => host.out.reply(session, reply),
+                Output::Member(node, ToMember::Ask { committee, requests }) => {
+                    let requests = with_tickets(requests, &mut host.apps);
+                    host.out.send(node, Message::ToMember(ToMember::Ask { committee, requests }));
+                }
+                Output::Member(node, message) => host.out.send(node, Message::ToMember(message)),
+                Output::Gateway(node, message) => host.out.send(node, Message::Gateway(message)),
+                Output::Local(committee, ask) => self.on_local_ask(committee, ask),
+                Output::Watch(node) => host.liveness.watch(&mut None, Some(node), now, &host.tuning),
+                Output::Unwatch(node) => host.liveness.watch(&mut Some(node), None, now, &host.tuning),
+                Output::Expect(node) => host.liveness.expect(node, now, &host.tuning),
+            }
+        }
+    }
+
+    fn on_local_ask(&mut self, committee: Prefix, ask: Ask) {
+        let me = self.host.out.me;
+        match self.committees.touch(&committee) {
+            Some(replica) if replica.raft.is_leader() => {
+                replica.admit(me, &mut self.host);
+                self.lead(committee, ask);
+            }
+            _ => {
+                let request = Forwarded { session: ask.asker.session, request: ask.request() };
+                let requests = with_tickets(vec![request], &mut self.host.apps);
+                self.on_ask(me, committee, requests);
+            }
+        }
+    }
+
+    pub(super) fn on_gateway_message(&mut self, gateway: PublicKey, message: ToMember) {
+        let Self { host, committees, .. } = self;
+        match message {
+            ToMember::Ask { committee, requests } => self.on_ask(gateway, committee, requests),
+            ToMember::Who(committee) => {
+                host.out.notify(gateway, Notice::Chain(committee));
+                let Some(replica) = committees.touch(&committee) else { return };
+                replica.frontend.seek(gateway);
+                // The gateway may have noticed a silence that an idle follower has not.
+                if let Some(leader) = replica.raft.leader() {
+                    host.liveness.doubt(leader.node, host.now.elapsed, &host.tuning, &mut host.out);
+                    if let Some(doubt) = self.doubts.take_leader(committee, leader.node) {
+                        replica.doubt(doubt, leader.node, host.now.elapsed);
+                    }
+                }
+            }
+            ToMember::Whose { committee, namespaces } => {
+                for ns in namespaces.into_iter().take(NAMESPACES_PER_SEEK) {
+                    let owner = host.directory.owner(ns).committee;
+                    if committee.is_above(&owner) {
+                        host.out.notify(gateway, Notice::Chain(owner));
+                    }
+                }
+            }
+            ToMember::Unfollow { committee, ns } => {
+                if let Some(replica) = committees.touch(&committee) {
+                    replica.frontend.unfollow(gateway, ns);
+                }
+            }
+        }
+    }
+
+    fn on_ask(&mut self, gateway: PublicKey, committee: Prefix, requests: Vec<Forwarded>) {
+        self.ask_for_birth(gateway, committee);
+        let host = &mut self.host;
+        let replica = self.committees.touch(&committee);
+        let Some(replica) = replica.and_then(|replica| replica.admit(gateway, host).then_some(replica))
+        else {
+            for ns in requests.iter().filter_map(namespace) {
+                host.out.notify(gateway, Notice::Chain(host.directory.owner(ns).committee));
+            }
+            return host.out.notify(gateway, Notice::Reask(committee));
+        };
+        if replica.raft.is_leader() {
+            self.take_forwarded(committee, (None, gateway), requests);
+        } else {
+            requests.into_iter().for_each(|request| replica.frontend.forward(gateway, request, host));
+        }
+    }
+
+    pub(super) fn on_forward(
+        &mut self,
+        envelope: Envelope,
+        Forward { term, mark: asked, requests }: Forward,
+    ) {
+        let Envelope { committee, from, to } = envelope;
+        let is_for_this_leader = self.committees.get(&committee).is_some_and(|replica| {
+            let raft = &replica.raft;
+            raft.me() == to && raft.is_leader() && raft.term() == term && raft.config().is_voter(from)
+        });
+        if !is_for_this_leader {
+            mark("core.forwarded_in_vain");
+            if to.node == self.host.out.me {
+                self.host
+                    .out
+                    .post(envelope.back(), MemberMessage::Raft(keelway_raft::Message::Resign { term }));
+            }
+            return;
+        }
+        self.ask_for_birth(from.node, committee);
+        if let Some(mark) = asked {
+            self.host.out.post(envelope.back(), MemberMessage::Confirmed(mark));
+        }
+        for (gateway, requests) in requests {
+            self.take_forwarded(committee, (Some(from.node), gateway), requests);
+        }
+    }
+
+    /// A leader numbers nothing until it holds its committee's birth, and may have left the parent without it.
+    fn ask_for_birth(&mut self, node: PublicKey, committee: Prefix) {
+        if self.host.directory.latest(&committee).is_none() && rule("core.births_are_asked_for") {
+            self.host.out.send(node, Message::ToMember(ToMember::Who(committee)));
+        }
+    }
+
+    fn take_forwarded(
+        &mut self,
+        committee: Prefix,
+        (via, gateway): (Option<PublicKey>, PublicKey),
+        requests: Vec<Forwarded>,
+    ) {
+        for Forwarded { session, request } in requests {
+            let asker = Asker { via, gateway, session };
+            match request {
+                Request::Write { .. } | Request::Query { .. } => {
+                    self.take_in(asker, Some(committee), request)
+                }
+                Request::Ticket(ticket) => self.show_ticket(asker, *ticket),
+                _ => {}
+            }
+        }
+    }
+}

@@ -1,0 +1,84 @@
+//! Joins a replica's batches to its [`Frontend`](crate::frontend::Frontend).
+
+use super::Replica;
+use crate::frontend::{Manifest, Progress};
+use crate::host::Host;
+use crate::message::MemberMessage;
+use keelway_format::{Member, PublicKey};
+use keelway_raft::Index;
+
+impl Replica {
+    fn checked_index(&self) -> Index {
+        self.applied + self.checked as Index
+    }
+
+    /// Tells the frontend whom Raft follows. A member that is catching up sees only some of the batches.
+    pub(super) fn update_frontend(&mut self, host: &mut Host) {
+        let me = self.seat.member;
+        let can_serve = self.raft.is_leader() || (self.raft.config().is_voter(me) && self.import.is_none());
+        let leadership = self.raft.leader().filter(|_| can_serve).map(|leader| (self.raft.term(), leader));
+        self.frontend.serve_under(leadership, host);
+    }
+
+    /// Takes on a gateway's requests. False if this member cannot serve.
+    pub fn admit(&mut self, gateway: PublicKey, host: &mut Host) -> bool {
+        self.update_frontend(host);
+        self.frontend.admit(gateway, host)
+    }
+
+    /// Takes a manifest from the leader, which may be this member.
+    pub fn expect(&mut self, mut manifest: Manifest, host: &mut Host) {
+        if manifest.term == self.raft.term() {
+            self.update_frontend(host);
+            self.certifier.expect(manifest.index, std::mem::take(&mut manifest.assemblers), &self.raft);
+            self.frontend.expect(manifest, self.checked_index(), host);
+        }
+    }
+
+    /// Answers for the batches that have their certificates, in order. Returns whether there were any.
+    pub(super) fn deliver(&mut self, host: &mut Host) -> bool {
+        let (network, mut has_delivered) = (host.directory.network(), false);
+        loop {
+            let certificate = self
+                .frontend
+                .awaited()
+                .find_map(|awaited| self.certifier.assemble(awaited, &self.raft, network));
+            let Some(certificate) = certificate else { break };
+            self.raft.learn_commit(certificate.statement.index, certificate.statement.term);
+            self.apply(host);
+            let is_strained = self.lead.as_ref().is_some_and(|lead| lead.is_strained(&host.tuning));
+            let awaited = self.frontend.deliver(&certificate, is_strained, host);
+            if let Some(lead) = &mut self.lead {
+                lead.certified(&certificate, &awaited, host);
+            }
+            has_delivered = true;
+        }
+        has_delivered
+    }
+
+    /// Measures the round trips to the other voters, for the leader.
+    pub fn measure_distances(&self, host: &mut Host) {
+        let now_us = host.now.elapsed.as_micros() as u64;
+        for voter in self.raft.config().all_voters().filter(|voter| voter.number > self.seat.member.number) {
+            host.out.post(self.envelope(voter), MemberMessage::Echo(now_us));
+        }
+    }
+
+    pub(super) fn on_echoed(&self, from: Member, sent_us: u64, host: &mut Host) {
+        let took_us = (host.now.elapsed.as_micros() as u64).checked_sub(sent_us);
+        if let Some((leader, took_us)) = self.raft.leader().zip(took_us) {
+            host.out.post(self.envelope(leader), MemberMessage::Distance(from, took_us));
+        }
+    }
+
+    pub(super) fn drive_frontend(&mut self, host: &mut Host) {
+        self.update_frontend(host);
+        let progress =
+            Progress { checked: self.checked_index(), signed: self.certifier.signed.max(self.raft.commit()) };
+        if let Some(at) = self.frontend.drive(progress, self.raft.config(), host) {
+            self.wake_by(at);
+        }
+        let awaited = self.frontend.awaited().next().map(|awaited| awaited.statement.index - 1);
+        self.certifier.settle(awaited.unwrap_or(progress.checked));
+    }
+}

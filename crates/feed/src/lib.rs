@@ -1,0 +1,205 @@
+//! One member's subscribers: the gateways that get each namespace's live pages from it, and the readers on whose
+//! behalf they do.
+//!
+//! The work has two steps. When the member has checked a section of a batch, [`Feed::advance`] decides by the policy
+//! after that section who may see it, and returns a [`Publication`]. Once the batch is certified, [`Feed::publish`]
+//! sends that out. Sections are checked and published in order.
+//!
+//! # Guarantees
+//! - A gateway is told that a reader has ended before it is sent the entry that ended it, or any later one.
+//! - A private namespace's pages go only to gateways that have a reader with a right to them.
+//!
+//! # What the caller owes
+//! It shows [`Feed::advance`] every section of every namespace that [`Feed::has`], or else starts a new feed. If it
+//! drops a publication, it first tells [`Publication::gateways`] to ask again.
+//!
+//! A public namespace's pages go to the first few gateways, and the rest are told to ask those. They get pulses, by
+//! which to judge their relays.
+
+mod pulses;
+mod subscribers;
+
+use keelway_format::{Certified, Frontier, Head, NsId, Page, PublicKey, Run};
+use keelway_peer::{Outlook, RELAYS_OFFERED, Reader, ToGateway};
+use pulses::Pulses;
+use rand::Rng;
+use rand::seq::{IteratorRandom, SliceRandom};
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::time::Duration;
+use subscribers::Subscribers;
+
+#[derive(Default)]
+pub struct Feed {
+    namespaces: BTreeMap<NsId, Subscribers>,
+    pulses: Pulses,
+    deserted: Vec<NsId>,
+}
+
+/// What one section of a batch means for its namespace's subscribers.
+pub struct Publication {
+    /// The tree before the section.
+    left: Frontier,
+    is_public: bool,
+    ended: Vec<(PublicKey, Vec<Reader>)>,
+    /// The gateways that get its entries from here.
+    direct: Vec<PublicKey>,
+    /// Whether others get them from relays.
+    is_relayed: bool,
+}
+
+/// A section of a batch that has its certificate.
+pub struct Section<'a> {
+    pub head: &'a Certified<Head>,
+    /// The tree after the section.
+    pub tree: &'a Frontier,
+    pub entries: Run,
+}
+
+impl Publication {
+    /// How many gateways get its page from here.
+    pub fn copies(&self) -> usize {
+        self.direct.len()
+    }
+
+    /// The gateways that would miss something without it. Those behind relays find out from the next pulse.
+    pub fn gateways(&self) -> impl Iterator<Item = PublicKey> {
+        self.ended.iter().map(|(gateway, _)| *gateway).chain(self.direct.iter().copied())
+    }
+}
+
+impl Feed {
+    pub fn is_empty(&self) -> bool {
+        self.namespaces.is_empty()
+    }
+
+    pub fn has(&self, ns: NsId) -> bool {
+        self.namespaces.contains_key(&ns)
+    }
+
+    /// The gateways that follow `ns`, by relays too.
+    pub fn gateways_of(&self, ns: NsId) -> impl Iterator<Item = PublicKey> {
+        self.namespaces.get(&ns).into_iter().flat_map(Subscribers::all)
+    }
+
+    /// Adds a reader from the section after `tree` on. `fan_out` is given if the namespace is public there, and the
+    /// gateway may then grant any reader until it is told that those with no key have ended.
+    pub fn subscribe(
+        &mut self,
+        gateway: PublicKey,
+        ns: NsId,
+        reader: Reader,
+        tree: &Frontier,
+        fan_out: Option<usize>,
+    ) {
+        let subscribers = self.namespaces.entry(ns).or_insert_with(|| Subscribers::new(tree.clone()));
+        assert_eq!(subscribers.tree.size(), tree.size(), "a feed is shown every section");
+        subscribers.add(gateway, reader, fan_out);
+    }
+
+    /// What a gateway that subscribes to a public namespace is told before its grant.
+    pub fn directions(
+        &self,
+        gateway: PublicKey,
+        ns: NsId,
+        me: PublicKey,
+        random: &mut impl Rng,
+    ) -> ToGateway {
+        let full = self.namespaces.get(&ns).filter(|subscribers| subscribers.is_relayed_to(gateway));
+        let others = full.into_iter().flat_map(Subscribers::direct).filter(|node| *node != me);
+        let mut relays = others.sample(random, RELAYS_OFFERED);
+        relays.shuffle(random);
+        ToGateway::Public { ns, relays }
+    }
+
+    pub fn unsubscribe(&mut self, gateway: PublicKey, ns: NsId) {
+        self.retain(ns..=ns, |subscribers| subscribers.remove(gateway));
+    }
+
+    pub fn remove_gateway(&mut self, gateway: PublicKey) {
+        self.retain(NsId([0; 32])..=NsId([0xff; 32]), |subscribers| subscribers.remove(gateway));
+    }
+
+    /// Removes the namespaces under `ids`, and returns their gateways.
+    pub fn take(&mut self, ids: RangeInclusive<NsId>) -> Vec<(PublicKey, NsId)> {
+        let mut taken = Vec::new();
+        for (ns, subscribers) in self.namespaces.extract_if(ids, |_, _| true) {
+            taken.extend(subscribers.all().map(|gateway| (gateway, ns)));
+            self.deserted.push(ns);
+        }
+        taken
+    }
+
+    /// The namespaces that have lost their last subscriber since the last call, and have none now.
+    pub fn take_deserted(&mut self) -> Vec<NsId> {
+        self.deserted.retain(|ns| !self.namespaces.contains_key(ns));
+        std::mem::take(&mut self.deserted)
+    }
+
+    /// Takes in a checked section, after which the namespace has this tree, and this policy on who may read.
+    /// None if nobody follows the namespace, or the section has no entries.
+    pub fn advance(
+        &mut self,
+        ns: NsId,
+        tree: &Frontier,
+        has_change: bool,
+        may_read: impl Fn(&Reader) -> bool,
+    ) -> Option<Publication> {
+        let subscribers = self.namespaces.get_mut(&ns).filter(|known| known.tree.size() < tree.size())?;
+        let (left, is_public) = (std::mem::replace(&mut subscribers.tree, tree.clone()), may_read(&None));
+        let ended = if has_change && !is_public { subscribers.keep_readers(may_read) } else { Vec::new() };
+        let (direct, is_relayed) = (subscribers.direct().collect(), subscribers.has_relays());
+        if !ended.is_empty() {
+            self.retain(ns..=ns, |_| {});
+        }
+        Some(Publication { left, is_public, ended, direct, is_relayed })
+    }
+
+    /// Sends a publication. A pulse for it, if it needs one, goes out at `pulse_at`.
+    pub fn publish(
+        &mut self,
+        publication: Publication,
+        section: Section<'_>,
+        (outlook, pulse_at): (Outlook, Duration),
+        mut send: impl FnMut(PublicKey, ToGateway),
+    ) {
+        let Publication { left, is_public, ended, direct, is_relayed } = publication;
+        let page = |left, runs| Arc::new(Page { left, runs, right: Vec::new(), head: section.head.clone() });
+        for (gateway, readers) in ended {
+            send(gateway, ToGateway::Ended { ns: section.head.item.ns, readers });
+        }
+        if is_relayed {
+            self.pulses.add(page(section.tree.clone(), Vec::new()), pulse_at);
+        }
+        let page = page(left, vec![section.entries]);
+        for gateway in direct {
+            send(gateway, ToGateway::Page { page: page.clone(), is_public, outlook });
+        }
+    }
+
+    /// Sends the pulses that are due, and returns when the next is. A gateway that is served from here gets them too,
+    /// since it may have had a relay when the page went out.
+    pub fn pulse(
+        &mut self,
+        now: Duration,
+        every: Duration,
+        mut send: impl FnMut(PublicKey, ToGateway),
+    ) -> Option<Duration> {
+        while let Some(page) = self.pulses.pop(now, every) {
+            for gateway in self.gateways_of(page.head.item.ns) {
+                send(gateway, ToGateway::Pulse(page.clone()));
+            }
+        }
+        self.pulses.deadline()
+    }
+
+    /// Changes the subscribers of some namespaces, and drops those that are left with none.
+    fn retain(&mut self, ids: RangeInclusive<NsId>, mut change: impl FnMut(&mut Subscribers)) {
+        let emptied = self.namespaces.extract_if(ids, |_, subscribers| {
+            change(subscribers);
+            subscribers.all().next().is_none()
+        });
+        self.deserted.extend(emptied.map(|(ns, _)| ns));
+    }
+}

@@ -1,0 +1,9 @@
+//! How fast work may move between the parts of a network. Nothing here bears on safety.
+
+mod budget;
+mod bundle;
+mod pool;
+
+pub use budget::{Budget, Rate};
+pub use bundle::Bundle;
+pub use pool::{Bounds, Pool};

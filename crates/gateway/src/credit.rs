@@ -1,0 +1,147 @@
+//! Keeps the writes that one committee has no room for at the gateway, and not at the leader.
+//!
+//! The leader says with each answer how many bytes of writes a gateway may have outstanding. The rest are held, each
+//! namespace's in their order of arrival, and the namespaces take turns as answers free the credit. A namespace with
+//! nothing outstanding may overdraw by one write, so a quiet one never waits for a busy neighbour.
+//!
+//! Large writes also wait for each other. So little stands in front of a small write on the link, and no burst can
+//! overflow the link and break it.
+
+use crate::sessions::{Call, Open};
+use crate::{Limits, Way};
+use foldhash::HashMap;
+use keelway_format::NsId;
+use keelway_marks::{mark, rule};
+use std::collections::{BTreeMap, VecDeque};
+
+/// How many checked writes are held for a namespace, against what it will soon need.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Stock {
+    Empty,
+    Low,
+    Plenty,
+}
+
+/// One namespace's writes.
+#[derive(Default)]
+struct Line {
+    outstanding: usize,
+    /// By order of arrival, each with its bytes.
+    held: BTreeMap<u64, (Call, usize)>,
+    held_bytes: usize,
+    /// Whether it waits for a turn.
+    is_listed: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct Credit {
+    /// None until the leader has said.
+    pub granted_bytes: Option<usize>,
+    spent_bytes: usize,
+    overdrawn_bytes: usize,
+    large_bytes: usize,
+    lines: HashMap<NsId, Line>,
+    /// The lines that wait for credit, and those that wait for earlier large writes.
+    turns: VecDeque<NsId>,
+    large_turns: VecDeque<NsId>,
+}
+
+fn large(bytes: usize, limits: &Limits) -> usize {
+    if bytes >= limits.large_write_bytes && rule("core.large_writes_have_pipes") { bytes } else { 0 }
+}
+
+impl Credit {
+    fn bytes(&self, limits: &Limits) -> usize {
+        match self.granted_bytes.filter(|_| rule("gateway.credit_is_granted")) {
+            _ if !rule("gateway.writes_need_credit") => usize::MAX / 2,
+            Some(granted) => granted.max(1),
+            None => limits.first_credit_bytes,
+        }
+    }
+
+    pub fn holds_any(&self) -> bool {
+        !(self.turns.is_empty() && self.large_turns.is_empty())
+    }
+
+    /// Decides whether a write goes now.
+    pub fn enter(&mut self, open: &Open, limits: &Limits) -> Way {
+        let (ns, bytes, credit) = (open.ask.ns(), open.ask.bytes, self.bytes(limits));
+        let line = self.lines.entry(ns).or_default();
+        let is_large = large(bytes, limits) > 0;
+        let is_next = line.held.is_empty()
+            && !(is_large && (self.large_bytes >= limits.large_out_bytes || !self.large_turns.is_empty()));
+        let may_overdraw = line.outstanding == 0 && !is_large && rule("gateway.quiet_namespaces_overdraw");
+        let way = if is_next && self.turns.is_empty() && self.spent_bytes < credit {
+            self.spent_bytes += bytes;
+            Way::OnCredit
+        } else if is_next && may_overdraw && self.overdrawn_bytes < credit.min(limits.first_credit_bytes) {
+            self.overdrawn_bytes += bytes;
+            Way::Overdrawn
+        } else {
+            mark("core.write_held");
+            line.held.insert(open.order, (open.call(), bytes));
+            line.held_bytes += bytes;
+            self.turns.extend((!std::mem::replace(&mut line.is_listed, true)).then_some(ns));
+            return Way::Held;
+        };
+        line.outstanding += 1;
+        self.large_bytes += large(bytes, limits);
+        way
+    }
+
+    /// The write has been answered, given up or recalled.
+    pub fn leave(&mut self, open: &Open, limits: &Limits) {
+        let (ns, bytes) = (open.ask.ns(), open.ask.bytes);
+        let line = self.lines.get_mut(&ns).expect("a line stays while it has writes");
+        if open.way == Way::Held {
+            line.held.remove(&open.order);
+            line.held_bytes -= bytes;
+        } else {
+            line.outstanding -= 1;
+            self.large_bytes -= large(bytes, limits);
+            *(if open.way == Way::Overdrawn { &mut self.overdrawn_bytes } else { &mut self.spent_bytes }) -=
+                bytes;
+        }
+        if line.outstanding == 0 && !line.is_listed {
+            self.lines.remove(&ns);
+        }
+    }
+
+    /// The next held write that there is credit for. The caller sends it, as [`Way::OnCredit`].
+    pub fn release(&mut self, limits: &Limits) -> Option<Call> {
+        while self.spent_bytes < self.bytes(limits) {
+            let has_room = self.large_bytes < limits.large_out_bytes;
+            let (ns, has_waited) = match self.large_turns.pop_front_if(|_| has_room) {
+                Some(ns) => (ns, true),
+                None => (self.turns.pop_front()?, false),
+            };
+            let line = self.lines.get_mut(&ns).expect("a line stays while it is listed");
+            let is_large = line.held.values().next().is_some_and(|(_, bytes)| large(*bytes, limits) > 0);
+            if is_large && !has_waited && !(has_room && self.large_turns.is_empty()) {
+                self.large_turns.push_back(ns);
+                continue;
+            }
+            let next = line.held.pop_first();
+            line.is_listed = !line.held.is_empty();
+            self.turns.extend(line.is_listed.then_some(ns));
+            if let Some((_, (call, bytes))) = next {
+                (line.outstanding, line.held_bytes) = (line.outstanding + 1, line.held_bytes - bytes);
+                (self.spent_bytes, self.large_bytes) =
+                    (self.spent_bytes + bytes, self.large_bytes + large(bytes, limits));
+                return Some(call);
+            }
+            if line.outstanding == 0 {
+                self.lines.remove(&ns);
+            }
+        }
+        None
+    }
+
+    pub fn stock(&self, ns: NsId, limits: &Limits) -> Stock {
+        match self.lines.get(&ns).map_or(0, |line| line.held_bytes) {
+            0 => Stock::Empty,
+            held if held < 2 * self.bytes(limits) => Stock::Low,
+            _ => Stock::Plenty,
+        }
+    }
+}

@@ -1,0 +1,464 @@
+//! Carries clients' requests to committees, and the answers back. It has no I/O, clock or ambient randomness.
+//!
+//! A gateway accepts nothing and is trusted with nothing. It holds each request until it is answered, and asks again,
+//! in the order of arrival, whenever the member that it asked has failed. That is safe because a write that has
+//! landed is found to be a duplicate.
+//!
+//! - `sessions` holds the open requests, within their limits.
+//! - `route` picks the member to ask, and `outbox` paces the messages to it.
+//! - `credit` keeps a crowd of writes from swamping a leader, and `barred` slows keys that have no right to write.
+//! - `follows`, `pages` and `relay` hand live pages to readers.
+
+mod api;
+mod barred;
+mod credit;
+mod follows;
+mod outbox;
+mod pages;
+mod passes;
+mod relay;
+mod route;
+mod routes;
+mod sessions;
+
+pub use api::{Context, Counters, Limits, Output};
+pub use credit::Stock;
+
+use barred::Barred;
+use follows::{Follows, SCOUT};
+use keelway_format::wire::{Reply, Tag, Verdicts};
+use keelway_format::{Decline, NsId, Prefix, PublicKey, Refusal, Verdict, Write};
+use keelway_marks::{mark, rule};
+use keelway_peer::{Ask, Asker, NAMESPACES_PER_SEEK, Session, ToGateway, ToMember, What};
+use outbox::Outbox;
+use rand::rngs::ChaCha8Rng;
+use rand::seq::IteratorRandom;
+use route::Kind;
+use routes::Routes;
+use sessions::{Call, Open, Sessions};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+const BUSY_RETRY_MS: u32 = 100;
+
+/// How a request gets to its committee.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Way {
+    Direct,
+    /// A write that waits for credit.
+    Held,
+    OnCredit,
+    Overdrawn,
+    /// A follow that its crowd's subscription stands for.
+    Rides,
+}
+
+#[derive(Clone, Copy)]
+enum Answer {
+    Verdict(Verdict),
+    Declined(Decline),
+    Page,
+    Other,
+}
+
+pub struct Gateway {
+    limits: Limits,
+    sessions: Sessions,
+    routes: Routes,
+    /// The routes that may be holding writes.
+    holding: BTreeSet<Prefix>,
+    follows: Follows,
+    barred: Barred,
+    out: Outbox,
+    /// The last place in the order of arrival.
+    order: u64,
+}
+
+impl Gateway {
+    pub fn new(me: PublicKey, limits: Limits, random: ChaCha8Rng) -> Self {
+        let (sessions, routes, holding, follows, barred) = Default::default();
+        Self { limits, sessions, routes, holding, follows, barred, out: Outbox::new(me, random), order: 0 }
+    }
+
+    pub fn sessions(&self) -> usize {
+        self.sessions.len()
+    }
+
+    pub fn counters(&self) -> Counters {
+        self.out.counters
+    }
+
+    pub fn stock(&self, ns: NsId, cx: Context<'_>) -> Stock {
+        let route =
+            (!self.holding.is_empty()).then(|| self.routes.get(cx.directory.owner(ns).committee)).flatten();
+        route.map_or(Stock::Empty, |route| route.credit.stock(ns, &self.limits))
+    }
+
+    /// Opens a session, unless it is open.
+    pub fn greet(&mut self, session: Session) {
+        self.sessions.greet(session);
+    }
+
+    pub fn close(&mut self, session: Session) {
+        self.sessions.calls_of(session).into_iter().for_each(|call| self.remove(call, true));
+        self.sessions.close(session);
+    }
+
+    /// Whether to go on with a write, whose signature need not be checked yet.
+    pub fn admits(&mut self, write: &Write, now: Duration) -> bool {
+        self.barred.admits(write, now)
+    }
+
+    /// Takes on a client's request. It replaces any that is open under the same tag.
+    pub fn ask(&mut self, ask: Ask, cx: Context<'_>) {
+        let call @ (session, tag) = (ask.asker.session, ask.tag);
+        self.cancel(session, tag);
+        if !self.sessions.has(session) {
+            return;
+        }
+        let (order, committee) = (self.next_order(), cx.directory.owner(ask.ns()).committee);
+        let (sent_to, way, is_granted, has_pass) = (None, Way::Direct, false, false);
+        let open = Open { ask, order, committee, sent_to, way, is_granted, has_pass };
+        if self.sessions.admit(open, &self.limits, cx.now).is_none() {
+            mark("core.gateway_busy");
+            self.out.counters.busy_answers += 1;
+            return self.out.decline(session, tag, Decline::Busy { retry_ms: BUSY_RETRY_MS });
+        }
+        self.routes.add(committee, self.out.me, cx);
+        self.send(call, cx);
+    }
+
+    /// Gives up a request, whose answer may still come.
+    pub fn cancel(&mut self, session: Session, tag: Tag) {
+        self.remove((session, tag), true);
+    }
+
+    pub fn receive(&mut self, from: PublicKey, message: ToGateway, cx: Context<'_>) {
+        // A page must not reach a follow whose grant an earlier message has voided.
+        if matches!(message, ToGateway::Page { .. } | ToGateway::Pulse(_) | ToGateway::Relayed(_)) {
+            self.resend_void(cx);
+        }
+        let out = &mut self.out;
+        match message {
+            ToGateway::Receipts { certificate, outlook, sessions } => {
+                let (committee, mut is_wanted) = (certificate.statement.committee, false);
+                for (session, verdicts, proof) in sessions {
+                    let reply =
+                        Reply::Verdicts(Verdicts { verdicts, proof, certificate: certificate.clone() });
+                    is_wanted |= self.on_answer((committee, from), self.out.alias(session), reply, cx);
+                }
+                if is_wanted {
+                    self.routes.change(committee, |route| route.observe(from, outlook, &mut self.out, cx));
+                }
+            }
+            ToGateway::Answer { committee, session, reply } => match out.alias(session) {
+                SCOUT => self.on_grant((committee, from), reply, cx),
+                session => _ = self.on_answer((committee, from), session, reply, cx),
+            },
+            ToGateway::Serving { committee, outlook, is_crowded } => {
+                self.routes.change(committee, |route| route.serving(from, outlook, is_crowded, out, cx));
+            }
+            ToGateway::Reask(committee) => {
+                self.routes.change(committee, |route| route.forsake(from, out, cx))
+            }
+            ToGateway::Lagging(committee) => {
+                self.routes.change(committee, |route| route.lagging(from, out, cx))
+            }
+            ToGateway::Page { page, is_public, outlook } => self.on_page(from, &page, is_public, outlook, cx),
+            ToGateway::Ended { ns, readers } => self.on_ended(from, ns, &readers, cx),
+            ToGateway::Public { ns, relays } => self.on_public(from, ns, relays, cx),
+            ToGateway::Pulse(page) => self.on_pulse(from, &page, cx),
+            ToGateway::Join(ns) => self.on_join(from, ns),
+            ToGateway::Leave(ns) => {
+                _ = self.follows.crowds.entry(ns).and_modify(|crowd| crowd.relay.drop_child(from))
+            }
+            ToGateway::Relayed(page) => self.on_relayed(from, &page, cx),
+            ToGateway::Elsewhere { ns, relays } => self.on_elsewhere(from, ns, relays, cx),
+        }
+    }
+
+    /// The link to `node` has broken.
+    pub fn link_broke(&mut self, node: PublicKey, cx: Context<'_>) {
+        self.relay_down(node);
+        self.routes.change_using(node, |route| route.fail(node, &mut self.out, cx));
+    }
+
+    /// `node` can be reached, but messages to or from it have been lost.
+    pub fn link_lost_messages(&mut self, node: PublicKey, cx: Context<'_>) {
+        self.relay_down(node);
+        self.routes.change_using(node, |route| route.forsake(node, &mut self.out, cx));
+    }
+
+    /// A node that is watched has not answered a ping.
+    pub fn silent(&mut self, node: PublicKey, cx: Context<'_>) {
+        self.relay_down(node);
+        self.routes.change_using(node, |route| route.silent(node, &mut self.out, cx));
+    }
+
+    /// The directory has new charters for these committees.
+    pub fn learned(&mut self, committees: &BTreeSet<Prefix>, cx: Context<'_>) {
+        for committee in committees {
+            self.routes.change(*committee, |route| route.learned(&mut self.out, cx));
+        }
+        let moved =
+            self.sessions.select(|open| cx.directory.owner(open.ask.ns()).committee != open.committee);
+        self.resend(moved, cx);
+    }
+
+    /// Does the work that the inputs and the time call for.
+    pub fn poll(&mut self, cx: Context<'_>) {
+        self.resend_void(cx);
+        let overdue = self.routes.check(self.limits.give_up, &mut self.out, cx);
+        self.seek_children(overdue.stalled);
+        if !overdue.hopeless.is_empty() {
+            let is_hopeless = |open: &Open| !open.is_granted && overdue.hopeless.contains(&open.committee);
+            for (session, tag) in self.sessions.select(is_hopeless) {
+                self.cancel(session, tag);
+                self.out.decline(session, tag, Decline::Unavailable);
+            }
+        }
+        self.holding.retain(|committee| {
+            let route = self.routes.of(*committee);
+            while let Some(call) = route.credit.release(&self.limits) {
+                let open = self.sessions.get_mut(call).expect("a write leaves its line when it is closed");
+                open.way = Way::OnCredit;
+                let member = open.sent_to.expect("only writes with somewhere to go are held");
+                self.out.forward((*committee, member), &open.ask, route.pace.unwrap_or_default(), cx.now);
+            }
+            route.credit.holds_any()
+        });
+        self.send_scouts(cx);
+        self.out.send_bundles(cx.now);
+    }
+
+    /// What the node must do, in order.
+    pub fn take_outputs(&mut self) -> Vec<Output> {
+        std::mem::take(&mut self.out.outputs)
+    }
+
+    /// When to poll again, if no input comes first.
+    pub fn deadline(&self) -> Option<Duration> {
+        self.routes.deadline().into_iter().chain(self.out.deadline()).min()
+    }
+
+    fn next_order(&mut self) -> u64 {
+        self.order += 1;
+        self.order
+    }
+
+    /// Sends a request that its route has counted, or leaves it until the route has a member.
+    fn send(&mut self, call: Call, cx: Context<'_>) {
+        let open = self.sessions.get_mut(call).expect("it is open");
+        let route = self.routes.of(open.committee);
+        let kind = match &open.ask.what {
+            What::Query(_) => Kind::Query,
+            What::Write(write) if write.body.after.is_some() => Kind::Ordered,
+            What::Write(_) if open.has_pass || open.ask.bytes >= self.limits.large_write_bytes => Kind::Apart,
+            What::Write(_) => Kind::Write,
+        };
+        if open.follower().is_some() {
+            self.follows.set(open.ask.ns(), call, false);
+        }
+        open.sent_to = route.assign(kind, &mut self.out);
+        let Some(member) = open.sent_to else { return };
+        open.way = match open.ask.what {
+            What::Write(_) if !open.has_pass => route.credit.enter(open, &self.limits),
+            What::Query(_) if open.follower().is_some() => self.follows.join_crowd(open),
+            _ => Way::Direct,
+        };
+        let (to, pace) = ((open.committee, member), route.pace.unwrap_or_default());
+        match open.way {
+            Way::Direct if open.has_own_tag() => {
+                self.follows.sent.insert(open.order, call);
+                let ask =
+                    Ask { asker: Asker::direct(self.out.me, SCOUT), tag: open.order, ..open.ask.clone() };
+                self.out.forward(to, &ask, pace, cx.now);
+            }
+            Way::Direct | Way::OnCredit | Way::Overdrawn => self.out.forward(to, &open.ask, pace, cx.now),
+            Way::Held => {
+                self.out.counters.writes_held += 1;
+                self.holding.insert(open.committee);
+            }
+            Way::Rides => {}
+        }
+    }
+
+    /// Takes back what [`Gateway::send`] did.
+    fn recall(&mut self, open: &Open) {
+        match open.way {
+            Way::Direct if open.has_own_tag() => _ = self.follows.sent.remove(&open.order),
+            Way::Direct => {}
+            Way::Held | Way::OnCredit | Way::Overdrawn => {
+                self.routes.of(open.committee).credit.leave(open, &self.limits)
+            }
+            Way::Rides => self.follows.leave_crowd(open.ask.ns(), open.call()),
+        }
+        if let Some(member) = open.sent_to {
+            self.routes.of(open.committee).release(member, &mut self.out);
+        }
+    }
+
+    fn remove(&mut self, call: Call, is_abandoned: bool) {
+        let Some(open) = self.sessions.remove(call, is_abandoned) else { return };
+        let (ns, committee) = (open.ask.ns(), open.committee);
+        self.recall(&open);
+        self.routes.of(committee).remove(open.is_granted);
+        if open.follower().is_some()
+            && self.follows.remove(ns, call, &mut self.out)
+            && let Some(member) = open.sent_to
+        {
+            self.out.tell_member(member, ToMember::Unfollow { committee, ns });
+        }
+    }
+
+    /// Passes an answer on to its client. False if `from` was not asked.
+    fn on_answer(
+        &mut self,
+        from: (Prefix, PublicKey),
+        session: Session,
+        reply: Reply,
+        cx: Context<'_>,
+    ) -> bool {
+        let is_wanted = match &reply {
+            Reply::Verdicts(batch) => {
+                let verdicts = batch.verdicts.iter();
+                verdicts
+                    .filter(|one| self.settle(from, (session, one.tag), Answer::Verdict(one.verdict), cx))
+                    .count()
+                    > 0
+            }
+            Reply::Page { tag, .. } if self.sessions.get((session, *tag)).is_some_and(Open::has_own_tag) => {
+                false
+            }
+            Reply::Page { tag, .. } => self.settle(from, (session, *tag), Answer::Page, cx),
+            // A leader finds fault only with what this node has passed, so one of the two is broken.
+            Reply::Declined { why: Decline::Invalid(Refusal::BadSignature), .. } => false,
+            Reply::Declined { tag, why } => self.settle(from, (session, *tag), Answer::Declined(*why), cx),
+            Reply::Policy { tag, .. } | Reply::Located { tag, .. } => {
+                self.settle(from, (session, *tag), Answer::Other, cx)
+            }
+            _ => false,
+        };
+        if is_wanted {
+            self.out.reply(session, reply);
+        }
+        is_wanted
+    }
+
+    /// Closes a request that a member of a committee has answered, or grants a follow. False if it was not asked.
+    fn settle(
+        &mut self,
+        (committee, from): (Prefix, PublicKey),
+        call: Call,
+        answer: Answer,
+        cx: Context<'_>,
+    ) -> bool {
+        // Or a client could have another's key barred, by sending its write under the tag of a bad one.
+        let is_sure = self.sessions.is_sure_of(call) || !rule("core.reused_tags_bar_no_key");
+        let was_asked = |open: &&mut Open| open.sent_to == Some(from) && open.committee == committee;
+        let Some(open) = self.sessions.get_mut(call).filter(was_asked) else { return false };
+        let route = self.routes.of(committee);
+        route.answered(from, cx.now);
+        if matches!(answer, Answer::Page) && open.follower().is_some() {
+            route.waiting -= usize::from(!std::mem::replace(&mut open.is_granted, true));
+            self.follows.set(open.ask.ns(), call, true);
+            return true;
+        }
+        if let What::Write(write) = &open.ask.what {
+            let write = is_sure.then_some(&write.write);
+            let is_new_stranger = match answer {
+                Answer::Verdict(verdict) => self.barred.judged(write, verdict, cx.now),
+                Answer::Declined(why) => self.barred.declined(write, why, cx.now),
+                Answer::Page | Answer::Other => false,
+            };
+            if is_new_stranger {
+                self.sessions.count_stranger(call.0, cx.now);
+            }
+        }
+        self.remove(call, false);
+        true
+    }
+
+    /// Sends again what failed members held and what had nowhere to go, and moves follows to their routes' members.
+    fn resend_void(&mut self, cx: Context<'_>) {
+        let void = self.routes.take_void(cx.now, &mut self.out);
+        if void.is_empty() {
+            return;
+        }
+        let member = |open: &Open| self.routes.get(open.committee).and_then(|route| route.member);
+        let is_lost = |open: &Open| {
+            void.get(&open.committee)
+                .is_some_and(|failed| open.sent_to.is_none_or(|node| failed.contains(&node)))
+        };
+        let moves = |open: &Open| {
+            open.follower().is_some() && void.contains_key(&open.committee) && open.sent_to != member(open)
+        };
+        let moving = self.sessions.iter().filter(|open| moves(open) && !is_lost(open));
+        let left: BTreeSet<_> =
+            moving.filter_map(|open| Some((open.sent_to?, open.committee, open.ask.ns()))).collect();
+        let calls = self.sessions.select(|open| is_lost(open) || moves(open));
+        for (node, committee, ns) in left {
+            self.out.tell_member(node, ToMember::Unfollow { committee, ns });
+        }
+        self.resend(calls, cx);
+    }
+
+    /// All are recalled before any is sent, so that each namespace starts again from its oldest write.
+    fn resend(&mut self, mut calls: Vec<Call>, cx: Context<'_>) {
+        calls.retain(|&(session, tag)| {
+            // The other reader's live pages would go on, so the client must know that this grant has lapsed.
+            let lapses = self.shares_feed((session, tag));
+            if lapses {
+                mark("core.shared_follow_lapses");
+                self.cancel(session, tag);
+                self.out.decline(session, tag, Decline::Busy { retry_ms: 0 });
+            }
+            !lapses
+        });
+        for call in &calls {
+            let order = self.next_order();
+            let open = self.sessions.get_mut(*call).expect("it is open");
+            let was = open.clone();
+            let owner = cx.directory.owner(open.ask.ns()).committee;
+            (open.committee, open.sent_to, open.way, open.is_granted) = (owner, None, Way::Direct, false);
+            if open.follower().is_some() {
+                // A grant that is on its way may be older than the news that ended the reader.
+                open.order = order;
+                self.follows.recall_scout(open.ask.ns());
+            }
+            self.out.counters.requests_resent += u64::from(was.sent_to.is_some());
+            self.recall(&was);
+            self.routes.add(owner, self.out.me, cx);
+            self.routes.of(was.committee).remove(was.is_granted);
+        }
+        calls.into_iter().for_each(|call| self.send(call, cx));
+    }
+
+    /// Whether this is a granted follow, on a connection that follows the namespace as another reader too.
+    fn shares_feed(&self, call: Call) -> bool {
+        let Some(open) = self.sessions.get(call).filter(|open| open.is_granted) else { return false };
+        let mut others =
+            self.follows.of_session(open.ask.ns(), call.0).filter_map(|other| self.sessions.get(other));
+        others.any(|other| other.follower() != open.follower())
+    }
+
+    /// Asks the nodes that were just sought who owns the namespaces that wait. A child must be found even while its
+    /// parent is down.
+    fn seek_children(&mut self, stalled: BTreeMap<Prefix, BTreeSet<PublicKey>>) {
+        if stalled.is_empty() || !rule("core.children_are_sought") {
+            return;
+        }
+        let mut waiting: BTreeMap<Prefix, BTreeSet<NsId>> = BTreeMap::new();
+        for open in
+            self.sessions.iter().filter(|open| !open.is_granted && stalled.contains_key(&open.committee))
+        {
+            waiting.entry(open.committee).or_default().insert(open.ask.ns());
+        }
+        for (committee, waiting) in waiting {
+            let namespaces = waiting.into_iter().sample(&mut self.out.random, NAMESPACES_PER_SEEK);
+            for node in &stalled[&committee] {
+                self.out.tell_member(*node, ToMember::Whose { committee, namespaces: namespaces.clone() });
+            }
+        }
+    }
+}

@@ -1,0 +1,364 @@
+//! Which member of one committee a gateway asks.
+//!
+//! Queries go to the nearest member, and so do writes while the committee is busy. The writes of a quiet committee go
+//! straight to its leader, which takes the fewest messages. Gateways that are equally near two members are spread
+//! between them by a hash of their keys.
+//!
+//! A gateway leaves a member in one of two ways. If the member lags, only new requests and follows go elsewhere, so a
+//! slow committee is never sent anything twice. If it has dropped requests, or has gone silent, they are sent again.
+
+use crate::credit::Credit;
+use crate::outbox::Outbox;
+use crate::{Context, Output};
+use keelway_format::{Prefix, PublicKey};
+use keelway_marks::{mark, rule};
+use keelway_peer::{Outlook, ToMember};
+use keelway_roster::placement::{salt, scramble};
+use rand::seq::IteratorRandom;
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+/// A committee that has answered nothing for this long is asked who can serve.
+pub(crate) const STALL: Duration = Duration::from_millis(250);
+/// A silent leader keeps its requests for this long, since it may only be slow.
+const DOUBT_FOR: Duration = Duration::from_secs(1);
+/// Credit that has gone unused for this long lapses, since all gateways may wake at once.
+const CREDIT_LASTS: Duration = Duration::from_secs(1);
+/// How long an offer waits for a better one.
+const OFFER_WAIT: Duration = Duration::from_millis(10);
+/// How often a route that is in use asks after the members that it would prefer.
+const REVIEW_EVERY: Duration = Duration::from_secs(2);
+/// After this many questions in vain, other nodes are asked too, in case the committee has moved wholly.
+const SEEKS_AMONG_MEMBERS: u32 = 4;
+const STRANGERS_PER_SEEK: usize = 8;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Kind {
+    Query,
+    Write,
+    /// A write that must not overtake the one before it.
+    Ordered,
+    /// A large write or an urgent one, which should not share a member's bundles.
+    Apart,
+}
+
+/// Lower is better. A gateway does not move between members that differ only in `lot`.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Rank {
+    is_avoided: bool,
+    distance: u8,
+    is_busy_leader: bool,
+    lot: u64,
+}
+
+impl Rank {
+    fn beats(self, other: Self) -> bool {
+        Self { lot: 0, ..self } < Self { lot: 0, ..other }
+    }
+}
+
+pub(crate) struct Route {
+    committee: Prefix,
+    /// None while one is sought.
+    pub member: Option<PublicKey>,
+    pub leader: Option<PublicKey>,
+    term: Option<u64>,
+    /// None while the committee is quiet.
+    pub pace: Option<Duration>,
+    pub credit: Credit,
+    /// The members that have failed or lagged, and have not offered to serve since.
+    avoided: Vec<PublicKey>,
+    /// The nodes that hold open requests, and how many.
+    targets: Vec<(PublicKey, usize)>,
+    last_write_to: Option<PublicKey>,
+    /// The best offer so far, and when it is taken.
+    offer: Option<(PublicKey, Duration)>,
+    /// A target that is silent, and since when.
+    doubted: Option<(PublicKey, Duration)>,
+    /// Some if open requests must be sent again: those held by these nodes or by none, and follows not at `member`.
+    pub void: Option<Vec<PublicKey>>,
+    pub open: usize,
+    /// The open requests that are not granted follows.
+    pub waiting: usize,
+    /// When it last answered, or began to owe an answer.
+    pub heard_at: Duration,
+    sought_at: Duration,
+    seeks: u32,
+    review_at: Duration,
+}
+
+impl Route {
+    pub fn new(committee: Prefix, now: Duration) -> Self {
+        Self {
+            committee,
+            member: None,
+            leader: None,
+            term: None,
+            pace: None,
+            credit: Credit::default(),
+            avoided: Vec::new(),
+            targets: Vec::new(),
+            last_write_to: None,
+            offer: None,
+            doubted: None,
+            void: None,
+            open: 0,
+            waiting: 0,
+            heard_at: now,
+            sought_at: now,
+            seeks: 0,
+            review_at: now,
+        }
+    }
+
+    fn members<'a>(&self, cx: Context<'a>) -> impl Iterator<Item = PublicKey> + use<'a> {
+        let charter = cx.directory.latest(&self.committee);
+        charter.into_iter().flat_map(|charter| charter.everyone()).map(|member| member.node)
+    }
+
+    fn rank(&self, node: PublicKey, me: PublicKey, cx: Context<'_>) -> Rank {
+        let site = |node| cx.nodes.get(&node).map(|info| &info.site);
+        Rank {
+            is_avoided: self.avoided.contains(&node),
+            distance: u8::from(node != me) + u8::from(site(node) != site(me)),
+            is_busy_leader: self.pace.is_some() && self.leader == Some(node),
+            lot: scramble(salt(&me.0), node),
+        }
+    }
+
+    fn best(&self, me: PublicKey, cx: Context<'_>) -> Option<PublicKey> {
+        self.members(cx).min_by_key(|node| self.rank(*node, me, cx))
+    }
+
+    /// Counts one more open request. A route that had none tries the best member without asking first.
+    pub fn add(&mut self, me: PublicKey, cx: Context<'_>) {
+        if self.open == 0 && self.member.is_none() {
+            self.member = self.best(me, cx);
+        }
+        if self.waiting == 0 {
+            self.credit.granted_bytes.take_if(|_| self.heard_at + CREDIT_LASTS < cx.now);
+            (self.heard_at, self.seeks) = (cx.now, 0);
+        }
+        (self.open, self.waiting) = (self.open + 1, self.waiting + 1);
+    }
+
+    pub fn remove(&mut self, is_granted: bool) {
+        (self.open, self.waiting) = (self.open - 1, self.waiting - usize::from(!is_granted));
+    }
+
+    /// Picks the node for a request, and counts it there until [`Route::release`]. None if it must wait.
+    pub fn assign(&mut self, kind: Kind, out: &mut Outbox) -> Option<PublicKey> {
+        let leader = self.leader.filter(|leader| !self.avoided.contains(leader));
+        let target = match kind {
+            _ if self.void.is_some() => None,
+            Kind::Query => self.member,
+            Kind::Ordered if self.last_write_to.is_some() && self.waiting > 1 => self.last_write_to,
+            Kind::Write | Kind::Ordered
+                if self.pace.is_some() && rule("gateway.busy_writes_use_a_member") =>
+            {
+                self.member
+            }
+            // The way through a member is longer, so a write that left it would overtake those that are on it.
+            Kind::Write if self.last_write_to == self.member && self.waiting > 1 => self.member.or(leader),
+            Kind::Write | Kind::Ordered | Kind::Apart => leader.or(self.member),
+        }?;
+        if kind != Kind::Query {
+            self.last_write_to = Some(target);
+        }
+        let held = self.targets.iter_mut().find(|(node, _)| *node == target);
+        let is_new = held.map(|(_, count)| *count += 1).is_none();
+        if is_new {
+            self.targets.push((target, 1));
+        }
+        if target != out.me {
+            out.outputs.extend(is_new.then_some(Output::Watch(target)));
+            out.outputs.extend((is_new || self.waiting == 1).then_some(Output::Expect(target)));
+        }
+        Some(target)
+    }
+
+    pub fn release(&mut self, target: PublicKey, out: &mut Outbox) {
+        let at = self.targets.iter().position(|(node, _)| *node == target).expect("it was assigned");
+        self.targets[at].1 -= 1;
+        if self.targets[at].1 == 0 {
+            self.targets.swap_remove(at);
+            out.outputs.extend((target != out.me).then_some(Output::Unwatch(target)));
+        }
+    }
+
+    pub fn uses(&self, node: PublicKey) -> bool {
+        self.member == Some(node) || self.leader == Some(node) || self.holds(node)
+    }
+
+    fn holds(&self, node: PublicKey) -> bool {
+        self.targets.iter().any(|(target, _)| *target == node)
+    }
+
+    pub fn answered(&mut self, by: PublicKey, now: Duration) {
+        (self.heard_at, self.seeks) = (now, 0);
+        self.doubted.take_if(|(node, _)| *node == by);
+    }
+
+    /// Takes the outlook that came with receipts or a page.
+    pub fn observe(&mut self, from: PublicKey, outlook: Outlook, out: &mut Outbox, cx: Context<'_>) {
+        if self.term > Some(outlook.term) {
+            return;
+        }
+        let turns_busy = self.pace.is_none() && outlook.throttle.pace_us.is_some();
+        self.pace = outlook.throttle.pace();
+        self.credit.granted_bytes = Some(outlook.throttle.credit_bytes as usize);
+        self.enter_term(from, outlook, out, cx);
+        if turns_busy || self.review_at <= cx.now {
+            self.review(out, cx);
+        }
+    }
+
+    /// What other nodes hold was sent in an earlier term, and they may not know that it has ended.
+    fn enter_term(&mut self, from: PublicKey, outlook: Outlook, out: &mut Outbox, cx: Context<'_>) {
+        if self.term.replace(outlook.term).is_some_and(|known| known < outlook.term) {
+            let others: Vec<_> =
+                self.targets.iter().map(|target| target.0).filter(|node| *node != from).collect();
+            others.into_iter().for_each(|node| self.forsake(node, out, cx));
+        }
+        self.leader = Some(outlook.leader).filter(|leader| self.members(cx).any(|member| member == *leader));
+    }
+
+    /// Asks after the leader if it is avoided, and after the members that would be better than the one in use.
+    fn review(&mut self, out: &mut Outbox, cx: Context<'_>) {
+        self.review_at = cx.now + REVIEW_EVERY;
+        let Some(present) = self.member.map(|member| self.rank(member, out.me, cx)) else { return };
+        for node in self.members(cx) {
+            let rank = self.rank(node, out.me, cx);
+            if (Rank { is_avoided: false, ..rank }).beats(present)
+                || (rank.is_avoided && self.leader == Some(node))
+            {
+                out.tell_member(node, ToMember::Who(self.committee));
+            }
+        }
+    }
+
+    /// `from` offers to serve.
+    pub fn serving(
+        &mut self,
+        from: PublicKey,
+        outlook: Outlook,
+        is_crowded: bool,
+        out: &mut Outbox,
+        cx: Context<'_>,
+    ) {
+        let is_outdated = self.term > Some(outlook.term) && self.member.is_some() && self.doubted.is_none();
+        if is_outdated || !self.members(cx).any(|member| member == from) {
+            return;
+        }
+        self.avoided.retain(|node| *node != from);
+        self.avoided.extend(is_crowded.then_some(from));
+        self.enter_term(from, outlook, out, cx);
+        match self.doubted {
+            // If it had dropped any request, it would have said so.
+            Some((node, _)) if node == from => self.doubted = None,
+            Some((node, _)) if node != outlook.leader => self.fail(node, out, cx),
+            _ => {}
+        }
+        let rank = |node| self.rank(node, out.me, cx);
+        if self.member.is_some_and(|member| !rank(from).beats(rank(member))) {
+            return;
+        }
+        let (known, due) = self.offer.unwrap_or((from, cx.now + OFFER_WAIT));
+        let better = std::cmp::min_by_key(known, from, |node| rank(*node));
+        let is_best = self.best(out.me, cx) == Some(better);
+        self.offer = Some((better, due));
+        if is_best {
+            self.take_offer(out);
+        }
+    }
+
+    pub fn offer_due(&self) -> Option<Duration> {
+        self.offer.map(|(_, due)| due)
+    }
+
+    pub fn take_offer(&mut self, out: &mut Outbox) {
+        let Some((node, _)) = self.offer.take() else { return };
+        if self.member.replace(node).is_some_and(|old| old != node) {
+            mark("gateway.better_member");
+            out.counters.members_left += 1;
+            self.last_write_to.take_if(|last| self.avoided.contains(last));
+        }
+        self.void.get_or_insert_default();
+    }
+
+    /// `node` says that another member would be quicker.
+    pub fn lagging(&mut self, node: PublicKey, out: &mut Outbox, cx: Context<'_>) {
+        if self.member == Some(node) && rule("gateway.lagging_members_are_left") {
+            self.avoid(node);
+            self.review(out, cx);
+        }
+    }
+
+    fn avoid(&mut self, node: PublicKey) {
+        if !self.avoided.contains(&node) {
+            self.avoided.push(node);
+        }
+    }
+
+    /// `node` has not answered a ping.
+    pub fn silent(&mut self, node: PublicKey, out: &mut Outbox, cx: Context<'_>) {
+        self.doubted.take_if(|(other, _)| !self.targets.iter().any(|(target, _)| target == other));
+        let (doubted, since) = *self.doubted.get_or_insert((node, cx.now));
+        let is_spared = doubted == node && (cx.now < since + DOUBT_FOR || !rule("core.doubt_ends"));
+        if self.holds(node) && is_spared && rule("core.silence_resends_nothing") {
+            self.seek(out, cx);
+        } else {
+            self.fail(node, out, cx);
+        }
+    }
+
+    /// `node` cannot be reached.
+    pub fn fail(&mut self, node: PublicKey, out: &mut Outbox, cx: Context<'_>) {
+        self.avoid(node);
+        self.forsake(node, out, cx);
+    }
+
+    /// Nothing that `node` holds will be answered.
+    pub fn forsake(&mut self, node: PublicKey, out: &mut Outbox, cx: Context<'_>) {
+        out.recall(self.committee, node);
+        self.offer.take_if(|(offered, _)| *offered == node);
+        self.doubted.take_if(|(doubted, _)| *doubted == node);
+        self.last_write_to.take_if(|last| *last == node);
+        self.leader.take_if(|leader| *leader == node);
+        if self.holds(node) {
+            self.void.get_or_insert_default().push(node);
+            self.credit.granted_bytes = None;
+        }
+        if self.member.take_if(|member| *member == node).is_some() && self.open > 0 {
+            self.seek(out, cx);
+        }
+    }
+
+    /// The committee has a new charter.
+    pub fn learned(&mut self, out: &mut Outbox, cx: Context<'_>) {
+        let members: Vec<PublicKey> = self.members(cx).collect();
+        self.avoided.retain(|node| members.contains(node));
+        let used = self.targets.iter().map(|(node, _)| *node).chain(self.member).chain(self.leader);
+        let gone: BTreeSet<_> = used.filter(|node| !members.contains(node)).collect();
+        if self.member.is_none() && self.open > 0 {
+            self.seek(out, cx);
+        }
+        gone.into_iter().for_each(|node| self.forsake(node, out, cx));
+    }
+
+    pub fn is_stalled(&self, now: Duration) -> bool {
+        now >= self.heard_at.max(self.sought_at) + STALL * (1 + self.seeks.min(8) / 2)
+    }
+
+    /// Asks the members who can serve, and in time other nodes where the committee has gone. Returns whom it asked.
+    pub fn seek(&mut self, out: &mut Outbox, cx: Context<'_>) -> BTreeSet<PublicKey> {
+        let mut nodes: BTreeSet<PublicKey> = self.members(cx).collect();
+        if self.seeks >= SEEKS_AMONG_MEMBERS && rule("core.strangers_are_asked") {
+            mark("core.asking_strangers");
+            nodes.extend(cx.nodes.keys().copied().sample(&mut out.random, STRANGERS_PER_SEEK));
+        }
+        (self.sought_at, self.seeks) = (cx.now, self.seeks + 1);
+        nodes.iter().for_each(|node| out.tell_member(*node, ToMember::Who(self.committee)));
+        nodes
+    }
+}

@@ -1,0 +1,112 @@
+//! The routes to all committees, and which of them need attention.
+
+use crate::Context;
+use crate::outbox::Outbox;
+use crate::route::{Route, STALL};
+use foldhash::HashMap;
+use keelway_format::{NsId, Prefix, PublicKey};
+use keelway_marks::mark;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+#[derive(Default)]
+pub(crate) struct Routes {
+    all: HashMap<Prefix, Route>,
+    /// Those that may be waiting for answers.
+    active: BTreeSet<Prefix>,
+    /// Those that may have requests to send again.
+    changed: BTreeSet<Prefix>,
+    /// When each offer is taken.
+    offers: BTreeSet<(Duration, Prefix)>,
+    check_at: Option<Duration>,
+}
+
+/// The routes that have gone quiet while they owe answers.
+#[derive(Default)]
+pub(crate) struct Overdue {
+    /// Each with the nodes that have just been asked about it.
+    pub stalled: BTreeMap<Prefix, BTreeSet<PublicKey>>,
+    pub hopeless: BTreeSet<Prefix>,
+}
+
+impl Routes {
+    /// The route of an open request.
+    pub fn of(&mut self, committee: Prefix) -> &mut Route {
+        self.all.get_mut(&committee).expect("routes stay")
+    }
+
+    pub fn get(&self, committee: Prefix) -> Option<&Route> {
+        self.all.get(&committee)
+    }
+
+    /// The member that this gateway gets the namespace's pages from.
+    pub fn source_of(&self, ns: NsId, cx: Context<'_>) -> Option<PublicKey> {
+        self.get(cx.directory.owner(ns).committee)?.member
+    }
+
+    /// Counts one more open request that waits for an answer.
+    pub fn add(&mut self, committee: Prefix, me: PublicKey, cx: Context<'_>) {
+        let route = self.all.entry(committee).or_insert_with(|| Route::new(committee, cx.now));
+        if route.waiting == 0 {
+            self.active.insert(committee);
+            self.check_at.get_or_insert(cx.now + STALL);
+        }
+        route.add(me, cx);
+    }
+
+    /// Lets `change` act on a route, if there is one, and notes what it leaves to do.
+    pub fn change(&mut self, committee: Prefix, change: impl FnOnce(&mut Route)) {
+        let Some(route) = self.all.get_mut(&committee) else { return };
+        change(route);
+        self.changed.extend(route.void.is_some().then_some(committee));
+        self.offers.extend(route.offer_due().map(|due| (due, committee)));
+    }
+
+    /// The same for every route that relies on `node`.
+    pub fn change_using(&mut self, node: PublicKey, mut change: impl FnMut(&mut Route)) {
+        let using = self.all.iter().filter(|(_, route)| route.uses(node));
+        let committees: BTreeSet<Prefix> = using.map(|(committee, _)| *committee).collect();
+        committees.into_iter().for_each(|committee| self.change(committee, &mut change));
+    }
+
+    /// See [`Route::void`].
+    pub fn take_void(&mut self, now: Duration, out: &mut Outbox) -> BTreeMap<Prefix, Vec<PublicKey>> {
+        while let Some(&(due, committee)) = self.offers.first().filter(|(due, _)| *due <= now) {
+            if self.of(committee).offer_due() == Some(due) {
+                self.change(committee, |route| route.take_offer(out));
+            }
+            self.offers.remove(&(due, committee));
+        }
+        let changed = std::mem::take(&mut self.changed).into_iter();
+        let void = changed.filter_map(|committee| {
+            let route = self.of(committee);
+            Some((committee, route.void.take().filter(|_| route.open > 0)?))
+        });
+        void.collect()
+    }
+
+    /// Seeks members for the routes that have stalled.
+    pub fn check(&mut self, give_up: Duration, out: &mut Outbox, cx: Context<'_>) -> Overdue {
+        let mut overdue = Overdue::default();
+        if self.check_at.take_if(|at| *at <= cx.now).is_none() {
+            return overdue;
+        }
+        self.active.retain(|committee| self.all[committee].waiting > 0);
+        for committee in &self.active {
+            let route = self.all.get_mut(committee).expect("routes stay");
+            if route.is_stalled(cx.now) {
+                mark("core.route_stalled");
+                overdue.stalled.insert(*committee, route.seek(out, cx));
+            }
+            if cx.now >= route.heard_at + give_up {
+                overdue.hopeless.insert(*committee);
+            }
+        }
+        self.check_at = (!self.active.is_empty()).then(|| cx.now + STALL / 2);
+        overdue
+    }
+
+    pub fn deadline(&self) -> Option<Duration> {
+        self.check_at.into_iter().chain(self.offers.first().map(|(due, _)| *due)).min()
+    }
+}

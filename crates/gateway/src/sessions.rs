@@ -1,0 +1,191 @@
+//! The clients' connections, their open requests, and the room that those may take.
+
+use crate::passes::Passes;
+use crate::{Limits, Way};
+use foldhash::HashMap;
+use keelway_flow::{Budget, Rate};
+use keelway_format::wire::{Query, Tag};
+use keelway_format::{Prefix, PublicKey, limits};
+use keelway_marks::rule;
+use keelway_peer::{Ask, Reader, Session, What};
+use std::time::Duration;
+
+/// Follows stay open, so they have room of their own and never crowd out reads and writes.
+const FOLLOWS_PER_SESSION: usize = 1 << 16;
+const FOLLOWS: usize = 1 << 20;
+/// How fast a connection may bring new keys that have no right to write.
+const STRANGERS: Rate = Rate::new(100, 256);
+
+/// A request, as this gateway knows it.
+pub(crate) type Call = (Session, Tag);
+
+#[derive(Clone)]
+pub(crate) struct Open {
+    pub ask: Ask,
+    /// Its place in the order of arrival.
+    pub order: u64,
+    pub committee: Prefix,
+    /// The only node whose answer counts.
+    pub sent_to: Option<PublicKey>,
+    pub way: Way,
+    /// Whether it is a follow that has been granted.
+    pub is_granted: bool,
+    pub has_pass: bool,
+}
+
+impl Open {
+    pub fn call(&self) -> Call {
+        (self.ask.asker.session, self.ask.tag)
+    }
+
+    /// The reader, if this is a follow.
+    pub fn follower(&self) -> Option<Reader> {
+        match &self.ask.what {
+            What::Query(asked) if asked.query == Query::Follow => Some(asked.token.map(|token| token.key)),
+            _ => None,
+        }
+    }
+
+    /// Whether it goes to the committee under a tag of the gateway's choosing.
+    pub fn has_own_tag(&self) -> bool {
+        self.follower().is_some() && rule("core.follows_have_own_tags")
+    }
+
+    /// What it counts for in the whole gateway.
+    fn bytes(&self) -> usize {
+        if self.follower().is_some() { 0 } else { self.ask.bytes }
+    }
+
+    /// A read counts for the page that it will bring.
+    fn session_bytes(&self) -> usize {
+        match &self.ask.what {
+            What::Query(asked)
+                if matches!(asked.query, Query::Read { limit: 1.., .. } | Query::Policy { .. }) =>
+            {
+                limits::PAGE_BYTES / 4
+            }
+            _ => self.bytes(),
+        }
+    }
+}
+
+#[derive(Default)]
+struct Client {
+    open: HashMap<Tag, Open>,
+    bytes: usize,
+    follows: usize,
+    strangers: Budget,
+    passes: Passes,
+    /// The highest tag that was given up unanswered. An answer under a tag up to this may be for another request.
+    abandoned: Option<Tag>,
+}
+
+#[derive(Default)]
+pub(crate) struct Sessions {
+    clients: HashMap<Session, Client>,
+    passes: Passes,
+    bytes: usize,
+    follows: usize,
+}
+
+impl Sessions {
+    pub fn len(&self) -> usize {
+        self.clients.len()
+    }
+
+    pub fn greet(&mut self, session: Session) {
+        self.clients.entry(session).or_default();
+    }
+
+    pub fn has(&self, session: Session) -> bool {
+        self.clients.contains_key(&session)
+    }
+
+    /// The session's requests must have been removed.
+    pub fn close(&mut self, session: Session) {
+        assert!(self.clients.remove(&session).is_none_or(|client| client.open.is_empty()));
+    }
+
+    pub fn get(&self, (session, tag): Call) -> Option<&Open> {
+        self.clients.get(&session)?.open.get(&tag)
+    }
+
+    pub fn get_mut(&mut self, (session, tag): Call) -> Option<&mut Open> {
+        self.clients.get_mut(&session)?.open.get_mut(&tag)
+    }
+
+    /// Keeps a request of a session that is open, unless there is no room for it.
+    pub fn admit(&mut self, mut open: Open, limits: &Limits, now: Duration) -> Option<&mut Open> {
+        let client = self.clients.get_mut(&open.ask.asker.session)?;
+        open.has_pass = client.passes.allow(&open.ask, &self.passes);
+        // The last quarter of the room is for connections with little open.
+        let room = limits.gateway_bytes;
+        let room = if client.bytes < limits.session_bytes / 64 { room } else { room - room / 4 };
+        let is_full = match open.follower() {
+            Some(_) => client.follows >= FOLLOWS_PER_SESSION || self.follows >= FOLLOWS,
+            None => {
+                client.bytes >= limits.session_bytes
+                    || self.bytes >= room
+                    || client.strangers.is_spent(STRANGERS, now)
+            }
+        };
+        if is_full && !(open.has_pass && self.bytes < 2 * limits.gateway_bytes) {
+            return None;
+        }
+        if open.has_pass {
+            client.passes.take(&open.ask, &mut self.passes);
+        }
+        let follows = usize::from(open.follower().is_some());
+        (client.bytes, client.follows) = (client.bytes + open.session_bytes(), client.follows + follows);
+        (self.bytes, self.follows) = (self.bytes + open.bytes(), self.follows + follows);
+        Some(client.open.entry(open.ask.tag).insert_entry(open).into_mut())
+    }
+
+    /// `is_abandoned` says that its answer may still come.
+    pub fn remove(&mut self, (session, tag): Call, is_abandoned: bool) -> Option<Open> {
+        let client = self.clients.get_mut(&session)?;
+        let open = client.open.remove(&tag)?;
+        if is_abandoned {
+            client.abandoned = client.abandoned.max(Some(tag));
+        }
+        if open.has_pass {
+            client.passes.give_back(&open.ask, &mut self.passes);
+        }
+        let follows = usize::from(open.follower().is_some());
+        (client.bytes, client.follows) = (client.bytes - open.session_bytes(), client.follows - follows);
+        (self.bytes, self.follows) = (self.bytes - open.bytes(), self.follows - follows);
+        Some(open)
+    }
+
+    /// Whether an answer under this tag can only be for the request that is open under it.
+    pub fn is_sure_of(&self, (session, tag): Call) -> bool {
+        self.clients.get(&session).is_some_and(|client| client.abandoned < Some(tag))
+    }
+
+    /// The session has brought one more key with no right to write.
+    pub fn count_stranger(&mut self, session: Session, now: Duration) {
+        if let Some(client) = self.clients.get_mut(&session) {
+            client.strangers.spend(STRANGERS, now);
+        }
+    }
+
+    /// In no fixed order.
+    pub fn iter(&self) -> impl Iterator<Item = &Open> {
+        self.clients.values().flat_map(|client| client.open.values())
+    }
+
+    /// Open requests, in their order of arrival.
+    pub fn select(&self, pick: impl Fn(&Open) -> bool) -> Vec<Call> {
+        in_order(self.iter().filter(|open| pick(open)))
+    }
+
+    pub fn calls_of(&self, session: Session) -> Vec<Call> {
+        in_order(self.clients.get(&session).into_iter().flat_map(|client| client.open.values()))
+    }
+}
+
+fn in_order<'a>(open: impl Iterator<Item = &'a Open>) -> Vec<Call> {
+    let mut calls: Vec<_> = open.map(|open| (open.order, open.call())).collect();
+    calls.sort_unstable();
+    calls.into_iter().map(|(_, call)| call).collect()
+}

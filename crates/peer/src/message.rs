@@ -1,0 +1,122 @@
+//! The messages, each with who may send it.
+
+use crate::Session;
+use borsh::{BorshDeserialize, BorshSerialize};
+use keelway_format::wire::{Judged, Reply, Request};
+use keelway_format::{Certificate, NsId, Page, Prefix, Proof, PublicKey};
+use std::sync::Arc;
+use std::time::Duration;
+
+/// How many of a silent committee's namespaces one [`ToMember::Whose`] asks after.
+pub const NAMESPACES_PER_SEEK: usize = 32;
+/// How many nodes a full source names in its place.
+pub const RELAYS_OFFERED: usize = 4;
+
+/// A reader's key, or None for those who showed no token.
+pub type Reader = Option<PublicKey>;
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Forwarded {
+    pub session: Session,
+    pub request: Request,
+}
+
+/// Any node in the roster may send these. Each concerns only that node's own requests and subscriptions.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum ToMember {
+    Ask {
+        committee: Prefix,
+        requests: Vec<Forwarded>,
+    },
+    /// Answered by [`ToGateway::Serving`]: now, or once the member can serve.
+    Who(Prefix),
+    /// Answered with a chain of handovers for each namespace that is known to have been carved out of `committee`.
+    Whose {
+        committee: Prefix,
+        namespaces: Vec<NsId>,
+    },
+    Unfollow {
+        committee: Prefix,
+        ns: NsId,
+    },
+}
+
+/// How a member sees its committee.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Outlook {
+    pub term: u64,
+    pub leader: PublicKey,
+    pub throttle: Throttle,
+}
+
+/// How fast a leader lets gateways send to it. It rides on every batch's answers.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Throttle {
+    /// While the committee is busy, the least time between two of a sender's messages to it.
+    pub pace_us: Option<u16>,
+    /// The writes that one gateway may have outstanding, counted as [`crate::request_bytes`].
+    pub credit_bytes: u32,
+}
+
+impl Throttle {
+    pub fn pace(&self) -> Option<Duration> {
+        self.pace_us.map(|us| Duration::from_micros(us.into()))
+    }
+}
+
+/// A gateway takes an answer only from the member that it asked, and a page only from the source that it chose.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum ToGateway {
+    /// One batch's verdicts, with a proof for each session.
+    Receipts {
+        certificate: Arc<Certificate>,
+        outlook: Outlook,
+        sessions: Vec<(Session, Vec<Judged>, Proof)>,
+    },
+    /// Any other answer to a request.
+    Answer {
+        committee: Prefix,
+        session: Session,
+        reply: Reply,
+    },
+    /// From a member of the charter: it takes requests. A crowded leader does so only for want of another.
+    Serving {
+        committee: Prefix,
+        outlook: Outlook,
+        is_crowded: bool,
+    },
+    /// The sender has dropped some of the receiver's requests or subscriptions, which must all be asked again.
+    Reask(Prefix),
+    /// The sender will answer what it has been asked, but another member would be quicker from now on.
+    Lagging(Prefix),
+
+    /// From a member: a namespace's new entries.
+    Page {
+        page: Arc<Page>,
+        is_public: bool,
+        outlook: Outlook,
+    },
+    /// From a member: these readers may read no further.
+    Ended {
+        ns: NsId,
+        readers: Vec<Reader>,
+    },
+    /// From a member, before it grants a follow. If it names relays, it is full: ask one of these.
+    Public {
+        ns: NsId,
+        relays: Vec<PublicKey>,
+    },
+    /// From a member: a head that every relay should have passed on by now.
+    Pulse(Arc<Page>),
+
+    /// From any gateway: it wants this public namespace's pages from the receiver.
+    Join(NsId),
+    Leave(NsId),
+    /// From a relay: a public namespace's new entries, which the receiver checks.
+    Relayed(Arc<Page>),
+    /// The sender will not relay: ask one of these, or else a member.
+    Elsewhere {
+        ns: NsId,
+        relays: Vec<PublicKey>,
+    },
+}
