@@ -2,6 +2,9 @@
 //!
 //! Every automatic ID from the horizon on is here, so an ordinary write costs no disk read. Any
 //! other must be looked up first. An ID leaves memory only once the index holds it.
+//!
+//! None is ever loaded from the index: a namespace wakes with its horizon past them, and most writes
+//! have later deadlines than those before.
 
 use foldhash::HashMap;
 use keelway_format::{Bucket, Fingerprint, IdKey, Seen, Seq};
@@ -10,6 +13,9 @@ use std::collections::BTreeMap;
 
 /// While a lookup is out, up to this many other IDs stay. It is more than any batch needs.
 const OTHERS_KEPT: usize = 1 << 16;
+
+/// However short of memory, a namespace keeps this many of its latest buckets, which new writes fall in.
+const BUCKETS_KEPT: usize = 4;
 
 /// A bucket gets another table for each so many IDs.
 const IDS_PER_TABLE: usize = 1500;
@@ -20,6 +26,8 @@ const IDS_PER_TABLE: usize = 1500;
 struct Tables {
     tables: Vec<HashMap<Fingerprint, Seen>>,
     len: usize,
+    /// The latest entry that has its ID here.
+    last: Seq,
 }
 
 impl Tables {
@@ -47,6 +55,7 @@ impl Tables {
             self.tables.push(moved.unwrap_or_default());
         }
         let at = Self::place(fingerprint, self.tables.len());
+        self.last = self.last.max(seen.seq);
         self.len += usize::from(self.tables[at].insert(fingerprint, seen).is_none());
     }
 }
@@ -122,7 +131,24 @@ impl Ids {
         }
     }
 
-    /// Forgets what was looked up, and the named IDs of the first `indexed` entries.
+    /// Moves the horizon past about `count` IDs, which must be looked up from now on. The index holds the
+    /// first `indexed` entries.
+    pub fn shed(&mut self, mut count: usize, indexed: Seq) {
+        while count > 0 && self.recent.len() > BUCKETS_KEPT {
+            let (bucket, oldest) = self.recent.pop_first().expect("there are buckets");
+            mark("core.ids_shed");
+            (self.horizon, count) = (Bucket(bucket.0 + 1), count.saturating_sub(oldest.len));
+            if oldest.last > indexed {
+                for (fingerprint, seen) in
+                    oldest.tables.into_iter().flatten().filter(|(_, seen)| seen.seq > indexed)
+                {
+                    self.insert(IdKey { bucket: Some(bucket), fingerprint }, seen);
+                }
+            }
+        }
+    }
+
+    /// Forgets what was looked up, and the other IDs of the first `indexed` entries.
     pub fn forget_others(&mut self, indexed: Seq) {
         // A write may need one ID that is here and one that is being looked up. They must meet.
         let is_asked = |other: &Other| matches!(other, Other::Asked(_));
@@ -146,6 +172,20 @@ impl Ids {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_id_that_is_shed_is_looked_up_or_else_still_known() {
+        let key =
+            |seq: Seq| IdKey { bucket: Some(Bucket(seq % 10)), fingerprint: Fingerprint([seq as u8; 16]) };
+        let seen = |seq| Seen { seq, content: [0; 24] };
+        let mut ids = Ids::new(Bucket(0), (1..=100).map(|seq| (key(seq), seen(seq))).collect());
+        ids.shed(usize::MAX, 80);
+        assert_eq!(ids.len(), 10 * BUCKETS_KEPT);
+        for seq in 1..=100 {
+            let is_kept = seq > 80 || seq % 10 >= 6;
+            assert_eq!(ids.knows(&key(seq)).then(|| ids.get(&key(seq))), is_kept.then_some(Some(seen(seq))));
+        }
+    }
 
     #[test]
     fn every_id_is_found_as_its_bucket_splits() {

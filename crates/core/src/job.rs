@@ -28,6 +28,8 @@ pub(crate) enum Work {
     /// Has the next start gated, and fails with this reason.
     Renounce(&'static str),
     Update(Update),
+    /// One step of the index's checkpoints and merges.
+    Tend,
     CheckRequests {
         ticket: u64,
         requests: Vec<Unchecked>,
@@ -56,21 +58,34 @@ pub struct Done(pub(crate) Result<Outcome, StoreError>, pub(crate) (Lane, Durati
 
 pub(crate) enum Outcome {
     Flushed(Pos),
-    Updated,
-    CheckedRequests { ticket: u64, requests: Vec<Checked> },
+    /// Each with whether the index needs tending.
+    Updated(bool),
+    Tended(bool),
+    CheckedRequests {
+        ticket: u64,
+        requests: Vec<Checked>,
+    },
     CheckedSuspects(Vec<Checked>),
-    CheckedBatch { committee: Prefix, part: Part, writes: Option<Vec<Hashed>> },
+    CheckedBatch {
+        committee: Prefix,
+        part: Part,
+        writes: Option<Vec<Hashed>>,
+    },
     Loaded(Vec<Loaded>),
     Served(Box<Served>),
     Finished(Finished),
-    Compared { committee: Prefix, token: u64, lacking: Vec<Span> },
+    Compared {
+        committee: Prefix,
+        token: u64,
+        lacking: Vec<Span>,
+    },
 }
 
 impl Job {
     pub fn lane(&self) -> Lane {
         match &self.0 {
             Work::Flush(_) | Work::Renounce(_) => Lane::Journal,
-            Work::Update(_) => Lane::Index,
+            Work::Update(_) | Work::Tend => Lane::Index,
             Work::Chore(chore) if chore.writes() => Lane::Index,
             Work::CheckRequests { .. } | Work::CheckSuspects(_) | Work::CheckBatch { .. } => Lane::Cpu,
             Work::Load { .. } | Work::Read(_) | Work::Chore(_) | Work::Compare { .. } => Lane::Read,
@@ -106,7 +121,10 @@ impl Work {
                 keelway_store::renounce_start(disk)?;
                 return Err(StoreError::Renounced(why));
             }
-            Self::Update(update) => update.run(disk).map(|()| Outcome::Updated)?,
+            Self::Update(update) => {
+                update.run(disk).map(|()| Outcome::Updated(disk.index.needs_tending()))?
+            }
+            Self::Tend => disk.index.tend().map(|()| Outcome::Tended(disk.index.needs_tending()))?,
             Self::CheckRequests { ticket, requests } => {
                 Outcome::CheckedRequests { ticket, requests: intake::check(requests) }
             }

@@ -24,6 +24,8 @@ pub(crate) enum Record {
         offset: u64,
         is_last: bool,
     },
+    /// A second copy of an entry's record. It counts only where a [`Checkpoint`] lists it.
+    Copy(Prefix, Step),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

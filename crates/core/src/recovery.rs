@@ -47,7 +47,7 @@ pub(crate) fn recover(
                 let origin = Origin { base, ledger, carved: Vec::new() };
                 recovered.replicas.insert(committee, Saved { seat, vote, origin, tail: Vec::new() });
                 for at in tail {
-                    recovered.replay(at, keelway_store::read_record(disk, at)?, epoch)?;
+                    recovered.replay(at, keelway_store::read_record(disk, at)?, epoch, true)?;
                 }
             }
             Row::Carved(committee) => {
@@ -67,7 +67,7 @@ pub(crate) fn recover(
         }
     }
     for (at, bytes) in records {
-        recovered.replay(at, bytes, epoch)?;
+        recovered.replay(at, bytes, epoch, false)?;
     }
     Ok(recovered)
 }
@@ -77,14 +77,16 @@ impl Recovered {
         self.replicas.get_mut(committee).ok_or_else(|| damaged("a record has no replica"))
     }
 
-    fn replay(&mut self, at: Pos, bytes: Bytes, epoch: u64) -> Result<(), StoreError> {
+    /// `is_listed` says that a checkpoint names the record.
+    fn replay(&mut self, at: Pos, bytes: Bytes, epoch: u64, is_listed: bool) -> Result<(), StoreError> {
         let mut rest = &bytes[..];
         let (committee, step) = match Record::deserialize(&mut rest).map_err(damaged)? {
             Record::Replica(committee, step) => (committee, step),
+            Record::Copy(committee, step) if is_listed => (committee, step),
             Record::Needs { epoch: needed } if needed > epoch => {
                 return Err(damaged("the index has lost updates"));
             }
-            Record::Needs { .. } | Record::Import => return Ok(()),
+            Record::Needs { .. } | Record::Import | Record::Copy(..) => return Ok(()),
             Record::Piece { offset, is_last } => {
                 // A crash can leave a record's first pieces behind.
                 self.pieces.truncate(offset as usize);
@@ -93,7 +95,7 @@ impl Recovered {
                 }
                 self.pieces.extend_from_slice(rest);
                 let Some(whole) = is_last.then(|| std::mem::take(&mut self.pieces)) else { return Ok(()) };
-                return self.replay(at, whole.into(), epoch);
+                return self.replay(at, whole.into(), epoch, is_listed);
             }
         };
         match step {

@@ -1,5 +1,8 @@
 //! Schedules the node's disk writes: one flush at a time for all its committees, and one index
 //! update at a time, which never runs ahead of the journal.
+//!
+//! An update changes the index in memory. Every so often one also begins a checkpoint, which is written
+//! in short steps between the updates. A restart replays the journal from the last checkpoint.
 
 use crate::Tuning;
 use crate::host::Outbox;
@@ -16,6 +19,10 @@ const UPDATE_ENTRIES: usize = 16_384;
 /// A namespace that waits for the index counts as this many more entries, since it must stay in memory.
 const ENTRIES_PER_NAMESPACE: usize = 32;
 const UNFLUSHED_BYTES: usize = 64 << 20;
+/// A checkpoint begins after this much of the journal, which bounds what a restart must check again,
+const CHECKPOINT_BYTES: u64 = 32 << 20;
+/// and this long after the first update that the last one lacks.
+const CHECKPOINT_AFTER: Duration = Duration::from_secs(5);
 /// Only the list of a committee's children can make a record this long.
 const PIECE_BYTES: usize = keelway_store::RECORD_BYTES / 2;
 
@@ -53,6 +60,11 @@ pub(crate) struct Storage {
     dirty: bool,
     hurried: bool,
     updating: Option<Updating>,
+    /// Where the journal ended when the last checkpoint began, and when the next is due, if any is.
+    checkpointed: Pos,
+    checkpoint_at: Option<Duration>,
+    needs_tending: bool,
+    is_tending: bool,
     /// The epoch of the last update that the index holds.
     pub indexed: u64,
     /// The epoch of the last one that would outlast a power cut.
@@ -79,6 +91,10 @@ impl Storage {
             dirty: epoch > 0,
             hurried: false,
             updating: None,
+            checkpointed: Pos(0),
+            checkpoint_at: None,
+            needs_tending: false,
+            is_tending: false,
             indexed: epoch,
             synced: 0,
             pinned: Pos(0),
@@ -185,14 +201,18 @@ impl Storage {
             self.dirty_since.get_or_insert(now);
         }
         let large = self.next_entries >= UPDATE_ENTRIES.min(tuning.index_backlog_entries);
-        self.deadline(tuning).is_some_and(|due| self.hurried || large || due <= now)
+        self.deadline(tuning).is_some_and(|due| (self.dirty && (self.hurried || large)) || due <= now)
     }
 
     /// `pinned` is the first record that some replica has yet to apply.
-    pub fn seal(&mut self, pinned: Option<Pos>) {
+    pub fn seal(&mut self, now: Duration, pinned: Option<Pos>) {
         let epoch = self.next.epoch;
         let mut update = std::mem::replace(&mut self.next, empty_update(epoch + 1));
         update.replay_from = self.end();
+        let due = *self.checkpoint_at.get_or_insert(now + CHECKPOINT_AFTER);
+        if update.sync || due <= now || self.end().0 - self.checkpointed.0 >= CHECKPOINT_BYTES {
+            (update.checkpoint, self.checkpointed, self.checkpoint_at) = (true, self.end(), None);
+        }
         let mut grown: Vec<Grown> = Vec::new();
         for growth in &update.growths {
             grown.pop_if(|last| last.0 == growth.ns);
@@ -223,6 +243,11 @@ impl Storage {
         {
             out.job(Work::Update(update));
         }
+        // One step at a time, so that an update waits behind no more.
+        if self.needs_tending && !self.is_tending {
+            (self.needs_tending, self.is_tending) = (false, true);
+            out.job(Work::Tend);
+        }
     }
 
     pub fn on_flushed(&mut self, to: Pos) {
@@ -230,7 +255,13 @@ impl Storage {
         self.unflushed_bytes -= self.flushing_bytes;
     }
 
-    pub fn on_updated(&mut self) -> Vec<Grown> {
+    pub fn on_tended(&mut self, needs_more: bool) {
+        self.is_tending = false;
+        self.needs_tending |= needs_more;
+    }
+
+    pub fn on_updated(&mut self, needs_tending: bool) -> Vec<Grown> {
+        self.needs_tending |= needs_tending;
         let updating = self.updating.take().expect("an update was out");
         (self.indexed, self.pinned) = (self.indexed + 1, updating.pinned);
         if updating.sync {
@@ -241,7 +272,8 @@ impl Storage {
     }
 
     pub fn deadline(&self, tuning: &Tuning) -> Option<Duration> {
-        self.dirty_since.filter(|_| self.updating.is_none()).map(|since| since + tuning.index_every)
+        let update_at = self.dirty_since.map(|since| since + tuning.index_every);
+        update_at.into_iter().chain(self.checkpoint_at).min().filter(|_| self.updating.is_none())
     }
 }
 

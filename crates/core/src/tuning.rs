@@ -79,6 +79,8 @@ pub struct Tuning {
     pub awake_namespaces: usize,
     /// How many may stay longer because they are written every few seconds.
     pub lively_namespaces: usize,
+    /// The automatic write IDs that stay in memory. Past that, older ones are looked up in the index.
+    pub recent_ids: usize,
     /// An offer to catch up that would be longer leaves out the committee's children, which are then fetched.
     pub offer_bytes: usize,
     /// Of a chain of handovers that is longer, a message carries only the end.
@@ -179,6 +181,7 @@ impl Default for Tuning {
             chain_bytes: keelway_format::limits::CHAIN_BYTES,
             awake_namespaces: 4096,
             lively_namespaces: 32_768,
+            recent_ids: 1 << 21,
             catch_up_namespaces: 1024,
             catch_up_bytes: 512 << 10,
             catch_up_steps_ahead: 16,

@@ -17,7 +17,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const UPDATES_PER_SECOND: u64 = 4;
 /// So that a restart has little to replay.
-const SYNC_EVERY_UPDATES: usize = 4;
+const CHECKPOINT_EVERY_UPDATES: usize = 4;
 const BATCHES_PER_FLUSH: u64 = 32;
 const PAYLOAD_BYTES: usize = 256;
 
@@ -127,8 +127,11 @@ fn drive(
         scope.spawn(|| {
             let mut waits = Vec::new();
             for (turn, update) in waiting.into_iter().enumerate() {
-                let sync = turn % SYNC_EVERY_UPDATES == 0;
-                timed(&mut waits, || Update { sync, ..update }.run(disk).unwrap());
+                let checkpoint = turn % CHECKPOINT_EVERY_UPDATES == 0;
+                timed(&mut waits, || Update { checkpoint, ..update }.run(disk).unwrap());
+                while disk.index.needs_tending() {
+                    disk.index.tend().unwrap();
+                }
             }
             spread("update", waits);
         });
@@ -202,7 +205,7 @@ fn read_back(disk: &Disk, Namespace { ns, tree }: Namespace) {
     time_each("search for an old ID", 200, |turn| drop(find_ids(disk, ns, &[key(turn)]).unwrap()));
     let last = read_runs(disk, ns, tree.size(), tree.size(), 1).unwrap()[0].time;
     let horizon = Bucket::of(Time(last.0.saturating_sub(30_000)));
-    time_each("load with up to 30 s of IDs", 3, |_| drop(load(disk, ns, horizon).unwrap()));
+    time_each("load", 3, |_| drop(load(disk, ns, horizon).unwrap()));
 }
 
 fn main() {

@@ -5,7 +5,7 @@
 
 use crate::{Lock, Result, at, locked, sync_folder, unless_missing};
 use bytes::Bytes;
-use keelway_store::{Files, SEGMENT_BYTES, Segment, StoreError};
+use keelway_store::{Files, SEGMENT_BYTES, Segment};
 use rustix::buffer::spare_capacity;
 use rustix::fs::FallocateFlags;
 use std::collections::BTreeMap;
@@ -17,11 +17,11 @@ use std::sync::{Arc, Mutex};
 
 /// A segment reserves as much again as it holds, within these bounds.
 const RESERVE_BYTES: (u64, u64) = (256 << 10, 8 << 20);
-const OPEN_SEGMENTS: usize = 64;
 const EXTENSION: &str = ".segment";
 
 pub struct Folder {
     path: PathBuf,
+    most_open: usize,
     notes_path: PathBuf,
     segments: Mutex<BTreeMap<Segment, Arc<Open>>>,
     notes: Mutex<BTreeMap<String, File>>,
@@ -36,11 +36,18 @@ struct Open {
 }
 
 impl Folder {
-    pub fn open(path: PathBuf, notes_path: PathBuf, lock: Arc<Lock>) -> Result<Self> {
+    pub fn open(path: PathBuf, most_open: usize, notes_path: PathBuf, lock: Arc<Lock>) -> Result<Self> {
         for folder in [&path, &notes_path] {
             fs::create_dir_all(folder).map_err(at(folder))?;
         }
-        Ok(Self { path, notes_path, segments: Mutex::default(), notes: Mutex::default(), _lock: lock })
+        Ok(Self {
+            path,
+            most_open,
+            notes_path,
+            segments: Mutex::default(),
+            notes: Mutex::default(),
+            _lock: lock,
+        })
     }
 
     fn path_of(&self, segment: Segment) -> PathBuf {
@@ -56,7 +63,7 @@ impl Folder {
         let file = File::options().read(true).write(true).open(&path)?;
         let len = file.metadata()?.len();
         let open = Arc::new(Open { file, path, reserved: Mutex::new(len) });
-        if segments.len() == OPEN_SEGMENTS {
+        if segments.len() == self.most_open {
             segments.pop_first();
         }
         segments.insert(segment, open.clone());
@@ -181,10 +188,12 @@ impl Files for Folder {
             }
             notes[name].write_all_at(note, 0)
         };
-        // Not `at`, which would report a full notes folder as a full data disk.
-        set().map_err(|error| {
-            StoreError::Io(format!("the notes folder {}: {error}", self.notes_path.display()))
-        })
+        if set().is_ok() {
+            return Ok(());
+        }
+        // Others may fill the memory file system. Without its note the node is safe, and only restarts gated.
+        drop(notes);
+        self.remove_note(name)
     }
 
     fn remove_note(&self, name: &str) -> Result<()> {

@@ -3,16 +3,15 @@
 //! ```text
 //! DATA/lock       held while a process uses the folder
 //! DATA/journal/   one file for each segment
-//! DATA/index/     the index
+//! DATA/tables/    the index's files
+//! DATA/index      a file that keeps versions up to 0.2.0 out, whose index was a folder of that name
 //! NOTES/          the restart notes, named by disk identity
 //! ```
 
 mod files;
-mod index;
-mod index_log;
-mod index_view;
+mod migration;
 
-use keelway_store::{Disk, StoreError};
+use keelway_store::{Disk, StoreError, Tree};
 use std::fs::{self, File, TryLockError};
 use std::io;
 use std::path::{Path, PathBuf};
@@ -21,20 +20,30 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 type Result<T, E = StoreError> = std::result::Result<T, E>;
 
 /// What a data folder holds of the node's data.
-const PARTS: [&str; 2] = ["index", "journal"];
+const PARTS: [&str; 4] = [migration::OLD_INDEX, migration::RETIRED_INDEX, TABLES, JOURNAL];
+const JOURNAL: &str = "journal";
+const TABLES: &str = "tables";
+/// How many files of each stay open.
+const OPEN_SEGMENTS: usize = 64;
+const OPEN_TABLES: usize = 256;
 
-/// Opens the data folder `data`, making it if need be, and locks it until the disk is dropped.
+/// Opens the data folder `data`, making or migrating it if need be, and locks it until the disk is dropped.
 ///
 /// `notes` must be a folder in a memory file system, outside `data`, that no backup covers. Many
 /// nodes may share it.
 pub fn open(data: &Path, notes: &Path) -> Result<Disk> {
     let lock = Arc::new(lock(data)?);
-    let files = files::Folder::open(data.join("journal"), notes.into(), lock.clone())?;
-    let index = index::Fjall::open(&data.join("index"), lock)?;
+    let folder = |name, most_open| {
+        files::Folder::open(data.join(name), most_open, notes.into(), lock.clone()).map(Arc::new)
+    };
+    let disk = migration::open(data, || {
+        let index = Arc::new(Tree::open(folder(TABLES, OPEN_TABLES)?)?);
+        Ok(Disk { files: folder(JOURNAL, OPEN_SEGMENTS)?, index })
+    })?;
     for folder in fs::canonicalize(data).map_err(at(data))?.ancestors().take(2) {
         sync_folder(folder)?;
     }
-    Ok(Disk { files: Arc::new(files), index: Arc::new(index) })
+    Ok(disk)
 }
 
 /// Moves the node's data into a new folder inside `data`, so that the node can join again as a new

@@ -11,7 +11,6 @@ use std::ops::ControlFlow::Continue;
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 use twin::{Twin, clean, file, start};
 
 fn disk(folder: &Path) -> Disk {
@@ -85,27 +84,68 @@ fn entries_outlive_new_segments_cleaning_and_restarts() {
 }
 
 #[test]
-fn a_flipped_bit_in_the_index_is_reported_or_draws_a_start_id() {
-    for eighth in 1..8 {
-        let folder = tempfile::tempdir().unwrap();
-        let first = disk(folder.path());
-        start(&first);
-        for epoch in 1..=20 {
-            let meta = vec![(vec![epoch as u8], Some(vec![1; 100]))];
-            Update { epoch, meta, sync: true, ..Update::default() }.run(&first).unwrap();
+fn a_flipped_bit_in_the_index_is_reported() {
+    let folder = tempfile::tempdir().unwrap();
+    let first = disk(folder.path());
+    let (mut journal, mut twin) = (start(&first), Twin::new(0));
+    for _ in 0..3 {
+        let growths = vec![twin.grow(&mut journal, 300, 10)];
+        file(&first, &mut journal, Update { growths, sync: true, ..Update::default() });
+    }
+    settle(&*first.index);
+    drop(first);
+    let check = || {
+        let disk = keelway_disk::open(&folder.path().join("data"), &folder.path().join("notes"))?;
+        Scrubber::check_all(&disk)
+    };
+    for path in files_under(&folder.path().join("data/tables")) {
+        let len = path.metadata().unwrap().len();
+        for offset in (0..len).step_by(len.div_ceil(50) as usize) {
+            flip(&path, offset);
+            assert!(matches!(check(), Err(StoreError::Damaged(_))), "byte {offset} of {path:?}");
+            flip(&path, offset);
         }
-        drop(first);
-        let log = folder.path().join("data/index/0.jnl");
-        let len = fs::read(&log).unwrap().iter().rposition(|byte| *byte != 0).unwrap();
-        flip(&log, (len * eighth / 8) as u64);
-        let reopened = keelway_disk::open(&folder.path().join("data"), &folder.path().join("notes"));
-        match reopened.and_then(|disk| open(&disk, [3; 16])) {
-            Ok(opened) => {
-                assert_eq!(opened.meta.len() as u64, opened.epoch);
-                assert!(opened.epoch == 20 || opened.start == [3; 16]);
-            }
-            Err(error) => assert!(matches!(error, StoreError::Damaged(_)), "{error}"),
-        }
+    }
+    assert_eq!(check(), Ok(()));
+}
+
+#[test]
+fn a_torn_checkpoint_costs_nothing() {
+    let (folder, mut rows) = (tempfile::tempdir().unwrap(), Changes::new());
+    let (first, tables) = (disk(folder.path()), folder.path().join("data/tables"));
+    let (mut journal, sound) = (start(&first), files_under(&tables));
+    let at = journal.append(b"kept", Bytes::new());
+    journal.take().unwrap().run(&first).unwrap();
+    churn(&*first.index, 0..40, &mut rows);
+    first.index.begin_checkpoint().unwrap();
+    (0..3).for_each(|_| first.index.tend().unwrap());
+    drop(first);
+    let torn = Vec::from_iter(files_under(&tables).into_iter().filter(|path| !sound.contains(path)));
+    fs::write(&torn[0], [0; 4096]).unwrap();
+
+    let second = disk(folder.path());
+    let opened = open(&second, [3; 16]).unwrap();
+    assert_eq!((opened.start, opened.records), ([1; 16], vec![(at, Bytes::from("kept"))]));
+    settle(&*second.index);
+    assert!(!torn[0].exists());
+}
+
+#[test]
+fn a_note_that_cannot_be_written_only_costs_the_start_id() {
+    let folder = tempfile::tempdir().unwrap();
+    start(&disk(folder.path()));
+    // Writing through this fails, and removing it works, as in a file system that is full.
+    let note = folder.path().join(format!("notes/{}.journal", DiskId([1; 16])));
+    fs::remove_file(&note).unwrap();
+    std::os::unix::fs::symlink(folder.path().join("nowhere/note"), &note).unwrap();
+    disk(folder.path()).files.set_note(&format!("{}.journal", DiskId([1; 16])), b"note").unwrap();
+    assert!(!note.is_symlink());
+    assert_eq!(open(&disk(folder.path()), [3; 16]).unwrap().start, [3; 16]);
+}
+
+fn settle(index: &dyn Index) {
+    while index.needs_tending() {
+        index.tend().unwrap();
     }
 }
 
@@ -132,79 +172,19 @@ fn assert_holds(view: &dyn View, rows: &Changes) {
     assert_eq!(kept.next(), None);
 }
 
-fn log_bytes(folder: &Path) -> u64 {
-    let logs = files_under(folder).into_iter().filter(|path| path.extension() == Some("jnl".as_ref()));
-    logs.map(|path| path.metadata().unwrap().len()).sum()
-}
-
-/// Fills a memtable, and waits until a new table has moved the bookmark.
-fn await_bookmark(folder: &Path, index: &dyn Index) -> Vec<u8> {
-    let read = || fs::read(folder.join("data/index/bookmark")).ok();
-    let before = read();
-    index.write([(vec![0], Some(vec![0; 2_200_000]))].into(), false).unwrap();
-    for _ in 0..10_000 {
-        index.write([(vec![0], None)].into(), false).unwrap();
-        if let Some(bookmark) = read().filter(|now| Some(now) != before.as_ref()) {
-            return bookmark;
-        }
-        std::thread::sleep(Duration::from_millis(10));
-    }
-    panic!("the bookmark stands still");
-}
-
 #[test]
-fn views_hold_their_rows_while_memtables_become_tables() {
+fn views_hold_their_rows_while_tables_are_merged() {
     let folder = tempfile::tempdir().unwrap();
     let (index, mut rows) = (disk(folder.path()).index, Changes::new());
     let mut earlier = (index.view().unwrap(), rows.clone());
     for round in 0..20 {
         churn(&*index, round * 20..(round + 1) * 20, &mut rows);
+        index.begin_checkpoint().unwrap();
+        settle(&*index);
         assert_holds(&*earlier.0, &earlier.1);
         earlier = (index.view().unwrap(), rows.clone());
         assert_holds(&*earlier.0, &rows);
     }
-}
-
-#[test]
-fn a_start_cuts_what_tables_hold_from_the_index_log() {
-    let (folder, mut rows) = (tempfile::tempdir().unwrap(), Changes::new());
-    let mut index = disk(folder.path()).index;
-    // The second stretch is long enough for fjall to begin another log.
-    for turns in [0..400, 400..1800, 1800..2200] {
-        churn(&*index, turns, &mut rows);
-        // The first few may come from flushes that were already under way.
-        (0..4).for_each(|_| drop(await_bookmark(folder.path(), &*index)));
-        drop(index);
-        index = disk(folder.path()).index;
-        assert!(log_bytes(folder.path()) < 12 << 20, "{}", log_bytes(folder.path()));
-        assert_holds(&*index.view().unwrap(), &rows);
-    }
-}
-
-#[test]
-fn a_stale_or_damaged_bookmark_cuts_nothing() {
-    let (folder, mut rows) = (tempfile::tempdir().unwrap(), Changes::new());
-    let path = folder.path().join("data/index/bookmark");
-    let reopen = |rows: &Changes| {
-        assert_holds(&*disk(folder.path()).index.view().unwrap(), rows);
-        log_bytes(folder.path())
-    };
-    let index = disk(folder.path()).index;
-    churn(&*index, 0..20, &mut rows);
-    let bookmark = await_bookmark(folder.path(), &*index);
-    drop(index);
-    fs::write(&path, &bookmark[..9]).unwrap();
-    let whole_bytes = reopen(&rows);
-    for offset in 0..bookmark.len() {
-        fs::write(&path, &bookmark).unwrap();
-        flip(&path, offset as u64);
-        assert_eq!(reopen(&rows), whole_bytes);
-    }
-    fs::write(&path, &bookmark).unwrap();
-    let cut_bytes = reopen(&rows);
-    assert!(cut_bytes < whole_bytes);
-    fs::write(&path, &bookmark).unwrap();
-    assert_eq!(reopen(&rows), cut_bytes);
 }
 
 #[test]

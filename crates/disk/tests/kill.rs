@@ -55,9 +55,13 @@ fn a_killed_process_loses_nothing_that_it_had_flushed() {
         child.wait().unwrap();
         let disk = disk(folder.path());
         let opened = open(&disk, [turn as u8 + 2; 16]).unwrap();
-        assert!(opened.epoch >= epoch);
+        assert!(opened.epoch >= epoch / 5 * 5);
+        assert!(opened.epoch + opened.records.len() as u64 >= epoch);
         assert_eq!(opened.start, [1; 16]);
         clean(&disk);
         replayed(opened.epoch).check(&disk, epoch * 987_654_321_987);
+        // The child makes those runs again, so they must not be counted twice.
+        let replay_from = opened.journal.end();
+        Update { epoch: opened.epoch, replay_from, sync: true, ..Update::default() }.run(&disk).unwrap();
     }
 }

@@ -395,7 +395,9 @@ impl Faults {
             }
             _ => {
                 let host = &mut world.hosts[node];
-                let at = host.memory.flip_bit(self.dice.seed());
+                let folder =
+                    if self.dice.chance(0.5) { host.memory.index_files() } else { host.memory.clone() };
+                let at = folder.flip_bit(self.dice.seed());
                 (host.may_stop, host.is_damaged) = (true, true);
                 say!(world, Story, "n{node} has a bit flipped at {at:?}");
             }

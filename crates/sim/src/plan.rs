@@ -135,6 +135,7 @@ fn node_limits(dice: &mut Dice) -> Tuning {
         index_backlog_entries: [4, 32],
         sleep_after: [ms(2), ms(50)],
         awake_namespaces: [0, 2],
+        recent_ids: [0, 8],
         lively_namespaces: [0, 1],
         catch_up_namespaces: [1, 2],
         catch_up_bytes: [1, 2 << 10],

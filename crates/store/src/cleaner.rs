@@ -12,7 +12,7 @@
 
 use crate::rows::{self, Budget, Key, Step, go_on_if};
 use crate::walk::{self, OtherRows};
-use crate::{Disk, Pos, Result, Segment, View, removal};
+use crate::{Disk, Pos, Result, Segment, StoreError, View, removal};
 use keelway_format::decode;
 use keelway_marks::{mark, rule};
 use std::collections::{BTreeMap, BTreeSet};
@@ -46,12 +46,29 @@ pub fn usage(disk: &Disk) -> Result<Usage> {
     Ok(Usage { free_bytes: disk.files.free_bytes()?, segments: segments(disk, &*disk.index.view()?)? })
 }
 
-fn segments(disk: &Disk, view: &dyn View) -> Result<Vec<SegmentUsage>> {
-    let mut live: BTreeMap<Segment, u64> = BTreeMap::new();
+/// The bytes that the index points to in each segment.
+fn live_bytes(view: &dyn View) -> Result<BTreeMap<Segment, u64>> {
+    let mut live = BTreeMap::new();
     rows::scan(view, Key::live(Segment(0)), Key::live(Segment(u64::MAX)), |key, row| {
         live.insert(Segment(Key::number_in(key)?), decode(row)?);
         Ok(go_on_if(true))
     })?;
+    Ok(live)
+}
+
+/// Fails if a segment is gone, or is shorter than the bytes that the index points to in it.
+pub(crate) fn check_none_missing(disk: &Disk, view: &dyn View) -> Result<()> {
+    let lens: BTreeMap<Segment, u32> = disk.files.list()?.into_iter().collect();
+    let is_short =
+        |(segment, bytes): &(Segment, u64)| lens.get(segment).is_none_or(|len| u64::from(*len) < *bytes);
+    match live_bytes(view)?.into_iter().find(is_short) {
+        Some((segment, _)) => Err(StoreError::Damaged(format!("segment {segment} is missing or too short"))),
+        None => Ok(()),
+    }
+}
+
+fn segments(disk: &Disk, view: &dyn View) -> Result<Vec<SegmentUsage>> {
+    let live = live_bytes(view)?;
     let usage = |(segment, bytes): (Segment, u32)| SegmentUsage {
         segment,
         bytes: bytes.into(),

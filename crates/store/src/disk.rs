@@ -12,7 +12,7 @@ pub struct Disk {
     pub index: Arc<dyn Index>,
 }
 
-/// The journal's segments, and the restart notes. A change to a segment is durable when its call
+/// A folder of segments, the journal's or the index's, and the restart notes. A change to a segment is durable when its call
 /// returns.
 pub trait Files: Send + Sync {
     /// The size at which a new segment starts, up to [`crate::SEGMENT_BYTES`].
@@ -41,7 +41,8 @@ pub trait Files: Send + Sync {
     /// Notes outlive the process but not the host's memory, and are no part of a backup.
     fn note(&self, name: &str) -> Result<Option<Vec<u8>>>;
 
-    /// A name's notes all have one length. This is on the path of every flush.
+    /// A name's notes all have one length. One that cannot be written may be removed instead. This is
+    /// on the path of every flush.
     fn set_note(&self, name: &str, note: &[u8]) -> Result<()>;
 
     fn remove_note(&self, name: &str) -> Result<()>;
@@ -50,14 +51,23 @@ pub trait Files: Send + Sync {
 /// Rows to put, or with None to delete.
 pub type Changes = BTreeMap<Vec<u8>, Option<Vec<u8>>>;
 
-/// An ordered map of byte strings.
+/// An ordered map of byte strings, with one writer at a time.
 pub trait Index: Send + Sync {
     /// The rows as they are now. Later writes do not show in it.
     fn view(&self) -> Result<Arc<dyn View + '_>>;
 
-    /// Atomic. With `sync`, this write and all before it are durable on return. A crash may lose
-    /// the latest writes that are not.
+    /// Atomic. With `sync`, this write and all before it are durable on return. Any stop, even of the
+    /// process alone, loses the writes since the last checkpoint.
     fn write(&self, changes: Changes, sync: bool) -> Result<()>;
+
+    /// Has [`Index::tend`] make all the writes so far durable.
+    fn begin_checkpoint(&self) -> Result<()>;
+
+    fn needs_tending(&self) -> bool;
+
+    /// Takes a checkpoint or other upkeep one short step further. Without these steps the index stays
+    /// correct and bounded, but writes stall now and then, and its old files stay. It may run beside a write.
+    fn tend(&self) -> Result<()>;
 }
 
 /// Sees a row's key and value, and says whether to go on.
@@ -65,6 +75,11 @@ pub type Visit<'a> = dyn FnMut(&[u8], &[u8]) -> Result<ControlFlow<()>> + 'a;
 
 pub trait View {
     fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>>;
+
+    /// The rows of `keys`, which must be in order. It is quicker than getting each.
+    fn get_many(&self, keys: &[&[u8]]) -> Result<Vec<Option<Vec<u8>>>> {
+        keys.iter().map(|key| self.get(key)).collect()
+    }
 
     /// Visits the rows in `keys`, in order.
     fn scan(&self, keys: RangeInclusive<&[u8]>, visit: &mut Visit) -> Result<()>;

@@ -1,7 +1,10 @@
 //! Where entries are in the journal, and reading them from there.
 
-use crate::rows::{self, Key, Kind, Summary, go_on_if};
+use crate::rows::{self, Key, Kind, go_on_if};
+use crate::summary::Summary;
+use crate::varint::Varint;
 use crate::{Disk, Pos, Result, StoreError, View};
+use borsh::io::{self, Read};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use keelway_format::{DecodeError, Run, Seq, Time, Write, decode};
@@ -14,7 +17,7 @@ const GAP_BYTES: u64 = 8 << 10;
 const READ_BYTES: u64 = 2 << 20;
 
 /// A run's `writes`, inside a flushed record.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Extent {
     pub first: Seq,
     pub count: u32,
@@ -56,6 +59,26 @@ impl Extent {
     pub(crate) fn starting_at(&self, disk: &Disk, first: Seq) -> Result<Self> {
         let run = skip(self.read(disk)?, first - self.first)?;
         Ok(Self::of(&run, first, self.at.plus(self.len - run.writes.len() as u32)))
+    }
+}
+
+impl BorshSerialize for Extent {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let numbers = [self.first, self.count.into(), self.time.0, self.at.0, self.len.into()];
+        (numbers.map(Varint), self.crc).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Extent {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        Ok(Self {
+            first: Varint::read(reader)?,
+            count: Varint::read(reader)?,
+            time: Time(Varint::read(reader)?),
+            at: Pos(Varint::read(reader)?),
+            len: Varint::read(reader)?,
+            crc: u32::deserialize_reader(reader)?,
+        })
     }
 }
 

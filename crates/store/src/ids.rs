@@ -1,144 +1,165 @@
-//! The IDs of saved writes.
+//! The IDs of saved writes. They are searched where they lie, and never loaded.
 //!
-//! Automatic IDs are many and seldom asked for, so an update packs those of one bucket into one
-//! sorted list. A long list goes to the annex, where it is written once, and the index holds only
-//! its place. A named ID is looked up before every use, and is nearly always absent, so it has a
-//! row of its own, which the index's filters can rule out.
+//! An ID is a row of its own, which the index's filters can rule out. A busy namespace's automatic IDs
+//! are too many for that, and seldom asked for. So an update sorts those of one bucket into a list in
+//! the annex, where it is written once, and a row holds only the list's pages and its filter.
 
-use crate::rows::{self, Key, Kind, Shelf, Step, Summary, go_on_if};
-use crate::{Disk, Extent, Pos, Result, View, extent};
-use bytes::Bytes;
+use crate::rows::{self, Key, Kind, Shelf, Step, go_on_if};
+use crate::summary::Summary;
+use crate::varint::Varint;
+use crate::walk::Listed;
+use crate::{Disk, Extent, Pos, Result, extent, filter};
 use keelway_format::{Bucket, Fingerprint, IdKey, NsId, Run, Seen, Time, decode, encode_into};
 use keelway_marks::mark;
-use std::collections::BTreeMap;
-use std::ops::{ControlFlow, RangeInclusive};
 
-/// A fingerprint and a [`Seen`].
-const PACKED_BYTES: usize = 48;
+/// A fingerprint and a [`Seen`], as the annex holds them.
+pub(crate) const PACKED_BYTES: usize = 48;
 const IDS_PER_LIST: usize = 16_384;
+/// A search reads one page of a list.
+const IDS_PER_PAGE: usize = 128;
 /// A longer list goes to the annex.
-const IDS_PER_ROW: usize = 10;
+const IDS_IN_ROWS: usize = 10;
 /// An update with fewer IDs for a namespace does not pay for a flush of the annex.
 const ANNEX_IDS: usize = 64;
 
+fn row_key(shelf: Shelf, id: &IdKey) -> Key {
+    match id.bucket {
+        None => Key::shelf(shelf, Kind::Named).bytes(&id.fingerprint.0),
+        Some(bucket) => Key::shelf(shelf, Kind::Automatic).number(bucket.0).bytes(&id.fingerprint.0),
+    }
+}
+
+fn seen_in(row: &[u8]) -> Result<Seen> {
+    let (Varint(seq), content) = decode(row)?;
+    Ok(Seen { seq, content })
+}
+
+/// The halves of a fingerprint. Lists are sorted by the first, and filtered by the second.
+fn halves(fingerprint: &[u8]) -> [u64; 2] {
+    let (halves, _) = fingerprint.as_chunks();
+    [u64::from_be_bytes(halves[0]), u64::from_be_bytes(halves[1])]
+}
+
+/// Gives each ID a row.
+pub(crate) fn put_rows(step: &mut Step, shelf: Shelf, ids: &[(IdKey, Seen)]) {
+    for (id, seen) in ids {
+        step.put(row_key(shelf, id), &(Varint(seen.seq), seen.content));
+    }
+}
+
 /// Moves the summary's IDs to its shelf.
-pub(crate) fn shelve(step: &mut Step, summary: &mut Summary) {
+pub(crate) fn shelve(step: &mut Step, summary: &mut Summary, shelf: Shelf) {
     let mut ids = std::mem::take(&mut summary.ids);
     ids.sort_unstable_by_key(|(key, _)| (key.bucket, u128::from_be_bytes(key.fingerprint.0)));
     let may_annex = ids.len() >= ANNEX_IDS;
     for ids in ids.chunk_by(|a, b| a.0.bucket == b.0.bucket).flat_map(|ids| ids.chunks(IDS_PER_LIST)) {
-        let Some(bucket) = ids[0].0.bucket else {
-            for (key, seen) in ids {
-                let key = step.shelf_key(summary, Kind::Named).bytes(&key.fingerprint.0);
-                step.put(key, seen);
-            }
+        let after = Bucket(ids[0].0.bucket.map_or(0, |bucket| bucket.0.saturating_add(1)));
+        summary.shelved_until = summary.shelved_until.max(after);
+        let Some(bucket) = ids[0].0.bucket.filter(|_| may_annex && ids.len() > IDS_IN_ROWS) else {
+            put_rows(step, shelf, ids);
             continue;
         };
+        mark("store.ids_annexed");
+        summary.annexed_until = summary.annexed_until.max(after);
         let mut list = Vec::with_capacity(ids.len() * PACKED_BYTES);
-        for (key, seen) in ids {
-            encode_into(&(key.fingerprint, seen), &mut list);
-        }
-        let kind = if may_annex && ids.len() > IDS_PER_ROW { Kind::Annexed } else { Kind::Automatic };
+        ids.iter().for_each(|(key, seen)| encode_into(&(key.fingerprint, seen), &mut list));
         let serial = [step.state.step, step.changes.len() as u64].map(u64::to_be_bytes);
-        let key = step.shelf_key(summary, kind).number(bucket.0).bytes(serial.as_flattened());
-        if kind == Kind::Annexed {
-            mark("store.ids_annexed");
-            let run = Run { time: Time(0), count: ids.len() as u32, writes: list.into() };
-            let mut extent = Extent::of(&run, 0, Pos(0));
-            step.annex(&mut extent, &run.writes);
-            step.put(key, &[extent][..]);
-        } else {
-            step.changes.insert(key.0, Some(list));
-        }
-        summary.last_shelved_bucket = summary.last_shelved_bucket.max(Some(bucket));
+        let row = list_row(list.into(), |page, bytes| step.annex(page, bytes));
+        step.put(Key::shelf(shelf, Kind::Annexed).number(bucket.0).bytes(serial.as_flattened()), &row);
     }
 }
 
-/// The packed IDs that a row of either kind stands for.
-fn list(disk: &Disk, key: &[u8], row: &[u8]) -> Result<Bytes> {
-    match Key::on_shelf(key) {
-        Some((_, Kind::Annexed)) => Ok(decode::<(u32, Extent)>(row)?.1.read(disk)?.writes),
-        _ => Ok(Bytes::copy_from_slice(row)),
+/// The row for a sorted list, whose pages `place` must each give a place. A page's `first` is the
+/// first half of its last fingerprint.
+pub(crate) fn list_row(list: bytes::Bytes, mut place: impl FnMut(&mut Extent, &[u8])) -> Listed {
+    let mut row = Listed::default();
+    for bytes in list.chunks(IDS_PER_PAGE * PACKED_BYTES) {
+        let (ids, _) = bytes.as_chunks::<PACKED_BYTES>();
+        let run = Run { time: Time(0), count: ids.len() as u32, writes: list.slice_ref(bytes) };
+        let mut page = Extent::of(&run, ids.last().map_or(0, |last| halves(last)[0]), Pos(0));
+        place(&mut page, bytes);
+        row.extents.push(page);
     }
+    filter::build(list.as_chunks::<PACKED_BYTES>().0.iter().map(|id| halves(id)[1]), &mut row.filter);
+    row
 }
 
-/// Adds the automatic IDs that a row stands for, and returns their packed length.
-pub(crate) fn unpack(disk: &Disk, key: &[u8], row: &[u8], ids: &mut Vec<(IdKey, Seen)>) -> Result<usize> {
-    let (_shelf_key, bucket, _serial): ([u8; Key::SHELF_BYTES], [u8; 8], [u8; 16]) = decode(key)?;
-    let (bucket, list) = (Some(Bucket(u64::from_be_bytes(bucket))), list(disk, key, row)?);
-    for packed in list.chunks(PACKED_BYTES) {
-        let (fingerprint, seen) = decode(packed)?;
-        ids.push((IdKey { bucket, fingerprint }, seen));
+/// The IDs in a list of that bucket.
+pub(crate) fn unpack(list: &[u8], bucket: Bucket) -> Result<Vec<(IdKey, Seen)>> {
+    let unpack = |packed| {
+        decode(packed).map(|(fingerprint, seen)| (IdKey { bucket: Some(bucket), fingerprint }, seen))
+    };
+    Ok(list.chunks(PACKED_BYTES).map(unpack).collect::<Result<_, _>>()?)
+}
+
+/// The IDs that a row on a shelf stands for.
+pub(crate) fn in_row(disk: &Disk, kind: Kind, key: &[u8], row: &[u8]) -> Result<Vec<(IdKey, Seen)>> {
+    let rest = &key[Key::SHELF_BYTES..];
+    if kind == Kind::Named {
+        return Ok(vec![(IdKey { bucket: None, fingerprint: decode(rest)? }, seen_in(row)?)]);
     }
-    Ok(list.len())
-}
-
-/// Visits the rows of both kinds in those buckets.
-fn scan_buckets(
-    view: &dyn View,
-    shelf: Shelf,
-    buckets: RangeInclusive<u64>,
-    mut visit: impl FnMut(&[u8], &[u8]) -> Result<ControlFlow<()>>,
-) -> Result<()> {
-    [Kind::Annexed, Kind::Automatic].into_iter().try_for_each(|kind| {
-        let key = Key::shelf(shelf, kind);
-        rows::scan(view, key.clone().number(*buckets.start()), key.number(*buckets.end()).last(), &mut visit)
-    })
-}
-
-/// The automatic IDs in the buckets from `horizon` on.
-pub(crate) fn recent(
-    disk: &Disk,
-    view: &dyn View,
-    summary: &Summary,
-    horizon: Bucket,
-) -> Result<Vec<(IdKey, Seen)>> {
+    let (bucket, fingerprint): ([u8; 8], Fingerprint) = decode(rest)?;
+    let bucket = Bucket(u64::from_be_bytes(bucket));
+    if kind == Kind::Automatic {
+        return Ok(vec![(IdKey { bucket: Some(bucket), fingerprint }, seen_in(row)?)]);
+    }
     let mut ids = Vec::new();
-    if let Some(shelf) = summary.shelf
-        && summary.last_shelved_bucket >= Some(horizon)
-    {
-        scan_buckets(view, shelf, horizon.0..=u64::MAX, |key, row| {
-            unpack(disk, key, row, &mut ids).map(|_| go_on_if(true))
-        })?;
+    for page in extent::read_all(disk, &decode::<Listed>(row)?.extents)? {
+        ids.extend(unpack(&page.writes, bucket)?);
     }
-    ids.extend(summary.ids.iter().filter(|(key, _)| key.bucket >= Some(horizon)));
-    // An unfinished copy of remains may have left IDs of entries that are not here yet.
-    ids.retain(|(_, seen)| seen.seq <= summary.tree.size());
     Ok(ids)
 }
 
-/// What the index knows of each ID, in the order of `keys`.
-pub fn find_ids(disk: &Disk, ns: NsId, keys: &[IdKey]) -> Result<Vec<Option<Seen>>> {
+/// What the index knows of each ID, in the order of `ids`.
+pub fn find_ids(disk: &Disk, ns: NsId, ids: &[IdKey]) -> Result<Vec<Option<Seen>>> {
     extent::with_view(disk, |view| {
         let summary = Summary::read(view, ns)?;
-        let in_summary = |key| summary.ids.iter().find(|(held, _)| held == key).map(|(_, seen)| *seen);
-        let mut found: Vec<Option<Seen>> = keys.iter().map(in_summary).collect();
+        let in_summary = |id| summary.ids.iter().find(|(held, _)| held == id).map(|(_, seen)| *seen);
+        let mut found: Vec<Option<Seen>> = ids.iter().map(in_summary).collect();
         let Some(shelf) = summary.shelf else { return Ok(found) };
 
-        let mut by_bucket: BTreeMap<Bucket, Vec<(Fingerprint, &mut Option<Seen>)>> = BTreeMap::new();
-        for (key, seen) in keys.iter().zip(&mut found).filter(|(_, seen)| seen.is_none()) {
-            match key.bucket {
-                None => *seen = rows::get(view, Key::shelf(shelf, Kind::Named).bytes(&key.fingerprint.0))?,
-                Some(_) if key.bucket > summary.last_shelved_bucket => {}
-                Some(bucket) => by_bucket.entry(bucket).or_default().push((key.fingerprint, seen)),
+        let may_be_shelved = |(id, seen): &(&IdKey, &mut Option<Seen>)| {
+            seen.is_none() && id.bucket.is_none_or(|bucket| bucket < summary.shelved_until)
+        };
+        let mut wanted: Vec<_> = ids.iter().zip(&mut found).filter(may_be_shelved).collect();
+        // The order of their rows.
+        wanted.sort_by_cached_key(|(id, _)| (id.bucket.is_none(), id.bucket, halves(&id.fingerprint.0)));
+        let keys: Vec<Key> = wanted.iter().map(|(id, _)| row_key(shelf, id)).collect();
+        for ((_, seen), row) in wanted.iter_mut().zip(rows::get_many(view, &keys)?) {
+            **seen = row.as_deref().map(seen_in).transpose()?;
+        }
+        wanted.retain(|(_, seen)| seen.is_none());
+        for wanted in wanted.chunk_by_mut(|a, b| a.0.bucket == b.0.bucket) {
+            if let Some(bucket) = wanted[0].0.bucket.filter(|bucket| *bucket < summary.annexed_until) {
+                let first = Key::shelf(shelf, Kind::Annexed).number(bucket.0);
+                rows::scan(view, first.clone(), first.last(), |_, row| {
+                    search(disk, &decode(row)?, wanted).map(|()| go_on_if(true))
+                })?;
             }
         }
-        for (Bucket(bucket), mut wanted) in by_bucket {
-            scan_buckets(view, shelf, bucket..=bucket, |key, row| {
-                search(&list(disk, key, row)?, &mut wanted)
-            })?;
-        }
+        // An unfinished copy of remains may have left IDs of entries that are not here yet.
         Ok(found.into_iter().map(|seen| seen.filter(|seen| seen.seq <= summary.tree.size())).collect())
     })
 }
 
-/// Fills in those that the list holds, and goes on if any is still wanted.
-fn search(list: &[u8], wanted: &mut [(Fingerprint, &mut Option<Seen>)]) -> Result<ControlFlow<()>> {
-    let (packed, _) = list.as_chunks::<PACKED_BYTES>();
-    for (Fingerprint(wanted), seen) in &mut *wanted {
-        if let Ok(at) = packed.binary_search_by(|packed| packed[..wanted.len()].cmp(wanted)) {
-            **seen = Some(decode(&packed[at][wanted.len()..])?);
+/// Fills in those that the list holds.
+fn search(disk: &Disk, list: &Listed, wanted: &mut [(&IdKey, &mut Option<Seen>)]) -> Result<()> {
+    for (IdKey { fingerprint: Fingerprint(fingerprint), .. }, seen) in wanted {
+        let [order, hash] = halves(fingerprint);
+        if seen.is_some() || !filter::may_hold(&list.filter, hash) {
+            continue;
+        }
+        // Fingerprints that share their first half can lie on both sides of a page's end.
+        for page in &list.extents[list.extents.partition_point(|page| page.first < order)..] {
+            let bytes = page.read(disk)?.writes;
+            let (packed, _) = bytes.as_chunks::<PACKED_BYTES>();
+            if let Ok(at) = packed.binary_search_by(|packed| packed[..fingerprint.len()].cmp(fingerprint)) {
+                **seen = Some(decode(&packed[at][fingerprint.len()..])?);
+            }
+            if page.first > order {
+                break;
+            }
         }
     }
-    Ok(go_on_if(wanted.iter().any(|(_, seen)| seen.is_none())))
+    Ok(())
 }

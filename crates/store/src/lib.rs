@@ -10,17 +10,20 @@
 //!
 //! - What a flush or [`open`] has returned is durable.
 //! - A torn tail is cut. Damage to bytes that are known to have been flushed is an error.
-//! - Every read of entries is checked against a checksum that is held in the index.
+//! - The journal is the index's only log. Any stop takes the index back to its last checkpoint.
+//! - Every byte that is read back is checked: the index's by its [`Tree`], and entries by the index.
 
 mod annex;
 mod cleaner;
 mod disk;
 mod error;
 mod extent;
+mod filter;
 mod ids;
 mod journal;
 #[cfg(feature = "memory")]
 pub mod memory;
+mod migration;
 mod namespace;
 mod note;
 mod page;
@@ -30,7 +33,10 @@ mod removal;
 mod rows;
 mod scrubber;
 mod segment;
+mod summary;
+mod tree;
 mod update;
+mod varint;
 mod walk;
 
 pub use cleaner::{Cleaner, SegmentUsage, Usage, usage};
@@ -39,6 +45,7 @@ pub use error::StoreError;
 pub use extent::Extent;
 pub use ids::find_ids;
 pub use journal::{Flush, Journal, RECORD_BYTES, read_record};
+pub use migration::migrate;
 pub use namespace::{Stored, list, load, read_policy, size};
 pub use note::renounce_start;
 pub use page::{Slice, TILE_LEVEL, read, read_runs};
@@ -47,6 +54,7 @@ pub use remains::{Remains, RemainsCursor, read_remains};
 pub use removal::{Removal, forget_some, retention_floor};
 pub use scrubber::Scrubber;
 pub use segment::{Pos, SEGMENT_BYTES, Segment};
+pub use tree::Tree;
 pub use update::{Growth, Update};
 
 type Result<T, E = StoreError> = std::result::Result<T, E>;

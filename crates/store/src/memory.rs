@@ -3,29 +3,38 @@
 //! A write to a segment is durable when it returns. To stop a node in the middle of one, call
 //! [`Memory::crash_after`] and run the job: its bytes are left written but not synced, and the job
 //! fails. Then [`Memory::crash`] or [`Memory::power_loss`] settles what becomes of them.
+//!
+//! The index is the real [`Tree`], on segments of its own. They share the journal's faults, but not its capacity.
 
-use crate::{Changes, Disk, Files, Index, Result, Segment, StoreError, View, Visit};
+use crate::{Changes, Disk, Files, Index, Result, Segment, StoreError, Tree, View};
 use bytes::Bytes;
 use rand::rngs::ChaCha8Rng;
 use rand::{RngExt, SeedableRng};
 use std::collections::BTreeMap;
-use std::ops::{Bound, RangeInclusive};
+use std::ops::{ControlFlow, Range};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 /// A torn write keeps or loses each piece of this size. Real sectors are larger, and tear less.
 const SECTOR_BYTES: usize = 64;
 
-type Rows = BTreeMap<Vec<u8>, Vec<u8>>;
+/// The host keeps both folders' segments in one map, under these numbers.
+const JOURNAL: Range<Segment> = Segment(0)..INDEX.start;
+const INDEX: Range<Segment> = Segment(1 << 63)..Segment(u64::MAX);
 
 /// One host's disk and notes. Clones share them.
 #[derive(Clone)]
-pub struct Memory(Arc<Mutex<Host>>);
+pub struct Memory {
+    host: Arc<Mutex<Host>>,
+    /// The folder that it shows as [`Files`].
+    folder: Range<Segment>,
+    /// The index, if the process that runs now has opened it.
+    tree: Arc<Mutex<Option<Arc<Tree>>>>,
+}
 
-/// A deep copy of a disk, without the notes.
+/// A deep copy of a disk, without the notes or what the index holds only in memory.
 #[derive(Clone, Default)]
 pub struct Backup {
     segments: BTreeMap<Segment, Vec<u8>>,
-    rows: Arc<Rows>,
 }
 
 #[derive(Default)]
@@ -34,8 +43,6 @@ struct Host {
     notes: BTreeMap<String, Vec<u8>>,
     /// Writes that were never synced, with the bytes that the device holds in their place.
     unsynced_bytes: Vec<(Segment, usize, Vec<u8>)>,
-    /// What undoes each index write since the last synced one.
-    unsynced_rows: Vec<Changes>,
     segment_bytes: u32,
     capacity_bytes: u64,
     is_failing: bool,
@@ -57,7 +64,8 @@ impl Memory {
     }
 
     pub fn with_segment_bytes(segment_bytes: u32) -> Self {
-        Self(Arc::new(Mutex::new(Host { segment_bytes, capacity_bytes: u64::MAX, ..Host::default() })))
+        let host = Host { segment_bytes, capacity_bytes: u64::MAX, ..Host::default() };
+        Self { host: Arc::new(Mutex::new(host)), folder: JOURNAL, tree: Arc::default() }
     }
 
     pub fn disk(&self) -> Disk {
@@ -65,7 +73,34 @@ impl Memory {
     }
 
     fn host(&self) -> MutexGuard<'_, Host> {
-        self.0.lock().expect("nothing panics while it holds the disk")
+        self.host.lock().expect("nothing panics while it holds the disk")
+    }
+
+    /// The same host, showing the index's folder.
+    pub fn index_files(&self) -> Self {
+        Self { host: self.host.clone(), folder: INDEX, tree: Arc::default() }
+    }
+
+    fn open_tree(&self) -> MutexGuard<'_, Option<Arc<Tree>>> {
+        self.tree.lock().expect("nothing panics while it holds the index")
+    }
+
+    fn tree(&self) -> Result<Arc<Tree>> {
+        match &mut *self.open_tree() {
+            Some(tree) => Ok(tree.clone()),
+            closed => Ok(closed.insert(Arc::new(Tree::open(Arc::new(self.index_files()))?)).clone()),
+        }
+    }
+
+    /// The segment's number in the host's map.
+    fn place(&self, segment: Segment) -> Segment {
+        Segment(self.folder.start.0 + segment.0)
+    }
+
+    fn check_room(&self, host: &Host, bytes: usize) -> Result<()> {
+        let is_limited = self.folder == JOURNAL && host.capacity_bytes < u64::MAX;
+        let is_full = is_limited && host.used_bytes(JOURNAL) + bytes as u64 > host.capacity_bytes;
+        if is_full { Err(StoreError::Full) } else { Ok(()) }
     }
 
     pub fn backup(&self) -> Backup {
@@ -74,10 +109,10 @@ impl Memory {
 
     /// Replaces the disk's contents, and leaves the host's notes. The default backup wipes it.
     pub fn restore(&self, backup: &Backup) {
+        *self.open_tree() = None;
         let mut host = self.host();
         host.data = backup.clone();
         host.unsynced_bytes.clear();
-        host.unsynced_rows.clear();
     }
 
     /// Lets `changes` more changes to segments, rows or notes succeed. The next is left half done,
@@ -86,14 +121,15 @@ impl Memory {
         self.host().changes_left = Some(changes);
     }
 
-    /// The process has died. The kernel keeps all that it was given, synced or not.
+    /// The process has died. The kernel keeps all that it was given, synced or not. The index
+    /// falls back to its last checkpoint.
     pub fn crash(&self) {
+        *self.open_tree() = None;
         let mut host = self.host();
         (host.changes_left, host.is_dead) = (None, false);
     }
 
-    /// Loses or tears unsynced bytes, drops some of the latest unsynced index writes, and deletes
-    /// the notes.
+    /// As [`Memory::crash`], and also loses or tears unsynced bytes, and deletes the notes.
     pub fn power_loss(&self, seed: u64) {
         self.crash();
         let (host, mut rng) = (&mut *self.host(), ChaCha8Rng::seed_from_u64(seed));
@@ -110,21 +146,16 @@ impl Memory {
                 }
             }
         }
-        let undos = std::mem::take(&mut host.unsynced_rows);
-        let kept = rng.random_range(0..=undos.len());
-        for undo in undos.into_iter().skip(kept).rev() {
-            host.apply(undo);
-        }
     }
 
     /// Flips one bit in some segment, if there is one, and returns its place.
     pub fn flip_bit(&self, seed: u64) -> Option<crate::Pos> {
         let (mut host, mut rng) = (self.host(), ChaCha8Rng::seed_from_u64(seed));
-        let mut offset = rng.random_range(0..host.used_bytes().max(1)) as usize;
-        for (segment, bytes) in &mut host.data.segments {
+        let mut offset = rng.random_range(0..host.used_bytes(self.folder.clone()).max(1)) as usize;
+        for (segment, bytes) in host.data.segments.range_mut(self.folder.clone()) {
             if let Some(byte) = bytes.get_mut(offset) {
                 *byte ^= 1 << rng.random_range(0..8);
-                return Some(segment.at(offset as u32));
+                return Some(Segment(segment.0 - self.folder.start.0).at(offset as u32));
             }
             offset -= bytes.len();
         }
@@ -136,18 +167,26 @@ impl Memory {
         self.host().is_failing = is_failing;
     }
 
-    /// Limits the bytes in all segments together.
+    /// Limits the bytes in the journal's segments together.
     pub fn set_capacity(&self, capacity_bytes: u64) {
         self.host().capacity_bytes = capacity_bytes;
     }
 
-    /// The bytes in all segments together.
+    /// The bytes in the folder's segments together.
     pub fn used_bytes(&self) -> u64 {
-        self.host().used_bytes()
+        self.host().used_bytes(self.folder.clone())
     }
 
     pub fn row_count(&self) -> usize {
-        self.host().data.rows.len()
+        let mut count = 0;
+        let mut visit = |_: &[u8], _: &[u8]| {
+            count += 1;
+            Ok(ControlFlow::Continue(()))
+        };
+        self.view()
+            .and_then(|view| view.scan(&[][..]..=&[u8::MAX][..], &mut visit))
+            .expect("the index is sound");
+        count
     }
 
     /// Makes a change that happens either wholly or not at all.
@@ -161,17 +200,12 @@ impl Memory {
 }
 
 impl Host {
-    fn used_bytes(&self) -> u64 {
-        self.data.segments.values().map(|bytes| bytes.len() as u64).sum()
+    fn used_bytes(&self, folder: Range<Segment>) -> u64 {
+        self.data.segments.range(folder).map(|(_, bytes)| bytes.len() as u64).sum()
     }
 
     fn check_alive(&self) -> Result<()> {
         if self.is_dead { Err(StoreError::Io("the process has crashed".into())) } else { Ok(()) }
-    }
-
-    fn check_room(&self, bytes: usize) -> Result<()> {
-        let fits = self.capacity_bytes == u64::MAX || self.used_bytes() + bytes as u64 <= self.capacity_bytes;
-        if fits { Ok(()) } else { Err(StoreError::Full) }
     }
 
     /// Fails if the process died before this change. It may die during it.
@@ -181,16 +215,6 @@ impl Host {
         self.changes_left = self.changes_left.and_then(|left| left.checked_sub(1));
         Ok(())
     }
-
-    /// Returns the changes that undo these.
-    fn apply(&mut self, changes: Changes) -> Changes {
-        let rows = Arc::make_mut(&mut self.data.rows);
-        let apply = |(key, value): (Vec<u8>, _)| match value {
-            Some(value) => (key.clone(), rows.insert(key, value)),
-            None => (key.clone(), rows.remove(&key)),
-        };
-        changes.into_iter().map(apply).collect()
-    }
 }
 
 impl Files for Memory {
@@ -199,20 +223,23 @@ impl Files for Memory {
     }
 
     fn list(&self) -> Result<Vec<(Segment, u32)>> {
-        Ok(self.host().data.segments.iter().map(|(segment, bytes)| (*segment, bytes.len() as u32)).collect())
+        let listed = |(place, bytes): (&Segment, &Vec<u8>)| {
+            (Segment(place.0 - self.folder.start.0), bytes.len() as u32)
+        };
+        Ok(self.host().data.segments.range(self.folder.clone()).map(listed).collect())
     }
 
     fn create(&self, segment: Segment, bytes: &[u8]) -> Result<()> {
-        self.host().check_room(bytes.len())?;
-        self.change(|host| drop(host.data.segments.insert(segment, bytes.to_vec())))
+        self.check_room(&self.host(), bytes.len())?;
+        self.change(|host| drop(host.data.segments.insert(self.place(segment), bytes.to_vec())))
     }
 
     fn write(&self, segment: Segment, offset: u32, bytes: &[u8]) -> Result<()> {
-        let host = &mut *self.host();
+        let (host, segment) = (&mut *self.host(), self.place(segment));
         host.begin_change()?;
         let range = offset as usize..offset as usize + bytes.len();
         let len = host.data.segments.get(&segment).ok_or(StoreError::Io("no such segment".into()))?.len();
-        host.check_room(range.end.saturating_sub(len))?;
+        self.check_room(host, range.end.saturating_sub(len))?;
         let file = host.data.segments.entry(segment).or_default();
         file.resize(len.max(range.end), 0);
         let old = file[range.clone()].to_vec();
@@ -231,22 +258,27 @@ impl Files for Memory {
 
     fn read(&self, segment: Segment, offset: u32, len: u32) -> Result<Option<Bytes>> {
         let (host, range) = (self.host(), offset as usize..offset as usize + len as usize);
-        Ok(host.data.segments.get(&segment).and_then(|bytes| bytes.get(range)).map(Bytes::copy_from_slice))
+        Ok(host
+            .data
+            .segments
+            .get(&self.place(segment))
+            .and_then(|bytes| bytes.get(range))
+            .map(Bytes::copy_from_slice))
     }
 
     fn truncate(&self, segment: Segment, len: u32) -> Result<()> {
         self.change(|host| {
-            host.data.segments.get_mut(&segment).map_or((), |file| file.truncate(len as usize))
+            host.data.segments.get_mut(&self.place(segment)).map_or((), |file| file.truncate(len as usize))
         })
     }
 
     fn remove(&self, segment: Segment) -> Result<()> {
-        self.change(|host| drop(host.data.segments.remove(&segment)))
+        self.change(|host| drop(host.data.segments.remove(&self.place(segment))))
     }
 
     fn free_bytes(&self) -> Result<u64> {
         let host = self.host();
-        Ok(host.capacity_bytes.saturating_sub(host.used_bytes()))
+        Ok(host.capacity_bytes.saturating_sub(host.used_bytes(JOURNAL)))
     }
 
     fn note(&self, name: &str) -> Result<Option<Vec<u8>>> {
@@ -264,35 +296,23 @@ impl Files for Memory {
 
 impl Index for Memory {
     fn view(&self) -> Result<Arc<dyn View + '_>> {
-        Ok(self.host().data.rows.clone())
+        Ok(self.tree()?.latest())
     }
 
     fn write(&self, changes: Changes, sync: bool) -> Result<()> {
-        let mut host = self.host();
-        host.begin_change()?;
-        let undo = host.apply(changes);
-        host.unsynced_rows.push(undo);
-        host.check_alive()?;
-        if sync {
-            host.unsynced_rows.clear();
-        }
-        Ok(())
-    }
-}
-
-impl View for Rows {
-    fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>> {
-        Ok(Rows::get(self, key).cloned())
+        self.change(|_| ())?;
+        self.tree()?.write(changes, sync)
     }
 
-    fn scan(&self, keys: RangeInclusive<&[u8]>, visit: &mut Visit) -> Result<()> {
-        for (key, value) in
-            self.range::<[u8], _>((Bound::Included(*keys.start()), Bound::Included(*keys.end())))
-        {
-            if visit(key, value)?.is_break() {
-                break;
-            }
-        }
-        Ok(())
+    fn begin_checkpoint(&self) -> Result<()> {
+        self.tree()?.begin_checkpoint()
+    }
+
+    fn needs_tending(&self) -> bool {
+        self.tree().is_ok_and(|tree| tree.needs_tending())
+    }
+
+    fn tend(&self) -> Result<()> {
+        self.tree()?.tend()
     }
 }

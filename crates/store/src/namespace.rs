@@ -1,59 +1,70 @@
 //! What the index knows of namespaces.
 
-use crate::rows::{self, Key, Kind, Summary, go_on_if};
-use crate::{Disk, Result, View, extent, ids};
+use crate::rows::{self, Key, Kind, go_on_if};
+use crate::summary::Summary;
+use crate::{Disk, Result, StoreError, View, extent};
 use keelway_format::limits::PAGE_BYTES;
 use keelway_format::{Bucket, Entry, Frontier, IdKey, NsId, Seen, Seq, Time, decode};
 use std::ops::RangeInclusive;
 
-/// All that it takes to judge a namespace's next write.
+/// All that it takes to judge a namespace's next write, if its ID is automatic and newer than those before.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Stored {
     /// Empty if the namespace is absent.
     pub tree: Frontier,
     pub policy: Vec<Entry>,
-    /// The automatic IDs in the buckets from the horizon on, in no given order.
+    /// An automatic ID in an earlier bucket must be looked up.
+    pub horizon: Bucket,
+    /// All the automatic IDs in the buckets from the horizon on. They are a few at most.
     pub recent: Vec<(IdKey, Seen)>,
 }
 
-/// For a quiet or absent namespace this reads one row.
+/// Reads the namespace's summary and policy entries. The horizon that it returns is no earlier than `horizon`.
 pub fn load(disk: &Disk, ns: NsId, horizon: Bucket) -> Result<Stored> {
     extent::with_view(disk, |view| {
         let mut summary = Summary::read(view, ns)?;
-        let recent = ids::recent(disk, view, &summary, horizon)?;
-        let (policy, _) = policy(disk, view, &mut summary, 1..=Seq::MAX, usize::MAX)?;
-        Ok(Stored { tree: summary.tree, policy, recent })
+        let (policy, _) = policy(disk, view, &summary, 1..=Seq::MAX, usize::MAX)?;
+        let horizon = horizon.max(summary.shelved_until);
+        summary.ids.retain(|(key, _)| key.bucket >= Some(horizon));
+        Ok(Stored { tree: summary.tree, policy, horizon, recent: summary.ids })
     })
 }
 
 /// About a page of the policy entries in `from..=size`, and whether that range has more.
 pub fn read_policy(disk: &Disk, ns: NsId, from: Seq, size: Seq) -> Result<(Vec<Entry>, bool)> {
-    extent::with_view(disk, |view| policy(disk, view, &mut Summary::read(view, ns)?, from..=size, PAGE_BYTES))
+    extent::with_view(disk, |view| policy(disk, view, &Summary::read(view, ns)?, from..=size, PAGE_BYTES))
 }
 
 fn policy(
     disk: &Disk,
     view: &dyn View,
-    summary: &mut Summary,
+    summary: &Summary,
     seqs: RangeInclusive<Seq>,
     max_bytes: usize,
 ) -> Result<(Vec<Entry>, bool)> {
-    summary.fill_policy(disk)?;
+    // An unfinished copy of remains may have left entries past the end.
+    let seqs = *seqs.start()..=summary.tree.size().min(*seqs.end());
+    let Some(shelf) = summary.shelf else {
+        let entries = summary.tiny_policy(disk)?.into_iter().filter(|entry| seqs.contains(&entry.seq));
+        return Ok((entries.collect(), false));
+    };
     let (mut entries, mut bytes, mut more) = (Vec::new(), 0, false);
-    if let Some(shelf) = summary.shelf.filter(|_| summary.has_shelved_policy) {
-        let key = Key::shelf(shelf, Kind::Policy);
-        let last = summary.policy.first().map_or(summary.tree.size(), |entry| entry.seq - 1).min(*seqs.end());
-        rows::scan(view, key.clone().number(*seqs.start()), key.number(last), |_, row| {
-            more = bytes >= max_bytes;
-            if !more {
-                bytes += row.len();
-                entries.push(decode(row)?);
-            }
-            Ok(go_on_if(!more))
-        })?;
-    }
-    if !more {
-        entries.extend(summary.policy.drain(..).filter(|entry| seqs.contains(&entry.seq)));
+    let mut take = |row: &[u8]| {
+        more = bytes >= max_bytes;
+        if !more {
+            bytes += row.len();
+            entries.push(decode(row)?);
+        }
+        Result::<_>::Ok(go_on_if(!more))
+    };
+    let key = |seq: &Seq| Key::shelf(shelf, Kind::Policy).number(*seq);
+    if let Some(listed) = summary.listed_policy() {
+        let keys: Vec<Key> = listed.iter().filter(|seq| seqs.contains(seq)).map(key).collect();
+        for row in rows::get_many(view, &keys)? {
+            _ = take(&row.ok_or_else(|| StoreError::Damaged("the index has lost a policy entry".into()))?)?;
+        }
+    } else {
+        rows::scan(view, key(seqs.start()), key(seqs.end()), |_, row| take(row))?;
     }
     Ok((entries, more))
 }

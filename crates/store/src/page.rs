@@ -5,7 +5,8 @@
 //! The leaves of long entries are stored too, so that this stays cheap.
 
 use crate::extent::{self, skip, take};
-use crate::rows::{self, Key, Kind, Summary, go_on_if};
+use crate::rows::{self, Key, Kind, go_on_if};
+use crate::summary::Summary;
 use crate::{Disk, Result, StoreError, View};
 use keelway_format::limits::PAGE_BYTES;
 use keelway_format::{Frontier, Hash, NsId, Run, Seq, Subtree, decode, leaf_hash, subtrees};

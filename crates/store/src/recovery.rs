@@ -6,7 +6,7 @@
 use crate::note::{Flushed, Note, Synced};
 use crate::rows::{self, Key, State, Step};
 use crate::segment::{Frame, Header};
-use crate::{Disk, Journal, Pos, Result, Segment, StoreError};
+use crate::{Disk, Journal, Pos, Result, Segment, StoreError, cleaner};
 use bytes::Bytes;
 use keelway_format::DiskId;
 use keelway_marks::{mark, rule};
@@ -59,7 +59,7 @@ pub fn open(disk: &Disk, entropy: [u8; 16]) -> Result<Opened> {
     let (flushed, synced) = (Flushed::read(disk, disk_id)?, Synced::read(disk, disk_id)?);
     let step = Step::next(disk)?;
     let state = step.state.clone();
-    step.check_no_hole()?;
+    cleaner::check_none_missing(disk, &*step.view)?;
 
     let mut records = Vec::new();
     let tail = replay(disk, &state, &mut records)?;

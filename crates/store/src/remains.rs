@@ -4,8 +4,8 @@
 //! once, but they count only when the last has moved the namespace's size past them. So a copy may
 //! be abandoned at any point, and begun again from any node.
 
-use crate::rows::{self, Key, Kind, Shelf, Step, Summary, go_on_if};
-use crate::update::shelve_policy;
+use crate::rows::{self, Key, Kind, Shelf, Step, go_on_if};
+use crate::summary::Summary;
 use crate::{Disk, Removal, Result, StoreError, View, extent, ids, removal};
 use borsh::{BorshDeserialize, BorshSerialize};
 use keelway_format::limits::PAGE_BYTES;
@@ -20,6 +20,7 @@ pub struct Remains {
     pub tree: Frontier,
     /// No earlier than the last of them.
     pub time: Time,
+    /// In order, and after those of earlier parts.
     pub policy: Vec<Entry>,
     pub ids: Vec<(IdKey, Seen)>,
     /// None in the last part.
@@ -47,15 +48,15 @@ fn read_part(
     from: Seq,
     cursor: Option<RemainsCursor>,
 ) -> Result<Remains> {
-    let Summary { time, trimmed, shelf, policy, ids, .. } = Summary::read(view, ns)?;
-    let mut part = Remains { ns, tree: trimmed, time, policy, ids, next: None };
+    let Summary { time, trimmed, shelf, ids, .. } = Summary::read(view, ns)?;
+    let mut part = Remains { ns, tree: trimmed, time, policy: Vec::new(), ids, next: None };
     let mut resume = Vec::new();
     if let Some(cursor) = cursor {
         if Some(cursor.shelf) != shelf || cursor.tree.size() > part.tree.size() {
             return Err(StoreError::Absent(format!("that copy of namespace {ns} any more")));
         }
-        // The summary's own lists went with the first part.
-        (part.tree, part.policy, part.ids, resume) = (cursor.tree, Vec::new(), Vec::new(), cursor.key);
+        // The summary's own IDs went with the first part.
+        (part.tree, part.ids, resume) = (cursor.tree, Vec::new(), cursor.key);
     }
     if let Some(shelf) = shelf {
         let first = Key(resume.max(Key::shelf(shelf, Kind::Annexed).0));
@@ -68,14 +69,12 @@ fn read_part(
             bytes += key.len() + row.len();
             match Key::on_shelf(key) {
                 Some((_, Kind::Policy)) => part.policy.push(decode(row)?),
-                Some((_, Kind::Tiles)) => {}
-                Some((_, Kind::Automatic | Kind::Annexed)) => {
-                    bytes += ids::unpack(disk, key, row, &mut part.ids)?
-                }
-                _ if !rule("store.remains_keep_named_ids") => {}
-                _ => {
-                    let fingerprint = decode(&key[Key::SHELF_BYTES..])?;
-                    part.ids.push((IdKey { bucket: None, fingerprint }, decode(row)?));
+                None | Some((_, Kind::Extents | Kind::Tiles)) => {}
+                Some((_, Kind::Named)) if !rule("store.remains_keep_named_ids") => {}
+                Some((_, kind)) => {
+                    let ids = ids::in_row(disk, kind, key, row)?;
+                    bytes += if kind == Kind::Annexed { ids.len() * ids::PACKED_BYTES } else { 0 };
+                    part.ids.extend(ids);
                 }
             }
             Ok(go_on_if(true))
@@ -99,10 +98,10 @@ impl Remains {
         }
         self.keep_from(size + 1);
         // On the shelf, a repeat does no harm, and order does not matter.
-        summary.policy.extend(self.policy);
-        shelve_policy(step, summary);
+        let shelf = summary.shelve(step)?;
+        summary.shelve_policy(step, shelf, self.policy);
         summary.ids.extend(self.ids);
-        ids::shelve(step, summary);
+        ids::shelve(step, summary, shelf);
         if self.next.is_some() {
             return Ok(size);
         }

@@ -5,7 +5,9 @@
 
 use crate::namespace::scan_summaries;
 use crate::page::Reader;
-use crate::rows::{self, Budget, Key, Kind, Shelf, Step, Summary, go_on_if};
+use crate::rows::{self, Budget, Key, Kind, Shelf, Step, go_on_if};
+use crate::summary::Summary;
+use crate::walk::Listed;
 use crate::{Disk, Extent, Result, extent};
 use keelway_format::{NsId, Prefix, Retention, Seq, Time, decode};
 use std::ops::RangeInclusive;
@@ -110,7 +112,7 @@ fn empty_shelf(step: &mut Step, shelf: Shelf, budget: &mut Budget) -> Result<()>
     let (first, last) = (Key::shelf(shelf, Kind::Extents), Key::shelf(shelf, Kind::Named).last());
     rows::scan(&*step.view.clone(), first, last, |key, row| {
         if Key::on_shelf(key).is_some_and(|(_, kind)| kind.holds_extents()) {
-            decode::<Vec<Extent>>(row)?.iter().for_each(|extent| step.release(extent));
+            decode::<Listed>(row)?.extents.iter().for_each(|extent| step.release(extent));
         }
         step.delete(Key(key.into()));
         Ok(budget.spend(row.len()))
@@ -127,30 +129,28 @@ fn trim(step: &mut Step, ns: NsId, floor: Seq, budget: &mut Budget) -> Result<()
         step.delete(Key::trim(ns));
         return Ok(());
     };
-    summary.fill_policy(step.disk)?;
+    let shelf = summary.shelve(step)?;
     let size = floor.saturating_sub(1).clamp(summary.trimmed.size(), summary.tree.size());
     summary.trimmed = Reader::new(step.disk, &*view, ns, &summary).tree(size)?;
     summary.bytes -= trim_list(step, &mut summary.extents, size)?;
-    if let Some(shelf) = summary.shelf {
-        let key = Key::shelf(shelf, Kind::Extents);
-        rows::scan(&*view, key.clone(), key.last(), |key, row| {
-            let mut extents: Vec<Extent> = decode(row)?;
-            let freed = trim_list(step, &mut extents, size)?;
-            summary.bytes -= freed;
-            if extents.is_empty() {
-                step.delete(Key(key.into()));
-                return Ok(budget.spend(row.len()));
-            } else if freed > 0 {
-                step.put(Key(key.into()), &extents);
-            }
-            Ok(go_on_if(false))
-        })?;
-        let key = Key::shelf(shelf, Kind::Tiles);
-        rows::scan(&*view, key.clone(), key.number(size).last(), |key, row| {
+    let key = Key::shelf(shelf, Kind::Extents);
+    rows::scan(&*view, key.clone(), key.last(), |key, row| {
+        let mut extents: Vec<Extent> = decode(row)?;
+        let freed = trim_list(step, &mut extents, size)?;
+        summary.bytes -= freed;
+        if extents.is_empty() {
             step.delete(Key(key.into()));
-            Ok(budget.spend(row.len()))
-        })?;
-    }
+            return Ok(budget.spend(row.len()));
+        } else if freed > 0 {
+            step.put(Key(key.into()), &extents);
+        }
+        Ok(go_on_if(false))
+    })?;
+    let key = Key::shelf(shelf, Kind::Tiles);
+    rows::scan(&*view, key.clone(), key.number(size).last(), |key, row| {
+        step.delete(Key(key.into()));
+        Ok(budget.spend(row.len()))
+    })?;
     step.put(Key::summary(ns), &summary);
     if budget.is_left() {
         step.delete(Key::trim(ns));

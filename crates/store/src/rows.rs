@@ -1,15 +1,14 @@
 //! The index's rows, and the one way to change them.
 //!
-//! A quiet namespace is one row, its [`Summary`]. What outgrows the summary spills into rows that
-//! are keyed by the namespace's [`Shelf`], a short number that is never used twice. So forgetting a
-//! namespace is one deletion, and its other rows can be swept away later.
+//! A tiny namespace is one row, its summary. Any other also has rows that are keyed by its [`Shelf`],
+//! a short number that is never used twice. So forgetting a namespace is one deletion, and its other
+//! rows can be swept away later.
 
 use crate::annex::Annex;
 use crate::note::{Note, Synced};
-use crate::{Changes, Disk, Extent, Pos, Result, Segment, StoreError, View, extent};
+use crate::{Changes, Disk, Extent, Pos, Result, Segment, StoreError, View};
 use borsh::{BorshDeserialize, BorshSerialize};
-use keelway_format::{Bucket, DiskId, Entry, Frontier, IdKey, NsId, Seen, Seq, Time, decode, encode_into};
-use keelway_marks::rule;
+use keelway_format::{DiskId, NsId, decode, encode_into};
 use std::collections::BTreeMap;
 use std::ops::ControlFlow::{self, Continue};
 use std::sync::Arc;
@@ -22,13 +21,13 @@ pub(crate) struct Shelf(pub u64);
 pub(crate) enum Kind {
     /// The last entry's number: a list of extents.
     Extents,
-    /// A bucket and a serial number: a list of one extent, which holds automatic IDs, sorted.
+    /// A bucket and a serial number: the pages of a sorted list of automatic IDs, and its filter.
     Annexed,
     /// The last subtree's end and level: a list of subtrees' and leaves' hashes, in that order.
     Tiles,
     /// An entry's number: that policy entry.
     Policy,
-    /// A bucket and a serial number: automatic IDs, sorted.
+    /// A bucket and a fingerprint: that automatic ID.
     Automatic,
     /// A fingerprint: that named ID.
     Named,
@@ -54,13 +53,8 @@ impl Key {
         Self(key)
     }
 
-    fn state() -> Self {
+    pub fn state() -> Self {
         Self::table(b'a')
-    }
-
-    /// Each step puts its own link and deletes the one before.
-    fn link(step: u64) -> Self {
-        Self::table(b'b').number(step)
     }
 
     /// How many of a segment's bytes are in extents.
@@ -129,6 +123,11 @@ pub(crate) fn get<T: BorshDeserialize>(view: &dyn View, key: Key) -> Result<Opti
     Ok(view.get(&key.0)?.map(|value| decode(&value)).transpose()?)
 }
 
+/// The rows of `keys`, which must be in order.
+pub(crate) fn get_many(view: &dyn View, keys: &[Key]) -> Result<Vec<Option<Vec<u8>>>> {
+    view.get_many(&keys.iter().map(|key| &key.0[..]).collect::<Vec<_>>())
+}
+
 pub(crate) fn scan(
     view: &dyn View,
     first: Key,
@@ -140,65 +139,6 @@ pub(crate) fn scan(
 
 pub(crate) fn go_on_if(more: bool) -> ControlFlow<()> {
     if more { Continue(()) } else { ControlFlow::Break(()) }
-}
-
-/// A namespace's own row. Its lists hold the newest items, which follow any on its shelf.
-#[derive(Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Summary {
-    /// Of the last entry.
-    pub time: Time,
-    pub tree: Frontier,
-    /// The tree of the entries that have been trimmed.
-    pub trimmed: Frontier,
-    /// The bytes in all its extents.
-    pub bytes: u64,
-    /// Given with the first row that spills.
-    pub shelf: Option<Shelf>,
-    pub has_shelved_policy: bool,
-    pub last_shelved_bucket: Option<Bucket>,
-    pub extents: Vec<Extent>,
-    pub ids: Vec<(IdKey, Seen)>,
-    /// Empty in the row of a tiny namespace, until [`Summary::fill_policy`].
-    pub policy: Vec<Entry>,
-}
-
-impl Summary {
-    const TINY_BYTES: u64 = 1024;
-
-    /// An absent namespace's is empty.
-    pub fn read(view: &dyn View, ns: NsId) -> Result<Self> {
-        Ok(get(view, Key::summary(ns))?.unwrap_or_default())
-    }
-
-    /// Whether the whole log is so short that reading it is cheaper than storing its policy twice.
-    /// Only the accept function can tell which writes make redemptions, so a policy that has one is stored.
-    pub fn is_tiny(&self) -> bool {
-        self.shelf.is_none()
-            && self.trimmed.size() == 0
-            && self.bytes <= Self::TINY_BYTES
-            && !self.policy.iter().any(|entry| entry.write.is_redemption())
-    }
-
-    pub fn fill_policy(&mut self, disk: &Disk) -> Result<()> {
-        if self.is_tiny() {
-            self.policy.clear();
-            for (extent, run) in self.extents.iter().zip(extent::read_all(disk, &self.extents)?) {
-                let writes =
-                    (extent.first..).zip(run.decode()?).filter(|(_, write)| write.body.action.is_policy());
-                self.policy.extend(writes.map(|(seq, write)| Entry {
-                    seq,
-                    time: run.time,
-                    write: write.stripped(),
-                }));
-            }
-        }
-        Ok(())
-    }
-
-    /// The time and the size, without decoding the rest.
-    pub fn peek(mut row: &[u8]) -> Result<(Time, Seq)> {
-        BorshDeserialize::deserialize(&mut row).map_err(|_| StoreError::Damaged("a row is too short".into()))
-    }
 }
 
 /// The index's own row.
@@ -259,6 +199,8 @@ pub(crate) struct Step<'a> {
     pub view: Arc<dyn View + 'a>,
     pub state: State,
     pub changes: Changes,
+    /// Where each row is encoded, so that its own buffer is no longer than it.
+    row: Vec<u8>,
     live_change: BTreeMap<Segment, i64>,
     annex: Annex,
     annex_from: Option<Pos>,
@@ -275,43 +217,24 @@ impl<'a> Step<'a> {
         Ok(Self::new(disk, view, state))
     }
 
-    fn new(disk: &'a Disk, view: Arc<dyn View + 'a>, state: State) -> Self {
-        let (changes, live_change, annex) = Default::default();
-        Self { disk, view, annex_from: state.annex_end, state, changes, live_change, annex }
-    }
-
-    /// An index may drop damaged writes from the middle of its own log without a word. The link
-    /// that the first of them should have deleted is then still there.
-    pub fn check_no_hole(&self) -> Result<()> {
-        let mut links = 0;
-        scan(&*self.view, Key::link(0), Key::link(u64::MAX), |_, _| {
-            links += 1;
-            Ok(Continue(()))
-        })?;
-        if links == 1 || !rule("store.index_has_no_hole") {
-            Ok(())
-        } else {
-            Err(StoreError::Damaged("the index has lost an update and kept later ones".into()))
-        }
+    pub fn new(disk: &'a Disk, view: Arc<dyn View + 'a>, state: State) -> Self {
+        let (changes, row, live_change, annex) = Default::default();
+        Self { disk, view, annex_from: state.annex_end, state, changes, row, live_change, annex }
     }
 
     pub fn put(&mut self, key: Key, value: &(impl BorshSerialize + ?Sized)) {
-        let mut row = Vec::with_capacity(256);
-        encode_into(value, &mut row);
-        self.changes.insert(key.0, Some(row));
+        self.row.clear();
+        encode_into(value, &mut self.row);
+        self.changes.insert(key.0, Some(self.row.clone()));
     }
 
     pub fn delete(&mut self, key: Key) {
         self.changes.insert(key.0, None);
     }
 
-    /// The start of the keys of one kind on the namespace's shelf, which it is given if it has none.
-    pub fn shelf_key(&mut self, summary: &mut Summary, kind: Kind) -> Key {
-        let shelf = summary.shelf.get_or_insert_with(|| {
-            self.state.shelves += 1;
-            Shelf(self.state.shelves)
-        });
-        Key::shelf(*shelf, kind)
+    pub fn new_shelf(&mut self) -> Shelf {
+        self.state.shelves += 1;
+        Shelf(self.state.shelves)
     }
 
     /// Counts the extent's bytes as in use.
@@ -344,9 +267,7 @@ impl<'a> Step<'a> {
                 live => self.put(Key::live(segment), &live),
             }
         }
-        self.delete(Key::link(self.state.step));
         self.state.step += 1;
-        self.put(Key::link(self.state.step), &());
         self.put(Key::state(), &self.state.clone());
         drop(self.view);
         self.annex.write(self.disk, self.annex_from)?;

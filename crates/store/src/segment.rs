@@ -14,8 +14,28 @@ const OFFSET_BITS: u32 = 26;
 /// No segment is longer.
 pub const SEGMENT_BYTES: u32 = 1 << OFFSET_BITS;
 const MAGIC: [u8; 8] = *b"keelway\n";
-/// Covers the journal's bytes and the index's rows.
-const VERSION: u32 = 1;
+/// The format of the data folder. In a segment's header it covers the records there, batches included, and
+/// in the index's manifest the tables and their rows. Version 1 had another index, and the same records.
+const VERSION: u32 = 2;
+
+/// The value, marked with the format's version, under a checksum.
+pub(crate) fn seal(value: &impl BorshSerialize) -> Vec<u8> {
+    let mut bytes = encode(&(MAGIC, VERSION, value));
+    bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+    bytes
+}
+
+/// The encoded value, or None if the bytes are damaged. A later version's are an error of their own.
+pub(crate) fn unseal(bytes: &[u8]) -> Result<Option<&[u8]>> {
+    let sealed = bytes.split_last_chunk().filter(|(rest, crc)| crc32fast::hash(rest).to_le_bytes() == **crc);
+    match sealed.and_then(|(rest, _)| rest.strip_prefix(&MAGIC)?.split_first_chunk()) {
+        Some((version, value)) => match u32::from_le_bytes(*version) {
+            1..=VERSION => Ok(Some(value)),
+            unknown => Err(StoreError::Version(unknown)),
+        },
+        None => Ok(None),
+    }
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Segment(pub u64);
@@ -82,23 +102,13 @@ impl Header {
     pub const BYTES: u32 = 80;
 
     pub fn create(&self, disk: &Disk) -> Result<()> {
-        let mut bytes = encode(&(MAGIC, VERSION, self));
-        bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
-        disk.files.create(self.segment, &bytes)
+        disk.files.create(self.segment, &seal(self))
     }
 
     pub fn read(disk: &Disk, segment: Segment) -> Result<Self> {
-        let bytes = segment.at(0).read(disk, Self::BYTES)?;
-        let ((magic, version, header), crc): (([u8; 8], u32, Self), u32) = decode(&bytes)?;
-        if magic != MAGIC || crc != crc32fast::hash(&bytes[..bytes.len() - size_of::<u32>()]) {
-            Err(segment.at(0).damaged("a header fails its checksum"))
-        } else if version != VERSION {
-            Err(StoreError::Version(version))
-        } else if header.segment != segment {
-            Err(segment.at(0).damaged("another segment's header stands"))
-        } else {
-            Ok(header)
-        }
+        let (bytes, damaged) = (segment.at(0).read(disk, Self::BYTES)?, |what| segment.at(0).damaged(what));
+        let header: Self = decode(unseal(&bytes)?.ok_or_else(|| damaged("a header fails its checksum"))?)?;
+        if header.segment == segment { Ok(header) } else { Err(damaged("another segment's header stands")) }
     }
 
     /// Where the first record's frame goes.

@@ -1,18 +1,16 @@
 //! Filing committed entries in the index.
 //!
-//! An update writes one summary for each namespace that grew, however often it grew. A list that no
-//! longer fits its summary moves to the namespace's shelf in a few long rows.
+//! An update writes one summary for each namespace that grew, however often it grew. Unless the
+//! namespace is tiny, it adds the new extents, hashes, IDs and policy entries to its shelf.
 
 use crate::page::{TileKey, tile_key};
-use crate::rows::{Key, Kind, Step, Summary};
+use crate::rows::{self, Key, Kind, Shelf, Step};
+use crate::summary::Summary;
 use crate::{Disk, Extent, Pos, Remains, Removal, Result, StoreError, TILE_LEVEL, ids, removal};
-use keelway_format::{Entry, Frontier, Hash, IdKey, NsId, Seen, Seq, Subtree, leaf_hash};
+use keelway_format::{Entry, Frontier, Hash, IdKey, NsId, Seen, Seq, Subtree, decode, leaf_hash};
 use keelway_marks::mark;
 use std::collections::BTreeMap;
 
-const SUMMARY_EXTENTS: usize = 6;
-const SUMMARY_IDS: usize = 4;
-const SUMMARY_POLICY_BYTES: usize = 768;
 const EXTENTS_PER_ROW: usize = 96;
 const TILES_PER_ROW: usize = 64;
 /// The leaves of a run are stored if its entries are this long on average.
@@ -47,8 +45,10 @@ pub struct Update {
     pub meta: Vec<(Vec<u8>, Option<Vec<u8>>)>,
     /// The first record that [`crate::open`] must return from now on.
     pub replay_from: Pos,
-    /// Whether the update must be durable on return. A crash may lose the latest that are not.
+    /// Whether the update must be durable on return. Any stop loses those since the last checkpoint.
     pub sync: bool,
+    /// Whether to begin a checkpoint, which [`crate::Index::tend`] carries out.
+    pub checkpoint: bool,
 }
 
 impl Update {
@@ -65,42 +65,50 @@ impl Update {
         for remains in self.remains {
             news.entry(remains.ns).or_default().1.push(remains);
         }
-        for (ns, (growths, remains)) in news {
-            file(&mut step, ns, growths, remains)?;
+        let keys: Vec<Key> = news.keys().map(|ns| Key::summary(*ns)).collect();
+        let mut rows = rows::get_many(&*step.view, &keys)?;
+        for (key, row) in keys.iter().zip(&mut rows) {
+            // The namespace has just been forgotten.
+            row.take_if(|_| step.changes.contains_key(&key.0));
+        }
+        for ((key, row), (growths, remains)) in keys.into_iter().zip(rows).zip(news.into_values()) {
+            let mut summary = row.as_deref().map(decode).transpose()?.unwrap_or_default();
+            file(&mut step, &mut summary, growths, remains)?;
+            step.put(key, &summary);
         }
         step.changes.extend(self.meta.into_iter().map(|(key, value)| (Key::meta(&key).0, value)));
         (step.state.epoch, step.state.replay_from) = (self.epoch, self.replay_from);
-        step.commit(self.sync)
+        step.commit(self.sync)?;
+        if self.checkpoint { disk.index.begin_checkpoint() } else { Ok(()) }
     }
 }
 
-fn file(step: &mut Step, ns: NsId, growths: Vec<Growth>, mut remains: Vec<Remains>) -> Result<()> {
-    let mut summary: Summary = step.get(Key::summary(ns))?.unwrap_or_default();
-    summary.fill_policy(step.disk)?;
+fn file(
+    step: &mut Step,
+    summary: &mut Summary,
+    growths: Vec<Growth>,
+    mut remains: Vec<Remains>,
+) -> Result<()> {
+    if !summary.stays_tiny(&growths) {
+        summary.shelve(step)?;
+    }
     let (mut size, mut tiles) = (summary.tree.size(), Vec::new());
     for growth in growths {
         if growth.extent.first > size + 1 {
-            size = remains.drain(..).try_fold(size, |size, part| part.file(step, &mut summary, size))?;
+            size = remains.drain(..).try_fold(size, |size, part| part.file(step, summary, size))?;
         }
-        size = grow(step, &mut summary, size, growth, &mut tiles)?;
+        size = grow(step, summary, size, growth, &mut tiles)?;
     }
-    size = remains.into_iter().try_fold(size, |size, part| part.file(step, &mut summary, size))?;
+    size = remains.into_iter().try_fold(size, |size, part| part.file(step, summary, size))?;
     assert_eq!(summary.tree.size(), size, "a namespace's last growth has the tree after it");
 
-    shelve_tiles(step, &mut summary, tiles);
-    if summary.extents.len() > SUMMARY_EXTENTS {
-        shelve_extents(step, &mut summary);
+    if let Some(shelf) = summary.shelf {
+        shelve_tiles(step, shelf, tiles);
+        for extents in std::mem::take(&mut summary.extents).chunks(EXTENTS_PER_ROW) {
+            step.put(Key::shelf(shelf, Kind::Extents).number(extents[extents.len() - 1].last()), extents);
+        }
+        ids::shelve(step, summary, shelf);
     }
-    if summary.ids.len() > SUMMARY_IDS {
-        ids::shelve(step, &mut summary);
-    }
-    if summary.policy.iter().map(|entry| entry.write.encoded_len()).sum::<usize>() > SUMMARY_POLICY_BYTES {
-        shelve_policy(step, &mut summary);
-    }
-    if summary.is_tiny() {
-        summary.policy.clear();
-    }
-    step.put(Key::summary(ns), &summary);
     Ok(())
 }
 
@@ -125,7 +133,9 @@ fn grow(
     summary.bytes += u64::from(extent.len);
     summary.extents.push(extent);
     summary.ids.extend(growth.ids);
-    summary.policy.extend(growth.policy);
+    if let Some(shelf) = summary.shelf {
+        summary.shelve_policy(step, shelf, growth.policy);
+    }
     let completed = growth.subtrees.iter().map(|(subtree, hash)| (tile_key(*subtree), *hash));
     tiles.extend(completed.filter(|((_, level), _)| *level >= TILE_LEVEL));
     if extent.len / extent.count >= LONG_ENTRY_BYTES {
@@ -137,26 +147,10 @@ fn grow(
     Ok(extent.last())
 }
 
-fn shelve_tiles(step: &mut Step, summary: &mut Summary, mut tiles: Vec<(TileKey, Hash)>) {
+fn shelve_tiles(step: &mut Step, shelf: Shelf, mut tiles: Vec<(TileKey, Hash)>) {
     tiles.sort_unstable_by_key(|(key, _)| *key);
     for tiles in tiles.chunks(TILES_PER_ROW) {
         let ((end, level), _) = tiles[tiles.len() - 1];
-        let key = step.shelf_key(summary, Kind::Tiles).number(end).bytes(&[level]);
-        step.put(key, tiles);
-    }
-}
-
-fn shelve_extents(step: &mut Step, summary: &mut Summary) {
-    for extents in std::mem::take(&mut summary.extents).chunks(EXTENTS_PER_ROW) {
-        let key = step.shelf_key(summary, Kind::Extents).number(extents[extents.len() - 1].last());
-        step.put(key, extents);
-    }
-}
-
-pub(crate) fn shelve_policy(step: &mut Step, summary: &mut Summary) {
-    for entry in std::mem::take(&mut summary.policy) {
-        summary.has_shelved_policy = true;
-        let key = step.shelf_key(summary, Kind::Policy).number(entry.seq);
-        step.put(key, &entry);
+        step.put(Key::shelf(shelf, Kind::Tiles).number(end).bytes(&[level]), tiles);
     }
 }

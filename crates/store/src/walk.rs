@@ -3,29 +3,54 @@
 //! Summaries come before shelves, and extents move only from summary to shelf. So a walk meets every
 //! extent that is there throughout, whatever updates run between its steps.
 
-use crate::rows::{self, Budget, Key, Kind, Shelf, Summary};
+use crate::rows::{self, Budget, Key, Kind, Shelf};
+use crate::summary::Summary;
 use crate::{Extent, Result, View};
+use borsh::io::{self, Read, Write};
+use borsh::{BorshDeserialize, BorshSerialize};
 use keelway_format::{NsId, decode, encode};
 use std::ops::ControlFlow::{Break, Continue};
 
 /// A row that holds extents.
 pub(crate) enum Holder {
     Summary(Box<Summary>),
-    List(Vec<Extent>),
+    List(Listed),
+}
+
+/// A shelf's row of extents. If they hold IDs, the rest of the row is their filter.
+#[derive(Default)]
+pub(crate) struct Listed {
+    pub extents: Vec<Extent>,
+    pub filter: Vec<u8>,
+}
+
+impl BorshSerialize for Listed {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        self.extents.serialize(writer)?;
+        writer.write_all(&self.filter)
+    }
+}
+
+impl BorshDeserialize for Listed {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let mut listed = Self { extents: Vec::deserialize_reader(reader)?, filter: Vec::new() };
+        reader.read_to_end(&mut listed.filter)?;
+        Ok(listed)
+    }
 }
 
 impl Holder {
     pub fn extents(&mut self) -> &mut [Extent] {
         match self {
             Self::Summary(summary) => &mut summary.extents,
-            Self::List(extents) => extents,
+            Self::List(listed) => &mut listed.extents,
         }
     }
 
     pub fn encode(&self) -> Vec<u8> {
         match self {
             Self::Summary(summary) => encode(summary),
-            Self::List(extents) => encode(extents),
+            Self::List(listed) => encode(listed),
         }
     }
 }

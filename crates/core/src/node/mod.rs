@@ -147,9 +147,10 @@ impl Node {
                 host.storage.on_flushed(to);
                 committees.disk_done();
             }
-            Outcome::Updated => {
+            Outcome::Tended(more) => host.storage.on_tended(more),
+            Outcome::Updated(needs_tending) => {
                 host.storage
-                    .on_updated()
+                    .on_updated(needs_tending)
                     .into_iter()
                     .for_each(|(ns, size, time)| host.spaces.indexed(ns, size, time, &host.tuning));
                 committees.disk_done();
@@ -263,9 +264,10 @@ impl Node {
         let Self { host, intake, committees, .. } = self;
         let now = host.now.elapsed;
         if host.storage.is_update_due(now, &host.tuning) {
+            committees.visit(|replica| replica.pins_too_much(host.storage.end()));
             committees.checkpoint(host);
             host.apps.checkpoint(&mut host.storage);
-            host.storage.seal(committees.iter().filter_map(Replica::pinned).min());
+            host.storage.seal(now, committees.iter().filter_map(Replica::pinned).min());
         }
         host.storage.dispatch(now, &mut host.out);
         host.meter.intake_is_behind = intake.is_behind(&host.tuning);

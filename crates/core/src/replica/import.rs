@@ -50,7 +50,7 @@ pub(super) struct Import {
     /// What is left of trimmed entries, to be filed after the batches.
     remains: Option<Box<Remains>>,
     tally: Tally,
-    /// The latest entry in that copy that bears on retention. The parts are in no order.
+    /// The latest entry in that copy that bears on retention.
     retention: Option<Entry>,
     /// The update after which all is on disk.
     sync: Option<u64>,
@@ -374,11 +374,8 @@ impl Import {
         }
         mark("core.import_of_trimmed");
         self.fetches.skip(ns, size, remains.next.clone(), &mut host.lookahead);
-        for entry in remains.policy.iter().filter(|entry| upkeep::sets_retention(entry)) {
-            let is_later = self.retention.as_ref().is_none_or(|latest| latest.seq < entry.seq);
-            if is_later || !rule("core.latest_retention_counts") {
-                self.retention = Some(entry.clone());
-            }
+        if let Some(latest) = remains.policy.iter().rfind(|entry| upkeep::sets_retention(entry)) {
+            self.retention = Some(latest.clone());
         }
         let setter = self.retention.take_if(|_| remains.next.is_none());
         if ends_a_gap {

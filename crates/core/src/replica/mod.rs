@@ -3,6 +3,7 @@
 //! Raft orders opaque batches. Around it, each batch goes through three stages here, in order:
 //! *checked* against the tips, *signed* once it is also flushed, and *applied* once it is committed.
 
+mod carry;
 mod catch_up;
 mod certifier;
 mod fetches;
@@ -418,6 +419,9 @@ impl Replica {
     }
 
     pub fn checkpoint(&mut self, host: &mut Host) {
+        if self.pins_too_much(host.storage.end()) {
+            self.carry_tail(host);
+        }
         let checkpoint = Checkpoint {
             seat: self.seat,
             vote: self.raft.vote().clone(),

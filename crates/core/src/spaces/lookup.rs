@@ -4,6 +4,10 @@ use super::Tip;
 use keelway_format::{Bucket, IdKey, NsId, Seen};
 use keelway_store::{Disk, StoreError};
 
+/// A namespace that wakes with this many recent IDs, or with any on its shelf, is lively: it will likely
+/// be written again soon, so it stays longer.
+const LIVELY_IDS: usize = 2;
+
 /// A question for the index.
 pub(crate) struct Lookup {
     pub(super) ns: NsId,
@@ -23,7 +27,8 @@ pub(crate) struct Loaded {
 }
 
 pub(super) enum Found {
-    Namespace(Box<Tip>),
+    /// With whether it is lively.
+    Namespace(Box<Tip>, bool),
     Ids(Vec<(IdKey, Option<Seen>)>),
 }
 
@@ -33,7 +38,8 @@ impl Lookup {
         let what = match what {
             Sought::Namespace(horizon) => {
                 let stored = keelway_store::load(disk, ns, horizon)?;
-                Found::Namespace(Box::new(Tip::restore(network, ns, stored, horizon)))
+                let is_lively = stored.horizon > horizon || stored.recent.len() >= LIVELY_IDS;
+                Found::Namespace(Box::new(Tip::restore(network, ns, stored)), is_lively)
             }
             Sought::Ids(keys) => {
                 let seen = keelway_store::find_ids(disk, ns, &keys)?;

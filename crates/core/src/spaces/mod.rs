@@ -28,8 +28,6 @@ const LOOKUPS_PER_JOB: usize = 256;
 /// A namespace stays awake one more `sleep_after` for each so many keys and IDs that it must load.
 const WEIGHT_PER_STAY: usize = 1000;
 const MAX_STAYS: usize = 300;
-/// A namespace that wakes with this many recent IDs is lively: it will likely be written again soon, so it stays longer.
-const LIVELY_IDS: usize = 2;
 const LIVELY_STAYS: usize = 15;
 /// With fewer keys and IDs than this, loading takes about one read of the index.
 const CHEAP_WEIGHT: usize = 8;
@@ -44,6 +42,8 @@ struct Space {
     indexed_time: Option<Time>,
     used_at: Duration,
     is_lively: bool,
+    /// Its share of [`Spaces::recent_ids`].
+    recent_ids: usize,
     /// The committees to wake when a load or a lookup is back.
     waiting: Vec<Prefix>,
 }
@@ -56,8 +56,14 @@ impl Space {
             indexed_time: None,
             used_at: now,
             is_lively: false,
+            recent_ids: 0,
             waiting: Vec::new(),
         }
+    }
+
+    fn recount(&mut self, total: &mut usize) {
+        let count = if let State::Awake(tip) = &self.state { tip.ids.len() } else { 0 };
+        *total = *total + count - std::mem::replace(&mut self.recent_ids, count);
     }
 }
 
@@ -89,6 +95,8 @@ pub(crate) struct Spaces {
     /// Every space once, with the time when it was last looked at.
     rota: VecDeque<(Duration, NsId)>,
     lively: usize,
+    /// The automatic IDs in memory, as each namespace was last counted.
+    recent_ids: usize,
     pub woken: Vec<Woken>,
 }
 
@@ -196,9 +204,11 @@ impl Spaces {
             let Some(space) = self.spaces.get_mut(&ns) else { continue };
             let mut large = false;
             match (what, &mut space.state) {
-                (Found::Namespace(tip), State::Loading { token: awaited }) if token == *awaited => {
+                (Found::Namespace(tip, is_lively), State::Loading { token: awaited })
+                    if token == *awaited =>
+                {
                     large = tip.weight() >= LARGE_WEIGHT;
-                    if tip.ids.len() >= LIVELY_IDS
+                    if is_lively
                         && !space.is_lively
                         && self.lively < tuning.lively_namespaces
                         && rule("core.lively_namespaces_stay")
@@ -244,6 +254,8 @@ impl Spaces {
         (space.indexed, space.indexed_time) = (space.indexed.max(size), Some(time));
         if let State::Awake(tip) = &mut space.state {
             tip.ids.advance(Bucket::of(time));
+            let recent_ids = self.recent_ids - space.recent_ids + tip.ids.len();
+            tip.ids.shed(recent_ids.saturating_sub(tuning.recent_ids), size);
             tip.ids.forget_others(size);
             let is_spent = tip.log.size() == space.indexed && space.waiting.is_empty();
             if is_crowded && is_spent && !space.is_lively && tip.weight() < CHEAP_WEIGHT {
@@ -253,6 +265,7 @@ impl Spaces {
         } else {
             self.woken.extend(space.waiting.drain(..).map(|committee| Woken { committee, ns, large: false }));
         }
+        space.recount(&mut self.recent_ids);
     }
 
     /// Whether the index holds the first `size` entries, all of which are applied.
@@ -316,9 +329,11 @@ impl Spaces {
                     tip.log.size() == space.indexed && unused >= tuning.sleep_after * stays as u32
                 }
             };
+            space.recount(&mut self.recent_ids);
             if may_sleep && space.waiting.is_empty() {
                 mark("core.namespace_sleeps");
                 self.lively -= usize::from(space.is_lively);
+                self.recent_ids -= space.recent_ids;
                 self.spaces.remove(&ns);
             } else {
                 self.rota.push_back((now, ns));
@@ -350,7 +365,7 @@ mod tests {
             fingerprint: Fingerprint(n.to_le_bytes()),
         };
         let recent = (0..100_000).map(|n| (key(n), Seen { seq: 0, content: [0; 24] })).collect();
-        let tip = Tip::restore(ns, ns, Stored { recent, ..Stored::default() }, Bucket(0));
+        let tip = Tip::restore(ns, ns, Stored { recent, ..Stored::default() });
         spaces.skip_to(ns, 0, Duration::ZERO);
         spaces.spaces.get_mut(&ns).unwrap().state = State::Awake(Box::new(tip));
         spaces.indexed(ns, 0, Time(0), &tuning);

@@ -1,7 +1,7 @@
 //! One namespace in memory, which judges writes and takes entries.
 
 use crate::ids::Ids;
-use keelway_format::{Bucket, Hashed, IdKey, NsId, Prefix, Refusal, Seq, Time, Verdict};
+use keelway_format::{Hashed, IdKey, NsId, Prefix, Refusal, Seq, Time, Verdict};
 use keelway_log::{Decision, Known, Log};
 use keelway_marks::rule;
 use keelway_store::{Extent, Growth, Pos, Stored, TILE_LEVEL};
@@ -20,10 +20,14 @@ pub(crate) struct Tip {
 }
 
 impl Tip {
-    /// `stored` holds the automatic IDs from `horizon` on.
-    pub(super) fn restore(network: NsId, ns: NsId, stored: Stored, horizon: Bucket) -> Self {
+    pub(super) fn restore(network: NsId, ns: NsId, stored: Stored) -> Self {
         let log = Log::restore(network, ns, stored.tree, stored.policy);
-        Self { applied: log.size(), log, ids: Ids::new(horizon, stored.recent), writer: Prefix::default() }
+        Self {
+            applied: log.size(),
+            log,
+            ids: Ids::new(stored.horizon, stored.recent),
+            writer: Prefix::default(),
+        }
     }
 
     pub(super) fn keys(write: &Hashed) -> impl Iterator<Item = IdKey> + use<> {

@@ -10,6 +10,7 @@ use keelway_store::StoreError;
 
 /// Puts a row in a node's index behind its back.
 fn plant(stage: &mut Stage, node: usize, key: Vec<u8>, row: Vec<u8>) {
+    stage.checkpoint(node);
     stage.kill(node);
     stage.hosts[node].memory.disk().index.write([(key, Some(row))].into(), true).expect("the disk works");
     stage.start(node);
@@ -123,9 +124,9 @@ fn a_member_that_returns_before_it_has_forgotten_a_namespace_still_enforces_its_
 
 #[test]
 fn a_newcomer_goes_by_the_latest_retention_among_trimmed_entries() {
-    needs("core.latest_retention_counts", "D keeps what the others keep", || {
+    holds(|| {
         let mut stage = Stage::new()?;
-        stage.tell("a retention is set, moves to the shelf with a long grant, and is lifted");
+        stage.tell("a retention is set, and after a long grant it is lifted");
         stage.change(keep_bytes(Some(4_000)))?;
         stage.change(Change::Grant {
             role: Role::Reader,
@@ -193,6 +194,7 @@ fn a_member_that_has_seen_a_trims_effect_helps_a_new_leader_to_commit_the_trim()
         let (disk, ns) = (stage.hosts[C].memory.disk(), stage.app.ns);
         stage.demand("C files the remains", |_| keelway_store::size(&disk, ns) == Ok(trim - 1))?;
         stage.kill(A);
+        stage.checkpoint(C);
         stage.restart(C);
         stage.isolate_instead(&[]);
         stage.thaw(B);

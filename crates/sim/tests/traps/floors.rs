@@ -44,6 +44,7 @@ fn a_floor_outlasts_its_retention_restarts_and_catch_up() {
         let mut stage = Stage::with(plan)?;
         bids(&mut stage, 30)?;
         stage.run_for(ms(1_000))?;
+        stage.checkpoint(C);
         stage.kill(C);
         stage.change(keep_bytes(Some(2_000)))?;
         stage.run_for(ms(7_000))?;

@@ -25,6 +25,7 @@ mod restarts;
 mod signatures;
 mod sleep;
 mod stage;
+mod stalled_tail;
 mod stalls;
 mod strain;
 mod urgency;

@@ -71,6 +71,7 @@ fn trap_05_a_time_stamp_that_is_cut_leaves_no_id_forgotten() {
         };
         stage.tell("the members start with fast clocks, so they believe those whenever they are fast again");
         set_clocks(&mut stage, 200_000);
+        [A, B, C].into_iter().for_each(|node| stage.checkpoint(node));
         [A, B, C].into_iter().for_each(|node| stage.restart(node));
         set_clocks(&mut stage, 0);
         for node in [A, B] {

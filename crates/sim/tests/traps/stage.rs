@@ -146,6 +146,11 @@ impl Stage {
         self.make_leader(root(), A)
     }
 
+    /// Makes the node's index durable as it stands, as its next checkpoint would.
+    pub fn checkpoint(&mut self, node: usize) {
+        self.hosts[node].memory.disk().index.write(Default::default(), true).expect("the disk works");
+    }
+
     /// Loses what waits on the links that are cut, and cuts off `nodes` instead.
     pub fn isolate_instead(&mut self, nodes: &[usize]) {
         self.lose_waiting();

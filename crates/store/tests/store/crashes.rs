@@ -18,6 +18,7 @@ enum Op {
     Flush,
     Update { sync: bool },
     Clean { steps: u8 },
+    Tend { steps: u8 },
     CrashAfter(u32),
     FailFlushes,
     Restart,
@@ -33,6 +34,7 @@ fn ops() -> impl Strategy<Value = Vec<(Op, u64)>> {
         6 => Just(Op::Flush),
         10 => prop::bool::weighted(0.2).prop_map(|sync| Op::Update { sync }),
         6 => (1..30u8).prop_map(|steps| Op::Clean { steps }),
+        4 => (1..10u8).prop_map(|steps| Op::Tend { steps }),
         3 => (0..8u32).prop_map(Op::CrashAfter),
         1 => Just(Op::FailFlushes),
         1 => Just(Op::Restart),
@@ -117,8 +119,15 @@ impl Node {
                 let replay_from = replay_from.max(self.epochs[epoch as usize - 1].1);
                 self.epochs.push((self.twins.clone(), replay_from));
                 let meta = vec![(meta_key(epoch), Some(vec![1])), (meta_key(epoch - 1), None)];
-                Update { epoch, meta, replay_from, sync, ..std::mem::take(&mut self.update) }
-                    .run(&self.disk)?;
+                Update {
+                    epoch,
+                    meta,
+                    replay_from,
+                    sync,
+                    checkpoint: pick.is_multiple_of(5),
+                    ..std::mem::take(&mut self.update)
+                }
+                .run(&self.disk)?;
                 self.synced_epoch = if sync { epoch } else { self.synced_epoch };
             }
             Op::Clean { steps } => {
@@ -127,6 +136,7 @@ impl Node {
                 }
                 self.epochs.last().unwrap().0[pick as usize % 4].check(&self.disk, pick);
             }
+            Op::Tend { steps } => (0..steps).try_for_each(|_| self.disk.index.tend())?,
             Op::CrashAfter(changes) => self.memory.crash_after(changes),
             Op::FailFlushes => self.memory.fail_flushes(true),
             Op::Restart => self.recover(pick),
@@ -198,7 +208,7 @@ fn run(ops: Vec<(Op, u64)>) {
     Update { removals, replay_from: node.journal.end(), ..Update::default() }.run(&node.disk).unwrap();
     clean(&node.disk);
     assert_eq!(usage(&node.disk).unwrap().segments.len(), 1);
-    assert!(node.memory.row_count() <= 3, "only the state, its link and one row of the caller's stay");
+    assert!(node.memory.row_count() <= 2, "only the state and one row of the caller's stay");
 }
 
 fn holds(cases: u32) -> bool {

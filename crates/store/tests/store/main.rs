@@ -3,4 +3,5 @@
 mod crashes;
 mod namespaces;
 mod restarts;
+mod tree;
 mod twin;

@@ -188,7 +188,7 @@ fn the_annex_does_not_grow_into_a_segment_that_the_cleaner_has_found_empty() {
         assert_eq!(cleaner.step(&store.disk, Pos(0)), Ok(true));
         store.grow(&mut twin, 1, 900, 5);
         while cleaner.step(&store.disk, Pos(0)).unwrap() {}
-        load(&store.disk, twin.ns, Bucket(0)).is_ok()
+        Scrubber::check_all(&store.disk).is_ok()
     };
     assert!(is_whole());
     assert!(!without_rule("store.annex_passes_orphans", is_whole));
@@ -215,6 +215,7 @@ fn reads_and_the_scrubber_report_a_flipped_bit_in_any_entry() {
     for runs in [10, 10, 2] {
         store.grow(&mut twin, runs, 5, 100);
     }
+    store.update(Update { sync: true, ..Update::default() });
     let backup = store.memory.backup();
     let mut found = 0;
     for seed in 0..200 {

@@ -207,29 +207,42 @@ fn a_missing_segment_or_index_is_reported() {
     assert!(is_damaged(&disk));
 }
 
-/// Passes writes on to two indexes, and reads from the first.
-struct Both(Disk, Disk);
-
-impl Index for Both {
-    fn view(&self) -> Result<std::sync::Arc<dyn View + '_>, StoreError> {
-        self.0.index.view()
+#[test]
+fn a_missing_segment_is_reported_though_a_start_need_not_replay_it() {
+    let (memory, disk, mut journal) = started();
+    let growth = Twin::new(0).grow(&mut journal, 1, 10);
+    let at = growth.extent.at;
+    for byte in 1..20 {
+        flush(&disk, &mut journal, byte).unwrap();
     }
-
-    fn write(&self, changes: Changes, sync: bool) -> Result<(), StoreError> {
-        self.0.index.write(changes.clone(), sync)?;
-        self.1.index.write(changes, sync)
-    }
+    file(&disk, &mut journal, Update { growths: vec![growth], sync: true, ..Update::default() });
+    assert!(!is_damaged(&disk));
+    Files::remove(&memory, at.segment()).unwrap();
+    assert!(is_damaged(&disk));
 }
 
 #[test]
-fn an_index_with_a_hole_is_reported() {
-    needs("store.index_has_no_hole", || {
-        let (memory, disk, _) = started();
-        let holed = Memory::new();
-        holed.restore(&memory.backup());
-        Update { epoch: 1, ..Update::default() }.run(&disk).unwrap();
-        let both = Disk { files: disk.files.clone(), index: std::sync::Arc::new(Both(disk, holed.disk())) };
-        Update { epoch: 2, ..Update::default() }.run(&both).unwrap();
-        is_damaged(&holed.disk())
-    });
+fn an_older_index_is_made_good_from_the_journal_or_reported() {
+    let (memory, disk, mut journal) = started();
+    let (files, mut twin) = (memory.index_files(), Twin::new(0));
+    let mut manifests = Vec::new();
+    for epoch in 1..=20 {
+        let growths = vec![twin.grow(&mut journal, 3, 10)];
+        file(&disk, &mut journal, Update { epoch, growths, sync: true, ..Update::default() });
+        let (manifest, len) = files.list().unwrap()[0];
+        manifests.push((manifest, files.read(manifest, 0, len).unwrap().unwrap()));
+        while disk.index.needs_tending() {
+            disk.index.tend().unwrap();
+        }
+    }
+    let (backup, mut refused) = (memory.backup(), 0);
+    for (manifest, bytes) in manifests {
+        memory.restore(&backup);
+        files.create(manifest, &bytes).unwrap();
+        match open(&disk, [3; 16]) {
+            Ok(opened) => assert_eq!(opened.epoch + opened.records.len() as u64, 20),
+            Err(error) => refused += u32::from(matches!(error, StoreError::Damaged(_))),
+        }
+    }
+    assert!((1..20).contains(&refused));
 }

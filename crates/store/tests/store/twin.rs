@@ -88,9 +88,12 @@ impl Twin {
         let horizon = Bucket::of(Time(pick % (self.size() * 20 + 1)));
         let mut stored = load(disk, self.ns, horizon).unwrap();
         stored.recent.sort_by_key(|(_, seen)| seen.seq);
-        stored.recent.dedup();
+        let horizon = horizon.max(stored.horizon);
         let recent = self.ids.iter().filter(|(key, _)| key.bucket >= Some(horizon)).copied().collect();
-        assert_eq!(stored, Stored { tree: self.tree.clone(), policy: self.policy(1, self.size()), recent });
+        assert_eq!(
+            stored,
+            Stored { tree: self.tree.clone(), policy: self.policy(1, self.size()), horizon, recent }
+        );
         assert_eq!(size(disk, self.ns), Ok(self.size()));
 
         let unused =

@@ -1,0 +1,90 @@
+//! Replaces the index of versions 0.1.0 and 0.2.0, a fjall database, once.
+//!
+//! The new index is built beside the old one. Renaming the old one is the single step that commits the
+//! migration: a start that finds it under its own name begins again, and one that does not only tidies up.
+
+use crate::{Result, TABLES, at, sync_folder, unless_missing};
+use fjall::{Database, Keyspace, KeyspaceCreateOptions};
+use keelway_store::{Disk, StoreError, View, Visit};
+use std::fs;
+use std::ops::RangeInclusive;
+use std::path::Path;
+
+pub const OLD_INDEX: &str = "index";
+pub const RETIRED_INDEX: &str = "index.migrated";
+const KEYSPACE: &str = "rows";
+
+/// An older version cannot make its index where this file stands. It would else report the index as
+/// missing, and advise a new disk.
+const KEEP_OUT: &str = "The index is in tables/. Keelway 0.2.0 and earlier cannot open this folder.\n";
+
+/// Opens the data folder with `open`, and migrates it if it needs that.
+pub fn open(data: &Path, open: impl FnOnce() -> Result<Disk>) -> Result<Disk> {
+    let [old, retired, tables] = [OLD_INDEX, RETIRED_INDEX, TABLES].map(|name| data.join(name));
+    let remove = |folder: &Path| unless_missing(fs::remove_dir_all(folder)).map_err(at(folder));
+    let is_due = old.is_dir() && !retired.exists();
+    let rows = if is_due { Old::open(&old)? } else { None };
+    if rows.is_some() {
+        remove(&tables)?;
+    }
+    let disk = open()?;
+    if let Some(rows) = rows {
+        keelway_store::migrate(&rows, &disk)?;
+        drop(rows);
+        sync_folder(data)?;
+        fs::rename(&old, &retired).map_err(at(&old))?;
+        sync_folder(data)?;
+    }
+    // An old index that shows no rows is deleted only if the new one is sound. It may be damaged.
+    if !old.exists() || (old.is_dir() && keelway_store::disk_id(&disk).is_ok()) {
+        remove(&old)?;
+        fs::write(&old, KEEP_OUT).map_err(at(&old))?;
+        sync_folder(data)?;
+    }
+    remove(&retired)?;
+    Ok(disk)
+}
+
+struct Old {
+    rows: Keyspace,
+    _database: Database,
+}
+
+fn failure(path: &Path, error: fjall::Error) -> StoreError {
+    match error {
+        fjall::Error::Io(error) | fjall::Error::Storage(fjall::LsmError::Io(error)) => at(path)(error),
+        error => StoreError::Damaged(format!("the index in {} reports {error:?}", path.display())),
+    }
+}
+
+impl Old {
+    /// None if it holds no rows.
+    fn open(path: &Path) -> Result<Option<Self>> {
+        let open = || {
+            let database = Database::builder(path).worker_threads(1).open()?;
+            let rows = database.keyspace(KEYSPACE, KeyspaceCreateOptions::default)?;
+            Ok((!rows.is_empty()?).then_some(Self { rows, _database: database }))
+        };
+        open().map_err(|error| failure(path, error))
+    }
+
+    fn check<T>(&self, result: fjall::Result<T>) -> Result<T> {
+        result.map_err(|error| failure(self.rows.path(), error))
+    }
+}
+
+impl View for Old {
+    fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>> {
+        Ok(self.check(self.rows.get(key))?.map(|value| value.to_vec()))
+    }
+
+    fn scan(&self, keys: RangeInclusive<&[u8]>, visit: &mut Visit) -> Result<()> {
+        for row in self.rows.range::<&[u8], _>(keys) {
+            let (key, value) = self.check(row.into_inner())?;
+            if visit(&key, &value)?.is_break() {
+                break;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,137 @@
+//! The index's ordered map: a log-structured merge tree with no log and no thread of its own.
+//!
+//! Each write becomes a sorted table in memory. A checkpoint merges those into one table in files, and
+//! then replaces the manifest. A crash falls back to the last checkpoint, and the journal holds the rest.
+//!
+//! - Every byte that is read from a file is checked, by a chain of checksums that starts at the manifest.
+//! - Nothing that the manifest names is ever written again, so a torn write costs nothing.
+//! - Checkpoints and merges go in small steps, each flushed, so the journal never waits behind a burst.
+//! - A view is a list of tables that never change, so a reader never waits for the writer.
+//!
+//! `journal/index-tree.md` says why no library's tree serves.
+
+mod block;
+mod cursor;
+mod keeper;
+mod manifest;
+mod merge;
+mod table;
+mod tiers;
+mod writer;
+
+use crate::{Changes, Files, Index, Result, View, Visit};
+use cursor::Cursor;
+use keeper::Keeper;
+use std::ops::RangeInclusive;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use table::{Folder, Search, Table};
+
+pub struct Tree {
+    latest: Mutex<Arc<Tables>>,
+    /// Locked for the whole of a change. One that fails may leave a merge half done, so its error stands for good.
+    keeper: Mutex<Result<Keeper>>,
+}
+
+/// Oldest first.
+struct Tables(Vec<Arc<Table>>);
+
+fn locked<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+impl Tree {
+    /// Opens the last checkpoint in `files`, which must hold nothing else. This changes no file.
+    pub fn open(files: Arc<dyn Files>) -> Result<Self> {
+        let keeper = Keeper::open(Arc::new(Folder { files, kept_bytes: 0.into() }))?;
+        Ok(Self {
+            latest: Mutex::new(Arc::new(Tables(keeper.tables.clone()))),
+            keeper: Mutex::new(Ok(keeper)),
+        })
+    }
+
+    pub(crate) fn latest(&self) -> Arc<dyn View> {
+        locked(&self.latest).clone()
+    }
+
+    fn change(&self, change: impl FnOnce(&mut Keeper) -> Result<()>) -> Result<()> {
+        let mut keeper = locked(&self.keeper);
+        let changed = keeper.as_mut().map_err(|error| error.clone()).and_then(|keeper| {
+            change(keeper)?;
+            Ok(Arc::new(Tables(keeper.tables.clone())))
+        });
+        let tables = changed.inspect_err(|error| *keeper = Err(error.clone()))?;
+        // Dropped only once the lock is free, since freeing tables takes time.
+        let previous = std::mem::replace(&mut *locked(&self.latest), tables);
+        drop(previous);
+        Ok(())
+    }
+}
+
+impl Index for Tree {
+    fn view(&self) -> Result<Arc<dyn View + '_>> {
+        Ok(self.latest())
+    }
+
+    fn write(&self, changes: Changes, sync: bool) -> Result<()> {
+        self.change(|keeper| {
+            keeper.add(changes)?;
+            if sync {
+                keeper.begin_checkpoint()?;
+                keeper.finish_checkpoint()?;
+            }
+            Ok(())
+        })
+    }
+
+    fn begin_checkpoint(&self) -> Result<()> {
+        self.change(Keeper::begin_checkpoint)
+    }
+
+    fn needs_tending(&self) -> bool {
+        locked(&self.keeper).as_ref().is_ok_and(Keeper::has_work)
+    }
+
+    fn tend(&self) -> Result<()> {
+        self.change(Keeper::tend)
+    }
+}
+
+impl Tables {
+    fn find(&self, searches: &mut [Search]) -> Result<()> {
+        for table in self.0.iter().rev() {
+            table.find(searches)?;
+            if searches.iter().all(|search| search.found.is_some()) {
+                break;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl View for Tables {
+    fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>> {
+        let mut search = Search::new(key);
+        self.find(std::slice::from_mut(&mut search))?;
+        Ok(search.found.flatten())
+    }
+
+    fn get_many(&self, keys: &[&[u8]]) -> Result<Vec<Option<Vec<u8>>>> {
+        assert!(keys.is_sorted(), "keys are searched in order");
+        let mut searches: Vec<Search> = keys.iter().map(|key| Search::new(key)).collect();
+        self.find(&mut searches)?;
+        Ok(searches.into_iter().map(|search| search.found.flatten()).collect())
+    }
+
+    fn scan(&self, keys: RangeInclusive<&[u8]>, visit: &mut Visit) -> Result<()> {
+        let mut cursor = Cursor::new(&self.0, keys.start(), true)?;
+        while let Some((key, value)) = cursor.row().filter(|(key, _)| key <= keys.end()) {
+            if let Some(value) = value
+                && visit(key, value)?.is_break()
+            {
+                break;
+            }
+            cursor.advance()?;
+        }
+        Ok(())
+    }
+}
