@@ -38,6 +38,25 @@ fn a_member_that_answers_and_stores_nothing_counts_toward_no_quorum() {
 }
 
 #[test]
+fn a_member_with_no_room_for_data_counts_toward_no_quorum() {
+    let shell = Shell::with_network(3);
+    shell.ok("keelway ns create room; mkdir small");
+    kill(&shell, "node3");
+    // The disk is smaller than a node's reserve, and only this process sees it.
+    let _node = shell.start(
+        "unshare --map-root-user --mount sh -c 'mount -t tmpfs -o size=400m small small; cp -r home/dev/node3/data small; \
+         exec keelway node run --config home/dev/node3/node.toml --data small/data 2>home/dev/node3/node.log'",
+    );
+    let is_named = "keelway status | grep 'node3 answers, but is out of disk space'";
+    shell.ok(&format!("for _ in $(seq 300); do if {is_named}; then exit; fi; sleep 0.2; done; exit 1"));
+    assert_eq!(
+        shell.json(5, "keelway node ok-to-stop node1")["stalled"][0]["waits_for"],
+        json!(["node1", "node3"])
+    );
+    shell.ok("keelway node ok-to-stop node3");
+}
+
+#[test]
 fn a_copy_of_a_node_gives_way_to_the_one_at_its_address() {
     let shell = Shell::with_network(3);
     shell.ok("keelway ns create room");
