@@ -201,6 +201,9 @@ impl World {
         if bytes.len() > keelway_format::limits::MESSAGE_BYTES {
             return self.fail(Failure::Oversized { node, bytes: bytes.len() });
         }
+        if !self.post_letter(node, peer, &bytes) {
+            return;
+        }
         if let Some((real, forged)) = self.hosts[node].forges.filter(|_| is_for_readers(message))
             && let Some(at) = memchr::memmem::find(&bytes, real)
         {

@@ -44,6 +44,8 @@ pub struct Host {
     pub listens_for: Option<(&'static [u8], bool)>,
     /// In the live pages and ranges that it sends to other nodes, it puts the second bytes in place of the first.
     pub forges: Option<(&'static [u8], &'static [u8])>,
+    /// The kinds of message that it never sends, though its links stay whole.
+    pub withholds: Vec<&'static str>,
     /// See [`crate::liar`].
     pub(crate) lies_as_member: bool,
     pub(crate) lies_as_relay: bool,
@@ -80,6 +82,7 @@ impl Host {
             link_free_at: Duration::ZERO,
             listens_for: None,
             forges: None,
+            withholds: Vec::new(),
             lies_as_member: false,
             lies_as_relay: false,
             lies_as_gateway: false,

@@ -27,6 +27,7 @@ impl World {
         for node in self.nodes() {
             let host = &mut self.hosts[node];
             (host.is_given_up, host.link_rate) = (false, None);
+            host.withholds.clear();
             (host.lies_as_member, host.lies_as_relay, host.lies_as_gateway) = (false, false, false);
             if self.hosts[node].lacks.take().is_some() {
                 Cure::Restart(node).apply(self);

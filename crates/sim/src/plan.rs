@@ -2,6 +2,7 @@
 
 use crate::dice::{Dice, ms, us};
 use keelway_core::{Rate, Repair, Tuning};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 #[derive(Clone, Debug)]
@@ -11,6 +12,8 @@ pub struct Plan {
     pub committees: Vec<Vec<usize>>,
     /// The nodes take these in turn.
     pub sites: usize,
+    /// Nodes that are in another node's site instead, each with that node.
+    pub neighbours: BTreeMap<usize, usize>,
     /// The nodes that run the version before the latest.
     pub old_nodes: Vec<usize>,
     /// The nodes that are not among the founders, and wait for [`crate::World::join`]. They come after all that have seats.
@@ -41,6 +44,7 @@ impl Plan {
             nodes,
             committees: committees.iter().map(|seats| seats.to_vec()).collect(),
             sites: usize::MAX,
+            neighbours: BTreeMap::new(),
             old_nodes: Vec::new(),
             latecomers: Vec::new(),
             own_committees: false,
@@ -71,6 +75,7 @@ impl Plan {
             nodes,
             committees: committees.map(|_| dice.shuffled(0..nodes)[..members].to_vec()).collect(),
             sites: dice.pick(&[usize::MAX, usize::MAX, 1, 3]),
+            neighbours: BTreeMap::new(),
             old_nodes: dice.shuffled(0..nodes)[..dice.pick(&[0, 0, 0, nodes / 2])].to_vec(),
             latecomers: Vec::new(),
             own_committees: dice.chance(0.1),
@@ -87,6 +92,16 @@ impl Plan {
             busy: dice.pick(&[us(0), us(50), ms(1)]),
             stray: dice.pick(&[0.0, 0.002, 0.02]),
         }
+    }
+
+    /// Puts `gateways` in the site of `member`, which they then prefer to any other.
+    pub fn near(mut self, member: usize, gateways: impl IntoIterator<Item = usize>) -> Self {
+        self.neighbours.extend(gateways.into_iter().map(|gateway| (gateway, member)));
+        self
+    }
+
+    pub fn site_of(&self, node: usize) -> usize {
+        self.neighbours.get(&node).unwrap_or(&node) % self.sites
     }
 
     pub fn members(&self) -> usize {

@@ -6,6 +6,7 @@ use crate::driver::Life;
 use crate::host::Host;
 use crate::net::{Net, Socket};
 use crate::plan::Plan;
+use crate::post::Letter;
 use crate::rogue::Rogue;
 use crate::script::App;
 use crate::trace::{Detail, Trace, say};
@@ -87,6 +88,8 @@ pub struct World {
     pub(crate) founding: Arc<FirstPolicy>,
     pub(crate) network: NsId,
     pub(crate) net: Net,
+    /// See [`World::take_letters`].
+    pub(crate) letters: Option<Vec<Letter>>,
     pub(crate) users: Vec<User>,
     pub(crate) calls: Calls,
     pub(crate) rogue: Rogue,
@@ -125,7 +128,7 @@ impl World {
             operator_keys.push(SecretKey::from_seed(dice.bytes()));
             let operator = operator_keys[node].public();
             operators.push(Operator { key: operator, name: name.clone() });
-            let (site, address, url) = (url_of(node % plan.sites), name.clone(), name.clone());
+            let (site, address, url) = (url_of(plan.site_of(node)), name.clone(), name.clone());
             nodes.push(NodeInfo { key: key.public(), disk, name, operator, site, address, url });
             hosts.push(Host::new(key, disk, plan.segment_bytes, plan.flush));
         }
@@ -165,6 +168,7 @@ impl World {
             cards,
             founding: Arc::new(founding),
             net: Net::default(),
+            letters: None,
             users: Vec::new(),
             calls: Calls::default(),
             rogue,

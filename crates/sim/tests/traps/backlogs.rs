@@ -38,7 +38,7 @@ fn a_backlog_gets_the_part_of_each_batch_that_its_neighbours_leave() {
 
 #[test]
 fn a_key_may_write_again_to_a_queue_that_stays_long() {
-    needs("core.shares_are_given_back", "nothing is turned away", || {
+    let script = || {
         let mut stage = slow_committee(4, |tuning| tuning.namespace_queue_bytes = 64 << 10)?;
         let (user, mut bid, mut bids) = (stage.via(A), None, 0);
         for tick in 0..100 {
@@ -54,7 +54,8 @@ fn a_key_may_write_again_to_a_queue_that_stays_long() {
         }
         expect(counters(&stage, A).busy_answers == 0 && bids > 2, "nothing is turned away")?;
         stage.end()
-    });
+    };
+    needs("core.shares_are_given_back", "nothing is turned away", || heedless(script));
 }
 
 #[test]

@@ -10,9 +10,9 @@ use keelway_sim::{Failure, Party, ms};
 
 const LEAKED: &str = "the bare connection gets no page";
 
-/// The owner's follow brings the private auction's pages to D.
-fn followed_at_d() -> Result<(Stage, Id), Failure> {
-    let mut stage = Stage::new()?;
+/// The owner's follow brings the private auction's pages to D, from `member`.
+fn followed_at_d(member: usize) -> Result<(Stage, Id), Failure> {
+    let mut stage = Stage::served_by(member)?;
     let (user, read) = (stage.via(D), Read::new(stage.app.ns).key(&stage.app.owner).follow());
     let owner = stage.call(user, Command::Read(read));
     stage.run_for(ms(100))?;
@@ -34,17 +34,17 @@ fn bare_reader(stage: &mut Stage, lifetime_ms: u64) -> Result<SecretKey, Failure
 
 #[test]
 fn the_answer_to_another_query_under_the_same_tag_grants_no_follow() {
-    needs("core.follows_have_own_tags", LEAKED, || {
-        let (mut stage, _) = followed_at_d()?;
-        let (private, missing, user) = (stage.app.ns, stage.app_under(root()).ns, stage.via(A));
-        for _ in 0..50 {
-            let head = Query::Read { from: 1, limit: 0 };
-            stage.request(D, Request::Query { tag: 1, ns: missing, token: None, query: head });
-            stage.request(D, Request::Query { tag: 1, ns: private, token: None, query: Query::Follow });
-            let draft = Draft::data(private, &stage.bidder, "a secret");
-            stage.send(user, draft, ms(10_000));
-            stage.run_for(ms(1))?;
-        }
+    needs_at_each_member("core.follows_have_own_tags", LEAKED, |member| {
+        let (mut stage, _) = followed_at_d(member)?;
+        let (private, missing) = (stage.app.ns, stage.app_under(root()).ns);
+        let head = Query::Read { from: 1, limit: 0 };
+        stage.request(D, Request::Query { tag: 1, ns: missing, token: None, query: head });
+        stage.run_for(ms(1))?;
+        stage.tell("the head is on its way, and the follow that takes over its tag is held up");
+        stage.cut_one_way(Party::Node(D), Party::Node(member));
+        stage.request(D, Request::Query { tag: 1, ns: private, token: None, query: Query::Follow });
+        stage.run_for(ms(20))?;
+        stage.bid(A, "a secret")?;
         stage.run_for(ms(100))?;
         expect(stage.live_pages_on_bare_connection() == 0, LEAKED)?;
         stage.end()
@@ -53,8 +53,8 @@ fn the_answer_to_another_query_under_the_same_tag_grants_no_follow() {
 
 #[test]
 fn a_follow_gets_nothing_after_its_token_expires_and_a_client_with_the_key_goes_on() {
-    needs("core.follows_end_with_tokens", LEAKED, || {
-        let (mut stage, owner) = followed_at_d()?;
+    needs_at_each_member("core.follows_end_with_tokens", LEAKED, |member| {
+        let (mut stage, owner) = followed_at_d(member)?;
         bare_reader(&mut stage, 60_000)?;
         for wait_ms in [61_000, 600_000] {
             stage.run_for(ms(wait_ms))?;
@@ -70,7 +70,7 @@ fn a_follow_gets_nothing_after_its_token_expires_and_a_client_with_the_key_goes_
 #[test]
 fn a_reader_is_cut_off_though_its_revocations_batch_is_never_certified() {
     needs("core.expelled_before_next_page", LEAKED, || {
-        let (mut stage, _) = followed_at_d()?;
+        let (mut stage, _) = followed_at_d(A)?;
         let (reader, user) = (bare_reader(&mut stage, 60_000)?, stage.via(A));
         stage.tell("the followers' signatures over the revocation are lost");
         [B, C].into_iter().for_each(|node| stage.cut_one_way(Party::Node(node), Party::Node(A)));
@@ -128,13 +128,13 @@ fn a_writes_signatures_count_against_the_room_for_requests() {
 
 #[test]
 fn an_answer_for_a_gateways_earlier_start_reaches_none_of_its_new_clients() {
-    needs("core.sessions_differ_by_start", LEAKED, || {
-        let mut stage = Stage::new()?;
+    needs_at_each_member("core.sessions_differ_by_start", LEAKED, |member| {
+        let mut stage = Stage::served_by(member)?;
         let ns = stage.app.ns;
         let read = |tag, token| Request::Query { tag, ns, token, query: Query::Read { from: 1, limit: 9 } };
-        stage.tell("the owner reads through D, which restarts while A's disk is slow");
+        stage.tell("the owner reads through D, which restarts while its member's disk is slow");
         let token = Token::sign(&stage.app.owner, ns, stage.time().plus_ms(60_000));
-        stage.hold(A, Lane::Read);
+        stage.hold(member, Lane::Read);
         stage.request(D, read(1, Some(token)));
         stage.run_for(ms(50))?;
         stage.restart(D);
@@ -142,10 +142,10 @@ fn an_answer_for_a_gateways_earlier_start_reaches_none_of_its_new_clients() {
         stage.tell("a stranger has the same session number, and uses the same tag");
         stage.request(D, read(2, None));
         stage.run_for(ms(50))?;
-        stage.cut_one_way(Party::Node(D), Party::Node(A));
+        stage.cut_one_way(Party::Node(D), Party::Node(member));
         stage.request(D, read(1, None));
         stage.run_for(ms(5))?;
-        stage.release(A);
+        stage.release(member);
         stage.run_for(ms(50))?;
         expect(stage.entries_on_bare_connection() == 0, LEAKED)?;
         stage.end()

@@ -268,7 +268,8 @@ fn a_deposed_leader_that_restarts_in_mid_catch_up_finds_no_fault_with_its_old_ta
         let offered = ["first", "second"].map(|text| stage.signed_bid(text, 30_000));
         offered.iter().for_each(|bid| stage.plant(A, bid));
         stage.offer(B, &offered[1])?;
-        stage.run_for(ms(2_000))?;
+        // Until A's gateway has given both up, or it would have the first saved too.
+        stage.run_for(ms(4_000))?;
         stage.tell("A copies that entry, and restarts before it has given up its tail");
         stage.isolate_instead(&[]);
         let (disk, ns) = (stage.hosts[A].memory.disk(), stage.app.ns);

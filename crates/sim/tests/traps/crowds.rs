@@ -12,8 +12,9 @@ use std::ops::Range;
 /// With two nodes to a source, these make three levels or more.
 const GATEWAYS: Range<usize> = 3..15;
 
-fn public(fan_out: usize) -> Result<Stage, Failure> {
-    let mut plan = Plan::calm(GATEWAYS.end, &[&[A, B, C]]);
+/// Every gateway is in the site of `member`, so one source has them all.
+fn public(member: usize, fan_out: usize) -> Result<Stage, Failure> {
+    let mut plan = Plan::calm(GATEWAYS.end, &[&[A, B, C]]).near(member, GATEWAYS);
     plan.tuning.fan_out = fan_out;
     let mut stage = Stage::with(plan)?;
     stage.change(Change::SetPublic(true))?;
@@ -25,9 +26,9 @@ fn follow(stage: &mut Stage, node: usize) -> Id {
     stage.call(user, Command::Read(read))
 }
 
-/// One reader on each gateway. D and E come first, and so get their pages from the leader.
-fn tree(fan_out: usize) -> Result<(Stage, Vec<Id>), Failure> {
-    grow(public(fan_out)?)
+/// One reader on each gateway. D and E come first, and so get their pages from `member`.
+fn tree(member: usize, fan_out: usize) -> Result<(Stage, Vec<Id>), Failure> {
+    grow(public(member, fan_out)?)
 }
 
 fn grow(mut stage: Stage) -> Result<(Stage, Vec<Id>), Failure> {
@@ -55,20 +56,20 @@ fn relayed(stage: &Stage) -> usize {
 }
 
 #[test]
-fn a_leader_with_room_serves_every_node_itself() {
-    holds(|| {
-        let (mut stage, readers) = tree(32)?;
+fn a_member_with_room_serves_every_node_itself() {
+    holds_at_each_member(|member| {
+        let (mut stage, readers) = tree(member, 32)?;
         expect(is_live(&mut stage, &readers)? && relayed(&stage) == 0, "no page takes a second hop")?;
         stage.end()
     });
 }
 
 #[test]
-fn a_full_leader_grows_a_tree_that_outlives_a_relay_and_the_leader() {
-    holds(|| {
-        let (mut stage, readers) = tree(2)?;
+fn a_full_member_grows_a_tree_that_outlives_a_relay_and_the_leader() {
+    holds_at_each_member(|member| {
+        let (mut stage, readers) = tree(member, 2)?;
         expect(is_live(&mut stage, &readers)?, "pages come down the tree")?;
-        expect(relayed(&stage) == GATEWAYS.len() - 2, "the leader serves two nodes")?;
+        expect(relayed(&stage) == GATEWAYS.len() - 2, "the member serves two nodes")?;
         stage.kill(D);
         stage.run_for(ms(100))?;
         expect(is_live(&mut stage, &readers[1..])?, "the orphans find other relays at once")?;
@@ -81,8 +82,8 @@ fn a_full_leader_grows_a_tree_that_outlives_a_relay_and_the_leader() {
 
 #[test]
 fn a_relay_that_keeps_pages_back_is_replaced() {
-    needs("core.relays_have_pulses", "the tree heals", || {
-        let (mut stage, readers) = tree(2)?;
+    needs_at_each_member("core.relays_have_pulses", "the tree heals", |member| {
+        let (mut stage, readers) = tree(member, 2)?;
         stage.tell("D stays up, and passes nothing on");
         stage.cut(&[D], &Vec::from_iter(E..GATEWAYS.end));
         expect(!is_live(&mut stage, &readers)?, "some readers depend on D")?;
@@ -94,8 +95,8 @@ fn a_relay_that_keeps_pages_back_is_replaced() {
 
 #[test]
 fn a_relay_that_forges_pages_is_replaced_before_a_reader_sees_one() {
-    needs("core.relays_are_checked", "do not match", || {
-        let (mut stage, readers) = tree(2)?;
+    needs_at_each_member("core.relays_are_checked", "do not match", |member| {
+        let (mut stage, readers) = tree(member, 2)?;
         stage.hosts[D].forges = Some((b"a price", b"a fraud"));
         keep_bidding(&mut stage)?;
         expect(is_live(&mut stage, &readers)?, "the tree heals")?;
@@ -109,8 +110,8 @@ fn a_relay_that_forges_pages_is_replaced_before_a_reader_sees_one() {
 
 #[test]
 fn a_gateway_grants_a_crowd_with_few_queries() {
-    holds(|| {
-        let mut stage = public(32)?;
+    holds_at_each_member(|member| {
+        let mut stage = public(member, 32)?;
         let mut readers = vec![follow(&mut stage, D)];
         let users = Vec::from_iter((0..200).map(|_| stage.via(D)));
         stage.run_for(ms(100))?;
@@ -125,12 +126,12 @@ fn a_gateway_grants_a_crowd_with_few_queries() {
 
 #[test]
 fn a_rider_never_starts_from_a_head_that_was_fetched_before_it_came() {
-    needs("core.riders_get_fresh_heads", "the late reader starts at the bid", || {
-        let mut stage = public(32)?;
+    needs_at_each_member("core.riders_get_fresh_heads", "the late reader starts at the bid", |member| {
+        let mut stage = public(member, 32)?;
         follow(&mut stage, D);
         stage.run_for(ms(100))?;
         stage.tell("the answer to D's scout is held up while a bid is saved and another reader comes");
-        stage.cut_one_way(keelway_sim::Party::Node(A), keelway_sim::Party::Node(D));
+        stage.cut_one_way(Party::Node(member), Party::Node(D));
         follow(&mut stage, D);
         stage.run_for(ms(20))?;
         let (seq, late) = (stage.bid(A, "a price")?, follow(&mut stage, D));
@@ -145,11 +146,11 @@ fn a_rider_never_starts_from_a_head_that_was_fetched_before_it_came() {
 
 #[test]
 fn a_namespace_that_turns_private_leaves_the_tree_and_its_riders() {
-    needs("core.riders_end_with_publicity", "only the owner reads on", || {
-        let mut stage = public(2)?;
-        stage.tell("at B the owner comes first, and the bidder, who is no reader, rides on its subscription");
+    needs_at_each_member("core.riders_end_with_publicity", "only the owner reads on", |member| {
+        let mut stage = public(member, 2)?;
+        stage.tell("at C the owner comes first, and the bidder, who is no reader, rides on its subscription");
         let [owner, rider] = [stage.app.owner.clone(), stage.bidder.clone()].map(|key| {
-            let (user, read) = (stage.via(B), Read::new(stage.app.ns).key(&key).follow());
+            let (user, read) = (stage.via(C), Read::new(stage.app.ns).key(&key).follow());
             let reader = stage.call(user, Command::Read(read));
             stage.run_for(ms(100)).map(|()| reader)
         });
@@ -174,7 +175,7 @@ fn random_trees_bring_every_reader_every_entry() {
     (0..60).into_par_iter().for_each(|seed| {
         let script = || {
             let mut dice = ChaCha8Rng::seed_from_u64(seed);
-            let (mut stage, mut readers) = tree(2)?;
+            let (mut stage, mut readers) = tree(seed as usize % 3, 2)?;
             for _ in 0..80 {
                 let [node, other] = [(); 2].map(|()| dice.random_range(0..GATEWAYS.end));
                 let (user, app) =
@@ -205,11 +206,11 @@ fn random_trees_bring_every_reader_every_entry() {
 
 #[test]
 fn a_reader_whose_grant_a_relay_overtakes_gets_the_page_that_it_missed() {
-    needs("core.grants_lower_the_mark", "a pulse brings the page", || {
-        let (mut stage, _) = tree(2)?;
+    needs_at_each_member("core.grants_lower_the_mark", "a pulse brings the page", |member| {
+        let (mut stage, _) = tree(member, 2)?;
         let far = GATEWAYS.end - 1;
-        stage.tell("the leader's grant is held up on its way, and a bid comes by relay");
-        stage.cut_one_way(Party::Node(A), Party::Node(far));
+        stage.tell("the member's grant is held up on its way, and a bid comes by relay");
+        stage.cut_one_way(Party::Node(member), Party::Node(far));
         let (user, read) = (stage.via(far), Read { from: Start::Next, ..Read::new(stage.app.ns) });
         let reader = stage.call(user, Command::Read(read.follow()));
         stage.run_for(ms(20))?;

@@ -28,15 +28,15 @@ fn open_follows_leave_room_for_reads_and_writes() {
 
 #[test]
 fn a_revoked_reader_gets_nothing_from_a_connection_that_it_shares() {
-    holds(|| {
-        let mut stage = Stage::new()?;
+    holds_at_each_member(|member| {
+        let mut stage = Stage::served_by(member)?;
         let (user, reader) = (stage.via(D), stage.new_key());
         stage.change(Change::Grant { role: Role::Reader, keys: vec![reader.public()] })?;
         let reads = [&reader, &stage.app.owner].map(|key| Read::new(stage.app.ns).key(key));
         let [revoked, _] = reads.map(|read| follow(&mut stage, user, read));
         stage.run_for(ms(100))?;
         stage.tell("one of two readers is revoked, and its gateway cannot ask why it was cut off");
-        stage.cut_one_way(Party::Node(D), Party::Node(A));
+        stage.cut_one_way(Party::Node(D), Party::Node(member));
         stage.change(Change::Revoke { keys: vec![reader.public()], grants: Grants::Stand })?;
         stage.bid(A, "for the owner only")?;
         stage.run_for(ms(50))?;
@@ -96,7 +96,7 @@ fn a_power_cut_just_after_a_move_does_not_strand_a_member_that_missed_it() {
 #[test]
 fn a_late_answer_to_a_querys_first_sending_is_not_called_a_lie() {
     needs("floor-of-first-sending", "lying", || {
-        let mut plan = plan();
+        let mut plan = plan().near(A, [D]);
         plan.tuning.give_up = ms(300);
         let mut stage = Stage::with(plan)?;
         stage.tell("A is slow to read a page of two entries, and its reader saves a third");
@@ -178,14 +178,14 @@ fn a_birth_is_kept_though_it_is_replayed_before_its_parents() {
 }
 
 #[test]
-fn a_follow_outlasts_a_break_that_its_leader_sees_late() {
-    needs("core.broken_links_are_told", STUCK, || {
-        let mut stage = Stage::new()?;
+fn a_follow_outlasts_a_break_that_its_member_sees_late() {
+    needs_at_each_member("core.broken_links_are_told", STUCK, |member| {
+        let mut stage = Stage::served_by(member)?;
         let (user, read) = (stage.via(D), Read::new(stage.app.ns).key(&stage.app.owner));
         let reader = follow(&mut stage, user, read);
         stage.run_for(ms(100))?;
-        stage.tell("A hears of a break that D has long got over");
-        stage.report_break(A, D);
+        stage.tell("the member hears of a break that D has long got over");
+        stage.report_break(member, D);
         let seq = stage.bid(A, "for the follower")?;
         stage.demand("the follower gets it", |world| world.reading(reader).at == seq)?;
         stage.end()
@@ -314,7 +314,7 @@ fn audits_of_an_old_follow_do_not_hide_a_request_that_a_node_keeps_waiting() {
 #[test]
 fn a_grant_that_waits_for_its_charter_does_not_outlast_its_lapse() {
     needs("declines-void-parked-answers", "without the right", || {
-        let mut stage = Stage::new()?;
+        let mut stage = Stage::served_by(A)?;
         stage.change(Change::SetPublic(true))?;
         stage.move_to(root(), &[A, B, E])?;
         let (user, read) = (stage.via(D), Read::new(stage.app.ns));
@@ -326,14 +326,18 @@ fn a_grant_that_waits_for_its_charter_does_not_outlast_its_lapse() {
         for read in [from_now.clone().key(&stage.app.owner), from_now] {
             follow(&mut stage, user, read);
         }
-        stage.run_for(ms(1))?;
-        stage.cut_one_way(Party::User(user), Party::Node(D));
+        stage.run_for(ms(2))?;
+        stage.cut_one_way(Party::Node(D), Party::Node(A));
         stage.run_for(ms(20))?;
+        stage.cut_one_way(Party::User(user), Party::Node(D));
         stage.change(Change::SetPublic(false))?;
         stage.run_for(ms(20))?;
         stage.bid(A, "for the owner only")?;
         stage.run_for(ms(20))?;
+        stage.tell("the charters come before the stranger's second asking is answered");
         stage.mend();
+        stage.cut_one_way(Party::User(user), Party::Node(D));
+        stage.run_for(ms(20))?;
         stage.end()
     });
 }

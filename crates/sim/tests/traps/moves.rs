@@ -129,6 +129,7 @@ fn trap_30_followers_elect_when_a_live_leader_has_stepped_down() {
         stage.plant(A, &bid);
         stage.demand("A steps down", |world| world.leader(root()).is_none())?;
         [B, C].into_iter().for_each(|node| stage.release(node));
+        stage.demand("an election that no request prompts", |world| world.leader(root()).is_some())?;
         stage.bid(D, "afterwards")?;
         stage.end()
     });

@@ -50,6 +50,8 @@ fn a_gateway_that_missed_a_join_finds_the_newcomer_that_leads_the_roster() {
         let mut stage = joined_without(E, plan)?;
         stage.move_to(root(), &[A, B, D])?;
         stage.make_leader(root(), D)?;
+        stage.tell("E can reach neither of the members that it knows");
+        stage.cut(&[E], &[A, B]);
         stage.start(E);
         stage.bid(E, "through the gateway that was away")?;
         stage.end()

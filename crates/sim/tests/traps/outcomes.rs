@@ -213,6 +213,6 @@ fn trap_10_a_committee_goes_on_after_its_clocks_were_a_year_ahead() {
         )?;
         stage.end()
     };
-    needs("core.clock_judges_only_rises", "nobody is deposed", script);
+    needs("core.clock_judges_only_rises", STUCK, script);
     needs("core.log_time_runs_on", "a deadline passes", script);
 }

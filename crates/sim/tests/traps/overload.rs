@@ -209,7 +209,7 @@ fn slow_checks() -> Plan {
 
 #[test]
 fn a_neighbour_passes_a_herd_that_waits_for_its_checks_at_the_same_gateway_and_leader() {
-    needs("core.intake_takes_turns", "the neighbour overtakes", || {
+    let script = || {
         let mut plan = slow_checks();
         plan.tuning.first_credit_bytes = 1000 * 512;
         let mut stage = Stage::with(plan)?;
@@ -228,7 +228,9 @@ fn a_neighbour_passes_a_herd_that_waits_for_its_checks_at_the_same_gateway_and_l
             "each connection keeps its order",
         )?;
         stage.world.judge(&[stage.app, app]).map(drop)
-    });
+    };
+    holds(script);
+    needs("core.intake_takes_turns", "the neighbour overtakes", || heedless(script));
 }
 
 #[test]
@@ -298,15 +300,19 @@ fn large_writes_wait_at_their_gateway_whatever_their_namespaces() {
     needs("core.large_writes_have_pipes", "few are ahead", || {
         let mut plan = plan();
         (plan.tuning.large_out_bytes, plan.flush) = (100_000, ms(50));
+        // Credit for all of them, as a busy committee with no queue would grant.
+        plan.tuning.first_credit_bytes = 2 << 20;
         expect((1..=6).contains(&large_writes_before_a_bid(plan, D)?), "few are ahead of the bid")
     });
 }
 
 #[test]
 fn large_writes_wait_in_their_queues_and_not_in_flight() {
-    needs("core.bulk_waits", "few are ahead", || {
+    let script = || {
         let mut plan = plan();
         (plan.tuning.bulk_flight_bytes, plan.flush) = (10_000, ms(50));
         expect((1..=6).contains(&large_writes_before_a_bid(plan, A)?), "few are ahead of the bid")
-    });
+    };
+    holds(script);
+    needs("core.bulk_waits", "few are ahead", || heedless(script));
 }

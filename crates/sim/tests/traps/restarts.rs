@@ -279,6 +279,7 @@ fn a_node_with_a_new_disk_says_that_its_old_self_leads_no_more() {
         stage.release(C);
         stage.run_for(ms(10))?;
         stage.mend();
+        stage.demand("an election that no request prompts", |world| world.leader(child).is_some())?;
         stage.bid(B, "on B and C")?;
         stage.end()
     });

@@ -36,6 +36,26 @@ pub fn needs(rule: &'static str, broken: &str, script: impl Fn() -> Verdict) {
     assert!(failure.as_ref().is_err_and(|why| why.contains(broken)), "without {rule}: {failure:?}");
 }
 
+/// As [`holds`], once with the leader as the member that serves, and once with a follower.
+#[track_caller]
+pub fn holds_at_each_member(script: impl Fn(usize) -> Verdict) {
+    holds(|| [A, B].into_iter().try_for_each(&script));
+}
+
+/// The same for [`needs`].
+#[track_caller]
+pub fn needs_at_each_member(rule: &'static str, broken: &str, script: impl Fn(usize) -> Verdict) {
+    for member in [A, B] {
+        println!("\nServed by n{member}:");
+        needs(rule, broken, || script(member));
+    }
+}
+
+/// Runs a script among gateways that send every write at once. No leader may count on them to heed its credit.
+pub fn heedless(script: impl FnOnce() -> Verdict) -> Verdict {
+    without_rule("gateway.writes_need_credit", script)
+}
+
 pub fn expect(is_so: bool, what: &'static str) -> Verdict {
     if is_so { Ok(()) } else { Err(Failure::Unexpected(what)) }
 }
@@ -73,6 +93,11 @@ impl DerefMut for Stage {
 impl Stage {
     pub fn new() -> Result<Self, Failure> {
         Self::with(plan())
+    }
+
+    /// The same, where D sends its queries to `member`.
+    pub fn served_by(member: usize) -> Result<Self, Failure> {
+        Self::with(plan().near(member, [D]))
     }
 
     pub fn with(plan: Plan) -> Result<Self, Failure> {

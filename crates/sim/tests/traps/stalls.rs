@@ -48,12 +48,13 @@ fn miss_a_handover(learns_the_charter: bool) -> Verdict {
     stage.cut_before(move |heard| heard.to == unaware && heard.message.term() > Some(term));
     stage.demand("A leaves", |world| world.replica(A, root()).is_none())?;
     if learns_the_charter {
-        let bid = stage.signed_bid("which A sends on, with the chain", 30_000);
-        stage.plant(unaware, &bid);
+        stage.tell("its gateway asks A who serves, and is sent the chain");
+        stage.say(unaware, A, "Who", root());
         stage.run_for(ms(10))?;
     }
     stage.kill(successor);
     stage.isolate_instead(&[]);
+    stage.demand("an election that no request prompts", |world| world.leader(root()).is_some())?;
     stage.bid(unaware, "on the two that are left")?;
     stage.end()
 }
@@ -70,14 +71,13 @@ fn a_leader_that_has_been_removed_is_heard_when_it_resigns() {
 }
 
 #[test]
-fn a_former_leader_whose_intake_is_full_sends_gateways_on() {
-    const SAVED: &str = "the bid is saved";
-    needs("core.full_nodes_send_gateways_on", SAVED, || {
-        let mut plan = plan();
+fn a_former_leader_whose_intake_is_full_holds_up_no_gateway() {
+    holds(|| {
+        let mut plan = plan().near(A, [D]);
         plan.tuning.intake_bytes = 4 << 10;
         let mut stage = Stage::with(plan)?;
         stage.make_leader(root(), B)?;
-        stage.tell("A's checks hang with its intake full, and D knows only that A led first");
+        stage.tell("A's checks hang with its intake full, and A is the member that D asks");
         stage.hold(A, Lane::Cpu);
         for _ in 0..100 {
             let bid = stage.signed_bid("filling", 30_000);
@@ -85,7 +85,7 @@ fn a_former_leader_whose_intake_is_full_sends_gateways_on() {
         }
         let (user, draft) = (stage.via(D), Draft::data(stage.app.ns, &stage.bidder, vec![7; 2_000]));
         let bid = stage.send(user, draft, ms(10_000));
-        expect(stage.await_outcome(bid)? == Outcome::Saved(3), SAVED)?;
+        expect(stage.await_outcome(bid)? == Outcome::Saved(3), "the bid is saved")?;
         stage.end()
     });
 }

@@ -31,7 +31,7 @@ fn slow_leader() -> Plan {
 
 #[test]
 fn an_admins_extension_passes_the_last_rush_at_its_gateway_and_at_the_leader() {
-    needs("core.changes_go_first", "the extension is in time", || {
+    let script = || {
         let mut stage = Stage::with(slow_leader())?;
         let (admin, end) = (stage.new_key(), stage.time().plus_ms(1_000));
         stage.change(Change::Grant { role: Role::Admin, keys: vec![admin.public()] })?;
@@ -45,7 +45,9 @@ fn an_admins_extension_passes_the_last_rush_at_its_gateway_and_at_the_leader() {
         let rush = outcomes(&mut stage, rush)?;
         expect(rush.iter().all(|bid| matches!(bid, Outcome::Saved(_))), "the lot stays open")?;
         stage.end()
-    });
+    };
+    holds(script);
+    needs("core.changes_go_first", "the extension is in time", || heedless(script));
 }
 
 #[test]
