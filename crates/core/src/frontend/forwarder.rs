@@ -5,6 +5,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use keelway_flow::Bundle;
+use keelway_format::wire::Request;
 use keelway_format::{Decline, PublicKey, Refusal, limits};
 use keelway_marks::{mark, rule};
 use keelway_peer::{Forwarded, OVERHEAD_BYTES, request_bytes};
@@ -31,6 +32,8 @@ pub(super) struct Forwarder {
     taken: u64,
     marked: u64,
     confirmed: u64,
+    /// The last request was a ticket, which is of no use without the creation after it.
+    owes_creation: bool,
 }
 
 impl Forwarder {
@@ -41,10 +44,13 @@ impl Forwarder {
         if bytes > limits::WRITE_BYTES + OVERHEAD_BYTES {
             return Err(Decline::Invalid(Refusal::TooLarge));
         }
-        if self.taken - self.confirmed >= credit as u64 && rule("core.forwarding_needs_credit") {
+        let is_ticket = matches!(request.request, Request::Ticket(_));
+        let is_owed = std::mem::take(&mut self.owes_creation) && !is_ticket;
+        if self.taken - self.confirmed >= credit as u64 && !is_owed && rule("core.forwarding_needs_credit") {
             mark("core.forwarder_full");
             return Err(Decline::Busy { retry_ms: FULL_RETRY_MS });
         }
+        self.owes_creation = is_ticket;
         self.taken += bytes as u64;
         Ok(self.bundle.push((gateway, request), bytes))
     }

@@ -143,9 +143,8 @@ impl Reviewer {
         let moving = leads().filter(|replica| replica.is_moving()).count();
         self.cursor = led.get(COMMITTEES_PER_REVIEW).copied().unwrap_or_default();
         led.truncate(COMMITTEES_PER_REVIEW);
-        post(&led, committees, errands, host);
-        let had_work = self.review(&led, moving, committees, host);
-        self.sweep_had_work |= had_work;
+        self.sweep_had_work |= post(&led, committees, errands, host);
+        self.sweep_had_work |= self.review(&led, moving, committees, host);
         let hurry = self.sweep_had_work;
         self.sweep_had_work &= self.cursor != Prefix::default();
         let wait = if hurry { repair.soon() } else { repair.review_every };
@@ -209,15 +208,18 @@ impl Review<'_> {
     }
 }
 
-/// Tells the roster of this node's new disk, and of the handovers of the committees that it leads.
-fn post(led: &[Prefix], committees: &Committees, errands: &mut Errands, host: &mut Host) {
+/// Tells the roster of this node's new disk, and of the handovers of the committees that it leads. Returns whether
+/// the disk is still to be listed.
+fn post(led: &[Prefix], committees: &Committees, errands: &mut Errands, host: &mut Host) -> bool {
     let listing = host.folded.roster.nodes.get(&host.out.me);
-    let Some(listing) = listing.filter(|one| one.standing != Standing::Retired && errands.can_post(host))
-    else {
-        return;
-    };
-    if listing.info.disk != committees.disk {
-        return errands.post(&Record::Disk(committees.disk), host);
+    let Some(listing) = listing.filter(|one| one.standing != Standing::Retired) else { return false };
+    let is_unlisted = listing.info.disk != committees.disk;
+    if !errands.can_post(host) {
+        return is_unlisted;
+    }
+    if is_unlisted {
+        errands.post(&Record::Disk(committees.disk), host);
+        return true;
     }
     let mut seen = BTreeSet::new();
     let unposted = led.iter().flat_map(|committee| host.folded.unposted(*committee, &host.directory));
@@ -227,4 +229,5 @@ fn post(led: &[Prefix], committees: &Committees, errands: &mut Errands, host: &m
     if !handovers.is_empty() {
         errands.post(&Record::Handovers(handovers), host);
     }
+    false
 }
