@@ -106,6 +106,8 @@ pub enum Event {
     CatchingUp(Prefix),
     #[error("caught up with committee {0}")]
     CaughtUp(Prefix),
+    #[error("the disk is too full to follow committee {0}: free some space, or have owners trim or delete")]
+    LeftBehind(Prefix),
     #[error("rejected a batch of committee {committee}: {why}")]
     Rejected { committee: Prefix, why: &'static str },
     #[error(

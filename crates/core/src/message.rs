@@ -133,6 +133,8 @@ pub(crate) enum Message {
     /// Asks for the listings of nodes that the sender's copy of the roster lacks. Answered by `Listed`.
     Describe(Vec<PublicKey>),
     Listed(Vec<keelway_format::NodeInfo>),
+    /// To a leader that has sent entries: the sender's disk is nearly full, whatever it last reported.
+    NearlyFull,
 }
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
@@ -159,8 +161,6 @@ pub(crate) enum MemberMessage {
         standing: Standing,
         signature: Signature,
     },
-    /// The sender's disk is nearly full.
-    NearlyFull,
     /// A batch for this large namespace is coming.
     Warm(NsId),
     /// The sender's node has no such replica, or does not know the receiver as a member.
@@ -238,6 +238,8 @@ pub(crate) enum Want {
     Witness(Index),
     /// The floors that retention has raised, from this namespace on.
     Floors(NsId),
+    /// The floors to which namespaces are trimmed on disk, from this one on. It needs no stamp.
+    Dropped(NsId),
 }
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]

@@ -53,6 +53,11 @@ pub(crate) enum Reading {
         changed_since: Time,
         limit: usize,
     },
+    Dropped {
+        fetch: Fetcher,
+        ids: RangeInclusive<NsId>,
+        limit: usize,
+    },
     Entries {
         fetch: Fetcher,
         spans: Vec<Span>,
@@ -147,9 +152,10 @@ impl Reading {
     pub fn run(self, disk: &Disk) -> Result<Served, StoreError> {
         let whom = match &self {
             Self::Page { to, .. } | Self::Policy { to, .. } => Ok(*to),
-            Self::List { fetch, .. } | Self::Entries { fetch, .. } | Self::Remains { fetch, .. } => {
-                Err(Served::Member(*fetch, Got::Withdrawn))
-            }
+            Self::List { fetch, .. }
+            | Self::Dropped { fetch, .. }
+            | Self::Entries { fetch, .. }
+            | Self::Remains { fetch, .. } => Err(Served::Member(*fetch, Got::Withdrawn)),
             Self::Witness(_) => return self.read(disk),
         };
         let why = match self.read(disk) {
@@ -184,6 +190,15 @@ impl Reading {
                 Served::Member(fetch, Got::List { sizes, next })
             }
             Self::Witness(fetch) => Served::Member(fetch, Got::Witness(fetch.stamp)),
+            Self::Dropped { fetch, ids, limit } => {
+                let (sizes, next) = store::list(disk, ids, Time(0), limit)?;
+                let floor = |(ns, _)| match store::read_runs(disk, ns, 1, 0, 1) {
+                    Err(StoreError::Trimmed { floor }) => Some(Ok((ns, floor))),
+                    other => other.err().map(Err),
+                };
+                let floors = sizes.into_iter().filter_map(floor).collect::<Result<_, _>>()?;
+                Served::Member(fetch, Got::Floors { floors, next })
+            }
             Self::Entries { fetch, spans, max_bytes } => {
                 Served::Member(fetch, entries(disk, spans, max_bytes)?)
             }

@@ -131,6 +131,9 @@ pub struct ReplicaStatus {
     pub leads: bool,
     pub gated: bool,
     pub catching_up: bool,
+    /// Whether it lacks committed entries, and has no room for them on its disk.
+    #[serde(default)]
+    pub too_full: bool,
     /// Whether an operator chose its members.
     pub pinned: bool,
     pub members: Vec<PublicKey>,

@@ -100,8 +100,8 @@ pub struct Tuning {
     pub ping_timeout: Duration,
     /// How long a gateway waits for any answer from a committee before it declines its requests.
     pub give_up: Duration,
-    /// With less disk free than this a node turns data away. With half of it, it takes no more batches,
-    /// and keeps the rest for votes.
+    /// With less disk free than this a node turns data away. With half of it, it stores no data that a
+    /// committee can commit without it, and keeps the rest for votes, reads, revocations and trims.
     pub reserve_bytes: u64,
     /// The pause between the steps of cleaning the disk.
     pub chore_gap: Duration,

@@ -136,7 +136,7 @@ impl<M: Member> Raft<M> {
         {
             return self.owe(Owed::Miss { prev_index, prev_term });
         }
-        let mut held = prev_index;
+        let (mut held, sent) = (prev_index, prev_index + entries.len() as Index);
         for entry in entries {
             let index = held + 1;
             if index > base && self.log.term(index) != Some(entry.term) && !self.take_entry(index, entry) {
@@ -148,7 +148,8 @@ impl<M: Member> Raft<M> {
         self.matched = self.matched.max(held).max(base);
         self.commit_through(commit.min(self.matched));
         self.held_by_all = held_by_all;
-        if !news {
+        // An answer to entries that it had no room for would only have them sent again at once.
+        if !news && (held == sent || !rule("raft.full_backlog_is_silent")) {
             self.owe_ack();
         }
     }

@@ -198,6 +198,10 @@ impl World {
         say!(self, Messages, "n{node} > n{peer} {message:?}");
         let (link, mut bytes) = ((peer, is_bulk, true), encode(message));
         let known = process.links.get(&link).copied();
+        // The real driver waits before it dials again, and this one tries at once.
+        if known.is_some() && self.is_running(peer) {
+            self.count_message(node, peer);
+        }
         if bytes.len() > keelway_format::limits::MESSAGE_BYTES {
             return self.fail(Failure::Oversized { node, bytes: bytes.len() });
         }

@@ -37,6 +37,8 @@ enum Fault {
     SlowDisk,
     FailFlushes,
     FillDisk,
+    FillDisks,
+    HangMost,
     StepClock,
     StepClocks,
     Restore,
@@ -57,7 +59,7 @@ enum Fault {
     RogueUser,
 }
 
-const MIX: [(Fault, u32); 35] = [
+const MIX: [(Fault, u32); 37] = [
     (Fault::Kill, 6),
     (Fault::KillTwice, 2),
     (Fault::CutPower, 6),
@@ -75,6 +77,8 @@ const MIX: [(Fault, u32); 35] = [
     (Fault::SlowDisk, 1),
     (Fault::FailFlushes, 2),
     (Fault::FillDisk, 1),
+    (Fault::FillDisks, 2),
+    (Fault::HangMost, 1),
     (Fault::StepClock, 2),
     (Fault::StepClocks, 1),
     (Fault::Restore, 6),
@@ -103,11 +107,13 @@ pub enum Cure {
     Thaw(usize),
     Mend,
     Repair(usize),
+    RepairAll,
     SetClocks,
 }
 
 impl Cure {
     pub fn apply(self, world: &mut World) {
+        world.churn.disturb();
         match self {
             Self::Start(node) => world.start(node),
             Self::Restart(node) => {
@@ -123,6 +129,7 @@ impl Cure {
                 host.flush = world.plan.flush;
                 world.release(node);
             }
+            Self::RepairAll => world.nodes().for_each(|node| Self::Repair(node).apply(world)),
             Self::SetClocks => {
                 world.tell("the clocks are set right");
                 world.hosts.iter_mut().for_each(|host| host.clock_ms = host.clock_ms.clamp(-20, 20));
@@ -169,6 +176,7 @@ impl Faults {
 
     /// Injects one fault, and returns its cures, each with the time until it is due.
     pub fn inject(&mut self, world: &mut World, target: Option<usize>) -> Vec<(Duration, Cure)> {
+        world.churn.disturb();
         if let Some((node, _)) = self.stranded.take_if(|(_, since)| *since + STRANDED_FOR <= world.now) {
             return self.betray(world, node);
         }
@@ -292,6 +300,19 @@ impl Faults {
                     ),
                 }
                 return vec![Cure::Repair(node)];
+            }
+            Fault::FillDisks => {
+                let free = world.plan.tuning.reserve_bytes * self.dice.pick(&[3, 7, 9]) / 8;
+                for host in world.hosts.iter_mut().filter(|_| free > 0 && self.dice.chance(0.9)) {
+                    host.may_stop = true;
+                    host.memory.set_capacity(host.memory.used_bytes() + free);
+                }
+                return vec![Cure::RepairAll];
+            }
+            Fault::HangMost => {
+                let lane = self.dice.pick(&[Lane::Index, Lane::Read, Lane::Cpu]);
+                world.nodes().filter(|_| self.dice.chance(0.7)).for_each(|node| world.hold(node, lane));
+                return vec![Cure::RepairAll];
             }
             Fault::StepClock | Fault::StepClocks => {
                 let step_ms = self.dice.pick(&[300, 5_000, 600_000, YEAR_MS]) * self.dice.pick(&[1, 1, -1]);

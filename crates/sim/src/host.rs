@@ -106,6 +106,7 @@ impl World {
         if self.hosts[node].needs_new_disk {
             self.wipe(node);
         }
+        self.churn.disturb();
         self.hosts[node].started_at = self.now;
         self.truth.see_clock(node, self.hosts[node].clock_ms, true);
         let (now, host) = (self.clock(node), &mut self.hosts[node]);
@@ -210,6 +211,7 @@ impl World {
     /// Returns whether the node took the command.
     pub fn command(&mut self, node: usize, command: Command) -> bool {
         say!(self, Story, "n{node} is told {command:?}");
+        self.churn.disturb();
         let now = self.clock(node);
         let Some(process) = self.hosts[node].process.as_mut().filter(|process| process.frozen.is_none())
         else {

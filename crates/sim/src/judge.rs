@@ -141,7 +141,11 @@ impl World {
 
     /// Creates the namespace if need be, and ends its retention, which even a closed one allows.
     pub(crate) fn prove_progress(&mut self, user: usize, app: &App) -> Result<(), Failure> {
-        let mut action = Action::change(Change::SetRetention(Retention::default()));
+        self.prove(user, app, Change::SetRetention(Retention::default()))
+    }
+
+    fn prove(&mut self, user: usize, app: &App, change: Change) -> Result<(), Failure> {
+        let mut action = Action::change(change);
         let mut outcomes = Vec::new();
         self.issue_ticket(app, u64::MAX, u64::MAX);
         while outcomes.len() < TRIES {
@@ -155,6 +159,27 @@ impl World {
             }
         }
         Err(self.stuck(&format!("u{user}'s writes to {:?} after healing came to {outcomes:?}", app.ns)))
+    }
+
+    /// Leaves every disk so many eighths of its reserve, and demands that each namespace can still be read and trimmed.
+    pub(crate) fn prove_progress_on_full_disks(&mut self, apps: &[App], eighths: u64) -> Result<(), Failure> {
+        let user = self.user(&Vec::from_iter(self.nodes()), true);
+        apps.iter().try_for_each(|app| self.prove_progress(user, app))?;
+        self.run_for(ms(10_000))?;
+        self.tell("all disks fill together");
+        for host in &self.hosts {
+            host.memory.set_capacity(host.memory.used_bytes() + self.plan.tuning.reserve_bytes * eighths / 8);
+        }
+        // A node looks at its disk only once it has written something.
+        for wait in [self.plan.tuning.retain_every, ms(100)] {
+            apps.iter().try_for_each(|app| self.floor(user, app).map(drop))?;
+            self.run_for(wait)?;
+        }
+        for app in apps {
+            let floor = self.floor(user, app)? + 1;
+            self.prove(user, app, Change::Trim { floor })?;
+        }
+        Ok(())
     }
 
     fn final_policy(&mut self, user: usize, app: &App) -> Result<PolicyPage, Failure> {

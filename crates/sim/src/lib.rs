@@ -9,6 +9,7 @@
 #![cfg(feature = "marks")]
 
 mod agenda;
+mod churn;
 mod dice;
 mod driver;
 mod faults;

@@ -5,6 +5,9 @@ use keelway_core::{Rate, Repair, Tuning};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+/// A reserve that is, like the real one, far larger than what a node writes between two looks at its disk.
+pub(crate) const ROOMY_RESERVE_BYTES: u64 = 8 << 20;
+
 #[derive(Clone, Debug)]
 pub struct Plan {
     pub nodes: usize,
@@ -168,7 +171,7 @@ fn node_limits(dice: &mut Dice) -> Tuning {
         limits.busy_writes = dice.pick(&[Rate::new(1, 1), Rate::new(20, 2)]);
     }
     limits.offer_bytes = limits.offer_bytes.min(limits.catch_up_bytes);
-    limits.reserve_bytes = dice.pick(&[0, 4 << 10, 32 << 10]);
+    limits.reserve_bytes = dice.pick(&[0, 4 << 10, 32 << 10, ROOMY_RESERVE_BYTES]);
     let repair = &mut limits.repair;
     shrink! { dice, repair:
         review_every: [ms(300), ms(1000)],

@@ -2,7 +2,7 @@
 
 use crate::dice::{Dice, ms, us};
 use crate::faults::{Cure, Faults};
-use crate::plan::Plan;
+use crate::plan::{Plan, ROOMY_RESERVE_BYTES};
 use crate::trace::{Detail, say};
 use crate::workload::Workload;
 use crate::world::{Failure, PATIENCE, World};
@@ -14,6 +14,8 @@ use std::time::Duration;
 const REQUESTS: usize = 90;
 /// Faults stir committees, which draws more faults. Ambushes stop at this many.
 const MAX_FAULTS: u64 = 50;
+/// Long enough for a loop that turns once in a few seconds to be seen.
+const LINGER: Duration = ms(90_000);
 /// One seed in so many checks even the signatures that it saw made.
 const IN_FULL_EVERY: u64 = 100;
 
@@ -101,6 +103,12 @@ fn play(seed: u64, detail: Detail) -> Result<Summary, Failure> {
         storm.pass(dice.scale(lull / 64, lull))?;
     }
 
+    // Faults are brief, and some loops are slow. So now and then those that are left last much longer.
+    if dice.chance(0.1) {
+        storm.world.tell("the faults linger");
+        storm.world.run_for(LINGER)?;
+    }
+
     let Storm { mut world, mut faults, cures, injected, .. } = storm;
     let saved_in_storm =
         world.calls.written.values().filter(|written| written.saved().is_ok()).count() as u64;
@@ -111,6 +119,10 @@ fn play(seed: u64, detail: Detail) -> Result<Summary, Failure> {
         faults.give_up_victims(&mut world);
         let user = world.user(&dice.shuffled(world.nodes()), false);
         workload.apps().iter().try_for_each(|app| world.prove_progress(user, app))?;
+    }
+    if world.plan.tuning.reserve_bytes >= ROOMY_RESERVE_BYTES && dice.chance(0.5) {
+        world.heal();
+        world.prove_progress_on_full_disks(&workload.apps(), dice.pick(&[3, 7]))?;
     }
     let report = world.judge(&workload.apps())?;
     if dice.chance(0.05) {

@@ -1,6 +1,7 @@
 //! Everything that exists, and the agenda of what happens next.
 
 use crate::agenda::Agenda;
+use crate::churn::Churn;
 use crate::dice::{Dice, ms};
 use crate::driver::Life;
 use crate::host::Host;
@@ -49,6 +50,8 @@ pub enum Failure {
     Untimely(String),
     #[error("the floor fell from {from} to {to} in {ns:?}")]
     FloorFell { ns: NsId, from: Seq, to: Seq },
+    #[error("no progress: {0} keep growing")]
+    Churn(String),
     #[error("no progress: {0}")]
     Stuck(String),
     #[error("n{node} stopped, with a sound disk: {why}")]
@@ -95,6 +98,7 @@ pub struct World {
     pub(crate) rogue: Rogue,
     pub(crate) record: Record,
     pub(crate) truth: Truth,
+    pub(crate) churn: Churn,
     pub(crate) is_healed: bool,
     pub(crate) events: u64,
     /// The node that last told of a change in a committee.
@@ -174,6 +178,7 @@ impl World {
             rogue,
             record: Record::default(),
             truth: Truth::default(),
+            churn: Churn::default(),
             is_healed: false,
             events: 0,
             stirred: None,
@@ -291,10 +296,14 @@ impl World {
 
     pub(crate) fn watch_event(&mut self, node: usize, event: keelway_core::Event) {
         let omen = match event {
-            keelway_core::Event::Leading { committee, term, .. } => (!self
-                .terms_led
-                .insert((committee, term)))
-            .then_some(Failure::LedTwice { node, committee, term }),
+            keelway_core::Event::Leading { committee, term, .. } => {
+                self.count_term(committee);
+                (!self.terms_led.insert((committee, term))).then_some(Failure::LedTwice {
+                    node,
+                    committee,
+                    term,
+                })
+            }
             keelway_core::Event::Rejected { why, .. } if !self.has_faulty_build => {
                 Some(Failure::Rejected { node, why })
             }
@@ -316,6 +325,9 @@ impl World {
     pub(crate) fn watch_reply(&mut self, node: usize, session: Session, reply: Reply) {
         self.rogue.hear(session, &reply);
         self.judge_answer(session, &reply);
+        if matches!(reply, Reply::Verdicts(_) | Reply::Page { .. } | Reply::Live(_)) {
+            self.churn.progress();
+        }
         let Reply::Verdicts(reply) = reply else { return };
         for judged in &reply.verdicts {
             let Some([write]) = self.asked.get(&(session, judged.tag)).map(Vec::as_slice) else { continue };

@@ -84,7 +84,7 @@ impl Lead {
     /// Gives each ready namespace a turn, and proposes what comes of it, if anything does.
     pub(super) fn cut(&mut self, time: Time, replica: &mut Replica, host: &mut Host) {
         let (now, committee) = (host.now.elapsed, replica.committee);
-        let nearly_full = host.is_nearly_full() || !self.majority_has_room(replica, host);
+        let nearly_full = !has_room(replica, host);
         let mut draft = Draft { index: replica.raft.last_index() + 1, nearly_full, ..Draft::default() };
         draft.header.time = time;
         let turns = self.queues.start_round().min(MAX_SECTIONS);
@@ -290,6 +290,18 @@ fn shed(committee: Prefix, queue: &mut Queue, host: &mut Host) {
         host.counters.busy_answers += 1;
         host.out.decline(committee, ask.asker, ask.tag, Decline::Busy { retry_ms: BUSY_RETRY_MS });
     }
+}
+
+/// Whether this leader and a majority have disk to spare. While they have not, it keeps asking those that said so.
+fn has_room(replica: &Replica, host: &mut Host) -> bool {
+    let config = replica.raft.config();
+    let has_room = config
+        .has_quorum(|voter| (voter.node == host.out.me || !host.reports.is_nearly_full(&voter.node), true));
+    for voter in config.all_voters().filter(|_| !has_room) {
+        let (every, size) = (host.tuning.repair.soon(), host.folded.roster.size);
+        host.reports.ask(voter.node, every, size, host.now.elapsed, &mut host.out);
+    }
+    has_room && !host.is_nearly_full()
 }
 
 /// A namespace that is asleep has no entries that are not applied.

@@ -21,7 +21,7 @@ use crate::host::{BUSY_RETRY_MS, Host};
 use crate::message::{Envelope, MemberMessage};
 use crate::parked::Parked;
 use crate::repair::Care;
-use crate::replica::{Replica, charter};
+use crate::replica::Replica;
 use crate::spaces::Woken;
 use distances::Distances;
 use flight::Flight;
@@ -70,8 +70,6 @@ pub(crate) struct Lead {
     certifying: BTreeSet<Prefix>,
     /// The namespaces that wait to be carved out.
     expectant: BTreeSet<NsId>,
-    /// When each member last said that its disk was nearly full.
-    nearly_full: BTreeMap<Member, Duration>,
 }
 
 impl Lead {
@@ -96,7 +94,6 @@ impl Lead {
             parked: Parked::default(),
             certifying: BTreeSet::new(),
             expectant: BTreeSet::new(),
-            nearly_full: BTreeMap::new(),
         }
     }
 
@@ -122,24 +119,6 @@ impl Lead {
             host.out.post(replica.envelope(member), MemberMessage::Warm(woken.ns));
         }
         self.warming.push_back((host.now.elapsed + WARMING, woken.ns));
-    }
-
-    pub fn nearly_full(&mut self, member: Member, now: Duration) {
-        self.nearly_full.insert(member, now);
-    }
-
-    /// Whether a majority has disk to spare, not counting this member if it has none.
-    fn majority_has_room(&mut self, replica: &Replica, host: &Host) -> bool {
-        self.nearly_full.retain(|_, at| host.now.elapsed < *at + host.tuning.retain_every);
-        let has_room = |member: &Member| {
-            if *member == replica.seat.member {
-                !host.is_nearly_full()
-            } else {
-                !self.nearly_full.contains_key(member)
-            }
-        };
-        (self.nearly_full.is_empty() && !host.is_nearly_full())
-            || charter(replica.committee, replica.raft.config()).is_majority(has_room)
     }
 
     /// Proposes a floor, unless the namespace's retention has changed by the time of the next batch.
@@ -200,8 +179,7 @@ impl Lead {
     pub fn drive(&mut self, replica: &mut Replica, host: &mut Host) {
         let now = host.now.elapsed;
         self.expire_flights(now);
-        let others_have_room = host.is_nearly_full() && self.majority_has_room(replica, host);
-        self.care.make_way_if_unfit(others_have_room, replica, host);
+        self.care.make_way_if_unfit(replica, host);
         while let Some((_, ns)) = self.warming.pop_front_if(|(at, _)| *at <= now) {
             self.queues.unblock(ns);
         }

@@ -89,6 +89,7 @@ impl Node {
             }
             Message::ChainPart(committee, asked, part) => host.learn_part(from, committee, asked, &part),
             Message::Clock(time) => host.clocks.hear(from, time, host.now.elapsed),
+            Message::NearlyFull => host.reports.nearly_full(from),
             Message::Ping => host.out.send(from, Message::Pong),
             Message::Pong => host.liveness.pong(from, host.now.elapsed, &host.tuning),
             Message::HowAreYou(roster_size) => repair::answer(from, roster_size, committees, host),

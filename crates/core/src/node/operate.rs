@@ -32,7 +32,7 @@ impl Node {
             leader_changes: host.leader_changes.clone(),
             traffic: host.hottest.report(now.elapsed),
             operators: host.folded.roster.operators.clone(),
-            replicas: self.committees.iter().map(Replica::status).collect(),
+            replicas: self.committees.iter().map(|replica| replica.status(host)).collect(),
         }
     }
 

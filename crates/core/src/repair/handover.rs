@@ -1,19 +1,47 @@
 //! Giving up the lead on purpose, and the account of why each leader changed.
+//!
+//! A leader in trouble hands over only to a member that has since said that it is in less. So the lead
+//! comes to rest, even when every member has the same reason to be rid of it.
 
 use super::Care;
+use super::reports::Troubles;
 use crate::Event;
 use crate::host::Host;
 use crate::replica::Replica;
-use crate::watchdog::HUNG_AFTER;
 use keelway_format::{Member, Prefix};
-use keelway_marks::rule;
+use keelway_marks::{mark, rule};
 use keelway_raft::{Term, Vacancy};
+use std::cmp::Reverse;
 use std::time::Duration;
 
 /// A leader lets another lead if its own flush is this far behind those of a majority,
 const HUNG_FLUSH: Duration = Duration::from_millis(500);
 /// and this many times as far as they have lately taken.
 const HUNG_FLUSH_FLIGHTS: u32 = 4;
+/// A leader in trouble looks for an heir this soon, and then after twice as long each time, up to a review's period.
+const FIRST_LOOK: Duration = Duration::from_millis(1);
+/// However many committees it leads, it asks one node no more often than this.
+const ASK_GAP: Duration = Duration::from_millis(20);
+/// The wait after a first handover that leaves this member in the lead. It doubles with each, up to 2^10 times this.
+const FIRST_RETRY: Duration = Duration::from_millis(250);
+
+/// A member's tries at handing over since another last led. An heir may be unable to win its election, which
+/// the old leader then wins again.
+#[derive(Default)]
+pub(crate) struct Handovers {
+    tries: u32,
+    next_at: Duration,
+}
+
+impl Handovers {
+    fn may_try(&mut self, now: Duration) -> bool {
+        let is_due = self.next_at <= now || !rule("core.failed_handovers_back_off");
+        if is_due {
+            *self = Self { tries: self.tries + 1, next_at: now + FIRST_RETRY * (1 << self.tries.min(10)) };
+        }
+        is_due
+    }
+}
 
 impl Care {
     /// Hands over to `to`, or else to the member that has most, unless a handover is under way.
@@ -33,25 +61,48 @@ impl Care {
     }
 
     /// The reasons to hand over that cannot wait for a review.
-    pub fn make_way_if_unfit(&mut self, is_short_of_room: bool, replica: &mut Replica, host: &mut Host) {
+    pub fn make_way_if_unfit(&mut self, replica: &mut Replica, host: &mut Host) {
         // Raft begins one kind of handover by itself.
         self.leaving = self.leaving.or(Some("this node has left the committee"));
         self.leaving.take_if(|_| replica.raft.can_propose());
-        // If every member is as slow, the lead must not go round and round.
-        let is_last_resort =
-            replica.raft.vacancy() == Vacancy::Handover && host.now.elapsed < self.leads_since + HUNG_AFTER;
-        let why = if host.draining {
+        let (now, own) = (host.now.elapsed, Troubles::own(host));
+        let flush_hangs = self.flush_hangs(replica, host);
+        let why = if own.is_stopping {
             "this node is stopping"
-        } else if is_short_of_room {
-            "this node's disk is nearly full"
-        } else if host.watchdog.is_hung() && !is_last_resort {
+        } else if own.is_hung {
             "this node's jobs hang"
-        } else if self.flush_hangs(replica, host) {
+        } else if own.is_nearly_full {
+            "this node's disk is nearly full"
+        } else if flush_hangs {
             "this node's flush hangs"
         } else {
+            (self.unfit_since, replica.handovers) = (None, Handovers::default());
             return;
         };
-        self.hand_over(None, why, replica, host);
+        if !rule("core.heirs_are_fitter") {
+            return self.hand_over(None, why, replica, host);
+        }
+        let (unfit_for, raft) = (now - *self.unfit_since.get_or_insert(now), &replica.raft);
+        let others = || raft.config().voters.iter().copied().filter(|voter| *voter != raft.me());
+        let heirs = others().filter_map(|voter| {
+            let troubles = host.reports.within(&voter.node, unfit_for, now)?.troubles;
+            let is_fitter = troubles < own || (flush_hangs && troubles == own);
+            let progress = raft.progress(voter).filter(|_| is_fitter && raft.is_caught_up(voter))?;
+            Some((troubles, Reverse((progress.matched, progress.heard_at)), voter))
+        });
+        let heir = heirs.min().map(|(.., voter)| voter);
+        let wait = unfit_for.clamp(FIRST_LOOK, host.tuning.repair.review_every);
+        for voter in others() {
+            host.reports.ask(voter.node, wait.max(ASK_GAP), host.folded.roster.size, now, &mut host.out);
+        }
+        replica.wake_by(now + wait);
+        match heir {
+            Some(_) if replica.raft.can_propose() && replica.handovers.may_try(now) => {
+                self.hand_over(heir, why, replica, host)
+            }
+            Some(_) => {}
+            None => mark("core.no_fitter_heir"),
+        }
     }
 
     /// Only a committee that commits without this leader shows that another disk is doing better.

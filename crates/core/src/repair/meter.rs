@@ -136,6 +136,8 @@ pub(crate) struct Care {
     certified: [u32; 2],
     /// Drawn anew each period, so that leaders which see the same unevenness do not all act on it.
     pub(super) reluctance: u8,
+    /// Since when it has had a reason to hand over that cannot wait for a review.
+    pub(super) unfit_since: Option<Duration>,
     /// Why it is handing over.
     pub(super) leaving: Option<&'static str>,
 }

@@ -14,6 +14,7 @@ mod meter;
 mod reports;
 mod seats;
 
+pub(crate) use handover::Handovers;
 pub(crate) use leaders::is_fit_to_lead;
 pub(crate) use meter::{Care, Meter};
 pub(crate) use reports::{Report, Reports, answer};

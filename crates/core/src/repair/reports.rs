@@ -32,13 +32,34 @@ pub(crate) struct Report {
     pub flush_us: u32,
     /// It is stopping, drained, hung or nearly full, and wants no more seats and no lead.
     pub declines: bool,
+    pub troubles: Troubles,
+}
+
+/// Why a node would rather not lead. They compare by the worst first, so the lesser is the fitter to lead.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Troubles {
+    pub is_stopping: bool,
+    pub is_hung: bool,
+    pub is_nearly_full: bool,
+}
+
+impl Troubles {
+    pub fn own(host: &Host) -> Self {
+        Self {
+            is_stopping: host.draining,
+            is_hung: host.watchdog.is_hung(),
+            is_nearly_full: host.is_nearly_full(),
+        }
+    }
 }
 
 impl Report {
     /// This node's, which is filed with the others. Counting takes time, so a very recent one is used again.
     pub fn own(committees: &Committees, host: &mut Host) -> Self {
         let (me, now) = (host.out.me, host.now.elapsed);
-        if let Some(recent) = host.reports.within(&me, host.tuning.repair.soon() / 8, now) {
+        let (troubles, recent) =
+            (Troubles::own(host), host.reports.within(&me, host.tuning.repair.soon() / 8, now));
+        if let Some(recent) = recent.filter(|recent| recent.troubles == troubles) {
             return *recent;
         }
         // The asker's copy of the roster may be older.
@@ -53,7 +74,8 @@ impl Report {
             catching_up: 0,
             writes_per_s: host.meter.applied_per_s,
             flush_us: u32::try_from(host.meter.flush.as_micros()).unwrap_or(u32::MAX),
-            declines: host.draining || is_drained || host.is_nearly_full() || host.watchdog.is_hung(),
+            declines: is_drained || troubles != Troubles::default(),
+            troubles,
         };
         for replica in committees.iter() {
             let shared = is_shared(replica.committee);
@@ -82,6 +104,8 @@ pub(crate) fn answer(asker: PublicKey, roster_size: Seq, committees: &Committees
 struct Neighbour {
     /// Its last report, and when that came. A broken link voids it: the node may have been replaced.
     report: Option<(Report, Duration)>,
+    /// By its last word, which a broken link does not void.
+    is_nearly_full: bool,
     asked_at: Option<Duration>,
     /// When either last asked the other.
     met_at: Duration,
@@ -123,6 +147,15 @@ impl Reports {
         let neighbour = self.nodes.entry(node).or_default();
         (neighbour.report, neighbour.owes_since, neighbour.silence) =
             (Some((report, now)), None, Duration::ZERO);
+        neighbour.is_nearly_full = report.troubles.is_nearly_full;
+    }
+
+    pub fn nearly_full(&mut self, node: PublicKey) {
+        self.nodes.entry(node).or_default().is_nearly_full = true;
+    }
+
+    pub fn is_nearly_full(&self, node: &PublicKey) -> bool {
+        self.nodes.get(node).is_some_and(|neighbour| neighbour.is_nearly_full)
     }
 
     /// The neighbours that owe no answer.

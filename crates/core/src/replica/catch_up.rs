@@ -47,7 +47,7 @@ impl Replica {
     pub(super) fn on_fetch(&mut self, from: Member, stamp: u64, token: u64, want: Want, host: &mut Host) {
         let fetch = Fetcher { envelope: self.envelope(from), stamp: self.stamp, token };
         let mut answer = |got| host.out.post(fetch.envelope, MemberMessage::Fetched { token, got });
-        let stands = stamp == self.stamp || matches!(want, Want::Witness(_));
+        let stands = stamp == self.stamp || matches!(want, Want::Witness(_) | Want::Dropped(_));
         if !stands || !self.raft.config().is_member(from) || !host.reads.has_room() {
             return answer(Got::Withdrawn);
         }
@@ -71,6 +71,10 @@ impl Replica {
                 let mut rest = host.upkeep.retention.floors(from..=*self.committee.ids().end());
                 let floors = rest.by_ref().take(host.tuning.catch_up_namespaces).collect();
                 return answer(Got::Floors { floors, next: rest.next().map(|(ns, _)| ns) });
+            }
+            Want::Dropped(from) if self.committee.covers(from) => {
+                let (ids, limit) = (from..=*self.committee.ids().end(), host.tuning.catch_up_namespaces);
+                Reading::Dropped { fetch, ids, limit }
             }
             Want::List { from, changed_since } if self.committee.covers(from) => {
                 let (ids, limit) = (from..=*self.committee.ids().end(), host.tuning.catch_up_namespaces);

@@ -67,8 +67,11 @@ impl Replica {
         if offer.base.index <= self.raft.commit() {
             return self.raft.restore(now, offer.base);
         }
+        if host.is_full() {
+            return self.fall_behind(from, host);
+        }
         // The log that follows holds only the end of a long chain.
-        if host.is_nearly_full() || !has_chain {
+        if !has_chain {
             return;
         }
         let within = |child: &Prefix| self.committee.is_above(child);
@@ -156,7 +159,7 @@ impl Replica {
     }
 
     pub(super) fn drive_import(&mut self, host: &mut Host) {
-        let Some(mut import) = self.import.take() else { return };
+        let Some(mut import) = self.import.take().filter(|_| !host.is_full()) else { return };
         let now = host.now.elapsed;
         loop {
             if let Err(why) = self.take_batches(&mut import, host) {

@@ -10,6 +10,7 @@ mod fetches;
 mod import;
 mod ledger;
 mod pipeline;
+mod room;
 mod serving;
 mod survey;
 mod tally;
@@ -25,8 +26,9 @@ use crate::doubts::{Doubt, Doubts};
 use crate::frontend::Frontend;
 use crate::host::Host;
 use crate::lead::Lead;
-use crate::message::{Envelope, MemberMessage};
+use crate::message::{Envelope, MemberMessage, Message};
 use crate::record::{Checkpoint, Origin, Record, Row, Seat, Step};
+use crate::repair::Handovers;
 use crate::status::ReplicaStatus;
 use crate::storage::Placed;
 use bytes::Bytes;
@@ -75,8 +77,10 @@ pub(crate) struct Replica {
     /// Voters that this replica's log does not show yet, on the word of a member that it knows.
     introduced: VecDeque<Member>,
     shunned: Option<(Member, Duration)>,
+    room: room::Room,
     /// It does not campaign before this, unless it has had a leader.
     pub defers_until: Duration,
+    pub handovers: Handovers,
     watched: Option<PublicKey>,
     /// When to be driven again, for reasons other than Raft's.
     wake_at: Option<Duration>,
@@ -122,7 +126,9 @@ impl Replica {
             early: BTreeMap::new(),
             introduced: VecDeque::new(),
             shunned: None,
+            room: room::Room::default(),
             defers_until: Duration::ZERO,
+            handovers: Handovers::default(),
             watched: None,
             wake_at: None,
             timer: None,
@@ -179,7 +185,6 @@ impl Replica {
                     lead.unfollowed(from.node, &namespaces, checked);
                 }
             }
-            MemberMessage::NearlyFull => self.lead.iter_mut().for_each(|lead| lead.nearly_full(from, now)),
             MemberMessage::Warm(ns) if is_leader && self.owns(ns) => {
                 host.spaces.want(ns, self.committee, self.clock.tip, now, &mut host.storage);
             }
@@ -190,6 +195,9 @@ impl Replica {
             MemberMessage::Offer(offer) => self.on_offer(from, *offer, false, host),
             MemberMessage::BareOffer(offer) => self.on_offer(from, *offer, true, host),
             MemberMessage::Fetch { stamp, token, want } => self.on_fetch(from, stamp, token, want, host),
+            MemberMessage::Fetched { token, got } if self.awaits_dropped(token) => {
+                self.on_dropped(from, got, host)
+            }
             MemberMessage::Fetched { token, got } => self.on_fetched(from, token, got, host),
             _ => {}
         }
@@ -240,10 +248,7 @@ impl Replica {
         {
             host.liveness.expect(from.node, now, &host.tuning);
             if host.is_nearly_full() {
-                host.out.post(self.envelope(from), MemberMessage::NearlyFull);
-            }
-            if host.is_full() {
-                return mark("core.too_full_to_follow");
+                host.out.send(from.node, Message::NearlyFull);
             }
             if *term >= self.raft.term() && *prev_index <= self.raft.last_index() {
                 let settled = usize::try_from(commit.saturating_sub(*prev_index)).unwrap_or(usize::MAX);
@@ -256,9 +261,20 @@ impl Replica {
             self.shunned = Some((from, now + SHUN_FOR));
             return self.raft.suspect(now, Vacancy::Rejection);
         }
+        let is_pre_vote = matches!(message, keelway_raft::Message::PreVote(_));
+        if !self.has_room_for(from, &message, host) || (is_pre_vote && self.abstains(host)) {
+            return;
+        }
         self.raft.allow(host.strain.slack(now));
         self.raft.step(now, from, message);
         self.dismiss_if_stray(from, host);
+    }
+
+    /// Whether it can acknowledge nothing more, and so takes no part in elections. A leader that needed its vote
+    /// would need its acknowledgements too, and would step down and be elected again without end.
+    fn abstains(&self, host: &Host) -> bool {
+        (self.is_left_behind(host) || (host.watchdog.is_hung() && !self.is_checked()))
+            && rule("core.stuck_members_abstain")
     }
 
     /// Whether a new batch would take log time far past this node's clock. A sound leader stamps only what a
@@ -304,6 +320,9 @@ impl Replica {
         self.drive_frontend(host);
 
         let leader = self.raft.leader().map(|leader| leader.node).filter(|node| *node != host.out.me);
+        if leader.is_some() {
+            self.handovers = Handovers::default();
+        }
         host.liveness.watch(&mut self.watched, leader, now, &host.tuning);
     }
 
@@ -446,7 +465,7 @@ impl Replica {
         }
     }
 
-    pub fn status(&self) -> ReplicaStatus {
+    pub fn status(&self, host: &Host) -> ReplicaStatus {
         let config = self.raft.config();
         let nodes = |members: &[Member]| members.iter().map(|member| member.node).collect();
         let stored = |voter: Member| Some((voter.node, self.raft.progress(voter)?.matched));
@@ -458,6 +477,7 @@ impl Replica {
             leads: self.raft.is_leader(),
             gated: self.raft.gated(),
             catching_up: self.import.is_some() || self.applied == 0,
+            too_full: self.is_left_behind(host),
             pinned: self.ledger.pinned,
             members: nodes(&config.voters),
             outgoing: nodes(&config.outgoing),

@@ -147,7 +147,8 @@ impl Upkeep {
         }
     }
 
-    fn trim(&mut self, ns: NsId, floor: Seq, storage: &mut Storage) {
+    /// Drops the entries below `floor` from this disk.
+    pub fn trim(&mut self, ns: NsId, floor: Seq, storage: &mut Storage) {
         mark("core.trimmed");
         self.clean_after = Some(storage.remove(Removal::Trim { ns, floor }));
     }
@@ -240,8 +241,11 @@ fn retain(committees: &mut Committees, host: &mut Host) -> Option<Chore> {
 
 fn clean(host: &Host) -> Option<Chore> {
     let (upkeep, storage) = (&host.upkeep, &host.storage);
+    // Reads go on when data is turned away, and their batches must not use up the reserve.
+    let every_bytes =
+        if host.is_nearly_full() { host.tuning.reserve_bytes.div_ceil(8) } else { CLEAN_EVERY_BYTES };
     let due = upkeep.clean_after.is_some_and(|epoch| epoch <= storage.indexed)
-        || storage.pinned.0 >= upkeep.cleaned_at.0 + CLEAN_EVERY_BYTES;
+        || storage.pinned.0 >= upkeep.cleaned_at.0 + every_bytes;
     (due && storage.is_index_free()).then(|| Chore::Clean(upkeep.cleaner.clone(), storage.pinned))
 }
 

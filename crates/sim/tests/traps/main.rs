@@ -14,6 +14,7 @@ mod damage;
 mod elections;
 mod floors;
 mod found;
+mod full;
 mod invitations;
 mod moves;
 mod newcomers;

@@ -18,6 +18,7 @@ pub const LOST: &str = "acknowledged at";
 pub const REFUSED_BUT_SAVED: &str = "is a write that was refused";
 pub const UNAUTHORIZED: &str = "is not allowed";
 pub const LED_TWICE: &str = "which was led before";
+pub const CHURN: &str = "keep growing";
 pub const STUCK: &str = "no progress";
 
 pub type Verdict = Result<(), Failure>;

@@ -1,0 +1,121 @@
+//! A follower whose disk is full.
+//!
+//! It takes no data that the committee can commit without it, but it takes every batch that has none. So a
+//! committee whose members are all full still answers reads, revocations and trims. Once it has been left
+//! behind, no trim reaches it through the log, so it asks the leader what has been dropped and drops that too.
+
+use super::Replica;
+use crate::Event;
+use crate::batch::Batch;
+use crate::host::Host;
+use crate::message::{Got, MemberMessage, Want};
+use keelway_format::{Action, Member, NsId};
+use keelway_marks::{mark, rule};
+use keelway_raft::{Entry, Index, Message};
+use std::time::Duration;
+
+/// Data that is still uncommitted after this long cannot be committed without this member.
+const NEEDED_AFTER: Duration = Duration::from_millis(250);
+
+#[derive(Default)]
+pub(super) struct Room {
+    /// The last batch that was refused, and when it first was.
+    refused: Option<(Index, Duration)>,
+    /// Whether the committee has committed entries that this member had no room for.
+    is_left_behind: bool,
+    /// The token of the question about dropped entries that is out.
+    asked: Option<u64>,
+    /// When the next round of those questions may begin.
+    ask_at: Duration,
+}
+
+fn has_data(entry: &Entry<Member>) -> bool {
+    let writes = Batch::parse(entry.data.clone()).and_then(|batch| batch.decode_writes()).unwrap_or_default();
+    writes.iter().any(|write| !write.is_stripped() && !matches!(write.body.action, Action::Change(_)))
+}
+
+impl Replica {
+    /// Whether this member lacks committed entries, and has no room for them.
+    pub fn is_left_behind(&self, host: &Host) -> bool {
+        self.room.is_left_behind && host.is_full()
+    }
+
+    /// Whether to let Raft have this message.
+    pub(super) fn has_room_for(&mut self, from: Member, message: &Message<Member>, host: &mut Host) -> bool {
+        let now = host.now.elapsed;
+        if !host.is_full() {
+            (self.room.refused, self.room.is_left_behind) = (None, false);
+            return true;
+        }
+        match *message {
+            Message::PreVote(_) if self.room.is_left_behind => {
+                self.fall_behind(from, host);
+                true
+            }
+            // Silence makes the leader back off, where an answer would have it send the same entries again.
+            Message::Append { term, .. } if self.room.is_left_behind => {
+                if self.raft.follow(now, from, term) {
+                    self.fall_behind(from, host);
+                }
+                false
+            }
+            Message::Append { prev_index, ref entries, commit, .. }
+                if prev_index <= self.raft.last_index() =>
+            {
+                let is_new = |index: Index, entry: &Entry<Member>| {
+                    index > self.raft.commit()
+                        && self.raft.entry(index).is_none_or(|held| held.term != entry.term)
+                };
+                let takes_room = |entry| has_data(entry) || !rule("core.full_members_take_changes");
+                let mut numbered = (prev_index + 1..).zip(entries);
+                let Some((index, _)) =
+                    numbered.find(|(index, entry)| is_new(*index, entry) && takes_room(entry))
+                else {
+                    return true;
+                };
+                mark("core.too_full_to_follow");
+                self.room.refused.take_if(|(refused, _)| *refused != index);
+                let (_, since) = *self.room.refused.get_or_insert((index, now));
+                if index <= commit {
+                    self.fall_behind(from, host);
+                }
+                index > commit && since + NEEDED_AFTER <= now && rule("core.full_members_take_changes")
+            }
+            _ => true,
+        }
+    }
+
+    /// `ahead` has committed entries that this member has no room for. Asks it now and then what it has dropped.
+    pub(super) fn fall_behind(&mut self, ahead: Member, host: &mut Host) {
+        if !std::mem::replace(&mut self.room.is_left_behind, true) {
+            host.out.event(Event::LeftBehind(self.committee));
+        }
+        if self.room.ask_at <= host.now.elapsed && rule("core.members_left_behind_trim") {
+            self.ask_what_is_dropped(ahead, *self.committee.ids().start(), host);
+        }
+    }
+
+    fn ask_what_is_dropped(&mut self, member: Member, from: NsId, host: &mut Host) {
+        let token = host.out.token();
+        (self.room.asked, self.room.ask_at) = (Some(token), host.now.elapsed + host.tuning.retain_every);
+        host.out
+            .post(self.envelope(member), MemberMessage::Fetch { stamp: 0, token, want: Want::Dropped(from) });
+    }
+
+    pub(super) fn awaits_dropped(&self, token: u64) -> bool {
+        self.room.asked == Some(token)
+    }
+
+    /// The member is believed, as the source of a catch-up is about trimmed entries.
+    pub(super) fn on_dropped(&mut self, member: Member, got: Got, host: &mut Host) {
+        self.room.asked = None;
+        let Got::Floors { floors, next } = got else { return };
+        for (ns, floor) in floors.into_iter().filter(|(ns, _)| self.owns(*ns)) {
+            mark("core.trimmed_while_left_behind");
+            host.upkeep.trim(ns, floor, &mut host.storage);
+        }
+        if let Some(next) = next.filter(|_| host.is_full()) {
+            self.ask_what_is_dropped(member, next, host);
+        }
+    }
+}

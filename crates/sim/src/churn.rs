@@ -1,0 +1,66 @@
+//! Fails a run in which terms or messages grow without progress.
+//!
+//! A run that ends well can still have spent its storm passing the lead round a thousand times a second.
+//! Faults and commands rightly cause elections and messages, so counting starts again at each of them.
+
+use crate::world::{Failure, World};
+use keelway_format::Prefix;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+/// The terms that one committee may begin while nothing is done to the world.
+const MAX_TERMS: u32 = 12;
+/// The messages that one node may send another in each of several seconds in which no client is given anything.
+const MAX_MESSAGES: u32 = 1_000;
+/// A backlog that is answered all at once after a thaw can fall across two seconds. A loop goes on.
+const LOUD_SECONDS: u32 = 3;
+const SECOND: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(crate) struct Churn {
+    terms: BTreeMap<Prefix, u32>,
+    /// By sender and receiver: the count in this second, and how many loud seconds came just before it.
+    messages: BTreeMap<(usize, usize), (u32, u32)>,
+    messages_since: Duration,
+}
+
+impl Churn {
+    /// A fault has begun or ended, or an operator has given a command.
+    pub fn disturb(&mut self) {
+        self.terms.clear();
+        self.messages.clear();
+    }
+
+    pub fn progress(&mut self) {
+        self.messages.clear();
+    }
+}
+
+impl World {
+    pub(crate) fn count_term(&mut self, committee: Prefix) {
+        // A member whose build judges differently votes for each leader and then rejects its batches.
+        if self.hosts.iter().any(|host| host.lacks.is_some()) {
+            return;
+        }
+        let terms = self.churn.terms.entry(committee).or_default();
+        *terms += 1;
+        if *terms > MAX_TERMS {
+            self.fail(Failure::Churn(format!("the terms of {committee}")));
+        }
+    }
+
+    pub(crate) fn count_message(&mut self, from: usize, to: usize) {
+        if self.churn.messages_since + SECOND <= self.now {
+            self.churn.messages.retain(|_, (count, loud)| {
+                *loud += 1;
+                std::mem::take(count) > MAX_MESSAGES
+            });
+            self.churn.messages_since = self.now;
+        }
+        let (count, loud) = self.churn.messages.entry((from, to)).or_default();
+        *count += 1;
+        if *count > MAX_MESSAGES && *loud + 1 >= LOUD_SECONDS {
+            self.fail(Failure::Churn(format!("n{from}'s messages to n{to}")));
+        }
+    }
+}

@@ -1,0 +1,193 @@
+//! Full disks, and other troubles that every member may have at once. The world fails a script whose terms grow.
+
+use crate::stage::*;
+use keelway_core::{Command, Lane};
+use keelway_format::{Action, Change, Grants, NotYet, Seq};
+use keelway_protocol::{Draft, Outcome};
+use keelway_sim::{Failure, Plan, ms};
+
+const RESERVE: u64 = 1 << 20;
+const DISK_FULL: Outcome = Outcome::NotYet(NotYet::DiskFull);
+
+/// These nodes have room for about a hundred large bids above their reserve.
+fn with_small_disks(nodes: &[usize]) -> Result<Stage, Failure> {
+    let mut plan = plan();
+    (plan.tuning.reserve_bytes, plan.tuning.log_window_bytes) = (RESERVE, 64 << 10);
+    let mut stage = Stage::with(plan)?;
+    nodes.iter().for_each(|node| leave_free(&mut stage, *node, 2 * RESERVE));
+    Ok(stage)
+}
+
+fn leave_free(stage: &mut Stage, node: usize, bytes: u64) {
+    let memory = &stage.hosts[node].memory;
+    memory.set_capacity(memory.used_bytes() + bytes);
+}
+
+/// Bids 10 kB at a time until one is not saved. Returns the last number and the last outcome.
+fn fill(stage: &mut Stage, most: usize) -> Result<(Seq, Outcome), Failure> {
+    let (user, mut last) = (stage.via(D), 0);
+    for _ in 0..most {
+        let draft = Draft::data(stage.app.ns, &stage.bidder, vec![7; 10_000]);
+        let bid = stage.send(user, draft, ms(10_000));
+        match stage.await_outcome(bid)? {
+            Outcome::Saved(seq) => last = seq,
+            other => return Ok((last, other)),
+        }
+        stage.run_for(ms(10))?;
+    }
+    Ok((last, Outcome::Saved(last)))
+}
+
+/// A read, a revocation and a trim work, and then data does again.
+fn recovers_by_a_trim(mut stage: Stage, last: Seq) -> Verdict {
+    let (user, app, key) = (stage.via(D), stage.app.clone(), stage.new_key().public());
+    expect(stage.floor(user, &app)? == 1, "a read works")?;
+    let revocation = Change::Revoke { keys: vec![stage.bidder.public(), key], grants: Grants::Stand };
+    stage.save(user, app.ns, &app.owner, Action::change(revocation))?;
+    stage.save(user, app.ns, &app.owner, Action::change(Change::Trim { floor: last + 1 }))?;
+    stage.run_for(ms(20_000))?;
+    stage.bidder = app.owner;
+    stage.bid(D, "there is room again")?;
+    stage.end()
+}
+
+#[test]
+fn equal_disks_that_reach_their_reserve_keep_their_leader_and_can_be_freed() {
+    needs("core.heirs_are_fitter", CHURN, || {
+        let mut stage = with_small_disks(&[A, B, C])?;
+        let (last, outcome) = fill(&mut stage, 200)?;
+        stage.run_for(ms(30_000))?;
+        expect(outcome == DISK_FULL && stage.try_bid(D, "more")? == DISK_FULL, "data is turned away")?;
+        expect(stage.term(A) <= 3, "the lead comes to rest")?;
+        recovers_by_a_trim(stage, last)
+    });
+}
+
+#[test]
+fn a_leader_with_room_lets_no_data_into_the_reserves_of_a_majority() {
+    holds(|| {
+        let mut stage = with_small_disks(&[B, C])?;
+        let (last, _) = fill(&mut stage, 200)?;
+        for _ in 0..10 {
+            stage.run_for(ms(7_000))?;
+            expect(stage.try_bid(D, "more")? == DISK_FULL, "data is turned away")?;
+        }
+        recovers_by_a_trim(stage, last)
+    });
+}
+
+#[test]
+fn disks_that_something_else_has_filled_past_the_reserve_still_take_a_trim() {
+    needs("core.full_members_take_changes", STUCK, || {
+        let mut stage = with_small_disks(&[])?;
+        let (last, _) = fill(&mut stage, 200)?;
+        [A, B, C].into_iter().for_each(|node| leave_free(&mut stage, node, RESERVE / 4));
+        stage.tell("the followers find out first, so a bid is in the log that they have no room for");
+        [B, C].into_iter().for_each(|node| stage.restart(node));
+        stage.bid(A, "in flight")?;
+        expect(fill(&mut stage, 10)?.1 == DISK_FULL, "data is turned away")?;
+        recovers_by_a_trim(stage, last)
+    });
+}
+
+#[test]
+fn a_full_member_says_so_and_returns_once_what_it_holds_is_deleted() {
+    needs("core.members_left_behind_trim", "C has returned", || {
+        let mut stage = with_small_disks(&[C])?;
+        let (other, user) = (stage.app_under(root()), stage.via(A));
+        stage.create(A, &other)?;
+        expect(matches!(fill(&mut stage, 300)?.1, Outcome::Saved(_)), "the majority goes on")?;
+        stage.run_for(ms(1_000))?;
+        expect(stage.replica(C, root()).is_some_and(|c| c.too_full), "C says that it is too full")?;
+        stage.change(Change::Delete)?;
+        stage.run_for(ms(30_000))?;
+        let [a, c] = [A, C].map(|node| stage.replica(node, root()).expect("it has a seat"));
+        expect(!c.too_full && c.applied == a.applied, "C has returned")?;
+        stage.kill(B);
+        stage.save(user, other.ns, &other.owner, Action::data("with C's help"))?;
+        let apps = [stage.app.clone(), other];
+        stage.judge(&apps).map(drop)
+    });
+}
+
+#[test]
+fn a_full_member_elects_no_leader_that_it_cannot_follow() {
+    needs("core.stuck_members_abstain", CHURN, || {
+        let mut stage = with_small_disks(&[C])?;
+        fill(&mut stage, 300)?;
+        stage.kill(B);
+        stage.try_bid(A, "with no majority")?;
+        stage.run_for(ms(120_000))?;
+        stage.end()
+    });
+}
+
+#[test]
+fn a_hung_member_elects_no_leader_that_it_cannot_follow() {
+    needs("core.stuck_members_abstain", CHURN, || {
+        let mut stage = Stage::new()?;
+        stage.kill(B);
+        stage.hold(C, Lane::Cpu);
+        stage.try_bid(A, "which C never checks")?;
+        stage.run_for(ms(300_000))?;
+        stage.end()
+    });
+}
+
+#[test]
+fn a_leader_whose_heir_cannot_be_elected_tries_less_and_less_often() {
+    needs("core.failed_handovers_back_off", CHURN, || {
+        let mut stage = Stage::with(Plan::calm(5, &[&[A, B, C, D, E]]))?;
+        stage.tell("A hangs on its index, and the others cannot reach each other");
+        [B, C, D].into_iter().for_each(|node| stage.cut(&[node], &Vec::from_iter(node + 1..=E)));
+        stage.hold(A, Lane::Index);
+        stage.bid(A, "which is never indexed")?;
+        stage.run_for(ms(60_000))?;
+        stage.end()
+    });
+}
+
+#[test]
+fn two_hung_members_do_not_pass_the_lead_between_them() {
+    needs("core.heirs_are_fitter", CHURN, || {
+        let mut stage = Stage::new()?;
+        stage.tell("A and B hang on their index, and C is down");
+        stage.kill(C);
+        [A, B].into_iter().for_each(|node| stage.hold(node, Lane::Index));
+        stage.bid(A, "which is never indexed")?;
+        stage.run_for(ms(120_000))?;
+        stage.tell("C returns, and is given the lead");
+        stage.start(C);
+        stage.run_for(ms(30_000))?;
+        expect(stage.leader(root()) == Some(C), "the sound member leads")?;
+        stage.end()
+    });
+}
+
+#[test]
+fn members_that_are_all_stopping_do_not_pass_the_lead_round() {
+    needs("core.heirs_are_fitter", CHURN, || {
+        let mut stage = Stage::new()?;
+        [A, B, C].into_iter().for_each(|node| _ = stage.command(node, Command::Drain));
+        stage.run_for(ms(2_000))?;
+        stage.bid(D, "in the last moments")?;
+        [A, B, C].into_iter().for_each(|node| stage.restart(node));
+        stage.end()
+    });
+}
+
+#[test]
+fn a_member_whose_checks_hang_is_not_sent_the_same_entries_without_pause() {
+    needs("raft.full_backlog_is_silent", CHURN, || {
+        let mut plan = plan();
+        plan.tuning.raft.in_flight_bytes = 2_000;
+        let mut stage = Stage::with(plan)?;
+        stage.tell("one bid fills B's backlog, and the next leader has more to send");
+        stage.hold(B, Lane::Cpu);
+        fill(&mut stage, 1)?;
+        stage.make_leader(root(), C)?;
+        (0..5).try_for_each(|_| stage.bid(C, "a bid").map(drop))?;
+        stage.run_for(ms(10_000))?;
+        stage.end()
+    });
+}
