@@ -60,6 +60,7 @@ impl Delivery {
     ) -> Result<Exit> {
         spare_roster(context, ns, &changes)?;
         if let Some(path) = &self.proposing.propose {
+            proposal::check_closing(&changes)?;
             let actions = changes.into_iter().map(Action::change);
             return proposal::propose(out, path, ns, actions, self.expect_seq, self.proposing.expires);
         }

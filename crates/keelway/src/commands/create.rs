@@ -79,6 +79,7 @@ impl Args {
             if self.settings.needs_time() { self.proposing.now(context, network).await? } else { Time(0) };
         let settings = self.settings.changes(&context.home, now, Default::default())?;
         if let Some(path) = &self.proposing.propose {
+            proposal::check_closing(&settings)?;
             ensure!(self.name != "-", Exit::Usage.because("a proposal creates one namespace: give its name"));
             let keys =
                 if self.owners.is_empty() { vec![context.signer()?.name.to_string()] } else { self.owners };

@@ -8,8 +8,9 @@ use crate::values::{self, When};
 use crate::{context::Context, exit::Exit, files, print, print::Out, report::Report};
 use anyhow::{Context as _, Result, bail, ensure};
 use base64::{Engine, engine::general_purpose::STANDARD};
+use keelway_client::Outcome;
 use keelway_format::{
-    Action, Body, Change, Hashed, NsId, Owners, PublicKey, Seq, Write, WriteId, decode, encode,
+    Action, Body, Change, Hashed, NsId, Owners, PublicKey, Refusal, Seq, Write, WriteId, decode, encode,
 };
 use serde_json::json;
 use std::path::{Path, PathBuf};
@@ -82,6 +83,13 @@ impl Proposal {
 
 fn signers(write: &Write) -> impl Iterator<Item = PublicKey> {
     write.signatures().map(|(key, _)| key)
+}
+
+/// The client makes this check only on the changes that it signs itself.
+pub fn check_closing(changes: &[Change]) -> Result<()> {
+    let is_past = changes.iter().any(|change| change.closes_long_before(values::local_time()));
+    ensure!(!is_past, Outcome::Refused(Refusal::ClosingTimePast));
+    Ok(())
 }
 
 pub fn propose(

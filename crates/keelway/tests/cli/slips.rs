@@ -131,6 +131,7 @@ fn settings_that_cannot_mean_what_they_say_are_refused() {
         shell.fails(2, &format!("{command} --max-size 10"), "with its unit");
         shell.fails(2, &format!("{command} --members 7"), "has 3 nodes");
         shell.fails(2, &format!("{command} --sites atlantis"), "atlantis");
+        shell.fails(3, &format!("{command} --close-at 2020-01-01T00:00:00Z --propose p"), "closing time");
     }
     shell.fails(2, "keelway ns create l\u{200b}ot", "invisible");
     assert_eq!(shell.json(0, "keelway ns show lot")["last_seq"], 1);
