@@ -126,8 +126,6 @@ pub(crate) enum Domain {
     Name = 14,
     Weights = 15,
     Ticket = 16,
-    Page = 17,
-    Seal = 18,
 }
 
 impl Hash {

@@ -35,7 +35,7 @@ pub use key_text::NotPublic;
 pub use merkle::{Frontier, Subtree, leaf_hash, next_policy_hash, subtrees};
 pub use network::{Charter, Genesis, Member, NetworkSettings, NodeInfo, Operator};
 pub use outcome::{Decline, NotYet, Refusal, Verdict};
-pub use page::{Entry, Page, PageDigest, PolicyPage, Run};
+pub use page::{Entry, Page, PolicyPage, Run};
 pub use policy::{Change, FirstPolicy, Grants, Network, Owners, Placement, Retention, Role};
 pub use prefix::{ParsePrefixError, Prefix, PrefixMap};
 pub use proof::{ItemTree, Proof};

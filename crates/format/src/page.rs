@@ -3,7 +3,7 @@
 
 use crate::certificate::{Certified, Head, ProofError};
 use crate::codec::{DecodeError, decode_all};
-use crate::ids::{Domain, Hash, Seq, Time};
+use crate::ids::{Hash, Seq, Time};
 use crate::merkle::{Frontier, leaf_hash};
 use crate::write::Write;
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -68,10 +68,6 @@ impl Page {
         self.runs.iter().map(|run| run.writes.len()).sum()
     }
 
-    pub fn digest(&self) -> PageDigest {
-        PageDigest(Hash::of(Domain::Page, self))
-    }
-
     /// The entries and the tree after them, if they are under the certificate's root and hold
     /// their payloads. The caller checks the certificate's signatures.
     pub fn open(&self) -> Result<(Vec<Entry>, Frontier), ProofError> {
@@ -91,17 +87,6 @@ impl Page {
         } else {
             Err(ProofError::BadEntries)
         }
-    }
-}
-
-/// The hash of a page's encoding. Only nodes use it.
-#[derive(Clone, Copy, Debug)]
-pub struct PageDigest(Hash);
-
-impl PageDigest {
-    /// Shows whoever shares `secret` that the page, and the word on its privacy, come from the other.
-    pub fn seal(&self, secret: &[u8; 16], is_public: bool) -> [u8; 16] {
-        Hash::of(Domain::Seal, &(secret, is_public, self.0)).short()
     }
 }
 
