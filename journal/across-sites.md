@@ -1,5 +1,7 @@
 # Across machines and sites
 
+> The windows and deputies in these runs were replaced in 0.3.0 by [credit](credit.md) and by [members that face gateways](members-face-gateways.md).
+
 Everything before this was measured on one host. The first runs over separate machines kept every promise, and showed two faults of speed that loopback had hidden.
 One was gateways' windows, and the other [the leader's fan-out](fan-out.md). [The last section](#with-both-mended) has the runs after both were mended.
 

@@ -1,5 +1,7 @@
 # Deputies: taking readers off the leader's link
 
+> Deputies and seals were removed in 0.3.0, when [every member began to serve its own gateways](members-face-gateways.md).
+
 ## The problem
 
 The auction is about 19 MB/s. Its leader sent that to four followers and to each of twenty readers' nodes, which is 450 MB/s, and [on separate machines](across-sites.md) that was all that its link carried.

@@ -1,5 +1,7 @@
 # Following a bid through the auction
 
+> In this trace the leader makes every certificate and answers every gateway. Since 0.3.0 [each member does so for its own](members-face-gateways.md).
+
 ## The problem
 The auction's reader p99 was 7 to 8 ms and its worst second 18 to 42 ms, and a flat profile said nothing about why. So a temporary build wrote a time stamp to shared
 memory at 25 places, for one write in eight and for every batch. All processes were on one host, and so on one clock.

@@ -1,5 +1,7 @@
 # fjall or redb for the index
 
+> fjall was replaced in 0.3.0 by [an index of our own](../docs/storage.md#checkpoints), whose only log is the journal.
+
 Both were built behind the same trait and run with `crates/disk/examples/workloads.rs`. The redb version is the commit "Try redb as the index".
 Every fourth update was synced, and redb had a cache of 32 MiB and quick repair on. There was one run of each, on a host with a load average of 70 to 126,
 so the byte counts are firm and the times are rough.

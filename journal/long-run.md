@@ -1,5 +1,7 @@
 # A long run, start-up against size, and upgrading under load
 
+> The upgrade here went one node at a time. That to 0.3.0 does not, since [the protocol between nodes changed](members-face-gateways.md).
+
 [recovery.md](recovery.md) left two things open. Its long run lost the writers' waits, and its start-up times mixed the size of the data with the number of recent IDs.
 A third question was whether a network survives its operators upgrading from 0.1.0 one at a time. All of this is a release build of 272d18e.
 

@@ -1,5 +1,7 @@
 # Checking the promises from outside
 
+> The deputies and sealed pages that these runs counted were [removed in 0.3.0](members-face-gateways.md).
+
 ## The problem
 
 The simulator and the benchmarks share one checker, and that checker shares the product's formats. A mistake common to them would pass every test.

@@ -1,5 +1,7 @@
 # Overload: keep the excess at the edge
 
+> The windows and the leader's warnings were replaced in 0.3.0 by [credit](credit.md), and urgency now [comes from rights](urgency.md).
+
 ## The problem
 The first node had bounded queues and nothing else. A full queue answered "busy", the client backed off, and every retry had its signature checked
 twice, at the gateway and at the leader, only to be turned away again. A leader offered 200,000 writes a second gave 536,000 such answers for

@@ -1,5 +1,7 @@
 # Relays carry pages, and nothing else
 
+> Since 0.3.0 the grants, pulses and first copies that come from the leader here come from [the gateway's own member](members-face-gateways.md).
+
 ## The problem
 A leader cannot send a hot namespace to 1,200 nodes, and should not hear of each of 50,000 readers. But a reader's first head must be current, a private
 namespace must stop at a revocation, and no node outside the committee is trusted.

@@ -1,5 +1,7 @@
 # Power loss and partitions on separate machines
 
+> The windows and deputies in these runs were replaced in 0.3.0 by [credit](credit.md) and by [members that face gateways](members-face-gateways.md).
+
 ## The problem
 
 On one host, a killed process leaves its unflushed writes in the page cache, and a cut link is a proxy that holds bytes back. The loop devices of

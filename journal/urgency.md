@@ -1,5 +1,7 @@
 # Urgency comes from rights, and only the leader knows them
 
+> The gateway's window, past which these changes are let, has since been replaced by [credit](credit.md).
+
 ## The problem
 In 0.2.0 every queue let a write pass if it had the shape of a revocation, and no quota applied to any change but a grant. Three things came of that on real nodes:
 

@@ -1,5 +1,5 @@
-//! Notices that a leader has gone silent, at the cost of one exchange for each pair of nodes however
-//! many committees they share.
+//! Notices that a leader, or a member that this gateway asks, has gone silent. That costs one exchange
+//! for each pair of nodes, however many committees they share.
 //!
 //! Any message shows life, so a busy pair sends no pings. After recent traffic a short silence earns
 //! a ping, and otherwise a long one does. A ping that goes unanswered makes the peer a suspect. So do

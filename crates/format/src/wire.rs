@@ -1,9 +1,9 @@
 //! What clients and nodes say to each other. Each WebSocket message at [`PATH`] holds one or more
 //! [`Request`]s or [`Reply`]s, back to back.
 //!
-//! Any node takes any request, and passes it to the leader that can answer. While a request is
-//! open the node sends it again after a change of leader, so a client retries only when it is
-//! declined, times out or loses the node.
+//! Any node takes any request, and passes it to a member of the committee that can answer. While a
+//! request is open the node sends it again if that member fails or the leader changes, so a client
+//! retries only when it is declined, times out or loses the node.
 
 use crate::certificate::Certificate;
 use crate::directory::{Handover, Reach};
@@ -58,7 +58,7 @@ pub enum Query {
     /// With `limit` 0, or `from` past the end, it is an empty page at the head.
     Read { from: Seq, limit: u32 },
     /// An empty [`Reply::Page`] at the head, then [`Reply::Live`] pages as batches are certified.
-    /// The empty page comes again after a change of leader, and [`Reply::Declined`] ends the
+    /// The empty page comes again after a change of member or leader, and [`Reply::Declined`] ends the
     /// stream. Live pages can be skipped, never the latest: the reader fills gaps with `Read`.
     /// A namespace that does not exist yet cannot be followed.
     Follow,

@@ -24,7 +24,7 @@ pub struct Config {
     /// The network's ID, and nodes' URLs from which to fetch the network file and the roster.
     pub network: Option<NsId>,
     pub join: Vec<String>,
-    /// Holds the node to an earlier version of what committees' logs may hold, and of what nodes may say.
+    /// Holds the node to an earlier version of what committees' logs may hold.
     pub version: Option<u16>,
     pub data: PathBuf,
     /// A folder that a reboot empties and that no backup holds.

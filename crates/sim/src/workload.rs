@@ -219,7 +219,7 @@ impl Workload {
         2
     }
 
-    /// A follower of the namespace at every node, which gives deputies work, and relays too once it is public.
+    /// A follower of the namespace at every node, which gives every member subscribers, and relays work once it is public.
     fn gather_crowd(&mut self, world: &mut World, at: usize) {
         self.has_crowd = true;
         let mut nodes = Vec::from_iter(world.nodes());

@@ -119,7 +119,7 @@ fn a_herd_waits_at_its_gateways_even_when_it_is_sent_again() {
 
 #[test]
 fn a_steady_writer_keeps_its_rate_when_its_gateways_link_gets_slower() {
-    // The first is within a window's least rate, and the second far past it.
+    // Both rates need more than the first credit, and the second far more.
     for (per_tick, within_ms) in [(1, 1_000), (6, 4_000)] {
         needs("gateway.credit_is_granted", "no backlog builds up", || {
             let mut plan = plan();
