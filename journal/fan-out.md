@@ -28,7 +28,7 @@ Only the last was built.
 - **A deputy that keeps pages back is found by the relays' pulses,** and one that lags in the log gets no readers.
 - **Readers give way.** While batches take over twice their quickest time, the leader sends at most three copies, and ranges have a budget.
 
-Within one site the extra hop shows in the wait, so there the leader goes on sending by itself until batches begin to queue. The limits have the thresholds.
+Within one site the extra hop shows in the wait, so there the leader goes on sending by itself until batches begin to queue. `docs/limits.md` of 0.2.0 has the thresholds.
 The scripts are in `crates/sim/tests/traps/deputies.rs`.
 
 ## Measured
