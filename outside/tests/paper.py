@@ -3,7 +3,7 @@
 import itertools
 
 from witness import wire
-from witness.judge import judge
+from witness.judge import Verdict, judge
 from witness.load.socket import Answer, attempt
 from witness.proofs import Entry, Tree
 from witness.record import Event, Founding, Head, Logged, Seen, Vouched, glimpse_of
@@ -77,9 +77,12 @@ class Paper:
         asked, done = next(self.clock), next(self.clock)
         self.events.append(Head("socket", NS.hex(), asked, done, size, (root or tree.root()).hex(), CHARTER))
 
-    def vouch(self, root: bytes, certified: bytes) -> None:
-        self.events.append(Vouched(NS.hex(), root.hex(), certified.hex()))
+    def vouch(self, root: bytes, certified: bytes, carried: str = "") -> None:
+        self.events.append(Vouched(NS.hex(), root.hex(), certified.hex(), carried, 1))
+
+    def verdict(self) -> Verdict:
+        logged = [Logged(NS.hex(), e.seq, e.time, e.write.raw.hex()) for e in self.log]
+        return judge([*self.events, *logged])
 
     def broken(self) -> set[str]:
-        logged = [Logged(NS.hex(), e.seq, e.time, e.write.raw.hex()) for e in self.log]
-        return {violation.promise for violation in judge([*self.events, *logged]).violations}
+        return {violation.promise for violation in self.verdict().violations}

@@ -127,6 +127,11 @@ def invitation_of_a_revoked_key(p: Paper) -> None:
 
 
 @breaks("authorised")
+def invitation_of_version_1_that_has_expired(p: Paper) -> None:
+    p.save(p.sign(STRANGER, wire.data(b"late", DESK.invite(NS, STRANGER.public, wire.INVITATION_VERSION_1 + 999))))
+
+
+@breaks("authorised")
 def write_by_a_fallen_grant(p: Paper) -> None:
     p.save(p.sign(STRANGER, invited()))
     p.save(p.sign(OWNER, wire.revoke(DESK.public, grants_fall=True)))

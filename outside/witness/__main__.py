@@ -12,8 +12,9 @@ import tempfile
 from collections import Counter
 from pathlib import Path
 
-from .faults import KINDS, SURVIVABLE, Faults
+from .faults import BEFORE_UPGRADE, KINDS, SURVIVABLE, Faults
 from .judge import LATE_EXPIRIES, judge
+from .judge.paths import BY_FOLLOWERS
 from .load.cast import SDKS, SIDESHOWS
 from .load.client import Client, Stage
 from .network import Network
@@ -32,11 +33,13 @@ NEEDED = [
 """A run that lacks any of this evidence has not tested what it claims to."""
 NEEDED_OF = {
     **{sdk: [f"saved via {sdk}", f"entries read via {sdk}"] for sdk in SDKS},
-    "hall": ["returns from public to private", "pages read just before a token expired"],
+    "hall": [
+        *("returns from public to private", "pages read just before a token expired"),
+        *(BY_FOLLOWERS["live"], BY_FOLLOWERS["range"]),
+    ],
+    "surges": [BY_FOLLOWERS["receipts"]],
     "oddities": ["refused: bad_signature", "not_yet: not_entitled", "trims"],
 }
-DEPUTIES_AT_WORK = ["counted by nodes: sealed_pages", "counted by nodes: ranges_referred"]
-"""Only a run's own nodes can be asked, and an older build may have no deputies."""
 
 
 def arguments() -> argparse.Namespace:
@@ -59,7 +62,7 @@ def arguments() -> argparse.Namespace:
     add("--members", type=int, default=3, help="the size of a committee")
     add("--faults", type=words, default=",".join(f.__name__ for f in SURVIVABLE), help="the kinds of fault")
     add("--power-cuts", action="store_true", help="as root: reboots also drop what was not flushed")
-    add("--upgrade-from", type=Path, metavar="BINARY", help="nodes start as this build, and upgrade as they restart")
+    add("--upgrade-from", type=Path, metavar="BINARY", help="start as this build, whose command line stays in use")
     add("--rounds", type=int, default=2, help="how often each kind comes")
     add("--hold", type=float, default=2.0, help="about how many seconds a fault lasts")
     add = parser.add_argument_group("on a network that exists, where you cause the faults").add_argument
@@ -92,6 +95,7 @@ def record(args: argparse.Namespace, folder: Path) -> None:
             shared.Event(),
             shared.Event(),
             shared.RawArray("q", len(urls) if "hall" in args.sideshows else 0),
+            old_binary=args.upgrade_from and args.upgrade_from.resolve(),
             pings=bool(args.network),
         )
         asyncio.run(play(stage, args.extras, disturb))
@@ -104,6 +108,9 @@ def record(args: argparse.Namespace, folder: Path) -> None:
     async def disturb(client: Client, directory: Directory) -> None:
         faults = Faults(client, network, directory, args.hold)
         await faults.recover()
+        if args.upgrade_from:
+            await faults.run(BEFORE_UPGRADE, 1)
+            await faults.run(["upgrade"], 1)
         await faults.run(args.faults, args.rounds)
 
     try:
@@ -122,8 +129,6 @@ def report(folder: Path, args: argparse.Namespace) -> bool:
         if broken[promise] <= EXAMPLES_SHOWN:
             print(f"VIOLATION of {promise}: {what}")
     needed = NEEDED + [name for extra in args.extras for name in NEEDED_OF[extra]]
-    if "hall" in args.extras and not (args.network or args.upgrade_from):
-        needed += DEPUTIES_AT_WORK
     # One round can have so few expiries that each falls where the hall stands still.
     if "hall" in args.extras and not args.network and args.rounds > 1:
         needed.append(LATE_EXPIRIES)

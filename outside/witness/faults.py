@@ -17,7 +17,7 @@ from .record import PROGRESS_LIMIT_S, Backlog, Counted, Fault, Outage, Trouble, 
 from .wire import data
 
 TARGETS = ["auction", "auction", "auction", "hall", "hall", "private", "door", "mixed", "ledger"]
-COUNTERS = ["sealed_pages", "ranges_referred", "deputies_replaced", "pages_withheld", "writes_held", "busy_answers"]
+COUNTERS = ["pages_sent", "members_left", "requests_resent", "gateways_sent_away", "writes_held", "busy_answers"]
 BACKLOG_WRITES, BACKLOG_PAYLOAD_BYTES, BACKLOG_LIFE_MS = 6000, 1000, 200_000
 """Twice the length of queue at which a leader starts to ration keys."""
 
@@ -42,12 +42,6 @@ class Faults:
                 await self.recover()
                 await self.await_seats(self.nodes)
                 print(f": held {undone - start:.1f} s, whole again in {now() - undone:.1f} s", flush=True)
-                self.upgrade_next()
-
-    def upgrade_next(self) -> None:
-        """One more node will come back as the build under test, when a fault next restarts it."""
-        if old := [node for node in self.nodes if node.binary != self.client.stage.binary]:
-            self.random.choice(old).binary = self.client.stage.binary
 
     async def await_seats(self, nodes: Sequence[Node]) -> None:
         """Waits until the hall's readers on these nodes have been pushed an entry that is written now."""
@@ -82,7 +76,8 @@ class Faults:
     async def admin(self, node: Node, path: str, body: dict[str, Any] | None = None) -> Any:
         method = "GET" if body is None else "POST"
         with suppress(*BROKEN):
-            headers = {"Authorization": f"Bearer {(node.data / 'admin.token').read_text()}"} if body else {}
+            has_token = body and node.binary == self.client.stage.binary
+            headers = {"Authorization": f"Bearer {(node.data / 'admin.token').read_text()}"} if has_token else {}
             call = self.client.http.request(method, node.admin + path, json=body, headers=headers, timeout=BRIEFLY)
             async with call as answer:
                 return await answer.json(content_type=None) if answer.ok and body is None else None
@@ -170,12 +165,26 @@ async def blackout(faults: Faults, _: Target) -> None:
     await _down(faults, faults.nodes, reboot=True)
 
 
+async def _stop_cleanly(faults: Faults, node: Node) -> None:
+    if code := await asyncio.to_thread(node.stop, signal.SIGTERM):
+        faults.client.record(Trouble("no-crash", f"{node.name} exited with {code} on SIGTERM"))
+
+
 async def terminate(faults: Faults, target: Target) -> None:
     for node in target.members:
-        if code := await asyncio.to_thread(node.stop, signal.SIGTERM):
-            faults.client.record(Trouble("no-crash", f"{node.name} exited with {code} on SIGTERM"))
+        await _stop_cleanly(faults, node)
         node.start()
         await faults.client.pause(0.5)
+
+
+async def upgrade(faults: Faults, target: Target) -> None:
+    """One operator upgrades too early, which must harm nothing. Then all the others stop and upgrade."""
+    for nodes in ([target.leader], faults.others([target.leader])):
+        await asyncio.gather(*(_stop_cleanly(faults, node) for node in nodes))
+        for node in nodes:
+            node.binary = faults.client.stage.binary
+            node.start()
+        await asyncio.sleep(faults.hold_s)
 
 
 async def freeze(faults: Faults, target: Target) -> None:
@@ -260,7 +269,8 @@ async def vouch(faults: Faults, target: Target) -> None:
     try:
         async with asyncio.timeout(PROGRESS_LIMIT_S):
             for node in target.majority:
-                while (await cli.run(faults.client, "node", "vouch", "--config", str(node.config)))[0] != 0:
+                words = ["node", "vouch", "--config", str(node.config)]
+                while (await cli.run(faults.client, *words, binary=node.binary))[0] != 0:
                     await asyncio.sleep(0.2)
             await faults.client.change(target.ns, data(faults.client.payload()))
     except TimeoutError:
@@ -272,8 +282,8 @@ async def vouch(faults: Faults, target: Target) -> None:
 async def move(faults: Faults, target: Target) -> None:
     """Moves the namespace to any nodes, and in half the cases kills its leader on the way."""
     to = ",".join(node.name for node in faults.random.sample(faults.nodes, len(target.members)))
-    config = str(target.leader.config)
-    async with cli.started(faults.client, "ns", "move", target.ns.hex(), "--to", to, "--config", config):
+    words = ["ns", "move", target.ns.hex(), "--to", to, "--config", str(target.leader.config)]
+    async with cli.started(faults.client, *words, binary=target.leader.binary):
         await faults.client.pause(0.5)
         await (_down(faults, [target.leader]) if faults.random.random() < 0.5 else faults.hold())
 
@@ -367,4 +377,8 @@ SURVIVABLE = [
     *(kill, reboot, blackout, terminate, freeze, cut, followers, restore, wipe),
     *(lose, vouch, move, shuffle, carve, outage, backlog, storm),
 ]
-KINDS: dict[str, Callable[[Faults, Target], Awaitable[None]]] = {f.__name__: f for f in (*SURVIVABLE, rollback)}
+BEFORE_UPGRADE = [f.__name__ for f in (kill, reboot, wipe, shuffle, carve, backlog)]
+"""These leave the old build's disks with moves, splits and copied data."""
+KINDS: dict[str, Callable[[Faults, Target], Awaitable[None]]] = {
+    f.__name__: f for f in (*SURVIVABLE, upgrade, rollback)
+}

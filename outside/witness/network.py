@@ -21,7 +21,7 @@ from .links import Links, host_of
 REPAIR = {"review_every": "1s", "dead_after": "6s"}
 """So short that self-repair runs in the midst of other faults."""
 SITES = 3
-"""Followers send pages in their leader's place only where members are at different sites, or are slow."""
+"""A gateway asks a member in its own site."""
 PORTS = range(7000, 10_000)
 
 

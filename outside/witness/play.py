@@ -75,7 +75,8 @@ async def _read_everything(client: Client) -> None:
     for ns, last in sorted(on_record.items()):
         await _read_log(client, bytes.fromhex(ns), last + 1)
     for name in ("door", "private", "ledger"):
-        await cli.audit(client, stage.ns(name))
+        for binary in filter(None, (stage.binary, stage.old_binary)):
+            await cli.audit(client, stage.ns(name), binary)
 
 
 async def _read_log(client: Client, ns: bytes, start: int) -> None:

@@ -18,6 +18,10 @@ PROGRESS_LIMIT_S = 60.0
 """How long anything may take once every fault has been undone."""
 
 
+def clock_ms() -> int:
+    return int(time.time() * 1000)
+
+
 class Attempt(NamedTuple):
     """One sending of a write, and its outcome. What a client does not show is empty."""
 
@@ -87,6 +91,10 @@ class Vouched(NamedTuple):
     ns: str
     root: str
     certificate: str
+    carried: str = ""
+    """What came with it: `receipts`, a `live` page, a `range`, or nothing but a head."""
+    second: int = 0
+    """When it came, by the wall clock."""
 
 
 class Founding(NamedTuple):

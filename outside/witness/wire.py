@@ -12,6 +12,7 @@ from nacl.bindings import crypto_sign, crypto_sign_open, crypto_sign_seed_keypai
 from nacl.exceptions import BadSignatureError
 
 T = TypeVar("T")
+INVITATION_VERSION_1 = 1 << 48
 
 
 class Malformed(Exception):
@@ -167,6 +168,10 @@ class Invitation:
     may_read: bool
     expires: int
     signature: bytes
+
+    def last_moment(self) -> int:
+        is_new = INVITATION_VERSION_1 <= self.expires < 2 * INVITATION_VERSION_1
+        return self.expires - INVITATION_VERSION_1 * is_new
 
 
 @dataclass(frozen=True, slots=True)

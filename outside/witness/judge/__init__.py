@@ -25,6 +25,7 @@ from ..record import (
 )
 from ..wire import Cursor
 from .namespace import History, Namespace
+from .paths import count_paths
 
 CERTIFICATES_PER_TASK = 2000
 LAST_MOMENT_MS = 200
@@ -82,9 +83,11 @@ def judge(events: Iterable[Event]) -> Verdict:
                 counts[f"counted by nodes: {event.name}"] += event.rise
             case Trouble():
                 found.append(event)
-    counts.update(namespaces=len(histories), certificates=len(vouched), handovers=len(handovers))
+    counts.update(count_paths(vouched, histories))
+    claims = list(dict.fromkeys(one[:3] for one in vouched))
+    counts.update(namespaces=len(histories), certificates=len(claims), handovers=len(handovers))
     counts[LATE_EXPIRIES] += sum(done > first_fault for done in last_moments)
-    found += _certificates(founding, handovers, list(vouched))
+    found += _certificates(founding, handovers, claims)
     for ns, history in histories.items():
         namespace = Namespace(founding.network, ns, history)
         found += namespace.judge()
@@ -99,7 +102,9 @@ def judge(events: Iterable[Event]) -> Verdict:
     return Verdict(found, counts)
 
 
-def _certificates(founding: Founding, handovers: Iterable[str], vouched: list[Vouched]) -> Iterator[Trouble]:
+def _certificates(
+    founding: Founding, handovers: Iterable[str], vouched: list[tuple[str, str, str]]
+) -> Iterator[Trouble]:
     directory = Directory(bytes.fromhex(founding.policy))
     if directory.network.hex() != founding.network:
         yield Trouble("certified", "the founding policy does not hash to the network ID")

@@ -47,7 +47,7 @@ class Policy:
         if self.closed_at is not None:
             return f"data after the close at {self.closed_at}"
         if invitation := write.invitation:
-            valid = self.holds(invitation.issuer, Role.INVITER) and invitation.expires >= entry.time
+            valid = self.holds(invitation.issuer, Role.INVITER) and invitation.last_moment() >= entry.time
             return None if valid else "an invitation that is not valid"
         return None if self.holds(write.signer, Role.WRITER) else "data by a key that is no writer"
 

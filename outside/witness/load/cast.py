@@ -23,6 +23,19 @@ def bids(client: Client) -> list[Awaitable[None]]:
     ]
 
 
+def _surge(client: Client, name: str) -> Awaitable[None]:
+    """Takes a namespace past the rate at which followers forward its writes, and now and then back below it."""
+    return writers.steady(client, name, client.stage.rate * 0.5, rests=True)
+
+
+def auction_surge(client: Client) -> list[Awaitable[None]]:
+    return [_surge(client, "auction")]
+
+
+def hall_surge(client: Client) -> list[Awaitable[None]]:
+    return [_surge(client, "hall")]
+
+
 def rooms(client: Client) -> list[Awaitable[None]]:
     names = [*ROOMS, "private"]
     return [writers.steady(client, name, client.stage.rate * 0.4 / len(names)) for name in names]
@@ -93,7 +106,11 @@ SDKS: dict[str, Parts] = {
     "python": ([python_writers], [python_followers]),
     "typescript": ([typescript_writers], [typescript_followers]),
 }
-SIDESHOWS: dict[str, Parts] = {"hall": ([hall_writers, ushers], [seats]), "oddities": ([odd_writers], [])}
+SIDESHOWS: dict[str, Parts] = {
+    "hall": ([hall_writers, ushers], [seats]),
+    "oddities": ([odd_writers], []),
+    "surges": ([auction_surge, hall_surge], []),
+}
 
 
 def parts(extras: Sequence[str]) -> Parts:

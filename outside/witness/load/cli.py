@@ -5,6 +5,7 @@ import json
 import os
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, suppress
+from pathlib import Path
 from typing import Any
 
 from ..record import Attempt, Head, Seen, Trouble, now
@@ -31,12 +32,13 @@ async def make_profile(client: Client) -> None:
 
 
 @asynccontextmanager
-async def started(client: Client, *words: str) -> AsyncIterator[asyncio.subprocess.Process]:
+async def started(client: Client, *words: str, binary: Path | None = None) -> AsyncIterator[asyncio.subprocess.Process]:
     env = {**os.environ, "KEELWAY_HOME": str(client.stage.folder / "home"), "KEELWAY_JSON": "true"}
+    binary = binary or client.stage.old_binary or client.stage.binary
     pipe = asyncio.subprocess.PIPE
     with (client.stage.folder / "cli.log").open("a") as log:
         process = await asyncio.create_subprocess_exec(
-            client.stage.binary, *words, stdin=pipe, stdout=pipe, stderr=log, env=env, limit=LINE_BYTES
+            binary, *words, stdin=pipe, stdout=pipe, stderr=log, env=env, limit=LINE_BYTES
         )
     try:
         yield process
@@ -48,8 +50,10 @@ async def started(client: Client, *words: str) -> AsyncIterator[asyncio.subproce
         client.record(Trouble("certified", f"`keelway {' '.join(words)}` says that a proof failed"))
 
 
-async def run(client: Client, *words: str, stdin: bytes = b"") -> tuple[int | None, list[dict[str, Any]]]:
-    async with started(client, *words) as process:
+async def run(
+    client: Client, *words: str, stdin: bytes = b"", binary: Path | None = None
+) -> tuple[int | None, list[dict[str, Any]]]:
+    async with started(client, *words, binary=binary) as process:
         output, _ = await process.communicate(stdin)
     return process.returncode, [json.loads(line) for line in output.splitlines()]
 
@@ -132,11 +136,11 @@ async def follower(client: Client, ns: bytes, at: Place) -> None:
         client.record(Trouble("progress", f"`read --follow` ended at {at.last} with {await process.wait()}"))
 
 
-async def audit(client: Client, ns: bytes) -> None:
+async def audit(client: Client, ns: bytes, binary: Path) -> None:
     """An export must verify from the network ID alone."""
     file = client.stage.folder / f"{ns.hex()[:12]}.export"
     for words in (["export", ns.hex(), "--out"], ["verify", "--network", client.stage.network]):
-        if code := (await run(client, *words, str(file)))[0]:
+        if code := (await run(client, *words, str(file), binary=binary))[0]:
             client.record(Trouble("certified", f"`keelway {words[0]}` of {ns.hex()[:12]} exited with {code}"))
             return
     file.unlink()

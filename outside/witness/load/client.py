@@ -5,7 +5,6 @@ import hashlib
 import itertools
 import os
 import random
-import time
 from collections.abc import Awaitable, Callable, Coroutine
 from dataclasses import dataclass
 from multiprocessing.synchronize import Event, Semaphore
@@ -15,7 +14,7 @@ from typing import Any, TypeVar
 import aiohttp
 
 from .. import wire
-from ..record import PROGRESS_LIMIT_S, Logged, Recorder, Trouble, now
+from ..record import PROGRESS_LIMIT_S, Logged, Recorder, Trouble, clock_ms, now
 from ..wire import Key, Write, WriteId
 from .socket import Answer, Socket
 
@@ -23,6 +22,7 @@ T = TypeVar("T")
 
 DEADLINE_MS = 30_000
 TOKEN_LIFE_MS = 1_800_000
+INVITATION_LIFE_MS = 600_000
 WRITERS = 64
 PAGE_ENTRIES = 2000
 PAST_THE_END = 1 << 40
@@ -50,6 +50,8 @@ class Stage:
     """The last write has its verdict: readers must now reach the end."""
     seats: Any
     """Shared memory: for each node, the last entry of the hall that its seated reader has. Empty if there are none."""
+    old_binary: Path | None
+    """The build that the network starts as. Its command line and its kind of invitation then carry the load."""
     pings: bool
     """Silent follows ping. Only other machines need that: this one's kernel closes a dead node's connections."""
 
@@ -65,10 +67,6 @@ class Stage:
 
 class Stuck(Exception):
     """Something made no progress on a healthy network."""
-
-
-def clock_ms() -> int:
-    return int(time.time() * 1000)
 
 
 class Client:
@@ -109,6 +107,11 @@ class Client:
 
     def sign(self, key: Key, ns: bytes, action: bytes | None = None) -> Write:
         return wire.sign(key, ns, self.auto_id(), action or wire.data(self.payload()))
+
+    def invite(self, issuer: Key, ns: bytes, guest: Key, life_ms: int = INVITATION_LIFE_MS) -> bytes:
+        """Most are of version 1, and the rest are as 0.2.0 signed them."""
+        is_new = not self.stage.old_binary and self.random.random() < 0.8
+        return issuer.invite(ns, guest.public, clock_ms() + life_ms + wire.INVITATION_VERSION_1 * is_new)
 
     def running(self) -> bool:
         return not self.stage.healed.is_set()

@@ -8,10 +8,10 @@ from . import readers, writers
 from .client import PAGE_ENTRIES, Client, Place, Stage
 
 COPIES_BYTES_PER_S = 14 << 20
-"""To all readers' nodes together. Past 8 MiB/s, a leader has followers send in its place."""
+"""To all readers' nodes together."""
 SHARE_OF_RATE = 0.4
 RANGES_AT_ONCE = 10
-"""Of 1 MiB each. A leader refers ranges to followers once it has sent 4 MiB in a burst."""
+"""Of 1 MiB each."""
 SHORT_TOKEN_MS = 1200
 
 

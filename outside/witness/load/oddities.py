@@ -5,7 +5,7 @@ from dataclasses import replace
 
 from .. import wire
 from ..wire import Role, Write
-from .client import Client, clock_ms
+from .client import Client
 
 LARGEST_PAYLOAD = 1 << 20
 WRITES_PER_TRIM = 40
@@ -19,7 +19,7 @@ async def forgers(client: Client) -> None:
         key, stranger, payload = client.random.choice(client.writers), client.new_key(), client.payload()
         true = client.sign(key, ns, wire.data(payload))
         by_stranger = wire.sign(stranger, ns, true.id, wire.data(payload))
-        invitation = stranger.invite(ns, stranger.public, clock_ms() + 600_000)
+        invitation = client.invite(stranger, ns, stranger)
         false_invitation = invitation.replace(stranger.public, client.owner.public)
         bad = [
             wire.forge(true, payload, payload[::-1]),

@@ -9,7 +9,7 @@ from dataclasses import dataclass
 import aiohttp
 
 from ..proofs import Certificate, Handover, Page, charter_name, read_founding, read_node, read_proof
-from ..record import Attempt, Chain, Head, Recorder, Seen, Trouble, Vouched, glimpse_of, now
+from ..record import Attempt, Chain, Head, Recorder, Seen, Trouble, Vouched, clock_ms, glimpse_of, now
 from ..wire import Cursor, Malformed, Write, digest, maybe, u32, u64
 
 ANSWER_WAIT_S = 2.0
@@ -210,7 +210,7 @@ class Socket:
             verdicts.append((tag, write, sent, "refused" if refused else "saved", reason, seq))
         root, certificate = read_proof(cursor, leaves), Certificate.read(cursor)
         for ns in {write.ns for _, write, *_ in verdicts}:
-            self.record(Vouched(ns.hex(), root.hex(), certificate.raw.hex()))
+            self.record(Vouched(ns.hex(), root.hex(), certificate.raw.hex(), "receipts", clock_ms() // 1000))
         charter = charter_name(certificate)
         for tag, write, sent, outcome, reason, seq in verdicts:
             answer = Answer(outcome, reason, seq, charter)
@@ -244,7 +244,8 @@ class Socket:
 
     def _note(self, ns: bytes, page: Page, token: bytes | None, asked: float | None, start: int | None) -> None:
         name, charter = ns.hex(), charter_name(page.certificate)
-        self.record(Vouched(name, page.batch_root.hex(), page.certificate.raw.hex()))
+        carried = "" if not page.entries else "live" if asked is None else "range"
+        self.record(Vouched(name, page.batch_root.hex(), page.certificate.raw.hex(), carried))
         self.record(Head("socket", name, asked, now(), page.size, page.tree_root.hex(), charter))
         if entries := [glimpse_of(entry) for entry in page.entries]:
             stream = f"{self.name}-page-{next(stream_numbers)}"

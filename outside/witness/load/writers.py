@@ -3,15 +3,17 @@
 import asyncio
 
 from .. import wire
+from ..record import clock_ms, now
 from ..wire import Key, Role, Write, WriteId
-from .client import DEADLINE_MS, Client, clock_ms
+from .client import DEADLINE_MS, Client
 
 BURSTS_PER_S = 25
+SURGE_EVERY_S, REST_S = 9.0, 2.0
 OPEN_WRITES = 1500
 """For each steady writer, so that one stalled namespace does not use up the process."""
 
 
-async def steady(client: Client, name: str, rate: float, padding: int = 0) -> None:
+async def steady(client: Client, name: str, rate: float, padding: int = 0, rests: bool = False) -> None:
     """Bursts through one node after another. Some writes go to several nodes at once, and some come again."""
     ns, room = client.stage.ns(name), asyncio.Semaphore(OPEN_WRITES)
 
@@ -27,6 +29,8 @@ async def steady(client: Client, name: str, rate: float, padding: int = 0) -> No
     burst = max(1, round(rate / BURSTS_PER_S))
     async with asyncio.TaskGroup() as group:
         while client.running():
+            if rests and now() % SURGE_EVERY_S < REST_S:
+                await asyncio.sleep(REST_S)
             tick = asyncio.create_task(asyncio.sleep(burst / rate))
             first = client.random.randrange(len(client.sockets))
             for _ in range(burst):
@@ -103,7 +107,7 @@ async def revocations(client: Client, name: str) -> None:
             await _race(client, ns, key, wire.revoke(key.public))
         else:
             await client.change(ns, wire.grant(Role.INVITER, [inviter.public]))
-            invitation = inviter.invite(ns, key.public, clock_ms() + 600_000)
+            invitation = client.invite(inviter, ns, key)
             revocation = wire.revoke(inviter.public, grants_fall=client.random.random() < 0.7)
             await _race(client, ns, key, revocation, invitation)
         await client.pause(0.5)
