@@ -6,7 +6,7 @@ from witness import wire
 from witness.judge import Verdict, judge
 from witness.load.socket import Answer, attempt
 from witness.proofs import Entry, Tree
-from witness.record import Event, Founding, Head, Logged, Seen, Vouched, glimpse_of
+from witness.record import Clock, Event, Floor, Founding, Head, Logged, Seen, Vouched, glimpse_of
 from witness.wire import Key, Role, Write, WriteId, blob, u32, u64
 
 OWNER, ALICE, BOB, DESK, READER, STRANGER, *NODES = (Key(bytes([n]) * 32) for n in range(9))
@@ -16,7 +16,7 @@ NODE_INFOS = b"".join(b"\0" + n.public + bytes(16) + blob(b"") + b"\0" + OWNER.p
 SEATS = u32(3) + u32(0) + u32(1) + u32(2)
 FOUNDING = b"\1\3\0\0" + u32(0) + u32(3) + NODE_INFOS + u32(1) + EVERYTHING + SEATS
 NETWORK = wire.digest(2, FOUNDING)
-POLICY = wire.first_policy(NETWORK, "auction", OWNER.public)
+POLICY = wire.first_policy(NETWORK, "auction", [OWNER.public])
 NS = wire.digest(2, POLICY)
 CHARTER = "00/0@0"
 
@@ -31,7 +31,7 @@ class Paper:
     """A private namespace. Alice writes, Desk invites and Reader reads. Bob wrote entry 5, and was revoked at 6."""
 
     def __init__(self) -> None:
-        self.events: list[Event] = [Founding(NETWORK.hex(), FOUNDING.hex())]
+        self.events: list[Event] = [Founding(NETWORK.hex(), FOUNDING.hex()), Clock(0)]
         self.log: list[Entry] = []
         self.clock = itertools.count(1)
         self.save(self.sign(OWNER, wire.create(POLICY)))
@@ -43,7 +43,7 @@ class Paper:
 
     def sign(
         self,
-        key: Key,
+        key: Key | list[Key],
         action: bytes | None = None,
         name: str = "",
         after: WriteId | None = None,
@@ -76,6 +76,9 @@ class Paper:
             tree.append(entry.write.leaf(entry.seq, entry.time))
         asked, done = next(self.clock), next(self.clock)
         self.events.append(Head("socket", NS.hex(), asked, done, size, (root or tree.root()).hex(), CHARTER))
+
+    def floor(self, seq: int) -> None:
+        self.events.append(Floor(NS.hex(), next(self.clock), next(self.clock), seq))
 
     def vouch(self, root: bytes, certified: bytes, carried: str = "") -> None:
         self.events.append(Vouched(NS.hex(), root.hex(), certified.hex(), carried, 1))

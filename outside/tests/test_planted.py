@@ -10,7 +10,7 @@ from paper import ALICE, BOB, CHARTER, DESK, NODES, NS, OWNER, READER, STRANGER,
 from witness import wire
 from witness.proofs import Entry
 from witness.record import PROGRESS_LIMIT_S, Backlog, Outage, Trouble
-from witness.wire import Cursor, Role
+from witness.wire import Cursor, Role, WriteId
 
 Plant = Callable[[Paper], None]
 PLANTS: dict[Plant, str] = {}
@@ -104,13 +104,13 @@ def altered_payload(p: Paper) -> None:
 @breaks("authorised")
 def forged_copy_called_saved(p: Paper) -> None:
     true = p.save(p.sign(ALICE))
-    p.tell(wire.forge(true, true.signature, bytes(64)), "saved", 7)
+    p.tell(wire.forge(true, true.signatures[0], bytes(64)), "saved", 7)
 
 
 @breaks("true-reasons")
 def true_write_refused_after_its_forgery(p: Paper) -> None:
     true = p.sign(ALICE)
-    for write in (wire.forge(true, true.signature, bytes(64)), true):
+    for write in (wire.forge(true, true.signatures[0], bytes(64)), true):
         p.tell(write, "refused", reason="bad_signature")
 
 
@@ -136,6 +136,133 @@ def write_by_a_fallen_grant(p: Paper) -> None:
     p.save(p.sign(STRANGER, invited()))
     p.save(p.sign(OWNER, wire.revoke(DESK.public, grants_fall=True)))
     p.save(p.sign(STRANGER))
+
+
+def share_ownership(p: Paper) -> None:
+    p.save(p.sign(OWNER, wire.set_owners(2, [OWNER.public, READER.public, DESK.public])))
+
+
+def appoint(p: Paper) -> None:
+    p.save(p.sign(OWNER, wire.grant(Role.ADMIN, [ALICE.public, READER.public])))
+
+
+@breaks("authorised")
+def change_below_the_threshold(p: Paper) -> None:
+    share_ownership(p)
+    p.save(p.sign(OWNER, wire.MAKE_PUBLIC))
+
+
+@breaks("authorised")
+def change_with_a_share_of_no_owner(p: Paper) -> None:
+    share_ownership(p)
+    p.save(p.sign([OWNER, READER, ALICE], wire.MAKE_PUBLIC))
+
+
+@breaks("exactly-once")
+def one_change_by_two_sets_of_owners(p: Paper) -> None:
+    share_ownership(p)
+    p.save(p.sign([OWNER, READER], wire.MAKE_PUBLIC, "open"))
+    p.tell(again := p.sign([OWNER, DESK], wire.MAKE_PUBLIC, "open"), "unknown")
+    p.append(again)
+
+
+@breaks("authorised")
+def admin_appoints_an_admin(p: Paper) -> None:
+    appoint(p)
+    p.save(p.sign(ALICE, wire.grant(Role.ADMIN, [STRANGER.public])))
+
+
+@breaks("authorised")
+def admin_revokes_an_admin(p: Paper) -> None:
+    appoint(p)
+    p.save(p.sign(ALICE, wire.revoke(READER.public)))
+
+
+@breaks("authorised")
+def admin_deletes(p: Paper) -> None:
+    appoint(p)
+    p.save(p.sign(ALICE, wire.DELETE))
+
+
+@breaks("authorised")
+def inviter_revokes_anothers_writer(p: Paper) -> None:
+    p.save(p.sign(DESK, wire.revoke(ALICE.public)))
+
+
+@breaks("authorised")
+def write_by_a_grant_that_fell_with_an_admin(p: Paper) -> None:
+    appoint(p)
+    p.save(p.sign(ALICE, wire.grant(Role.INVITER, [NODES[0].public])))
+    p.save(p.sign(NODES[0], wire.grant(Role.WRITER, [STRANGER.public])))
+    p.save(p.sign(OWNER, wire.revoke(ALICE.public, grants_fall=True)))
+    p.save(p.sign(STRANGER))
+
+
+@breaks("authorised")
+def write_after_the_closing_time(p: Paper) -> None:
+    p.save(p.sign(OWNER, wire.close_at(2000)))
+    p.save(p.sign(ALICE), time=2000)
+
+
+@breaks("true-reasons")
+def closed_before_its_time(p: Paper) -> None:
+    p.save(p.sign(OWNER, wire.close_at(1 << 40)))
+    p.tell(p.sign(ALICE), "refused", reason="closed")
+
+
+@breaks("true-reasons")
+def expired_before_its_deadline(p: Paper) -> None:
+    p.tell(wire.sign(ALICE, NS, WriteId(1 << 40, bytes(8)), wire.data(b"")), "refused", reason="expired")
+
+
+@breaks("time")
+def stamped_in_the_future(p: Paper) -> None:
+    p.save(wire.sign(ALICE, NS, WriteId(1 << 40, bytes(8)), wire.data(b"")), time=1 << 39)
+
+
+@breaks("authorised")
+def change_after_the_deletion(p: Paper) -> None:
+    p.save(p.sign(OWNER, wire.DELETE))
+    p.save(p.sign(OWNER, wire.MAKE_PUBLIC))
+
+
+@breaks("true-reasons")
+def refused_as_deleted_but_is_not(p: Paper) -> None:
+    p.tell(p.sign(ALICE), "refused", 6, "deleted")
+
+
+@breaks("trimmed")
+def read_after_the_deletion(p: Paper) -> None:
+    p.save(p.sign(OWNER, wire.DELETE))
+    p.show(OWNER, 1, pushed=False)
+
+
+@breaks("saved-is-kept")
+def dropped_before_its_age(p: Paper) -> None:
+    p.save(p.sign(OWNER, wire.retain(1 << 30)))
+    p.floor(4)
+
+
+@breaks("saved-is-kept")
+def dropped_after_the_retention_was_lifted(p: Paper) -> None:
+    for max_age_ms in (1, None):
+        p.save(p.sign(OWNER, wire.retain(max_age_ms)))
+    p.floor(4)
+    p.floor(5)
+
+
+@breaks("trimmed")
+def floor_goes_back(p: Paper) -> None:
+    p.save(p.sign(OWNER, wire.retain(1)))
+    p.floor(5)
+    p.floor(4)
+
+
+@breaks("trimmed")
+def read_below_a_retentions_floor(p: Paper) -> None:
+    p.save(p.sign(OWNER, wire.retain(1)))
+    p.floor(5)
+    p.show(OWNER, 4, start=4, pushed=False)
 
 
 @breaks("expect-seq")
@@ -329,10 +456,19 @@ def test_an_honest_record_passes() -> None:
     p.save(p.sign(OWNER, wire.revoke(READER.public)))
     p.show(READER, *range(1, 13))
     p.head(12)
-    p.tell(wire.forge(first, first.signature, bytes(64)), "refused", reason="bad_signature")
+    p.tell(wire.forge(first, first.signatures[0], bytes(64)), "refused", reason="bad_signature")
     for action in (wire.trim(6), wire.MAKE_PUBLIC, wire.MAKE_PRIVATE):
         p.save(p.sign(OWNER, action))
     p.show(STRANGER, 14, 15, start=14)
     p.show(OWNER, 6, start=6, pushed=False, expires=1000)
     p.vouch(ROOT, certificate(ROOT, MAJORITY))
+    p.save(p.sign(OWNER, wire.retain(1)))
+    p.floor(7)
+    p.floor(8)
+    p.save(p.sign(OWNER, wire.set_owners(2, [OWNER.public, NODES[0].public])))
+    p.save(p.sign([OWNER, NODES[0]], wire.grant(Role.ADMIN, [ALICE.public])))
+    p.save(p.sign(ALICE, wire.revoke(STRANGER.public)))
+    p.save(p.sign([OWNER, NODES[0]], wire.DELETE))
+    p.tell(p.sign(ALICE), "refused", len(p.log), "deleted")
+    p.floor(len(p.log))
     assert p.broken() == set()

@@ -12,7 +12,7 @@ import tempfile
 from collections import Counter
 from pathlib import Path
 
-from .faults import BEFORE_UPGRADE, KINDS, SURVIVABLE, Faults
+from .faults import BEFORE_UPGRADE, KINDS, ON_OWN_DISKS, SURVIVABLE, Faults
 from .judge import LATE_EXPIRIES, judge
 from .judge.paths import BY_FOLLOWERS
 from .load.cast import SDKS, SIDESHOWS
@@ -20,7 +20,7 @@ from .load.client import Client, Stage
 from .network import Network
 from .play import Disturbance, play
 from .proofs import Directory
-from .record import load, now
+from .record import Clock, clock_ms, load, now
 
 EXAMPLES_SHOWN = 3
 NEEDED = [
@@ -38,7 +38,13 @@ NEEDED_OF = {
         *(BY_FOLLOWERS["live"], BY_FOLLOWERS["range"]),
     ],
     "surges": [BY_FOLLOWERS["receipts"]],
-    "oddities": ["refused: bad_signature", "not_yet: not_entitled", "trims"],
+    "oddities": ["refused: bad_signature", "not_yet: not_entitled", "changes: trim"],
+    "councils": ["changes: set_owners", "changes: delete", "refused: deleted", "floors set by a retention"],
+}
+NEEDED_OF_FAULT = {
+    "overload": "unknown: busy",
+    "fill": "not_yet: disk_full",
+    "clocks": "counted by nodes: clock_faults",
 }
 
 
@@ -60,8 +66,9 @@ def arguments() -> argparse.Namespace:
     add = parser.add_argument_group("on a network of its own").add_argument
     add("--nodes", type=int, default=7, help="how many nodes")
     add("--members", type=int, default=3, help="the size of a committee")
-    add("--faults", type=words, default=",".join(f.__name__ for f in SURVIVABLE), help="the kinds of fault")
-    add("--power-cuts", action="store_true", help="as root: reboots also drop what was not flushed")
+    add("--faults", type=words, help="the kinds of fault, if not all that the other flags allow")
+    add("--power-cuts", action="store_true", help="as root: reboots also drop what was not flushed, and disks fill up")
+    add("--clock-jumps", action="store_true", help="with libfaketime: the nodes' clocks jump")
     add("--upgrade-from", type=Path, metavar="BINARY", help="start as this build, whose command line stays in use")
     add("--rounds", type=int, default=2, help="how often each kind comes")
     add("--hold", type=float, default=2.0, help="about how many seconds a fault lasts")
@@ -70,6 +77,8 @@ def arguments() -> argparse.Namespace:
     add("--urls", type=words, help="its nodes' URLs, with commas between")
     add("--seconds", type=float, default=60, help="how long to load it; undo every fault by then")
     args = parser.parse_args()
+    usual = [fault.__name__ for fault in SURVIVABLE + ON_OWN_DISKS * args.power_cuts] + ["clocks"] * args.clock_jumps
+    args.faults = [] if args.network else args.faults or usual
     for given, known in ((args.faults, KINDS), (args.sdks, SDKS), (args.sideshows, SIDESHOWS)):
         if unknown := {*given} - {*known}:
             parser.error(f"unknown: {', '.join(unknown)}; choose from {', '.join(known)}")
@@ -103,9 +112,10 @@ def record(args: argparse.Namespace, folder: Path) -> None:
     if args.network:
         return run(args.network, args.urls, lambda *_: asyncio.sleep(args.seconds))
     first_build = (args.upgrade_from or args.binary).resolve()
-    network = Network(first_build, folder / "network", args.nodes, args.members, args.power_cuts)
+    network = Network(first_build, folder / "network", args.nodes, args.members, args.power_cuts, args.clock_jumps)
 
     async def disturb(client: Client, directory: Directory) -> None:
+        client.record(Clock(clock_ms() - now() * 1000))
         faults = Faults(client, network, directory, args.hold)
         await faults.recover()
         if args.upgrade_from:
@@ -129,6 +139,7 @@ def report(folder: Path, args: argparse.Namespace) -> bool:
         if broken[promise] <= EXAMPLES_SHOWN:
             print(f"VIOLATION of {promise}: {what}")
     needed = NEEDED + [name for extra in args.extras for name in NEEDED_OF[extra]]
+    needed += [NEEDED_OF_FAULT[kind] for kind in args.faults if kind in NEEDED_OF_FAULT]
     # One round can have so few expiries that each falls where the hall stands still.
     if "hall" in args.extras and not args.network and args.rounds > 1:
         needed.append(LATE_EXPIRIES)

@@ -4,7 +4,9 @@ The image file holds only what the file system has sent to its device. So a copy
 frozen, is what a power cut at that moment would leave.
 """
 
+import os
 import subprocess
+from contextlib import suppress
 from pathlib import Path
 
 SIZE = "8G"
@@ -20,7 +22,7 @@ class Disk:
         self.image, self.remains, self.root = folder / "disk.img", folder / "remains.img", folder / "disk"
         self.root.mkdir()
         self.image.touch()
-        _run("mkfs.ext4", "-q", self.image, SIZE)
+        _run("mkfs.ext4", "-q", "-m0", self.image, SIZE)
         self._mount()
 
     def _mount(self) -> None:
@@ -29,6 +31,15 @@ class Disk:
 
     def sync(self) -> None:
         _run("sync", "--file-system", self.root)
+
+    def fill(self, free_bytes: int) -> None:
+        """The ballast is never written, so it takes no room in the image."""
+        with (self.root / "ballast").open("wb") as ballast, suppress(OSError):
+            stats = os.statvfs(self.root)
+            os.posix_fallocate(ballast.fileno(), 0, stats.f_bfree * stats.f_frsize - free_bytes)
+
+    def empty(self) -> None:
+        (self.root / "ballast").unlink()
 
     def cut_power(self) -> None:
         """Call it while the node is frozen, then kill the node, then call `restore_power`."""

@@ -3,8 +3,8 @@
 import asyncio
 import shutil
 import signal
-from collections.abc import Awaitable, Callable, Sequence
-from contextlib import suppress
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
+from contextlib import asynccontextmanager, suppress
 from typing import Any
 
 from . import wire
@@ -17,9 +17,15 @@ from .record import PROGRESS_LIMIT_S, Backlog, Counted, Fault, Outage, Trouble, 
 from .wire import data
 
 TARGETS = ["auction", "auction", "auction", "hall", "hall", "private", "door", "mixed", "ledger"]
+FIXED_TARGETS = {"followers": "hall", "clocks": "auction", "fill": "hall", "overfill": "hall"}
 COUNTERS = ["pages_sent", "members_left", "requests_resent", "gateways_sent_away", "writes_held", "busy_answers"]
 BACKLOG_WRITES, BACKLOG_PAYLOAD_BYTES, BACKLOG_LIFE_MS = 6000, 1000, 200_000
 """Twice the length of queue at which a leader starts to ration keys."""
+FLOOD_WRITES, FLOOD_PAYLOAD_BYTES, STARVED_SHARE = 400, 128 << 10, 0.75
+"""More than a node takes from one connection."""
+WITHIN_RESERVE_BYTES = 450 << 20
+CLOCK_JUMP_S = 2 * 86_400
+"""Past the auction's closing time and its retention."""
 
 
 class Faults:
@@ -33,7 +39,7 @@ class Faults:
         """Each round has every kind once, in an order that the seed picks."""
         for _ in range(rounds):
             for kind in self.random.sample(kinds, len(kinds)):
-                name = "hall" if kind == followers.__name__ else self.random.choice(TARGETS)
+                name = FIXED_TARGETS.get(kind) or self.random.choice(TARGETS)
                 start, target = now(), await self.aim(self.client.stage.ns(name))
                 what = f"{kind} at {name} ({', '.join(node.name for node in target.members)})"
                 print(f"  {what}", end="", flush=True)
@@ -343,6 +349,100 @@ async def backlog(faults: Faults, target: Target) -> None:
         await asyncio.wait_for(settling, PROGRESS_LIMIT_S)
 
 
+async def _expel(faults: Faults, ns: bytes, key: wire.Key, despite: str) -> None:
+    try:
+        await asyncio.wait_for(faults.client.change(ns, wire.revoke(key.public)), PROGRESS_LIMIT_S)
+    except TimeoutError:
+        faults.client.record(Trouble("progress", f"a revocation did not pass {despite}"))
+
+
+async def _starve(nodes: Sequence[Node]) -> None:
+    while True:
+        try:
+            for node in nodes:
+                node.freeze()
+            await asyncio.sleep(0.1 * STARVED_SHARE)
+        finally:
+            for node in nodes:
+                node.thaw()
+        await asyncio.sleep(0.1 * (1 - STARVED_SHARE))
+
+
+async def overload(faults: Faults, target: Target) -> None:
+    """One key floods a committee whose members are stopped for most of the time. It must be revoked meanwhile."""
+    client, key, socket = faults.client, faults.client.new_key(), faults.client.dial(faults.client.any_url())
+    await client.change(target.ns, wire.grant(wire.Role.WRITER, [key.public]))
+    action = data(bytes(FLOOD_PAYLOAD_BYTES))
+    flood = [wire.sign(key, target.ns, client.auto_id(BACKLOG_LIFE_MS), action) for _ in range(FLOOD_WRITES)]
+    starving = asyncio.create_task(_starve(target.members))
+    settling = asyncio.gather(*(client.settle(write, socket, patient=True) for write in flood))
+    await faults.hold()
+    await _expel(faults, target.ns, key, "a flood")
+    starving.cancel()
+    try:
+        await asyncio.wait_for(settling, PROGRESS_LIMIT_S)
+    except TimeoutError:
+        client.record(Trouble("drains", "some writes of a flood got no verdict"))
+    socket.close()
+
+
+async def clocks(faults: Faults, target: Target) -> None:
+    """All clocks jump ahead and return, and so do a minority's either way. Then a minority starts with wrong ones."""
+    jumps = [(faults.nodes, 1, False), (target.minority, 1, False), (target.minority, -1, False)]
+    for nodes, sign, restarts in (*faults.random.sample(jumps, len(jumps)), (target.minority, 1, True)):
+        for node in nodes:
+            node.set_clock(sign * CLOCK_JUMP_S)
+        if restarts:
+            await _down(faults, nodes)
+        await asyncio.sleep(1 + faults.hold_s)
+        statuses = await asyncio.gather(*(faults.admin(node, "/status") for node in faults.nodes))
+        faults.client.record(Counted("clock_faults", sum(len(status["clock_faults"]) for status in statuses if status)))
+        for node in nodes:
+            node.set_clock(0)
+        await asyncio.sleep(1.5)
+
+
+@asynccontextmanager
+async def _filled(faults: Faults, nodes: Sequence[Node], free_bytes: int) -> AsyncIterator[None]:
+    """Begins once one of the nodes has noticed, or has stopped."""
+
+    async def has_noticed(node: Node) -> bool:
+        return node.exit_code() is not None or bool((await faults.admin(node, "/status") or {}).get("disk_full"))
+
+    disks, limit = [node.disk for node in nodes if node.disk], now() + PROGRESS_LIMIT_S
+    for disk in disks:
+        disk.fill(free_bytes)
+    while not any(await asyncio.gather(*map(has_noticed, nodes))):
+        if now() > limit:
+            raise Stuck("no node noticed that its disk was full")
+        await asyncio.sleep(0.2)
+    yield
+    await faults.hold()
+    for disk in disks:
+        disk.empty()
+
+
+async def fill(faults: Faults, target: Target) -> None:
+    """Every member's disk is down to its reserve. Data may wait, but a revocation must pass."""
+    key = faults.client.new_key()
+    await faults.client.change(target.ns, wire.grant(wire.Role.WRITER, [key.public]))
+    async with _filled(faults, target.members, WITHIN_RESERVE_BYTES):
+        await asyncio.sleep(faults.hold_s)
+        await _expel(faults, target.ns, key, "full disks")
+
+
+async def overfill(faults: Faults, target: Target) -> None:
+    """Another program takes the last byte of a majority's disks. A node may stop, but must start again with room."""
+    async with _filled(faults, target.majority, 0):
+        await asyncio.sleep(faults.hold_s)
+    await asyncio.sleep(1)
+    for node in target.majority:
+        if (code := node.exit_code()) is not None:
+            if code != 1:
+                faults.client.record(Trouble("no-crash", f"{node.name} ended with {code} on a full disk"))
+            node.start()
+
+
 async def storm(faults: Faults, _: Target) -> None:
     """Kills, reboots, freezes and cuts that overlap, with no regard for majorities."""
 
@@ -375,10 +475,11 @@ async def rollback(faults: Faults, _: Target) -> None:
 
 SURVIVABLE = [
     *(kill, reboot, blackout, terminate, freeze, cut, followers, restore, wipe),
-    *(lose, vouch, move, shuffle, carve, outage, backlog, storm),
+    *(lose, vouch, move, shuffle, carve, outage, backlog, overload, storm),
 ]
+ON_OWN_DISKS = [fill, overfill]
 BEFORE_UPGRADE = [f.__name__ for f in (kill, reboot, wipe, shuffle, carve, backlog)]
 """These leave the old build's disks with moves, splits and copied data."""
 KINDS: dict[str, Callable[[Faults, Target], Awaitable[None]]] = {
-    f.__name__: f for f in (*SURVIVABLE, upgrade, rollback)
+    f.__name__: f for f in (*SURVIVABLE, *ON_OWN_DISKS, clocks, upgrade, rollback)
 }

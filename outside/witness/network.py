@@ -23,6 +23,11 @@ REPAIR = {"review_every": "1s", "dead_after": "6s"}
 SITES = 3
 """A gateway asks a member in its own site."""
 PORTS = range(7000, 10_000)
+FAKETIME = {
+    **{"LD_PRELOAD": "/usr/$LIB/faketime/libfaketimeMT.so.1", "FAKETIME_CACHE_DURATION": "1"},
+    **{"FAKETIME_DONT_FAKE_MONOTONIC": "1", "FAKETIME_DISABLE_SHM": "1", "NO_FAKE_STAT": "1"},
+}
+"""Debian's libfaketime moves one process's wall clock, by what a file says. It reads the file once a second."""
 
 
 def _keelway(binary: Path, home: Path, *words: str | Path) -> str:
@@ -63,12 +68,19 @@ class Node:
             "key"
         ]
         self.process: subprocess.Popen[bytes] | None = None
+        self.environment = dict(os.environ)
+
+    def set_clock(self, ahead_s: int) -> None:
+        """The first call must come before the node starts."""
+        self.environment |= FAKETIME | {"FAKETIME_TIMESTAMP_FILE": str(self.folder / "clock")}
+        (new := self.folder / "clock.new").write_text(f"{ahead_s:+}")
+        new.replace(self.folder / "clock")
 
     def start(self, *flags: str) -> None:
         self.notes.mkdir(parents=True, exist_ok=True)
         words = [self.binary, "node", "run", "--config", self.config, *flags]
         with (self.folder / "node.log").open("a") as log:
-            self.process = subprocess.Popen([str(word) for word in words], stdout=log, stderr=log)
+            self.process = subprocess.Popen([str(word) for word in words], stdout=log, stderr=log, env=self.environment)
 
     def stop(self, how: signal.Signals = signal.SIGKILL) -> int | None:
         """Returns the exit code."""
@@ -113,7 +125,7 @@ class Node:
 
 
 class Network:
-    def __init__(self, binary: Path, home: Path, nodes: int, members: int, power_cuts: bool) -> None:
+    def __init__(self, binary: Path, home: Path, nodes: int, members: int, power_cuts: bool, clock_jumps: bool) -> None:
         self.notes, ports = Path(tempfile.mkdtemp(prefix="keelway-outside-", dir="/dev/shm")), _free_ports()
         self.nodes = [Node(binary, home, self.notes, index, ports, power_cuts) for index in range(nodes)]
         keelway = partial(_keelway, binary, home)
@@ -123,6 +135,8 @@ class Network:
         self.links = Links([node.port for node in self.nodes])
         try:
             for node in self.nodes:
+                if clock_jumps:
+                    node.set_clock(0)
                 node.start()
             entrance = ["--network", self.id, "--node", self.nodes[0].url, "--timeout", "60s"]
             keelway("network", "open", "--key", "steward", *entrance)

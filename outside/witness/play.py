@@ -6,7 +6,7 @@ from collections.abc import Awaitable, Callable, Sequence
 from multiprocessing.process import BaseProcess
 
 from . import wire
-from .load import cast, cli, hall
+from .load import cast, cli, hall, retention
 from .load.client import PUBLIC, STANDING, Client, Stage, perform
 from .proofs import Directory
 from .record import PROGRESS_LIMIT_S, Attempt, Founding, Logged, load
@@ -47,6 +47,7 @@ async def _prepare(client: Client) -> Directory:
     await asyncio.gather(*(client.change(client.stage.ns(name), wire.MAKE_PUBLIC) for name in PUBLIC))
     await client.change(client.stage.ns("auction"), wire.OWN_COMMITTEE)
     await hall.prepare(client)
+    await retention.prepare(client)
     return Directory(founding)
 
 
@@ -67,19 +68,22 @@ async def _join(processes: Sequence[BaseProcess]) -> None:
 async def _read_everything(client: Client) -> None:
     stage = client.stage
     on_record: dict[str, int] = {}
+    deleted: set[str] = set()
     for event in load(sorted(stage.folder.glob("*.jsonl"))):
         if isinstance(event, Attempt):
             on_record.setdefault(event.ns, 0)
         elif isinstance(event, Logged):
             on_record[event.ns] = event.seq
+            if wire.read_write(wire.Cursor(bytes.fromhex(event.write))).action == wire.PolicyChange(wire.Change.DELETE):
+                deleted.add(event.ns)
     for ns, last in sorted(on_record.items()):
-        await _read_log(client, bytes.fromhex(ns), last + 1)
+        await _read_log(client, bytes.fromhex(ns), None if ns in deleted else last + 1)
     for name in ("door", "private", "ledger"):
         for binary in filter(None, (stage.binary, stage.old_binary)):
             await cli.audit(client, stage.ns(name), binary)
 
 
-async def _read_log(client: Client, ns: bytes, start: int) -> None:
+async def _read_log(client: Client, ns: bytes, start: int | None) -> None:
     """Writes once more through every node, reads all, and fetches the handovers behind every certificate."""
     name = ns.hex()[:12]
     if ns in map(client.stage.ns, STANDING):
@@ -88,5 +92,6 @@ async def _read_log(client: Client, ns: bytes, start: int) -> None:
             while (answer := await socket.write(write)).outcome != "saved":
                 client.demand_progress(f"a write to {name} through {socket.url} is {answer}")
                 await client.pause(0.2)
-    await client.put_on_record(ns, start)
+    if start:
+        await client.put_on_record(ns, start)
     await client.insist(f"locating {name}", lambda socket: socket.locate(ns))

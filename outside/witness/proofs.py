@@ -213,6 +213,18 @@ class Entry:
 
 
 @dataclass(frozen=True, slots=True)
+class PolicyPage:
+    entries: list[Entry]
+    head: "Page"
+
+    @staticmethod
+    def read(cursor: Cursor) -> "PolicyPage":
+        """The entries are the node's word, until the judge finds that they lead to the head."""
+        entries, _more = cursor.many(lambda: Entry(cursor.int(8), cursor.int(8), read_write(cursor))), cursor.int(1)
+        return PolicyPage(entries, Page.read_head(cursor, []))
+
+
+@dataclass(frozen=True, slots=True)
 class Page:
     entries: list[Entry]
     ns: bytes
@@ -230,11 +242,15 @@ class Page:
             for _ in range(count):
                 entries.append(entry := Entry(tree.size + 1, time, read_write(writes)))
                 tree.append(entry.write.leaf(entry.seq, time))
-        right = cursor.many(cursor.hash)
-        ns, size, root, rest = cursor.hash(), cursor.int(8), cursor.hash(), cursor.take(40)
-        for subtree, leaves in zip(right, subtree_sizes(tree.size, size), strict=False):
+        right, page = cursor.many(cursor.hash), Page.read_head(cursor, entries)
+        for subtree, leaves in zip(right, subtree_sizes(tree.size, page.size), strict=False):
             tree.append(subtree, leaves)
-        if (tree.size, tree.root()) != (size, root):
+        if (tree.size, tree.root()) != (page.size, page.tree_root):
             raise Malformed("a page's entries do not lead to its head")
+        return page
+
+    @staticmethod
+    def read_head(cursor: Cursor, entries: list[Entry]) -> "Page":
+        ns, size, root, rest = cursor.hash(), cursor.int(8), cursor.hash(), cursor.take(40)
         batch_root = read_proof(cursor, {cursor.int(4): digest(9, b"\0", ns, u64(size), root, rest)})
         return Page(entries, ns, size, root, batch_root, Certificate.read(cursor))

@@ -85,6 +85,21 @@ class Head(NamedTuple):
     charter: str = ""
 
 
+class Floor(NamedTuple):
+    """A node declined a read, since entries below `seq` are trimmed or deleted."""
+
+    ns: str
+    asked: float
+    done: float
+    seq: int
+
+
+class Clock(NamedTuple):
+    """The wall clock, which the nodes share unless a fault moves theirs, at the record's time 0."""
+
+    ms: float
+
+
 class Vouched(NamedTuple):
     """A certificate, and the root to which the answers that came with it lead."""
 
@@ -152,7 +167,22 @@ class Trouble(NamedTuple):
     what: str
 
 
-Event = Attempt | Seen | Head | Vouched | Founding | Chain | Logged | Fault | Outage | Backlog | Counted | Trouble
+Event = (
+    Attempt
+    | Seen
+    | Head
+    | Floor
+    | Clock
+    | Vouched
+    | Founding
+    | Chain
+    | Logged
+    | Fault
+    | Outage
+    | Backlog
+    | Counted
+    | Trouble
+)
 KINDS = {k.__name__: k for k in Event.__args__}
 
 

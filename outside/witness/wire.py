@@ -23,14 +23,19 @@ class Role(IntEnum):
     READER = 0
     WRITER = 1
     INVITER = 2
+    ADMIN = 3
 
 
 class Change(IntEnum):
     GRANT = 0
     REVOKE = 1
     SET_PUBLIC = 2
+    SET_OWNERS = 4
     CLOSE = 7
+    CLOSE_AT = 8
     TRIM = 9
+    DELETE = 10
+    SET_RETENTION = 11
     SET_PLACEMENT = 12
 
 
@@ -179,13 +184,14 @@ class PolicyChange:
     kind: Change
     keys: Sequence[bytes] = ()
     value: int | None = None
-    """A grant's role, a setting, a floor, or the number after which a revoked key's grants fall."""
+    """A grant's role, a setting, a threshold, a floor, or the number after which a revoked key's grants fall."""
 
 
 @dataclass(frozen=True, slots=True)
 class FirstPolicy:
     id: bytes
     network: bytes
+    threshold: int
     owners: list[bytes]
     changes: list[PolicyChange]
 
@@ -201,7 +207,9 @@ class Write:
     invitation: Invitation | None
     content: bytes
     signer: bytes
-    signature: bytes
+    """Empty if owners sign together."""
+    keys: list[bytes]
+    signatures: list[bytes]
     digest: bytes
     hash: bytes
     forged: bool = False
@@ -221,8 +229,18 @@ def _read_change(cursor: Cursor) -> PolicyChange:
             return PolicyChange(Change.REVOKE, keys, cursor.int(8) if grants == 2 else (None, 0)[grants])
         case Change.SET_PUBLIC:
             return PolicyChange(Change.SET_PUBLIC, value=cursor.int(1))
-        case Change.CLOSE:
-            return PolicyChange(Change.CLOSE)
+        case Change.SET_OWNERS:
+            threshold = cursor.int(1)
+            return PolicyChange(Change.SET_OWNERS, cursor.many(cursor.key), threshold)
+        case Change.CLOSE | Change.DELETE as kind:
+            return PolicyChange(Change(kind))
+        case Change.CLOSE_AT:
+            return PolicyChange(Change.CLOSE_AT, value=cursor.maybe(lambda: cursor.int(8)))
+        case Change.SET_RETENTION:
+            max_age_ms = cursor.maybe(lambda: cursor.int(8))
+            if cursor.int(1):
+                raise Malformed("a retention by size, which this load never sends")
+            return PolicyChange(Change.SET_RETENTION, value=max_age_ms)
         case Change.TRIM:
             return PolicyChange(Change.TRIM, value=cursor.int(8))
         case Change.SET_PLACEMENT:
@@ -236,9 +254,9 @@ def _read_first_policy(cursor: Cursor) -> FirstPolicy:
     start = cursor.at
     if cursor.int(1) != 0:
         raise Malformed("a founding policy, which this load never sends")
-    network, _name, _threshold = cursor.hash(), cursor.blob(), cursor.int(1)
+    network, _name, threshold = cursor.hash(), cursor.blob(), cursor.int(1)
     owners, changes = cursor.many(cursor.key), cursor.many(lambda: _read_change(cursor))
-    return FirstPolicy(digest(2, cursor.data[start : cursor.at]), network, owners, changes)
+    return FirstPolicy(digest(2, cursor.data[start : cursor.at]), network, threshold, owners, changes)
 
 
 def read_write(cursor: Cursor) -> Write:
@@ -260,33 +278,37 @@ def read_write(cursor: Cursor) -> Write:
         action = _read_first_policy(cursor) if kind == 1 else _read_change(cursor)
         content = digest(6, data[action_at : cursor.at])
     signers_at = cursor.at
-    if cursor.int(1) != 0:
-        raise Malformed("several signers, which this load never sends")
-    signer, signature = cursor.key(), cursor.take(64)
-    signed = digest(4, ns, b"\0\0", signer, data[start + 32 : action_at], content, invitation_bytes)
+    are_owners = cursor.int(1)
+    shares = [(cursor.key(), cursor.take(64)) for _ in range(cursor.int(4) if are_owners else 1)]
+    keys, signatures = [key for key, _ in shares], [signature for _, signature in shares]
+    signer, author = (b"", b"\1") if are_owners else (keys[0], b"\0\0" + keys[0])
+    signed = digest(4, ns, author, data[start + 32 : action_at], content, invitation_bytes)
     whole = digest(5, signed, data[signers_at : cursor.at])
     return Write(
         *(data[start : cursor.at], ns, write_id, after, expect_seq, action, invitation),
-        *(content, signer, signature, signed, whole),
+        *(content, signer, keys, signatures, signed, whole),
     )
 
 
 def sign(
-    key: Key,
+    signers: Key | Sequence[Key],
     ns: bytes,
     write_id: WriteId,
     action: bytes,
     after: WriteId | None = None,
     expect_seq: int | None = None,
 ) -> Write:
+    """A sequence of keys signs as owners do."""
+    keys = [signers] if isinstance(signers, Key) else sorted(signers, key=lambda key: key.public)
     unsigned = b"".join(
         [
             *(ns, write_id.encode(), maybe(after.encode() if after else None)),
-            *(maybe(None if expect_seq is None else u64(expect_seq)), action, b"\0\0", key.public),
+            *(maybe(None if expect_seq is None else u64(expect_seq)), action),
+            b"\0" if isinstance(signers, Key) else b"\1" + u32(len(keys)),
         ]
     )
-    signed = read_write(Cursor(unsigned + bytes(64))).digest
-    return read_write(Cursor(unsigned + key.sign(b"write", signed)))
+    signed = read_write(Cursor(unsigned + b"".join(b"\0" + key.public + bytes(64) for key in keys))).digest
+    return read_write(Cursor(unsigned + b"".join(b"\0" + key.public + key.sign(b"write", signed) for key in keys)))
 
 
 def forge(write: Write, old: bytes, new: bytes) -> Write:
@@ -298,8 +320,8 @@ def data(payload: bytes, invitation: bytes | None = None) -> bytes:
     return b"\0\0" + blob(payload) + maybe(invitation)
 
 
-def first_policy(network: bytes, name: str, owner: bytes) -> bytes:
-    return b"\0" + network + blob(name.encode()) + b"\1" + key_list([owner]) + u32(0)
+def first_policy(network: bytes, name: str, owners: Sequence[bytes], threshold: int = 1) -> bytes:
+    return b"\0" + network + blob(name.encode()) + bytes([threshold]) + key_list(sorted(owners)) + u32(0)
 
 
 def create(policy: bytes) -> bytes:
@@ -318,6 +340,19 @@ def trim(floor: int) -> bytes:
     return bytes([2, Change.TRIM]) + u64(floor)
 
 
+def set_owners(threshold: int, keys: Sequence[bytes]) -> bytes:
+    return bytes([2, Change.SET_OWNERS, threshold]) + key_list(sorted(keys))
+
+
+def close_at(time: int) -> bytes:
+    return bytes([2, Change.CLOSE_AT]) + maybe(u64(time))
+
+
+def retain(max_age_ms: int | None) -> bytes:
+    return bytes([2, Change.SET_RETENTION]) + maybe(None if max_age_ms is None else u64(max_age_ms)) + maybe(None)
+
+
+DELETE = bytes([2, Change.DELETE])
 MAKE_PUBLIC = bytes([2, Change.SET_PUBLIC, 1])
 MAKE_PRIVATE = bytes([2, Change.SET_PUBLIC, 0])
 CLOSE = bytes([2, Change.CLOSE])

@@ -12,9 +12,11 @@ from ..record import (
     Attempt,
     Backlog,
     Chain,
+    Clock,
     Counted,
     Event,
     Fault,
+    Floor,
     Founding,
     Head,
     Logged,
@@ -23,7 +25,8 @@ from ..record import (
     Trouble,
     Vouched,
 )
-from ..wire import Cursor
+from ..wire import Change, Cursor, PolicyChange
+from .floors import judge_floors
 from .namespace import History, Namespace
 from .paths import count_paths
 
@@ -46,13 +49,13 @@ def judge(events: Iterable[Event]) -> Verdict:
     handovers: dict[str, None] = {}
     vouched: dict[Vouched, None] = {}
     counts: Counter[str] = Counter()
-    first_fault, last_moments = inf, []
+    first_fault, last_moments, clock_ms = inf, [], inf
     for event in events:
         match event:
             case Attempt():
                 histories[event.ns].attempts.append(event)
                 counts[f"{event.outcome} via {event.via}"] += 1
-                if event.outcome in ("refused", "not_yet"):
+                if event.outcome in ("refused", "not_yet") or event.reason == "busy":
                     counts[f"{event.outcome}: {event.reason}"] += 1
             case Seen():
                 histories[event.ns].seen.append(event)
@@ -63,6 +66,10 @@ def judge(events: Iterable[Event]) -> Verdict:
             case Head():
                 histories[event.ns].heads.append(event)
                 counts["heads"] += 1
+            case Floor():
+                histories[event.ns].floors.append(event)
+            case Clock():
+                clock_ms = event.ms
             case Logged():
                 histories[event.ns].logged.append(event)
                 counts["entries in final logs"] += 1
@@ -89,11 +96,15 @@ def judge(events: Iterable[Event]) -> Verdict:
     counts[LATE_EXPIRIES] += sum(done > first_fault for done in last_moments)
     found += _certificates(founding, handovers, claims)
     for ns, history in histories.items():
-        namespace = Namespace(founding.network, ns, history)
+        namespace = Namespace(founding.network, ns, history, clock_ms)
         found += namespace.judge()
+        found += (Trouble(promise, f"{ns[:12]}: {what}") for promise, what in judge_floors(namespace))
+        changes = (entry.write.action for entry in namespace.log if isinstance(entry.write.action, PolicyChange))
+        counts.update(f"changes: {Change(change.kind).name.lower()}" for change in changes)
+        if namespace.policy.retentions:
+            counts["floors set by a retention"] += len({floor.seq for floor in history.floors})
         expelled = (seen for seen in history.seen if bytes.fromhex(seen.reader) in namespace.policy.revoked_at)
         counts["entries read by keys that were then revoked"] += sum(len(seen.entries) for seen in expelled)
-        counts["trims"] += len(namespace.policy.trims)
         counts["returns from public to private"] += sum(ended < inf for _, ended in namespace.policy.public)
     for backlog in backlogs:
         found += _backlog(backlog, histories[backlog.ns])

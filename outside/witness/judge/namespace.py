@@ -5,15 +5,18 @@ from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 from itertools import accumulate
+from math import inf
 
 from ..proofs import Entry, Tree
-from ..record import Attempt, Head, Logged, Seen, Trouble, glimpse_of
+from ..record import Attempt, Floor, Head, Logged, Seen, Trouble, glimpse_of
 from ..wire import Cursor, FirstPolicy, Write, holds, invitation_digest, read_write
 from .rights import Policy
 
 Identity = tuple[str, str]
 CLOCK_SLACK_MS = 250
 """How far a leader's clock may be ahead of a gateway's."""
+CLOCK_STEP_MS = 1000
+"""A node believes a step of its clock up to this at once."""
 
 
 @dataclass
@@ -21,6 +24,7 @@ class History:
     attempts: list[Attempt] = field(default_factory=list)
     seen: list[Seen] = field(default_factory=list)
     heads: list[Head] = field(default_factory=list)
+    floors: list[Floor] = field(default_factory=list)
     logged: list[Logged] = field(default_factory=list)
 
 
@@ -33,12 +37,13 @@ def signed_soundly(write: Write) -> bool:
         signed = invitation_digest(write.ns, write.signer, invitation.may_read, invitation.expires)
         if not holds(invitation.issuer, b"invit", signed, invitation.signature):
             return False
-    return holds(write.signer, b"write", write.digest, write.signature)
+    shares = zip(write.keys, write.signatures, strict=True)
+    return all(holds(key, b"write", write.digest, signature) for key, signature in shares)
 
 
 class Namespace:
-    def __init__(self, network: str, ns: str, history: History) -> None:
-        self.network, self.ns, self.history = network, ns, history
+    def __init__(self, network: str, ns: str, history: History, clock_ms: float = inf) -> None:
+        self.network, self.ns, self.history, self.clock_ms = network, ns, history, clock_ms
         self.log = [Entry(e.seq, e.time, read_write(Cursor(bytes.fromhex(e.write)))) for e in sorted(history.logged)]
         self.policy = Policy()
         self._spells: dict[bytes, list[tuple[float, float]]] = {}
@@ -55,6 +60,10 @@ class Namespace:
     def size_before(self, time: float) -> int:
         """The highest number that any client had been told of by then."""
         return self._sizes[bisect_left(self._times, time)]
+
+    def wall_ms(self, time: float) -> float:
+        """Infinite if the nodes' clocks are not the record's."""
+        return self.clock_ms + time * 1000
 
     def entry(self, seq: int | None) -> Entry | None:
         return self.log[seq - 1] if seq and 1 <= seq <= len(self.log) else None
@@ -81,8 +90,8 @@ class Namespace:
             network = write.action.network.hex() if isinstance(write.action, FirstPolicy) else self.network
             if (write.ns.hex(), network) != (self.ns, self.network) or not signed_soundly(write):
                 yield "authorised", f"{name} is not signed for this namespace and network"
-            if write.signer in self.policy.revoked_at:
-                yield "revoked", f"{name} carries a key revoked at {self.policy.revoked_at[write.signer]}"
+            if revoked := [self.policy.revoked_at[key] for key in write.keys if key in self.policy.revoked_at]:
+                yield "revoked", f"{name} carries a key revoked at {revoked[0]}"
             elif objection := self.policy.objection(entry):
                 yield "authorised", f"{name} is {objection}"
             if write.expect_seq not in (None, entry.seq):
@@ -123,6 +132,8 @@ class Namespace:
                     yield "saved-is-kept", f"the final log has it at {seq if landed else None}: {attempt}"
                 elif attempt.expect_seq not in (None, seq):
                     yield "expect-seq", f"saved at another number: {attempt}"
+                elif entry and entry.time > self.wall_ms(attempt.done) + CLOCK_STEP_MS:
+                    yield "time", f"entry {seq} is stamped {entry.time}, in the future: {attempt}"
             elif attempt.outcome == "refused":
                 if landed and seq and seq <= self.size_before(attempt.sent):
                     yield "exactly-once", f"a repeat of entry {seq} did not get its number: {attempt}"
@@ -142,6 +153,10 @@ class Namespace:
                 return names(taken_by_other)
             case "closed":
                 return self.policy.closed_at is not None
+            case "deleted":
+                return names(self.policy.deleted_at)
+            case "expired" if refusal.id.startswith("auto-"):
+                return int(refusal.id.removeprefix("auto-")[:16], 16) <= self.wall_ms(refusal.done) + CLOCK_STEP_MS
             case "seq_passed":
                 last = refusal.seq or len(self.log)
                 return refusal.expect_seq is not None and refusal.expect_seq <= last <= len(self.log)
@@ -171,13 +186,13 @@ class Namespace:
                     yield "same-for-all", f"{who} got {got}, which is not in the final log"
                 expected[seen.stream] = seq + 1
 
-    def _first_sent(self, seq: int) -> float:
+    def first_sent(self, seq: int) -> float:
         return min((a.sent for a in self.tries.get(identity(self.log[seq - 1].write), ())), default=0)
 
     def _open_up_to(self, key: bytes, time: float) -> float:
         """The last entry that the key may be shown, by the rights that had been sent by then."""
         if key not in self._spells:
-            self._spells[key] = [(self._first_sent(began), ended) for began, ended in self.policy.reading_spells(key)]
+            self._spells[key] = [(self.first_sent(began), ended) for began, ended in self.policy.reading_spells(key)]
         return max((ended for sent, ended in self._spells[key] if sent < time), default=0)
 
     def _rights(self) -> Iterator[tuple[str, str]]:

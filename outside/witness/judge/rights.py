@@ -1,13 +1,30 @@
-"""The part of docs/rights.md that the load uses: one owner, writers, readers, invitations, closing and trims."""
+"""The rules of docs/rights.md, apart from open namespaces and recovery, which the load does not use."""
 
 from collections import defaultdict
 from math import inf
+from typing import NamedTuple
 
 from ..proofs import Entry
 from ..wire import Change, FirstPolicy, PolicyChange, Role, Write
 
 Spell = tuple[int, float]
 """The numbers of the entries that began and ended a right."""
+NONE, INVITER, ADMIN, OWNER = range(4)
+RANKS = {Role.READER: NONE, Role.WRITER: NONE, Role.INVITER: INVITER, Role.ADMIN: ADMIN}
+BY_ADMINS = (Change.CLOSE, Change.CLOSE_AT, Change.SET_PLACEMENT)
+
+
+class Grant(NamedTuple):
+    at: int
+    role: Role
+    issuer: bytes
+    by_owner: bool
+
+
+class Retention(NamedTuple):
+    began: int
+    ended: float
+    max_age_ms: int
 
 
 class Policy:
@@ -15,24 +32,64 @@ class Policy:
 
     def __init__(self) -> None:
         self.owners: list[bytes] = []
-        self.grants: dict[tuple[bytes, int | None], list[tuple[int, bytes]]] = defaultdict(list)
-        """The number and issuer of each grant, by key and role."""
+        self.threshold = 1
+        self.ever_owners: set[bytes] = set()
+        self.grants: dict[bytes, list[Grant]] = defaultdict(list)
         self.revoked_at: dict[bytes, int] = {}
         self.falls_after: dict[bytes, int] = {}
         self.public: list[Spell] = []
         self.trims: list[tuple[int, int]] = []
-        """Each one's number and floor."""
+        """The number and floor of each trim, and of the deletion."""
+        self.retentions: list[Retention] = []
         self.closed_at: int | None = None
+        self.closing_time: int | None = None
+        self.deleted_at: int | None = None
 
-    def holds(self, key: bytes, role: Role) -> bool:
-        grants = self.grants.get((key, role), ())
-        standing = any(at <= self.falls_after.get(issuer, at) for at, issuer in grants)
-        return key in self.owners or (standing and key not in self.revoked_at)
+    def _standing(self, key: bytes) -> list[Grant]:
+        return [grant for grant in self.grants.get(key, ()) if self._stands(grant)]
+
+    def _stands(self, grant: Grant) -> bool:
+        def backs(earlier: Grant) -> bool:
+            return earlier.at < grant.at and RANKS[earlier.role] > RANKS[grant.role] and self._stands(earlier)
+
+        is_backed = grant.by_owner or any(map(backs, self.grants.get(grant.issuer, ())))
+        return is_backed and grant.at <= self.falls_after.get(grant.issuer, grant.at)
+
+    def _rank(self, keys: list[bytes]) -> int:
+        if len(set(keys)) >= self.threshold and set(keys) <= set(self.owners):
+            return OWNER
+        if len(keys) > 1 or keys[0] in self.revoked_at:
+            return NONE
+        return max((RANKS[grant.role] for grant in self._standing(keys[0])), default=NONE)
+
+    def _may_write(self, keys: list[bytes]) -> bool:
+        if len(keys) > 1:
+            return self._rank(keys) == OWNER
+        return keys[0] in self.owners or any(grant.role != Role.READER for grant in self._standing(keys[0]))
+
+    def _may_revoke(self, signer: bytes, rank: int, key: bytes) -> bool:
+        if rank == OWNER:
+            return key not in self.owners
+        grants = self._standing(key)
+        if key in self.ever_owners or any(RANKS[grant.role] >= rank for grant in grants):
+            return False
+        return rank == ADMIN or (rank == INVITER and {grant.issuer for grant in grants} == {signer})
+
+    def _may_change(self, write: Write, change: PolicyChange) -> bool:
+        rank = self._rank(write.keys)
+        if change.kind == Change.REVOKE:
+            return all(self._may_revoke(write.signer, rank, key) for key in change.keys)
+        if any(key in self.revoked_at for key in change.keys):
+            return False
+        if change.kind == Change.GRANT:
+            return rank > RANKS[Role(change.value or 0)]
+        return rank >= (ADMIN if change.kind in BY_ADMINS else OWNER)
 
     def reading_spells(self, key: bytes) -> list[Spell]:
         if key in self.owners:
             return [(1, inf)]
-        return self.public + [(at, self.revoked_at.get(key, inf)) for at, _ in self.grants.get((key, Role.READER), ())]
+        grants = [grant for grant in self.grants.get(key, ()) if grant.role == Role.READER]
+        return self.public + [(grant.at, self.revoked_at.get(key, inf)) for grant in grants]
 
     def objection(self, entry: Entry) -> str | None:
         """Why the policy so far does not allow this entry, if it does not. Revocation is judged apart."""
@@ -40,40 +97,61 @@ class Policy:
         if isinstance(action, FirstPolicy) != (entry.seq == 1):
             return "a first policy must be entry 1, and no other"
         if isinstance(action, FirstPolicy):
-            sound = action.id == write.ns and write.signer in action.owners
-            return None if sound else "the first policy is not the ID's, or not its owner's"
+            is_signed = len(set(write.keys)) >= action.threshold and set(write.keys) <= set(action.owners)
+            sound = action.id == write.ns and is_signed
+            return None if sound else "the first policy is not the ID's, or not its owners'"
+        if self.deleted_at is not None:
+            return f"after the deletion at {self.deleted_at}"
         if isinstance(action, PolicyChange):
-            return None if write.signer in self.owners else "a change by a key that is no owner"
+            return None if self._may_change(write, action) else "a change by signers who lack the right"
         if self.closed_at is not None:
             return f"data after the close at {self.closed_at}"
+        if self.closing_time is not None and entry.time >= self.closing_time:
+            return "data after the closing time"
         if invitation := write.invitation:
-            valid = self.holds(invitation.issuer, Role.INVITER) and invitation.last_moment() >= entry.time
+            valid = self._rank([invitation.issuer]) >= INVITER and invitation.last_moment() >= entry.time
             return None if valid else "an invitation that is not valid"
-        return None if self.holds(write.signer, Role.WRITER) else "data by a key that is no writer"
+        return None if self._may_write(write.keys) else "data by a key that is no writer"
 
     def apply(self, seq: int, write: Write) -> None:
         if isinstance(write.action, FirstPolicy) and seq == 1:
-            self.owners = write.action.owners
-            for change in write.action.changes:
-                self._change(seq, write.signer, change)
+            owners = PolicyChange(Change.SET_OWNERS, write.action.owners, write.action.threshold)
+            for change in (owners, *write.action.changes):
+                self._change(seq, write, change)
         elif isinstance(write.action, PolicyChange):
-            self._change(seq, write.signer, write.action)
+            self._change(seq, write, write.action)
         elif write.invitation:
-            self.grants[write.signer, Role.WRITER].append((seq, write.invitation.issuer))
+            issuer = write.invitation.issuer
+            self.grants[write.signer].append(Grant(seq, Role.WRITER, issuer, self._rank([issuer]) == OWNER))
 
-    def _change(self, seq: int, signer: bytes, change: PolicyChange) -> None:
-        if change.kind == Change.SET_PUBLIC and change.value:
-            self.public.append((seq, inf))
-        elif change.kind == Change.SET_PUBLIC:
-            self.public = [(began, min(ended, seq)) for began, ended in self.public]
-        elif change.kind == Change.TRIM:
-            self.trims.append((seq, min(seq, change.value or 0)))
-        elif change.kind == Change.CLOSE:
-            self.closed_at = self.closed_at or seq
-        for key in change.keys:
-            if change.kind == Change.GRANT:
-                self.grants[key, change.value].append((seq, signer))
-                continue
-            self.revoked_at.setdefault(key, seq)
-            if change.value is not None:
-                self.falls_after[key] = min(change.value, self.falls_after.get(key, change.value))
+    def _change(self, seq: int, write: Write, change: PolicyChange) -> None:
+        match change.kind:
+            case Change.GRANT:
+                grant = Grant(seq, Role(change.value or 0), write.signer, self._rank(write.keys) == OWNER)
+                for key in change.keys:
+                    self.grants[key].append(grant)
+            case Change.REVOKE:
+                for key in change.keys:
+                    self.revoked_at.setdefault(key, seq)
+                    if change.value is not None:
+                        self.falls_after[key] = min(change.value, self.falls_after.get(key, change.value))
+            case Change.SET_PUBLIC if change.value:
+                self.public.append((seq, inf))
+            case Change.SET_PUBLIC:
+                self.public = [(began, min(ended, seq)) for began, ended in self.public]
+            case Change.SET_OWNERS:
+                self.owners, self.threshold = list(change.keys), change.value or 1
+                self.ever_owners.update(change.keys)
+            case Change.CLOSE:
+                self.closed_at = self.closed_at or seq
+            case Change.CLOSE_AT:
+                self.closing_time = change.value
+            case Change.TRIM:
+                self.trims.append((seq, min(seq, change.value or 0)))
+            case Change.DELETE:
+                self.deleted_at = seq
+                self.trims.append((seq, seq))
+            case Change.SET_RETENTION:
+                self.retentions = [one._replace(ended=min(one.ended, seq)) for one in self.retentions]
+                if change.value is not None:
+                    self.retentions.append(Retention(seq, inf, change.value))

@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import Awaitable, Callable, Coroutine, Sequence
 from typing import Any
 
-from . import cli, hall, http, oddities, readers, typescript_sdk, writers
+from . import cli, council, hall, http, oddities, readers, retention, typescript_sdk, writers
 from .client import ROOMS, Client, Place, Stage, perform
 
 Part = Callable[[Client], list[Awaitable[None]]]
@@ -80,6 +80,10 @@ def odd_writers(client: Client) -> list[Awaitable[None]]:
     return [oddities.forgers(client), oddities.ledger(client)]
 
 
+def governors(client: Client) -> list[Awaitable[None]]:
+    return [council.councils(client), retention.retention(client)]
+
+
 def python_writers(client: Client) -> list[Awaitable[None]]:
     from . import python_sdk
 
@@ -109,6 +113,7 @@ SDKS: dict[str, Parts] = {
 SIDESHOWS: dict[str, Parts] = {
     "hall": ([hall_writers, ushers], [seats]),
     "oddities": ([odd_writers], []),
+    "councils": ([governors], []),
     "surges": ([auction_surge, hall_surge], []),
 }
 

@@ -5,7 +5,7 @@ import hashlib
 import itertools
 import os
 import random
-from collections.abc import Awaitable, Callable, Coroutine
+from collections.abc import Awaitable, Callable, Coroutine, Sequence
 from dataclasses import dataclass
 from multiprocessing.synchronize import Event, Semaphore
 from pathlib import Path
@@ -59,7 +59,7 @@ class Stage:
         return Key(hashlib.sha256(f"{self.run} {name}".encode()).digest())
 
     def policy(self, name: str) -> bytes:
-        return wire.first_policy(bytes.fromhex(self.network), name, self.key("owner").public)
+        return wire.first_policy(bytes.fromhex(self.network), name, [self.key("owner").public])
 
     def ns(self, name: str) -> bytes:
         return wire.digest(2, self.policy(name))
@@ -105,7 +105,7 @@ class Client:
     def auto_id(self, life_ms: int = DEADLINE_MS) -> WriteId:
         return WriteId(clock_ms() + life_ms, os.urandom(8))
 
-    def sign(self, key: Key, ns: bytes, action: bytes | None = None) -> Write:
+    def sign(self, key: Key | Sequence[Key], ns: bytes, action: bytes | None = None) -> Write:
         return wire.sign(key, ns, self.auto_id(), action or wire.data(self.payload()))
 
     def invite(self, issuer: Key, ns: bytes, guest: Key, life_ms: int = INVITATION_LIFE_MS) -> bytes:
@@ -139,11 +139,11 @@ class Client:
             socket = None
             await self.pause(0.5)
 
-    async def change(self, ns: bytes, action: bytes) -> None:
-        """Returns once the owner's change is saved."""
-        while (answer := await self.settle(self.sign(self.owner, ns, action), patient=True)).outcome != "saved":
+    async def change(self, ns: bytes, action: bytes, by: Key | Sequence[Key] | None = None) -> None:
+        """Returns once the change is saved. The owner signs it, unless others do."""
+        while (answer := await self.settle(self.sign(by or self.owner, ns, action), patient=True)).outcome != "saved":
             if answer.reason != "expired":
-                raise Stuck(f"the owner's change to {ns.hex()[:12]} is {answer}")
+                raise Stuck(f"a rightful change to {ns.hex()[:12]} is {answer}")
 
     async def create(self, name: str) -> bytes:
         """Makes a namespace that the usual writers may write to."""
@@ -175,6 +175,14 @@ class Client:
                 return start
             if not page.entries:
                 raise Stuck(f"a read of {name} from {start} of {page.size} is empty")
+
+    async def put_policy_on_record(self, ns: bytes, start: int) -> int:
+        """The same for a log that has only changes from `start` on, which may be below the floor."""
+        token = self.token(self.owner, ns)
+        page = await self.insist(f"the policy of {ns.hex()[:12]}", lambda socket: socket.policy(ns, start, token))
+        for entry in page.entries:
+            self.record(Logged(ns.hex(), entry.seq, entry.time, entry.write.raw.hex()))
+        return page.head.size + 1
 
     async def follow_to_end(self, ns: bytes, who: str, follower: Coroutine[Any, Any, None], at: "Place") -> None:
         """Runs a follower until it has the last entry that the load wrote."""

@@ -8,8 +8,8 @@ from dataclasses import dataclass
 
 import aiohttp
 
-from ..proofs import Certificate, Handover, Page, charter_name, read_founding, read_node, read_proof
-from ..record import Attempt, Chain, Head, Recorder, Seen, Trouble, Vouched, clock_ms, glimpse_of, now
+from ..proofs import Certificate, Handover, Page, PolicyPage, charter_name, read_founding, read_node, read_proof
+from ..record import Attempt, Chain, Floor, Head, Recorder, Seen, Trouble, Vouched, clock_ms, glimpse_of, now
 from ..wire import Cursor, Malformed, Write, digest, maybe, u32, u64
 
 ANSWER_WAIT_S = 2.0
@@ -54,7 +54,7 @@ class Located:
     leader: str
 
 
-Reply = Answer | Page | Located | bytes
+Reply = Answer | Page | PolicyPage | Located | bytes
 SILENCE = Answer("unknown", "silence")
 FOUNDING_TAG = -1
 
@@ -109,6 +109,13 @@ class Socket:
             yield page
             page = await (self._next_pushed() if self.pings else self._pushed.get())
 
+    async def policy(self, ns: bytes, start: int, token: bytes) -> PolicyPage | None:
+        asked, page = now(), await self._query(next(self._tags), ns, token, b"\2" + u64(start))
+        if not isinstance(page, PolicyPage):
+            return None
+        self._note(ns, page.head, token, asked, None)
+        return page
+
     async def locate(self, ns: bytes) -> Located | None:
         reply = await self._query(next(self._tags), ns, None, b"\3")
         return reply if isinstance(reply, Located) else None
@@ -137,6 +144,8 @@ class Socket:
     async def _page(self, tag: int, ns: bytes, token: bytes | None, query: bytes, start: int | None) -> Page | None:
         asked = now()
         page = await self._query(tag, ns, token, query)
+        if isinstance(page, Answer) and page.reason in ("trimmed", "deleted") and page.seq:
+            self.record(Floor(ns.hex(), asked, now(), page.seq))
         if not isinstance(page, Page):
             return None
         self._note(ns, page, token, asked, start)
@@ -236,6 +245,9 @@ class Socket:
         self._note(page.ns, page, self._follow_token, None, None)
         self._pushed.put_nowait(page)
 
+    def _policy(self, cursor: Cursor) -> None:
+        self._answer(cursor.int(8), PolicyPage.read(cursor))
+
     def _located(self, cursor: Cursor) -> None:
         tag, chain, leader = cursor.int(8), cursor.many(lambda: Handover.read(cursor)), cursor.key()
         cursor.many(lambda: read_node(cursor)), cursor.int(8)
@@ -253,7 +265,7 @@ class Socket:
 
     _READERS: dict[int, Callable[["Socket", Cursor], None]] = {  # noqa: RUF012
         **{0: _hello, 1: _founding, 2: _verdicts, 3: _declined},
-        **{4: _tagged_page, 5: _live, 7: _located},
+        **{4: _tagged_page, 5: _live, 6: _policy, 7: _located},
     }
 
 

@@ -1,6 +1,7 @@
 """Writers on the binary protocol. Each runs until the faults end, then settles what it has open."""
 
 import asyncio
+from collections.abc import Sequence
 
 from .. import wire
 from ..record import clock_ms, now
@@ -77,12 +78,19 @@ async def chains(client: Client) -> None:
         await asyncio.gather(*(client.settle(write, patient=True) for write in writes))
 
 
-async def _race(client: Client, ns: bytes, key: Key, change: bytes, invitation: bytes | None = None) -> None:
-    """The key writes through every node before, during and after the owner's change."""
+async def race(
+    client: Client,
+    ns: bytes,
+    key: Key,
+    change: bytes,
+    invitation: bytes | None = None,
+    by: Key | Sequence[Key] | None = None,
+) -> None:
+    """The key writes through every node before, during and after the change."""
 
     async def change_soon() -> None:
         await client.pause(0.2)
-        await client.change(ns, change)
+        await client.change(ns, change, by)
         await asyncio.sleep(0.1)
 
     async with asyncio.TaskGroup() as group:
@@ -104,12 +112,12 @@ async def revocations(client: Client, name: str) -> None:
         await client.settle(client.sign(client.new_key(), ns))
         if client.random.random() < 0.6:
             await client.change(ns, wire.grant(Role.WRITER, [key.public]))
-            await _race(client, ns, key, wire.revoke(key.public))
+            await race(client, ns, key, wire.revoke(key.public))
         else:
             await client.change(ns, wire.grant(Role.INVITER, [inviter.public]))
             invitation = client.invite(inviter, ns, key)
             revocation = wire.revoke(inviter.public, grants_fall=client.random.random() < 0.7)
-            await _race(client, ns, key, revocation, invitation)
+            await race(client, ns, key, revocation, invitation)
         await client.pause(0.5)
 
 
@@ -119,5 +127,5 @@ async def lots(client: Client) -> None:
         ns = await client.create(f"lot-{client.unique()}")
         if client.random.random() < 0.1:
             await client.change(ns, wire.OWN_COMMITTEE)
-        await _race(client, ns, client.random.choice(client.writers), wire.CLOSE)
+        await race(client, ns, client.random.choice(client.writers), wire.CLOSE)
         await client.pause(1.5)
