@@ -2,6 +2,7 @@
 
 import argparse
 import asyncio
+import gc
 import multiprocessing
 import os
 import secrets
@@ -130,6 +131,7 @@ def record(args: argparse.Namespace, folder: Path) -> None:
 
 
 def report(folder: Path, args: argparse.Namespace) -> bool:
+    gc.disable()  # The judge keeps millions of objects to its end, and collecting only walks over them.
     verdict = judge(load(sorted(folder.glob("*.jsonl"))))
     for name, count in sorted(verdict.counts.items()):
         print(f"{count:>10,} {name}")

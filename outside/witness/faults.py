@@ -288,7 +288,8 @@ async def vouch(faults: Faults, target: Target) -> None:
 async def move(faults: Faults, target: Target) -> None:
     """Moves the namespace to any nodes, and in half the cases kills its leader on the way."""
     to = ",".join(node.name for node in faults.random.sample(faults.nodes, len(target.members)))
-    words = ["ns", "move", target.ns.hex(), "--to", to, "--config", str(target.leader.config)]
+    configs = ",".join(str(node.config) for node in target.members)
+    words = ["ns", "move", target.ns.hex(), "--to", to, "--config", configs]
     async with cli.started(faults.client, *words, binary=target.leader.binary):
         await faults.client.pause(0.5)
         await (_down(faults, [target.leader]) if faults.random.random() < 0.5 else faults.hold())

@@ -2,8 +2,8 @@
 
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
-from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
+from functools import partial
 from math import inf
 
 from ..proofs import Certificate, Directory, Handover, bits, charter_name
@@ -28,9 +28,9 @@ from ..record import (
 from ..wire import Change, Cursor, PolicyChange
 from .floors import judge_floors
 from .namespace import History, Namespace
+from .parallel import map_all
 from .paths import count_paths
 
-CERTIFICATES_PER_TASK = 2000
 LAST_MOMENT_MS = 200
 LATE_EXPIRIES = "pages read just before a token expired, once faults had begun"
 
@@ -122,24 +122,22 @@ def _certificates(
     for text in handovers:
         if fault := directory.learn(Handover.read(Cursor(bytes.fromhex(text)))):
             yield Trouble("certified", f"a handover is unsound: {fault}")
-    roots: dict[tuple[str, int], bytes] = {}
+    roots: dict[tuple[str, int], str] = {}
+    faults = map_all(partial(_fault_in, directory), vouched)
+    for (_, root, text), fault in zip(vouched, faults, strict=True):
+        certificate = Certificate.read(Cursor(bytes.fromhex(text)))
+        if fault:
+            yield Trouble("certified", f"batch {certificate.index} of {charter_name(certificate)}: {fault}")
+        elif roots.setdefault((certificate.committee, certificate.index), root) != root:
+            yield Trouble("same-for-all", f"batch {certificate.index} of {charter_name(certificate)} has two roots")
 
-    def faults_from(start: int) -> list[Trouble]:
-        found = []
-        for ns, root, text in vouched[start : start + CERTIFICATES_PER_TASK]:
-            certificate = Certificate.read(Cursor(bytes.fromhex(text)))
-            batch = f"batch {certificate.index} of {charter_name(certificate)}"
-            if not bits(bytes.fromhex(ns)).startswith(certificate.committee):
-                found.append(Trouble("certified", f"{batch} speaks for {ns[:12]}, which is not its own"))
-            elif fault := directory.fault_in(certificate, bytes.fromhex(root)):
-                found.append(Trouble("certified", f"{batch}: {fault}"))
-            elif roots.setdefault((certificate.committee, certificate.index), bytes.fromhex(root)).hex() != root:
-                found.append(Trouble("same-for-all", f"{batch} was certified with two roots"))
-        return found
 
-    with ThreadPoolExecutor(4) as pool:
-        for found in pool.map(faults_from, range(0, len(vouched), CERTIFICATES_PER_TASK)):
-            yield from found
+def _fault_in(directory: Directory, claim: tuple[str, str, str]) -> str | None:
+    ns, root, text = map(bytes.fromhex, claim)
+    certificate = Certificate.read(Cursor(text))
+    if not bits(ns).startswith(certificate.committee):
+        return f"it speaks for {ns.hex()[:12]}, which is not its own"
+    return directory.fault_in(certificate, root)
 
 
 def _backlog(backlog: Backlog, history: History) -> Iterator[Trouble]:

@@ -10,6 +10,7 @@ from math import inf
 from ..proofs import Entry, Tree
 from ..record import Attempt, Floor, Head, Logged, Seen, Trouble, glimpse_of
 from ..wire import Cursor, FirstPolicy, Write, holds, invitation_digest, read_write
+from .parallel import map_all
 from .rights import Policy
 
 Identity = tuple[str, str]
@@ -32,7 +33,8 @@ def identity(write: Write) -> Identity:
     return write.signer.hex(), write.id.identity()
 
 
-def signed_soundly(write: Write) -> bool:
+def signed_soundly(raw: bytes) -> bool:
+    write = read_write(Cursor(raw))
     if invitation := write.invitation:
         signed = invitation_digest(write.ns, write.signer, invitation.may_read, invitation.expires)
         if not holds(invitation.issuer, b"invit", signed, invitation.signature):
@@ -82,13 +84,13 @@ class Namespace:
                 yield Trouble(promise, f"{self.ns[:12]}: {what}")
 
     def _log(self) -> Iterator[tuple[str, str]]:
-        time = 0
+        time, are_signed = 0, map_all(signed_soundly, [entry.write.raw for entry in self.log])
         for place, entry in enumerate(self.log, 1):
             write, name = entry.write, f"entry {entry.seq}"
             if entry.seq != place:
                 yield "gap-free", f"the final log has {name} in place {place}"
             network = write.action.network.hex() if isinstance(write.action, FirstPolicy) else self.network
-            if (write.ns.hex(), network) != (self.ns, self.network) or not signed_soundly(write):
+            if (write.ns.hex(), network) != (self.ns, self.network) or not are_signed[place - 1]:
                 yield "authorised", f"{name} is not signed for this namespace and network"
             if revoked := [self.policy.revoked_at[key] for key in write.keys if key in self.policy.revoked_at]:
                 yield "revoked", f"{name} carries a key revoked at {revoked[0]}"
