@@ -65,7 +65,7 @@ def hall_writers(client: Client) -> list[Awaitable[None]]:
 
 
 def ushers(client: Client) -> list[Awaitable[None]]:
-    return [hall.ushers(client)]
+    return [hall.ushers(client), hall.roll_call(client)]
 
 
 def seats(client: Client) -> list[Awaitable[None]]:

@@ -50,6 +50,15 @@ async def seated(client: Client, node: int, at: Place) -> None:
         await client.pause(0.2)
 
 
+async def roll_call(client: Client) -> None:
+    """Asks every node for an entry at one moment, so that several members answer from one batch."""
+    ns = client.stage.ns("hall")
+    while client.running():
+        token = client.token(client.owner, ns)
+        await asyncio.gather(*(socket.read(ns, 1, 1, token) for socket in client.sockets))
+        await client.pause(0.1)
+
+
 async def _rummage(client: Client, ns: bytes, token: bytes, size: int) -> None:
     starts = [client.random.randint(1, size) for _ in range(RANGES_AT_ONCE)] + [size]
     await asyncio.gather(*(client.any_socket().read(ns, start, PAGE_ENTRIES, token) for start in starts))
