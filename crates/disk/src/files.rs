@@ -6,7 +6,6 @@
 use crate::{Lock, Result, at, locked, sync_folder, unless_missing};
 use bytes::Bytes;
 use keelway_store::{Files, SEGMENT_BYTES, Segment};
-use rustix::buffer::spare_capacity;
 use rustix::fs::FallocateFlags;
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -89,15 +88,11 @@ impl Open {
     }
 
     fn read(&self, offset: u64, len: usize) -> io::Result<Option<Bytes>> {
-        let mut bytes = Vec::with_capacity(len);
-        while bytes.len() < len {
-            let offset = offset + bytes.len() as u64;
-            if rustix::io::pread(&self.file, spare_capacity(&mut bytes), offset)? == 0 {
-                return Ok(None);
-            }
+        let mut bytes = vec![0; len];
+        match self.file.read_exact_at(&mut bytes, offset) {
+            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(None),
+            read => read.map(|()| Some(bytes.into())),
         }
-        bytes.truncate(len);
-        Ok(Some(bytes.into()))
     }
 }
 

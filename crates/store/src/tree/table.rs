@@ -187,7 +187,8 @@ impl Table {
                 list.seek(search.key)?;
                 rows.reset(self.block(&list)?);
             }
-            if rows.seek(search.key)? && rows.key() == search.key {
+            rows.seek(search.key)?;
+            if rows.key() == search.key {
                 search.found = Some(rows.value().map(<[u8]>::to_vec));
             }
         }
