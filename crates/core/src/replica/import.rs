@@ -46,6 +46,8 @@ pub(super) struct Import {
     heard: Duration,
     /// The throttle.
     not_before: Duration,
+    /// How many times the node's rate it may go.
+    speed_up: usize,
     pub batches: VecDeque<Candidate>,
     /// What is left of trimmed entries, to be filed after the batches.
     remains: Option<Box<Remains>>,
@@ -93,6 +95,7 @@ impl Replica {
             fetches: Fetches::default(),
             heard: now,
             not_before: now,
+            speed_up: self.rounds.begin(now),
             batches: VecDeque::new(),
             remains: None,
             tally: Tally::default(),
@@ -107,7 +110,8 @@ impl Replica {
             && import.witnesses.take(from)
         {
             mark("core.witness_found");
-            import.source = from;
+            self.rounds.end(host.now.elapsed);
+            (import.source, import.speed_up) = (from, self.rounds.begin(host.now.elapsed));
             return import.survey.list_again(stamp);
         }
         if import.source != from {
@@ -305,6 +309,7 @@ impl Replica {
     /// Raft has jumped to the offer's position.
     pub(super) fn rebase(&mut self, base: Base<Member>, host: &mut Host) -> Step {
         mark("core.import_finished");
+        self.rounds.end(host.now.elapsed);
         host.out.event(Event::CaughtUp(self.committee));
         let Offer { ledger, carved, .. } = self.import.take().expect("only an import restores").survey.offer;
         self.drop_slots_through(base.index);
@@ -331,7 +336,7 @@ impl Import {
 
     fn pay(&mut self, bytes: usize, host: &mut Host) {
         if bytes > 0 {
-            self.not_before = host.reads.throttle(bytes, host.now.elapsed, &host.tuning);
+            self.not_before = host.reads.throttle(bytes / self.speed_up, host.now.elapsed, &host.tuning);
         }
     }
 

@@ -11,6 +11,7 @@ mod import;
 mod ledger;
 mod pipeline;
 mod room;
+mod rounds;
 mod serving;
 mod survey;
 mod tally;
@@ -41,6 +42,7 @@ use keelway_store::Pos;
 use ledger::Carved;
 use pipeline::Slot;
 use rand::Rng;
+use rounds::Rounds;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
@@ -70,6 +72,7 @@ pub(crate) struct Replica {
     pub lead: Option<Box<Lead>>,
     pub frontend: Frontend,
     import: Option<Box<Import>>,
+    rounds: Rounds,
     /// Names the state that offers are made from. See [`crate::message::Offer::stamp`].
     pub stamp: u64,
     /// The latest message for each child that is carved out but not born here yet.
@@ -122,6 +125,7 @@ impl Replica {
             lead: None,
             frontend: Frontend::new(committee, seat.member),
             import: None,
+            rounds: Rounds::default(),
             stamp: host.random.next_u64(),
             early: BTreeMap::new(),
             introduced: VecDeque::new(),

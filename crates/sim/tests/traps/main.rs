@@ -8,6 +8,7 @@ mod backlogs;
 mod bare;
 mod catching_up;
 mod certificates;
+mod chase;
 mod clocks;
 mod crowds;
 mod damage;
