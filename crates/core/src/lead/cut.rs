@@ -292,15 +292,11 @@ fn shed(committee: Prefix, queue: &mut Queue, host: &mut Host) {
     }
 }
 
-/// Whether this leader and a majority have disk to spare. While they have not, it keeps asking those that said so.
-fn has_room(replica: &Replica, host: &mut Host) -> bool {
+/// Whether this leader and a majority have disk to spare.
+fn has_room(replica: &Replica, host: &Host) -> bool {
     let config = replica.raft.config();
     let has_room = config
         .has_quorum(|voter| (voter.node == host.out.me || !host.reports.is_nearly_full(&voter.node), true));
-    for voter in config.all_voters().filter(|_| !has_room) {
-        let (every, size) = (host.tuning.repair.soon(), host.folded.roster.size);
-        host.reports.ask(voter.node, every, size, host.now.elapsed, &mut host.out);
-    }
     has_room && !host.is_nearly_full()
 }
 

@@ -17,7 +17,7 @@ mod seats;
 pub(crate) use handover::Handovers;
 pub(crate) use leaders::is_fit_to_lead;
 pub(crate) use meter::{Care, Meter};
-pub(crate) use reports::{Report, Reports, answer};
+pub(crate) use reports::{Report, Reports, announce, answer};
 
 use crate::committees::Committees;
 use crate::host::Host;

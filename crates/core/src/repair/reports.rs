@@ -11,7 +11,7 @@ use crate::message::Message;
 use borsh::{BorshDeserialize, BorshSerialize};
 use keelway_format::{DiskId, PublicKey, Seq};
 use keelway_marks::rule;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 /// When many nodes are silent at once, each gets this many times as long.
@@ -100,11 +100,20 @@ pub(crate) fn answer(asker: PublicKey, roster_size: Seq, committees: &Committees
     }
 }
 
+/// Tells the members of this node's committees how it is, so that their leaders need not wait for a review.
+pub(crate) fn announce(committees: &Committees, host: &mut Host) {
+    let report = Report::own(committees, host);
+    let members = committees.iter().flat_map(|replica| replica.raft.config().members());
+    for node in BTreeSet::from_iter(members.map(|member| member.node)) {
+        host.out.send(node, Message::Report(report));
+    }
+}
+
 #[derive(Default)]
 struct Neighbour {
     /// Its last report, and when that came. A broken link voids it: the node may have been replaced.
     report: Option<(Report, Duration)>,
-    /// By its last word, which a broken link does not void.
+    /// By its last word. A broken link voids that, since the news that it has room again may be lost.
     is_nearly_full: bool,
     asked_at: Option<Duration>,
     /// When either last asked the other.
@@ -171,7 +180,9 @@ impl Reports {
     }
 
     pub fn link_broke(&mut self, node: PublicKey) {
-        self.nodes.entry(node).and_modify(|neighbour| neighbour.report = None);
+        self.nodes
+            .entry(node)
+            .and_modify(|neighbour| (neighbour.report, neighbour.is_nearly_full) = (None, false));
     }
 
     /// Forgets the nodes that have not been met for long, which gives a silent one another chance.

@@ -11,6 +11,7 @@ pub(crate) use retention::Retentions;
 use crate::committees::Committees;
 use crate::host::Host;
 use crate::job::Work;
+use crate::repair;
 use crate::storage::Storage;
 use keelway_format::{Action, Change, Entry, NsId, Prefix, Retention, Seq, Time};
 use keelway_marks::{mark, rule};
@@ -292,5 +293,8 @@ pub(crate) fn finished(finished: Finished, committees: &mut Committees, host: &m
             (upkeep.free_bytes, upkeep.measured, upkeep.resume_at) =
                 (Some(bytes), (storage.end(), now.elapsed), None);
         }
+    }
+    if is_nearly_full != host.is_nearly_full() {
+        repair::announce(committees, host);
     }
 }

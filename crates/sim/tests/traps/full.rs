@@ -78,13 +78,17 @@ fn a_leader_with_room_lets_no_data_into_the_reserves_of_a_majority() {
 
 #[test]
 fn disks_that_something_else_has_filled_past_the_reserve_still_take_a_trim() {
-    needs("core.full_members_take_changes", STUCK, || {
+    needs("core.full_members_take_changes", "the followers take it", || {
         let mut stage = with_small_disks(&[])?;
         let (last, _) = fill(&mut stage, 200)?;
         [A, B, C].into_iter().for_each(|node| leave_free(&mut stage, node, RESERVE / 4));
         stage.tell("the followers find out first, so a bid is in the log that they have no room for");
-        [B, C].into_iter().for_each(|node| stage.restart(node));
-        stage.bid(A, "in flight")?;
+        [B, C].into_iter().for_each(|node| stage.kill(node));
+        let bid = stage.signed_bid("in flight", 30_000);
+        stage.plant(A, &bid);
+        stage.run_for(ms(20))?;
+        [B, C].into_iter().for_each(|node| stage.start(node));
+        expect(stage.offer(A, &bid)? == Outcome::Saved(last + 1), "the followers take it")?;
         expect(fill(&mut stage, 10)?.1 == DISK_FULL, "data is turned away")?;
         recovers_by_a_trim(stage, last)
     });
