@@ -99,7 +99,12 @@ impl Host {
 
     /// The epoch at which the index will hold an applied head. It is hurried there if need be.
     pub fn epoch_of(&mut self, head: &Head) -> u64 {
-        if self.spaces.is_indexed(head.ns, head.size) { 0 } else { self.storage.hurry() }
+        let is_indexed = self.spaces.is_indexed(head.ns, head.size);
+        if is_indexed || !keelway_marks::rule("core.ranges_wait_for_the_index") {
+            0
+        } else {
+            self.storage.hurry()
+        }
     }
 
     fn is_operator(&self, key: &PublicKey) -> bool {

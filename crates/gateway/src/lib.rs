@@ -192,7 +192,9 @@ impl Gateway {
     /// A node that is watched has not answered a ping.
     pub fn silent(&mut self, node: PublicKey, cx: Context<'_>) {
         self.relay_down(node);
-        self.routes.change_using(node, |route| route.silent(node, &mut self.out, cx));
+        if rule("gateway.silent_members_are_left") {
+            self.routes.change_using(node, |route| route.silent(node, &mut self.out, cx));
+        }
     }
 
     /// The directory has new charters for these committees.
@@ -391,7 +393,10 @@ impl Gateway {
                 .is_some_and(|failed| open.sent_to.is_none_or(|node| failed.contains(&node)))
         };
         let moves = |open: &Open| {
-            open.follower().is_some() && void.contains_key(&open.committee) && open.sent_to != member(open)
+            open.follower().is_some()
+                && void.contains_key(&open.committee)
+                && open.sent_to != member(open)
+                && rule("gateway.grants_are_renewed_at_a_new_source")
         };
         let moving = self.sessions.iter().filter(|open| moves(open) && !is_lost(open));
         let left: BTreeSet<_> =

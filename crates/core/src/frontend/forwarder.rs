@@ -25,6 +25,13 @@ pub(crate) struct Forward {
     pub requests: Vec<(PublicKey, Vec<Forwarded>)>,
 }
 
+impl Forward {
+    /// Asks only to be confirmed.
+    pub(super) fn probe(term: Term) -> Self {
+        Self { term, mark: Some(0), requests: Vec::new() }
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Forwarder {
     bundle: Bundle<(PublicKey, Forwarded)>,

@@ -2,7 +2,7 @@
 //!
 //! A member lags when a majority has signed a batch that it has not checked for some time after. So a committee that
 //! is slow as a whole has no member that lags, and a pause of this member's own does not count, since it learns of
-//! the signatures only as the pause ends.
+//! the signatures only as the pause ends. A member whose jobs hang lags too, since it may check batches and read no range.
 
 use keelway_raft::Index;
 use std::time::Duration;
@@ -15,13 +15,22 @@ const MOST_CAUTION: Duration = Duration::from_secs(64);
 pub(super) struct Lag {
     /// A batch that others have signed and this member has not checked, and when it will be overdue.
     owed: Option<(Index, Duration)>,
+    is_hung: bool,
     reluctant_until: Duration,
     caution: Duration,
 }
 
 impl Lag {
     /// `signed` is the last batch that a majority is known to hold.
-    pub fn measure(&mut self, checked: Index, signed: Index, allowed: Duration, now: Duration) {
+    pub fn measure(
+        &mut self,
+        checked: Index,
+        signed: Index,
+        is_hung: bool,
+        allowed: Duration,
+        now: Duration,
+    ) {
+        self.is_hung = is_hung;
         self.owed.take_if(|(index, _)| *index <= checked);
         if signed > checked {
             self.owed.get_or_insert((signed, now + allowed));
@@ -40,7 +49,7 @@ impl Lag {
     }
 
     pub fn is_overdue(&self, now: Duration) -> bool {
-        self.deadline().is_some_and(|due| due <= now)
+        self.is_hung || self.deadline().is_some_and(|due| due <= now)
     }
 
     pub fn is_reluctant(&self, now: Duration) -> bool {

@@ -48,6 +48,8 @@ pub(crate) struct Frontend {
     me: Member,
     /// The term and the leader, while this member can serve.
     serving: Option<(Term, Member)>,
+    /// The same, if this member has given that leader up, and whether it has asked since if the leader hears it.
+    doubted: Option<((Term, Member), bool)>,
     throttle: Throttle,
     /// The gateways that have asked something since the last reset, and whether each has been told of this lag.
     gateways: BTreeMap<PublicKey, bool>,
@@ -78,6 +80,7 @@ impl Frontend {
             committee,
             me,
             serving: None,
+            doubted: None,
             throttle: Throttle::default(),
             gateways: BTreeMap::new(),
             seekers: BTreeSet::new(),
@@ -92,8 +95,27 @@ impl Frontend {
         }
     }
 
-    /// The term and the leader that this member can serve under now, if any.
+    /// The term and the leader that this member can serve under now, if any. A leader that was given up must first show
+    /// that it hears this member, since its batches show only that it is heard.
     pub fn serve_under(&mut self, leadership: Option<(Term, Member)>, host: &mut Host) {
+        let Some((term, leader)) = leadership else {
+            let given_up = self.serving.or(self.doubted.map(|(doubted, _)| doubted));
+            self.doubted =
+                given_up.filter(|_| rule("core.doubted_leaders_must_answer")).map(|one| (one, false));
+            return self.enter(None, host);
+        };
+        self.doubted.take_if(|(doubted, _)| *doubted != (term, leader));
+        match &mut self.doubted {
+            None => self.enter(leadership, host),
+            Some((_, true)) => {}
+            Some((_, has_asked)) => {
+                *has_asked = true;
+                host.out.send(leader.node, Message::Forward(self.envelope(leader), Forward::probe(term)));
+            }
+        }
+    }
+
+    fn enter(&mut self, leadership: Option<(Term, Member)>, host: &mut Host) {
         if self.serving != leadership {
             self.reset(host);
             self.serving = leadership;
@@ -102,10 +124,12 @@ impl Frontend {
 
     /// Drops every request and subscription, and tells their gateways.
     pub fn reset(&mut self, host: &mut Host) {
-        for gateway in std::mem::take(&mut self.gateways).into_keys() {
+        let gateways = std::mem::take(&mut self.gateways).into_keys();
+        for gateway in gateways.filter(|_| rule("core.dropped_requests_are_told")) {
             host.out.send(gateway, Message::Gateway(ToGateway::Reask(self.committee)));
         }
         self.forwarder.reset();
+        self.doubted = self.doubted.map(|(doubted, _)| (doubted, false));
         self.feed.take(self.committee.ids());
         (self.manifests, self.awaited, self.parked, self.locator) = Default::default();
     }
@@ -167,6 +191,7 @@ impl Frontend {
     }
 
     pub fn confirm(&mut self, mark: u64) {
+        self.doubted = None;
         self.forwarder.confirm(mark);
     }
 
@@ -332,7 +357,8 @@ impl Frontend {
     /// Sends the gateways away while this member lags, and offers to serve while it does not.
     fn watch_lag(&mut self, Progress { checked, signed }: Progress, host: &mut Host) {
         let now = host.now.elapsed;
-        self.lag.measure(checked, signed, host.tuning.member_lag, now);
+        let is_hung = host.watchdog.is_hung() && rule("core.hung_members_send_gateways_away");
+        self.lag.measure(checked, signed, is_hung, host.tuning.member_lag, now);
         let is_reluctant = self.lag.is_reluctant(now);
         if std::mem::replace(&mut self.was_reluctant, is_reluctant) && !is_reluctant {
             self.gateways.values_mut().for_each(|was_told| *was_told = false);

@@ -4,6 +4,7 @@
 //! longest path under a leader is half its round trip to the farthest writers, plus its round trip to a majority.
 
 use keelway_format::{Member, PublicKey};
+use keelway_marks::rule;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -22,8 +23,8 @@ const LEAST_GAIN: Duration = Duration::from_millis(3);
 
 #[derive(Default)]
 pub(super) struct Distances {
-    /// The shortest seen in this term, by the members' numbers, lower first.
-    round_trips: BTreeMap<(u32, u32), Duration>,
+    /// The two shortest seen in this term, by the members' numbers, lower first.
+    round_trips: BTreeMap<(u32, u32), (Duration, Option<Duration>)>,
     /// Since the last survey, by the follower that forwarded them.
     writes: Vec<(Option<PublicKey>, u64)>,
     surveys: u32,
@@ -36,8 +37,12 @@ fn pair(one: Member, other: Member) -> (u32, u32) {
 
 impl Distances {
     pub fn measured(&mut self, one: Member, other: Member, round_trip: Duration) {
-        let known = self.round_trips.entry(pair(one, other)).or_insert(round_trip);
-        *known = round_trip.min(*known);
+        let add = |(first, second): &mut (Duration, Option<Duration>)| {
+            let longer = round_trip.max(*first);
+            (*first, *second) =
+                (round_trip.min(*first), Some(second.map_or(longer, |known| known.min(longer))));
+        };
+        self.round_trips.entry(pair(one, other)).and_modify(add).or_insert((round_trip, None));
     }
 
     pub fn count_writes(&mut self, via: Option<PublicKey>, count: usize) {
@@ -68,20 +73,22 @@ impl Distances {
             writes.iter().any(|(via, count)| is_its(*via) && count * WRITERS_SHARE > all)
         };
         let writers: Vec<Member> = voters.iter().copied().filter(has_writers).collect();
-        let own = self.path(me, voters, &writers).filter(|_| self.surveys > FIRST_SURVEYS)?;
+        let own = self.path(me, me, voters, &writers).filter(|_| self.surveys > FIRST_SURVEYS)?;
         let others = voters.iter().copied().filter(|voter| *voter != me && may_lead(*voter));
         let (path, best) =
-            others.filter_map(|voter| Some((self.path(voter, voters, &writers)?, voter))).min()?;
+            others.filter_map(|voter| Some((self.path(me, voter, voters, &writers)?, voter))).min()?;
         (path + LEAST_GAIN.max(own / 10) <= own).then_some(best)
     }
 
-    /// None if a distance that it needs is not known.
-    fn path(&self, leader: Member, voters: &[Member], writers: &[Member]) -> Option<Duration> {
+    /// None if a distance that it needs is not known. Another member than `me` is judged by its second best round trips,
+    /// or jitter would pass the lead back and forth among equals.
+    fn path(&self, me: Member, leader: Member, voters: &[Member], writers: &[Member]) -> Option<Duration> {
         let to = |other: &Member| {
             if *other == leader {
                 Some(Duration::ZERO)
             } else {
-                self.round_trips.get(&pair(leader, *other)).copied()
+                let (first, second) = *self.round_trips.get(&pair(leader, *other))?;
+                if leader == me || !rule("core.jitter_moves_no_leader") { Some(first) } else { second }
             }
         };
         let farthest = writers.iter().map(to).collect::<Option<Vec<_>>>()?.into_iter().max()?;

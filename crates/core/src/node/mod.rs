@@ -201,7 +201,7 @@ impl Node {
             }
             if self.host.watchdog.tick(now.elapsed, patience) {
                 keelway_marks::mark("core.lane_hung");
-                self.committees.visit(|replica| replica.lead.is_some());
+                self.committees.visit(|_| true);
             }
             while let Some((doubt, committee, node)) = self.doubts.next(now.elapsed) {
                 if let Some(replica) = self.committees.touch(&committee) {

@@ -41,14 +41,16 @@ pub(super) struct Certifier {
     /// For the batches after `settled`.
     votes: BTreeMap<Index, Vec<Vote>>,
     settled: Index,
-    /// The last batch that a majority of other members claim to have signed.
+    /// The last batch that a majority holds, by their own word.
     pub signed: Index,
 }
 
 impl Certifier {
     fn enter(&mut self, term: Term) {
         if self.term != term {
-            *self = Self { term, settled: self.settled, ..Self::default() };
+            self.unsigned.retain(|_| !rule("core.signatures_end_with_their_term"));
+            let unsigned = std::mem::take(&mut self.unsigned);
+            *self = Self { term, unsigned, settled: self.settled, ..Self::default() };
         }
     }
 
@@ -101,9 +103,8 @@ impl Certifier {
     pub fn sign(&mut self, raft: &Raft<Member>, host: &mut Host) {
         self.enter(raft.term());
         let (me, term, standing) = (raft.me(), self.term, raft.standing());
-        let Some(leader) = raft.leader().filter(|_| !raft.gated() && raft.believes(me, standing)) else {
-            return;
-        };
+        let counts = (!raft.gated() && raft.believes(me, standing)) || !rule("core.signers_apply_the_gate");
+        let Some(leader) = raft.leader().filter(|_| counts) else { return };
         while let Some((statement, signature)) = self.unsigned.front_mut() {
             let (Statement { committee, index, .. }, config) = (*statement, raft.config_at(statement.index));
             if !config.is_voter(me) {
@@ -113,7 +114,7 @@ impl Certifier {
             // It is made while the flush is still out, and goes nowhere until that is back.
             let sign = || host.key.sign(Purpose::Batch, &statement.digest(host.directory.network()));
             let signature = *signature.get_or_insert_with(sign);
-            if index > raft.acked() {
+            if index > raft.acked() && rule("core.signatures_wait_for_the_flush") {
                 return;
             }
             self.unsigned.pop_front();
@@ -171,9 +172,12 @@ impl Certifier {
             Some(_) => {}
             None => votes.push(vote),
         }
+        // The leader's own signature comes by the same link as its batch, so it is not waited for.
+        let leader = raft.leader().filter(|_| rule("core.lag_counts_the_leader"));
+        let holds = |voter| leader == Some(voter) || votes.iter().any(|vote| vote.signer == voter);
         if self.signed < index
-            && 2 * votes.len() > config.voters.len()
-            && config.has_quorum(|voter| (votes.iter().any(|vote| vote.signer == voter), true))
+            && 2 * (votes.len() + 1) > config.voters.len()
+            && config.has_quorum(|voter| (holds(voter), true))
         {
             self.signed = index;
         }
