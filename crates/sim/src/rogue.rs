@@ -9,6 +9,7 @@ use crate::world::World;
 use keelway_core::{Input, Session};
 use keelway_format::wire::{Query, Reply, Request, Tag};
 use keelway_format::{Hashed, PublicKey, Write, check_writes, decode, encode};
+use std::collections::BTreeSet;
 
 /// How many messages of each kind it keeps.
 const KEPT: usize = 64;
@@ -24,6 +25,7 @@ pub struct Rogue {
     tags: Tag,
     live_pages: usize,
     entries: u64,
+    answered: BTreeSet<Tag>,
 }
 
 impl Rogue {
@@ -37,6 +39,7 @@ impl Rogue {
             tags: 0,
             live_pages: 0,
             entries: 0,
+            answered: BTreeSet::new(),
         }
     }
 
@@ -54,7 +57,12 @@ impl Rogue {
         match reply {
             _ if session != self.session => {}
             Reply::Live(_) => self.live_pages += 1,
-            Reply::Page { page, .. } => self.entries += page.last() + 1 - page.first(),
+            Reply::Page { tag, page } => {
+                self.entries += page.last() + 1 - page.first();
+                self.answered.insert(*tag);
+            }
+            Reply::Verdicts(batch) => self.answered.extend(batch.verdicts.iter().map(|judged| judged.tag)),
+            Reply::Declined { tag, .. } => _ = self.answered.insert(*tag),
             _ => {}
         }
     }
@@ -105,6 +113,11 @@ impl World {
     /// How many entries it has been sent in answer to queries.
     pub fn entries_on_bare_connection(&self) -> u64 {
         self.rogue.entries
+    }
+
+    /// How many of its writes and reads have been answered, in any way.
+    pub fn answers_on_bare_connection(&self) -> u64 {
+        self.rogue.answered.len() as u64
     }
 
     pub(crate) fn rogue_peer(&mut self, node: usize) {

@@ -144,6 +144,10 @@ impl World {
         self.written(write).map(|written| written.outcome)
     }
 
+    pub fn answer(&self, question: Id) -> Option<&Result<Answer, ReadError>> {
+        self.calls.answers.get(&question)
+    }
+
     pub fn reading(&self, read: Id) -> &Reading {
         &self.calls.readings[&read]
     }

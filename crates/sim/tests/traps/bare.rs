@@ -8,10 +8,10 @@ use keelway_format::{Action, Body, Change, Grants, Role, SecretKey, Token, Write
 use keelway_protocol::{Command, Draft, Id, Outcome, Read};
 use keelway_sim::{Failure, Party, ms};
 
-const LEAKED: &str = "the bare connection gets no page";
+pub const LEAKED: &str = "the bare connection gets no page";
 
 /// The owner's follow brings the private auction's pages to D, from `member`.
-fn followed_at_d(member: usize) -> Result<(Stage, Id), Failure> {
+pub fn followed_at_d(member: usize) -> Result<(Stage, Id), Failure> {
     let mut stage = Stage::served_by(member)?;
     let (user, read) = (stage.via(D), Read::new(stage.app.ns).key(&stage.app.owner).follow());
     let owner = stage.call(user, Command::Read(read));
@@ -20,7 +20,7 @@ fn followed_at_d(member: usize) -> Result<(Stage, Id), Failure> {
 }
 
 /// A new reader follows at D too, with a token that lasts so long, and gets one page.
-fn bare_reader(stage: &mut Stage, lifetime_ms: u64) -> Result<SecretKey, Failure> {
+pub fn bare_reader(stage: &mut Stage, lifetime_ms: u64) -> Result<SecretKey, Failure> {
     let (reader, ns) = (stage.new_key(), stage.app.ns);
     stage.change(Change::Grant { role: Role::Reader, keys: vec![reader.public()] })?;
     let token = Some(Token::sign(&reader, ns, stage.time().plus_ms(lifetime_ms)));

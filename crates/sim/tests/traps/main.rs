@@ -4,12 +4,15 @@
 //! Run one with `--nocapture` to read its story.
 
 mod absence;
+mod assemblers;
+mod audience;
 mod backlogs;
 mod bare;
 mod catching_up;
 mod certificates;
 mod chase;
 mod clocks;
+mod credit;
 mod crowds;
 mod damage;
 mod elections;
@@ -17,6 +20,7 @@ mod floors;
 mod found;
 mod full;
 mod invitations;
+mod members;
 mod moves;
 mod newcomers;
 mod outcomes;
@@ -26,8 +30,10 @@ mod repair;
 mod restarts;
 mod signatures;
 mod sleep;
+mod sources;
 mod stage;
 mod stalled_tail;
 mod stalls;
 mod strain;
+mod traffic;
 mod urgency;

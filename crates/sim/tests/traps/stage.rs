@@ -103,7 +103,9 @@ impl Stage {
 
     pub fn with(plan: Plan) -> Result<Self, Failure> {
         let first = Prefix::nth(0, plan.committees.len().ilog2() as u16);
-        let mut world = World::new(plan, 0, Detail::Story);
+        let detail =
+            if std::env::var_os("TRACE_MESSAGES").is_some() { Detail::Messages } else { Detail::Story };
+        let mut world = World::new(plan, 0, detail);
         let (app, bidder) = (world.app_under(first), world.new_key());
         let mut stage = Self { world, app, bidder };
         stage.make_leader(first, A)?;

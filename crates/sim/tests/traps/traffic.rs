@@ -1,0 +1,120 @@
+//! How many messages a write costs, and where the leader sits.
+
+use crate::audience::*;
+use crate::overload::outcomes;
+use crate::stage::*;
+use keelway_sim::{Failure, Plan, ms, us};
+use std::time::Duration;
+
+#[test]
+fn a_lone_write_to_a_quiet_committee_costs_no_more_messages_than_a_star() {
+    // What 0.2.0 sent between nodes, for a gateway on the leader, on a follower, and on another node.
+    for (members, costs) in [(&[A, B, C][..], [10, 14, 12]), (&[A, B, C, D, E], [20, 24, 22])] {
+        for (gateway, most) in [A, B, G].into_iter().zip(costs) {
+            let script = || {
+                let mut stage = Stage::with(Plan::calm(7, &[members]).near(B, [G]))?;
+                let user = stage.via(gateway);
+                for _ in 0..2 {
+                    stage.run_for(ms(3_000))?;
+                    stage.take_letters();
+                    let bid = send_bid(&mut stage, user, "a price");
+                    stage.await_outcome(bid)?;
+                    stage.run_for(ms(50))?;
+                }
+                // Two nodes that talk tell each other the time every ten seconds, however many writes there are.
+                let cost = stage.take_letters().iter().filter(|letter| letter.kind != "Clock").count();
+                expect(cost <= most, "a write costs no more")?;
+                stage.end()
+            };
+            holds(script);
+        }
+    }
+}
+
+/// What the leader sends and receives for 2,000 bids in half a second, if so many gateways write and read.
+fn leaders_messages(gateways: usize) -> Result<usize, Failure> {
+    let nodes = D..D + gateways;
+    let plan = Plan { sites: 1, link_delay: ms(5), ..Plan::calm(nodes.end, &[&[A, B, C]]) };
+    let (mut stage, readers) = audience(busy(plan), nodes.clone())?;
+    let (users, mut bids) = (Vec::from_iter(nodes.map(|node| stage.via(node))), Vec::new());
+    keep_bidding(&mut stage, ms(200))?;
+    stage.take_letters();
+    for user in users.into_iter().cycle().take(2_000) {
+        bids.push(send_bid(&mut stage, user, "a price"));
+        stage.run_for(us(250))?;
+    }
+    let count = stage.take_letters().iter().filter(|letter| letter.from == A || letter.to == A).count();
+    outcomes(&mut stage, bids)?;
+    let seq = stage.bid(A, "the last")?;
+    stage.run_for(ms(50))?;
+    expect(readers.iter().all(|reader| stage.reading(*reader).at == seq), "every reader is live")?;
+    println!("The leader has {count} messages with {gateways} gateways.");
+    Ok(count)
+}
+
+#[test]
+fn the_leaders_messages_do_not_grow_with_gateways_that_write_and_read() {
+    needs("gateway.busy_writes_use_a_member", "no more for 75", || {
+        let (few, many) = (leaders_messages(15)?, leaders_messages(75)?);
+        expect(many <= few + few / 10, "the leader has no more for 75 gateways than for 15")
+    });
+}
+
+#[test]
+fn the_leader_sends_no_more_copies_for_twelve_reading_nodes_than_for_three() {
+    holds(|| {
+        for nodes in [D..E, D..G, GATEWAYS] {
+            for (sites, most) in [(1, 2), (3, 2 + nodes.len().div_ceil(3) as u64)] {
+                let (mut stage, readers) = audience(Plan { sites, ..three_sites() }, nodes.clone())?;
+                large_bids(&mut stage, 20)?;
+                expect(copies_sent(&mut stage)? == most, "the leader serves only a site with no follower")?;
+                expect(is_live(&mut stage, &readers)?, "every reader is live")?;
+                stage.end()?;
+            }
+        }
+        Ok(())
+    });
+}
+
+/// Bids through each site's gateway, ten times a second.
+fn bid_everywhere(stage: &mut Stage, users: &[usize], span: Duration) -> Verdict {
+    (0..span.as_millis() / 100).try_for_each(|_| {
+        users.iter().for_each(|user| _ = send_bid(stage, *user, "a price"));
+        stage.run_for(ms(100))
+    })
+}
+
+#[test]
+fn the_lead_goes_to_the_shortest_path_and_then_stays() {
+    const SHORTEST: &str = "a member with the shortest path leads";
+    let script = || {
+        let mut plan = busy(Plan::calm(8, &[&[A, B, C, D, E]])).near(A, [F]).near(B, [C, G]).near(D, [E, 7]);
+        plan.tuning.repair.balance = true;
+        let mut stage = Stage::with(plan)?;
+        stage.tell("A is alone, 28 ms from B and C and 35 ms from D and E, which are 20 ms from B and C");
+        for (from, to) in stage.nodes().flat_map(|from| (0..8).map(move |to| (from, to))) {
+            let sites = [from, to].map(|node| stage.plan.site_of(node));
+            match (sites[0].min(sites[1]), sites[0].max(sites[1])) {
+                (A, B) => stage.slow_down(from, to, ms(14)),
+                (A, D) => stage.slow_down(from, to, us(17_500)),
+                (B, D) => stage.slow_down(from, to, ms(10)),
+                _ => {}
+            }
+        }
+        let users = [F, G, 7].map(|node| stage.via(node));
+        stage.run_for(ms(2_000))?;
+        stage.make_leader(root(), E)?;
+        for _ in 0..2 {
+            stage.tell("the lead falls to A, as it might in an election");
+            stage.make_leader(root(), A)?;
+            bid_everywhere(&mut stage, &users, ms(2_000))?;
+            expect(matches!(stage.leader(root()), Some(B | C)), SHORTEST)?;
+            let term = stage.term(B);
+            bid_everywhere(&mut stage, &users, ms(45_000))?;
+            expect(stage.term(B) == term, "the lead stays there")?;
+        }
+        stage.end()
+    };
+    needs("core.leaders_take_the_shortest_path", SHORTEST, script);
+    needs("core.jitter_moves_no_leader", "the lead stays there", script);
+}
