@@ -357,7 +357,10 @@ impl Gateway {
     ) -> bool {
         // Or a client could have another's key barred, by sending its write under the tag of a bad one.
         let is_sure = self.sessions.is_sure_of(call) || !rule("core.reused_tags_bar_no_key");
-        let was_asked = |open: &&mut Open| open.sent_to == Some(from) && open.committee == committee;
+        let was_asked = |open: &&mut Open| {
+            (open.sent_to == Some(from) || !rule("gateway.answers_come_from_the_asked"))
+                && open.committee == committee
+        };
         let Some(open) = self.sessions.get_mut(call).filter(was_asked) else { return false };
         let route = self.routes.of(committee);
         route.answered(from, cx.now);

@@ -36,6 +36,7 @@ impl Gateway {
     /// Takes the answer to a follow or a scout.
     pub(crate) fn on_grant(&mut self, from: (Prefix, PublicKey), mut reply: Reply, cx: Context<'_>) {
         if let Reply::Page { page, .. } = &reply
+            && self.routes.source_of(page.head.item.ns, cx) == Some(from.1)
             && let Some(crowd) = self.follows.crowds.get_mut(&page.head.item.ns)
         {
             crowd.relay.grant_at(page.head.item.size);
@@ -74,7 +75,8 @@ impl Gateway {
     /// Whether `from` is the member that this gateway follows the namespace at. If not, it is told to stop.
     fn is_source(&mut self, from: PublicKey, page: &Page, cx: Context<'_>) -> bool {
         let (ns, committee) = (page.head.item.ns, page.head.certificate.statement.committee);
-        let is_source = self.follows.has(ns) && self.routes.source_of(ns, cx) == Some(from);
+        let is_source = self.follows.has(ns)
+            && (self.routes.source_of(ns, cx) == Some(from) || !rule("gateway.pages_come_from_the_source"));
         if !is_source {
             self.out.tell_member(from, ToMember::Unfollow { committee, ns });
         } else if from != self.out.me {

@@ -79,10 +79,9 @@ impl Node {
     fn on_message(&mut self, from: PublicKey, message: Message) {
         let Self { host, gateway, committees, .. } = self;
         match message {
-            Message::Member(envelope, message) if envelope.from.node == from => {
-                committees.receive(envelope, message, host)
-            }
-            Message::Member(..) => {}
+            Message::Member(envelope, _) | Message::Forward(envelope, _)
+                if envelope.from.node != from && keelway_marks::rule("core.envelopes_name_their_sender") => {}
+            Message::Member(envelope, message) => committees.receive(envelope, message, host),
             Message::Chain(handovers) => _ = host.learn_from(from, &handovers),
             Message::ChainAfter(committee, known) => {
                 host.out.send(from, Message::ChainPart(committee, known, host.chain_after(&committee, known)))
@@ -99,10 +98,7 @@ impl Node {
             Message::Report(report) => host.reports.heard(from, report, host.now.elapsed),
             Message::ToMember(message) => self.on_gateway_message(from, message),
             Message::Gateway(message) => gateway.receive(from, message, host.context()),
-            Message::Forward(envelope, bundle) if envelope.from.node == from => {
-                self.on_forward(envelope, bundle)
-            }
-            Message::Forward(..) => {}
+            Message::Forward(envelope, bundle) => self.on_forward(envelope, bundle),
             Message::Declined { committee, gateway, session, tag, why } => {
                 let leader = committees.get(&committee).and_then(|replica| replica.raft.leader());
                 if leader.is_some_and(|leader| leader.node == from) {

@@ -46,6 +46,14 @@ impl Replica {
 
     pub(super) fn on_fetch(&mut self, from: Member, stamp: u64, token: u64, want: Want, host: &mut Host) {
         let fetch = Fetcher { envelope: self.envelope(from), stamp: self.stamp, token };
+        // This node may sit on a child that the asker has left. A child is the parent's until its birth is on record.
+        let may_copy = |ns| {
+            let owner = host.directory.owner(ns);
+            let is_anothers = self.committee.is_above(&owner.committee)
+                && self.is_past_birth_of(&owner.committee)
+                && !owner.everyone().any(|member| member.node == from.node);
+            self.committee.covers(ns) && !(is_anothers && rule("core.fetches_stay_in_their_committee"))
+        };
         let mut answer = |got| host.out.post(fetch.envelope, MemberMessage::Fetched { token, got });
         let stands = stamp == self.stamp || matches!(want, Want::Witness(_) | Want::Dropped(_));
         if !stands || !self.raft.config().is_member(from) || !host.reads.has_room() {
@@ -80,12 +88,10 @@ impl Replica {
                 let (ids, limit) = (from..=*self.committee.ids().end(), host.tuning.catch_up_namespaces);
                 Reading::List { fetch, ids, changed_since, limit }
             }
-            Want::Entries(spans) if spans.iter().all(|span| self.committee.covers(span.ns)) => {
+            Want::Entries(spans) if spans.iter().all(|span| may_copy(span.ns)) => {
                 Reading::Entries { fetch, spans, max_bytes: host.tuning.catch_up_bytes }
             }
-            Want::Remains(span, cursor) if self.committee.covers(span.ns) => {
-                Reading::Remains { fetch, span, cursor }
-            }
+            Want::Remains(span, cursor) if may_copy(span.ns) => Reading::Remains { fetch, span, cursor },
             _ => return answer(Got::Withdrawn),
         };
         // What is listed is in the index already, and the list must hold all that the offer covers.

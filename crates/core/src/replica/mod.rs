@@ -148,10 +148,11 @@ impl Replica {
         // A leader may have been removed since it was last heard, and must still be able to say so.
         let resigns = matches!(message, MemberMessage::Raft(keelway_raft::Message::Resign { .. }))
             && rule("core.removed_leaders_resign");
-        if !(self.knows(from, host) || (resigns && self.raft.leader() == Some(from))) {
+        let is_heard = self.knows(from, host) || (resigns && self.raft.leader() == Some(from));
+        if !is_heard && rule("core.strangers_are_not_heard") {
             return self.on_stranger(from, message, host);
         }
-        let is_leader = self.raft.leader() == Some(from);
+        let is_leader = self.raft.leader() == Some(from) || !rule("core.only_the_leader_is_obeyed");
         match message {
             MemberMessage::Raft(message) => {
                 self.step(from, message, host);
@@ -199,7 +200,7 @@ impl Replica {
             MemberMessage::Offer(offer) => self.on_offer(from, *offer, false, host),
             MemberMessage::BareOffer(offer) => self.on_offer(from, *offer, true, host),
             MemberMessage::Fetch { stamp, token, want } => self.on_fetch(from, stamp, token, want, host),
-            MemberMessage::Fetched { token, got } if self.awaits_dropped(token) => {
+            MemberMessage::Fetched { token, got } if self.awaits_dropped(from, token) => {
                 self.on_dropped(from, got, host)
             }
             MemberMessage::Fetched { token, got } => self.on_fetched(from, token, got, host),

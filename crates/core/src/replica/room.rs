@@ -23,8 +23,8 @@ pub(super) struct Room {
     refused: Option<(Index, Duration)>,
     /// Whether the committee has committed entries that this member had no room for.
     is_left_behind: bool,
-    /// The token of the question about dropped entries that is out.
-    asked: Option<u64>,
+    /// The question about dropped entries that is out: whom it went to, and its token.
+    asked: Option<(Member, u64)>,
     /// When the next round of those questions may begin.
     ask_at: Duration,
 }
@@ -97,13 +97,14 @@ impl Replica {
 
     fn ask_what_is_dropped(&mut self, member: Member, from: NsId, host: &mut Host) {
         let token = host.out.token();
-        (self.room.asked, self.room.ask_at) = (Some(token), host.now.elapsed + host.tuning.retain_every);
+        (self.room.asked, self.room.ask_at) =
+            (Some((member, token)), host.now.elapsed + host.tuning.retain_every);
         host.out
             .post(self.envelope(member), MemberMessage::Fetch { stamp: 0, token, want: Want::Dropped(from) });
     }
 
-    pub(super) fn awaits_dropped(&self, token: u64) -> bool {
-        self.room.asked == Some(token)
+    pub(super) fn awaits_dropped(&self, from: Member, token: u64) -> bool {
+        self.room.asked == Some((from, token))
     }
 
     /// The member is believed, as the source of a catch-up is about trimmed entries.

@@ -28,6 +28,7 @@ mod overload;
 mod promises;
 mod repair;
 mod restarts;
+mod senders;
 mod signatures;
 mod sleep;
 mod sources;
