@@ -5,8 +5,7 @@ use crate::dial::NodeUrl;
 use crate::driver::{Callback, Driver, Listener, Message, Status};
 use crate::options::{ConnectError, Options};
 use crate::reader::Reader;
-use crate::tally::Tally;
-use crate::writer::Writer;
+use crate::writer::{Writer, Writers};
 use bytes::Bytes;
 use futures::FutureExt;
 use keelway_format::wire::Location;
@@ -20,13 +19,11 @@ use keelway_protocol::{
     Written,
 };
 use std::pin::Pin;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll};
 use std::time::Duration;
 use tokio::sync::{mpsc, oneshot, watch};
-
-pub(crate) const POISONED: &str = "no holder of this lock panics";
 
 /// One connection to a network. Clones share it, and share one view that never goes backward.
 ///
@@ -46,7 +43,7 @@ struct Shared {
     trust: Trust,
     tuning: Tuning,
     last_id: AtomicU64,
-    writes: Arc<Mutex<Tally>>,
+    writers: Writers,
 }
 
 /// A write that is under way.
@@ -95,8 +92,8 @@ impl Client {
         options.urls.iter().try_for_each(|url| NodeUrl::parse(url).map(drop))?;
         let (trust, tuning, timeout) = (options.trust.clone(), options.tuning, options.timeout);
         let (messages, status) = Driver::spawn(options);
-        let (last_id, writes) = Default::default();
-        Ok(Self { shared: Arc::new(Shared { messages, status, trust, tuning, last_id, writes }), timeout })
+        let (last_id, writers) = Default::default();
+        Ok(Self { shared: Arc::new(Shared { messages, status, trust, tuning, last_id, writers }), timeout })
     }
 
     /// Waits, within the time-out, until a node is connected.
@@ -114,7 +111,11 @@ impl Client {
 
     /// Waits until every write that was made before this call, through any clone or writer, has its outcome.
     pub fn flush(&self) -> impl Future<Output = ()> + Send + use<> {
-        self.shared.writes.lock().expect(POISONED).flush()
+        let (waiter, flushed) = oneshot::channel();
+        // The connection's task does not know of the writes that wait in a writer.
+        let writers = self.shared.writers.flush();
+        drop(self.shared.messages.send(Message::Flush(waiter)));
+        futures::future::join(writers, flushed).map(drop)
     }
 
     /// Ends the connection now, for all clones. Open writes are `Unknown`, with the bytes that may have been
@@ -182,6 +183,10 @@ impl Client {
         self.command(self.id(), Command::UseTicket(ticket.into()), None);
     }
 
+    pub(crate) fn writers(&self) -> &Writers {
+        &self.shared.writers
+    }
+
     pub(crate) fn tuning(&self) -> &Tuning {
         &self.shared.tuning
     }
@@ -203,16 +208,6 @@ impl Client {
         listener: Option<Listener>,
     ) -> Option<Message> {
         self.shared.messages.send(Message::Command(id, command.into(), listener)).err().map(|error| error.0)
-    }
-
-    /// Makes [`Client::flush`] wait until `done` has run.
-    pub(crate) fn counted<F: FnOnce(Written)>(&self, done: F) -> impl FnOnce(Written) + use<F> {
-        let writes = self.shared.writes.clone();
-        let number = writes.lock().expect(POISONED).open();
-        move |written| {
-            done(written);
-            writes.lock().expect(POISONED).settle(number);
-        }
     }
 }
 
@@ -292,7 +287,7 @@ impl Client {
     }
 
     fn start_write(&self, command: Command, done: impl FnOnce(Written) + Send + 'static) {
-        self.command(self.id(), command, Some(Listener::Write(Callback::new(self.counted(done)))));
+        self.command(self.id(), command, Some(Listener::Write(Callback::new(done))));
     }
 }
 

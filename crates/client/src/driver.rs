@@ -6,6 +6,7 @@
 use crate::dial::Dialler;
 use crate::options::{ConnectError, Options};
 use crate::socket::Socket;
+use crate::tally::Tally;
 use keelway_format::{Certified, Head, NsId, Time};
 use keelway_protocol::{
     Answer, Batch, Command, Config, Conn, Cursor, Done, Doubt, Event, Fault, Id, Input, Now, Outcome, Output,
@@ -25,6 +26,8 @@ const CALLER_MESSAGES: usize = 1024;
 pub(crate) enum Message {
     Command(Id, Box<Command>, Option<Listener>),
     Time(NsId, oneshot::Sender<Option<Time>>),
+    /// The sender is dropped once every earlier write has its outcome.
+    Flush(oneshot::Sender<()>),
     Close,
 }
 
@@ -80,6 +83,9 @@ pub(crate) struct Driver {
     is_closed: bool,
     jobs: Option<(mpsc::UnboundedSender<Done>, mpsc::UnboundedReceiver<Done>)>,
     listeners: BTreeMap<Id, Listener>,
+    /// The open writes, each with its number in the tally.
+    writes: BTreeMap<Id, (Callback, u64)>,
+    tally: Tally,
     status: watch::Sender<Status>,
     /// The URLs not yet found to be of another network or version.
     hopes: Vec<String>,
@@ -108,6 +114,8 @@ impl Driver {
             is_closed: false,
             jobs: None,
             listeners: BTreeMap::new(),
+            writes: BTreeMap::new(),
+            tally: Tally::default(),
             status,
             timer: Box::pin(tokio::time::sleep(Duration::ZERO)),
             outputs: Vec::new(),
@@ -158,13 +166,15 @@ impl Driver {
 
     fn take_message(&mut self, now: Now, message: Message) {
         match message {
+            Message::Flush(waiter) => self.tally.flush(waiter),
             _ if self.is_closed => {}
             Message::Close => self.is_closed = true,
             Message::Command(id, command, listener) => {
-                if let Some(listener) = listener {
-                    self.listeners.insert(id, listener);
-                } else if matches!(*command, Command::Cancel) {
-                    self.listeners.remove(&id);
+                match listener {
+                    Some(Listener::Write(done)) => drop(self.writes.insert(id, (done, self.tally.open()))),
+                    Some(listener) => drop(self.listeners.insert(id, listener)),
+                    None if matches!(*command, Command::Cancel) => drop(self.listeners.remove(&id)),
+                    None => {}
                 }
                 self.machine.handle(now, Input::Command(id, *command));
             }
@@ -245,8 +255,9 @@ impl Driver {
                     .send_replace(Status::Down(ConnectError::Failed { url, why }, self.hopes.is_empty()));
             }
             Event::Written(id, written) => {
-                if let Some(Listener::Write(mut done)) = self.listeners.remove(&id) {
+                if let Some((mut done, number)) = self.writes.remove(&id) {
                     done.call(written);
+                    self.tally.settle(number);
                 }
             }
             Event::Answered(id, answer) => {
@@ -294,7 +305,7 @@ impl Future for Driver {
             return Poll::Ready(());
         }
         let again = more | self.run_machine(cx, now) | self.set_timer(cx);
-        if self.messages.is_none() && self.listeners.is_empty() {
+        if self.messages.is_none() && self.listeners.is_empty() && self.writes.is_empty() {
             return Poll::Ready(());
         } else if again {
             cx.waker().wake_by_ref();

@@ -1,6 +1,5 @@
 //! Which writes still lack an outcome, for those who wait until all earlier ones have one.
 
-use futures::FutureExt;
 use std::collections::VecDeque;
 use tokio::sync::oneshot;
 
@@ -29,12 +28,10 @@ impl Tally {
         self.wake();
     }
 
-    /// Is ready once every write so far has its outcome.
-    pub fn flush(&mut self) -> impl Future<Output = ()> + Send + use<> {
-        let (sender, receiver) = oneshot::channel();
-        self.waiters.push_back((self.count(), sender));
+    /// Drops `waiter` once every write so far has its outcome.
+    pub fn flush(&mut self, waiter: oneshot::Sender<()>) {
+        self.waiters.push_back((self.count(), waiter));
         self.wake();
-        receiver.map(drop)
     }
 
     pub fn count(&self) -> u64 {

@@ -1,18 +1,20 @@
 //! The ordered writer.
 
-use crate::client::{Client, POISONED, Pending};
+use crate::client::{Client, Pending};
 use crate::driver::{Callback, Listener};
 use crate::tally::Tally;
 use crate::window::Window;
 use bytes::Bytes;
-use futures::future::{FutureExt, OptionFuture};
+use futures::future::{FutureExt, OptionFuture, join_all};
 use keelway_format::{Action, NsId, SecretKey};
 use keelway_protocol::{Command, Id, Outcome, Written};
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::fmt;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
+
+const POISONED: &str = "no holder of this lock panics";
 
 /// Writes one key's entries to one namespace, many at a time and in the order of the calls.
 ///
@@ -22,6 +24,10 @@ use tokio::time::Instant;
 /// A call takes its write at once. The future that it returns only waits for room, so that the caller
 /// does not run ahead of the link. Dropping that future, or the writer, cancels nothing.
 pub struct Writer(Arc<Shared>);
+
+/// A client's writers that are in use, or still have open writes.
+#[derive(Debug, Default)]
+pub(crate) struct Writers(Mutex<BTreeMap<Id, Weak<Shared>>>);
 
 struct Shared {
     client: Client,
@@ -51,7 +57,9 @@ impl Writer {
     pub(crate) fn open(client: Client, ns: NsId, key: &SecretKey) -> Self {
         let id = client.id();
         client.command(id, Command::OpenWriter { ns, key: Arc::new(key.clone()) }, None);
-        Self(Arc::new(Shared { client, id, state: Mutex::default() }))
+        let shared = Arc::new(Shared { client, id, state: Mutex::default() });
+        shared.client.writers().all().insert(id, Arc::downgrade(&shared));
+        Self(shared)
     }
 
     /// Takes the write. Awaiting it waits for room in the window, not for the outcome.
@@ -63,7 +71,7 @@ impl Writer {
     /// created with [`Client::create`], before its writer starts.
     pub fn append(&self, action: Action) -> impl Future<Output = Pending> + Send + use<> {
         let (pending, done) = Pending::new();
-        self.take(action, Box::new(self.0.client.counted(done))).map(|()| pending)
+        self.take(action, Box::new(done)).map(|()| pending)
     }
 
     /// As [`Writer::append`]. `done` runs once, on the connection's task, and must not block.
@@ -72,14 +80,16 @@ impl Writer {
     where
         F: FnOnce(Written) + Send + 'static,
     {
-        self.take(action, Box::new(self.0.client.counted(done)))
+        self.take(action, Box::new(done))
     }
 
     /// Waits until every write before this call has its outcome, and gives the first that is not `Saved`.
     pub fn flush(&self) -> impl Future<Output = Result<(), Outcome>> + Send + use<> {
         let (shared, mut state) = (self.0.clone(), self.0.state());
         let count = state.tally.count();
-        state.tally.flush().map(move |()| {
+        let (waiter, flushed) = oneshot::channel();
+        state.tally.flush(waiter);
+        flushed.map(move |_| {
             let failure = shared.state().failure.filter(|(number, _)| *number < count);
             failure.map_or(Ok(()), |(_, outcome)| Err(outcome))
         })
@@ -101,6 +111,17 @@ impl Writer {
         state.waiting.push_back(Waiting { action, number, done, _caller: caller });
         self.0.start_waiting(state);
         OptionFuture::from(room).map(drop)
+    }
+}
+
+impl Writers {
+    pub fn flush(&self) -> impl Future<Output = ()> + Send + use<> {
+        let writers: Vec<Writer> = self.all().values().filter_map(Weak::upgrade).map(Writer).collect();
+        join_all(writers.iter().map(Writer::flush)).map(drop)
+    }
+
+    fn all(&self) -> MutexGuard<'_, BTreeMap<Id, Weak<Shared>>> {
+        self.0.lock().expect(POISONED)
     }
 }
 
@@ -153,6 +174,7 @@ impl Shared {
 
 impl Drop for Shared {
     fn drop(&mut self) {
+        self.client.writers().all().remove(&self.id);
         self.client.command(self.id, Command::Cancel, None);
     }
 }

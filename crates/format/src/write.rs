@@ -157,8 +157,15 @@ impl Body {
     }
 
     pub fn sign(self, key: &SecretKey) -> Write {
-        let signature = key.sign(Purpose::Write, &self.digest(Author::Key(key.public())));
-        Write { body: self, signers: Signers::Key(key.public(), signature) }
+        self.sign_and_hash(key).0
+    }
+
+    /// The signed write and its [`Write::hash`], for the cost of hashing the payload once.
+    pub fn sign_and_hash(self, key: &SecretKey) -> (Write, Hash) {
+        let digest = self.digest(Author::Key(key.public()));
+        let signers = Signers::Key(key.public(), key.sign(Purpose::Write, &digest));
+        let hash = Hash::of(Domain::Write, &(digest, &signers));
+        (Write { body: self, signers }, hash)
     }
 
     /// One owner's share of an m-of-n write. [`Body::with_shares`] joins the shares.

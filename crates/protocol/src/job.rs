@@ -55,8 +55,7 @@ impl Job {
 
     pub fn run(self) -> Done {
         let sign = |(tag, key, body): (Tag, Arc<SecretKey>, Body)| {
-            let write = body.sign(&key);
-            let hash = write.hash();
+            let (write, hash) = body.sign_and_hash(&key);
             (tag, write, hash)
         };
         Done(match self.0 {

@@ -56,6 +56,10 @@ async fn the_order_is_that_of_the_calls_however_their_futures_are_treated() {
     drop(writer);
     client.flush().await;
     assert_eq!(net.prefix(&client, ns).await, 400);
+
+    let last = client.write(ns, &net.owner, payload(400));
+    client.flush().await;
+    assert_eq!(last.now_or_never().map(|written| written.saved()), Some(Ok(402)));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
