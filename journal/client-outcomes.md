@@ -4,6 +4,8 @@
 An application that hears "refused" bids again, so a false refusal doubles a bid. The client cannot trust its
 gateway, its own clock or the gateway's clock, and it has to keep an order while it retries.
 
+[What a client believes](what-a-client-believes.md) later tightened the bound on a node's time, and found the rule for writes behind a refused one to be wrong.
+
 ## Whose clock sets a deadline
 The first plan was the gateway's, from its greeting, with corrections from `Expired` and `DeadlineTooFar`. Working
 through it showed that the two errors are not alike.
