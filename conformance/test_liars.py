@@ -9,9 +9,10 @@ from gateways import Liar
 from rig import ALICE, Connect, Network, fate
 
 YEAR_MS = 365 * 86_400_000
-LIES = 5
 # The first bytes of messages, as docs/formats.md numbers them.
-HELLO, QUERY, DECLINED, TOKEN_TIME = b"\0", b"\1", b"\3", b"\5"
+WRITE, QUERY = b"\0", b"\1"
+HELLO, DECLINED = b"\0", b"\3"
+UNAVAILABLE, TOKEN_TIME = b"\3", b"\5"
 
 
 def now_ms() -> int:
@@ -41,7 +42,7 @@ def test_no_token_is_signed_for_a_date_that_a_gateway_names(network: Network, co
 
     def answer(message: bytes) -> bytes | None:
         # After its kind come a query's tag, namespace and token, and in that the key and the expiry.
-        if not message.startswith(QUERY) or not message[41] or len(expiries) > LIES:
+        if not message.startswith(QUERY) or not message[41]:
             return None
         expiries.append(int.from_bytes(message[75:83], "little"))
         return DECLINED + message[1:9] + TOKEN_TIME + u64(now_ms() + YEAR_MS)
@@ -63,3 +64,11 @@ def test_a_false_greeting_does_not_move_a_deadline(network: Network, connect: Co
     written = client.write(client.create(), b"bid")
     assert fate(written) == 2
     assert int(written["id"].removeprefix("auto-")[:16], 16) <= now_ms() + 35_000
+
+
+def test_a_gateway_that_only_declines_is_left(network: Network, connect: Connect) -> None:
+    def answer(message: bytes) -> bytes | None:
+        return DECLINED + message[1:9] + UNAVAILABLE if message.startswith(WRITE) else None
+
+    client = connect([Liar(network.urls[0], answer=answer).url, network.urls[1]])
+    assert fate(client.write(client.create(), b"bid")) == 2

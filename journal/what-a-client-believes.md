@@ -34,13 +34,14 @@ That leaves a reader whose own clock is an hour slow, who needs a certified time
 
 | Source | Why not, or why |
 |---|---|
-| The namespace's head or policy | Both need the token |
 | The roster's head | It can be replayed, and its committee may be down |
-| A write that has already expired | It comes from the right committee, but a reader would have to sign writes |
-| The head of a random neighbouring ID (built) | It needs no token, and no old answer fits it |
+| A write that has already expired | A deleted namespace refuses it before it looks at the deadline |
+| The head of a random neighbouring ID (built for `time()`) | It needs no token, and no old answer fits it |
+| The namespace's policy from past its end, which nodes now give without a token (built for tokens) | It comes from the right committee. A replay can only make a token too early |
 
-A namespace with its own committee gets its parent's time that way. Seed 502 of the simulator failed on it: a brief jump of all clocks had left one committee's log a year ahead of its parent's.
-That cause went with [agreed time](agreed-time.md). A committee whose majority stays over ten minutes ahead of both its parent and the reader now gets no token, which is the safe side.
+The neighbour first served for tokens too, which was wrong. A namespace with its own committee gets its parent's time that way, and simulated runs in which
+the two were a year apart (seeds 69, 502 and 4577 at the time) never got a token that worked. The head shows a stranger nothing that was secret: `Locate` gives the size,
+the policy is public, and the root covers signatures, so it confirms no guess at a payload.
 
 A greeting that waited in a paused process set the time back for good. A greeting now gives a range, as wide as its round trip, and the local clock is moved only as far as that range.
 

@@ -87,6 +87,7 @@ impl Stream for Reader {
                 place.advance(page, entry.seq);
                 return Poll::Ready(Some(Ok(entry)));
             }
+            *rest = None;
             let Some(batch) = ready!(feed.poll_batch(cx)?) else { return Poll::Ready(None) };
             *rest = Some((batch.entries.into_iter(), batch.page));
         }

@@ -71,6 +71,10 @@ pub enum Query {
 }
 
 impl Query {
+    /// Asks for a head and no entries, and needs no token. A reader whose tokens do not fit the committee's
+    /// time learns that time from it. The number is the largest that JavaScript holds exactly.
+    pub const TIME: Self = Self::Policy { from: (1 << 53) - 1 };
+
     /// Whether a [`Reply::Located`] answers it.
     pub fn locates(&self) -> bool {
         matches!(self, Self::Locate | Self::LocateAfter(_))

@@ -153,7 +153,7 @@ impl Client {
         self.parked_bytes = 0;
         for tag in self.reads.queries.calls.tags() {
             let Some(call) = self.reads.queries.calls.get_mut(tag) else { continue };
-            if let Asker::Charters(_) | Asker::Dialler = call.what.asker {
+            if let Asker::Charters(_) | Asker::Dialler | Asker::Clock(_) = call.what.asker {
                 self.reads.queries.calls.remove(tag);
             } else if let Query::Policy { from } = &mut call.what.query {
                 // The pages so far are unproved, and may be why the node was left.
@@ -192,7 +192,7 @@ impl Client {
                     Question::Head => about(HEAD),
                     Question::Policy => about(Query::Policy { from: 1 }),
                     Question::Locate => about(Query::Locate),
-                    Question::Time => Open::time(Asker::Caller(id), ns, link),
+                    Question::Time => Open::fresh_time(Asker::Caller(id), ns, link),
                 };
                 let give_up = link.after(timeout);
                 self.reads.queries.ask(link, open, give_up);
@@ -345,6 +345,13 @@ impl Client {
 
     fn policy_page(&mut self, tag: Tag, page: &PolicyPage) -> Result<(), Fault> {
         let Some(open) = self.reads.queries.expecting(tag) else { return Ok(()) };
+        if let Asker::Clock(committee) = open.asker {
+            // An old head may be replayed, which only leaves the tokens too early.
+            page.head.check_inclusion().map_err(Fault::lie)?;
+            self.link.clock.certify(self.link.now, committee, page.head.item.time);
+            self.reads.queries.calls.remove(tag);
+            return Ok(());
+        }
         let (Asker::Caller(id), Query::Policy { .. }) = (open.asker, open.query) else {
             return Err(Fault::lie("it answered another question"));
         };

@@ -55,7 +55,10 @@ impl Place {
     /// The consumer has had entry `seq` of a page that a read delivered.
     pub fn advance(&mut self, page: &Arc<Page>, seq: Seq) {
         self.cursor.seq = seq;
-        if !self.page.as_ref().is_some_and(|held| Arc::ptr_eq(held, page)) {
+        if seq == page.head.item.size {
+            // A reader that has caught up may now be idle for long, and needs no page for its root.
+            (self.cursor.root, self.page, self.walk) = (Some(page.head.item.root), None, None);
+        } else if !self.page.as_ref().is_some_and(|held| Arc::ptr_eq(held, page)) {
             (self.page, self.walk) = (Some(page.clone()), None);
         }
     }

@@ -61,7 +61,7 @@ impl Open {
 
     /// Asks for the head of a random neighbour of `ns`. It needs no token, and no earlier answer fits it, so
     /// the time in it is both certified and fresh.
-    pub fn time(asker: Asker, mut ns: NsId, link: &mut Link) -> Self {
+    pub fn fresh_time(asker: Asker, mut ns: NsId, link: &mut Link) -> Self {
         ns.0[16..24].copy_from_slice(&link.random().to_le_bytes());
         ns.0[24..].copy_from_slice(&link.random().to_le_bytes());
         Self::new(asker, ns, HEAD, Access::Public)
@@ -185,7 +185,10 @@ impl Queries {
         link.clock.correct_tokens(link.now, committee, time);
         let is_asking = self.time_query.is_some_and(|tag| self.calls.get(tag).is_some());
         if time > link.clock.latest(link.now, ns) && !is_asking {
-            let (open, give_up) = (Open::time(Asker::Clock(committee), ns, link), link.after(TIME_WITHIN));
+            let (open, give_up) = (
+                Open::new(Asker::Clock(committee), ns, Query::TIME, Access::Public),
+                link.after(TIME_WITHIN),
+            );
             self.time_query = Some(self.ask(link, open, give_up));
         }
     }

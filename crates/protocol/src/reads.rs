@@ -309,10 +309,6 @@ impl Reads {
                 self.queries.calls.remove(tag);
                 link.emit(Event::Answered(id, fork.map(|()| Answer::Head(opened.page.head.clone()))));
             }
-            (Some(Asker::Clock(committee)), _) => {
-                self.queries.calls.remove(tag);
-                link.clock.certify(link.now, committee, opened.page.head.item.time);
-            }
             _ => {}
         }
         Ok(())

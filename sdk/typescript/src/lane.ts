@@ -49,6 +49,8 @@ export interface OpenWrite {
   hasLeft: boolean;
   /** Present while the node owes an answer. */
   sentAt: number | undefined;
+  /** Since when this node has been turning it away. */
+  declinedAt?: number | undefined;
   doubt: Doubt;
 }
 

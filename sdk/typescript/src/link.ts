@@ -101,6 +101,15 @@ export class Link {
     this.current.connection.target.failures = this.stalls = 0;
   }
 
+  /**
+   * Since when a request that was just turned away is held against the node. One that is only told to wait
+   * its turn is not held against a node that has served others meanwhile.
+   */
+  declinedSince(earlier: number | undefined, waitsItsTurn: boolean): number {
+    const since = earlier ?? performance.now();
+    return waitsItsTurn ? Math.max(since, this.current?.watch.progressAt ?? since) : since;
+  }
+
   /** Leaves the node of that epoch for something false that it sent. */
   blame(error: unknown, epoch = this.epoch): void {
     if (epoch !== this.epoch || !this.current) return;

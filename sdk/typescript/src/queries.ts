@@ -25,6 +25,8 @@ const AUDIT_EVERY_MS = 60_000;
 /** A head below what was seen is one node's fault until this many have shown it, or all, and at least twice. */
 const SHORT_HEADS = 3;
 const PROBE_WITHIN_MS = 10_000;
+/** Asks for a head and no entries, and needs no token. */
+const TIME = { kind: "policy", from: Number.MAX_SAFE_INTEGER } as const;
 
 /** The right to read. With neither, only a public namespace can be. */
 export interface Access {
@@ -71,6 +73,8 @@ interface OpenQuery {
   shortHeads: number;
   /** By `performance.now()`, while the node owes an answer. */
   sentAt?: number | undefined;
+  /** Since when this node has been turning it away. */
+  declinedAt?: number | undefined;
   /** For a follow: whether this node has accepted it, and when it last brought something. */
   isGranted?: boolean;
   /** For a follow: whether a node's word that the namespace is absent is being checked. */
@@ -143,12 +147,24 @@ export class Queries {
    */
   probe(ns: string): Promise<void> {
     const nearby = ns.slice(0, 32) + bytesToHex(randomBytes(16));
-    const committee = this.link.directory.committee(nearby);
+    return this.learnTime(nearby, async () => {
+      return (await this.inquire(nearby, { kind: "read", from: 1, limit: 0 }, PROBE_WITHIN_MS))?.head.time;
+    });
+  }
+
+  /** Learns a certified time from the very committee that judges tokens for `ns`. A replay only makes them early. */
+  private probeForTokens(ns: string): Promise<void> {
+    return this.learnTime(ns, async () => (await this.inquire(ns, TIME, PROBE_WITHIN_MS))?.head.item.time);
+  }
+
+  /** Asks, unless that committee is being asked already. */
+  private learnTime(ns: string, ask: () => Promise<number | undefined>): Promise<void> {
+    const committee = this.link.directory.committee(ns);
     let probing = this.probes.get(committee);
     if (!probing) {
-      probing = this.inquire(nearby, { kind: "read", from: 1, limit: 0 }, PROBE_WITHIN_MS).then((page) => {
+      probing = ask().then((time) => {
         this.probes.delete(committee);
-        if (page) this.clock.certify(this.link.directory.committee(nearby), page.head.time);
+        if (time !== undefined) this.clock.certify(this.link.directory.committee(ns), time);
       });
       this.probes.set(committee, probing);
     }
@@ -163,7 +179,7 @@ export class Queries {
     this.audited = undefined;
     for (const open of this.open.values()) {
       clearTimeout(open.timer);
-      [open.sentAt, open.floor, open.isGranted] = [undefined, undefined, false];
+      [open.sentAt, open.declinedAt, open.floor, open.isGranted] = [undefined, undefined, undefined, false];
     }
   }
 
@@ -180,6 +196,7 @@ export class Queries {
       }
       if (open.giveUpAt <= now) this.end(open, new ReadError(open.doubt, question.ns));
       else if (sentAt !== undefined && !question.isBackground) owed.query(sentAt, isPage(question.query));
+      if (!question.isBackground) owed.declined(open.declinedAt);
       if (open.isGranted && open.heardAt < (quietest?.heardAt ?? now - AUDIT_EVERY_MS)) quietest = open;
     }
     if (quietest && now >= this.auditAt) {
@@ -272,6 +289,8 @@ export class Queries {
     if (!open) return;
     const { ns, query, access } = open.question;
     const end = (code: ReadError["code"], values = {}) => this.end(open, new ReadError(code, ns, values));
+    const isAwaited = why.kind === "not_yet" && open.question.mayWait;
+    open.declinedAt = isAwaited ? undefined : this.link.declinedSince(open.declinedAt, why.kind === "busy");
     if (why.kind === "busy") return this.retry(open, "busy", why.retryMs);
     if (why.kind === "unavailable" || why.kind === "not_yet") {
       if (why.kind === "not_yet" && query.kind === "follow") this.checkAbsence(open);
@@ -285,7 +304,7 @@ export class Queries {
     if (why.kind !== "token_time") return end("not_reader");
     if (access.token || !access.key) return end("token_expired");
     this.clock.say(this.link.directory.committee(ns), why.now);
-    if (this.clock.doubts(ns, why.now)) void this.probe(ns);
+    if (this.clock.doubts(ns, why.now)) void this.probeForTokens(ns);
     this.retry(open, "timeout");
   }
 
@@ -340,7 +359,7 @@ export class Queries {
   }
 
   private settle(open: OpenQuery, answer: Answers[keyof Answers]): void {
-    open.sentAt = undefined;
+    open.sentAt = open.declinedAt = undefined;
     if (open.question.query.kind === "follow") {
       Object.assign(open, {
         isGranted: true,

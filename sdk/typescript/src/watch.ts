@@ -37,6 +37,11 @@ export class Owed {
     this.hasPage ||= isPage;
   }
 
+  /** A node that only turns a request away has not answered it. */
+  declined(since: number | undefined): void {
+    if (since !== undefined) this.add(since, false);
+  }
+
   private add(sentAt: number, isBulk: boolean): void {
     this.since = Math.min(this.since, sentAt);
     if (isBulk) this.bulkSince = Math.min(this.bulkSince, sentAt);

@@ -86,7 +86,7 @@ export class Writes {
   }
 
   disconnected(): void {
-    for (const write of this.open.values()) write.sentAt = undefined;
+    for (const write of this.open.values()) write.sentAt = write.declinedAt = undefined;
     for (const lane of this.lanes) lane.rewind();
   }
 
@@ -96,6 +96,7 @@ export class Writes {
     for (const write of this.open.values()) {
       if (write.giveUpAt <= now) this.finish(write, { outcome: "unknown", reason: write.doubt });
       else if (write.sentAt !== undefined) owed.write(write.sentAt, write.signed!.bytes.length);
+      owed.declined(write.declinedAt);
     }
   }
 
@@ -147,6 +148,7 @@ export class Writes {
   async declined(tag: number, decline: Decline): Promise<void> {
     const write = this.open.get(tag);
     if (write?.sentAt === undefined) return;
+    write.declinedAt = this.link.declinedSince(write.declinedAt, decline.kind !== "unavailable");
     switch (decline.kind) {
       case "invalid": {
         const why = await flaw(write.signed!.bytes, this.link.network);

@@ -69,10 +69,7 @@ const ops: Record<string, (call: Call) => unknown> = {
   async flush() {
     writer = undefined;
     const all = await Promise.all(pending.splice(0));
-    return {
-      seqs: all.map((written) => (written.outcome === "saved" ? written.seq : null)),
-      outcomes: all.map(({ outcome }) => outcome),
-    };
+    return { seqs: all.map((written) => (written.outcome === "saved" ? written.seq : null)) };
   },
   policy: async (call: Call) => ({ kinds: (await client.policy(call.ns, call)).map(({ kind }) => kind) }),
   async open(call: Call) {

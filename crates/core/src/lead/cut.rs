@@ -314,7 +314,10 @@ fn permit(question: &Question, is_nodes_own: bool, tip: &Tip, floor: Seq, now: T
             Ok(())
         };
     };
-    if question.query.locates() || (is_nodes_own && matches!(question.query, Query::Policy { .. })) {
+    if question.query.locates()
+        || question.query == Query::TIME
+        || (is_nodes_own && matches!(question.query, Query::Policy { .. }))
+    {
         return Ok(());
     }
     let is_current = |expires: Time| now <= expires && expires <= now.plus_ms(limits::TOKEN_AHEAD_MS);

@@ -128,7 +128,7 @@ impl Committee {
             _ if token.is_some_and(|token| !in_time.contains(&token.expires)) => {
                 Reply::Declined { tag, why: Decline::TokenTime { now: self.time } }
             }
-            _ if policy.is_some_and(|policy| !policy.may_read(reader.as_ref())) => {
+            _ if query != Query::TIME && policy.is_some_and(|policy| !policy.may_read(reader.as_ref())) => {
                 Reply::Declined { tag, why: Decline::NotReader }
             }
             Query::Read { from, limit: 1.. } if let Some(floor) = floor.filter(|floor| from < *floor) => {

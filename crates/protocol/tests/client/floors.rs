@@ -128,3 +128,16 @@ fn a_follow_believes_only_a_head_that_its_namespace_is_absent() {
     let id = world.read(Read::new(absent.ns).start(Start::After(absent)).follow().wait());
     assert_eq!(world.ended(id), Some(Err(ReadError::Behind { size: 0, seen: 9 })));
 }
+
+#[test]
+fn a_place_at_the_head_has_its_root_and_keeps_no_page() {
+    let mut world = World::new(&["good"]);
+    world.others_write(4);
+    let (page, mut place) =
+        (world.committee.page(world.ns, 1, 7), Place::new(Cursor { ns: world.ns, seq: 0, root: None }));
+    (1..=5).for_each(|seq| place.advance(&page, seq));
+    assert_eq!(std::sync::Arc::strong_count(&page), 1);
+    world.others_write(2);
+    let id = world.read(world.all().start(Start::After(place.cursor())));
+    assert_eq!((place.cursor().root.is_some(), &world.entries(id)[..]), (true, &world.log()[5..]));
+}

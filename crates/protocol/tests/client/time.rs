@@ -98,3 +98,32 @@ fn a_closing_time_in_seconds_is_never_signed() {
     );
     assert_eq!(world.outcome(close_at(Time(now.0 - 60_000))), Outcome::Saved(2));
 }
+
+#[test]
+fn a_later_token_rests_on_a_head_of_the_namespace_itself() {
+    let mut world = World::new(&["bad"]);
+    // A namespace with a committee of its own does not share its neighbours' time.
+    let (ns, parent) = (world.ns, world.committee.clone());
+    world.log_time = world.log_time.plus_ms(YEAR_MS);
+    world.intercept = Box::new(move |request| match *request {
+        Request::Query { tag, ns: other, token, query } if other != ns => {
+            Some(vec![parent.answer(tag, other, token, query)])
+        }
+        _ => None,
+    });
+    let id = world.read(world.all());
+    assert_eq!((&world.entries(id)[..], world.faults()), (world.log(), vec![]));
+}
+
+#[test]
+fn a_question_about_the_time_survives_a_lost_connection() {
+    for steps in 1..12 {
+        let mut world = World::new(&["one", "other"]);
+        world.log_time = world.log_time.plus_ms(YEAR_MS);
+        let id = world.command(Command::Read(world.all()));
+        world.run_for(Duration::from_millis(steps));
+        world.cut_connection();
+        world.run();
+        assert_eq!((&world.entries(id)[..], world.faults().len()), (world.log(), 1));
+    }
+}
