@@ -27,7 +27,7 @@ Scripts are named `trap_NN_…`, and the last column says where they are:
 | 7 | A gateway answers "refused" and forwards the write anyway. Or it gets other bytes refused, shows that refusal, and forwards the original. | `client-checks-invalid`, `client-checks-receipts` | A refused write is in the log | sim |
 | 8 | One m-of-n change is signed by {A, B} and again by {B, C}, and applies twice. | `owners-are-one-author` | It gets two numbers | sim |
 | 9 | An invitation from a revoked inviter is redeemed. A revoked key returns with a fresh invitation. | `issuer-unrevoked`, `revocation-is-for-ever` | An unauthorized entry | sim |
-| 10 | A majority starts with clocks a year ahead, an entry commits, and the clocks are corrected. The committee must go on. | `core.clock_judges_only_rises`, `core.log_time_runs_on` | Each leader is deposed in turn; deadlines stop passing | sim |
+| 10 | A majority starts with clocks a year ahead, an entry commits, and the clocks are corrected. The committee must go on. | `core.clock_judges_only_rises`, `core.log_time_runs_on` | Each leader is deposed in turn, and no write is saved; deadlines stop passing | sim |
 
 ## Certificates
 
@@ -52,7 +52,7 @@ Scripts are named `trap_NN_…`, and the last column says where they are:
 | 22 | **M.** Excusing lost or retired members from "every member" forks. {A, B, C} moves to {B, D, E} while C is cut off, A is wiped, and B is restored to before the move: B and C excuse A. Undirected runs miss it. So does a retired member that is alive but cut off. | `raft.lost_members_count` | A receipt is lost | sim, raft |
 | 23 | **M.** A and B commit. B restarts, leaves its not yet rechecked tail out of a vote, and elects C. | `raft.vote_counts_unchecked_tail` | A receipt is lost | sim, raft |
 | 24 | **M.** If commits count only signatures, nobody can rejoin after a power cut. | `raft.every_member_is_a_quorum` | No progress | sim, raft |
-| 25 | A disk is copied to another host and runs there. Then the old copy is started on the first host, where its note still matches. | `raft.latest_rejoin_only`, `raft.no_other_start_since` | Raft loses an entry; whole nodes deadlock | sim, raft |
+| 25 | A disk is copied to another host and runs there. Then the old copy is started on the first host, where its note still matches. | `raft.latest_rejoin_only`, `raft.no_other_start_since`, and either of `core.signers_apply_the_gate` and `core.assemblers_apply_the_gate` | Raft loses an entry; whole nodes deadlock; the old copy and a deposed leader make a receipt that forks | sim, raft |
 
 ## Moves and idleness
 
@@ -81,6 +81,30 @@ These are in `crates/sim/tests/traps/promises.rs`.
 
 The other files in that folder hold scripts of the same form for self-repair, overload, relay trees and what [random runs](simulator.md) found.
 
+## Members that face gateways
+
+| File | Promise | Rule | Without it |
+|---|---|---|---|
+| `assemblers.rs` | A signature leaves only once its batch is flushed | `core.signatures_wait_for_the_flush` | A receipt leaves while the write is on too few disks |
+| | It leaves only in its batch's term | `core.signatures_end_with_their_term` | A late flush lets one out |
+| | A member serves only what it has checked | `core.followers_repeat_checks` | It passes on a faulty majority's batch |
+| | Followers need not hear each other | `core.leaders_send_certificates` | Their gateways get nothing |
+| `sources.rs` | A revoked reader gets nothing later, however stale its source | `feed.readers_end_in_the_stream`, `core.expelled_before_next_page`, `core.broken_links_are_told`, `gateway.grants_are_renewed_at_a_new_source` | A bare connection gets a later page |
+| | A live reader gets a dead leader's last batch | `core.dropped_requests_are_told` | It waits for the next write |
+| | A range waits for the index | `core.ranges_wait_for_the_index` | The read is turned away |
+| | Catch-up keeps its share beside readers | `core.catch_up_has_its_own_reads` | It waits behind every range |
+| `members.rs` | A member that lags, is silent, is unheard or hangs is left | `gateway.lagging_members_are_left`, `core.lag_counts_the_leader`, `gateway.silent_members_are_left`, `core.doubted_leaders_must_answer`, `core.hung_members_send_gateways_away` | Its gateways wait with it |
+| | A gateway that cannot reach the leader goes through a member | `core.doubt_ends` | Its writes wait |
+| | A lost bundle is asked again | `core.lost_manifests_reset_the_frontend` | Its clients must time out |
+| | Readers leave a leader whose link is full, and not one whose committee is slow | `core.strained_leaders_shed_readers`, `core.echoes_show_a_full_link` | Batches wait behind pages; gateways move for nothing |
+| `traffic.rs` | The leader's messages do not grow from 15 gateways to 75 | `gateway.busy_writes_use_a_member` | They double, and grow |
+| | The lead goes to the shortest path, and stays | `core.leaders_take_the_shortest_path`, `core.jitter_moves_no_leader` | It stays far away; it changes twice a second |
+| `credit.rs` | A gateway has the same credit after each of eight faults | `gateway.writes_need_credit` | It sends all that it has |
+| | A quiet neighbour and a revocation pass a flood | `gateway.quiet_namespaces_overdraw`, `core.revocation_goes_first` | They wait behind it |
+| | A follower bounds what it forwards | `core.forwarding_needs_credit` | Its link takes all that gateways send |
+
+[Scripts for members](scripts-for-members.md) says what these found and which promises are still open. [Senders](senders.md) covers messages from nodes that may not send them.
+
 ## What the scripts do not show
 
 - **Trap 15's script removes the whole gate.** The gate that only polls was never built, so the script plays that trap's story against no gate at all.
@@ -95,7 +119,10 @@ The other files in that folder hold scripts of the same form for self-repair, ov
   instead, Raft still needs both, so only `keelway-format`'s tests see that rule. A leader that answers alone (13) has no certificate to show. An old copy (25) closes its own gate once it is told of the later start, so
   the whole node deadlocks where Raft alone loses an entry.
 - **The rule of trap 12 is the only read path.** Removing it stops every read, not just the trap's.
-- **The second half of trap 30 cannot strand a reader,** because leaders serve them. It can strand a follower's index, which the Raft script checks.
+- **The second half of trap 30 cannot strand a reader,** because a follower that serves one learns of the commit from its own certificate. It can strand a follower's index, which the Raft script checks.
+- **A forwarded request is a second guard for the first half of trap 30,** and for the three rules by which a leader that has left says so: a node that no longer leads answers `Forward` with `Resign`.
+  The rules are still needed, since an idle committee forwards nothing. So their scripts demand an election that no request prompts.
+- **A fresh head has no rule to remove.** A follower has no way to answer a query but from the leader's manifest. Two scripts hold a stale follower to it.
 
 ## What writing the scripts found
 

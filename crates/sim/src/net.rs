@@ -5,7 +5,6 @@
 
 use crate::dice::ms;
 use crate::liar::Overheard;
-use crate::post::Kind;
 use crate::trace::say;
 use crate::world::{Event, World};
 use keelway_format::{NsId, Seq};
@@ -75,8 +74,7 @@ struct End {
     is_severed: bool,
 }
 
-/// Given a message's sender, its receiver and its bytes.
-type Tripwire = Box<dyn Fn(usize, usize, &[u8]) -> bool>;
+type Tripwire = Box<dyn Fn(&Overheard) -> bool>;
 
 #[derive(Default)]
 pub struct Net {
@@ -163,18 +161,7 @@ impl World {
 
     /// Until the next mending, a link is cut one way just before it would deliver such a message.
     pub fn cut_before(&mut self, is_it: impl Fn(&Overheard) -> bool + 'static) {
-        let trips =
-            move |from, to, bytes: &[u8]| Overheard::parse(from, to, bytes).is_some_and(|one| is_it(&one));
-        self.net.tripwires.push(Box::new(trips));
-    }
-
-    /// The same for one link, and any message of this kind.
-    pub fn cut_before_kind(&mut self, sender: usize, receiver: usize, kind: &str) {
-        let name = &Kind::named(kind).name;
-        let trips = move |from, to, bytes: &[u8]| {
-            (from, to) == (sender, receiver) && Kind::split(bytes).0.name == *name
-        };
-        self.net.tripwires.push(Box::new(trips));
+        self.net.tripwires.push(Box::new(is_it));
     }
 
     /// Delays all that `from` sends to `to` by so much more, until the links are mended.
@@ -266,7 +253,8 @@ impl World {
                 return self.after(due - self.now, Event::Arrive(socket));
             }
             if let (Party::Node(from), Party::Node(to), Packet::Bytes(bytes, _)) = (remote, party, packet)
-                && self.net.tripwires.iter().any(|trips| trips(from, to, bytes))
+                && (self.net.tripwires.iter())
+                    .any(|trips| Overheard::parse(from, to, bytes).is_some_and(|heard| trips(&heard)))
             {
                 self.net.cuts.insert((remote, party));
             }

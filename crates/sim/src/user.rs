@@ -128,6 +128,11 @@ impl World {
         self.users[user].last_write
     }
 
+    /// The user may catch its node in a lie, which is otherwise a failure.
+    pub fn expect_lies(&mut self, user: usize) {
+        self.users[user].was_lied_to = true;
+    }
+
     /// Makes the user hear this from its node.
     pub fn lie_to(&mut self, user: usize, lie: Reply) {
         let User { link, was_lied_to, .. } = &mut self.users[user];

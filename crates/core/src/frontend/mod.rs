@@ -272,13 +272,18 @@ impl Frontend {
         self.awaited.iter()
     }
 
-    /// Answers for an awaited batch, which has been applied. `is_strained` says that this member leads, and that its
-    /// batches take far longer than they can.
-    pub fn deliver(&mut self, certificate: &Arc<Certificate>, is_strained: bool, host: &mut Host) -> Awaited {
+    /// Answers for an awaited batch, which has been applied. `link_is_full` says that this member leads, and that its
+    /// batches wait for its link.
+    pub fn deliver(
+        &mut self,
+        certificate: &Arc<Certificate>,
+        link_is_full: bool,
+        host: &mut Host,
+    ) -> Awaited {
         // Members sign in order, so a batch before a certified one will never be certified.
         self.give_up(|awaited| awaited.statement.index < certificate.statement.index, host);
         let mut awaited = self.awaited.pop_front().expect("the certificate is for an awaited batch");
-        if is_strained && rule("core.strained_leaders_shed_readers") {
+        if link_is_full && rule("core.strained_leaders_shed_readers") {
             self.shed_readers(&awaited, host);
         }
         let outlook = self.outlook().expect("nothing is awaited without a leader");

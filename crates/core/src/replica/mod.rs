@@ -9,6 +9,7 @@ mod certifier;
 mod fetches;
 mod import;
 mod ledger;
+mod link;
 mod pipeline;
 mod room;
 mod rounds;
@@ -67,6 +68,7 @@ pub(crate) struct Replica {
     slots: VecDeque<Slot>,
     checked: usize,
     certifier: Certifier,
+    link: link::LinkGauge,
     /// Raft's latest ticket at each place in the journal that is not flushed yet.
     tickets: VecDeque<(Pos, u64)>,
     pub lead: Option<Box<Lead>>,
@@ -121,6 +123,7 @@ impl Replica {
             slots,
             checked: 0,
             certifier: Certifier::default(),
+            link: link::LinkGauge::default(),
             tickets: VecDeque::new(),
             lead: None,
             frontend: Frontend::new(committee, seat.member),

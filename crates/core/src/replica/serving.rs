@@ -1,10 +1,12 @@
 //! Joins a replica's batches to its [`Frontend`](crate::frontend::Frontend).
 
 use super::Replica;
+use super::link::LinkGauge;
 use crate::frontend::{Manifest, Progress};
 use crate::host::Host;
 use crate::message::MemberMessage;
 use keelway_format::{Member, PublicKey};
+use keelway_marks::rule;
 use keelway_raft::Index;
 
 impl Replica {
@@ -46,14 +48,31 @@ impl Replica {
             let Some(certificate) = certificate else { break };
             self.raft.learn_commit(certificate.statement.index, certificate.statement.term);
             self.apply(host);
-            let is_strained = self.lead.as_ref().is_some_and(|lead| lead.is_strained(&host.tuning));
-            let awaited = self.frontend.deliver(&certificate, is_strained, host);
+            let strained = self.lead.as_ref().filter(|lead| lead.is_strained(&host.tuning));
+            let usual =
+                strained.and_then(|lead| lead.care.quickest).map(|one| one + host.tuning.member_lag / 4);
+            let link_is_full = usual.is_some_and(|usual| {
+                self.link.round_trip(host.now.elapsed) > usual || !rule("core.echoes_show_a_full_link")
+            });
+            let awaited = self.frontend.deliver(&certificate, link_is_full, host);
+            self.gauge_link(usual.is_some(), host);
             if let Some(lead) = &mut self.lead {
                 lead.certified(&certificate, &awaited, host);
             }
             has_delivered = true;
         }
         has_delivered
+    }
+
+    fn gauge_link(&mut self, is_strained: bool, host: &mut Host) {
+        let now = host.now.elapsed;
+        if !is_strained {
+            self.link = LinkGauge::default();
+        } else if self.link.starts_round(host.tuning.member_lag, now) {
+            for voter in self.raft.config().all_voters().filter(|voter| *voter != self.seat.member) {
+                host.out.post(self.envelope(voter), MemberMessage::Echo(now.as_micros() as u64));
+            }
+        }
     }
 
     /// Measures the round trips to the other voters, for the leader.
@@ -64,7 +83,8 @@ impl Replica {
         }
     }
 
-    pub(super) fn on_echoed(&self, from: Member, sent_us: u64, host: &mut Host) {
+    pub(super) fn on_echoed(&mut self, from: Member, sent_us: u64, host: &mut Host) {
+        self.link.echoed(sent_us, host.now.elapsed);
         let took_us = (host.now.elapsed.as_micros() as u64).checked_sub(sent_us);
         if let Some((leader, took_us)) = self.raft.leader().zip(took_us) {
             host.out.post(self.envelope(leader), MemberMessage::Distance(from, took_us));

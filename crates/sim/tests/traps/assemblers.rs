@@ -2,13 +2,13 @@
 
 use crate::audience::*;
 use crate::overload::counters;
+use crate::restarts::run_b_elsewhere;
 use crate::stage::*;
 use keelway_core::Lane;
 use keelway_format::{Action, Change, Grants};
 use keelway_marks::without_rule;
 use keelway_protocol::Question;
 use keelway_sim::{Failure, Plan, ms};
-use keelway_store::memory::Memory;
 
 const SIGNERS_GATE: &str = "core.signers_apply_the_gate";
 const ASSEMBLERS_GATE: &str = "core.assemblers_apply_the_gate";
@@ -16,13 +16,7 @@ const ASSEMBLERS_GATE: &str = "core.assemblers_apply_the_gate";
 /// A is deposed unawares, and an old copy of B's disk follows it and serves D.
 fn old_copy_serves_a_deposed_leader() -> Result<Stage, Failure> {
     let mut stage = Stage::served_by(B)?;
-    stage.tell("B's disk is copied to another machine, and runs there");
-    stage.kill(B);
-    let second = Memory::new();
-    second.restore(&stage.hosts[B].memory.backup());
-    let first = stage.swap_machine(B, second);
-    stage.start(B);
-    stage.run_for(ms(1_000))?;
+    let first = run_b_elsewhere(&mut stage)?;
     stage.tell("B and C save a bid, while A believes that it leads");
     stage.isolate(&[A]);
     stage.bid(C, "on B and C")?;

@@ -5,7 +5,7 @@ use crate::overload::{counters, flood, neighbour, outcomes};
 use crate::stage::*;
 use keelway_core::{Command, Lane};
 use keelway_format::wire::{Query, Request};
-use keelway_format::{Prefix, Token};
+use keelway_format::{Action, Change, Grants, Prefix, Token};
 use keelway_protocol::{Draft, Outcome};
 use keelway_sim::{Failure, Party, Plan, ms};
 use rand::{RngExt, SeedableRng, rngs::ChaCha8Rng};
@@ -94,6 +94,25 @@ fn a_quiet_neighbour_overdraws_by_one_write() {
         expect(counters(&stage, A).writes_accepted == before + 1, "one write passes the flood")?;
         stage.world.judge(&[stage.app, app]).map(drop)
     });
+}
+
+#[test]
+fn a_revocation_passes_a_flood_at_its_gateway_its_follower_and_the_leader() {
+    let script = || {
+        let mut plan = scarce();
+        (plan.tuning.batch_bytes, plan.tuning.batches_in_flight, plan.flush) = (1, 1, ms(5));
+        let mut stage = Stage::with(plan)?;
+        let (user, keys) = (stage.via(D), vec![stage.bidder.public()]);
+        flood(&mut stage, user, 100);
+        stage.run_for(ms(30))?;
+        let revocation = Action::change(Change::Revoke { keys, grants: Grants::Stand });
+        let before = counters(&stage, A).writes_accepted;
+        let seq = stage.world.save(user, stage.app.ns, &stage.app.owner, revocation)?;
+        expect(seq <= before + 3, "the revocation passes the flood")?;
+        stage.end()
+    };
+    holds(script);
+    needs("core.revocation_goes_first", "the revocation passes", || heedless(script));
 }
 
 #[test]

@@ -159,9 +159,8 @@ fn nobody_leaves_a_follower_and_nothing_is_sent_again_while_the_whole_committee_
 }
 
 #[test]
-#[ignore = "fails: a leader takes slow disks for a full link"]
 fn nor_does_anybody_leave_its_leader() {
-    holds(|| whole_committee_is_slow(&three_sites()));
+    needs("core.echoes_show_a_full_link", "nobody moves", || whole_committee_is_slow(&three_sites()));
 }
 
 #[test]

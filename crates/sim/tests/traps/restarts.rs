@@ -4,7 +4,7 @@ use crate::stage::*;
 use keelway_core::{Command, Lane};
 use keelway_protocol::{Draft, Outcome};
 use keelway_roster::{Record, Standing};
-use keelway_sim::{Plan, ms};
+use keelway_sim::{Failure, Plan, ms};
 use keelway_store::memory::Memory;
 
 /// A and B save a bid that C lacks. Then A is cut off, `forget` makes B lose the bid, and B and C get another.
@@ -243,18 +243,24 @@ fn trap_24_a_committee_goes_on_after_a_power_cut() {
     });
 }
 
+/// Returns the first machine.
+pub fn run_b_elsewhere(stage: &mut Stage) -> Result<Memory, Failure> {
+    stage.tell("B's disk is copied to another machine, and runs there");
+    stage.kill(B);
+    let second = Memory::new();
+    second.restore(&stage.hosts[B].memory.backup());
+    let first = stage.swap_machine(B, second);
+    stage.start(B);
+    stage.run_for(ms(1_000))?;
+    Ok(first)
+}
+
 #[test]
 fn trap_25_an_old_copy_does_not_count_once_the_disk_has_run_elsewhere() {
     // Without the rule C is elected, lacking the bid. A can never follow it, and the committee is dead.
     needs("raft.latest_rejoin_only", STUCK, || {
         let mut stage = Stage::new()?;
-        stage.tell("B's disk is copied to another machine, and runs there");
-        stage.kill(B);
-        let second = Memory::new();
-        second.restore(&stage.hosts[B].memory.backup());
-        let first = stage.swap_machine(B, second);
-        stage.start(B);
-        stage.run_for(ms(1_000))?;
+        let first = run_b_elsewhere(&mut stage)?;
         b_forgets(stage, |stage| {
             stage.tell("B is started on the first machine, where its note still matches");
             stage.swap_machine(B, first);

@@ -7,7 +7,7 @@ use crate::stage::*;
 use keelway_core::Lane;
 use keelway_format::wire::{Query, Request};
 use keelway_format::{Action, Change, Grants, Role, Token};
-use keelway_protocol::{Answer, Command, Draft, Question, ReadError};
+use keelway_protocol::{Answer, Command, Draft, Question, Read, ReadError, Start};
 use keelway_sim::{Failure, Party, Plan, ms};
 use rand::{RngExt, SeedableRng, rngs::ChaCha8Rng};
 use rayon::prelude::*;
@@ -332,6 +332,43 @@ fn a_forged_range_never_reaches_a_reader() {
         let mut stage = with_history()?;
         stage.hosts[B].forges = Some((b"a price", b"a fraud"));
         expect(reads_within(&mut stage, E, ms(100))?, "another sends it")?;
+        stage.end()
+    });
+}
+
+#[test]
+fn a_clients_audit_brings_what_a_member_has_kept_back() {
+    holds(|| {
+        let (mut stage, readers) = audience(three_sites(), [E])?;
+        stage.hosts[B].withholds = vec!["Page"];
+        expect(!is_live(&mut stage, &readers)?, "the reader depends on B")?;
+        let (seq, period) = (stage.bid(A, "a price")?, stage.plan.client.audit_every);
+        expect(
+            stage.run_until(2 * period, |world| world.reading(readers[0]).at == seq)?,
+            "an audit brings it",
+        )?;
+        stage.end()
+    });
+}
+
+#[test]
+fn a_client_shows_no_forged_entry_and_reads_on_through_another_members_gateway() {
+    holds(|| {
+        let (mut stage, _) = audience(three_sites(), [])?;
+        stage.hosts[B].forges = Some((b"a price", b"a fraud"));
+        stage.tell(
+            "each client knows one gateway of B's and one of C's, and reads ranges and then live pages",
+        );
+        let read = Read::new(stage.app.ns).key(&stage.app.owner).follow();
+        let mut readers = Vec::new();
+        for from in [Start::At(1), Start::Next].into_iter().cycle().take(12) {
+            let user = stage.user(&[E, F], false);
+            stage.expect_lies(user);
+            readers.push(stage.call(user, Command::Read(Read { from, ..read.clone() })));
+        }
+        keep_bidding(&mut stage, ms(1_000))?;
+        expect(is_live(&mut stage, &readers)?, "every reader is live")?;
+        expect(counters(&stage, B).pages_sent > 0, "B has forged pages")?;
         stage.end()
     });
 }
