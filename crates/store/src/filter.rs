@@ -1,7 +1,7 @@
-//! A split-block Bloom filter, as Parquet has. A probe reads 32 bytes, and about one in 200 of those
+//! A split-block Bloom filter, as Parquet has. A probe reads 32 bytes, and about one in 400 of those
 //! for an absent key says "maybe". The layout is part of the format on disk.
 
-const BITS_PER_KEY: usize = 12;
+const BITS_PER_KEY: usize = 14;
 const LINE_BYTES: usize = 32;
 const SALTS: [u32; 8] =
     [0x47b6_137b, 0x4497_4d91, 0x8824_ad5b, 0xa2b7_289d, 0x7054_95c7, 0x2df1_424b, 0x9efc_4947, 0x5c6b_fb31];
@@ -49,6 +49,6 @@ mod tests {
         let mut filter = Vec::new();
         build((0..5000).map(hash), &mut filter);
         assert!((0..5000).all(|number| may_hold(&filter, hash(number))));
-        assert!((5000..105_000).filter(|number| may_hold(&filter, hash(*number))).count() < 700);
+        assert!((5000..105_000).filter(|number| may_hold(&filter, hash(*number))).count() < 350);
     }
 }

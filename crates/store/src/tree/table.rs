@@ -13,11 +13,9 @@ use std::borrow::Cow;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
-/// Parts stay in memory once they are read, up to this much: the filters of about 130 million rows.
-/// Past that, a search reads a part of each large table from its file.
-pub const KEPT_PARTS_BYTES: usize = 256 << 20;
-/// A table that is no longer keeps its parts regardless, since they are few and the most often searched.
-const SMALL_TABLE_BYTES: u64 = 32 << 20;
+/// Parts stay in memory once they are read, up to this many segments' worth. That is 256 MiB, or the filters
+/// of about 125 million rows. Past that, a search reads a part of each large table from its file.
+const KEPT_SEGMENTS: usize = 4;
 
 /// Some bytes of a table, and their CRC-32.
 #[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
@@ -153,7 +151,10 @@ impl Table {
         let list = list.ok_or_else(|| StoreError::Damaged("a part of the index is malformed".into()))?;
         let part = Part { blocks: bytes.slice_ref(list), filter: bytes.slice_ref(rest) };
         let kept_bytes = &self.folder.kept_bytes;
-        if !keep || (self.meta.bytes > SMALL_TABLE_BYTES && kept_bytes.load(Relaxed) >= KEPT_PARTS_BYTES) {
+        let segment_bytes = self.folder.files.segment_bytes() as usize;
+        // A small table keeps its parts regardless, since they are few and the most often searched.
+        let is_small = self.meta.bytes <= segment_bytes as u64 / 2;
+        if !keep || (!is_small && kept_bytes.load(Relaxed) >= KEPT_SEGMENTS * segment_bytes) {
             return Ok(Cow::Owned(part));
         }
         Ok(Cow::Borrowed(self.kept[number].get_or_init(|| {
@@ -163,29 +164,36 @@ impl Table {
     }
 
     /// Looks for the keys that no newer table has had. They must be in order, so that neighbours share a read.
-    pub fn find(&self, searches: &mut [Search]) -> Result<()> {
-        let (mut list, mut rows) = (Rows::default(), Rows::default());
-        // The part at hand, and the one that `list` is in.
-        let (mut held, mut listed): (Option<(usize, Cow<Part>)>, _) = (None, None);
-        for search in searches.iter_mut().filter(|search| search.found.is_none()) {
-            let number = self.part_by_prefix(search.key, search.prefix);
-            if number == self.parts() {
-                break;
-            }
-            let (_, part) = match &mut held {
-                Some(held) if held.0 == number => held,
-                _ => held.insert((number, self.part(number, true)?)),
+    pub fn find(&self, mut searches: &mut [Search]) -> Result<()> {
+        while let Some(first) = searches.first() {
+            let number = self.part_by_prefix(first.key, first.prefix);
+            let Some(&prefix) = self.prefixes.get(number) else { break };
+            let is_within = |search: &&Search| {
+                search.prefix < prefix || (search.prefix == prefix && *search.key <= *self.root[number].0)
             };
-            if !filter::may_hold(&part.filter, search.hash) {
+            let within;
+            (within, searches) = searches.split_at_mut(searches.iter().take_while(is_within).count());
+            if within.iter().any(|search| search.found.is_none()) {
+                self.find_in(&*self.part(number, true)?, within)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn find_in(&self, part: &Part, searches: &mut [Search]) -> Result<()> {
+        let mut open: Option<(Rows, Rows)> = None;
+        for search in searches {
+            if search.found.is_some() || !filter::may_hold(&part.filter, search.hash) {
                 continue;
             }
-            let is_another_part = listed.replace(number) != Some(number);
-            if is_another_part {
+            let is_first = open.is_none();
+            let (list, rows) = open.get_or_insert_default();
+            if is_first {
                 list.reset(part.blocks.clone());
             }
-            if is_another_part || list.key() < search.key {
+            if is_first || list.key() < search.key {
                 list.seek(search.key)?;
-                rows.reset(self.block(&list)?);
+                rows.reset(self.block(list)?);
             }
             rows.seek(search.key)?;
             if rows.key() == search.key {

@@ -217,6 +217,22 @@ fn writes_keep_memory_and_tables_bounded_though_nobody_tends_the_tree() {
 }
 
 #[test]
+fn filters_that_do_not_fit_in_memory_are_read_for_each_search() {
+    let memory = Memory::with_segment_bytes(2 << 10);
+    let tree = tree_on(&memory).unwrap();
+    fill(&tree, 0..=511, Some(b"value"), true);
+    settle(&tree);
+    let (rows, view) = (all(&tree).unwrap(), tree.view().unwrap());
+    assert!(
+        rows.len() == 10_240 && rows.iter().all(|(key, row)| view.get(key).unwrap().as_ref() == Some(row))
+    );
+    // With the files gone, only a filter in memory can show that a key is absent.
+    files(&memory).into_iter().for_each(|(file, _)| memory.remove(file).unwrap());
+    let answered = rows.keys().filter(|key| view.get(&[key, &[0][..]].concat()).is_ok()).count();
+    assert!((1..rows.len() / 2).contains(&answered), "{answered}");
+}
+
+#[test]
 fn a_merge_never_fills_the_disk() {
     let memory = Memory::new();
     let tree = tree_on(&memory).unwrap();
