@@ -4,10 +4,11 @@
 //! its rows are written. If the rows are then lost, so is the place where the next bytes go, and
 //! those are written over them.
 
+use crate::disk::piece_bytes;
 use crate::rows::State;
 use crate::{Disk, Pos, Result, SEGMENT_BYTES, Segment};
 
-/// One step's bytes, in runs that each lie in one segment.
+/// One step's bytes, in runs that each lie in one segment and are flushed by themselves.
 #[derive(Default)]
 pub(crate) struct Annex {
     runs: Vec<(Pos, Vec<u8>)>,
@@ -22,7 +23,9 @@ impl Annex {
             at = at.segment().next().at(0);
         }
         match self.runs.last_mut() {
-            Some((_, run)) if at.offset() > 0 => run.extend_from_slice(bytes),
+            Some((_, run)) if at.offset() > 0 && run.len() < piece_bytes(&*disk.files) => {
+                run.extend_from_slice(bytes)
+            }
             _ => self.runs.push((at, bytes.to_vec())),
         }
         state.annex_end = Some(at.plus(bytes.len() as u32));

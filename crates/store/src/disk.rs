@@ -48,6 +48,12 @@ pub trait Files: Send + Sync {
     fn remove_note(&self, name: &str) -> Result<()>;
 }
 
+/// About how much work in the background writes with one flush: 256 KiB, or less with a test's small
+/// segments. A flush of the journal waits in the device behind no more.
+pub(crate) fn piece_bytes(files: &dyn Files) -> usize {
+    (files.segment_bytes() as usize / 256).max(1024)
+}
+
 /// Rows to put, or with None to delete.
 pub type Changes = BTreeMap<Vec<u8>, Option<Vec<u8>>>;
 

@@ -5,6 +5,7 @@ use super::merge::Merge;
 use super::table::{Folder, Table};
 use super::tiers::{self, Size};
 use super::writer::{Numbers, Writer};
+use crate::disk::piece_bytes;
 use crate::{Changes, Result, Segment};
 use keelway_marks::mark;
 use std::ops::Range;
@@ -13,13 +14,11 @@ use std::sync::Arc;
 // Sizes are shares of a segment, so that tests with small segments take every path.
 /// A checkpoint begins by itself once memory holds this share of a segment, 32 MiB.
 const CHECKPOINTS_PER_SEGMENT: u32 = 2;
-/// A step writes this share, 256 KiB. A flush of the journal waits in the device behind no more.
-const PIECES_PER_SEGMENT: u32 = 256;
 /// A step frees this share, 2 MiB.
 const FREEINGS_PER_SEGMENT: u32 = 32;
 /// Tables are measured in this share, 32 KiB.
 const UNITS_PER_SEGMENT: u32 = 2048;
-const LEAST_PIECE_BYTES: u32 = 1024;
+const LEAST_FREED_BYTES: u32 = 1024;
 const LEAST_UNIT_BYTES: u32 = 256;
 
 /// With more tables than this, merging has fallen behind, and each write does a share of it.
@@ -30,6 +29,7 @@ const MERGED_PER_WRITTEN: usize = 16;
 pub(super) struct Keeper {
     folder: Arc<Folder>,
     segment_bytes: u32,
+    piece_bytes: usize,
     /// Oldest first. Those in files come before those in memory.
     pub tables: Vec<Arc<Table>>,
     /// At most one is a checkpoint.
@@ -45,11 +45,17 @@ impl Keeper {
     pub fn open(folder: Arc<Folder>) -> Result<Self> {
         let manifest::Found { tables, orphans, last } = manifest::read(&folder)?;
         let (segment_bytes, merges, retired) = (folder.files.segment_bytes(), Vec::new(), Vec::new());
-        Ok(Self { folder, segment_bytes, tables, merges, retired, garbage: orphans, numbers: Numbers(last) })
-    }
-
-    fn piece_bytes(&self) -> usize {
-        LEAST_PIECE_BYTES.max(self.segment_bytes / PIECES_PER_SEGMENT) as usize
+        let piece_bytes = piece_bytes(&*folder.files);
+        Ok(Self {
+            folder,
+            segment_bytes,
+            piece_bytes,
+            tables,
+            merges,
+            retired,
+            garbage: orphans,
+            numbers: Numbers(last),
+        })
     }
 
     /// Adds the changes as the newest table, in memory.
@@ -71,7 +77,7 @@ impl Keeper {
         if self.tables.len() > MAX_TABLES {
             mark("store.write_helps_merge");
             self.plan()?;
-            (0..=bytes * MERGED_PER_WRITTEN / self.piece_bytes()).try_for_each(|_| self.step_merge())?;
+            (0..=bytes * MERGED_PER_WRITTEN / self.piece_bytes).try_for_each(|_| self.step_merge())?;
         }
         Ok(())
     }
@@ -124,7 +130,7 @@ impl Keeper {
         if !self.fresh().is_empty() {
             self.finish_checkpoint()?;
             let inputs = tiers::widen(&self.sizes(0..self.tables.len()), self.fresh());
-            self.merges.push(self.merge_of(inputs, Some(self.piece_bytes()))?);
+            self.merges.push(self.merge_of(inputs, Some(self.piece_bytes))?);
         }
         Ok(())
     }
@@ -151,7 +157,7 @@ impl Keeper {
             else {
                 return Ok(());
             };
-            self.merges.push(self.merge_of(inputs, Some(self.piece_bytes()))?);
+            self.merges.push(self.merge_of(inputs, Some(self.piece_bytes))?);
         }
     }
 
@@ -169,7 +175,7 @@ impl Keeper {
             return self.step_merge();
         }
         let Some((segment, len)) = self.garbage.pop() else { return self.step_merge() };
-        let freed_bytes = LEAST_PIECE_BYTES.max(self.segment_bytes / FREEINGS_PER_SEGMENT);
+        let freed_bytes = LEAST_FREED_BYTES.max(self.segment_bytes / FREEINGS_PER_SEGMENT);
         if len <= freed_bytes {
             return self.folder.files.remove(segment);
         }
@@ -189,8 +195,7 @@ impl Keeper {
     }
 
     fn step(&mut self, at: usize) -> Result<()> {
-        let piece_bytes = self.piece_bytes();
-        if !self.merges[at].step(piece_bytes, &mut self.numbers)? {
+        if !self.merges[at].step(self.piece_bytes, &mut self.numbers)? {
             return Ok(());
         }
         let Merge { inputs, writer, .. } = self.merges.remove(at);
