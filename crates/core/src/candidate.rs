@@ -69,10 +69,11 @@ impl Candidate {
     }
 
     /// Starts the signature checks and the loads, unless they have started. Returns the jobs that are out.
-    pub fn start(&mut self, committee: Prefix, host: &mut Host) -> usize {
+    /// The checks are split at most `ways` ways, since a signature costs less in a larger job.
+    pub fn start(&mut self, committee: Prefix, ways: usize, host: &mut Host) -> usize {
         if matches!(self.stage, Stage::Fresh) {
             let of =
-                self.batch.write_count().div_ceil(host.tuning.signatures_per_job).min(host.tuning.workers);
+                self.batch.write_count().div_ceil(host.tuning.signatures_per_job).min(ways);
             let token = host.out.token();
             for number in 0..of {
                 host.out.job(Work::CheckBatch {

@@ -277,7 +277,7 @@ impl Replica {
 
     fn take_batches(&mut self, import: &mut Import, host: &mut Host) -> Result<(), &'static str> {
         for candidate in &mut import.batches {
-            candidate.start(self.committee, host);
+            candidate.start(self.committee, host.tuning.workers, host);
         }
         while let Some(candidate) =
             import.batches.front_mut().filter(|_| !host.storage.is_backlogged(&host.tuning))

@@ -105,10 +105,11 @@ impl Replica {
             && !self.raft.is_disputed()
             && !host.storage.is_backlogged(&host.tuning)
         {
-            let mut jobs = 0;
+            // The batches that wait share the workers, so a member that is behind checks each in one piece.
+            let (mut jobs, ways) = (0, (host.tuning.workers / (self.slots.len() - self.checked)).max(1));
             for slot in self.slots.range_mut(self.checked..).take(LOOK_AHEAD) {
                 if jobs < host.tuning.workers {
-                    jobs += slot.candidate.start(self.committee, host);
+                    jobs += slot.candidate.start(self.committee, ways, host);
                 }
             }
             let index = self.applied + self.checked as Index + 1;
