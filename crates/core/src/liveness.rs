@@ -47,7 +47,8 @@ impl Peer {
     fn deadline(&self, tuning: &Tuning) -> Option<Duration> {
         (self.watchers > 0).then(|| match self.pinged_at {
             Some(pinged_at) => {
-                let timeout = tuning.ping_timeout + 4 * self.round_trip.unwrap_or_default();
+                let round_trip = self.round_trip.unwrap_or_default();
+                let timeout = (tuning.ping_timeout + round_trip).max(4 * round_trip);
                 self.spared_until.max(self.silent_since(pinged_at) + timeout)
             }
             None if self.heard_at < self.busy_until => self.heard_at + tuning.ping_busy,

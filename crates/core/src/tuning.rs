@@ -96,7 +96,7 @@ pub struct Tuning {
     pub ping_busy: Duration,
     /// The same, when there has been none.
     pub ping_idle: Duration,
-    /// How long a ping may go unanswered, on top of four round trips.
+    /// How long a ping may go unanswered, on top of one round trip. It always gets four round trips.
     pub ping_timeout: Duration,
     /// How long a gateway waits for any answer from a committee before it declines its requests.
     pub give_up: Duration,

@@ -55,6 +55,8 @@ pub(crate) struct Frontend {
     gateways: BTreeMap<PublicKey, bool>,
     /// The gateways that wait to hear that this member serves.
     seekers: BTreeSet<PublicKey>,
+    /// Those that have asked since the last change of leader. They may be waiting for the next, so they hear of it.
+    askers: BTreeSet<PublicKey>,
     forwarder: Forwarder,
     /// The answers for batches that are not checked yet, each with when it came.
     manifests: VecDeque<(Duration, Index, Vec<Routed<ShortKey>>)>,
@@ -84,6 +86,7 @@ impl Frontend {
             throttle: Throttle::default(),
             gateways: BTreeMap::new(),
             seekers: BTreeSet::new(),
+            askers: BTreeSet::new(),
             forwarder: Forwarder::default(),
             manifests: VecDeque::new(),
             awaited: VecDeque::new(),
@@ -119,6 +122,7 @@ impl Frontend {
         if self.serving != leadership {
             self.reset(host);
             self.serving = leadership;
+            self.seekers.append(&mut self.askers);
         }
     }
 
@@ -145,6 +149,7 @@ impl Frontend {
     /// `gateway` wants to hear when this member can serve.
     pub fn seek(&mut self, gateway: PublicKey) {
         self.seekers.insert(gateway);
+        self.askers.extend(rule("core.askers_hear_of_the_next_leader").then_some(gateway));
     }
 
     /// Takes on a gateway's requests. False if this member cannot serve.

@@ -76,6 +76,28 @@ fn a_frozen_or_dead_member_is_left_before_any_pulse_would_come() {
 }
 
 #[test]
+fn a_gateway_whose_member_was_the_frozen_leader_hears_of_the_next_leader_at_once() {
+    needs("core.askers_hear_of_the_next_leader", "it does not wait to ask again", || {
+        let (mut stage, _) = audience(three_sites(), GATEWAYS)?;
+        let user = stage.via(D);
+        keep_bidding(&mut stage, ms(100))?;
+        stage.tell("B and C hear each other only after D has asked them, and they have named A");
+        stage.freeze(A);
+        stage.slow_down(B, C, ms(40));
+        let (term, bid) = (stage.term(B), send_bid(&mut stage, user, "which A never reads"));
+        for _ in 0..200 {
+            if stage.term(B).min(stage.term(C)) == term {
+                stage.run_for(ms(5))?;
+            }
+        }
+        stage.run_for(ms(130))?;
+        expect(stage.outcome(bid).is_some(), "it does not wait to ask again")?;
+        stage.thaw(A);
+        stage.end()
+    });
+}
+
+#[test]
 fn a_member_that_is_cut_off_from_its_gateways_is_left() {
     needs("gateway.silent_members_are_left", "another takes over", || {
         let (mut stage, readers) = audience(three_sites(), GATEWAYS)?;
