@@ -8,7 +8,7 @@ use std::fmt;
 use std::sync::{Arc, Mutex, OnceLock, RwLock, RwLockReadGuard};
 
 /// How many verified certificates are remembered.
-const CACHE_SLOTS: usize = 256;
+const CACHE_SLOTS: usize = 1024;
 const POISONED: &str = "no holder of this lock panics";
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -31,6 +31,16 @@ struct Shared {
     network: NsId,
     directory: OnceLock<RwLock<Directory>>,
     verified: [Mutex<Option<Arc<Certificate>>>; CACHE_SLOTS],
+}
+
+/// Each member makes a batch's certificate from the signatures that reached it first, so one statement has several.
+/// They arrive together, and must not push each other out.
+fn slot_of(certificate: &Certificate) -> usize {
+    let signatures = certificate.signatures.iter();
+    signatures
+        .map(|(_, signature)| usize::from(u16::from_le_bytes([signature.0[0], signature.0[1]])))
+        .sum::<usize>()
+        % CACHE_SLOTS
 }
 
 impl Trust {
@@ -59,8 +69,7 @@ impl Trust {
     /// Checks a certificate's signatures. A thread that finds another checking the same one waits
     /// for that result.
     pub fn verify(&self, certificate: &Arc<Certificate>) -> Result<(), ProofError> {
-        let slot = usize::from(certificate.statement.root.0[0]) % CACHE_SLOTS;
-        let mut verified = self.0.verified[slot].lock().expect(POISONED);
+        let mut verified = self.0.verified[slot_of(certificate)].lock().expect(POISONED);
         if verified.as_ref() != Some(certificate) {
             self.read().ok_or(ProofError::BadGenesis)?.verify(certificate)?;
             *verified = Some(certificate.clone());
@@ -123,5 +132,23 @@ impl Trust {
 impl fmt::Debug for Trust {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "trust in {:?}", self.network())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use keelway_format::{Hash, Purpose, SecretKey, Statement};
+    use std::collections::BTreeSet;
+
+    #[test]
+    fn the_members_certificates_for_one_batch_are_remembered_side_by_side() {
+        let root = Hash::default();
+        let statement = Statement { committee: Prefix::default(), generation: 0, term: 1, index: 1, root };
+        let sign =
+            |member: u8| (member.into(), SecretKey::from_seed([member; 32]).sign(Purpose::Write, &root));
+        let slots = [[0, 1, 2], [0, 1, 3], [0, 2, 3], [0, 3, 4], [1, 2, 4]]
+            .map(|signers| slot_of(&Certificate { statement, signatures: signers.map(sign).into() }));
+        assert_eq!(BTreeSet::from(slots).len(), slots.len());
     }
 }
