@@ -169,7 +169,10 @@ impl Lead {
             host.reports.ask(follower.node, every, roster_size, now, &mut host.out);
         }
         replica.measure_distances(host);
-        let may_lead = |member| crate::repair::is_fit_to_lead(member, replica, host);
+        // Within a site, round trips differ only by queues, and the leader's is the longest whoever leads.
+        let site = |member: Member| host.context().nodes.get(&member.node).map(|info| &info.site);
+        let may_lead =
+            |member| site(member) != site(me) && crate::repair::is_fit_to_lead(member, replica, host);
         if let Some(to) = self.distances.review(me, voters, may_lead, now) {
             mark("core.shorter_path");
             self.care.hand_over(Some(to), "another member has a shorter path", replica, host);
