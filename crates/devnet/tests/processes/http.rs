@@ -91,6 +91,22 @@ fn a_private_namespace_needs_a_token_and_a_revocation_ends_its_stream() {
     assert!(events.iter().all(|event| event.id <= 3), "{events:?}");
     let last = events.last().unwrap();
     assert_eq!((last.name.as_str(), &last.data["code"]), ("problem", &json!("not_reader")));
+    let resumed = net.events(1, &path(keelway_format::Time(1)), Some(2)).next().unwrap();
+    assert_eq!((resumed.name.as_str(), &resumed.data["code"]), ("problem", &json!("token_expired")));
+}
+
+#[test]
+fn a_stream_on_a_node_that_reaches_no_majority_says_so_and_may_be_resumed() {
+    let net = Net::start(3);
+    let ns = net.create("feed", true);
+    let path = format!("/v1/ns/{ns}/entries?timeout=2s");
+    let leader = net.leader(0, ns);
+    let mut events = net.events(leader, &path, None);
+    assert_eq!(events.next().unwrap().id, 1);
+    (0..3).filter(|at| *at != leader).for_each(|at| net.devnet.kill(at).unwrap());
+    let last = events.last().unwrap();
+    assert_eq!((last.name.as_str(), &last.data["code"]), ("problem", &json!("unavailable")));
+    assert_eq!(net.events(leader, &path, Some(1)).next().unwrap().name, "problem");
 }
 
 #[test]

@@ -5,7 +5,7 @@ use super::local::{Local, compute};
 use super::{Api, Problem};
 use axum::body::Body;
 use axum::extract::State;
-use axum::http::{HeaderMap, StatusCode, header};
+use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use futures::{StreamExt, stream};
 use keelway_format::{Entry, NsId, Seq, json::EntryJson};
@@ -25,6 +25,8 @@ const ANSWER_BYTES: usize = 4 << 20;
 const SMALL_BYTES: usize = 32 << 10;
 /// Proxies close a stream that is silent for long.
 const KEEP_ALIVE: Duration = Duration::from_secs(15);
+const RETRY_OUTAGE: Duration = Duration::from_secs(3);
+const RETRY_REFUSAL: Duration = Duration::from_secs(60);
 const EVENTS: &str = "text/event-stream";
 
 #[derive(Deserialize)]
@@ -60,7 +62,11 @@ pub async fn get(
         .and_then(|accept| accept.to_str().ok())
         .is_some_and(|accept| accept.contains(EVENTS))
     {
-        return events(&api, read.follow()).await;
+        // A browser gives up for good on any other status, and shows the page no body.
+        return events(&api, read.follow()).await.or_else(|error| match last_event_id(&headers) {
+            Some(_) => Ok(event_stream(Body::from(as_problem_event(error)))),
+            None => Err(error.into()),
+        });
     }
     let limit = reading.limit.map_or(DEFAULT_LIMIT, |limit| limit.get().min(MAX_LIMIT));
     if let Start::At(first) = from {
@@ -71,9 +77,13 @@ pub async fn get(
         .await
 }
 
+fn last_event_id(headers: &HeaderMap) -> Option<&HeaderValue> {
+    headers.get("last-event-id").filter(|id| !id.is_empty())
+}
+
 /// A browser that reconnects repeats its first URL, so `Last-Event-ID` beats `from`.
 fn start(ns: NsId, from: Option<&str>, headers: &HeaderMap) -> Result<Start, Problem> {
-    if let Some(id) = headers.get("last-event-id").filter(|id| !id.is_empty()) {
+    if let Some(id) = last_event_id(headers) {
         let seq = id.to_str().ok().and_then(|id| id.parse().ok()).filter(|seq| *seq < Seq::MAX);
         let resumed = seq.map(|seq| Start::After(Cursor { ns, seq, root: None }));
         return resumed.ok_or_else(|| Problem::bad_request("Last-Event-ID is an entry's number"));
@@ -114,15 +124,15 @@ async fn range(mut feed: Feed, limit: usize, wait: Duration) -> Result<Response,
         .into_response())
 }
 
-async fn events(api: &Api, read: Read) -> Result<Response, Problem> {
-    let (to, from_head) = (read.to, !matches!(read.from, Start::At(_) | Start::After(_)));
+async fn events(api: &Api, read: Read) -> Result<Response, ReadError> {
+    let to = read.to;
     let feed = Feed::open(api, read).await?;
     if to.is_some_and(|to| to < feed.next) {
         // The one answer that stops a browser from reconnecting.
         return Ok(StatusCode::NO_CONTENT.into_response());
     }
-    // A stream that starts from the head says where, so that it can resume before its first entry.
-    let opening = if from_head { format!("id: {}\n\n", feed.next - 1) } else { ": open\n\n".into() };
+    // A stream says where it starts, so that it can resume before its first entry.
+    let opening = format!("id: {}\n\n", feed.next - 1);
     let chunks = stream::unfold(Some(feed), async |feed| {
         let mut feed = feed?;
         match feed.more().await {
@@ -130,26 +140,31 @@ async fn events(api: &Api, read: Read) -> Result<Response, Problem> {
                 Some((compute(bytes <= SMALL_BYTES, move || as_events(&entries)).await, Some(feed)))
             }
             Ok(None) => None,
-            Err(error) => {
-                Some((format!("event: problem\ndata: {}\n\n", Problem::from(error).body).into(), None))
-            }
+            Err(error) => Some((as_problem_event(error), None)),
         }
     });
     let kept_alive = stream::unfold(Box::pin(chunks), async |mut chunks| {
         let chunk = timeout(KEEP_ALIVE, chunks.next()).await.unwrap_or_else(|_| Some(":\n\n".into()));
         chunk.map(|chunk| (chunk, chunks))
     });
-    let body =
-        Body::from_stream(stream::iter([opening.into_bytes()]).chain(kept_alive).map(Ok::<_, Infallible>));
-    Ok((
-        [
-            ("content-type", "text/event-stream; charset=utf-8"),
-            ("cache-control", "no-store"),
-            ("x-accel-buffering", "no"),
-        ],
-        body,
-    )
-        .into_response())
+    let chunks = stream::iter([opening.into_bytes()]).chain(kept_alive);
+    Ok(event_stream(Body::from_stream(chunks.map(Ok::<_, Infallible>))))
+}
+
+fn event_stream(body: Body) -> Response {
+    let headers = [
+        ("content-type", "text/event-stream; charset=utf-8"),
+        ("cache-control", "no-store"),
+        ("x-accel-buffering", "no"),
+    ];
+    (headers, body).into_response()
+}
+
+/// A page that leaves its stream open after a problem has it reopened by the browser, which is told how soon.
+fn as_problem_event(error: ReadError) -> Vec<u8> {
+    let Problem { status, body } = error.into();
+    let retry = if status == StatusCode::SERVICE_UNAVAILABLE { RETRY_OUTAGE } else { RETRY_REFUSAL };
+    format!("retry: {}\nevent: problem\ndata: {body}\n\n", retry.as_millis()).into()
 }
 
 /// JSON holds no raw line break, so no payload can end its event or forge another.

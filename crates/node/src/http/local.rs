@@ -6,9 +6,10 @@
 use super::Api;
 use crate::driver::Driver;
 use crate::sessions::OpenSession;
-use keelway_format::NsId;
+use keelway_format::{Decline, NsId, wire::Reply};
 use keelway_protocol::{
-    Access, Answer, Client, Command, Config, Conn, Event, Id, Input, Now, Output, Question, ReadError, Tuning,
+    Access, Answer, Client, Command, Config, Conn, Doubt, Event, Id, Input, Now, Output, Question, ReadError,
+    Tuning,
 };
 use std::collections::VecDeque;
 use std::{sync::Arc, time::Duration};
@@ -25,14 +26,20 @@ pub struct Local {
     client: Client,
     session: Option<(Conn, OpenSession)>,
     outputs: VecDeque<Output>,
+    /// How long a follow outlasts an outage. Any other client would try another node, but this one has none.
+    outage_limit: Option<Duration>,
+    unavailable_since: Option<Duration>,
 }
 
 impl Local {
     pub fn start(api: &Api, command: Command) -> Self {
+        let outage_limit =
+            if let Command::Read(read) = &command { read.timeout.filter(|_| read.follow) } else { None };
         let tuning = Tuning {
             ping_after: SELDOM,
             idle_ping_after: SELDOM,
-            audit_every: SELDOM,
+            // A leader that is cut off finds out only when it is asked something.
+            audit_every: outage_limit.map_or(SELDOM, |limit| (3 * limit).max(ASK_AGAIN_AFTER)),
             patience: ASK_AGAIN_AFTER,
             read_ahead_bytes: READ_AHEAD_BYTES,
             ..Tuning::default()
@@ -45,6 +52,8 @@ impl Local {
             client,
             session: None,
             outputs: VecDeque::new(),
+            outage_limit,
+            unavailable_since: None,
         };
         local.command(command);
         local
@@ -115,7 +124,19 @@ impl Local {
     }
 
     fn handle(&mut self, input: Input) {
-        self.client.handle(self.now(), input);
+        let now = self.now();
+        match &input {
+            Input::Reply(_, Reply::Declined { why: Decline::Unavailable, .. }) => {
+                let since = *self.unavailable_since.get_or_insert(now.elapsed);
+                if self.outage_limit.is_some_and(|limit| now.elapsed - since >= limit) {
+                    let ended = Event::Ended(ONLY_COMMAND, Err(ReadError::Timeout(Doubt::Unavailable)));
+                    self.outputs.push_back(Output::Event(ended));
+                }
+            }
+            Input::Reply(_, Reply::Page { .. } | Reply::Live(_)) => self.unavailable_since = None,
+            _ => {}
+        }
+        self.client.handle(now, input);
     }
 
     fn now(&self) -> Now {
