@@ -25,7 +25,12 @@ pub struct Budget {
 
 impl Budget {
     pub fn is_spent(self, rate: Rate, now: Duration) -> bool {
-        self.full_at > now + rate.burst
+        now < self.ready_at(rate)
+    }
+
+    /// When it is no longer spent.
+    pub fn ready_at(self, rate: Rate) -> Duration {
+        self.full_at.saturating_sub(rate.burst)
     }
 
     /// Pays for what has happened already. The debt is at most one more burst.

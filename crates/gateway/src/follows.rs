@@ -5,6 +5,7 @@
 //! was certified after it came: one scout at a time fetches a head for all the riders that are waiting, so a thousand
 //! arrivals cost the committee a few queries.
 
+use crate::digest::Digest;
 use crate::outbox::Outbox;
 use crate::relay::Relay;
 use crate::sessions::{Call, Open};
@@ -12,6 +13,7 @@ use crate::{Context, Way};
 use foldhash::HashMap;
 use keelway_format::wire::{Reply, Tag};
 use keelway_format::{NsId, Page, PublicKey};
+use keelway_marks::rule;
 use keelway_peer::Session;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -27,6 +29,7 @@ pub(crate) struct Crowd {
     pub waiting: BTreeSet<Call>,
     scout: Option<Scout>,
     pub relay: Relay,
+    digest: Digest,
 }
 
 struct Scout {
@@ -49,6 +52,8 @@ pub(crate) struct Follows {
     pub restless: BTreeSet<NsId>,
     /// The crowds that have one out, by its tag.
     scouts: BTreeMap<Tag, NsId>,
+    /// When each crowd may be sent the page that is held for it.
+    digests: BTreeSet<(Duration, NsId)>,
 }
 
 impl Follows {
@@ -79,14 +84,55 @@ impl Follows {
         self.all.range((ns, (session, 0))..=(ns, (session, Tag::MAX))).map(|((_, call), _)| *call)
     }
 
-    /// Gives a page to each connection that has a granted follow.
-    pub fn publish(&self, page: &Arc<Page>, out: &mut Outbox) {
-        let mut last = None;
+    /// Gives a page to each connection that has a granted follow. A crowd may get it later, joined to others.
+    pub fn publish(&mut self, page: &Arc<Page>, out: &mut Outbox, now: Duration) {
+        let ns = page.head.item.ns;
+        let Some(crowd) = self.crowds.get_mut(&ns) else {
+            self.send(page, out);
+            return;
+        };
+        if let Some(earlier) = crowd.digest.add(page) {
+            self.send(&earlier, out);
+        }
+        self.send_digest(ns, out, now);
+    }
+
+    pub fn send_digests(&mut self, out: &mut Outbox, now: Duration) {
+        while let Some(&(due, ns)) = self.digests.first().filter(|(due, _)| *due <= now) {
+            self.digests.remove(&(due, ns));
+            self.send_digest(ns, out, now);
+        }
+    }
+
+    pub fn deadline(&self) -> Option<Duration> {
+        self.digests.first().map(|(due, _)| *due)
+    }
+
+    fn send_digest(&mut self, ns: NsId, out: &mut Outbox, now: Duration) {
+        let Some(due) = self.crowds.get(&ns).and_then(|crowd| crowd.digest.deadline()) else { return };
+        if now < due {
+            self.digests.insert((due, ns));
+        } else {
+            let copies = self.flush(ns, out);
+            self.crowds.entry(ns).and_modify(|crowd| crowd.digest.sent(copies, now));
+        }
+    }
+
+    /// Sends the page that is held for a crowd, and returns its copies.
+    pub fn flush(&mut self, ns: NsId, out: &mut Outbox) -> usize {
+        let held = self.crowds.get_mut(&ns).and_then(|crowd| crowd.digest.take());
+        held.map_or(0, |page| self.send(&page, out))
+    }
+
+    fn send(&self, page: &Arc<Page>, out: &mut Outbox) -> usize {
+        let (mut last, mut copies) = (None, 0);
         for ((session, _), _) in self.of(page.head.item.ns).filter(|(_, is_granted)| *is_granted) {
             if last.replace(session) != Some(session) {
                 out.reply(session, Reply::Live(page.clone()));
+                copies += 1;
             }
         }
+        copies
     }
 
     pub fn join_crowd(&mut self, open: &Open) -> Way {
@@ -103,6 +149,9 @@ impl Follows {
     }
 
     pub fn disband(&mut self, ns: NsId, out: &mut Outbox) {
+        if rule("gateway.held_pages_precede_the_end") {
+            self.flush(ns, out);
+        }
         self.recall_scout(ns);
         if let Some(crowd) = self.crowds.remove(&ns) {
             crowd.relay.end(ns, out);

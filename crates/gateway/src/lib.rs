@@ -7,11 +7,12 @@
 //! - `sessions` holds the open requests, within their limits.
 //! - `route` picks the member to ask, and `outbox` paces the messages to it.
 //! - `credit` keeps a crowd of writes from swamping a leader, and `barred` slows keys that have no right to write.
-//! - `follows`, `pages` and `relay` hand live pages to readers.
+//! - `follows`, `pages` and `relay` hand live pages to readers, and `digest` joins those for a crowd.
 
 mod api;
 mod barred;
 mod credit;
+mod digest;
 mod follows;
 mod outbox;
 mod pages;
@@ -230,6 +231,7 @@ impl Gateway {
             route.credit.holds_any()
         });
         self.send_scouts(cx);
+        self.follows.send_digests(&mut self.out, cx.now);
         self.out.send_bundles(cx.now);
     }
 
@@ -240,7 +242,7 @@ impl Gateway {
 
     /// When to poll again, if no input comes first.
     pub fn deadline(&self) -> Option<Duration> {
-        self.routes.deadline().into_iter().chain(self.out.deadline()).min()
+        self.routes.deadline().into_iter().chain(self.out.deadline()).chain(self.follows.deadline()).min()
     }
 
     fn next_order(&mut self) -> u64 {

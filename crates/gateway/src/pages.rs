@@ -105,8 +105,11 @@ impl Gateway {
         if !is_public && rule("core.follows_end_with_tokens") {
             self.resend_follows(ns, has_expired, cx);
         }
-        self.follows.publish(page, &mut self.out);
-        if let Some(crowd) = self.follows.crowds.get_mut(&ns).filter(|_| is_public) {
+        self.follows.publish(page, &mut self.out, cx.now);
+        if !is_public {
+            // A private page is only for those who are granted now.
+            self.follows.flush(ns, &mut self.out);
+        } else if let Some(crowd) = self.follows.crowds.get_mut(&ns) {
             crowd.relay.pass_on(page, &mut self.out);
         }
         let committee = cx.directory.owner(ns).committee;
@@ -155,7 +158,7 @@ impl Gateway {
         // With no crowd, the namespace has turned private, or this node has been declined a scout.
         let pulse = self.follows.crowds.get_mut(&ns).map_or(Pulse::News, |crowd| crowd.relay.pulse(size));
         if pulse != Pulse::Level {
-            self.follows.publish(page, &mut self.out);
+            self.follows.publish(page, &mut self.out, cx.now);
         }
         if pulse == Pulse::Withheld {
             mark("core.relay_behind");
@@ -199,7 +202,7 @@ impl Gateway {
         }
         self.out.counters.relayed_pages += 1;
         crowd.relay.pass_on(page, &mut self.out);
-        self.follows.publish(page, &mut self.out);
+        self.follows.publish(page, &mut self.out, cx.now);
     }
 
     fn replace_relay(&mut self, ns: NsId) {

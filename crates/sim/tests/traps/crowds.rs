@@ -169,6 +169,28 @@ fn a_namespace_that_turns_private_leaves_the_tree_and_its_riders() {
     });
 }
 
+#[test]
+fn a_crowd_gets_a_burst_in_joined_pages_and_all_of_it_before_the_namespace_turns_private() {
+    needs("gateway.held_pages_precede_the_end", "the crowd has every public entry", || {
+        let mut stage = public(A, 32)?;
+        let join = |_| {
+            let (user, read) = (stage.user(&[D], false), Read::new(stage.app.ns).follow());
+            stage.call(user, Command::Read(read))
+        };
+        let readers: Vec<Id> = (0..400).map(join).collect();
+        stage.run_for(ms(500))?;
+        expect(is_live(&mut stage, &readers)?, "a lone entry is not held")?;
+        (0..40).try_for_each(|_| stage.bid(A, "a price").map(drop))?;
+        expect(is_live(&mut stage, &readers)?, "a burst's last page is not forgotten")?;
+        (0..40).try_for_each(|_| stage.bid(A, "a price").map(drop))?;
+        let private = stage.change(Change::SetPublic(false))?;
+        stage.run_for(ms(500))?;
+        let has_all = |reader: &Id| stage.reading(*reader).at + 1 == private;
+        expect(readers.iter().all(has_all), "the crowd has every public entry")?;
+        stage.end()
+    });
+}
+
 /// Readers come and go, nodes die and links break, and the namespace turns private and back.
 #[test]
 fn random_trees_bring_every_reader_every_entry() {
