@@ -1,5 +1,7 @@
 # fjall or redb for the index
 
+fjall has since been replaced: see [index-tree.md](index-tree.md).
+
 > fjall was replaced in 0.3.0 by [an index of our own](../docs/storage.md#checkpoints), whose only log is the journal.
 
 Both were built behind the same trait and run with `crates/disk/examples/workloads.rs`. The redb version is the commit "Try redb as the index".

@@ -1,5 +1,7 @@
 # Start-up and cold writes against size
 
+What this says of fjall and of loading IDs ended with [the new index](index-tree.md).
+
 > fjall was replaced in 0.3.0 by [an index of our own](../docs/storage.md#checkpoints), whose only log is the journal.
 
 Ten times the namespaces, or the entries, should change neither a write's wait nor a node's memory or start-up by more than half.
