@@ -47,6 +47,12 @@ impl Node {
                     let requests = with_tickets(requests, &mut host.apps);
                     host.out.send(node, Message::ToMember(ToMember::Ask { committee, requests }));
                 }
+                // A local request is taken at once, so an end of a follow must be too, or it could end a later one.
+                Output::Member(node, message)
+                    if node == host.out.me && rule("core.own_gateway_is_heard_in_order") =>
+                {
+                    self.on_gateway_message(node, message)
+                }
                 Output::Member(node, message) => host.out.send(node, Message::ToMember(message)),
                 Output::Gateway(node, message) => host.out.send(node, Message::Gateway(message)),
                 Output::Local(committee, ask) => self.on_local_ask(committee, ask),

@@ -27,6 +27,26 @@ fn open_follows_leave_room_for_reads_and_writes() {
 }
 
 #[test]
+fn a_follow_outlives_the_end_of_the_one_before_it() {
+    needs("core.own_gateway_is_heard_in_order", STUCK, || {
+        let mut stage = Stage::new()?;
+        let (user, read) = (stage.via(A), Read::new(stage.app.ns).key(&stage.app.owner));
+        let first = follow(&mut stage, user, read.clone());
+        stage.run_for(ms(100))?;
+        stage.tell("the leader gets the end of one follow and the start of the next together");
+        stage.freeze(A);
+        stage.cancel(first);
+        let second = follow(&mut stage, user, read);
+        stage.run_for(ms(5))?;
+        stage.thaw(A);
+        stage.run_for(ms(100))?;
+        let last = stage.bid(A, "for the second follow")?;
+        stage.demand("the bid is delivered", |world| world.reading(second).at == last)?;
+        stage.end()
+    });
+}
+
+#[test]
 fn a_revoked_reader_gets_nothing_from_a_connection_that_it_shares() {
     holds_at_each_member(|member| {
         let mut stage = Stage::served_by(member)?;
