@@ -216,6 +216,8 @@ pub(crate) struct Offer {
     /// Good for as long as the source holds every namespace that it held at `base`.
     pub stamp: u64,
     pub base: Base<Member>,
+    /// The voters at the end of the leader's log. After a restart, `base` may be from before a move that has ended.
+    pub voters: Vec<Member>,
     pub ledger: Ledger,
     pub carved: Vec<Prefix>,
     pub chain: Vec<Handover>,

@@ -24,10 +24,12 @@ impl Replica {
         // and this node may have left the child.
         let mut ledger = self.ledger.clone();
         ledger.births.retain(|child, _| host.directory.latest(child).is_none());
+        let at = if rule("core.witnesses_sit_at_the_tip") { self.raft.last_index() } else { self.applied };
         let mut offer = Box::new(Offer {
             term: self.raft.term(),
             stamp: self.stamp,
             base: self.raft.base_at(self.applied),
+            voters: self.raft.config_at(at).all_voters().collect(),
             ledger,
             carved: self.carved.committed(),
             chain: host.chain(&self.committee),

@@ -21,7 +21,7 @@ use crate::job::Work;
 use crate::message::{Got, MemberMessage, Offer, Span, Want};
 use crate::record::{Origin, Record, Step};
 use crate::upkeep;
-use keelway_format::{Entry, Member, Prefix, Time};
+use keelway_format::{Entry, Member, Prefix, Time, limits};
 use keelway_marks::{mark, rule};
 use keelway_raft::Base;
 use keelway_store::Remains;
@@ -79,6 +79,7 @@ impl Replica {
         let within = |child: &Prefix| self.committee.is_above(child);
         if self.import.as_ref().is_some_and(|import| import.leader == from)
             || !(offer.base.config.is_well_formed()
+                && offer.voters.len() <= 2 * limits::MEMBERS
                 && offer.carved.iter().chain(offer.ledger.births.keys()).all(within))
         {
             return;

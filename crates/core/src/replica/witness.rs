@@ -32,11 +32,10 @@ pub(super) enum Search {
 
 impl Witnesses {
     pub fn new(offer: &Offer, leader: Member, me: Member) -> Self {
-        let config = &offer.base.config;
         let is_third = |voter: &Member| voter.node != leader.node && voter.node != me.node;
-        let others =
-            config.all_voters().filter(|voter| is_third(voter) && rule("core.copies_have_a_witness"));
-        Self { candidates: others.collect(), is_required: !config.is_voter(me), asking: None }
+        let voters = offer.voters.iter().copied();
+        let others = voters.filter(|voter| is_third(voter) && rule("core.copies_have_a_witness"));
+        Self { candidates: others.collect(), is_required: !offer.voters.contains(&me), asking: None }
     }
 
     /// Whether `member` is the first to agree.

@@ -38,3 +38,4 @@ mod stalls;
 mod strain;
 mod traffic;
 mod urgency;
+mod witnesses;
