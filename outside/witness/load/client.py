@@ -144,6 +144,7 @@ class Client:
         while (answer := await self.settle(self.sign(by or self.owner, ns, action), patient=True)).outcome != "saved":
             if answer.reason != "expired":
                 raise Stuck(f"a rightful change to {ns.hex()[:12]} is {answer}")
+            self.demand_progress(f"a rightful change to {ns.hex()[:12]} keeps expiring")
 
     async def create(self, name: str) -> bytes:
         """Makes a namespace that the usual writers may write to."""
