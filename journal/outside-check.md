@@ -105,3 +105,42 @@ A review apart from that change's author found its diagnosis right: in the faile
 It also found that the expiry before the faults could now supply the evidence alone. So a run of two rounds or more must now show one among the faults too. The short form in CI need not.
 
 **The last run** had that rule, on the same build: seed 1, 296 s, 34 faults, 675,648 acknowledgements, 594,229 entries, 168 handovers, 2,512 pages read just before a token expired once faults had begun, and no violation.
+
+## 0.3.0: members that face gateways
+
+The check was brought up to date apart from the product's authors. This time its author did read the source of the new path, to learn what evidence there could be. It still shares no code.
+
+**The old load would have missed the new path.** Followers forward writes only above 2,000 a second, and the auction took 1,800 and the hall 1,200. So both now get surges of 1,500 more, which pause for 2 s in every 9.
+
+**Evidence that followers answered.** The check used to demand the deputies' counters. There were three ways to demand the like:
+
+| Option | Verdict |
+|---|---|
+| The counter `pages_sent` | It counts a leader's pages too, and nearly every node leads something. No counter shows forwarded writes |
+| Cut a gateway off from the leader, and see its writes saved | That shows the way round a fault, which a quiet committee takes too |
+| Two different certificates for one batch | Chosen. A member makes one, so one of the two is a follower's. It needs no word from a node, and works on any network. It undercounts, since members often pick the same signers |
+
+The short form first showed only 4 batches with ranges from a follower, which would have made CI fail by chance. With a reader that asks every node at once, it showed 34, and 24 on two cores.
+
+**New in the load:** several owners, admins, rotation, deletion, retention and version 1 invitations. **New faults:** overload, full disks and clock jumps. A lying member is still left to the simulator.
+A dropped entry cannot be read afterwards, so a deletion names its number, and a retention is set only once all entries are on record. Neither is therefore tested under a heavy load on its own namespace.
+Twenty more faults are planted in records. On 0.2.0, `--faults kill,clocks` failed as it should: the auction closed a day early, with 37,492 refusals as `closed` and 104,063 as `expired` in all.
+The first try at that hung, because the check sent an expiring change again for ever. It now reports that.
+
+Every run is listed, on release builds and one shared 32-core host. None was repeated after a failure, since none failed.
+
+| Build | Flags | Load average | Seconds | Faults | Entries | Batches with a follower's receipts, of those in a busy second | Slowest recovery | Violations |
+|---|---|---|---|---|---|---|---|---|
+| `a9aef4e` | none, before the new load and faults | 18 to 77 | 538 | 34 | 1,021,382 | 1,324 of 20,573 | 16.7 s | 0 |
+| `a9aef4e` | A trial of the new faults, at a third of the rate | about 60 | 99 | 5 | 74,495 | not busy | 6.8 s | 0 |
+| `a9aef4e` | `--upgrade-from` 0.2.0, `--rounds 1` | about 55 | 387 | 25 | 710,451 | 453 of 7,485 | 9.2 s | 0 |
+| `522f037` | none | up to 125 | 625 | 36 | 1,271,777 | 358 of 4,813 | 13.9 s | 0 |
+| `522f037` | `--seed 2 --rounds 1 --nodes 9 --members 5 --power-cuts --clock-jumps` | up to 125 | 734 | 21 | 1,652,642 | 1,913 of 9,465 | 58.5 s | 0 |
+| `f71023e` | The same | 28 to 91 | 413 | 21 | 967,373 | 3,717 of 20,358 | 20.8 s | 0 |
+UP2
+
+The upgrades kept 0.2.0's command line and its Python and TypeScript clients running throughout, and both releases verified the exports. They ran on loopback, so they did not try the changelog's step for TLS.
+Only the runs with no flags and the second upgrade kept their data on a real disk. The others kept it in memory, where a loop device still drops what was not flushed.
+
+**The 58.5 s were close to the limit of 60.** Meanwhile the hall saved 1,200 to 1,650 writes a second, the command line's and TypeScript's readers stayed within a second of its end, and no node logged a catch-up.
+The check's own nine readers share one Python process, which got its live pages 0.5 to 2 s late, and each fills its gaps one range at a time. So the likely cause is that process on a starved host. No run on a quiet host has confirmed it.
