@@ -127,7 +127,7 @@ A dropped entry cannot be read afterwards, so a deletion names its number, and a
 Twenty more faults are planted in records. On 0.2.0, `--faults kill,clocks` failed as it should: the auction closed a day early, with 37,492 refusals as `closed` and 104,063 as `expired` in all.
 The first try at that hung, because the check sent an expiring change again for ever. It now reports that.
 
-Every run is listed, on release builds and one shared 32-core host. None was repeated after a failure, since none failed.
+Every run on the new code but the short forms is listed, on release builds and one shared 32-core host. None was repeated after a failure, since none failed.
 
 | Build | Flags | Load average | Seconds | Faults | Entries | Batches with a follower's receipts, of those in a busy second | Slowest recovery | Violations |
 |---|---|---|---|---|---|---|---|---|
@@ -137,7 +137,7 @@ Every run is listed, on release builds and one shared 32-core host. None was rep
 | `522f037` | none | up to 125 | 625 | 36 | 1,271,777 | 358 of 4,813 | 13.9 s | 0 |
 | `522f037` | `--seed 2 --rounds 1 --nodes 9 --members 5 --power-cuts --clock-jumps` | up to 125 | 734 | 21 | 1,652,642 | 1,913 of 9,465 | 58.5 s | 0 |
 | `f71023e` | The same | 28 to 91 | 413 | 21 | 967,373 | 3,717 of 20,358 | 20.8 s | 0 |
-UP2
+| `f71023e` | `--upgrade-from` 0.2.0, `--rounds 1` | 27 to 72 | 355 | 25 | 856,745 | 652 of 9,936 | 13.9 s | 0 |
 
 The upgrades kept 0.2.0's command line and its Python and TypeScript clients running throughout, and both releases verified the exports. They ran on loopback, so they did not try the changelog's step for TLS.
 Only the runs with no flags and the second upgrade kept their data on a real disk. The others kept it in memory, where a loop device still drops what was not flushed.
