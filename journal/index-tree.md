@@ -42,7 +42,8 @@ Times are processor time for each write, with all merging. `lsm-tree` had levell
 | Automatic, one log | 0.35 µs, 52 bytes | | 0.42 µs, 56 bytes |
 | Opening it and loading that log | 11 s | | 0.2 s |
 
-**The spread write misses 15 µs on a busy host.** Its means ran from 12.5 to 18 µs, which is 3.4 to 4.5 times less than 0.2.0's, and 5 times less once the namespaces have aged.
+**The spread write misses 15 µs on a busy host.** Its means ran from 12.5 to 18 µs, which is 3.2 to 4.6 times less than 0.2.0's, and 4 to 6 times less in the last fifth.
+Five times as many writes took 19 µs and 465 bytes each.
 A profile is flat: copying blocks from the page cache 11% and the rest of those calls about 10%, misses on filters 9%, the allocator 8%, searching blocks 7%.
 Loading a batch's namespaces with one sorted search, as updates do, is the next thing to try.
 
@@ -71,7 +72,7 @@ All background writing goes 256 KiB to a flush. I first did that only for the tr
 | **In pieces** | 6, 13, 6 ms | 24, 30, 24 ms |
 
 While creating 50,000 namespaces a second, the p99 was 54 and 6.5 ms in 0.2.0, and 13 and 5.3 now. The `auction` workload showed no difference beyond the noise.
-The disk was shared, and one `bulk` run stalled for 33 s while another process freed about 19 GB. It did not recur in the next eight. So these tails want a quiet host.
+The disk was shared, and one `bulk` run stalled for 33 s while the disk's free space rose by about 19 GB. It did not recur in the next eight. So these tails want a quiet host.
 
 The price is that merging runs at 256 KiB for each flush of the device. If that is too slow, tables pile up to 48, and then each update does a share of the merging.
 
@@ -82,6 +83,7 @@ The replay checks signatures again, so a checkpoint begins every 32 MiB. A lone 
 At 200 bytes an entry a faster node has about as much to replay, but that was not run.
 
 Three of the simulator's scripts no longer failed without their rules, because the replay brought back what they expected to be only in the index. They now take a checkpoint first.
+The benchmark's comparison of replicas had the same habit, and would have skipped the last 5 s in silence. A drain now writes a checkpoint, and the benchmark waits for it.
 
 ## Migration
 

@@ -17,8 +17,8 @@ use std::time::{Duration, Instant};
 /// How long a member may take to catch up once the load has ended.
 const LEVEL_WITHIN: Duration = Duration::from_secs(120);
 const LEVEL_POLL: Duration = Duration::from_millis(100);
-/// Twice what a node takes to index what it has applied. Entries that it has yet to index are not compared.
-const INDEXED_WITHIN: Duration = Duration::from_millis(500);
+/// Ample for a member to apply what it holds. Entries that it has yet to apply are not compared.
+const APPLIED_WITHIN: Duration = Duration::from_millis(500);
 
 /// The time and digest of each entry, from entry 1.
 pub type FinalLogs = HashMap<NsId, Vec<(Time, u64)>>;
@@ -47,7 +47,8 @@ type Duties = BTreeMap<usize, BTreeMap<Prefix, Vec<NsId>>>;
 /// damage that a checksum finds is no violation. It is an error if a member never catches up.
 pub fn compare(devnet: &Devnet, logs: &FinalLogs, start: Time, was_damaged: bool) -> Result<Compared> {
     let duties = wait_until_level(devnet, logs)?;
-    std::thread::sleep(INDEXED_WITHIN);
+    std::thread::sleep(APPLIED_WITHIN);
+    duties.par_iter().try_for_each(|(at, _)| checkpoint(devnet, *at))?;
     devnet.stop()?;
     let one = |(at, committees): (&usize, &BTreeMap<Prefix, Vec<NsId>>)| {
         let node = &devnet.nodes()[*at];
@@ -68,6 +69,19 @@ pub fn compare(devnet: &Devnet, logs: &FinalLogs, start: Time, was_damaged: bool
         }
     }
     Ok(compared)
+}
+
+/// Has the node write out its index, of which a kill keeps only the last checkpoint.
+fn checkpoint(devnet: &Devnet, at: usize) -> Result<()> {
+    let started = Instant::now();
+    devnet.command(at, "drain", serde_json::json!({}))?;
+    while devnet.status(at)?["syncing"] == true {
+        if started.elapsed() > LEVEL_WITHIN {
+            bail!("{} does not finish its checkpoint", devnet.nodes()[at].name);
+        }
+        std::thread::sleep(LEVEL_POLL);
+    }
+    Ok(())
 }
 
 /// Waits until every member has all that its committee had committed at the first look.

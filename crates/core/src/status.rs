@@ -14,6 +14,9 @@ pub struct Status {
     /// Whether every committee on which this node votes has a leader, and has let it rejoin.
     pub ready: bool,
     pub draining: bool,
+    /// Whether a checkpoint of the index that something waits for, such as a drain, is unfinished.
+    #[serde(default)]
+    pub syncing: bool,
     /// Whether this node's copy of the roster has it as a peer, and how many entries that copy holds.
     pub listed: bool,
     pub roster_size: u64,

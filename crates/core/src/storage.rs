@@ -69,6 +69,8 @@ pub(crate) struct Storage {
     pub indexed: u64,
     /// The epoch of the last one that would outlast a power cut.
     pub synced: u64,
+    /// The epoch that [`Storage::sync`] last returned.
+    sync_asked: u64,
     /// The index and the checkpoint in it refer to no record before this, but by extents.
     pub pinned: Pos,
     /// Whether a chore is changing the index.
@@ -97,6 +99,7 @@ impl Storage {
             is_tending: false,
             indexed: epoch,
             synced: 0,
+            sync_asked: 0,
             pinned: Pos(0),
             lent: false,
         }
@@ -182,7 +185,12 @@ impl Storage {
     /// Returns the epoch at which all that is applied now would outlast a power cut.
     pub fn sync(&mut self) -> u64 {
         (self.next.sync, self.hurried, self.dirty) = (true, true, true);
-        self.next.epoch
+        self.sync_asked = self.next.epoch;
+        self.sync_asked
+    }
+
+    pub fn is_syncing(&self) -> bool {
+        self.synced < self.sync_asked
     }
 
     /// Whether the disk has fallen so far behind that no more should be taken on.

@@ -140,8 +140,8 @@ fn replace_disk(config: &Config, node: PublicKey, checked: Result<(), StoreError
     init_disk(config, node, DiskId(rand::random()))
 }
 
-/// Every acknowledged write is on disk already, so there is nothing to save: a node stops gently
-/// only to spare its committees an election.
+/// Every acknowledged write is on disk already, so a node stops gently only to spare its committees
+/// an election, and its next start a replay of the journal.
 async fn stop_on([mut terminate, mut interrupt]: [Signal; 2], driver: Arc<Driver>) {
     tokio::select! {
         _ = terminate.recv() => {}
@@ -150,7 +150,9 @@ async fn stop_on([mut terminate, mut interrupt]: [Signal; 2], driver: Arc<Driver
     tracing::info!("handing over leadership");
     let drained = async {
         driver.command(Command::Drain)?;
-        while driver.status().replicas.iter().any(|replica| replica.leads) {
+        let is_busy =
+            |status: keelway_core::Status| status.syncing || status.replicas.iter().any(|one| one.leads);
+        while is_busy(driver.status()) {
             tokio::time::sleep(DRAIN_CHECK).await;
         }
         anyhow::Ok(())
@@ -158,7 +160,9 @@ async fn stop_on([mut terminate, mut interrupt]: [Signal; 2], driver: Arc<Driver
     match tokio::time::timeout(DRAIN, drained).await {
         Ok(Ok(())) => tracing::info!("stopped"),
         Ok(Err(error)) => tracing::warn!(%error, "stopped while leading"),
-        Err(_) => tracing::warn!("stopped while leading: no other member took over"),
+        Err(_) => tracing::warn!(
+            "stopped while leading or writing a checkpoint: no other member took over, or the disk is slow"
+        ),
     }
     std::process::exit(0);
 }

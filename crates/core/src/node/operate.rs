@@ -12,6 +12,7 @@ impl Node {
         let listed = host.nodes.contains_key(&host.out.me);
         Status {
             listed,
+            syncing: host.storage.is_syncing(),
             roster_size: host.folded.roster.size,
             version: host.tuning.version,
             node: host.out.me,
@@ -67,6 +68,7 @@ impl Node {
         let committee = match &command {
             Command::Drain => {
                 host.draining = true;
+                host.storage.sync();
                 committees.visit(|replica| replica.lead.is_some());
                 return Ok(());
             }
