@@ -9,15 +9,20 @@ use std::collections::BTreeMap;
 pub(crate) const LISTED_SEATS: usize = 2048;
 const LISTED_CLOCK_FAULTS: usize = 32;
 
-/// The answer to `GET /v1/seats`.
+/// The answer to `GET /v1/seats`. The fields with defaults are missing from the answers of 0.2.0.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Seats {
     pub node: PublicKey,
     pub time: u64,
     pub version: u16,
+    /// The version of the protocol between nodes. Nodes that differ in it refuse each other.
+    #[serde(default)]
+    pub peer_protocol: u16,
     pub roster_size: u64,
     /// Whether it has no room for data.
+    #[serde(default)]
     pub disk_full: bool,
+    #[serde(default)]
     pub clock_faults: Vec<ClockFault>,
     pub total: usize,
     pub leads: usize,
@@ -39,8 +44,10 @@ pub struct Seat {
     /// The members whose answers it lacks.
     pub waits_for: Vec<PublicKey>,
     /// The last index of its log.
+    #[serde(default)]
     pub last_index: u64,
     /// If it leads, the last index that it knows each voter to have checked and flushed.
+    #[serde(default)]
     pub stored: BTreeMap<PublicKey, u64>,
 }
 
@@ -71,6 +78,7 @@ impl Seats {
             node,
             time: time.0,
             version,
+            peer_protocol: crate::peers::PROTOCOL,
             roster_size,
             disk_full,
             clock_faults,

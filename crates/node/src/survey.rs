@@ -3,6 +3,7 @@
 //! It needs one node that answers, and no committee at all. A member may answer and yet store nothing, so
 //! whoever acts on a survey first puts its committees to a [`Trial`].
 
+use crate::peers::PROTOCOL;
 use crate::seats::Seats;
 use anyhow::{Context, Result};
 use keelway_core::ClockFault;
@@ -149,7 +150,13 @@ impl Survey {
         let full =
             self.nodes.values().filter(|node| node.seats.as_ref().is_some_and(|seats| seats.disk_full));
         let behind = behind.map(|member| (self.name(member), "does not store its leader's batches"));
-        behind.chain(full.map(|node| (node.name.clone(), "is out of disk space"))).collect()
+        let full = full.map(|node| (node.name.clone(), "is out of disk space"));
+        let is_apart =
+            |node: &&Node| node.seats.as_ref().is_some_and(|seats| seats.peer_protocol != PROTOCOL);
+        let apart = self.nodes.values().filter(is_apart).map(|node| {
+            (node.name.clone(), "runs a release that cannot talk to this one: upgrade all nodes together")
+        });
+        behind.chain(full).chain(apart).collect()
     }
 
     /// What is wrong with each node's clock, with the cure. `None` stands for a committee's time.

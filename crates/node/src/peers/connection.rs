@@ -1,7 +1,7 @@
 //! One connection between two nodes. After the TLS handshake the dialler sends a [`Greeting`] and
 //! the acceptor answers with its own. Then each message is a little-endian `u32` length and its bytes.
 
-use super::tls::Stream;
+use super::tls::{self, Stream};
 use super::{Channel, Link, LinkId, strangers, twin};
 use crate::driver::Driver;
 use crate::inbox::Source;
@@ -30,6 +30,7 @@ const HANDSHAKES_PER_ADDRESS: usize = 256;
 const READ_BYTES: usize = 4 << 10;
 const KEPT_BYTES: usize = 256 << 10;
 const LENGTH_BYTES: usize = 4;
+const MISMATCH_LOGGED_EVERY: Duration = Duration::from_secs(60);
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(super) struct Greeting {
@@ -77,6 +78,7 @@ pub async fn serve(driver: Arc<Driver>, listener: TcpListener) {
                 Err(error) => {
                     driver.metrics.refused_peers.inc();
                     tracing::debug!(%from, "refused a connection to the peer port: {error:#}");
+                    log_mismatch(&driver, from.ip(), &error);
                 }
             }
         });
@@ -135,6 +137,19 @@ pub(super) async fn dial(
     connection.until_ended(run).await;
 }
 
+/// Warns now and then if `error` shows a node of another version, since such nodes dial each other without end.
+fn log_mismatch(driver: &Driver, peer: impl std::fmt::Display, error: &anyhow::Error) {
+    let mut logged_at = driver.peers.mismatch_logged_at.lock();
+    if tls::is_mismatch(error) && logged_at.is_none_or(|at| at.elapsed() >= MISMATCH_LOGGED_EVERY) {
+        *logged_at = Some(Instant::now());
+        tracing::warn!(
+            %peer,
+            "a peer runs a release that cannot talk to this one, or is no node of this network. Nodes of 0.2.0 and \
+             earlier refuse later ones: stop all nodes, upgrade them, and start them again"
+        );
+    }
+}
+
 fn stranger(key: PublicKey) -> String {
     format!("the key {key} is not in the roster")
 }
@@ -159,6 +174,7 @@ impl Connection<'_> {
                 Some(_) => tracing::info!(peer, "link lost: {error:#}"),
                 None => tracing::debug!(peer, "dial failed: {error:#}"),
             }
+            log_mismatch(driver, peer, &error);
         }
     }
 

@@ -13,6 +13,8 @@ mod strangers;
 mod tls;
 mod twin;
 
+pub(crate) use tls::VERSION as PROTOCOL;
+
 pub use connection::serve;
 pub use twin::give_way_to_twin;
 
@@ -67,6 +69,8 @@ pub struct Peers {
     /// Who may talk as a peer, and where to dial them.
     book: RwLock<HashMap<PublicKey, Arc<NodeInfo>>>,
     table: Mutex<Table>,
+    /// When the log last named a node of another version.
+    mismatch_logged_at: Mutex<Option<Instant>>,
 }
 
 #[derive(Default)]
@@ -121,6 +125,7 @@ impl Peers {
             hints: RwLock::default(),
             book: RwLock::default(),
             table: Mutex::default(),
+            mismatch_logged_at: Mutex::default(),
         })
     }
 

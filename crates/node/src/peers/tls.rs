@@ -17,13 +17,16 @@ use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::server::{AlwaysResolvesServerRawPublicKeys, NoServerSessionStorage};
 use rustls::sign::CertifiedKey;
-use rustls::{ClientConfig, DigitallySignedStruct, DistinguishedName, Error, ServerConfig, SignatureScheme};
+use rustls::{
+    AlertDescription, ClientConfig, DigitallySignedStruct, DistinguishedName, Error, ServerConfig,
+    SignatureScheme,
+};
 use std::sync::Arc;
 use tokio::{io::BufReader, net::TcpStream};
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 /// Changes whenever two builds could not understand each other's messages.
-const VERSION: u16 = 2;
+pub const VERSION: u16 = 2;
 /// Without a buffer, rustls reads 4 KiB a system call.
 const READ_BYTES: usize = 32 << 10;
 
@@ -81,6 +84,15 @@ impl Tls {
         let key = proved_key(&stream)?;
         Ok((stream, key))
     }
+}
+
+/// Whether a handshake failed because the node at the other end speaks another version, or is of another network.
+pub fn is_mismatch(error: &anyhow::Error) -> bool {
+    let cause = error.downcast_ref::<std::io::Error>().and_then(|io| io.get_ref()?.downcast_ref());
+    matches!(
+        cause,
+        Some(Error::AlertReceived(AlertDescription::NoApplicationProtocol) | Error::NoApplicationProtocol)
+    )
 }
 
 fn proved_key(stream: &Stream) -> Result<PublicKey> {
@@ -184,8 +196,9 @@ mod tests {
 
     #[tokio::test]
     async fn another_key_or_another_network_is_refused() {
-        assert!(dial(0, 3).await.0.unwrap_err().to_string().contains("another key"));
+        let wrong_key = dial(0, 3).await.0.unwrap_err();
+        assert!(wrong_key.to_string().contains("another key") && !is_mismatch(&wrong_key));
         let (near, far) = dial(9, 2).await;
-        assert!(near.is_err() && far.is_err());
+        assert!(is_mismatch(&near.unwrap_err()) && is_mismatch(&far.unwrap_err()));
     }
 }
