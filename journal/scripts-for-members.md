@@ -28,7 +28,7 @@ None of the 22 showed a fault in the node. Nineteen passed without their rules, 
 | No page overtakes a revocation; a forgotten reader gets nothing | `sources.rs`, on a bare connection, where no client could hide a page |
 | A node whose last reader is revoked is sent nothing; a revocation overtakes no page; a source never sends from another term; a gateway is live again after a break | `sources.rs`, with the same bounds. The last three have no rule left to remove |
 | Ranges cost the leader only a head; they do not depend on its link to the gateway; they wait for the entries; one that does not come is asked for again | `sources.rs`, with the same bounds or tighter |
-| A source that withholds or forges pages, or forges ranges, is replaced | `sources.rs`, with the old bounds (ignored), and two that show what a client still does |
+| A source that withholds or forges pages, or forges ranges, is replaced | `sources.rs`, with the old bounds, and two that show what a client still does |
 | Random faults bring every reader its entries and no more | `sources.rs`: the same 120 seeds, with hung checks and one-sided breaks as well |
 | Nodes of the last version are served as before | None. Such nodes are now refused |
 
@@ -52,7 +52,7 @@ A first draft compared 4 gateways with 32, and got 2,107 and 2,597: four gateway
 
 ## What is weaker than with deputies
 
-The first three have scripts with 0.2.0's bounds, which fail and are marked `#[ignore]`.
+The first three have scripts with 0.2.0's bounds, which failed. The first two have since been [cured](leaving-a-member.md).
 
 - **A member that keeps pages or answers back, and still answers pings, is not left.** A client's audit brings the entries, a minute or two later. Deputies were found out by the leader's pulses within 2.5 s.
 - **A member that forges pages or ranges is not left.** No application sees a forged entry, but its client blames the gateway, and reads on only through a gateway of another member. Gateways used to check deputies' pages.

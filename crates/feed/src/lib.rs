@@ -14,10 +14,13 @@
 //! drops a publication, it first tells [`Publication::gateways`] to ask again.
 //!
 //! A public namespace's pages go to the first few gateways, and the rest are told to ask those. They get pulses, by
-//! which to judge their relays.
+//! which to judge their relays. [`Watchers`] lets other members' gateways judge those members.
 
 mod pulses;
 mod subscribers;
+mod watchers;
+
+pub use watchers::Watchers;
 
 use keelway_format::{Certified, Frontier, Head, NsId, Page, PublicKey, Run};
 use keelway_peer::{Outlook, RELAYS_OFFERED, Reader, ToGateway};

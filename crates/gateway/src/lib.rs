@@ -6,6 +6,7 @@
 //!
 //! - `sessions` holds the open requests, within their limits.
 //! - `route` picks the member to ask, and `outbox` paces the messages to it.
+//! - `scrutiny` and `witnesses` find a member that keeps answers or pages back, or forges them.
 //! - `credit` keeps a crowd of writes from swamping a leader, and `barred` slows keys that have no right to write.
 //! - `follows`, `pages` and `relay` hand live pages to readers, and `digest` joins those for a crowd.
 
@@ -20,13 +21,16 @@ mod passes;
 mod relay;
 mod route;
 mod routes;
+mod scrutiny;
 mod sessions;
+mod witnesses;
 
 pub use api::{Context, Counters, Limits, Output};
 pub use credit::Stock;
 
 use barred::Barred;
 use follows::{Follows, SCOUT};
+use keelway_flow::Budget;
 use keelway_format::wire::{Reply, Tag, Verdicts};
 use keelway_format::{Decline, NsId, Prefix, PublicKey, Refusal, Verdict, Write};
 use keelway_marks::{mark, rule};
@@ -39,6 +43,7 @@ use routes::Routes;
 use sessions::{Call, Open, Sessions};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
+use witnesses::Witnesses;
 
 const BUSY_RETRY_MS: u32 = 100;
 
@@ -69,6 +74,9 @@ pub struct Gateway {
     /// The routes that may be holding writes.
     holding: BTreeSet<Prefix>,
     follows: Follows,
+    witnesses: Witnesses,
+    /// For checking members' pages.
+    checks: Budget,
     barred: Barred,
     out: Outbox,
     /// The last place in the order of arrival.
@@ -77,8 +85,19 @@ pub struct Gateway {
 
 impl Gateway {
     pub fn new(me: PublicKey, limits: Limits, random: ChaCha8Rng) -> Self {
-        let (sessions, routes, holding, follows, barred) = Default::default();
-        Self { limits, sessions, routes, holding, follows, barred, out: Outbox::new(me, random), order: 0 }
+        let (sessions, routes, holding, follows, witnesses, checks, barred) = Default::default();
+        Self {
+            limits,
+            sessions,
+            routes,
+            holding,
+            follows,
+            witnesses,
+            checks,
+            barred,
+            out: Outbox::new(me, random),
+            order: 0,
+        }
     }
 
     pub fn sessions(&self) -> usize {
@@ -135,6 +154,9 @@ impl Gateway {
     }
 
     pub fn receive(&mut self, from: PublicKey, message: ToGateway, cx: Context<'_>) {
+        if self.catches_forgery(from, &message, cx) {
+            return;
+        }
         // A page must not reach a follow whose grant an earlier message has voided.
         if matches!(message, ToGateway::Page { .. } | ToGateway::Pulse(_) | ToGateway::Relayed(_)) {
             self.resend_void(cx);
@@ -152,9 +174,10 @@ impl Gateway {
                     self.routes.change(committee, |route| route.observe(from, outlook, &mut self.out, cx));
                 }
             }
-            ToGateway::Answer { committee, session, reply } => match out.alias(session) {
-                SCOUT => self.on_grant((committee, from), reply, cx),
-                session => _ = self.on_answer((committee, from), session, reply, cx),
+            ToGateway::Answer { committee, session, reply } => match (out.alias(session), reply) {
+                (SCOUT, Reply::Located { tag, .. }) => self.on_probe_answered((committee, from), tag, cx),
+                (SCOUT, reply) => self.on_grant((committee, from), reply, cx),
+                (session, reply) => _ = self.on_answer((committee, from), session, reply, cx),
             },
             ToGateway::Serving { committee, outlook, is_crowded } => {
                 self.routes.change(committee, |route| route.serving(from, outlook, is_crowded, out, cx));
@@ -169,6 +192,7 @@ impl Gateway {
             ToGateway::Ended { ns, readers } => self.on_ended(from, ns, &readers, cx),
             ToGateway::Public { ns, relays } => self.on_public(from, ns, relays, cx),
             ToGateway::Pulse(page) => self.on_pulse(from, &page, cx),
+            ToGateway::Grown(sizes) => self.witnesses.hear(from, sizes, cx.now),
             ToGateway::Join(ns) => self.on_join(from, ns),
             ToGateway::Leave(ns) => {
                 _ = self.follows.crowds.entry(ns).and_modify(|crowd| crowd.relay.drop_child(from))
@@ -180,19 +204,19 @@ impl Gateway {
 
     /// The link to `node` has broken.
     pub fn link_broke(&mut self, node: PublicKey, cx: Context<'_>) {
-        self.relay_down(node);
+        self.relay_down(node, cx.now);
         self.routes.change_using(node, |route| route.fail(node, &mut self.out, cx));
     }
 
     /// `node` can be reached, but messages to or from it have been lost.
     pub fn link_lost_messages(&mut self, node: PublicKey, cx: Context<'_>) {
-        self.relay_down(node);
+        self.relay_down(node, cx.now);
         self.routes.change_using(node, |route| route.forsake(node, &mut self.out, cx));
     }
 
     /// A node that is watched has not answered a ping.
     pub fn silent(&mut self, node: PublicKey, cx: Context<'_>) {
-        self.relay_down(node);
+        self.relay_down(node, cx.now);
         if rule("gateway.silent_members_are_left") {
             self.routes.change_using(node, |route| route.silent(node, &mut self.out, cx));
         }
@@ -203,6 +227,11 @@ impl Gateway {
         for committee in committees {
             self.routes.change(*committee, |route| route.learned(&mut self.out, cx));
         }
+        let is_gone = |(committee, node)| {
+            let charter = committees.contains(&committee).then(|| cx.directory.latest(&committee)).flatten();
+            charter.is_some_and(|charter| charter.everyone().all(|member| member.node != node))
+        };
+        self.witnesses.dismiss(is_gone, cx.now);
         let moved =
             self.sessions.select(|open| cx.directory.owner(open.ask.ns()).committee != open.committee);
         self.resend(moved, cx);
@@ -210,8 +239,10 @@ impl Gateway {
 
     /// Does the work that the inputs and the time call for.
     pub fn poll(&mut self, cx: Context<'_>) {
+        self.judge_sources(cx);
         self.resend_void(cx);
         let overdue = self.routes.check(self.limits.give_up, &mut self.out, cx);
+        self.judge_stalls(overdue.doubtful, cx);
         self.seek_children(overdue.stalled);
         if !overdue.hopeless.is_empty() {
             let is_hopeless = |open: &Open| !open.is_granted && overdue.hopeless.contains(&open.committee);
@@ -242,7 +273,9 @@ impl Gateway {
 
     /// When to poll again, if no input comes first.
     pub fn deadline(&self) -> Option<Duration> {
-        self.routes.deadline().into_iter().chain(self.out.deadline()).chain(self.follows.deadline()).min()
+        let deadlines =
+            [self.routes.deadline(), self.out.deadline(), self.follows.deadline(), self.witnesses.deadline()];
+        deadlines.into_iter().flatten().min()
     }
 
     fn next_order(&mut self) -> u64 {
@@ -307,11 +340,11 @@ impl Gateway {
         let (ns, committee) = (open.ask.ns(), open.committee);
         self.recall(&open);
         self.routes.of(committee).remove(open.is_granted);
-        if open.follower().is_some()
-            && self.follows.remove(ns, call, &mut self.out)
-            && let Some(member) = open.sent_to
-        {
-            self.out.tell_member(member, ToMember::Unfollow { committee, ns });
+        if open.follower().is_some() && self.follows.remove(ns, call, &mut self.out) {
+            self.witnesses.end(ns, &mut self.out);
+            if let Some(member) = open.sent_to {
+                self.out.tell_member(member, ToMember::Unfollow { committee, ns });
+            }
         }
     }
 

@@ -2,6 +2,7 @@
 
 use crate::follows::SCOUT;
 use crate::relay::Pulse;
+use crate::scrutiny::check_page;
 use crate::sessions::Open;
 use crate::{Answer, Context, Gateway, Output, Way};
 use keelway_format::wire::{Query, Reply};
@@ -10,6 +11,7 @@ use keelway_marks::{mark, rule};
 use keelway_peer::{Ask, Asker, OVERHEAD_BYTES, Outlook, Question, Reader, ToGateway, ToMember, What};
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 impl Gateway {
     pub(crate) fn send_scouts(&mut self, cx: Context<'_>) {
@@ -37,9 +39,14 @@ impl Gateway {
     pub(crate) fn on_grant(&mut self, from: (Prefix, PublicKey), mut reply: Reply, cx: Context<'_>) {
         if let Reply::Page { page, .. } = &reply
             && self.routes.source_of(page.head.item.ns, cx) == Some(from.1)
-            && let Some(crowd) = self.follows.crowds.get_mut(&page.head.item.ns)
         {
-            crowd.relay.grant_at(page.head.item.size);
+            let Head { ns, size, .. } = page.head.item;
+            if let Some(crowd) = self.follows.crowds.get_mut(&ns) {
+                crowd.relay.grant_at(size);
+            }
+            if self.follows.has(ns) && !self.follows.of(ns).any(|(_, is_granted)| is_granted) {
+                self.witnesses.start(ns, from, size, &mut self.out, cx.now);
+            }
         }
         let (Reply::Page { tag, .. } | Reply::Declined { tag, .. }) = &mut reply else { return };
         let Some(&call) = self.follows.sent.get(tag) else { return self.on_scout(from, reply, cx) };
@@ -80,6 +87,7 @@ impl Gateway {
         if !is_source {
             self.out.tell_member(from, ToMember::Unfollow { committee, ns });
         } else if from != self.out.me {
+            self.witnesses.brought(ns, page.head.item.size, cx.now);
             self.out.outputs.push(Output::Expect(from));
         }
         is_source
@@ -195,11 +203,11 @@ impl Gateway {
         if size <= crowd.relay.size {
             return;
         }
-        let holds = || page.open().is_ok() && cx.directory.verify(&page.head.certificate).is_ok();
-        if rule("core.relays_are_checked") && !holds() {
+        if rule("core.relays_are_checked") && check_page(page, cx).is_err() {
             mark("core.relay_lied");
             return self.replace_relay(ns);
         }
+        self.witnesses.brought(ns, size, cx.now);
         self.out.counters.relayed_pages += 1;
         crowd.relay.pass_on(page, &mut self.out);
         self.follows.publish(page, &mut self.out, cx.now);
@@ -210,8 +218,9 @@ impl Gateway {
         self.follows.restless.insert(ns);
     }
 
-    /// Takes `node` out of every tree.
-    pub(crate) fn relay_down(&mut self, node: PublicKey) {
+    /// Takes `node` out of every tree, and replaces it as a witness.
+    pub(crate) fn relay_down(&mut self, node: PublicKey, now: Duration) {
+        self.witnesses.dismiss(|(_, witness)| witness == node, now);
         let mut orphans = Vec::new();
         for (ns, crowd) in &mut self.follows.crowds {
             crowd.relay.drop_child(node);

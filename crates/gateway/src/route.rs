@@ -9,6 +9,8 @@
 
 use crate::credit::Credit;
 use crate::outbox::Outbox;
+use crate::scrutiny::Probe;
+use crate::witnesses::Seat;
 use crate::{Context, Output};
 use keelway_format::{Prefix, PublicKey};
 use keelway_marks::{mark, rule};
@@ -28,6 +30,10 @@ const CREDIT_LASTS: Duration = Duration::from_secs(1);
 const OFFER_WAIT: Duration = Duration::from_millis(10);
 /// How often a route that is in use asks after the members that it would prefer.
 const REVIEW_EVERY: Duration = Duration::from_secs(2);
+/// A member that has kept something back or forged a page is not believed for this long.
+const SHUN_FOR: Duration = Duration::from_secs(60);
+/// After this many questions in vain, even such a member is better than none.
+const SEEKS_AMONG_TRUSTED: u32 = 3;
 /// After this many questions in vain, other nodes are asked too, in case the committee has moved wholly.
 const SEEKS_AMONG_MEMBERS: u32 = 4;
 const STRANGERS_PER_SEEK: usize = 8;
@@ -57,6 +63,12 @@ impl Rank {
     }
 }
 
+/// One of the committee's other members, drawn at random.
+pub(crate) fn other_member((committee, node): Seat, out: &mut Outbox, cx: Context<'_>) -> Option<PublicKey> {
+    let members = cx.directory.latest(&committee)?.everyone().map(|member| member.node);
+    members.filter(|other| *other != node).choose(&mut out.random)
+}
+
 pub(crate) struct Route {
     committee: Prefix,
     /// None while one is sought.
@@ -68,6 +80,10 @@ pub(crate) struct Route {
     pub credit: Credit,
     /// The members that have failed or lagged, and have not offered to serve since.
     avoided: Vec<PublicKey>,
+    /// The members whose offers do not count, each with until when. They are always a minority.
+    shunned: Vec<(PublicKey, Duration)>,
+    /// It concerns the silence since `heard_at`.
+    pub probe: Option<Probe>,
     /// The nodes that hold open requests, and how many.
     targets: Vec<(PublicKey, usize)>,
     last_write_to: Option<PublicKey>,
@@ -97,6 +113,8 @@ impl Route {
             pace: None,
             credit: Credit::default(),
             avoided: Vec::new(),
+            shunned: Vec::new(),
+            probe: None,
             targets: Vec::new(),
             last_write_to: None,
             offer: None,
@@ -137,7 +155,7 @@ impl Route {
         }
         if self.waiting == 0 {
             self.credit.granted_bytes.take_if(|_| self.heard_at + CREDIT_LASTS < cx.now);
-            (self.heard_at, self.seeks) = (cx.now, 0);
+            (self.heard_at, self.seeks, self.probe) = (cx.now, 0, None);
         }
         (self.open, self.waiting) = (self.open + 1, self.waiting + 1);
     }
@@ -195,7 +213,7 @@ impl Route {
     }
 
     pub fn answered(&mut self, by: PublicKey, now: Duration) {
-        (self.heard_at, self.seeks) = (now, 0);
+        (self.heard_at, self.seeks, self.probe) = (now, 0, None);
         self.doubted.take_if(|(node, _)| *node == by);
     }
 
@@ -250,8 +268,12 @@ impl Route {
         if is_outdated || !self.members(cx).any(|member| member == from) {
             return;
         }
+        let is_shunned = self.shunned.iter().any(|(node, until)| *node == from && cx.now < *until);
+        if is_shunned && self.seeks < SEEKS_AMONG_TRUSTED {
+            return;
+        }
         self.avoided.retain(|node| *node != from);
-        self.avoided.extend(is_crowded.then_some(from));
+        self.avoided.extend((is_crowded || is_shunned).then_some(from));
         self.enter_term(from, outlook, out, cx);
         match self.doubted {
             // If it had dropped any request, it would have said so.
@@ -292,6 +314,13 @@ impl Route {
             self.avoid(node);
             self.review(out, cx);
         }
+    }
+
+    /// Disbelieves `node`'s offers to serve, for a time.
+    pub fn shun(&mut self, node: PublicKey, cx: Context<'_>) {
+        self.shunned.retain(|(other, _)| *other != node);
+        self.shunned.insert(0, (node, cx.now + SHUN_FOR));
+        self.shunned.truncate(self.members(cx).count() / 2);
     }
 
     fn avoid(&mut self, node: PublicKey) {

@@ -26,6 +26,8 @@ pub(crate) struct Routes {
 pub(crate) struct Overdue {
     /// Each with the nodes that have just been asked about it.
     pub stalled: BTreeMap<Prefix, BTreeSet<PublicKey>>,
+    /// Those that have waited for longer than a leader lets a write wait.
+    pub doubtful: BTreeSet<Prefix>,
     pub hopeless: BTreeSet<Prefix>,
 }
 
@@ -97,6 +99,9 @@ impl Routes {
             if route.is_stalled(cx.now) {
                 mark("core.route_stalled");
                 overdue.stalled.insert(*committee, route.seek(out, cx));
+            }
+            if cx.now >= route.heard_at + give_up / 2 {
+                overdue.doubtful.insert(*committee);
             }
             if cx.now >= route.heard_at + give_up {
                 overdue.hopeless.insert(*committee);

@@ -3,12 +3,14 @@
 use crate::Session;
 use borsh::{BorshDeserialize, BorshSerialize};
 use keelway_format::wire::{Judged, Reply, Request};
-use keelway_format::{Certificate, NsId, Page, Prefix, Proof, PublicKey};
+use keelway_format::{Certificate, NsId, Page, Prefix, Proof, PublicKey, Seq};
 use std::sync::Arc;
 use std::time::Duration;
 
 /// How many of a silent committee's namespaces one [`ToMember::Whose`] asks after.
 pub const NAMESPACES_PER_SEEK: usize = 32;
+/// How many namespaces one [`ToMember::Watch`] or [`ToGateway::Grown`] names.
+pub const NAMESPACES_PER_WATCH: usize = 4096;
 /// How many nodes a full source names in its place.
 pub const RELAYS_OFFERED: usize = 4;
 
@@ -36,6 +38,21 @@ pub enum ToMember {
         namespaces: Vec<NsId>,
     },
     Unfollow {
+        committee: Prefix,
+        ns: NsId,
+    },
+    /// The same as `Ask`, to learn whether another member keeps answers back. A member that is slow itself ignores it,
+    /// since a batch for it would slow the committee further.
+    Probe {
+        committee: Prefix,
+        requests: Vec<Forwarded>,
+    },
+    /// The sender follows these namespaces at another member, and wants [`ToGateway::Grown`] for them.
+    Watch {
+        committee: Prefix,
+        namespaces: Vec<NsId>,
+    },
+    Unwatch {
         committee: Prefix,
         ns: NsId,
     },
@@ -108,6 +125,8 @@ pub enum ToGateway {
     },
     /// From a member: a head that every relay should have passed on by now.
     Pulse(Arc<Page>),
+    /// From a member that was asked to watch them: these namespaces have so many committed entries.
+    Grown(Vec<(NsId, Seq)>),
 
     /// From any gateway: it wants this public namespace's pages from the receiver.
     Join(NsId),

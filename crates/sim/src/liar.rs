@@ -77,7 +77,7 @@ impl World {
         self.feed(to, Input::Peer(self.key_of(from), decode(&encode(&wire)).expect("it has the same form")));
     }
 
-    /// A lying relay may flip a bit of the page that it passes on. A member's pages are not checked on the way.
+    /// A lying relay may flip a bit of the page that it passes on. Only some of a member's pages are checked.
     pub(crate) fn lie_as_relay(&mut self, node: usize, message: &PeerMessage, bytes: &mut [u8]) {
         let host = &self.hosts[node];
         if host.lies_as_relay && message.is_relayed() && self.dice.chance(LIE_CHANCE) {

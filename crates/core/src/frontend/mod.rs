@@ -24,7 +24,7 @@ use crate::message::{Envelope, MemberMessage, Message};
 use crate::parked::Parked;
 use crate::replica::charter;
 use forwarder::Forwarder;
-use keelway_feed::Feed;
+use keelway_feed::{Feed, Watchers};
 use keelway_format::wire::{Query, Reply, Request};
 use keelway_format::{Certificate, ItemTree, Member, NsId, Prefix, PublicKey, Statement};
 use keelway_marks::{mark, rule};
@@ -62,6 +62,8 @@ pub(crate) struct Frontend {
     manifests: VecDeque<(Duration, Index, Vec<Routed<ShortKey>>)>,
     awaited: VecDeque<Awaited>,
     feed: Feed,
+    /// They outlast a reset, since a committed size holds in every term.
+    pub watchers: Watchers,
     /// Subscriptions to namespaces that have been carved out.
     parked: Parked,
     locator: Locator,
@@ -91,6 +93,7 @@ impl Frontend {
             manifests: VecDeque::new(),
             awaited: VecDeque::new(),
             feed: Feed::default(),
+            watchers: Watchers::default(),
             parked: Parked::default(),
             locator: Locator::default(),
             lag: Lag::default(),
@@ -206,6 +209,7 @@ impl Frontend {
 
     /// The link to `gateway` has broken. It asks again by itself.
     pub fn forget(&mut self, gateway: PublicKey) {
+        self.watchers.remove_gateway(gateway);
         if self.gateways.remove(&gateway).is_some() {
             self.feed.remove_gateway(gateway);
         }
@@ -354,14 +358,15 @@ impl Frontend {
         }
         self.parked.release(self.committee, host);
         self.locator.answer(leader.node, config, host);
-        let send = |gateway, message| host.out.send(gateway, Message::Gateway(message));
-        let pulse_at = self.feed.pulse(now, host.tuning.pulse_every, send);
+        let mut send = |gateway, message| host.out.send(gateway, Message::Gateway(message));
+        let pulse_at = self.feed.pulse(now, host.tuning.pulse_every, &mut send);
+        let report_at = self.watchers.report(now, send);
 
         let oldest = self.awaited.front().map(|awaited| awaited.since).into_iter();
         let expiry =
             oldest.chain(self.manifests.front().map(|(since, ..)| *since)).map(|at| at + CERTIFICATE_WAIT);
         let overdue_at = self.lag.deadline().filter(|at| now < *at && !self.gateways.is_empty());
-        expiry.chain(pulse_at).chain(overdue_at).chain(self.forwarder.deadline()).min()
+        expiry.chain(pulse_at).chain(report_at).chain(overdue_at).chain(self.forwarder.deadline()).min()
     }
 
     /// Sends the gateways away while this member lags, and offers to serve while it does not.

@@ -107,6 +107,21 @@ impl Node {
                     replica.frontend.unfollow(gateway, ns);
                 }
             }
+            ToMember::Probe { committee, requests } => {
+                if host.strain.slack(host.now.elapsed) < host.tuning.give_up / 2 {
+                    self.on_ask(gateway, committee, requests);
+                }
+            }
+            ToMember::Watch { committee, namespaces } => {
+                if let Some(replica) = committees.touch(&committee) {
+                    replica.frontend.watchers.add(gateway, namespaces);
+                }
+            }
+            ToMember::Unwatch { committee, ns } => {
+                if let Some(replica) = committees.touch(&committee) {
+                    replica.frontend.watchers.remove(gateway, ns);
+                }
+            }
         }
     }
 

@@ -227,6 +227,8 @@ impl Replica {
             self.ledger.time = slot.time().unwrap_or(self.ledger.time);
             let batch = slot.candidate.batch;
             for growth in slot.growths {
+                let report_by = host.now.elapsed + host.tuning.pulse_every;
+                self.frontend.watchers.grew(growth.ns, growth.tree.size(), report_by);
                 host.apply(growth, &batch.data, slot.placed.body);
             }
             batch.header.ops.iter().for_each(|op| self.apply_op(op, host));

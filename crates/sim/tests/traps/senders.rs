@@ -27,7 +27,8 @@ const SENDERS: &[(Sender, &[&str], &[&str])] = &[
     (Anybody, &["Chain", "ChainAfter", "ChainPart"], &["ChainAfter", "ChainPart"]),
     (Anybody, &["Describe"], &["Listed"]),
     (Anybody, &["Ticket", "ReaskAll", "Reask", "Unfollow", "Leave"], &[]),
-    (Anybody, &["Ask", "Who", "Whose"], &["Serving", "Reask", "Chain"]),
+    (Anybody, &["Watch", "Unwatch"], &[]),
+    (Anybody, &["Ask", "Probe", "Who", "Whose"], &["Serving", "Reask", "Chain"]),
     (Anybody, &["Join"], &["Elsewhere"]),
     (Member, &["Raft"], &["Missing", "Chain", "Raft"]),
     (Member, &["Forward"], &["Raft"]),
@@ -37,6 +38,7 @@ const SENDERS: &[(Sender, &[&str], &[&str])] = &[
     (Leader, &["Manifest", "Certified", "Confirmed", "Declined", "Survey", "Warm"], &[]),
     (Chosen, &["Receipts", "Answer", "Lagging", "Ended", "Public", "Fetched", "Listed", "Elsewhere"], &[]),
     (Chosen, &["Page", "Pulse"], &["Unfollow"]),
+    (Chosen, &["Grown"], &[]),
     (Chosen, &["Relayed"], &["Leave"]),
 ];
 
@@ -84,8 +86,8 @@ fn eventful_past() -> Result<(Stage, Vec<Id>, Vec<Letter>), Failure> {
 /// One real body for each form that the kind has had, the latest of each, and a blank one.
 fn bodies(kind: &str, letters: &[Letter]) -> Vec<Vec<u8>> {
     let mut forms = BTreeSet::new();
-    // A real request carries its client's token, which is good in any hands.
-    let real = letters.iter().rev().filter(|letter| letter.kind == kind && kind != "Ask");
+    // A real request carries its client's token, which is good in any hands, and a probe needs none.
+    let real = letters.iter().rev().filter(|letter| letter.kind == kind && !["Ask", "Probe"].contains(&kind));
     let real = real.filter(|letter| {
         forms.insert((letter.body.first().filter(|_| kind == "Raft"), letter.body.len() / 32))
     });

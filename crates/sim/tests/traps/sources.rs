@@ -116,6 +116,8 @@ fn a_revocation_does_not_overtake_the_page_just_before_it() {
         holds(|| {
             let mut plan = three_sites();
             (plan.flush, plan.tuning.pace) = (ms(20), ms(1));
+            // The order within B's stream is the subject, so E must not leave B however the delays fall.
+            plan.tuning.member_lag = ms(60_000);
             let (mut stage, _) = audience(plan, [F])?;
             let (key, reader) = new_reader(&mut stage, E)?;
             stage.slow_down(slow_link.0, slow_link.1, ms(100));
@@ -289,9 +291,8 @@ fn a_range_that_does_not_come_is_asked_for_again() {
 }
 
 #[test]
-#[ignore = "fails: a gateway has no second opinion on its member's pages"]
 fn a_member_that_keeps_pages_back_is_left() {
-    holds(|| {
+    needs("gateway.sources_have_witnesses", "another takes over", || {
         let (mut stage, readers) = audience(three_sites(), GATEWAYS)?;
         stage.hosts[B].withholds = vec!["Page"];
         expect(!is_live(&mut stage, &readers)?, "some readers depend on B")?;
@@ -302,9 +303,8 @@ fn a_member_that_keeps_pages_back_is_left() {
 }
 
 #[test]
-#[ignore = "fails: a gateway stays with a member that answers pings"]
 fn a_member_that_keeps_answers_back_is_left() {
-    holds(|| {
+    needs("gateway.stalls_are_probed", "another answers a bid", || {
         let (mut stage, _) = audience(three_sites(), [E])?;
         stage.hosts[B].withholds = vec!["Receipts", "Answer", "Page"];
         expect(saves_within(&mut stage, E, ms(10_000))?, "another answers a bid")?;
@@ -314,7 +314,50 @@ fn a_member_that_keeps_answers_back_is_left() {
 }
 
 #[test]
-#[ignore = "fails: a gateway does not check its member's pages"]
+fn a_gateway_with_no_reader_leaves_a_leader_or_a_follower_that_keeps_answers_back() {
+    needs_at_each_member("gateway.stalls_are_probed", "another answers", |member| {
+        let (mut stage, _) = audience(busy(plan().near(member, [D])), [])?;
+        expect(saves_within(&mut stage, D, ms(20))?, "all is well at first")?;
+        stage.hosts[member].withholds = vec!["Receipts", "Answer"];
+        expect(saves_within(&mut stage, D, ms(2_500))?, "another answers")?;
+        for _ in 0..20 {
+            keep_bidding(&mut stage, ms(500))?;
+            let is_served = saves_within(&mut stage, D, ms(20))? && reads_within(&mut stage, D, ms(20))?;
+            expect(is_served, "the member's offers do not bring D back")?;
+        }
+        stage.end()
+    });
+}
+
+#[test]
+fn the_last_page_of_a_namespace_that_falls_quiet_cannot_be_kept_back() {
+    needs_at_each_member("gateway.sources_have_witnesses", "the reader gets it", |member| {
+        let (mut stage, readers) = audience(plan().near(member, [D]), [D])?;
+        stage.run_for(ms(10_000))?;
+        stage.hosts[member].withholds = vec!["Page"];
+        let seq = stage.bid(C, "the winning bid")?;
+        stage.run_for(ms(2_000))?;
+        expect(stage.reading(readers[0]).at == seq, "the reader gets it")?;
+        stage.end()
+    });
+}
+
+#[test]
+fn a_member_that_forges_is_left_though_its_pages_are_too_many_to_check() {
+    needs("gateway.members_pages_are_checked", "another takes over", || {
+        let (mut stage, _) = audience(three_sites(), [])?;
+        let (user, read) = (stage.via(E), Read::new(stage.app.ns).key(&stage.app.owner).follow());
+        stage.expect_lies(user);
+        let reader = stage.call(user, Command::Read(read));
+        large_bids(&mut stage, 50)?;
+        stage.hosts[B].forges = Some((b"a price", b"a fraud"));
+        keep_bidding(&mut stage, ms(2_000))?;
+        expect(is_live(&mut stage, &[reader])?, "another takes over")?;
+        stage.end()
+    });
+}
+
+#[test]
 fn a_member_that_forges_pages_is_left_and_no_reader_sees_one() {
     holds(|| {
         let (mut stage, readers) = audience(three_sites(), GATEWAYS)?;
@@ -326,7 +369,6 @@ fn a_member_that_forges_pages_is_left_and_no_reader_sees_one() {
 }
 
 #[test]
-#[ignore = "fails: a gateway does not check its member's pages"]
 fn a_forged_range_never_reaches_a_reader() {
     holds(|| {
         let mut stage = with_history()?;

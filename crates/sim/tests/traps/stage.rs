@@ -28,12 +28,16 @@ pub fn holds(script: impl Fn() -> Verdict) {
     script().unwrap_or_else(|failure| panic!("{failure}"));
 }
 
-/// The script passes, and without `rule` it fails with `broken` in its message.
+/// The script passes, and without `rule` it fails with `broken` in its message. That run also lacks the rules by which
+/// a gateway leaves a member that gives it nothing, since they would make up for many others after a second or two.
 #[track_caller]
 pub fn needs(rule: &'static str, broken: &str, script: impl Fn() -> Verdict) {
     holds(&script);
     println!("\nNow without {rule}:");
-    let failure = without_rule(rule, script).map_err(|failure| failure.to_string());
+    let unaided = || {
+        without_rule("gateway.sources_have_witnesses", || without_rule("gateway.stalls_are_probed", &script))
+    };
+    let failure = without_rule(rule, unaided).map_err(|failure| failure.to_string());
     assert!(failure.as_ref().is_err_and(|why| why.contains(broken)), "without {rule}: {failure:?}");
 }
 
