@@ -64,12 +64,13 @@ impl Summary {
         (self.policy.len() <= LISTED_POLICY).then_some(&self.policy)
     }
 
-    /// The policy entries of a tiny namespace.
+    /// The policy entries of a tiny namespace. A write that could have made a redemption has made none there.
     pub fn tiny_policy(&self, disk: &Disk) -> Result<Vec<Entry>> {
         let mut policy = Vec::new();
         for (extent, run) in self.extents.iter().zip(extent::read_all(disk, &self.extents)?) {
-            let writes =
-                (extent.first..).zip(run.decode()?).filter(|(_, write)| write.body.action.is_policy());
+            let writes = (extent.first..)
+                .zip(run.decode()?)
+                .filter(|(_, write)| write.body.action.is_policy() && write.redemption().is_none());
             policy.extend(writes.map(|(seq, write)| Entry { seq, time: run.time, write: write.stripped() }));
         }
         Ok(policy)

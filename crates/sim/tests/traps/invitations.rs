@@ -1,7 +1,7 @@
 //! What nodes keep of a guest's writes, through sleep, a trim and a move.
 
 use crate::stage::*;
-use keelway_format::{Change, Entry, Invitation, Payload, encode};
+use keelway_format::{Change, Entry, Invitation, Payload, Role, encode};
 use keelway_protocol::{Answer, Draft, Outcome, Question};
 use keelway_sim::{Failure, ms};
 
@@ -42,5 +42,23 @@ fn the_policy_holds_an_invitation_once_and_nothing_of_the_bids_that_carried_it()
         holds_one(&mut stage, 4)?;
         stage.save(user, app.ns, &guest, keelway_format::Action::data("with no invitation"))?;
         stage.end()
+    });
+}
+
+#[test]
+fn an_invitation_that_grants_nothing_new_is_no_part_of_a_small_policy() {
+    holds(|| {
+        let mut stage = Stage::new()?;
+        stage.app = stage.app_under(root());
+        let (guest, inviter, app) = (stage.new_key(), stage.new_key(), stage.app.clone());
+        stage.create(A, &app)?;
+        let (user, expires) = (stage.via(D), stage.time().plus_ms(600_000));
+        stage.change(Change::Grant { role: Role::Inviter, keys: vec![inviter.public()] })?;
+        let grant = Change::Grant { role: Role::Writer, keys: vec![guest.public()] };
+        stage.save(user, app.ns, &inviter, keelway_format::Action::change(grant))?;
+        let invitation = Invitation::sign(&inviter, app.ns, guest.public(), false, expires);
+        let bid = stage.send(user, Draft::data(app.ns, &guest, BID).invitation(invitation), ms(10_000));
+        expect(stage.await_outcome(bid)? == Outcome::Saved(4), "the bid is saved")?;
+        expect(policy(&mut stage, D)?.len() == 3, "the bid is not a policy entry")
     });
 }
