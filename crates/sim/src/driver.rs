@@ -198,7 +198,7 @@ impl World {
         say!(self, Messages, "n{node} > n{peer} {message:?}");
         let (link, mut bytes) = ((peer, is_bulk, true), encode(message));
         let known = process.links.get(&link).copied();
-        // The real driver waits before it dials again, and this one tries at once.
+        // The real driver waits longer and longer before it dials again, and this one does not.
         if known.is_some() && self.is_running(peer) {
             self.count_message(node, peer);
         }

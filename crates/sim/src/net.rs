@@ -14,6 +14,8 @@ use std::time::Duration;
 
 const LEAST_TIME_OUT: Duration = ms(200);
 const MOST_TIME_OUT: Duration = ms(10_000);
+/// The real driver waits at least this long before it dials again a peer that is down. Here the refusal takes as long.
+const REDIAL_WAIT: Duration = ms(5);
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Party {
@@ -213,10 +215,14 @@ impl World {
     }
 
     fn post(&mut self, from: Socket, packet: Packet) {
+        self.post_after(Duration::ZERO, from, packet);
+    }
+
+    fn post_after(&mut self, pause: Duration, from: Socket, packet: Packet) {
         let to = from.other();
         let Some(end) = self.net.ends.get_mut(&to).filter(|end| !end.is_severed) else { return };
         let usual = self.net.slow.get(&(end.remote, end.party)).unwrap_or(&self.plan.link_delay);
-        let mut wait = self.dice.around(*usual, self.plan.stray);
+        let mut wait = pause + self.dice.around(*usual, self.plan.stray);
         if let (Party::Node(sender), Party::Node(_), Packet::Bytes(bytes, _)) =
             (end.remote, end.party, &packet)
         {
@@ -268,7 +274,12 @@ impl World {
             match (end.incoming.pop_front().map(|packet| packet.1), state) {
                 (Some(Packet::Open { is_bulk }), State::Dialled) => {
                     end.state = State::Open;
-                    if !matches!(party, Party::Node(node) if self.accept(node, remote, socket, is_bulk)) {
+                    if matches!((party, remote), (Party::Node(node), Party::Node(_)) if !self.is_running(node))
+                    {
+                        self.post_after(REDIAL_WAIT, socket, Packet::Close);
+                        self.forget(socket);
+                    } else if !matches!(party, Party::Node(node) if self.accept(node, remote, socket, is_bulk))
+                    {
                         self.hang_up(socket);
                     }
                 }
