@@ -36,6 +36,13 @@ Checking after a page is passed on costs the same, and the client has hung up by
 That is every page of a quiet namespace, and by arithmetic about one in ten at 250 pages of 33 KB a second. Past the budget one page in 64 is drawn, so that a member cannot spend the budget and then forge safely.
 The cost was not measured on real machines.
 
+## Pages on a thin leader link: tried, not kept
+
+Three scripts in `traps/members.rs` demand that pages yield to batches, and are still ignored.
+A leader with a full link that sends only heads passes the one in which gateways can move. With both margins at a tenth of `member_lag`, the script for a wait of 24 ms passes too.
+The one in which gateways cannot move fails either way, presumably because readers fetch the same bytes as ranges, which would need a budget of their own.
+Both changes act during a spike, and the first turns each page into range reads, which cost batches. They need a measurement on real machines first.
+
 ## What remains
 
 - A member that answers some of a gateway's requests and drops others is not left. The client's own time limit takes it to another gateway.
