@@ -15,6 +15,7 @@ const SLOW_FACTOR: u32 = 4;
 const SLOW_MARGIN_US: u32 = 5_000;
 /// How many committees fewer a member must lead to be handed one for evenness.
 const LEADS_GAP: u32 = 2;
+const UNEVEN: &str = "this node leads more than its share";
 
 struct Heir<'a> {
     member: Member,
@@ -27,6 +28,16 @@ impl Review<'_> {
     /// Returns whether it is handing over.
     pub(super) fn leaders(&mut self, lead: &mut Lead, replica: &mut Replica, host: &mut Host) -> bool {
         let Some((to, why)) = successor(lead, replica, host) else { return false };
+        if why == UNEVEN && rule("core.leads_are_evened_by_fresh_reports") {
+            if !self.may_even_leads {
+                return false;
+            }
+            if host.reports.fresh(&to.node, host).is_none() {
+                self.awaited.insert(to.node);
+                return false;
+            }
+            self.has_evened_leads = true;
+        }
         mark("core.leadership_moved");
         lead.care.hand_over(Some(to), why, replica, host);
         let (me, shared) = (host.out.me, u32::from(is_shared(replica.committee)));
@@ -95,10 +106,13 @@ fn successor(lead: &mut Lead, replica: &Replica, host: &Host) -> Option<(Member,
     let is_no_farther =
         |heir: &Heir| heir.site == own.site || (!is_busy && writers.is_none_or(|(site, _)| site != own.site));
     let is_lighter = |heir: &Heir| heir.report.leads.saturating_add(LEADS_GAP) <= own.report.leads;
+    // Other leaders see the same light member. If each drew level with it, it would end up with the most.
+    let peers = || heirs.iter().filter(|heir| !heir.has_slow_disk && is_no_farther(heir));
+    let total: u64 = peers().map(|heir| u64::from(heir.report.leads)).sum();
+    let has_surplus = u64::from(own.report.leads) > total.div_ceil(peers().count().max(1) as u64)
+        || !rule("core.leaders_give_only_their_surplus");
     let is_strained = host.strain.patience(now) > host.tuning.ping_timeout;
-    let may_even_out = is_shared(replica.committee) && !is_strained && is_calm(lead, replica, host);
-    best(
-        &|heir| may_even_out && is_lighter(heir) && is_no_farther(heir),
-        "this node leads more than its share",
-    )
+    let may_even_out =
+        has_surplus && is_shared(replica.committee) && !is_strained && is_calm(lead, replica, host);
+    best(&|heir| may_even_out && is_lighter(heir) && is_no_farther(heir), UNEVEN)
 }

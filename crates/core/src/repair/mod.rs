@@ -104,6 +104,9 @@ struct Review<'a> {
     awaited: BTreeSet<PublicKey>,
     /// Whether the next review should come soon.
     unfinished: bool,
+    /// False for a period after leads were handed over for evenness, since reports may not show that yet.
+    may_even_leads: bool,
+    has_evened_leads: bool,
 }
 
 #[derive(Default)]
@@ -115,6 +118,7 @@ pub(crate) struct Reviewer {
     /// Whether any review since the cursor last came round has had work.
     sweep_had_work: bool,
     due: Duration,
+    evens_leads_from: Duration,
 }
 
 impl Reviewer {
@@ -162,7 +166,18 @@ impl Reviewer {
         let census = &*self.census.get_or_insert_with(|| Census::take(host));
         let (members, awaited) = Default::default();
         let shortlist = if led.is_empty() { Vec::new() } else { census.shortlist(host) };
-        let mut review = Review { census, shortlist, moving, members, awaited, unfinished: false };
+        let (unfinished, has_evened_leads) = (false, false);
+        let may_even_leads = self.evens_leads_from <= host.now.elapsed;
+        let mut review = Review {
+            census,
+            shortlist,
+            moving,
+            members,
+            awaited,
+            unfinished,
+            may_even_leads,
+            has_evened_leads,
+        };
         // Those that are silent are asked too, so that they are found again.
         let mut answering = 0;
         for node in census.witnesses.iter().filter(|node| **node != host.out.me) {
@@ -176,6 +191,9 @@ impl Reviewer {
             replica.lead = Some(lead);
         }
         let (repair, size) = (host.tuning.repair, host.folded.roster.size);
+        if review.has_evened_leads {
+            self.evens_leads_from = host.now.elapsed + repair.review_every;
+        }
         for (nodes, every) in [(&review.members, repair.review_every), (&review.awaited, repair.soon())] {
             nodes
                 .iter()

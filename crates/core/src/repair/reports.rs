@@ -197,6 +197,11 @@ impl Reports {
         (now.saturating_sub(*at) <= age).then_some(report)
     }
 
+    /// Its last report, if that has only just come.
+    pub fn fresh(&self, node: &PublicKey, host: &Host) -> Option<&Report> {
+        self.within(node, 3 * host.tuning.repair.soon(), host.now.elapsed)
+    }
+
     pub fn latest(&self, node: &PublicKey) -> Option<&Report> {
         self.within(node, Duration::MAX, Duration::ZERO)
     }

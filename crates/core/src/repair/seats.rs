@@ -190,9 +190,8 @@ impl Review<'_> {
         host: &mut Host,
     ) {
         let at_once = if scale == Scale::Seats { OWN_MOVES_AT_ONCE } else { MOVES_AT_ONCE };
-        let just_now = 3 * host.tuning.repair.soon();
         let is_free = |node: &PublicKey| {
-            let report = host.reports.within(node, just_now, host.now.elapsed);
+            let report = host.reports.fresh(node, host);
             report.is_some_and(|report| (report.catching_up as usize) < at_once)
         };
         if self.moving >= at_once && !replica.is_moving() {

@@ -5,7 +5,7 @@ use keelway_core::{Command, Lane, Repair, ReplicaStatus};
 use keelway_format::{Action, Change, Placement, Prefix};
 use keelway_protocol::Draft;
 use keelway_roster::{Record, Standing};
-use keelway_sim::{Failure, Plan, ms};
+use keelway_sim::{Detail, Failure, Plan, World, ms};
 use std::time::Duration;
 
 const DEAD_AFTER: Duration = ms(5_000);
@@ -345,4 +345,34 @@ fn a_leader_with_an_old_roster_gives_no_seat_to_a_drained_node() {
         stage.mend();
         stage.end()
     });
+}
+
+/// E comes back to 32 committees that `leaders` have shared out, and evening out may take so many handovers.
+fn even_out_leads(leaders: &[usize], handovers: u64) -> Verdict {
+    let mut plan = Plan { link_delay: ms(10), flush: ms(10), ..Plan::calm(5, &[&[A, B, C, D, E][..]; 32]) };
+    (plan.tuning.repair.balance, plan.tuning.repair.review_every) = (true, ms(300));
+    let mut world = World::new(plan, 0, Detail::Story);
+    let committees = || (0..32).map(|at| Prefix::nth(at, 5));
+    let terms = |world: &World| -> u64 {
+        committees().filter_map(|one| world.replica(A, one)).map(|replica| replica.term).sum()
+    };
+    world.kill(E);
+    world.run_for(ms(5_000))?;
+    committees().zip(leaders.iter().cycle()).try_for_each(|(one, node)| world.make_leader(one, *node))?;
+    let before = terms(&world);
+    world.start(E);
+    world.run_for(ms(10_000))?;
+    let leads = |node| committees().filter(|one| world.leader(*one) == Some(node)).count();
+    expect(terms(&world) - before <= handovers, "it takes few handovers")?;
+    expect(world.nodes().all(|node| leads(node) <= 7), "no node leads more than its share")
+}
+
+#[test]
+fn leaders_that_see_the_same_idle_member_do_not_swamp_it() {
+    needs("core.leaders_give_only_their_surplus", "few handovers", || even_out_leads(&[A, B, C, D], 4));
+}
+
+#[test]
+fn a_leader_does_not_give_its_surplus_away_twice() {
+    needs("core.leads_are_evened_by_fresh_reports", "few handovers", || even_out_leads(&[A], 25));
 }
