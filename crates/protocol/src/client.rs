@@ -93,7 +93,9 @@ impl Client {
         self.link.now = now;
         self.expire_queries();
         self.writes.poll(&mut self.link);
-        self.reads.audit(&mut self.link);
+        if let Some(tag) = self.reads.audit(&mut self.link) {
+            self.void_parked(tag);
+        }
         if self.link.take_scouting() {
             let (roster, give_up) = (self.link.trust.network(), self.link.after(SCOUTING));
             self.reads.queries.ask(&mut self.link, locate(Asker::Scout, roster), give_up);
@@ -239,13 +241,10 @@ impl Client {
             Reply::Verdicts(verdicts) => self.writes.judged(link, &mut self.reads.view, verdicts)?,
             Reply::Declined { tag, why } => {
                 self.writes.declined(link, tag, why)?;
-                // It overtakes any parked answer to that query, which must not pass for the grant of its next sending.
                 if self.reads.queries.calls.get(tag).is_some() && rule("declines-void-parked-answers") {
-                    let is_void = |(reply, _): &mut (Reply, u8)| matches!(reply, Reply::Page { tag: of, .. } if *of == tag);
-                    let void = self.parked.values_mut().flat_map(|parked| parked.extract_if(.., is_void));
-                    self.parked_bytes -= void.map(|(reply, _)| parked_size(&reply)).sum::<usize>();
+                    self.void_parked(tag);
                 }
-                if let Some(error) = self.reads.queries.declined(link, tag, why)? {
+                if let Some(error) = self.reads.queries.declined(&mut self.link, tag, why)? {
                     self.fail_query(tag, error)?;
                 }
             }
@@ -299,6 +298,14 @@ impl Client {
         });
         parked.push((reply, parkings));
         Ok(())
+    }
+
+    /// The query will be sent again, and an answer that is parked must not pass for the answer to that.
+    fn void_parked(&mut self, tag: Tag) {
+        let is_void =
+            |(reply, _): &mut (Reply, u8)| matches!(reply, Reply::Page { tag: of, .. } if *of == tag);
+        let void = self.parked.values_mut().flat_map(|parked| parked.extract_if(.., is_void));
+        self.parked_bytes -= void.map(|(reply, _)| parked_size(&reply)).sum::<usize>();
     }
 
     fn located(&mut self, tag: Tag, location: Box<Location>) -> Result<(), Fault> {

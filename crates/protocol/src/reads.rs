@@ -213,10 +213,10 @@ impl Reads {
     }
 
     /// Now and then, opens one quiet follow afresh. A node cannot forge entries, but it could keep
-    /// them back and answer pings.
-    pub fn audit(&mut self, link: &mut Link) {
+    /// them back and answer pings. Returns the tag that goes out again.
+    pub fn audit(&mut self, link: &mut Link) -> Option<Tag> {
         if link.now.elapsed < self.deadline() {
-            return;
+            return None;
         }
         self.audit_at = Some(link.after(link.tuning.audit_every));
         let last = self.audited.map(|(id, _)| id);
@@ -231,13 +231,11 @@ impl Reads {
                 chosen = Some((*id, tag));
             }
         }
-        if let Some((id, tag)) = chosen {
-            self.audited = Some((id, true));
-            self.queries.calls.set(tag, Stage::Queued);
-            if let Some(call) = self.queries.calls.get_mut(tag) {
-                call.what.known_size = self.readers[&id].size();
-            }
-        }
+        let (id, tag) = chosen?;
+        self.audited = Some((id, true));
+        self.queries.calls.set(tag, Stage::Queued);
+        self.queries.calls.get_mut(tag)?.what.known_size = self.readers[&id].size();
+        Some(tag)
     }
 
     pub fn deadline(&self) -> Duration {
