@@ -28,16 +28,15 @@ impl Review<'_> {
     /// Returns whether it is handing over.
     pub(super) fn leaders(&mut self, lead: &mut Lead, replica: &mut Replica, host: &mut Host) -> bool {
         let Some((to, why)) = successor(lead, replica, host) else { return false };
-        if why == UNEVEN && rule("core.leads_are_evened_by_fresh_reports") {
-            if !self.may_even_leads {
-                return false;
-            }
-            if host.reports.fresh(&to.node, host).is_none() {
-                self.awaited.insert(to.node);
-                return false;
-            }
-            self.has_evened_leads = true;
+        if why == UNEVEN && !self.may_even_leads && rule("core.leads_are_evened_once_a_period") {
+            return false;
         }
+        // Since its last report, the heir may have been given other leads, or have begun to hang.
+        if host.reports.fresh(&to.node, host).is_none() && rule("core.heirs_are_asked_first") {
+            self.awaited.insert(to.node);
+            return false;
+        }
+        self.has_evened_leads |= why == UNEVEN;
         mark("core.leadership_moved");
         lead.care.hand_over(Some(to), why, replica, host);
         let (me, shared) = (host.out.me, u32::from(is_shared(replica.committee)));

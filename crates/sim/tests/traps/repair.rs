@@ -320,7 +320,7 @@ fn trap_32_leaders_that_see_the_same_empty_node_do_not_all_move_to_it() {
         let committees = || (0..8).map(|at| Prefix::nth(at, 3));
         let on_d = committees().filter(|committee| stage.members(*committee).contains(&D)).count();
         let moves: u64 = committees().filter_map(|one| stage.led(one)).map(|led| led.generation / 2).sum();
-        expect(moves <= 16, "few moves are wasted")?;
+        expect(moves <= 8, "few moves are wasted")?;
         expect((3..=5).contains(&on_d), "A and D share their site's seats")?;
         stage.end()
     });
@@ -374,5 +374,25 @@ fn leaders_that_see_the_same_idle_member_do_not_swamp_it() {
 
 #[test]
 fn a_leader_does_not_give_its_surplus_away_twice() {
-    needs("core.leads_are_evened_by_fresh_reports", "few handovers", || even_out_leads(&[A], 25));
+    needs("core.leads_are_evened_once_a_period", "few handovers", || even_out_leads(&[A], 25));
+}
+
+#[test]
+fn a_drained_leader_does_not_hand_over_by_an_old_report() {
+    needs("core.heirs_are_asked_first", "A keeps the lead", || {
+        let mut stage = Stage::with(Plan::calm(3, &[&[A, B, C]]))?;
+        stage.create(A, &stage.roster.clone())?;
+        stage.run_for(ms(15_000))?;
+        stage.tell("B and C are told to stop, after A last asked how they are");
+        for node in [B, C] {
+            stage.hosts[node].withholds.push("Report");
+            stage.command(node, Command::Drain);
+        }
+        stage.run_for(ms(2_000))?;
+        [B, C].into_iter().for_each(|node| stage.hosts[node].withholds.clear());
+        let term = stage.term(A);
+        stage.set(A, Standing::Drained)?;
+        stage.run_for(ms(5_000))?;
+        expect(stage.term(A) == term, "A keeps the lead")
+    });
 }
