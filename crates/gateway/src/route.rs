@@ -99,7 +99,10 @@ pub(crate) struct Route {
     /// When it last answered, or began to owe an answer.
     pub heard_at: Duration,
     sought_at: Duration,
+    /// Since `heard_at`.
     seeks: u32,
+    /// Since the last answer, however many requests have been given up meanwhile.
+    seeks_in_vain: u32,
     review_at: Duration,
 }
 
@@ -125,6 +128,7 @@ impl Route {
             heard_at: now,
             sought_at: now,
             seeks: 0,
+            seeks_in_vain: 0,
             review_at: now,
         }
     }
@@ -213,7 +217,7 @@ impl Route {
     }
 
     pub fn answered(&mut self, by: PublicKey, now: Duration) {
-        (self.heard_at, self.seeks, self.probe) = (now, 0, None);
+        (self.heard_at, self.seeks, self.seeks_in_vain, self.probe) = (now, 0, 0, None);
         self.doubted.take_if(|(node, _)| *node == by);
     }
 
@@ -269,7 +273,7 @@ impl Route {
             return;
         }
         let is_shunned = self.shunned.iter().any(|(node, until)| *node == from && cx.now < *until);
-        if is_shunned && self.seeks < SEEKS_AMONG_TRUSTED {
+        if is_shunned && self.seeks_in_vain < SEEKS_AMONG_TRUSTED {
             return;
         }
         self.avoided.retain(|node| *node != from);
@@ -382,7 +386,9 @@ impl Route {
     /// Asks the members who can serve, and in time other nodes where the committee has gone. Returns whom it asked.
     pub fn seek(&mut self, out: &mut Outbox, cx: Context<'_>) -> BTreeSet<PublicKey> {
         let mut nodes: BTreeSet<PublicKey> = self.members(cx).collect();
-        if self.seeks >= SEEKS_AMONG_MEMBERS && rule("core.strangers_are_asked") {
+        let in_vain = if rule("gateway.searches_outlast_requests") { self.seeks_in_vain } else { self.seeks };
+        self.seeks_in_vain = self.seeks_in_vain.saturating_add(1);
+        if in_vain >= SEEKS_AMONG_MEMBERS && rule("core.strangers_are_asked") {
             mark("core.asking_strangers");
             nodes.extend(cx.nodes.keys().copied().sample(&mut out.random, STRANGERS_PER_SEEK));
         }

@@ -136,8 +136,10 @@ fn trap_30_followers_elect_when_a_live_leader_has_stepped_down() {
 }
 
 /// The auction's committee moves wholly, unknown to G. Then its first members die, and the roster with them.
-fn no_hint_is_left(is_carved: bool) -> Verdict {
-    let mut stage = Stage::with(Plan::calm(7, &[&[A, B, C], &[A, B, C]]))?;
+fn no_hint_is_left(is_carved: bool, give_up_ms: u64) -> Verdict {
+    let mut plan = Plan::calm(7, &[&[A, B, C], &[A, B, C]]);
+    plan.tuning.give_up = ms(give_up_ms);
+    let mut stage = Stage::with(plan)?;
     let mut committee = keelway_format::Prefix::nth(0, 1);
     stage.isolate(&[G]);
     if is_carved {
@@ -154,12 +156,17 @@ fn no_hint_is_left(is_carved: bool) -> Verdict {
 
 #[test]
 fn trap_31_a_committee_that_has_moved_wholly_is_found() {
-    needs("core.strangers_are_asked", STUCK, || no_hint_is_left(false));
+    needs("core.strangers_are_asked", STUCK, || no_hint_is_left(false, 3_000));
 }
 
 #[test]
 fn trap_31_a_child_is_found_while_its_parent_is_down() {
-    needs("core.children_are_sought", STUCK, || no_hint_is_left(true));
+    needs("core.children_are_sought", STUCK, || no_hint_is_left(true, 3_000));
+}
+
+#[test]
+fn trap_31_a_search_goes_on_when_its_requests_are_given_up() {
+    needs("gateway.searches_outlast_requests", STUCK, || no_hint_is_left(false, 500));
 }
 
 #[test]
