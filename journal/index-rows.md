@@ -2,8 +2,6 @@
 
 Summaries and IDs have since changed: see [index-tree.md](index-tree.md).
 
-> These rows were measured on fjall, which 0.3.0 replaced by [an index of our own](../docs/storage.md#checkpoints).
-
 Two loads pull in opposite directions. A hot namespace gives each update about 400 runs and 10,000 write IDs. Quiet namespaces number millions, are created at
 50,000 a second, and must load with about one read. Figures are from `crates/disk/examples/workloads.rs`, on a busy host: trust the bytes more than the times.
 

@@ -2,8 +2,6 @@
 
 fjall has since been replaced: see [index-tree.md](index-tree.md).
 
-> fjall was replaced in 0.3.0 by [an index of our own](../docs/storage.md#checkpoints), whose only log is the journal.
-
 Both were built behind the same trait and run with `crates/disk/examples/workloads.rs`. The redb version is the commit "Try redb as the index".
 Every fourth update was synced, and redb had a cache of 32 MiB and quick repair on. There was one run of each, on a host with a load average of 70 to 126,
 so the byte counts are firm and the times are rough.

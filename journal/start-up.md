@@ -2,8 +2,6 @@
 
 What this says of fjall and of loading IDs ended with [the new index](index-tree.md).
 
-> fjall was replaced in 0.3.0 by [an index of our own](../docs/storage.md#checkpoints), whose only log is the journal.
-
 Ten times the namespaces, or the entries, should change neither a write's wait nor a node's memory or start-up by more than half.
 [The long run](long-run.md) missed that for start-up, and [the scale runs](scale.md) for a cold write's p99.9.
 
