@@ -13,6 +13,11 @@ fn the_data_of_0_2_0_opens_whole() {
     opens_whole("0.2.0");
 }
 
+#[test]
+fn the_data_of_0_3_0_opens_whole() {
+    opens_whole("0.3.0");
+}
+
 fn opens_whole(release: &str) {
     let shell = Shell::offline();
     shell.ok(&format!("tar -xzf '{}/tests/released/{release}.tar.gz'", env!("CARGO_MANIFEST_DIR")));

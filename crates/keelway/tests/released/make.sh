@@ -15,8 +15,8 @@ keelway ns create trimmed --public
 seq 100 | keelway write trimmed --lines >/dev/null
 keelway ns trim trimmed --below 80
 keelway ns create own --own-committee && keelway write own alone
-# The index is updated four times a second, so what follows is in the journal alone.
-sleep 1
+# The index makes a checkpoint 5 s after an update. So the above is in its tables, and what follows is in the journal alone.
+sleep 7
 printf '\xff\x00' | keelway write auction
 for read in auction "trimmed --from 80" own; do keelway read $read --json; done >entries.json
 keelway export auction --out export
