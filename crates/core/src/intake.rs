@@ -28,7 +28,7 @@ pub(crate) struct Unchecked {
     pub committee: Option<Prefix>,
     pub request: Request,
     pub bytes: usize,
-    came_at: Duration,
+    pub came_at: Duration,
 }
 
 impl Unchecked {

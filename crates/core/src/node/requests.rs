@@ -47,8 +47,14 @@ impl Node {
                 host.counters.requests += u64::from(!roster::is_own(session));
                 let asker = Asker::direct(host.out.me, session);
                 match &request {
-                    Request::Write { write, .. } if self.defers(session, write) => {
-                        self.defer(write.body.ns, Unchecked::new(asker, None, request, self.host.now.elapsed))
+                    Request::Write { tag, write } if self.defers(session, write) => self.defer(
+                        write.body.ns,
+                        *tag,
+                        Unchecked::new(asker, None, request, self.host.now.elapsed),
+                    ),
+                    Request::Cancel { tag } => {
+                        self.deferred.cancel(session, *tag, self.host.now.elapsed);
+                        self.take_in(asker, None, request)
                     }
                     _ => self.take_in(asker, None, request),
                 }
@@ -63,15 +69,18 @@ impl Node {
             && rule("core.herds_are_checked_late")
     }
 
-    fn defer(&mut self, ns: NsId, write: Unchecked) {
+    fn defer(&mut self, ns: NsId, tag: u64, write: Unchecked) {
         mark("core.write_deferred");
-        self.deferred.push(ns, write);
+        self.deferred.push(ns, tag, write);
         while self.deferred.bytes() > self.host.tuning.intake_bytes && self.take_in_deferred(ns) {}
     }
 
     /// Returns whether there was one.
     fn take_in_deferred(&mut self, ns: NsId) -> bool {
-        self.deferred.pop(ns).map(|write| self.take_in(write.asker, None, write.request)).is_some()
+        self.deferred
+            .pop(ns, self.host.now.elapsed)
+            .map(|write| self.take_in(write.asker, None, write.request))
+            .is_some()
     }
 
     /// Has a job's worth checked for each namespace whose held writes run low. That waits for the last such job, unless
