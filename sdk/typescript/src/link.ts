@@ -53,7 +53,8 @@ export class Link {
   private lastTag = 0;
   private readonly ticker: ReturnType<typeof setInterval>;
   private ticked = { at: performance.now(), wall: Date.now(), wasLate: false };
-  private wokeAt = 0;
+  /** The program's last pause, and those that ended within `DIAL_WITHIN_MS` before its end. */
+  private pauses: { from: number; to: number }[] = [];
   private isClosed = false;
 
   private readonly listener: Listener = {
@@ -203,10 +204,15 @@ export class Link {
   }
 
   private take(reading: Reading, roundTrips: number): void {
-    const { askedAt, heardAt } = reading;
-    const spansPause = askedAt < this.wokeAt || heardAt - this.ticked.at > PAUSE_MS;
-    if (!spansPause) this.pace.roundTrip((heardAt - askedAt) / roundTrips);
+    this.pace.roundTrip(this.awakeMs(reading) / roundTrips);
     this.party.reading(reading);
+  }
+
+  /** How long the program ran while it waited for this reading. A pause says nothing about the link. */
+  private awakeMs({ askedAt, heardAt }: Reading): number {
+    const until = heardAt - this.ticked.at > PAUSE_MS ? this.ticked.at : heardAt;
+    const paused = this.pauses.map(({ from, to }) => Math.max(0, to - Math.max(from, askedAt)));
+    return paused.reduce((left, ms) => left - ms, Math.max(0, until - askedAt));
   }
 
   private tick(): void {
@@ -214,7 +220,10 @@ export class Link {
     // The monotonic clock may stand still while the machine sleeps.
     const wasLate = Math.max(now - last.at, wall - last.wall) > PAUSE_MS;
     this.ticked = { at: now, wall, wasLate };
-    if (wasLate) this.wokeAt = now;
+    if (wasLate) {
+      const recent = this.pauses.filter(({ to }) => now - to < DIAL_WITHIN_MS);
+      this.pauses = [...recent, { from: last.at, to: now }];
+    }
     // What came during one pause gets a tick in which to be read. In a hidden tab every tick is late.
     if (wasLate && !last.wasLate) return;
     for (const connection of this.dialling) {
@@ -229,7 +238,7 @@ export class Link {
     this.party.tick(owed);
     if (!this.current) return true;
     const { watch } = this.current;
-    watch.tick(now, owed, this.wokeAt);
+    watch.tick(now, owed, this.pauses.at(-1)?.to ?? 0);
     const silenceMs = watch.silenceMs(now, owed);
     const isStalling = watch.isStalling(now, owed, 2 ** this.stalls);
     if (silenceMs > 0 && !this.suspicion) this.urls.preferGiven();

@@ -129,3 +129,14 @@ void describe("links", { concurrency: true }, () => {
     saved(await bus.write(ns, "bid"));
   });
 });
+
+// This one blocks the program, so it runs alone.
+test("a round trip that grows to 2 s is measured through a pause of the program", async (t) => {
+  const { bus, ns, wire, left } = await over(t, {});
+  saved(await bus.write(ns, "warm"));
+  wire.roundTripMs = 2000;
+  setTimeout(() => Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 550), 400);
+  for (const text of numbers(3)) saved(await bus.write(ns, text));
+  assert.deepEqual(left, []);
+  assert.ok(wire.dials <= 2, `it dialled ${wire.dials} times`);
+});
