@@ -55,6 +55,7 @@ fn a_key_may_write_again_to_a_queue_that_stays_long() {
         expect(counters(&stage, A).busy_answers == 0 && bids > 2, "nothing is turned away")?;
         stage.end()
     };
+    holds(script);
     needs("core.shares_are_given_back", "nothing is turned away", || heedless(script));
 }
 

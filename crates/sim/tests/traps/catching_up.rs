@@ -139,8 +139,10 @@ fn a_newcomer_goes_by_the_latest_retention_among_trimmed_entries() {
         stage.move_to(root(), &[A, B, D])?;
         stage.make_leader(root(), D)?;
         bids(&mut stage, 100)?;
-        stage.run_for(ms(30_000))?;
-        expect(floor(&stage, D) == lifted + 1, "D keeps what the others keep")?;
+        for wait in [ms(10_000), ms(20_000)] {
+            stage.run_for(wait)?;
+            expect(floor(&stage, D) == lifted + 1, "D keeps what the others keep")?;
+        }
         stage.end()
     });
 }
@@ -174,7 +176,7 @@ fn a_leader_that_has_dropped_entries_without_leave_brings_in_no_member() {
 
 #[test]
 fn a_member_that_has_seen_a_trims_effect_helps_a_new_leader_to_commit_the_trim() {
-    needs("core.new_leaders_owe_no_trim", STUCK, || {
+    let script = |has_checkpoint: bool| {
         let mut plan = plan();
         plan.tuning.log_window_bytes = 0;
         let mut stage = Stage::with(plan)?;
@@ -194,13 +196,17 @@ fn a_member_that_has_seen_a_trims_effect_helps_a_new_leader_to_commit_the_trim()
         let (disk, ns) = (stage.hosts[C].memory.disk(), stage.app.ns);
         stage.demand("C files the remains", |_| keelway_store::size(&disk, ns) == Ok(trim - 1))?;
         stage.kill(A);
-        stage.checkpoint(C);
+        if has_checkpoint {
+            stage.checkpoint(C);
+        }
         stage.restart(C);
         stage.isolate_instead(&[]);
         stage.thaw(B);
         stage.bid(B, "on B and C")?;
         stage.end()
-    });
+    };
+    holds(|| script(false));
+    needs("core.new_leaders_owe_no_trim", STUCK, || script(true));
 }
 
 #[test]

@@ -38,13 +38,15 @@ fn a_member_that_has_not_cleaned_its_disk_serves_nothing_below_the_floor() {
 
 #[test]
 fn a_floor_outlasts_its_retention_restarts_and_catch_up() {
-    needs("core.catch_up_carries_floors", FELL, || {
+    let script = |has_checkpoint: bool| {
         let mut plan = plan();
         plan.tuning.log_window_bytes = 0;
         let mut stage = Stage::with(plan)?;
         bids(&mut stage, 30)?;
         stage.run_for(ms(1_000))?;
-        stage.checkpoint(C);
+        if has_checkpoint {
+            stage.checkpoint(C);
+        }
         stage.kill(C);
         stage.change(keep_bytes(Some(2_000)))?;
         stage.run_for(ms(7_000))?;
@@ -57,7 +59,9 @@ fn a_floor_outlasts_its_retention_restarts_and_catch_up() {
             expect(floor > 10 && floor_under(&mut stage, node)? == floor, "all report one floor")?;
         }
         stage.end()
-    });
+    };
+    holds(|| script(false));
+    needs("core.catch_up_carries_floors", FELL, || script(true));
 }
 
 #[test]

@@ -36,6 +36,7 @@ mod stage;
 mod stalled_tail;
 mod stalls;
 mod strain;
+mod tickets;
 mod traffic;
 mod urgency;
 mod witnesses;

@@ -190,7 +190,7 @@ fn trap_33_catch_up_lists_a_namespace_that_is_not_indexed_yet() {
 
 #[test]
 fn trap_33_a_named_id_outlasts_a_trim_and_a_move() {
-    needs("store.remains_keep_named_ids", STUCK, || {
+    let script = || {
         let mut stage = Stage::new()?;
         let order = |stage: &Stage| {
             let id = WriteId::from_text("order 7", stage.time().plus_ms(1_000));
@@ -209,6 +209,10 @@ fn trap_33_a_named_id_outlasts_a_trim_and_a_move() {
         let again = order(&stage);
         expect(stage.offer(D, &again)? == Outcome::Saved(3), "the order keeps its number")?;
         stage.end()
+    };
+    needs("store.remains_keep_named_ids", STUCK, script);
+    needs("store.remains_keep_named_ids", "keeps its number", || {
+        keelway_marks::without_rule("core.copies_bring_every_id", script)
     });
 }
 

@@ -28,17 +28,24 @@ pub fn holds(script: impl Fn() -> Verdict) {
     script().unwrap_or_else(|failure| panic!("{failure}"));
 }
 
-/// The script passes, and without `rule` it fails with `broken` in its message. That run also lacks the rules by which
-/// a gateway leaves a member that gives it nothing, since they would make up for many others after a second or two.
+/// The script passes, and without `rule` it fails with `broken` in its message.
+///
+/// A gateway that leaves a member which gives it nothing makes up for many rules after a second or two. Where it does,
+/// the script must pass without that remedy, and fail once `rule` goes too.
 #[track_caller]
 pub fn needs(rule: &'static str, broken: &str, script: impl Fn() -> Verdict) {
+    let [first, second] = ["gateway.sources_have_witnesses", "gateway.stalls_are_probed"]
+        .map(|remedy| if remedy == rule { "" } else { remedy });
+    let unaided = || without_rule(first, || without_rule(second, &script));
+    let breaks = |verdict: &Verdict| verdict.as_ref().is_err_and(|why| why.to_string().contains(broken));
     holds(&script);
     println!("\nNow without {rule}:");
-    let unaided = || {
-        without_rule("gateway.sources_have_witnesses", || without_rule("gateway.stalls_are_probed", &script))
-    };
-    let failure = without_rule(rule, unaided).map_err(|failure| failure.to_string());
-    assert!(failure.as_ref().is_err_and(|why| why.contains(broken)), "without {rule}: {failure:?}");
+    if !breaks(&without_rule(rule, &script)) {
+        println!("\nNow without the gateway's remedies, and then without {rule} too:");
+        holds(unaided);
+        let verdict = without_rule(rule, unaided);
+        assert!(breaks(&verdict), "without {rule}: {:?}", verdict.map_err(|why| why.to_string()));
+    }
 }
 
 /// As [`holds`], once with the leader as the member that serves, and once with a follower.
