@@ -5,7 +5,7 @@ from collections.abc import Callable
 from dataclasses import replace
 
 import pytest
-from paper import ALICE, BOB, CHARTER, DESK, NODES, NS, OWNER, READER, STRANGER, Paper, certificate
+from paper import ALICE, BOB, CHARTER, DESK, NODES, NS, OWNER, POLICY, READER, STRANGER, Paper, certificate
 
 from witness import wire
 from witness.proofs import Entry
@@ -39,6 +39,16 @@ def number_given_twice(p: Paper) -> None:
 @breaks("saved-is-kept")
 def retry_gets_another_number(p: Paper) -> None:
     p.tell(p.save(p.sign(ALICE)), "saved", 6)
+
+
+@breaks("saved-is-kept")
+def data_called_the_creation(p: Paper) -> None:
+    p.tell(p.sign(ALICE), "saved", 1)
+
+
+@breaks("saved-is-kept")
+def second_creation_gets_another_number(p: Paper) -> None:
+    p.tell(p.sign(STRANGER, wire.create(POLICY)), "saved", 2)
 
 
 @breaks("saved-is-kept")
@@ -472,3 +482,9 @@ def test_an_honest_record_passes() -> None:
     p.tell(p.sign(ALICE), "refused", len(p.log), "deleted")
     p.floor(len(p.log))
     assert p.broken() == set()
+
+
+def test_a_second_creation_is_told_the_number_of_the_first() -> None:
+    p = Paper()
+    p.tell(p.sign(STRANGER, wire.create(POLICY)), "saved", 1)
+    assert not p.broken()
