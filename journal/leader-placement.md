@@ -1,0 +1,27 @@
+# Moving a busy committee's lead to the shortest path
+
+## The problem
+
+A write travels from its member to the leader, and is certified about one round trip to a majority later. With round trips of 20, 28 and 35 ms, that path is 34 ms under the best leader and up to 52 under the worst.
+Elections pick a leader without regard to it, so the same build's median moved by 10 ms and more between runs.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Lead from the site with the most writers, as 0.2.0's repair does | An auction's writers are everywhere, and it ignores where the majority is |
+| Operators state distances | One more thing to get wrong, and it goes stale |
+| Every committee measures its members' round trips | Quiet committees would send messages for ever |
+| **Only a busy leader does** | Taken. It asks three times in its first 0.6 s, and then every 5 s |
+
+The first round trip on a link includes its dial, which is why the first surveys come quickly and only the shortest trip counts.
+
+A path is half the round trip to the farthest member with writers, and the round trip to a majority. A member that is alone in its site counts 15% longer, because it would send its site's pages on the link that carries its batches.
+That figure is a guess, and was not tuned. A handover holds writes up for about 135 ms, so the path must shrink by a tenth and by 3 ms.
+
+## What it gained
+
+Medians were 39 to 52 ms in seven runs before, and 37 to 42 in three after, with [packing](packing-writes.md) added at the same time. Later runs ranged from 40 to 53, by where the network had happened to seat the five members.
+Placement chooses among the members that there are. It does not move a seat to a better site.
+
+The first version moved the lead twice a second among equal members when delays jittered. [A script](scripts-for-members.md) found that.
