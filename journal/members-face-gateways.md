@@ -62,6 +62,13 @@ The slow seconds had four causes, in the order in which the trace showed them:
 
 - **CUBIC in place of BBR:** p99 1,134 and 110, against 163 and 267. With no spinning either: 567, 397 and 103.
 - **Not spinning for work in a rush:** 894, 88 and 1,619, against 119, 95 and 233, and later 1,134, 307 and 1,180, against 183, 382 and 602. The guess was that a spinning thread takes a core from the checks. If anything it helps, so it stays.
+- **A quicker or slower pace**, in turn with the default of 4 ms for batches and 2 for senders, whose p99 was 147, 119 and 301. At 2 and 1 it was 128, 112 and 101, with medians 5 ms higher and 3 more cores. At 8 and 3 it was 198, 139 and 90, with 3 fewer. None is clearly better, and the default stays.
+- **Leaving a lagging member sooner or later** than after 100 ms. After 30 ms, p99 was 465, 121 and 494: the readers of a site with one member then pull the whole log between sites. After 400 ms it was 85, 81, 326 and 1,824, against 99, 153, 88 and 94.
+
+## With 1,200 gateways
+
+With 80 nodes on each machine the steady seconds had a p99 of 90 to 250 ms, and the spike 1 to 2.3 s. A gateway then sends 33 writes a second, so pacing bundles nothing, and a member handles a message in and a message out for nearly every write.
+Machines without a member were 3.2 cores busy on average and those with one up to 5.8, so in the spike the members' machines are full. Their turns took 10 to 45 ms and their checks fell behind. The remedy is a cheaper write at the gateway.
 
 ## Failover
 
@@ -69,12 +76,15 @@ The slow seconds had four causes, in the order in which the trace showed them:
 |---|---|---|
 | Leader killed | 242, 319 | 352, 465 |
 | Leader frozen, at first | 1,227, 1,302 | 1,227, 1,496 |
-FREEZE
+| Leader frozen, after the two changes below, in a worse hour | 1,156, 1,588 | 1,718, 2,137, and then 1,112, 1,090, 1,685 |
 
 With a frozen leader there was a new one after 0.5 s, yet some writes reached it at the age of 1.2 s. They came from the gateways whose member the old leader had been. Those had asked the other members, been told that it still led, and backed off.
 A member now tells everybody who has asked in a term about the next leader. A ping's time-out also went from 250 ms and four round trips to 250 ms and one. That is safe because a member that still hears its leader refuses a pre-vote.
 
-Readers wait 110 to 150 ms longer than writers. They need one batch for a new grant, and then one or two for the range that they missed.
+The longest wait did not fall, so the guess that those gateways caused it was wrong, or only half right. In the traces after the changes, the new leader had its first writes after 0.4 s and had cleared the backlog by 0.7 s.
+A few writes still arrived at the age of 1.0 s. They are most likely from the frozen node's own clients, which take that long to leave it; that was not proved. Readers fetched ranges, one after another, for 0.4 s after pages had resumed.
+
+After a kill, readers wait 110 to 150 ms longer than writers. They need one batch for a new grant, and then one or two for the range that they missed.
 A subscription that names its first number would fold these into one, and is not built.
 
 ## Faults that the simulator found on the way
