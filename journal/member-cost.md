@@ -39,5 +39,5 @@ More workers cut each batch into smaller jobs, and the members took about 0.1 of
 
 ## Gateways
 
-The 70 other nodes take 12 cores, or 300 µs for each bid, and that includes sending the whole log to 20 readers. A profile of one such machine is flat: the kernel takes as much as our code, a third of the kernel's part is waking threads, and the single signature checks are a fifth of ours.
+The 70 other nodes take 12 cores, or 300 µs for each bid, and that includes sending the whole log to 20 readers. A profile of one such machine is flat: the kernel takes about as much as our code, and the single signature checks are about a quarter of ours.
 Nothing there was changed.
