@@ -1,0 +1,37 @@
+# What random runs found after the core was rebuilt
+
+Members had just come to face gateways, the index was new, and every script passed. Random runs still failed in 8 of 40,000 seeds. None lost or doubled an entry.
+
+| Symptom | Cause | Cure | Test |
+|---|---|---|---|
+| A policy page fails its proof | A tiny namespace's policy is read from its entries, and every write with an invitation passed for a policy entry. One that grants nothing new is not one. A member that loaded the namespace would also get another policy hash than the others | Such writes are left out. A first use already ends the namespace's time as a tiny one | `an_invitation_that_grants_nothing_new_is_no_part_of_a_small_policy` |
+| A follow is granted and then gets nothing | A gateway's own member took a follow at once, but the end of the follow before it came through the loopback queue, after the grant | Both go the same way | `a_follow_outlives_the_end_of_the_one_before_it` |
+| A committee has no majority after a move | After a restart the leader offered a position from before the move. A new voter took itself for a learner, and waited for a witness among members that had left | An offer names the voters at the leader's tip | `a_new_voter_does_not_wait_for_witnesses_that_have_left` |
+| A committee that has moved wholly is never found | Strangers are asked after four questions in vain, and the count began again whenever all requests had been given up | Only an answer resets the count | `trap_31_a_search_goes_on_when_its_requests_are_given_up` |
+| An honest node is called a liar | A grant waited for its charter, the follow was audited meanwhile, and the old grant met the audit's higher floor | An audit voids parked answers, as a decline does | No script: only the seed showed it |
+| The lead goes round for evenness | See below | | `leaders_that_see_the_same_idle_member_do_not_swamp_it`, `a_leader_does_not_give_its_surplus_away_twice` |
+| The lead goes between a drained node and a hung one | The drained node went by a report from before the hang | An heir is asked first | `a_drained_leader_does_not_hand_over_by_an_old_report` |
+| A run uses up its events | The simulator dialled a dead peer 3,000 times a second, where the real driver waits at least 5 ms | A refusal takes 5 ms | |
+
+## Evening out leaders
+
+Each leader handed committees to a lighter member until the two were level. Several leaders saw the same light member, which ended up with the most and did the same. A leader also gave more away in its next review,
+because the reports did not show its first handovers yet.
+
+The scripts bring a fifth node back to 32 committees, with links and flushes of 10 ms and a review every 300 ms. The table counts handovers.
+
+| Rules | One node led all | Four nodes led 8 each |
+|---|---|---|
+| Give only what is above the members' average | 93 | |
+| The same, with handovers in flight left out of a node's report | 41 | |
+| Ask the heir first, and even out once in a period | 25 | 10 |
+| All three | 25 | 4 |
+| The least that brings every node down to 7 | 25 | 4 |
+
+The price is that a light member is filled only until nobody leads more than its share: the second case ends at 7, 7, 7, 7 and 4.
+
+## Wrong guesses
+
+- The audit's higher floor looked useless, since a node can always replay the reader's own head. Removing it failed a test: it is what tells a quiet follow that its log was restored from an old copy.
+- The first wait for a dead peer delayed the dial. Nodes dial each other while the world starts, so that shifted the timing of every script, and two no longer failed in their stated way without their rules.
+- The first script for the invitation passed without the cure, because its namespace had five entries and was no longer tiny.
