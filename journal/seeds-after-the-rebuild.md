@@ -11,6 +11,7 @@ Members had just come to face gateways, the index was new, and every script pass
 | An honest node is called a liar | A grant waited for its charter, the follow was audited meanwhile, and the old grant met the audit's higher floor | An audit voids parked answers, as a decline does | No script: only the seed showed it |
 | The lead goes round for evenness | See below | | `leaders_that_see_the_same_idle_member_do_not_swamp_it`, `a_leader_does_not_give_its_surplus_away_twice` |
 | The lead goes between a drained node and a hung one | The drained node went by a report from before the hang | An heir is asked first | `a_drained_leader_does_not_hand_over_by_an_old_report` |
+| Elections go on in a committee that can commit nothing | A member whose flush hung granted pre-votes, and one whose checks hung granted the votes | The first abstains too | `a_member_that_cannot_flush_makes_no_majority_for_an_election` |
 | A run uses up its events | The simulator dialled a dead peer 3,000 times a second, where the real driver waits at least 5 ms | A refusal takes 5 ms | |
 
 ## Evening out leaders

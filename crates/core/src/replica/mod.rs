@@ -281,7 +281,9 @@ impl Replica {
     /// Whether it can acknowledge nothing more, and so takes no part in elections. A leader that needed its vote
     /// would need its acknowledgements too, and would step down and be elected again without end.
     fn abstains(&self, host: &Host) -> bool {
-        (self.is_left_behind(host) || (host.watchdog.is_hung() && !self.is_checked()))
+        let cannot_flush =
+            host.watchdog.hangs(crate::Lane::Journal, host.now.elapsed) && rule("core.hung_journals_abstain");
+        (self.is_left_behind(host) || cannot_flush || (host.watchdog.is_hung() && !self.is_checked()))
             && rule("core.stuck_members_abstain")
     }
 

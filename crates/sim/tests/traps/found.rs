@@ -361,3 +361,18 @@ fn a_grant_that_waits_for_its_charter_does_not_outlast_its_lapse() {
         stage.end()
     });
 }
+
+#[test]
+fn a_member_that_cannot_flush_makes_no_majority_for_an_election() {
+    needs("core.hung_journals_abstain", CHURN, || {
+        let mut stage = Stage::with(keelway_sim::Plan::calm(7, &[&[A, B, C, D, E]]))?;
+        stage.tell("only A and B can acknowledge. C's pre-vote and D's vote would each complete a majority");
+        stage.kill(E);
+        stage.hold(C, Lane::Journal);
+        stage.hold(D, Lane::Cpu);
+        for _ in 0..20 {
+            stage.try_bid(A, "in vain")?;
+        }
+        stage.end()
+    });
+}
