@@ -31,6 +31,15 @@ The scripts bring a fifth node back to 32 committees, with links and flushes of 
 
 The price is that a light member is filled only until nobody leads more than its share: the second case ends at 7, 7, 7, 7 and 4.
 
+## Still open
+
+Disks that hover at the reserve pass the lead back and forth, about once a second. Writing takes a leader below the reserve, the cleaner lifts the other member just above it, and each handover is right when it is made.
+One seed in over 100,000 shows it. No promise is broken. The likely cure is to ask an heir for a margin above the reserve. An idle node would then have to go on measuring its disk
+until it has that margin, or a committee could stay with a full leader.
+
+A committee can hold an election every 5 s while it can commit nothing. In the one seed that shows it, every member is gated, so all are needed. One must catch up, and every index hangs.
+That member still votes, since all that it holds is checked. It could abstain while its index hangs and it is known to be behind, but another leader might be able to serve it from the log.
+
 ## Wrong guesses
 
 - The audit's higher floor looked useless, since a node can always replay the reader's own head. Removing it failed a test: it is what tells a quiet follow that its log was restored from an old copy.
