@@ -40,6 +40,15 @@ until it has that margin, or a committee could stay with a full leader.
 A committee can hold an election every 5 s while it can commit nothing. In the one seed that shows it, every member is gated, so all are needed. One must catch up, and every index hangs.
 That member still votes, since all that it holds is checked. It could abstain while its index hangs and it is known to be behind, but another leader might be able to serve it from the log.
 
+Seeds 3000000 to 4040000 then ran on `68d2a09`, on 26 machines, which is before the cure for members whose flush hangs. One range of 40,000 did not finish in time. Of the other million, 33 failed, and none by a lost, changed, doubled or unauthorized entry.
+
+| Failure | Seeds | What is known |
+|---|---|---|
+| The terms keep growing | 19 | Not traced. The two loops above fail in these words |
+| A first entry is not read | 11 | In 3223931 a committee splits while disks are full. Its child has a leader and a majority, but gateways never learn of its birth, so reads there end as unavailable. 3181873 has a full member too |
+| No write after healing | 2 | 3622757 ends with full disks, and 3973664 as unavailable. Not traced |
+| An honest batch is rejected | 1 | In 3009067 a member is restored from an old copy, catches up from a deposed leader, and then rejects that leader's batch. The cause was not found |
+
 ## Wrong guesses
 
 - The audit's higher floor looked useless, since a node can always replay the reader's own head. Removing it failed a test: it is what tells a quiet follow that its log was restored from an old copy.
