@@ -23,3 +23,8 @@ After a retention was lifted, entries that were already marked could still be re
 - Age goes by the majority's clocks, and not by committed log time. So an idle namespace with a retention no longer costs a batch every 5 s, and the simulator no longer excuses a network that keeps flushing.
 
 Of seeds 2,010,000 to 2,011,000, 44 fail if reads go by the disk and not by the agreed floor, and 2 if catch-up leaves floors out.
+
+## Floors left by 0.2.0
+
+The outside check's upgrade run failed on this. Under 0.2.0 three members had reached floors of 87, 126 and 170 in one namespace, each alone. After the upgrade, a reader was told the floor of whichever member served it, until the next retention passed all three, 8 s later.
+Nothing was lost or changed. The cure would be for members to report the floors on their disks, and for the leader to propose the highest. It is not built.

@@ -95,6 +95,11 @@ A subscription that names its first number would fold these into one, and is not
 
 [The scripts](scripts-for-members.md) found more.
 
+## What it costs on one host
+
+On a full host without IFMA, the auction's p99 went from 22 to 32 ms to 59 to 131. A bid passes through one more process, each of which waits for a processor. A likely second cause is that a reader now waits for its own member's check, where it used to wait only for a majority's.
+Sending writes straight to the leader within one site gave 41 to 53 ms against 56 in short runs, and was not measured well enough to keep. [Overload on credit](overload-on-credit.md) has the runs.
+
 ## Not done
 
 Ranges, policy reads and catch-up are still separate requests, and each range costs a place in a batch. `core` still has `Host`, and its parts still import each other; only the gateway, the feed, the flow control and the messages between them became crates.
