@@ -49,6 +49,9 @@ Seeds 3000000 to 4040000 then ran on `68d2a09`, on 26 machines, which is before 
 | No write after healing | 2 | 3622757 ends with full disks, and 3973664 as unavailable. Not traced |
 | An honest batch is rejected | 1 | In 3009067 a member is restored from an old copy, catches up from a deposed leader, and then rejects that leader's batch. The cause was not found |
 
+Seeds 5000000 to 5375000 ran on `c7b2ab3`, with four of the 15 ranges cut short, and 13 failed. Eleven made no progress, in the ways above. In 5157631 a member again rejects an honest batch just after it has caught up.
+In 5103666 a client asks again for a follow under the same tag, gets a grant that appears to have been on its way already, and calls an honest node a liar for the low head. Both are open.
+
 ## Wrong guesses
 
 - The audit's higher floor looked useless, since a node can always replay the reader's own head. Removing it failed a test: it is what tells a quiet follow that its log was restored from an old copy.
