@@ -11,16 +11,19 @@ fn a_new_disk_replaces_data_that_opens_but_is_damaged_and_keeps_it_aside() {
     let (ns, devnet) = (net.create("auction", true), &net.devnet);
     let node = &devnet.nodes()[2];
     net.save(2, ns, Action::data("needle"));
-    let mut damaged = None;
+    let segments = || fs::read_dir(node.data.join("journal")).unwrap().map(|entry| entry.unwrap().path());
+    let (mut damaged, mut sealed) = (None, Vec::new());
     // A start reads only the segments since the last checkpoint, so the needle must lie before those.
     eventually("the node starts over the damage", || {
         devnet.kill(2).unwrap();
-        for path in fs::read_dir(node.data.join("journal")).unwrap().map(|entry| entry.unwrap().path()) {
-            let sound = fs::read(&path).unwrap();
+        // Damage to the last flush is cut as a torn write, so only segments that a start has ended are used.
+        for path in std::mem::replace(&mut sealed, segments().collect()) {
+            let sound = fs::read(&path).unwrap_or_default();
             let Some(at) = sound.windows(6).position(|bytes| bytes == b"needle") else { continue };
             let bytes = [&sound[..at], b"N", &sound[at + 1..]].concat();
             fs::write(&path, &bytes).unwrap();
             if devnet.start_node(2, false).is_ok() {
+                assert!(fs::read(&path).unwrap() == bytes, "the start has cut the damage");
                 damaged = Some((path.file_name().unwrap().to_owned(), bytes));
                 return true;
             }
