@@ -43,6 +43,12 @@ impl Changes {
         Self { expect_seq, ..self }
     }
 
+    /// Other changes in their places, under the same ID.
+    #[must_use]
+    pub fn map(self, change: impl FnMut(&Change) -> Change) -> Self {
+        Self { list: self.list.iter().map(change).collect(), ..self }
+    }
+
     /// The ID that retries them. A single change with no name has its write's automatic ID.
     pub fn id(&self) -> Option<&str> {
         self.id.as_deref()

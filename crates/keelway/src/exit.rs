@@ -1,5 +1,6 @@
 //! Exit codes. Scripts decide by them whether to retry, so each means one thing in every command.
 
+use crate::print::Unprinted;
 use keelway_bench::Ending;
 use keelway_client::{ConnectError, Outcome, ReadError};
 use std::{fmt, io};
@@ -69,10 +70,14 @@ impl Exit {
     }
 }
 
-/// For a command that writes as it goes. If its output closes it ends quietly, but not as done:
-/// nobody learns what became of the writes in flight.
+/// For a command that writes as it goes. If its output fails, nobody learns what became of the writes
+/// in flight. A closed pipe ends it quietly, but not as done.
 pub fn unknown_if_unheard(result: anyhow::Result<Exit>) -> anyhow::Result<Exit> {
-    result.or_else(|error| if Exit::of(&error) == Exit::Done { Ok(Exit::Unknown) } else { Err(error) })
+    result.or_else(|error| match Exit::of(&error) {
+        Exit::Done => Ok(Exit::Unknown),
+        _ if error.is::<Unprinted>() => Err(Exit::Unknown.because(format_args!("{error:#}"))),
+        _ => Err(error),
+    })
 }
 
 impl From<Outcome> for Exit {

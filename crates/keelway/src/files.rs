@@ -1,5 +1,6 @@
 //! The files that commands read and write. What they write is readable by its owner alone.
 
+use crate::stdio::Waiting;
 use anyhow::{Context, Result, ensure};
 use keelway_node::durable::{self, Readers};
 use std::path::{Path, PathBuf};
@@ -40,8 +41,11 @@ pub fn replace(path: &Path, bytes: impl AsRef<[u8]>) -> Result<()> {
 /// `-` is standard input.
 pub fn read_text(path: &Path) -> Result<String> {
     let read = || -> io::Result<String> {
-        let source: Box<dyn io::Read> =
-            if path == Path::new("-") { Box::new(io::stdin()) } else { Box::new(fs::File::open(path)?) };
+        let source: Box<dyn io::Read> = if path == Path::new("-") {
+            Box::new(Waiting(io::stdin()))
+        } else {
+            Box::new(fs::File::open(path)?)
+        };
         io::read_to_string(decoded(source))
     };
     read().with_context(|| format!("cannot read {}", path.display()))

@@ -13,6 +13,7 @@ mod keys;
 mod print;
 mod report;
 mod signals;
+mod stdio;
 mod values;
 
 use args::{Cli, Command, Global, Node};
@@ -76,7 +77,7 @@ fn with_context(
     runtime.shutdown_background();
     let result = context.finish(result);
     match out.flush() {
-        Err(error) if Exit::of(&error) != Exit::Done => Err(error),
+        Err(error) if Exit::of(&error) != Exit::Done && matches!(result, Ok(Exit::Done)) => Err(error),
         _ => result,
     }
 }

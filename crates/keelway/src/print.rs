@@ -3,9 +3,11 @@
 //! Payloads and names come from strangers. Nothing printed through here can move a terminal's
 //! cursor, start a line or reorder one, even at the far end of a pipe.
 
-use anyhow::Result;
+use crate::stdio::Waiting;
+use anyhow::{Context, Result};
 use icu_properties::{CodePointSetData, props::DefaultIgnorableCodePoint};
 use indicatif::{ProgressBar, ProgressStyle};
+use rustix::fs::FileType;
 use serde::Serialize;
 use std::fmt::{self, Display, Write as _};
 use std::io::{self, BufWriter, Stdout, Write};
@@ -72,16 +74,21 @@ pub fn json_line(mut to: impl Write, value: &impl Serialize) -> io::Result<()> {
     to.write_all(b"\n")
 }
 
+/// Marks a failure of standard output.
+#[derive(Debug, thiserror::Error)]
+#[error("cannot print the results")]
+pub struct Unprinted;
+
 /// Results, a line each. They are buffered: flush before waiting for more.
 pub struct Out {
     pub json: bool,
-    to: BufWriter<Stdout>,
+    to: BufWriter<Waiting<Stdout>>,
     line: String,
 }
 
 impl Out {
     pub fn new(json: bool) -> Self {
-        Self { json, to: BufWriter::with_capacity(BUFFER_BYTES, io::stdout()), line: String::new() }
+        Self { json, to: BufWriter::with_capacity(BUFFER_BYTES, Waiting(io::stdout())), line: String::new() }
     }
 
     /// One result, as JSON or as text.
@@ -90,13 +97,13 @@ impl Out {
     }
 
     pub fn json(&mut self, value: &impl Serialize) -> Result<()> {
-        Ok(json_line(&mut self.to, value)?)
+        json_line(&mut self.to, value).context(Unprinted)
     }
 
     pub fn text(&mut self, text: impl Display) -> Result<()> {
         self.line.clear();
         write!(self.line, "{text}")?;
-        Ok(writeln!(self.to, "{}", Escaped(self.line.as_bytes()))?)
+        writeln!(self.to, "{}", Escaped(self.line.as_bytes())).context(Unprinted)
     }
 
     /// A JSON object, which as text is a field a line.
@@ -112,11 +119,21 @@ impl Out {
 
     /// Exactly these bytes.
     pub fn raw(&mut self, bytes: &[u8]) -> Result<()> {
-        Ok(self.to.write_all(bytes)?)
+        self.to.write_all(bytes).context(Unprinted)
     }
 
     pub fn flush(&mut self) -> Result<()> {
-        Ok(self.to.flush()?)
+        self.to.flush().context(Unprinted)
+    }
+
+    /// Flushes, and if the results go to a file, makes them outlast a power cut.
+    pub fn sync(&mut self) -> Result<()> {
+        self.flush()?;
+        let file = &self.to.get_ref().0;
+        if FileType::from_raw_mode(rustix::fs::fstat(file)?.st_mode) == FileType::RegularFile {
+            rustix::fs::fsync(file).context(Unprinted)?;
+        }
+        Ok(())
     }
 }
 
@@ -146,7 +163,7 @@ pub async fn unless_closed<T>(next: impl Future<Output = T>) -> io::Result<T> {
 /// Tells the person, on standard error.
 pub fn note(text: impl Display) {
     for line in text.to_string().lines() {
-        let _ = writeln!(io::stderr(), "{}", Escaped(line.as_bytes()));
+        let _ = writeln!(Waiting(io::stderr()), "{}", Escaped(line.as_bytes()));
     }
 }
 

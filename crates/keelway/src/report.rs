@@ -66,14 +66,27 @@ impl Report {
         Self { keys: Some(named.collect::<HashSet<_>>().len()).filter(|count| *count > 0), ..self }
     }
 
-    /// For a command with one result. As text, a failure is not data and goes to standard error.
-    pub fn show(&self, out: &mut Out) -> Result<Exit> {
+    /// One result of several. As text, a failure is not data and goes to standard error.
+    pub fn list(&self, out: &mut Out) -> Result<Exit> {
         if out.json || self.exit == Exit::Done {
             out.result(self, self)?;
         } else {
             print::note(self);
         }
         Ok(self.exit)
+    }
+
+    /// A command's only result. If it cannot be printed it goes to standard error, and the exit code is
+    /// never that of a local failure, after which a script would write again.
+    pub fn show(&self, out: &mut Out) -> Result<Exit> {
+        match self.list(out).and_then(|_| out.flush()) {
+            Err(error) if Exit::of(&error) != Exit::Done => {
+                let id = self.id.as_ref().map(|id| format!(", under the ID {id}")).unwrap_or_default();
+                print::note(format_args!("error: {error:#}\nThe result was: {self}{id}"));
+                Ok(if self.exit == Exit::Done { Exit::Unknown } else { self.exit })
+            }
+            _ => Ok(self.exit),
+        }
     }
 }
 

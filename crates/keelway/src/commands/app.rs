@@ -1,5 +1,6 @@
-//! `keelway app`. An app's catalog is an ordinary namespace whose data entries name the app's others.
+//! `keelway app`: commands for all the namespaces in an app's catalog.
 
+use super::catalog::{Listing, listings};
 use super::revocable::{self, Ungranted};
 use super::rights::{Granting, Revoking};
 use super::sweep;
@@ -7,11 +8,12 @@ use crate::context::{Context, Signer};
 use crate::exit::{Exit, unknown_if_unheard};
 use crate::{print, print::Out, report::Report};
 use anyhow::{Result, bail};
-use futures::{Stream, StreamExt, TryStreamExt, future, stream};
-use keelway_client::{Changes, Draft, Outcome, Read, ReadError};
-use keelway_format::{Action, Change, Entry, Grants, NsId, PublicKey, Refusal, Seq, encode};
-use serde::{Deserialize, Serialize};
+use futures::{StreamExt, TryStreamExt, stream};
+use keelway_client::{Changes, Outcome, Read, ReadError, Start, Written};
+use keelway_format::{Change, Grants, NsId, PublicKey, Refusal, Seq, encode};
+use keelway_log::{Policy, Right};
 use sha2::{Digest, Sha256};
+use tokio::sync::Semaphore;
 
 /// Bounds the changes in flight, each of which holds its own copy of the keys.
 const BYTES_IN_FLIGHT: usize = 32 << 20;
@@ -24,9 +26,9 @@ pub enum Command {
     List {
         /// The catalog's name or ID
         app: String,
-        /// Start at this entry of the catalog
-        #[arg(long, value_name = "N", default_value_t = 1)]
-        from: Seq,
+        /// Start at this entry of the catalog [default: the earliest that is kept]
+        #[arg(long, value_name = "N")]
+        from: Option<Seq>,
         /// Wait for new ones
         #[arg(long, short)]
         follow: bool,
@@ -47,38 +49,12 @@ pub enum Command {
     },
 }
 
-/// The payload of a catalog's entry.
-#[derive(Serialize, Deserialize)]
-struct Listing {
-    ns: NsId,
-    name: String,
-    #[serde(skip_deserializing, skip_serializing_if = "Option::is_none")]
-    seq: Option<Seq>,
-}
-
-/// The write that lists a namespace, once however often it is sent.
-pub fn listing(catalog: NsId, signer: &Signer, ns: NsId, name: &str) -> Draft {
-    let payload =
-        serde_json::to_vec(&Listing { ns, name: name.into(), seq: None }).expect("a listing is JSON");
-    Draft::shared(catalog, signer.key.clone(), Action::data(payload)).id(format!("catalog/{ns}"))
-}
-
-async fn listings(context: &Context, read: Read) -> Result<impl Stream<Item = Result<Listing, ReadError>>> {
-    let parse = |entry: Entry| {
-        let listing = serde_json::from_slice(entry.write.payload()?);
-        let skip =
-            |why| print::note(format_args!("skipped entry {}, which lists no namespace: {why}", entry.seq));
-        Some(Listing { seq: Some(entry.seq), ..listing.map_err(skip).ok()? })
-    };
-    let reader = context.client()?.read(Read { access: context.access()?, ..read }).await?;
-    Ok(reader.try_filter_map(move |entry| future::ok(parse(entry))))
-}
-
 impl Command {
     pub async fn run(self, context: &Context, out: &mut Out) -> Result<Exit> {
         match self {
             Self::List { app, from, follow } => {
-                let read = Read { follow, ..Read::new(context.ns(&app)?).from(from.max(1)) };
+                let from = from.map_or(Start::Earliest, |seq| Start::At(seq.max(1)));
+                let read = Read { from, follow, ..Read::new(context.ns(&app)?) };
                 let mut listings =
                     std::pin::pin!(listings(context, read).await?.ready_chunks(sweep::IN_FLIGHT));
                 while let Some(ready) = print::unless_closed(listings.next()).await? {
@@ -111,9 +87,13 @@ impl Command {
     }
 }
 
+fn kept(catalog: NsId) -> Read {
+    Read { from: Start::Earliest, ..Read::new(catalog) }
+}
+
 /// Reads the app's policies until each key has turned up in one.
 async fn check_granted(context: &Context, catalog: NsId, keys: &[PublicKey]) -> Result<()> {
-    let listed = listings(context, Read::new(catalog)).await?.map_ok(|listing| listing.ns);
+    let listed = listings(context, kept(catalog)).await?.map_ok(|listing| listing.ns);
     let policies = stream::iter([Ok(catalog)])
         .chain(listed)
         .map(|ns| async move { revocable::policy(context, ns?).await })
@@ -138,10 +118,10 @@ async fn check_granted(context: &Context, catalog: NsId, keys: &[PublicKey]) -> 
 
 /// The changes' ID is their hash, so a second run finds the first run's entries and adds none.
 async fn change_all(context: &Context, out: &mut Out, app: String, changes: &[Change]) -> Result<Exit> {
-    let (client, signer, catalog) = (context.client()?, &context.signer()?, context.ns(&app)?);
+    let (signer, catalog) = (&context.signer()?, context.ns(&app)?);
     let encoded = encode(changes);
-    let named =
-        &Changes::new(changes.into()).named(Some(format!("app/{}", hex::encode(Sha256::digest(&encoded)))));
+    let id = &format!("app/{}", hex::encode(Sha256::digest(&encoded)));
+    let policies = &Semaphore::new(POLICIES_IN_FLIGHT);
     // A revoked key must lose the catalog too, but a writer of lots has no business listing them.
     let itself = matches!(changes, [Change::Revoke { .. }, ..]).then_some(Listing {
         ns: catalog,
@@ -149,12 +129,12 @@ async fn change_all(context: &Context, out: &mut Out, app: String, changes: &[Ch
         seq: None,
     });
     let results = sweep::in_order(
-        stream::iter(itself.map(Ok)).chain(listings(context, Read::new(catalog)).await?),
+        stream::iter(itself.map(Ok)).chain(listings(context, kept(catalog)).await?),
         (BYTES_IN_FLIGHT / encoded.len()).clamp(1, sweep::IN_FLIGHT),
         |listing| listing.as_ref().map(|listing| listing.ns).unwrap_or_default(),
         |listing| async move {
             let listing = listing?;
-            anyhow::Ok((client.change_all(listing.ns, &signer.key, named).await, listing))
+            anyhow::Ok((change_one(context, signer, listing.ns, changes, id, policies).await?, listing))
         },
     );
     let mut results = std::pin::pin!(results);
@@ -165,9 +145,10 @@ async fn change_all(context: &Context, out: &mut Out, app: String, changes: &[Ch
             continue;
         }
         let report = Report::new(&written, None, Some(&signer.name)).about(ns, &name);
-        exit = exit.max(report.show(out)?);
+        exit = exit.max(report.list(out)?);
         failures += u64::from(report.exit != Exit::Done);
     }
+    out.flush()?;
     if failures > 0 {
         bail!(
             exit.because(format!(
@@ -176,4 +157,50 @@ async fn change_all(context: &Context, out: &mut Out, app: String, changes: &[Ch
         );
     }
     Ok(exit)
+}
+
+/// An earlier run's grant may have fallen since. It is then made anew, under an ID that names the fallen one.
+async fn change_one(
+    context: &Context,
+    signer: &Signer,
+    ns: NsId,
+    changes: &[Change],
+    first_id: &str,
+    policies: &Semaphore,
+) -> Result<Written> {
+    let (mut id, mut checked_to) = (first_id.to_owned(), Seq::MAX);
+    loop {
+        let named = Changes::new(changes.into()).named(Some(id));
+        let written = context.client()?.change_all(ns, &signer.key, &named).await;
+        let (Ok(seq), [Change::Grant { .. }, ..]) = (written.saved(), changes) else { return Ok(written) };
+        if seq > checked_to {
+            return Ok(written);
+        }
+        let _turn = policies.acquire().await?;
+        match revocable::policy(context, ns).await {
+            Ok(log) if log.policy().is_none_or(|policy| stand(policy, changes, seq)) => return Ok(written),
+            Ok(_) => checked_to = context.client()?.head(ns, context.access()?).await?.item.size,
+            Err(error) if !revocable::is_hopeless(&error) => {
+                let why = match error.downcast()? {
+                    ReadError::Timeout(why) => why,
+                    other => return Err(other.into()),
+                };
+                return Ok(Written::bare(Outcome::Unknown(why)));
+            }
+            // A key that may not read the policy may not grant either, and the committee will say so.
+            Err(_) => {}
+        }
+        id = format!("{first_id}/after-{seq}");
+    }
+}
+
+/// Whether every key still has its role from entry `seq` or earlier. A revoked key can never have it again.
+fn stand(policy: &Policy, changes: &[Change], seq: Seq) -> bool {
+    changes.iter().all(|change| match change {
+        Change::Grant { role, keys } => {
+            let gives = |right: Right| right.role == *role && right.granted_at <= seq;
+            keys.iter().all(|key| policy.rights(key).any(gives) || policy.revoked_at(key).is_some())
+        }
+        _ => true,
+    })
 }

@@ -1,13 +1,13 @@
 //! The one way in which commands change a policy: send the change, or propose it to a file.
 
-use super::{proof, proposal};
+use super::{closing, proof, proposal};
 use crate::context::Context;
 use crate::values::{self, When};
 use crate::{exit::Exit, print::Out, report::Report, signals};
 use anyhow::{Result, ensure};
 use keelway_client::Changes;
 use keelway_format::{Action, Change, NsId, Seq, Time};
-use std::path::PathBuf;
+use std::{path::PathBuf, time::Duration};
 
 #[derive(clap::Args)]
 pub struct Proposing {
@@ -32,6 +32,9 @@ pub struct Delivery {
     receipt: proof::ReceiptFile,
     #[command(flatten)]
     proposing: Proposing,
+    /// The wait from which a closing time among the changes was worked out.
+    #[arg(skip)]
+    pub closing_wait: Option<Duration>,
 }
 
 impl Proposing {
@@ -60,7 +63,6 @@ impl Delivery {
     ) -> Result<Exit> {
         spare_roster(context, ns, &changes)?;
         if let Some(path) = &self.proposing.propose {
-            proposal::check_closing(&changes)?;
             let actions = changes.into_iter().map(Action::change);
             return proposal::propose(out, path, ns, actions, self.expect_seq, self.proposing.expires);
         }
@@ -68,7 +70,7 @@ impl Delivery {
         let receipt_file = self.receipt.open()?;
         signals::defer()?;
         let changes = Changes::new(changes).named(self.id).expecting(self.expect_seq);
-        let written = context.client()?.change_all(ns, &signer.key, &changes).await;
+        let written = closing::change_all(context, ns, &signer.key, &changes, self.closing_wait).await?;
         let exit =
             Report::new(&written, changes.id(), Some(&signer.name)).counting(changes.list()).show(out)?;
         proof::save_receipt(context, &written, receipt_file)?;

@@ -5,15 +5,15 @@
 
 use super::change::Proposing;
 use super::ns::{self, Settings};
-use super::{app, lines, proposal, sweep, ticket};
+use super::{catalog::Catalog, closing, lines, proposal, sweep, ticket};
 use crate::context::{Context, Signer};
 use crate::exit::{Exit, unknown_if_unheard};
-use crate::{print, print::Escaped, print::Out, report::Report};
+use crate::{print, print::Escaped, print::Out, report::Report, values};
 use anyhow::{Context as _, Result, bail, ensure};
 use futures::{StreamExt, future};
 use keelway_client::{Changes, Client, Outcome, Written};
 use keelway_format::{Action, Change, FirstPolicy, Network, NsId, Prefix, Refusal, Time, limits};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 const POLL_EVERY: Duration = Duration::from_millis(20);
 
@@ -55,10 +55,14 @@ pub fn checked_name(name: &str) -> Result<&str> {
 }
 
 struct Creator<'a> {
+    context: &'a Context,
     client: &'a Client,
     signer: Signer,
     settings: Vec<Change>,
-    catalog: Option<NsId>,
+    closing_wait: Option<Duration>,
+    /// When the closing time in `settings` was worked out.
+    began: Instant,
+    catalog: Option<Catalog>,
 }
 
 /// How far one name has come: the first step that is not saved, or else the last.
@@ -75,11 +79,11 @@ impl Args {
         if let Some(text) = &self.ticket {
             ticket::keep(context, text).await?;
         }
-        let now =
-            if self.settings.needs_time() { self.proposing.now(context, network).await? } else { Time(0) };
+        let closing_wait = self.settings.closing_wait();
+        let now = if closing_wait.is_some() { self.proposing.now(context, network).await? } else { Time(0) };
+        let began = Instant::now();
         let settings = self.settings.changes(&context.home, now, Default::default())?;
         if let Some(path) = &self.proposing.propose {
-            proposal::check_closing(&settings)?;
             ensure!(self.name != "-", Exit::Usage.because("a proposal creates one namespace: give its name"));
             let keys =
                 if self.owners.is_empty() { vec![context.signer()?.name.to_string()] } else { self.owners };
@@ -97,21 +101,29 @@ impl Args {
         }
         checked_name(&self.name)?;
         self.settings.check_placement(context).await?;
-        let mut creator =
-            Creator { client: context.client()?, signer: context.signer()?, settings, catalog: None };
+        let mut creator = Creator {
+            context,
+            client: context.client()?,
+            signer: context.signer()?,
+            settings,
+            closing_wait,
+            began,
+            catalog: None,
+        };
         if let Some(app) = &self.app {
-            let catalog = *creator.catalog.insert(context.ns(app)?);
+            let catalog = context.ns(app)?;
             if catalog == creator.client.namespace(creator.signer.key.public(), app) {
                 let written = creator.client.create(&creator.signer.key, checked_name(app)?).1.await;
                 if written.saved().is_err() {
                     return Report::new(&written, None, None).about(catalog, app).show(out);
                 }
             }
+            creator.catalog = Some(Catalog::open(context, catalog).await?);
         }
         if self.name == "-" {
-            return unknown_if_unheard(creator.create_all(context, out).await);
+            return unknown_if_unheard(creator.create_all(out).await);
         }
-        let (ns, report) = creator.list(creator.create(self.name.clone()).await).await;
+        let (ns, report) = creator.list(creator.create(self.name.clone()).await?).await;
         if report.exit != Exit::Done {
             return report.show(out);
         }
@@ -125,26 +137,37 @@ impl Args {
 }
 
 impl Creator<'_> {
-    async fn create(&self, name: String) -> Made {
-        let Self { client, signer, .. } = self;
+    async fn create(&self, name: String) -> Result<Made> {
+        let Self { context, client, signer, .. } = self;
         let (ns, pending) = client.create(&signer.key, &name);
         let (mut written, mut step) = (pending.await, None);
         for setting in &self.settings {
             if written.saved().is_ok() {
                 let id = format!("create/{}", Action::change(setting.clone()).kind());
-                let changes = Changes::new(vec![setting.clone()]).named(Some(id));
-                written = client.change_all(ns, &signer.key, &changes).await;
+                let changes = Changes::new(vec![self.as_of_now(setting)]).named(Some(id));
+                let wait = self.closing_wait.filter(|_| matches!(setting, Change::CloseAt(_)));
+                written = closing::change_all(context, ns, &signer.key, &changes, wait).await?;
                 step = Some("it exists, but a setting is not saved");
             }
         }
-        Made { name, ns, written, step }
+        Ok(Made { name, ns, written, step })
+    }
+
+    /// A wait counts from each namespace's own creation, however slowly the names come.
+    fn as_of_now(&self, setting: &Change) -> Change {
+        match (setting, self.closing_wait) {
+            (Change::CloseAt(Some(time)), Some(_)) => {
+                Change::CloseAt(Some(time.plus_ms(values::millis(self.began.elapsed()))))
+            }
+            _ => setting.clone(),
+        }
     }
 
     /// Adds it to the app's catalog, if there is one, and reports.
     async fn list(&self, Made { name, ns, mut written, mut step }: Made) -> (NsId, Report) {
         let Self { client, signer, .. } = self;
-        if let (Some(catalog), Ok(_)) = (self.catalog, written.saved()) {
-            let listed = client.send(app::listing(catalog, signer, ns, &name)).await;
+        if let (Some(catalog), Ok(_)) = (&self.catalog, written.saved()) {
+            let listed = catalog.add(client, signer, ns, &name).await;
             if listed.saved().is_err() {
                 (written, step) = (listed, Some("it exists, but is not in the app's catalog"));
             }
@@ -162,8 +185,8 @@ impl Creator<'_> {
     }
 
     /// Each name gets a result, in order. One that fails does not hold up the rest.
-    async fn create_all(&self, context: &Context, out: &mut Out) -> Result<Exit> {
-        if context.ns("-")? != self.client.namespace(self.signer.key.public(), "-") {
+    async fn create_all(&self, out: &mut Out) -> Result<Exit> {
+        if self.context.ns("-")? != self.client.namespace(self.signer.key.public(), "-") {
             print::note("These names belong to another key than the profile's, so use the IDs that follow.");
         }
         let name = |(index, line): (usize, Result<bytes::Bytes>)| {
@@ -182,12 +205,11 @@ impl Creator<'_> {
         let ns_of = |name: &Result<String>| {
             name.as_ref().map(|name| self.client.namespace(owner, name)).unwrap_or_default()
         };
-        let results = sweep::in_order(names, sweep::IN_FLIGHT, ns_of, |name| async {
-            anyhow::Ok(self.create(name?).await)
-        })
-        .map(|made| async { anyhow::Ok(self.list(made?).await) })
-        .buffered(sweep::IN_FLIGHT)
-        .ready_chunks(sweep::IN_FLIGHT);
+        let results =
+            sweep::in_order(names, sweep::IN_FLIGHT, ns_of, |name| async { self.create(name?).await })
+                .map(|made| async { anyhow::Ok(self.list(made?).await) })
+                .buffered(sweep::IN_FLIGHT)
+                .ready_chunks(sweep::IN_FLIGHT);
         let mut results = std::pin::pin!(results);
         let (mut exit, mut failures) = (Exit::Done, 0u64);
         while let Some(ready) = results.next().await {
@@ -200,10 +222,10 @@ impl Creator<'_> {
                         )?;
                         continue;
                     }
-                    Ok((_, report)) => report.show(out)?,
+                    Ok((_, report)) => report.list(out)?,
                     Err(error) => {
                         print::note(format_args!("error: {error:#}"));
-                        Exit::Local
+                        Some(Exit::of(&error)).filter(|exit| *exit != Exit::Usage).unwrap_or(Exit::Local)
                     }
                 };
                 (exit, failures) = (exit.max(failure), failures + 1);

@@ -1,10 +1,13 @@
 //! Standard input as lines of bytes, as they come.
 
+use crate::stdio;
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use futures::{Stream, stream};
 use keelway_format::limits;
-use tokio::io::{AsyncBufReadExt, AsyncReadExt, BufReader};
+use rustix::event::PollFlags;
+use std::io;
+use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncReadExt, BufReader};
 use tokio_util::sync::CancellationToken;
 
 const BUFFER_BYTES: usize = 256 << 10;
@@ -24,7 +27,7 @@ pub fn stdin(exact: bool, stop: CancellationToken) -> impl Stream<Item = Result<
         let (mut line, mut limited) = (Vec::new(), (&mut input).take(LINE_BYTES as u64));
         let read = tokio::select! {
             biased;
-            read = limited.read_until(b'\n', &mut line) => read?,
+            read = read_line(&mut limited, &mut line) => read?,
             () = stop.cancelled() => 0,
         };
         let ended = line.pop_if(|last| *last == b'\n').is_some();
@@ -37,15 +40,26 @@ pub fn stdin(exact: bool, stop: CancellationToken) -> impl Stream<Item = Result<
                 !(first && UTF_16_MARKS.iter().any(|mark| line.starts_with(mark))),
                 "the input is UTF-16: save it as UTF-8, or pipe it through `iconv -f UTF-16 -t UTF-8`"
             );
-            ensure!(
-                !(first && !ended && line.contains(&b'\r')),
-                "the input's lines end in carriage returns alone: pipe it through `tr '\\r' '\\n'`"
-            );
             line.pop_if(|last| ended && *last == b'\r');
+            ensure!(
+                !line.contains(&b'\r'),
+                "the input has lines that end in carriage returns alone: pipe it through `tr '\\r' '\\n'`"
+            );
             if first && line.starts_with(BYTE_ORDER_MARK) {
                 line.drain(..BYTE_ORDER_MARK.len());
             }
         }
         Ok(Some((line.into(), (ended.then_some((input, stop)), false))))
     })
+}
+
+async fn read_line(input: &mut (impl AsyncBufRead + Unpin), line: &mut Vec<u8>) -> io::Result<usize> {
+    loop {
+        match input.read_until(b'\n', line).await {
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+                tokio::task::spawn_blocking(|| stdio::await_ready(&io::stdin(), PollFlags::IN)).await??;
+            }
+            read => return read.map(|_| line.len()),
+        }
+    }
 }

@@ -1,7 +1,9 @@
 //! The commands of those who use a network, as against those who run one.
 
 mod app;
+mod catalog;
 mod change;
+mod closing;
 mod create;
 mod fate;
 mod key;

@@ -10,6 +10,7 @@ use keelway_client::ReadError;
 use keelway_format::{Change, NsId, Owners, Placement, Prefix, PublicKey, Retention, Seq, Time, limits};
 use keelway_roster::Standing;
 use serde_json::json;
+use std::time::Duration;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -129,8 +130,8 @@ fn is_none(list: &[String]) -> bool {
 }
 
 impl Settings {
-    pub fn needs_time(&self) -> bool {
-        matches!(self.close_at, Some(OrNone(Some(When::In(_)))))
+    pub fn closing_wait(&self) -> Option<Duration> {
+        if let Some(OrNone(Some(When::In(wait)))) = self.close_at { Some(wait) } else { None }
     }
 
     fn sets_retention(&self) -> bool {
@@ -232,15 +233,16 @@ async fn set(
     out: &mut Out,
     ns: NsId,
     settings: Settings,
-    delivery: Delivery,
+    mut delivery: Delivery,
 ) -> Result<Exit> {
-    let now = if settings.needs_time() { delivery.now(context, ns).await? } else { Time(0) };
     settings.check_placement(context).await?;
     let mut old = None;
     if settings.sets_retention() || settings.sets_placement() {
         old =
             context.trail(ns).await?.policy().map(|policy| (policy.retention(), policy.placement().clone()));
     }
+    delivery.closing_wait = settings.closing_wait();
+    let now = if delivery.closing_wait.is_some() { delivery.now(context, ns).await? } else { Time(0) };
     let changes = settings.changes(&context.home, now, old.unwrap_or_default())?;
     ensure!(!changes.is_empty(), Exit::Usage.because("give a setting: see `keelway ns set --help`"));
     delivery.send(context, out, ns, changes).await

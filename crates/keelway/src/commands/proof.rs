@@ -36,8 +36,13 @@ pub fn save_receipt(context: &Context, written: &Written, output: Option<Output>
         print::note(format_args!("No committee has certified this outcome, so {path} is not written."));
         return Ok(());
     };
-    output.file.write_all(&receipt)?;
-    output.finish()
+    let saved = output.file.write_all(&receipt).map_err(Into::into).and_then(|()| output.finish());
+    saved.map_err(|error| {
+        let exit = if written.saved().is_ok() { Exit::Unknown } else { written.outcome.into() };
+        exit.because(format_args!(
+            "the receipt is not saved ({error:#}): to get it, repeat this with its --id"
+        ))
+    })
 }
 
 #[derive(clap::Args)]

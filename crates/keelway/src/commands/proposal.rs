@@ -3,14 +3,13 @@
 //! The file holds the exact bytes to be signed and nothing that describes them, so what an owner is
 //! shown is what the owner signs.
 
-use super::{change, create};
+use super::{change, closing, create};
 use crate::values::{self, When};
 use crate::{context::Context, exit::Exit, files, print, print::Out, report::Report};
 use anyhow::{Context as _, Result, bail, ensure};
 use base64::{Engine, engine::general_purpose::STANDARD};
-use keelway_client::Outcome;
 use keelway_format::{
-    Action, Body, Change, Hashed, NsId, Owners, PublicKey, Refusal, Seq, Write, WriteId, decode, encode,
+    Action, Body, Change, Hashed, NsId, Owners, PublicKey, Seq, Write, WriteId, decode, encode,
 };
 use serde_json::json;
 use std::path::{Path, PathBuf};
@@ -51,13 +50,16 @@ impl Proposal {
         files::replace(path, format!("{HEADER}\n{}\n", STANDARD.encode(encode(&self.0))))
     }
 
+    fn actions(&self) -> impl Iterator<Item = &Action> {
+        self.0.iter().map(|write| &write.body.action)
+    }
+
     fn show(&self, out: &mut Out) -> Result<Exit> {
         let first = &self.0[0];
         let (ns, expires, signed_by) =
             (first.body.ns, first.body.id.deadline(), signers(first).collect::<Vec<_>>());
-        let actions = || self.0.iter().map(|write| &write.body.action);
         if out.json {
-            let changes = actions().map(
+            let changes = self.actions().map(
                 |action| json!({"kind": action.kind(), "data": action.to_string(), "keys": action.keys()}),
             );
             let changes: Vec<_> = changes.collect();
@@ -66,7 +68,7 @@ impl Proposal {
             return Ok(Exit::Done);
         }
         out.text(format_args!("In namespace {ns}, until {expires}:"))?;
-        for action in actions() {
+        for action in self.actions() {
             out.text(format_args!("  {action}"))?;
             let granted = match action {
                 Action::Create(first) => first.changes.iter().cloned().map(Action::change).collect(),
@@ -85,13 +87,6 @@ fn signers(write: &Write) -> impl Iterator<Item = PublicKey> {
     write.signatures().map(|(key, _)| key)
 }
 
-/// The client makes this check only on the changes that it signs itself.
-pub fn check_closing(changes: &[Change]) -> Result<()> {
-    let is_past = changes.iter().any(|change| change.closes_long_before(values::local_time()));
-    ensure!(!is_past, Outcome::Refused(Refusal::ClosingTimePast));
-    Ok(())
-}
-
 pub fn propose(
     out: &mut Out,
     path: &Path,
@@ -107,6 +102,7 @@ pub fn propose(
         Body { expect_seq: expect_seq.map(|seq| seq.saturating_add(step)), ..body }.with_shares(Vec::new())
     };
     let proposal = Proposal((0..).zip(actions).map(unsigned).collect());
+    closing::refuse_past(proposal.actions())?;
     proposal.save(path)?;
     let path = path.display();
     print::note(format_args!(
@@ -128,6 +124,7 @@ impl Sign {
     pub fn run(self, context: &Context, out: &mut Out) -> Result<Exit> {
         let mut proposal = Proposal::load(context, &self.file)?;
         if !self.show {
+            closing::refuse_past(proposal.actions())?;
             let signer = context.signer()?;
             for write in &mut proposal.0 {
                 let shares = write.signatures().chain([write.body.share(&signer.key)]).collect();
@@ -160,6 +157,9 @@ impl Submit {
                 self.files[other].display(),
                 self.files[0].display()
             );
+        }
+        for write in &copies[0].0 {
+            closing::refuse_past_unless_saved(context, &write.body).await?;
         }
         let (client, last) = (context.client()?, copies[0].0.len() - 1);
         for (step, body) in bodies(&copies[0]).into_iter().enumerate() {

@@ -76,6 +76,8 @@ impl Args {
         let to_terminal = std::io::stdout().is_terminal();
         loop {
             if let Some(path) = &self.cursor {
+                // The place must not outlast the entries before it.
+                out.sync()?;
                 files::replace(path, format!("{}\n", reader.cursor()))?;
             }
             let Some(batch) = print::unless_closed(reader.next_batch()).await? else { return Ok(Exit::Done) };

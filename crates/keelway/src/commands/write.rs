@@ -3,7 +3,7 @@
 use super::{lines, proof, rights};
 use crate::context::Context;
 use crate::exit::{Exit, unknown_if_unheard};
-use crate::{print, print::Out, report::Report, signals, values};
+use crate::{print, print::Out, report::Report, signals, stdio::Waiting, values};
 use anyhow::Result;
 use bytes::Bytes;
 use futures::{StreamExt, TryFutureExt, future};
@@ -75,7 +75,7 @@ fn standard_input() -> Result<Vec<u8>> {
         print::note("type the data, then Ctrl-D");
     }
     let mut payload = Vec::new();
-    std::io::stdin().take(limits::PAYLOAD_BYTES as u64 + 1).read_to_end(&mut payload)?;
+    Waiting(std::io::stdin()).take(limits::PAYLOAD_BYTES as u64 + 1).read_to_end(&mut payload)?;
     Ok(payload)
 }
 
@@ -99,27 +99,41 @@ async fn write_lines(
         .buffered(LINES_IN_FLIGHT)
         .ready_chunks(LINES_IN_FLIGHT);
     let mut results = std::pin::pin!(results);
-    let (mut count, mut failure) = (0u64, None);
+    let (mut count, mut failure, mut unread, mut printed) = (0u64, None, None, Ok(()));
     while let Some(ready) = results.next().await {
         for written in ready {
-            let report = Report::new(&written?, None, Some(&signer.name));
-            out.result(&report, &report)?;
+            let written = match written {
+                Ok(written) => written,
+                Err(error) => {
+                    unread = Some(error);
+                    continue;
+                }
+            };
+            let report = Report::new(&written, None, Some(&signer.name));
+            printed = printed.and_then(|()| out.result(&report, &report));
             count += 1;
             if report.exit != Exit::Done && failure.is_none() {
                 failure = Some((count, report));
                 stop.cancel();
             }
         }
-        out.flush()?;
+        printed = printed.and_then(|()| out.flush());
+        match &printed {
+            Err(error) if Exit::of(error) == Exit::Done => return Ok(Exit::Unknown),
+            // The lines in flight are still counted, so that standard error can say where to resume.
+            Err(_) => stop.cancel(),
+            Ok(()) => {}
+        }
     }
     if let Some((line, report)) = failure {
         print::note(format_args!(
             "line {line}: {report}\nThe lines before it are saved. None after line {count} was sent."
         ));
-        return Ok(report.exit);
+        return printed.map(|()| report.exit);
     }
-    if signals::is_deferred() {
+    if signals::is_deferred() || printed.is_err() || (unread.is_some() && count > 0) {
         print::note(format_args!("The first {count} lines are saved. None after line {count} was sent."));
     }
-    Ok(Exit::Done)
+    printed?;
+    unread.map_or(Ok(Exit::Done), Err)
 }

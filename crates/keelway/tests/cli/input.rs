@@ -11,11 +11,12 @@ fn lines_keep_their_order_and_their_bytes() {
     assert!(results.iter().map(|result| result["seq"].as_u64().unwrap()).eq(2..=20001));
     assert_eq!(shell.ok("keelway read many --raw"), shell.ok("seq 20000"));
 
-    fs::write(shell.path("odd"), b"\xef\xbb\xbfa\r\n\r\n\n\xff\0\r\n b\rc \nlast").unwrap();
+    fs::write(shell.path("odd"), b"\xef\xbb\xbfa\r\n\r\n\n\xff\0\r\n b\tc \nlast").unwrap();
     assert_eq!(shell.json_lines(0, "keelway write odd --lines <odd").len(), 6);
-    assert_eq!(shell.exits(0, "keelway read odd --raw").bytes, b"a\n\n\n\xff\0\n b\rc \nlast\n");
+    assert_eq!(shell.exits(0, "keelway read odd --raw").bytes, b"a\n\n\n\xff\0\n b\tc \nlast\n");
     assert_eq!(shell.json(0, "keelway read odd --from 5 --to 5")["data_b64"], "/wA=");
-    shell.ok("echo >>odd; keelway write exact --lines --exact <odd; keelway read exact --raw | cmp - odd");
+    shell.ok(r"printf '\n b\rc \n' >>odd; keelway write exact --lines --exact <odd");
+    shell.ok("keelway read exact --raw | cmp - odd");
 
     assert_eq!(shell.exits(4, "yes | keelway write exact --lines | head -n 1").stderr, "");
     let piped = shell.exits(0, "keelway read many | head -n 1; keelway read many --from last -f | head -n 1");

@@ -1,0 +1,71 @@
+//! An app's catalog: an ordinary namespace whose data entries name the app's others.
+
+use crate::context::{Context, Signer};
+use crate::print;
+use anyhow::Result;
+use futures::{Stream, TryStreamExt, future};
+use keelway_client::{Client, Draft, Read, ReadError, Start, Written};
+use keelway_format::{Action, Entry, NsId, Seq};
+use serde::{Deserialize, Serialize};
+
+/// The payload of a catalog's entry.
+#[derive(Serialize, Deserialize)]
+pub struct Listing {
+    pub ns: NsId,
+    pub name: String,
+    #[serde(skip_deserializing, skip_serializing_if = "Option::is_none")]
+    pub seq: Option<Seq>,
+}
+
+pub struct Catalog {
+    ns: NsId,
+    /// The last entry that has been trimmed, or 0. A key that may only write cannot learn it.
+    trimmed: Seq,
+}
+
+impl Catalog {
+    pub async fn open(context: &Context, ns: NsId) -> Result<Self> {
+        let read = Read { access: context.access()?, from: Start::Earliest, ..Read::new(ns) };
+        let trimmed = match context.client()?.read(read).await {
+            Ok(mut reader) => reader.cursor().seq,
+            Err(ReadError::NotFound | ReadError::NotReader | ReadError::Deleted { .. }) => 0,
+            Err(error) => return Err(error.into()),
+        };
+        Ok(Self { ns, trimmed })
+    }
+
+    /// Lists a namespace once, however often this is called, and again if that listing has been trimmed.
+    pub async fn add(&self, client: &Client, signer: &Signer, ns: NsId, name: &str) -> Written {
+        let payload =
+            serde_json::to_vec(&Listing { ns, name: name.into(), seq: None }).expect("a listing is JSON");
+        let draft = Draft::shared(self.ns, signer.key.clone(), Action::data(payload));
+        let mut id = format!("catalog/{ns}");
+        loop {
+            let written = client.send(draft.clone().id(id)).await;
+            match written.saved() {
+                Ok(seq) if seq <= self.trimmed => id = format!("catalog/{ns}/after-{seq}"),
+                _ => return written,
+            }
+        }
+    }
+}
+
+pub async fn listings(
+    context: &Context,
+    read: Read,
+) -> Result<impl Stream<Item = Result<Listing, ReadError>>> {
+    let parse = |entry: Entry| {
+        let listing = serde_json::from_slice(entry.write.payload()?);
+        let skip =
+            |why| print::note(format_args!("skipped entry {}, which lists no namespace: {why}", entry.seq));
+        Some(Listing { seq: Some(entry.seq), ..listing.map_err(skip).ok()? })
+    };
+    let from_earliest = read.from == Start::Earliest;
+    let mut reader = context.client()?.read(Read { access: context.access()?, ..read }).await?;
+    if from_earliest && let trimmed @ 1.. = reader.cursor().seq {
+        print::note(format_args!(
+            "The catalog's entries 1 to {trimmed} have been trimmed, so the namespaces that only they listed are left out."
+        ));
+    }
+    Ok(reader.try_filter_map(move |entry| future::ok(parse(entry))))
+}

@@ -1,0 +1,84 @@
+//! Closing times, which cannot be undone once they have passed.
+
+use crate::{context::Context, exit::Exit, print, values};
+use anyhow::{Result, bail, ensure};
+use keelway_client::{Changes, Outcome, ReadError, Written};
+use keelway_format::{Action, Body, Change, Entry, NsId, Refusal, SecretKey, Time, limits};
+use std::sync::Arc;
+use std::time::Duration;
+
+/// How far apart a command may have read the time and signed its change.
+const SIGNED_WITHIN_MS: u64 = 10_000;
+
+/// The client makes this check only on the changes that it signs itself.
+pub fn refuse_past<'a>(actions: impl IntoIterator<Item = &'a Action>) -> Result<()> {
+    ensure!(!actions.into_iter().any(is_long_past), Outcome::Refused(Refusal::ClosingTimePast));
+    Ok(())
+}
+
+fn is_long_past(action: &Action) -> bool {
+    let is_past = |change: &Change| change.closes_long_before(values::local_time());
+    match action {
+        Action::Create(first) => first.changes.iter().any(is_past),
+        Action::Change(change) => is_past(change),
+        _ => false,
+    }
+}
+
+/// As [`refuse_past`], for a write that was signed earlier. If it is saved already, sending it only gets its number.
+pub async fn refuse_past_unless_saved(context: &Context, body: &Body) -> Result<()> {
+    if !is_long_past(&body.action) {
+        return Ok(());
+    }
+    let client = context.client()?;
+    let is_saved = match (&body.action, client.policy(body.ns, context.access()?).await) {
+        (Action::Create(_), Ok(page)) => !page.entries.is_empty(),
+        (Action::Create(_), Err(ReadError::NotReader)) => true,
+        (_, Ok(page)) => page.entries.iter().any(|entry| entry.write.body == *body),
+        (_, Err(ReadError::NotFound)) => false,
+        (_, Err(ReadError::NotReader)) => bail!(Exit::NotYet.because(
+            "nothing was sent, because its closing time is over a day past. To learn whether it was saved \
+             earlier, repeat this with a key that may read the namespace"
+        )),
+        (_, Err(error)) => return Err(error.into()),
+    };
+    if is_saved { Ok(()) } else { refuse_past([&body.action]) }
+}
+
+/// Sends changes whose closing time, if any, was given as `wait`.
+///
+/// A wait comes to another time on each run, so a repeat conflicts with its own first run. It then
+/// goes on with the time that the first run saved.
+pub async fn change_all(
+    context: &Context,
+    ns: NsId,
+    key: &Arc<SecretKey>,
+    changes: &Changes,
+    wait: Option<Duration>,
+) -> Result<Written> {
+    let client = context.client()?;
+    let written = client.change_all(ns, key, changes).await;
+    let (Outcome::Refused(Refusal::Conflict { at }), Some(wait)) = (written.outcome, wait) else {
+        return Ok(written);
+    };
+    let entries = client.policy(ns, context.access()?).await?.entries;
+    let Some(time) =
+        entries.iter().find(|entry| entry.seq == at).and_then(|entry| closing_after(entry, wait))
+    else {
+        return Ok(written);
+    };
+    print::note(format_args!("An earlier run set the closing time {time}, in entry {at}."));
+    let as_before = |change: &Change| match change {
+        Change::CloseAt(_) => Change::CloseAt(Some(time)),
+        other => other.clone(),
+    };
+    Ok(client.change_all(ns, key, &changes.clone().map(as_before)).await)
+}
+
+/// The closing time that this entry sets, if that was `wait` ahead when the entry was signed.
+fn closing_after(entry: &Entry, wait: Duration) -> Option<Time> {
+    let Action::Change(change) = &entry.write.body.action else { return None };
+    let Change::CloseAt(Some(time)) = **change else { return None };
+    let signed = entry.write.body.id.deadline().0.saturating_sub(limits::DEFAULT_DEADLINE_MS);
+    (time.0.abs_diff(signed.saturating_add(values::millis(wait))) <= SIGNED_WITHIN_MS).then_some(time)
+}

@@ -1,0 +1,79 @@
+//! Commands that are repeated after time has passed, or after the log has changed.
+
+use crate::shell::{Shell, text};
+use base64::{Engine, engine::general_purpose::STANDARD};
+use keelway_format::{Action, Body, Change, SecretKey, Time, WriteId, encode};
+
+#[test]
+fn a_closing_time_given_as_a_wait_is_safe_to_repeat() {
+    let shell = Shell::with_network(3);
+    let closing = || shell.json(0, "keelway ns policy lot")["close_at"].clone();
+    shell.ok("keelway ns create lot --close-at 1h");
+    let first = closing();
+    shell.ok("keelway ns create lot --close-at 1h --max-age 30d --app shop");
+    shell.ok("echo lot | keelway ns create - --close-at 1h");
+    shell.fails(3, "keelway ns create lot --close-at 2h", "another setting");
+    assert_eq!(closing(), first);
+    assert_eq!(shell.json(0, "keelway app list shop")["name"], "lot");
+
+    let set = "keelway ns set lot --public --close-at 3h --max-size 1GB --id extend";
+    assert_eq!(shell.json(0, set), shell.json(0, set));
+    shell.exits(3, &set.replace("3h", "4h"));
+    let saved = shell.json(0, "keelway ns set lot --close-at 5h");
+    assert_eq!(shell.json(0, &format!("keelway ns set lot --close-at 5h --id {}", saved["id"])), saved);
+}
+
+#[test]
+fn a_proposal_whose_closing_time_is_long_past_closes_nothing() {
+    let shell = Shell::with_network(3);
+    let ns = shell.ok("keelway ns create lot").parse().unwrap();
+    let seed = hex::decode(shell.ok("cat home/keys/dev.key")).unwrap();
+    let owner = SecretKey::from_seed(seed.try_into().unwrap());
+    let now = u64::try_from(jiff::Timestamp::now().as_millisecond()).unwrap();
+    let id = WriteId::Named { deadline: Time(now + 86_400_000), name: rand::random() };
+    let body = Body::new(ns, id, Action::change(Change::CloseAt(Some(Time(now - 3 * 86_400_000)))));
+    let signed = body.clone().with_shares(vec![body.share(&owner)]);
+    let file = format!("keelway proposal 1\n{}\n", STANDARD.encode(encode(&vec![signed.clone()])));
+    std::fs::write(shell.path("plan"), file).unwrap();
+
+    shell.ok("keelway sign plan --show; keelway key new stranger");
+    shell.fails(3, "keelway sign plan", "past");
+    shell.fails(3, "keelway submit plan", "past");
+    shell.fails(5, "keelway submit plan --key stranger", "nothing was sent");
+    shell.ok("keelway write lot bid");
+
+    // One that was saved in its time still gets its number.
+    std::fs::write(shell.path("write"), encode(&signed)).unwrap();
+    let url = text(&shell.nodes()[0]["url"]);
+    shell.ok(&format!(
+        "curl -fsS --noproxy '*' -H 'Content-Type: application/octet-stream' --data-binary @write {url}/v1/ns/{ns}/writes"
+    ));
+    assert_eq!(shell.json(0, "keelway submit plan")["seq"], 3);
+}
+
+#[test]
+fn an_apps_grant_that_has_fallen_is_made_anew() {
+    let shell = Shell::with_network(3);
+    shell.ok("for key in admin desk bidder; do keelway key new $key; done; keelway ns create lot --app shop");
+    shell.ok("keelway grant shop desk --role reader; keelway grant lot admin --role admin");
+    let grant = "keelway app grant shop bidder --key desk";
+    shell.ok(&format!("keelway grant lot desk --role inviter --key admin; {grant}"));
+    shell.ok("keelway revoke lot admin --grants fall");
+    assert_eq!(shell.json(5, grant)["reason"], "not_entitled");
+    shell.ok("keelway grant lot desk --role inviter");
+    assert_eq!(shell.json(0, grant), shell.json(0, grant));
+    shell.ok("keelway write lot bid --key bidder");
+}
+
+#[test]
+fn a_trimmed_catalog_serves_for_what_it_still_lists_and_can_be_refilled() {
+    let shell = Shell::with_network(3);
+    shell.ok("keelway key new bob; keelway ns create old --app shop; keelway ns create new --app shop");
+    shell.ok("keelway app grant shop bob; keelway ns trim shop --below 3");
+    assert!(shell.exits(0, "keelway app revoke shop bob").stderr.contains("1 to 2 have been trimmed"));
+    shell.exits(3, "keelway write new bid --key bob");
+
+    shell.ok("keelway ns create old --app shop; keelway ns create old --app shop");
+    let listed = shell.json_lines(0, "keelway app list shop");
+    assert_eq!(Vec::from_iter(listed.iter().map(|listing| text(&listing["name"]))), ["new", "old"]);
+}
