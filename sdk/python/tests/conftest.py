@@ -59,6 +59,14 @@ def network(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Network]:
 
 
 @pytest.fixture
+def ctrl_c() -> Iterator[None]:
+    """Makes SIGINT raise KeyboardInterrupt. A shell starts its background jobs with that signal ignored."""
+    inherited = signal.signal(signal.SIGINT, signal.default_int_handler)
+    yield
+    signal.signal(signal.SIGINT, inherited)
+
+
+@pytest.fixture
 def client(network: Network) -> Iterator[keelway.Client]:
     """A new owner's client, with the namespace "room"."""
     with keelway.connect(network.urls, network.id, key=keelway.Key.generate()) as client:

@@ -160,6 +160,7 @@ def test_threads_share_a_client_and_closing_it_ends_their_reads(client: Client) 
         client.head("room")
 
 
+@pytest.mark.usefixtures("ctrl_c")
 def test_ctrl_c_interrupts_a_follow_and_loses_nothing(client: Client) -> None:
     reader = client.read("room", "next", follow=True)
 
