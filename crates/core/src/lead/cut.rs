@@ -87,7 +87,7 @@ impl Lead {
         let nearly_full = !has_room(replica, host);
         let mut draft = Draft { index: replica.raft.last_index() + 1, nearly_full, ..Draft::default() };
         draft.header.time = time;
-        let turns = self.queues.start_round().min(MAX_SECTIONS);
+        let turns = self.queues.start_round(time, now).min(MAX_SECTIONS);
         let fair = self.queues.fair_share(host.tuning.batch_bytes, MAX_SECTIONS);
         let fair = fair.filter(|_| rule("core.unused_shares_are_passed_on")).unwrap_or(0);
         for turn in 0..turns {
@@ -202,7 +202,9 @@ impl Lead {
         let (mut growing, mut taken) = (tip.grow(committee, ns, time), 0);
         // A revocation opens a section, so a reader that it cuts off has had every entry before it.
         let may_go = |write: &Hashed, tip: &Tip, has_other: bool| {
-            tip.can_judge(write) && !(has_other && is_revocation(write))
+            let lands =
+                || tip.judge(write, time) == Decision::Accept || !rule("core.refusals_end_no_section");
+            tip.can_judge(write) && !(has_other && is_revocation(write) && lands())
         };
         while draft.bytes <= until
             && queue.writes().next().is_some_and(|write| may_go(write, growing.tip, has_other))

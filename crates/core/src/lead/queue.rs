@@ -11,7 +11,7 @@ use crate::spaces::Spaces;
 use crate::{Now, Tuning};
 use foldhash::HashMap;
 use keelway_flow::Budget;
-use keelway_format::{Author, Hashed, NsId, PublicKey};
+use keelway_format::{Author, Hashed, NsId, PublicKey, Time};
 use keelway_marks::{mark, rule};
 use keelway_peer::{Ask, What, is_revocation, may_be_urgent};
 use std::collections::VecDeque;
@@ -182,12 +182,21 @@ pub(super) struct Queues {
     aside: VecDeque<NsId>,
     bytes: usize,
     restated_heads: Budget,
+    /// The time of the latest round's batch, and when that was.
+    stamped: Option<(Time, Duration)>,
 }
 
 impl Queues {
+    /// About the time at which a write that comes now is judged. The node's own clock may be far from it.
+    fn log_time(&self, now: Now) -> Time {
+        let run_on =
+            |(time, at): (Time, Duration)| time.plus_ms(now.elapsed.saturating_sub(at).as_millis() as u64);
+        self.stamped.filter(|_| rule("core.urgency_goes_by_log_time")).map_or(now.wall, run_on)
+    }
+
     /// Gives the request back if there is no room for it.
     pub fn push(&mut self, ask: Ask, spaces: &Spaces, tuning: &Tuning, now: Now) -> Result<(), Box<Ask>> {
-        let (ns, bytes, time, now) = (ask.ns(), ask.bytes, now.wall, now.elapsed);
+        let (ns, bytes, time, now) = (ask.ns(), ask.bytes, self.log_time(now), now.elapsed);
         let app = || Some(spaces.policy(ns)?.creator());
         let queue = self.queues.get(&ns);
         let held = queue.map_or(0, |queue| queue.bytes);
@@ -248,12 +257,13 @@ impl Queues {
 
     /// Gives their places to the changes that came while `ns` was asleep.
     pub fn rejudge(&mut self, ns: NsId, spaces: &Spaces, now: Now) {
+        let time = self.log_time(now);
         let queue = self.queues.get_mut(&ns).filter(|queue| queue.has_unjudged);
         let Some((queue, tip)) = queue.zip(spaces.awake(ns)) else { return };
         queue.has_unjudged = false;
         for (came, ask) in std::mem::take(&mut queue.writes) {
             let change = write_of(&ask).filter(|write| may_be_urgent(write));
-            let urgency = change.map(|change| Urgency::of(change, Some(tip), now.wall));
+            let urgency = change.map(|change| Urgency::of(change, Some(tip), time));
             let urgency = urgency.filter(|urgency| queue.has_lane_for(*urgency));
             queue.push_write(ask, urgency.unwrap_or(Urgency::Ordinary), came);
         }
@@ -264,7 +274,8 @@ impl Queues {
     }
 
     /// Returns how many turns may be taken. No namespace gets two in a round.
-    pub fn start_round(&mut self) -> usize {
+    pub fn start_round(&mut self, time: Time, now: Duration) -> usize {
+        self.stamped = Some((time, now));
         self.ready += self.next.len();
         for (key, ns) in self.next.drain(..) {
             let app = self.apps.get_mut(&key).expect("an app stays while it has queues");

@@ -3,7 +3,7 @@
 use crate::overload::{counters, flood, outcomes, unanswered};
 use crate::stage::*;
 use keelway_core::Command;
-use keelway_format::{Action, Change, Grants, NotYet, PublicKey, Role, SecretKey};
+use keelway_format::{Action, Body, Change, Grants, NotYet, PublicKey, Role, SecretKey, Time, WriteId};
 use keelway_protocol::{Draft, Id, Outcome};
 use keelway_sim::{Failure, Plan, ms};
 
@@ -134,4 +134,45 @@ fn a_full_policy_takes_no_grant_and_still_takes_bids_and_revocations() {
         stage.change(revoke(keys))?;
         stage.end()
     });
+}
+
+#[test]
+fn a_strangers_refused_revocations_do_not_cut_the_bids_into_small_batches() {
+    needs("core.refusals_end_no_section", "the bids share batches", || {
+        let mut plan = plan();
+        (plan.tuning.batches_in_flight, plan.flush) = (1, ms(10));
+        let mut stage = Stage::with(plan)?;
+        let (stranger, bidder, ns) = (stage.new_key(), stage.bidder.public(), stage.app.ns);
+        let before = counters(&stage, A).batches;
+        for nonce in 0..60 {
+            let (bid, id) = (stage.signed_bid("a bid", 30_000), WriteId::Auto { deadline: Time(1), nonce });
+            let junk = Body { after: Some(id), ..Body::new(ns, id, Action::change(revoke(vec![bidder]))) };
+            stage.plant(A, &bid);
+            stage.plant(A, &junk.sign(&stranger));
+        }
+        stage.demand("the bids are saved", |world| {
+            world.status(A).is_some_and(|status| status.counters.writes_accepted >= 62)
+        })?;
+        expect(counters(&stage, A).batches - before < 30, "the bids share batches")?;
+        stage.end()
+    });
+}
+
+#[test]
+fn a_revocation_goes_first_at_a_leader_whose_clock_is_fast() {
+    let script = || {
+        let mut stage = Stage::with(slow_leader())?;
+        stage.hosts[A].clock_ms = 120_000;
+        stage.restart(A);
+        stage.make_leader(root(), A)?;
+        let (owner, victim, user) = (stage.app.owner.clone(), stage.bidder.public(), stage.via(D));
+        let rush = flood(&mut stage, user, 300);
+        stage.run_for(ms(300))?;
+        let revocation = send(&mut stage, user, &owner, revoke(vec![victim]));
+        let is_early = matches!(stage.await_outcome(revocation)?, Outcome::Saved(..100));
+        expect(is_early, "the revocation overtakes the rush")?;
+        outcomes(&mut stage, rush)?;
+        stage.end()
+    };
+    needs("core.urgency_goes_by_log_time", "overtakes the rush", || heedless(script));
 }
