@@ -47,6 +47,11 @@ def data_called_the_creation(p: Paper) -> None:
 
 
 @breaks("saved-is-kept")
+def strangers_creation_called_saved(p: Paper) -> None:
+    p.tell(p.sign(STRANGER, wire.create(POLICY)), "saved", 1)
+
+
+@breaks("saved-is-kept")
 def second_creation_gets_another_number(p: Paper) -> None:
     p.tell(p.sign(STRANGER, wire.create(POLICY)), "saved", 2)
 
@@ -482,9 +487,3 @@ def test_an_honest_record_passes() -> None:
     p.tell(p.sign(ALICE), "refused", len(p.log), "deleted")
     p.floor(len(p.log))
     assert p.broken() == set()
-
-
-def test_a_second_creation_is_told_the_number_of_the_first() -> None:
-    p = Paper()
-    p.tell(p.sign(STRANGER, wire.create(POLICY)), "saved", 1)
-    assert not p.broken()

@@ -8,7 +8,7 @@ use crate::batch::{Batch, Section};
 use crate::host::Host;
 use crate::job::Work;
 use crate::spaces::{Tip, WARM_WRITES};
-use keelway_format::{Hash, Hashed, Item, Prefix, Receipt, Verdict, check_writes};
+use keelway_format::{Action, Hash, Hashed, Item, Prefix, Receipt, Verdict, check_writes};
 use keelway_log::Decision;
 use keelway_marks::{mark, rule};
 use keelway_store::Growth;
@@ -46,7 +46,7 @@ enum Stage {
 pub(crate) struct Effects {
     pub growths: Vec<Growth>,
     /// The leaves of its items. None if this node had some of its entries already, from catch-up,
-    /// and so cannot know what the heads were then.
+    /// and so cannot know what the heads were then, or if it would not give one of the batch's verdicts.
     pub leaves: Option<Vec<Hash>>,
 }
 
@@ -193,20 +193,27 @@ fn repeat(
         if nth % WARM_WRITES == 0 {
             growing.tip.warm(accepted[nth..].iter());
         }
-        if !matches!(growing.tip.judge(write, time), Decision::Accept) && rule("core.followers_repeat_checks")
-        {
+        if !growing.tip.allows(write, time) && rule("core.followers_repeat_checks") {
             return Err("it accepts a write that the namespace does not");
         }
         state(Receipt { ns, write: write.hash, verdict: Verdict::Saved(growing.append(write)) }.leaf());
     }
     let skipped: usize = held.iter().map(|write| write.encoded_len()).sum();
     effects.growths.extend(growing.finish(at + skipped, section.accepted.len as usize - skipped));
+    let mut is_stated = true;
     for write in judged {
-        let Decision::Final(verdict) = tip.judge(write, time) else {
-            return Err("it settles a write that is open");
-        };
-        state(Receipt { ns, write: write.hash, verdict }.leaf());
+        match tip.judge(write, time) {
+            Decision::Final(verdict) => _ = state(Receipt { ns, write: write.hash, verdict }.leaf()),
+            // Up to 0.3.0 these were settled whoever signed. The batch may be committed, so it stands, unsigned.
+            Decision::NotYet(_) if was_once_settled(write, tip) => is_stated = false,
+            _ => return Err("it settles a write that is open"),
+        }
     }
     state(tip.log.head(time).leaf());
+    effects.leaves.take_if(|_| !is_stated);
     Ok(())
+}
+
+fn was_once_settled(write: &Hashed, tip: &Tip) -> bool {
+    tip.known(write).own.is_some() || (matches!(write.body.action, Action::Create(_)) && tip.log.size() > 0)
 }

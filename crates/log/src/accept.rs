@@ -7,7 +7,7 @@
 use crate::policy::Policy;
 use crate::rights;
 use keelway_format::{
-    Action, Hashed, NotYet, NsId, Refusal, Seen, Seq, Time, Verdict, Write, WriteId, limits,
+    Action, Hashed, NotYet, NsId, Refusal, Seen, Seq, Signers, Time, Verdict, Write, WriteId, limits,
 };
 use keelway_marks::{mark, rule};
 
@@ -43,7 +43,12 @@ pub(crate) struct Before<'a> {
 
 impl Before<'_> {
     pub fn judge(self, write: &Hashed, time: Time, known: Known) -> Decision {
-        let Some(seen) = known.own else { return self.judge_new(write, time, known.predecessor) };
+        let Some(seen) = known.own.filter(|_| self.repeats(write, known)) else {
+            return match self.judge_new(write, time, known.predecessor) {
+                Decision::Accept if known.own.is_some() => Decision::NotYet(NotYet::NotEntitled),
+                decision => decision,
+            };
+        };
         // Trap 6: a saved write stays saved, whatever the policy has become.
         if !rule("duplicate-first")
             && let refused @ Decision::Final(_) = self.judge_new(write, time, known.predecessor)
@@ -59,10 +64,23 @@ impl Before<'_> {
         })
     }
 
+    /// Whether the write's ID is used, and is its signers' own. Anybody can sign as "the owners", and to those who
+    /// are not, the answer must show nothing of the entry.
+    pub fn repeats(self, write: &Write, known: Known) -> bool {
+        known.own.is_some_and(|seen| {
+            matches!(write.signers, Signers::Key(..))
+                || self.policy.is_some_and(|policy| policy.has_owned_since(&write.signers, seen.seq))
+        })
+    }
+
     fn judge_new(self, write: &Write, time: Time, predecessor: bool) -> Decision {
         let ruling = match (&write.body.action, self.policy) {
-            (Action::Create(_), Some(policy)) if policy.deleted_at().is_none() => {
-                return Decision::Final(Verdict::Saved(1));
+            (Action::Create(first), Some(policy)) if policy.deleted_at().is_none() => {
+                match rights::create(self.network, first, write) {
+                    Ok(Ok(())) => return Decision::Final(Verdict::Saved(1)),
+                    _ if !rule("creations-are-signed") => return Decision::Final(Verdict::Saved(1)),
+                    ruling => ruling,
+                }
             }
             (_, Some(policy)) => policy.rule_on(write, time),
             (Action::Create(first), None) => rights::create(self.network, first, write),

@@ -1,38 +1,87 @@
 //! What a write adds to a policy, which is kept for ever and held in memory.
 //!
-//! A policy's size is counted in items: each key that a grant or revocation names is one, and so is
-//! every other policy entry. A revocation of granted keys was paid for by their grants, and counts for nothing.
-//! Leaders use these answers to admit writes. The accept function never does,
-//! so a log is valid at any size.
+//! A policy's size is counted in items. Each key or site that a change names is one, a change that names none is
+//! one, and so is each signature after the first. What can happen only once for each granted key or data entry
+//! was paid for by those, and counts for nothing.
+//!
+//! Everybody draws on one pool. Once that is full, each rank has room that no lower rank can use.
+//! Leaders use these answers to admit writes. The accept function never does, so a log is valid at any size.
 
 use crate::Log;
+use crate::grants::Rank;
 use crate::policy::Policy;
-use keelway_format::{Action, Change, Grants, PublicKey, Seq, Write};
+use keelway_format::{Action, Change, Grants, PublicKey, Seq, Signers, Write};
 
-/// How many items of settings and revocations a namespace may take in a row without being metered.
+/// How many items of settings and revocations a namespace may take in a row without being metered. The settings
+/// that only the owners can make have as many again.
 pub const FREE_ITEMS_IN_A_ROW: u64 = 1024;
-/// A full policy takes settings and revocations until it is over its limit by the limit over this.
+/// Each reserve is the policy's limit over this.
 const RESERVE_DIVISOR: u64 = 16;
+/// The first items of each admin or inviter can come from its rank's reserve. They are enough for an operator to
+/// grant and revoke all the nodes that it may list.
+const ALLOWANCE: u64 = 8192;
+
+/// Whom an entry's items count against.
+#[derive(Clone, Copy)]
+enum Payer {
+    Owners,
+    Admin(PublicKey),
+    Other(PublicKey),
+}
 
 /// The size of a policy, and of the settings and revocations that end its log.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Size {
     items: u64,
-    /// The numbers of the latest unbroken run of settings and revocations.
-    run: std::ops::Range<Seq>,
-    run_items: u64,
+    owners_items: u64,
+    admins_settings: u64,
+    /// Each other payer's items.
+    spent: foldhash::HashMap<PublicKey, u64>,
+    /// The items that were within their payers' allowances.
+    admins_allowed: u64,
+    others_allowed: u64,
+    /// The number after the latest unbroken run of settings and revocations.
+    run_end: Seq,
+    /// Its items, by [`is_owners_setting`].
+    run_items: [u64; 2],
+    /// The number of the last entry that was not data, and of the last before it that was.
+    last_change: Seq,
+    last_data: Seq,
+    /// The data entries up to there, less the trims that they have paid for.
+    trims_left: u64,
 }
 
-fn items(action: &Action) -> u64 {
+impl Size {
+    /// [`Size::last_data`] and [`Size::trims_left`] just before entry `next`.
+    fn data_before(&self, next: Seq) -> (Seq, u64) {
+        match next.saturating_sub(self.last_change + 1) {
+            0 => (self.last_data, self.trims_left),
+            since => (next - 1, self.trims_left + since),
+        }
+    }
+}
+
+fn named_items(action: &Action) -> u64 {
     let of = |change: &Change| match change {
         Change::Grant { keys, .. } | Change::Revoke { keys, .. } => keys.len() as u64,
+        Change::SetOwners(owners) | Change::Recover(owners) => owners.keys.len() as u64,
+        Change::SetPlacement(placement) => placement.sites.len().max(1) as u64,
         _ => 1,
     };
     match action {
         Action::Change(change) => of(change),
-        Action::Create(first) => 1 + first.changes.iter().map(of).sum::<u64>(),
+        Action::Create(first) => first.owners.keys.len() as u64 + first.changes.iter().map(of).sum::<u64>(),
         data => data.is_policy().into(),
     }
+}
+
+fn items(write: &Write) -> u64 {
+    named_items(&write.body.action) + write.signatures().skip(1).count() as u64
+}
+
+fn is_owners_setting(change: &Change) -> bool {
+    use Change::{Close, CloseAt, Grant, Revoke, SetPlacement};
+    !matches!(change, Grant { .. } | Revoke { .. } | Close | CloseAt(_) | SetPlacement(_))
 }
 
 /// The change, if it is a setting or a revocation.
@@ -45,14 +94,75 @@ pub fn guard(action: &Action) -> Option<&Change> {
 
 impl Policy {
     /// Counts an entry that is about to be folded in.
-    pub(crate) fn count(&mut self, action: &Action, seq: Seq) {
-        let (items, size) = (if is_essential(self, action) { 0 } else { items(action) }, &mut self.size);
+    pub(crate) fn count(&mut self, write: &Write, seq: Seq) {
+        let (action, payer) = (&write.body.action, self.payer(write));
+        let (is_essential, size) = (is_essential(self, action, seq), &mut self.size);
+        let items = if is_essential { 0 } else { items(write) };
         size.items += items;
-        if guard(action).is_some() {
-            if seq != size.run.end {
-                (size.run.start, size.run_items) = (seq, 0);
+        match payer {
+            Payer::Owners => size.owners_items += items,
+            Payer::Admin(key) | Payer::Other(key) => {
+                let spent = size.spent.entry(key).or_default();
+                let allowed = items.min(ALLOWANCE.saturating_sub(*spent));
+                *spent += items;
+                if matches!(payer, Payer::Admin(_)) {
+                    size.admins_allowed += allowed;
+                    size.admins_settings += guard(action).map_or(0, |_| items);
+                } else {
+                    size.others_allowed += allowed;
+                }
             }
-            (size.run.end, size.run_items) = (seq + 1, size.run_items + items);
+        }
+        if !matches!(action, Action::Data { .. }) {
+            (size.last_data, size.trims_left) = size.data_before(seq);
+            size.last_change = seq;
+        }
+        if let Some(change) = guard(action) {
+            if seq != size.run_end {
+                size.run_items = [0; 2];
+            }
+            size.run_end = seq + 1;
+            size.run_items[usize::from(is_owners_setting(change))] += items;
+            if is_essential && matches!(change, Change::Trim { .. }) {
+                size.trims_left = size.trims_left.saturating_sub(1);
+            }
+        }
+    }
+
+    /// An invitation's issuer pays for its first use. The guest chooses whether there is another.
+    fn payer(&self, write: &Write) -> Payer {
+        let key = match (&write.signers, &write.body.action) {
+            (Signers::Owners(_), _) | (_, Action::Create(_)) => return Payer::Owners,
+            (_, action) if matches!(guard(action), Some(Change::Recover(_))) => return Payer::Owners,
+            (Signers::Key(key, _), action) => match action.invitation() {
+                Some(invitation) if self.is_first_use(write) => invitation.issuer,
+                Some(_) => return Payer::Other(*key),
+                None => *key,
+            },
+        };
+        match self.rank_of(&key) {
+            Rank::Owner => Payer::Owners,
+            Rank::Admin => Payer::Admin(key),
+            Rank::Inviter | Rank::None => Payer::Other(key),
+        }
+    }
+
+    /// Whether a write that the pool has no room for fits in the room of its payer's rank.
+    fn has_reserve_for(&self, write: &Write, limit: u64) -> bool {
+        let (size, items, reserve) = (&self.size, items(write), limit / RESERVE_DIVISOR);
+        // A trim that gets this far drops nothing.
+        let is_setting =
+            guard(&write.body.action).is_some_and(|change| !matches!(change, Change::Trim { .. }));
+        let is_allowed = |key, allowed: u64| {
+            size.spent.get(&key).unwrap_or(&0) + items <= ALLOWANCE && allowed + items <= reserve
+        };
+        match self.payer(write) {
+            Payer::Owners => size.owners_items + items <= limit + if is_setting { reserve } else { 0 },
+            Payer::Admin(key) => {
+                (is_setting && size.admins_settings + items <= reserve)
+                    || is_allowed(key, size.admins_allowed)
+            }
+            Payer::Other(key) => is_allowed(key, size.others_allowed),
         }
     }
 
@@ -79,30 +189,32 @@ impl Log {
     /// that takes no other writes can take only a bounded number of these.
     pub fn is_free(&self, action: &Action) -> bool {
         let (Some(change), Some(policy)) = (guard(action), self.policy()) else { return false };
-        let Size { run, run_items, .. } = &policy.size;
-        let next = self.size() + 1;
-        let (run_start, run_items) = if run.end == next { (run.start, *run_items) } else { (next, 0) };
-        let drops_data = matches!(*change, Change::Trim { floor } if policy.floor() < floor.min(run_start));
-        drops_data || run_items + items(action) <= FREE_ITEMS_IN_A_ROW || is_essential(policy, action)
+        let (Size { run_end, run_items, .. }, next) = (&policy.size, self.size() + 1);
+        let run_items = if *run_end == next { run_items[usize::from(is_owners_setting(change))] } else { 0 };
+        run_items + named_items(action) <= FREE_ITEMS_IN_A_ROW || is_essential(policy, action, next)
     }
 
-    /// Whether the policy may grow by an accepted write, if it is to hold `limit` items.
+    /// Whether the policy may grow by an accepted write, if its pool is `limit` items.
     pub fn has_room_for(&self, write: &Write, limit: u64) -> bool {
-        let action = &write.body.action;
-        let limit = limit + guard(action).map_or(0, |_| limit / RESERVE_DIVISOR);
         self.policy().is_none_or(|policy| {
-            policy.items() + items(action) <= limit
-                || is_essential(policy, action)
+            policy.items() + items(write) <= limit
+                || is_essential(policy, &write.body.action, self.size() + 1)
                 || Policy::entry_for(Some(policy), write).is_none()
+                || policy.has_reserve_for(write, limit)
         })
     }
 }
 
-/// Whether the change can happen only once, or once for each key that was granted.
-fn is_essential(policy: &Policy, action: &Action) -> bool {
+/// Whether the change, as entry `seq`, can happen only once, or once for each granted key, data entry or recovery
+/// commitment.
+fn is_essential(policy: &Policy, action: &Action, seq: Seq) -> bool {
     match guard(action) {
-        Some(Change::Delete) => true,
+        Some(Change::Delete | Change::Recover(_)) => true,
         Some(Change::Close) => policy.closed_at().is_none(),
+        Some(&Change::Trim { floor }) => {
+            let (last_data, trims_left) = policy.size.data_before(seq);
+            policy.floor() < floor && policy.floor() <= last_data && (floor > last_data || trims_left > 0)
+        }
         _ => policy.takes_rights_away(action),
     }
 }

@@ -40,14 +40,25 @@ impl Log {
     /// [`keelway_format::check_writes`] must have passed it, and `time` must never go back.
     /// A write without its payload gets the same decision.
     pub fn judge(&self, write: &Hashed, time: Time, known: Known) -> Decision {
-        debug_assert_eq!(write.body.ns, self.ns, "a write is judged by its own namespace");
         if self.ns == self.network
-            && known.own.is_none()
             && matches!(&write.body.action, Action::Change(change) if crate::harms_roster(change))
+            && !self.before().repeats(write, known)
+            && keelway_marks::rule("roster-is-guarded")
         {
             return Decision::Final(Verdict::Refused(Refusal::Malformed));
         }
-        Before { network: self.network, size: self.size(), policy: self.policy() }.judge(write, time, known)
+        self.judge_numbered(write, time, known)
+    }
+
+    /// [`Log::judge`] for a write that a leader has given the next number. It may be committed, and by any release,
+    /// so this leaves out the rules that some release lacked.
+    pub fn judge_numbered(&self, write: &Hashed, time: Time, known: Known) -> Decision {
+        debug_assert_eq!(write.body.ns, self.ns, "a write is judged by its own namespace");
+        self.before().judge(write, time, known)
+    }
+
+    fn before(&self) -> Before<'_> {
+        Before { network: self.network, size: self.size(), policy: self.policy() }
     }
 
     /// Brings what [`Log::judge`] will read for these writes into the cache. It changes nothing.

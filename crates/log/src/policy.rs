@@ -12,6 +12,8 @@ pub struct Policy {
     name: String,
     creator: PublicKey,
     owners: Owners,
+    /// Each earlier set of owners, with the number of the entry that replaced it.
+    pub(crate) former_owners: Vec<(Seq, Owners)>,
     recovery: Option<Hash>,
     pub(crate) keys: Keys,
     pub(crate) size: Size,
@@ -152,7 +154,7 @@ impl Policy {
     }
 
     /// Whether a write's invitation would record a grant that its guest lacks.
-    fn is_first_use(&self, write: &Write) -> bool {
+    pub(crate) fn is_first_use(&self, write: &Write) -> bool {
         let Some((invitation, (guest, _))) = write.body.action.invitation().zip(write.signatures().next())
         else {
             return false;
@@ -167,12 +169,12 @@ impl Policy {
     /// Folds in a policy entry that was accepted at `seq`.
     pub(crate) fn fold(policy: &mut Option<Box<Self>>, write: &Write, seq: Seq) {
         if let Some(policy) = policy {
-            policy.count(&write.body.action, seq);
+            policy.count(write, seq);
         }
         match (&write.body.action, policy.as_deref_mut()) {
             (Action::Create(first), None) => {
                 let policy = policy.insert(Box::new(Self::bare(first, write)));
-                policy.count(&write.body.action, seq);
+                policy.count(write, seq);
                 first.changes.iter().for_each(|change| policy.change(change, write, seq));
             }
             (Action::Change(change), Some(policy)) => policy.change(change, write, seq),
@@ -194,6 +196,7 @@ impl Policy {
             name: first.name.clone(),
             creator: write.signatures().next().map(|(key, _)| key).unwrap_or_default(),
             owners: first.owners.clone(),
+            former_owners: Vec::new(),
             recovery: None,
             keys: Keys::default(),
             size: Size::default(),
@@ -223,10 +226,10 @@ impl Policy {
             }
             Change::SetPublic(public) => self.public = *public,
             Change::SetOpen(open) => self.open = *open,
-            Change::SetOwners(owners) => self.rotate(owners),
+            Change::SetOwners(owners) => self.rotate(owners, seq),
             Change::SetRecovery(commitment) => self.recovery = *commitment,
             Change::Recover(owners) => {
-                self.rotate(owners);
+                self.rotate(owners, seq);
                 self.recovery = None;
             }
             Change::Close => self.closed_at = self.closed_at.or(Some(seq)),
@@ -243,10 +246,12 @@ impl Policy {
         if self.rank_of(key) == Rank::Owner { Issuer::Owner(row) } else { Issuer::Delegate(row) }
     }
 
-    fn rotate(&mut self, owners: &Owners) {
-        for key in std::mem::replace(&mut self.owners, owners.clone()).keys {
-            let row = self.keys.table.row(&key);
+    fn rotate(&mut self, owners: &Owners, seq: Seq) {
+        let former = std::mem::replace(&mut self.owners, owners.clone());
+        for key in &former.keys {
+            let row = self.keys.table.row(key);
             self.keys.table[row].former_owner = true;
         }
+        self.former_owners.push((seq, former));
     }
 }

@@ -6,7 +6,7 @@
 use crate::grants::{Rank, Record};
 use crate::policy::Policy;
 use keelway_format::{
-    Action, Change, FirstPolicy, Network, NotYet, NsId, Owners, PublicKey, Refusal, Signers, Time, Write,
+    Action, Change, FirstPolicy, Network, NotYet, NsId, Owners, PublicKey, Refusal, Seq, Signers, Time, Write,
 };
 use keelway_marks::rule;
 
@@ -144,6 +144,15 @@ impl Policy {
                 }
                 Rank::None => false,
             }
+    }
+
+    /// Whether the signers were the owners when entry `seq` was judged, or have been since.
+    pub(crate) fn has_owned_since(&self, signers: &Signers, seq: Seq) -> bool {
+        /// Bounds the work of a check. The first two sets are those just before and after the entry.
+        const LATEST_SETS: usize = 64;
+        let since = &self.former_owners[self.former_owners.partition_point(|(until, _)| *until < seq)..];
+        let former = since.iter().take(2).chain(since.iter().rev().take(LATEST_SETS));
+        former.map(|(_, owners)| owners).chain([self.owners()]).any(|owners| signed_by(owners, signers))
     }
 
     /// Whether the signers of an accepted change are the owners, those who recover the namespace, or an admin.

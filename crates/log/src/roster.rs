@@ -5,7 +5,7 @@ use keelway_format::{Change, Retention};
 /// Whether a network could not go on if its roster took this change. Every node and client must be able to
 /// read the roster from entry 1, and nodes must be able to add to it.
 ///
-/// Nodes refuse such a change as malformed. An audit lets it pass, because 0.2.0 accepted it.
+/// A leader refuses such a change as malformed. Once it has a number it passes, because 0.2.0 accepted it.
 pub fn harms_roster(change: &Change) -> bool {
     match change {
         Change::Delete | Change::Close | Change::CloseAt(Some(_)) => true,

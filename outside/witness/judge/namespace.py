@@ -130,8 +130,6 @@ class Namespace:
                 if attempt.outcome == "saved":
                     yield "authorised", f"a forgery was called saved: {attempt}"
             elif attempt.outcome == "saved":
-                if self._repeats_the_creation(attempt):
-                    continue
                 if not landed or seq != attempt.seq:
                     yield "saved-is-kept", f"the final log has it at {seq if landed else None}: {attempt}"
                 elif attempt.expect_seq not in (None, seq):
@@ -143,13 +141,6 @@ class Namespace:
                     yield "exactly-once", f"a repeat of entry {seq} did not get its number: {attempt}"
                 elif not self._is_true(attempt, taken_by_other=None if landed else seq):
                     yield "true-reasons", f"the log does not bear out the refusal: {attempt}"
-
-    def _repeats_the_creation(self, saved: Attempt) -> bool:
-        """Once a namespace exists, any creation with its first policy is told 1, whoever signed it."""
-        first = self.entry(1)
-        if first is None or (saved.signer, saved.id) in self.seq_of:
-            return False
-        return saved.seq == 1 and saved.content == first.write.content.hex() and self.first_sent(1) < saved.done
 
     def _is_true(self, refusal: Attempt, taken_by_other: int | None) -> bool:
         def names(seq: int | None) -> bool:

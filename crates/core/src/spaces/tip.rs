@@ -47,10 +47,22 @@ impl Tip {
         writes.for_each(|write| _ = std::hint::black_box(self.ids.get(&write.id_key())));
     }
 
-    pub fn judge(&self, write: &Hashed, time: Time) -> Decision {
+    pub fn known(&self, write: &Hashed) -> Known {
         let mut seen = Self::keys(write).map(|key| self.ids.get(&key));
-        let known = Known { own: seen.next().flatten(), predecessor: seen.all(|seen| seen.is_some()) };
-        match self.log.judge(write, time, known) {
+        Known { own: seen.next().flatten(), predecessor: seen.all(|seen| seen.is_some()) }
+    }
+
+    pub fn judge(&self, write: &Hashed, time: Time) -> Decision {
+        self.at_tip(self.log.judge(write, time, self.known(write)))
+    }
+
+    /// Whether a write that a leader has given the next number may have it.
+    pub fn allows(&self, write: &Hashed, time: Time) -> bool {
+        self.at_tip(self.log.judge_numbered(write, time, self.known(write))) == Decision::Accept
+    }
+
+    fn at_tip(&self, decision: Decision) -> Decision {
+        match decision {
             // A revocation counts from its number on, not from when it commits.
             Decision::Final(Verdict::Refused(Refusal::Revoked { at }))
                 if at > self.applied && !rule("core.policy_at_tip") =>

@@ -163,17 +163,20 @@ fn show_receipt(out: &mut Out, receipt: Receipt, write: Option<Box<Write>>) -> R
     };
     let mut json = json!({"valid": true, "kind": "receipt", "ns": receipt.ns, "outcome": word, "seq": seq, "reason": reason});
     let mut text = format!("verified a receipt from {}: {outcome}", receipt.ns);
-    // Any Create of a namespace that exists is answered "saved at 1", whoever signed it.
+    // A repeated creation is answered "saved at 1", and the entry may be another owner's.
     if seq == Some(1) {
         text = format!("{text}; the namespace exists");
     } else if let Some(write) = write {
         let entry = keelway_format::Entry { seq: 0, time: Default::default(), write: *write };
-        let EntryJson { signer, data, data_b64, kind, .. } = EntryJson::new(&entry);
+        let EntryJson { signer, signers, data, data_b64, kind, .. } = EntryJson::new(&entry);
+        // Any set of the owners gets the same number, so the receipt does not show which of them signed the entry.
+        let signer = signer.filter(|_| signers.is_empty());
+        let who = signer.map_or("the owners".into(), |key| key.to_string());
         let what = entry
             .write
             .payload()
             .map_or(entry.write.body.action.to_string(), |bytes| Escaped(bytes).to_string());
-        text = format!("{text}; signed by {}: {what}", signer.unwrap_or_default());
+        text = format!("{text}; signed by {who}: {what}");
         json["write"] = json!({"kind": kind, "signer": signer, "data": data, "data_b64": data_b64});
     }
     out.result(&json, text)

@@ -162,12 +162,34 @@ impl Story {
                 .iter()
                 .find(|entry| entry.write.author() == write.author() && same_id(entry.write.body.id))
         };
-        if let Some(copy) = find(body.id) {
+        let are_signers = |owners: &Owners| {
+            write.signatures().count() >= owners.threshold.into()
+                && write.signatures().all(|(key, _)| owners.keys.contains(&key))
+        };
+        let owners_before = |seq: Seq| {
+            self.room.entries[..seq as usize - 1].iter().rev().find_map(|entry| {
+                match &entry.write.body.action {
+                    Action::Create(first) => Some(first.owners.clone()),
+                    Action::Change(change) => match &**change {
+                        Change::SetOwners(owners) | Change::Recover(owners) => Some(owners.clone()),
+                        _ => None,
+                    },
+                    Action::Data { .. } => None,
+                }
+            })
+        };
+        let is_own = |copy: &&Entry| {
+            write.author() != Author::Owners
+                || (copy.seq..=next).filter_map(owners_before).any(|owners| are_signers(&owners))
+        };
+        if let Some(copy) = find(body.id).filter(is_own) {
             return (false, (copy.write.body.action.content() == body.action.content()).then_some(copy.seq));
         }
-        let created =
-            matches!(body.action, Action::Create(_)) && next > 1 && self.naive.deleted_at().is_none();
+        let created = matches!(&body.action, Action::Create(first) if are_signers(&first.owners))
+            && next > 1
+            && self.naive.deleted_at().is_none();
         let accepted = self.naive.allows(next, time, write).is_ok()
+            && find(body.id).is_none()
             && time <= body.id.deadline()
             && (matches!(body.id, WriteId::Named { .. }) || body.id.deadline().0 - time.0 <= 300_000)
             && body.expect_seq.is_none_or(|seq| seq == next)

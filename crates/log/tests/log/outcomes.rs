@@ -141,3 +141,53 @@ fn a_founding_policy_creates_only_its_own_networks_roster() {
     room.log = Log::new(room.network(), room.network());
     assert_eq!(room.must(&[198], room.create()), 1);
 }
+
+#[test]
+fn an_id_that_the_owners_used_shows_nothing_to_others_who_sign_as_owners() {
+    let mut room = Room::unborn(Owners::new(2, keys(&[1, 2, 3])), Vec::new());
+    room.must(&[1, 2], room.create());
+    room.must(&[1, 2], Action::change(Change::SetOwners(Owners::new(2, keys(&[3, 4, 5])))));
+    let ns = room.ns();
+    let guess = |name, payload, signers: &[u8]| {
+        let body = Body::new(ns, WriteId::from_text(name, START.plus_ms(1)), Action::data(payload));
+        body.clone().with_shares(signers.iter().map(|key| body.share(&crate::support::key(*key))).collect())
+    };
+    assert_eq!(room.offer(&guess("reserve", "700", &[3, 4])), Decision::Accept);
+    room.must(&[3, 4], Action::change(Change::SetOwners(Owners::new(2, keys(&[6, 7])))));
+    for ending in [revoke(&[3], Grants::Fall), Action::change(Change::Delete)] {
+        room.must(&[6, 7], ending);
+        // A stranger, too few owners, and those who were the owners only before.
+        for signers in [&[9][..], &[4], &[6], &[4, 6], &[1, 2]] {
+            let unused = room.offer(&guess("unused", "700", signers));
+            assert_eq!(room.offer(&guess("reserve", "700", signers)), unused, "{signers:?}");
+            assert_eq!(room.offer(&guess("reserve", "800", signers)), unused, "{signers:?}");
+        }
+        for signers in [[3, 4], [4, 5], [6, 7]] {
+            assert_eq!(room.offer(&guess("reserve", "700", &signers)), saved(3));
+            assert_eq!(room.offer(&guess("reserve", "800", &signers)), refused(Refusal::Conflict { at: 3 }));
+        }
+    }
+}
+
+#[test]
+fn a_repeated_creation_is_saved_only_for_those_who_could_have_made_it() {
+    let mut room = Room::unborn(Owners::new(2, keys(&[1, 2, 3])), Vec::new());
+    room.must(&[1, 2], room.create());
+    for signers in [&[9][..], &[1], &[1, 9]] {
+        assert_eq!(room.attempt(signers, room.create()), Decision::NotYet(NotYet::NotEntitled));
+    }
+    assert_eq!(room.attempt(&[2, 3], room.create()), saved(1));
+    assert_eq!(without_rule("creations-are-signed", || room.attempt(&[9], room.create())), saved(1));
+}
+
+#[test]
+fn a_harmful_change_to_the_roster_is_refused_but_passes_once_it_has_a_number() {
+    let mut room = Room::new();
+    room.first = FirstPolicy::clone(room.directory.founding());
+    room.log = Log::new(room.network(), room.network());
+    room.must(&[198], room.create());
+    let retention = Retention { max_age_ms: Some(1), max_bytes: None };
+    let write = Hashed::new(room.write(&[198], Action::change(Change::SetRetention(retention))));
+    assert_eq!(room.judge(&write), refused(Refusal::Malformed));
+    assert_eq!(room.log.judge_numbered(&write, room.time, keelway_log::Known::NEW), Decision::Accept);
+}

@@ -23,6 +23,7 @@ mod invitations;
 mod members;
 mod moves;
 mod newcomers;
+mod old_entries;
 mod outcomes;
 mod overload;
 mod promises;
