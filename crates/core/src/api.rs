@@ -61,6 +61,8 @@ pub enum Command {
         committee: Prefix,
         nodes: Vec<PublicKey>,
     },
+    /// Ping the fellow members, so that [`crate::Status::answered_ms_ago`] shows which of them can be reached.
+    PingColleagues,
     /// Give the IDs under this prefix a committee of their own.
     Carve {
         prefix: Prefix,

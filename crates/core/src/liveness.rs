@@ -15,6 +15,7 @@ use crate::strain::Peak;
 use foldhash::HashMap;
 use keelway_format::PublicKey;
 use keelway_marks::{mark, rule};
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 /// How long after traffic a peer counts as busy.
@@ -26,6 +27,10 @@ const DEAF_AFTER_PINGS: u8 = 3;
 const MAX_ROUND_TRIP: Duration = Duration::from_millis(500);
 /// A peer gets this many times as long as its slowest recent answer took.
 const LATE_ANSWERS: u32 = 4;
+/// Anybody may ask for a roll call, so there is at most one in this time.
+const ROLL_CALL_EVERY: Duration = Duration::from_millis(500);
+/// How long an answer is reported.
+const ANSWER_SHOWN_FOR: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 struct Peer {
@@ -36,6 +41,7 @@ struct Peer {
     /// When the first of the unanswered pings went.
     owes_since: Duration,
     unanswered: u8,
+    answered_at: Option<Duration>,
     /// Falls at once and at most doubles, so that it follows distance and not a stall.
     round_trip: Option<Duration>,
     slowest_answer: Peak,
@@ -74,6 +80,7 @@ pub(crate) struct Liveness {
     peers: HashMap<PublicKey, Peer>,
     /// No later than any peer's deadline.
     due: Option<Duration>,
+    next_roll_call: Duration,
 }
 
 impl Liveness {
@@ -124,7 +131,7 @@ impl Liveness {
 
     pub fn pong(&mut self, peer: PublicKey, now: Duration, tuning: &Tuning) {
         self.change(peer, tuning, |peer| {
-            peer.unanswered = 0;
+            (peer.unanswered, peer.answered_at) = (0, Some(now));
             // One that was replaced meanwhile had failed, which says nothing of its pace.
             if peer.pinged_at.take().is_some() && peer.watchers > 0 {
                 let took = now.saturating_sub(peer.owes_since);
@@ -135,6 +142,22 @@ impl Liveness {
                 peer.round_trip = Some(took.min(ceiling));
             }
         });
+    }
+
+    /// Pings these peers, watched or not. None becomes a suspect by it.
+    pub fn call_roll(&mut self, peers: impl Iterator<Item = PublicKey>, now: Duration, out: &mut Outbox) {
+        if now >= self.next_roll_call {
+            self.next_roll_call = now + ROLL_CALL_EVERY;
+            BTreeSet::from_iter(peers).into_iter().for_each(|peer| out.send(peer, Message::Ping));
+        }
+    }
+
+    pub fn answered_ms_ago(&self, now: Duration) -> BTreeMap<PublicKey, u64> {
+        let ages =
+            self.peers.iter().filter_map(|(key, peer)| Some((*key, now.saturating_sub(peer.answered_at?))));
+        ages.filter(|(_, age)| *age < ANSWER_SHOWN_FOR)
+            .map(|(key, age)| (key, age.as_millis() as u64))
+            .collect()
     }
 
     /// Sends the pings that are due, and returns the peers that have failed to answer, each for at least `patience`.

@@ -34,6 +34,9 @@ pub struct Status {
     pub flush_age_ms: u64,
     #[serde(default)]
     pub clock_faults: Vec<ClockFault>,
+    /// The peers that have lately answered a ping, and how long ago.
+    #[serde(default)]
+    pub answered_ms_ago: BTreeMap<PublicKey, u64>,
     pub counters: Counters,
     #[serde(default)]
     pub leader_changes: LeaderChanges,

@@ -13,13 +13,15 @@ use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 /// How long a node may take to start, to become ready or to die, on a very busy host.
 const PATIENCE: Duration = Duration::from_secs(120);
 const CALL_PATIENCE: Duration = Duration::from_secs(5);
 /// Longer than a node takes to hand over leadership and exit.
 const EXIT_PATIENCE: Duration = Duration::from_secs(5);
+/// Finding out whether a node is shut out may take a call to every other.
+const EXCUSE_EVERY: Duration = Duration::from_secs(3);
 const LOG_TAIL_LINES: usize = 3;
 
 pub struct Devnet {
@@ -95,7 +97,7 @@ impl Devnet {
         })?;
         let come_up = || {
             in_parallel(self.nodes.len(), |at| self.wait_for(at, "/livez"))?;
-            in_parallel(self.nodes.len(), |at| self.wait_ready(at))?;
+            in_parallel(self.nodes.len(), |at| self.wait_until(at, "/readyz", || self.is_shut_out(at)))?;
             roster::create(self, PATIENCE)
         };
         come_up()
@@ -221,7 +223,36 @@ impl Devnet {
         Ok(())
     }
 
+    /// Whether a node that is ready does not have this one as a peer. A retired node is never ready itself.
+    fn is_shut_out(&self, at: usize) -> bool {
+        let book = || -> Option<Value> {
+            let ready = (0..self.nodes.len()).find(|other| self.answers(*other, "/readyz"))?;
+            let url = format!("{}/v1/nodes?limit={}", self.nodes[ready].url, u32::MAX);
+            self.http.get(url).call().ok()?.body_mut().read_json().ok()
+        };
+        let key = self.nodes[at].key.to_string();
+        let lacks_it = |book: Value| {
+            book["nodes"].as_array().is_some_and(|nodes| nodes.iter().all(|node| node["key"] != key))
+        };
+        book().is_some_and(lacks_it)
+    }
+
+    fn answers(&self, at: usize, path: &str) -> bool {
+        let url = format!("http://{}{path}", self.nodes[at].admin);
+        self.http.get(url).call().is_ok_and(|answer| answer.status().is_success())
+    }
+
     fn wait_for(&self, at: usize, path: &str) -> Result<()> {
+        self.wait_until(at, path, || false)
+    }
+
+    /// Waits until the node answers at `path`. One that is slow to do so may turn out to be `excused`.
+    fn wait_until(&self, at: usize, path: &str, excused: impl Fn() -> bool) -> Result<()> {
+        let excused_at = std::cell::Cell::new(Instant::now() + EXCUSE_EVERY);
+        let is_excused = || {
+            let is_due = excused_at.get() <= Instant::now();
+            is_due.then(|| excused_at.set(Instant::now() + EXCUSE_EVERY)).is_some() && excused()
+        };
         let DevNode { name, url, log, admin, .. } = &self.nodes[at];
         let answers = || {
             if self.pid(at).is_none() {
@@ -230,11 +261,7 @@ impl Devnet {
                 let tail = lines[lines.len().saturating_sub(LOG_TAIL_LINES)..].join("\n");
                 bail!("{name} has stopped. {} ends:\n{tail}", log.display());
             }
-            Ok(self
-                .http
-                .get(format!("http://{admin}{path}"))
-                .call()
-                .is_ok_and(|answer| answer.status().is_success()))
+            Ok(self.answers(at, path) || is_excused())
         };
         let in_time = wait_until(PATIENCE, answers)?;
         ensure!(

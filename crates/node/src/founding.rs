@@ -34,7 +34,7 @@ pub fn found(founders: Founders) -> Result<FirstPolicy> {
     let (mut keys, mut names) = (BTreeSet::new(), BTreeSet::new());
     for NodeInfo { key, name, operator, .. } in &nodes {
         ensure!(keys.insert(key), "node {name} has another node's key: give each node its own");
-        ensure!(names.insert(name), "two nodes are named {name}: rename one");
+        ensure!(names.insert(name.to_ascii_lowercase()), "two nodes are named {name}: rename one");
         let known = operators.iter().any(|listed| listed.key == *operator);
         ensure!(known, "the operator of node {name} is not a founder: list the key {operator}");
     }

@@ -24,6 +24,9 @@ pub struct Seats {
     pub disk_full: bool,
     #[serde(default)]
     pub clock_faults: Vec<ClockFault>,
+    /// The peers that have lately answered its ping, and how long ago.
+    #[serde(default)]
+    pub answered_ms_ago: BTreeMap<PublicKey, u64>,
     pub total: usize,
     pub leads: usize,
     pub traffic: Traffic,
@@ -53,8 +56,17 @@ pub struct Seat {
 
 impl Seats {
     pub fn of(status: Status, time: Time) -> Self {
-        let Status { node, version, roster_size, disk_full, mut clock_faults, traffic, mut replicas, .. } =
-            status;
+        let Status {
+            node,
+            version,
+            roster_size,
+            disk_full,
+            mut clock_faults,
+            answered_ms_ago,
+            traffic,
+            mut replicas,
+            ..
+        } = status;
         clock_faults.truncate(LISTED_CLOCK_FAULTS);
         let (total, leads) = (replicas.len(), replicas.iter().filter(|replica| replica.leads).count());
         replicas.sort_by_key(|replica| (replica.leader.is_some() && !replica.gated, replica.committee.len()));
@@ -73,7 +85,7 @@ impl Seats {
                 stored: replica.stored,
             })
         };
-        let seats = replicas.into_iter().take(LISTED_SEATS).filter_map(seat).collect();
+        let seats = replicas.into_iter().filter_map(seat).collect();
         Self {
             node,
             time: time.0,
@@ -82,6 +94,7 @@ impl Seats {
             roster_size,
             disk_full,
             clock_faults,
+            answered_ms_ago,
             total,
             leads,
             traffic,
@@ -89,14 +102,38 @@ impl Seats {
         }
     }
 
-    /// The same, with no more than `limit` seats listed.
+    /// The same, with no more than `limit` seats listed. With `from`, they are those from that committee on, in order.
     #[must_use]
-    pub fn first(&self, limit: usize) -> Self {
+    pub fn page(&self, from: Option<Prefix>, limit: usize) -> Self {
+        let mut seats = Vec::from_iter(&self.seats);
+        if let Some(from) = from {
+            seats.retain(|seat| seat.committee >= from);
+            seats.sort_unstable_by_key(|seat| seat.committee);
+        }
         Self {
-            seats: self.seats.iter().take(limit).cloned().collect(),
+            seats: seats.into_iter().take(limit.min(LISTED_SEATS)).cloned().collect(),
             traffic: self.traffic.clone(),
             clock_faults: self.clock_faults.clone(),
+            answered_ms_ago: self.answered_ms_ago.clone(),
             ..*self
         }
+    }
+
+    /// Every seat of a node, which `page` asks for as [`Seats::page`] takes it.
+    pub async fn all<E>(page: impl AsyncFn(Option<Prefix>) -> Result<Self, E>) -> Result<Self, E> {
+        let mut all = page(None).await?;
+        if all.seats.len() < all.total {
+            all.seats = page(Some(Prefix::default())).await?.seats;
+            while let Some(last) = all.seats.last().map(|seat| seat.committee) {
+                let listed = all.seats.len();
+                all.seats
+                    .extend(page(Some(last)).await?.seats.into_iter().filter(|seat| seat.committee > last));
+                if all.seats.len() == listed {
+                    break;
+                }
+            }
+            all.total = all.seats.len();
+        }
+        Ok(all)
     }
 }

@@ -5,7 +5,7 @@
 
 use crate::peers::PROTOCOL;
 use crate::seats::Seats;
-use anyhow::{Context, Result};
+use anyhow::{Result, ensure};
 use keelway_core::ClockFault;
 use keelway_format::{Charter, Member, Prefix, PublicKey};
 use keelway_roster::Roster;
@@ -57,9 +57,22 @@ impl Committee {
         self.members.iter().chain(self.outgoing.iter().filter(|old| !self.members.contains(old)))
     }
 
+    /// `is_gated` gives None for a member that cannot help.
+    fn has_quorum(&self, is_gated: impl Fn(&PublicKey) -> Option<bool>) -> bool {
+        [&self.members, &self.outgoing].into_iter().filter(|half| !half.is_empty()).all(|half| {
+            let ungated = half.iter().filter_map(&is_gated).filter(|gated| !gated).count();
+            2 * ungated > half.len() || half.iter().all(|member| is_gated(member).is_some())
+        })
+    }
+
     /// Whether the leader still waits for `member` to store the trial's batch.
     fn is_behind(&self, member: &PublicKey) -> bool {
         self.trial.zip(self.stored.get(member)).is_some_and(|(trial, stored)| *stored <= trial.after_index)
+    }
+
+    /// Whether no leader has said how `member` did in the trial.
+    fn is_unseen(&self, member: &PublicKey) -> bool {
+        self.trial.is_some() && self.leader != Some(*member) && !self.stored.contains_key(member)
     }
 
     /// Whether it was put to a trial which it, or a member that answers, has yet to pass.
@@ -73,6 +86,7 @@ pub struct Survey {
     pub committees: BTreeMap<Prefix, Committee>,
     /// None if it could not be read.
     pub roster: Option<Roster>,
+    shared_names: BTreeSet<String>,
 }
 
 /// A committee that cannot commit.
@@ -83,6 +97,9 @@ pub struct Stall {
     pub waits_for: Vec<String>,
     /// The members that have restarted. It is not empty only if vouching for them would restore the quorum.
     pub vouch: Vec<String>,
+    /// Members that would be enough, but cannot reach each other.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub apart: Vec<String>,
 }
 
 impl Survey {
@@ -114,21 +131,32 @@ impl Survey {
                 committee.last_index = committee.last_index.max(seat.last_index);
             }
         }
-        Self { nodes: nodes.into_iter().map(|node| (node.key, node)).collect(), committees, roster }
+        let mut names = BTreeSet::new();
+        let shared_names =
+            nodes.iter().map(|node| &node.name).filter(|name| !names.insert(*name)).cloned().collect();
+        Self {
+            nodes: nodes.into_iter().map(|node| (node.key, node)).collect(),
+            committees,
+            roster,
+            shared_names,
+        }
     }
 
+    /// A name that two nodes share is followed by the start of the key.
     pub fn name(&self, node: &PublicKey) -> String {
-        self.nodes.get(node).map_or_else(|| node.to_string(), |node| node.name.clone())
-    }
-
-    pub fn find(&self, text: &str) -> Result<&Node> {
-        find(self.nodes.values(), text)
+        match self.nodes.get(node) {
+            Some(Node { name, .. }) if self.shared_names.contains(name) => format!("{name} ({node:.8})"),
+            Some(Node { name, .. }) => name.clone(),
+            None => node.to_string(),
+        }
     }
 
     /// None if the member cannot help to save a write. A node that lists only some of its seats lists those in trouble first.
     pub(crate) fn is_gated(&self, committee: &Committee, member: &PublicKey) -> Option<bool> {
         let seats = self.nodes.get(member)?.seats.as_ref()?;
-        if seats.disk_full || committee.is_behind(member) {
+        let leaders = committee.leader.and_then(|leader| self.nodes.get(&leader)?.seats.as_ref());
+        let is_apart = leaders.is_some_and(|leaders| leaders.peer_protocol != seats.peer_protocol);
+        if seats.disk_full || is_apart || committee.is_behind(member) {
             return None;
         }
         committee.present.get(member).copied().or((seats.total > seats.seats.len()).then_some(false))
@@ -150,11 +178,11 @@ impl Survey {
         let full =
             self.nodes.values().filter(|node| node.seats.as_ref().is_some_and(|seats| seats.disk_full));
         let behind = behind.map(|member| (self.name(member), "does not store its leader's batches"));
-        let full = full.map(|node| (node.name.clone(), "is out of disk space"));
+        let full = full.map(|node| (self.name(&node.key), "is out of disk space"));
         let is_apart =
             |node: &&Node| node.seats.as_ref().is_some_and(|seats| seats.peer_protocol != PROTOCOL);
         let apart = self.nodes.values().filter(is_apart).map(|node| {
-            (node.name.clone(), "runs a release that cannot talk to this one: upgrade all nodes together")
+            (self.name(&node.key), "runs a release that cannot talk to this one: upgrade all nodes together")
         });
         behind.chain(full).chain(apart).collect()
     }
@@ -177,24 +205,27 @@ impl Survey {
     /// The committees that have no quorum, or would have none without the `stopped` nodes.
     pub fn stalls(&self, stopped: &[PublicKey]) -> Vec<Stall> {
         let stall = |(prefix, committee): (&Prefix, &Committee)| {
-            let state =
-                |member: &PublicKey| self.is_gated(committee, member).filter(|_| !stopped.contains(member));
-            let halves =
-                || [&committee.members, &committee.outgoing].into_iter().filter(|half| !half.is_empty());
+            // A certified trial shows that some quorum works. To do without a member, it matters which.
+            let counts = |member: &PublicKey| {
+                stopped.is_empty() || !(stopped.contains(member) || committee.is_unseen(member))
+            };
+            let state = |member: &PublicKey| self.is_gated(committee, member).filter(|_| counts(member));
             let has_quorum = |if_vouched: bool| {
-                halves().all(|half| {
-                    let ungated = half.iter().filter_map(state).filter(|gated| if_vouched || !gated).count();
-                    2 * ungated > half.len() || half.iter().all(|member| state(member).is_some())
-                })
+                committee.has_quorum(|member| state(member).map(|gated| gated && !if_vouched))
             };
             let names = |wanted: Option<bool>| {
-                let members = halves().flatten().filter(|member| state(member) == wanted);
+                let members = committee.everyone().filter(|member| state(member) == wanted);
                 Vec::from_iter(members.map(|member| self.name(member)).collect::<BTreeSet<_>>())
             };
             let vouch =
                 || if has_quorum(true) && !has_quorum(false) { names(Some(true)) } else { Vec::new() };
             let serves = has_quorum(false) && committee.trial.is_none_or(|trial| trial.certified);
-            (!serves).then(|| Stall { committee: *prefix, waits_for: names(None), vouch: vouch() })
+            (!serves).then(|| Stall {
+                committee: *prefix,
+                waits_for: names(None),
+                vouch: vouch(),
+                apart: Vec::new(),
+            })
         };
         self.committees.iter().filter_map(stall).collect()
     }
@@ -208,13 +239,44 @@ impl Survey {
         });
         stalls
     }
+
+    /// The committees that would lose their leader with the `stopped` nodes, and in which no other member
+    /// `reaches` a quorum. A trial shows only the leader's own links.
+    pub fn severed_without(
+        &self,
+        stopped: &[PublicKey],
+        reaches: impl Fn(&PublicKey, &PublicKey) -> bool,
+    ) -> Vec<Stall> {
+        let stall = |(prefix, committee): (&Prefix, &Committee)| {
+            let state =
+                |member: &PublicKey| self.is_gated(committee, member).filter(|_| !stopped.contains(member));
+            let left = || committee.everyone().filter(|member| state(member).is_some());
+            let could_lead = |heir: &PublicKey| {
+                committee
+                    .has_quorum(|member| state(member).filter(|_| member == heir || reaches(heir, member)))
+            };
+            let loses_leader = committee.leader.is_some_and(|leader| stopped.contains(&leader));
+            (loses_leader && committee.has_quorum(state) && !left().any(could_lead)).then(|| {
+                let apart = left().map(|member| self.name(member)).collect();
+                Stall { committee: *prefix, waits_for: Vec::new(), vouch: Vec::new(), apart }
+            })
+        };
+        self.committees.iter().filter_map(stall).collect()
+    }
 }
 
-/// The node with this name or key.
-pub fn find<'a>(nodes: impl IntoIterator<Item = &'a Node>, text: &str) -> Result<&'a Node> {
+/// The nodes with this name or key. A retired node's name may be its replacement's too.
+pub fn find_all<'a>(nodes: impl IntoIterator<Item = &'a Node>, text: &str) -> Result<Vec<&'a Node>> {
     let is_it = |node: &&Node| node.name.eq_ignore_ascii_case(text) || text.parse() == Ok(node.key);
-    nodes
-        .into_iter()
-        .find(is_it)
-        .with_context(|| format!("no node is named {text}: `keelway status --nodes` lists them"))
+    let found = Vec::from_iter(nodes.into_iter().filter(is_it));
+    ensure!(!found.is_empty(), "no node is named {text}: `keelway status --nodes` lists them");
+    Ok(found)
+}
+
+/// The one node with this name or key.
+pub fn find<'a>(nodes: impl IntoIterator<Item = &'a Node>, text: &str) -> Result<&'a Node> {
+    let found = find_all(nodes, text)?;
+    let keys = || Vec::from_iter(found.iter().map(|node| node.key.to_string())).join(" or ");
+    ensure!(found.len() == 1, "more than one node is named {text}: give the key, {}", keys());
+    Ok(found[0])
 }

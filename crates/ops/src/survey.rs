@@ -4,13 +4,13 @@ use crate::{Http, roster};
 use anyhow::{Context, Result};
 use futures::StreamExt;
 use keelway_client::{Client, ReadError};
-use keelway_format::{NsId, Prefix, PrefixMap};
+use keelway_format::{NodeInfo, NsId, Prefix, PrefixMap, PublicKey};
 use keelway_node::{seats::Seats, survey::Trial};
 use serde::Deserialize;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-pub use keelway_node::survey::{Committee, Node, Stall, Survey, find};
+pub use keelway_node::survey::{Committee, Node, Stall, Survey, find, find_all};
 
 const CALLS_AT_ONCE: usize = 64;
 const TRIALS_AT_ONCE: usize = 512;
@@ -36,9 +36,20 @@ pub async fn book(client: &Client, http: &Http) -> Result<Vec<Node>> {
 /// What the nodes say of themselves.
 pub async fn take(client: &Client, http: &Http) -> Result<Survey> {
     let roster = tokio::time::timeout(ROSTER_PATIENCE, roster::read(client));
-    let (nodes, roster) = tokio::join!(visit(http, book(client, http).await?), roster);
+    let (mut nodes, roster) = tokio::join!(visit(http, book(client, http).await?), roster);
+    let roster = roster.ok().and_then(Result::ok);
+    // A gateway forgets a retired node that holds only seats which it has never heard of.
+    let seats = nodes.iter().filter_map(|node| node.seats.as_ref()).flat_map(|seats| &seats.seats);
+    let mut unbooked = BTreeSet::from_iter(seats.flat_map(|seat| seat.members.iter().chain(&seat.outgoing)));
+    nodes.iter().for_each(|node| _ = unbooked.remove(&node.key));
+    let listed = |key: &PublicKey| {
+        let NodeInfo { name, key, operator, site, url, .. } = roster.as_ref()?.nodes.get(key)?.info.clone();
+        Some(Node { name, key, operator, site, url, seats: None })
+    };
+    let unbooked = unbooked.into_iter().filter_map(listed).collect();
+    nodes.extend(visit(http, unbooked).await);
     let directory = client.trust().directory().context("no node has been reached")?;
-    Ok(Survey::new(nodes, directory.charters(), roster.ok().and_then(Result::ok)))
+    Ok(Survey::new(nodes, directory.charters(), roster))
 }
 
 /// Has each chosen committee that claims a quorum make a batch, and returns a survey in which a member
@@ -89,9 +100,60 @@ pub async fn put_to_trial(
     Ok(survey)
 }
 
+/// The stalls that stopping these nodes would bring because the other members cannot reach each other.
+pub async fn severed_without(http: &Http, survey: &Survey, stopped: &[PublicKey]) -> Vec<Stall> {
+    let (began, mut links) = (Instant::now(), BTreeSet::new());
+    loop {
+        let stalls = survey.severed_without(stopped, |from, to| links.contains(&(*from, *to)));
+        if stalls.is_empty() || began.elapsed() >= TRIAL_PATIENCE {
+            return stalls;
+        }
+        let members = stalls.iter().flat_map(|stall| survey.committees[&stall.committee].everyone());
+        let asked = BTreeSet::from_iter(members).into_iter().filter_map(|member| survey.nodes.get(member));
+        let ask = async |node: &Node| {
+            // Only an answer that came after the question counts, and the node's word may be as old as the pause.
+            let fresh_ms = began.elapsed().saturating_sub(TRIAL_PAUSE).as_millis() as u64;
+            let seats = http.get::<Seats>(&node.url, "/v1/seats?limit=0&ping=true").await.ok();
+            let answered = seats
+                .into_iter()
+                .filter(|seats| seats.node == node.key)
+                .flat_map(|seats| seats.answered_ms_ago);
+            Vec::from_iter(
+                answered.filter(|(_, ms_ago)| *ms_ago < fresh_ms).map(|(peer, _)| (node.key, peer)),
+            )
+        };
+        let asked = asked.filter(|node| node.seats.is_some());
+        links.extend(futures::stream::iter(asked).map(ask).buffer_unordered(CALLS_AT_ONCE).concat().await);
+        tokio::time::sleep(TRIAL_PAUSE).await;
+    }
+}
+
+/// Whether a node holds a seat. One that was cut off may be shut out before it hears that its seats have
+/// gone, so once it has left the address book, a certified charter without it overrules its own word.
+pub async fn holds_a_seat(client: &Client, http: &Http, node: &NodeInfo) -> Result<bool> {
+    let hint = "the node does not answer: its committees replace it all the same";
+    let held = seats(http, &node.url).await.context(hint)?.seats;
+    if held.is_empty() || book(client, http).await?.iter().any(|listed| listed.key == node.key) {
+        return Ok(!held.is_empty());
+    }
+    roster::read(client).await?;
+    let directory = client.trust().directory().context("no node has been reached")?;
+    Ok(held.iter().filter(|seat| seat.votes).any(|seat| {
+        directory.latest(&seat.committee).is_none_or(|latest| {
+            latest.generation < seat.generation || latest.everyone().any(|member| member.node == node.key)
+        })
+    }))
+}
+
+async fn seats(http: &Http, url: &str) -> Result<Seats> {
+    let path =
+        |from: Option<Prefix>| from.map_or("/v1/seats".into(), |from| format!("/v1/seats?from={from}"));
+    Seats::all(async |from| http.get(url, &path(from)).await).await
+}
+
 async fn visit(http: &Http, nodes: Vec<Node>) -> Vec<Node> {
     let visit = async |node: Node| {
-        let seats = http.get::<Seats>(&node.url, "/v1/seats").await.ok();
+        let seats = seats(http, &node.url).await.ok();
         Node { seats: seats.filter(|seats| seats.node == node.key), ..node }
     };
     futures::stream::iter(nodes).map(visit).buffer_unordered(CALLS_AT_ONCE).collect().await

@@ -214,7 +214,7 @@ impl<M: Member> Raft<M> {
     }
 
     /// Asks every member, and steps down unless a quorum answers in time.
-    pub(crate) fn verify_quorum(&mut self, now: Duration) {
+    pub fn verify_quorum(&mut self, now: Duration) {
         if let Role::Leader(leader) = &mut self.role
             && leader.verify_by.is_none()
         {

@@ -29,6 +29,7 @@ impl Node {
             journal_bytes: host.storage.end().0,
             flush_age_ms: host.storage.flush_age(now.elapsed).as_millis() as u64,
             clock_faults: crate::ClockFault::all(&self.committees, host, now),
+            answered_ms_ago: host.liveness.answered_ms_ago(now.elapsed),
             counters: self.counters(),
             leader_changes: host.leader_changes.clone(),
             traffic: host.hottest.report(now.elapsed),
@@ -80,6 +81,10 @@ impl Node {
                 });
                 return Ok(());
             }
+            Command::PingColleagues => {
+                host.liveness.call_roll(committees.colleagues(), now.elapsed, &mut host.out);
+                return Ok(());
+            }
             Command::Join { entries, handovers } => {
                 host.learn(handovers);
                 host.fold_roster(entries);
@@ -113,7 +118,11 @@ impl Node {
                     }
                 }
             }
-            Command::Drain | Command::Vouch | Command::Join { .. } | Command::Block { .. } => Ok(()),
+            Command::Drain
+            | Command::Vouch
+            | Command::PingColleagues
+            | Command::Join { .. }
+            | Command::Block { .. } => Ok(()),
         };
         replica.lead = Some(lead);
         result

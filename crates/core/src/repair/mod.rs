@@ -221,6 +221,10 @@ impl Review<'_> {
         let answers = config.voters.iter().filter(|member| !host.reports.is_silent(&member.node, host));
         if 2 * answers.count() <= config.voters.len() {
             lead.care.steady_since = now;
+            // An idle leader has no other reason to find out that it cannot save a write.
+            if keelway_marks::rule("core.unanswered_leader_checks_its_quorum") {
+                replica.raft.verify_quorum(now);
+            }
         } else if replica.raft.can_propose() && host.directory.latest(&replica.committee).is_some() {
             self.unfinished |= self.seats(lead, replica, host) || self.leaders(lead, replica, host);
         }

@@ -4,7 +4,7 @@ use crate::shell::{Shell, text};
 use serde_json::json;
 
 /// Repeats a command until it succeeds.
-fn eventually(shell: &Shell, script: &str) {
+pub fn eventually(shell: &Shell, script: &str) {
     shell.ok(&format!("for _ in $(seq 600); do if {script}; then exit; fi; sleep 0.2; done; exit 1"));
 }
 

@@ -3,13 +3,13 @@
 use crate::shell::Shell;
 use serde_json::json;
 
-fn kill(shell: &Shell, node: &str) {
+pub fn kill(shell: &Shell, node: &str) {
     shell.ok(&format!("kill -9 $(cat home/dev/{node}/node.pid); flock home/dev/{node}/node.pid true"));
 }
 
 /// Restarts a node with nothing listening at the address that its peers dial, and unable to dial them.
 /// Its client port answers as before.
-fn cut_off(shell: &Shell, node: &str) {
+pub fn cut_off(shell: &Shell, node: &str) {
     kill(shell, node);
     shell.ok(&format!(
         r#"sed -i '/^\[peers]/,/^listen/s/^listen = .*/listen = "127.0.0.1:0"\ndial_from = "::1"/' home/dev/{node}/node.toml

@@ -6,6 +6,7 @@ mod addresses;
 mod commands;
 mod health;
 mod host;
+mod leaving;
 mod load;
 mod repair;
 #[allow(dead_code, reason = "the client commands' tests use the rest")]

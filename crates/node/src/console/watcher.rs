@@ -106,11 +106,11 @@ async fn watch(api: &Arc<Api>, wanted: &Notify, publish: &watch::Sender<Option<B
 /// This node is not called, since it may be unable to reach its own public address.
 async fn ask(api: &Api, http: Http, node: &NodeInfo, limit: usize) -> Option<Seats> {
     if node.key == api.node {
-        return Some(api.glance().seats.first(limit));
+        return Some(api.glance().seats.page(None, limit));
     }
     let http = http.reading_at_most(OTHER_BYTES + limit * SEAT_BYTES);
     let seats: Seats = http.get(&node.url, &format!("/v1/seats?limit={limit}")).await.ok()?;
-    (seats.node == node.key).then(|| seats.first(limit))
+    (seats.node == node.key).then(|| seats.page(None, limit))
 }
 
 async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {

@@ -5,7 +5,7 @@ use super::local::Local;
 use super::{Api, Problem};
 use crate::seats::Seats;
 use axum::{Json, extract::State, http::HeaderMap};
-use keelway_format::{Head, NodeInfo, wire};
+use keelway_format::{Head, NodeInfo, Prefix, wire};
 use keelway_protocol::{Access, Answer, Question, ReadError};
 use rand::seq::SliceRandom;
 use serde::Deserialize;
@@ -33,6 +33,9 @@ pub struct Sample {
 #[serde(deny_unknown_fields)]
 pub struct Listing {
     limit: Option<usize>,
+    from: Option<Prefix>,
+    #[serde(default)]
+    ping: bool,
 }
 
 pub async fn network(State(api): State<Arc<Api>>) -> Json<Value> {
@@ -55,8 +58,14 @@ pub async fn nodes(
     Json(json!({ "nodes": sample, "total": nodes.len() }))
 }
 
-pub async fn seats(State(api): State<Arc<Api>>, Params(Listing { limit }): Params<Listing>) -> Json<Seats> {
-    let seats = api.glance().seats.first(limit.unwrap_or(usize::MAX));
+pub async fn seats(
+    State(api): State<Arc<Api>>,
+    Params(Listing { limit, from, ping }): Params<Listing>,
+) -> Json<Seats> {
+    if ping {
+        _ = api.driver.command(keelway_core::Command::PingColleagues);
+    }
+    let seats = api.glance().seats.page(from, limit.unwrap_or(usize::MAX));
     Json(Seats { time: api.driver.clock.now().wall.0, ..seats })
 }
 

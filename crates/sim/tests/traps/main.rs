@@ -19,6 +19,7 @@ mod elections;
 mod floors;
 mod found;
 mod full;
+mod idle;
 mod invitations;
 mod members;
 mod moves;

@@ -5,7 +5,7 @@ use crate::{context::Context, exit::Exit, print, print::Out};
 use anyhow::{Context as _, Result, ensure};
 use bytesize::ByteSize;
 use keelway_format::Operator;
-use keelway_node::{AppStatus, Flags, seats::Seats};
+use keelway_node::{AppStatus, Flags};
 use keelway_ops::survey;
 use keelway_ops::{AdminPort, Card, doctor, roster};
 use keelway_roster::Standing;
@@ -107,10 +107,16 @@ impl Command {
             Self::OkToStop { nodes } => {
                 let (client, http) = (context.client()?, http(context));
                 let survey = survey::take(client, &http).await?;
-                let keys = nodes.iter().map(|node| Ok(survey.find(node)?.key)).collect::<Result<Vec<_>>>()?;
+                let mut keys = Vec::new();
+                for name in &nodes {
+                    keys.extend(survey::find_all(survey.nodes.values(), name)?.iter().map(|node| node.key));
+                }
                 let is_theirs = |one: &survey::Committee| one.everyone().any(|member| keys.contains(member));
                 let survey = survey::put_to_trial(client, &http, survey, is_theirs).await?;
-                let stalls = survey.stalls_without(&keys);
+                let mut stalls = survey.stalls_without(&keys);
+                if stalls.is_empty() {
+                    stalls = survey::severed_without(&http, &survey, &keys).await;
+                }
                 let verdict = if stalls.is_empty() { "ok to stop" } else { "not ok to stop" };
                 out.result(
                     &json!({"ok": stalls.is_empty(), "stalled": stalls, "unfit": survey.unfit()}),
@@ -212,12 +218,8 @@ impl Target {
         );
         roster::set_standing(client, &signer.key, &roster, node.key, standing).await?;
         if self.wait {
-            let (http, hint) =
-                (http(context), "the node does not answer: its committees replace it all the same");
-            // A retired node that was cut off may be shut out before it hears that its seats have gone.
-            while survey::book(client, &http).await?.iter().any(|listed| listed.key == node.key)
-                && http.get::<Seats>(&node.url, "/v1/seats").await.context(hint)?.total > 0
-            {
+            let http = http(context);
+            while survey::holds_a_seat(client, &http, node).await? {
                 tokio::time::sleep(GLANCE).await;
             }
         } else if !standing.may_sit() {

@@ -99,8 +99,9 @@ pub fn list_stalls(out: &mut Out, survey: &Survey, stalls: &[Stall], has: &str) 
     for (name, why) in survey.unfit() {
         out.text(format_args!("{name} answers, but {why}"))?;
     }
-    for Stall { committee, waits_for, vouch } in stalls.iter().take(STALLS_SHOWN) {
+    for Stall { committee, waits_for, vouch, apart } in stalls.iter().take(STALLS_SHOWN) {
         let why = match waits_for.join(", ") {
+            _ if !apart.is_empty() => format!("{} cannot reach each other's peer ports", apart.join(", ")),
             names if names.is_empty() => "its members answer, but have certified nothing".into(),
             names => format!("it waits for {names}"),
         };

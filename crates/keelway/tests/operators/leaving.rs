@@ -1,0 +1,121 @@
+//! Nobody is told that a node may stop while a committee needs it.
+
+use crate::commands::eventually;
+use crate::health::{cut_off, kill};
+use crate::shell::{Shell, text};
+use keelway_format::NodeInfo;
+use keelway_ops::Card;
+
+#[test]
+fn the_only_member_that_the_others_reach_may_not_stop() {
+    let shell = Shell::with_network(3);
+    shell.ok("keelway ns create room");
+    let hub = text(&shell.json(0, "keelway ns show room")["leader"]);
+    shell.ok(&format!("keelway node ok-to-stop {hub}"));
+    for node in ["node1", "node2", "node3"].into_iter().filter(|node| *node != hub) {
+        kill(&shell, node);
+        shell.ok(&format!(
+            r#"sed -i '/^\[peers]/,/^listen/s/^listen = .*/listen = "127.0.0.1:0"/' home/dev/{node}/node.toml
+               keelway dev start {node}"#
+        ));
+        eventually(&shell, "keelway status | grep ' 0 lack a member'");
+    }
+    shell.ok("keelway write room served");
+    shell.exits(5, &format!("keelway node ok-to-stop {hub}"));
+}
+
+#[test]
+fn a_name_that_a_retired_node_shares_stands_for_both() {
+    let shell = Shell::with_network(3);
+    shell.ok("cp home/dev/keys/operator?.key home/keys; keelway ns create room");
+    // The member with the highest key takes the name of the one with the lowest, which is dead and retired.
+    let mut nodes = ["node1", "node2", "node3"];
+    nodes.sort_by_cached_key(|node| node_key(&shell, node));
+    let [old, _, new] = nodes;
+    let operator = |node: &str| node.replace("node", "operator");
+    shell.ok("keelway node init --config spare/node.toml --name node4 --site here --operator operator1 \
+              --peers-listen 127.0.0.1:1 --clients-listen 127.0.0.1:2
+              keelway node add spare/card.toml --key operator1");
+    kill(&shell, old);
+    shell.ok(&format!("keelway node retire {old} --key {}", operator(old)));
+    let network = keelway_node::founding::read(&shell.path("home/dev/network.bin")).unwrap();
+    let listed = network.genesis().nodes.iter().find(|node| node.name == new).unwrap().clone();
+    let NodeInfo { key: new_key, disk, operator: by, site, address, url, .. } = listed;
+    let card = Card {
+        name: old.into(),
+        site,
+        operator_name: operator(new),
+        operator: by,
+        key: new_key,
+        disk,
+        address,
+        url,
+    };
+    std::fs::write(shell.path("card.toml"), toml::to_string(&card).unwrap()).unwrap();
+    shell.ok(&format!("keelway node add card.toml --key {}", operator(new)));
+    eventually(&shell, &format!("[ $(keelway status --nodes | grep -c '^{old} ') = 2 ]"));
+    shell.exits(5, &format!("keelway node ok-to-stop {new_key}"));
+    shell.exits(5, &format!("keelway node ok-to-stop {old}"));
+    shell.fails(1, &format!("keelway ns move room --to {old},{},node4", nodes[1]), "more than one node");
+}
+
+fn node_key(shell: &Shell, name: &str) -> String {
+    let nodes = shell.json(0, "keelway status")["nodes"].as_array().unwrap().clone();
+    text(&nodes.iter().find(|node| node["name"] == name).unwrap()["key"])
+}
+
+/// Restarts the founders so that they split and move no committee for evenness. Later nodes copy their settings.
+fn keep_still(shell: &Shell) {
+    for node in ["node1", "node2", "node3"] {
+        kill(shell, node);
+        shell.ok(&format!(
+            r"sed -i '/^\[repair]/a balance = false' home/dev/{node}/node.toml; keelway dev start {node}"
+        ));
+    }
+}
+
+#[test]
+fn a_retired_node_is_waited_for_by_a_gateway_that_has_forgotten_it() {
+    let shell = Shell::with_network(3);
+    shell.ok("keelway ns create orders --own-committee; cp home/dev/keys/operator1.key home/keys");
+    eventually(&shell, "keelway ns show orders --json | jq -e .own_committee");
+    keep_still(&shell);
+    shell.ok("keelway dev add 4; cp home/dev/keys/operator7.key home/keys");
+    shell.ok("keelway node drain node7 --key operator7 --wait");
+    let gateway = text(&shell.nodes()[6]["url"]);
+
+    // The shared committee leaves the founders, and that of the orders then loses its majority.
+    let keys = ["node4", "node5", "node6"].map(|node| node_key(&shell, node));
+    let body = serde_json::json!({"committee": "00/0", "nodes": keys});
+    let moves = format!(
+        r#"for node in home/dev/node[1-6]; do
+             curl -s --noproxy '*' -H "Authorization: Bearer $(cat $node/data/admin.token)" --json '{body}' \
+                  "$(sed -n '/^\[admin]/,/^listen/s/^listen = "\(.*\)"/\1/p' $node/node.toml)/move"
+           done"#
+    );
+    let has_moved = "keelway status --committees | grep '^00/0 .*: node4, node5, node6$'";
+    eventually(&shell, &format!("{moves}; {has_moved}"));
+    eventually(&shell, "keelway status --json | jq -e '.nodes[0].seats == 1'");
+    kill(&shell, "node3");
+    cut_off(&shell, "node2");
+
+    let retire = format!("keelway node retire node1 --key operator1 --node {gateway}");
+    shell.ok(&retire);
+    eventually(
+        &shell,
+        &format!("curl -s --noproxy '*' {gateway}/v1/nodes | jq -e 'all(.nodes[]; .name != \"node1\")'"),
+    );
+    shell.exits(124, &format!("timeout 3 {retire} --wait"));
+    assert_eq!(shell.json(4, &format!("keelway status --node {gateway}"))["nodes"][0]["name"], "node1");
+
+    shell.ok(&format!("keelway dev start node3; timeout 120 {retire} --wait"));
+    assert!(!shell.ok("keelway ns show orders").contains("node1"));
+}
+
+#[test]
+fn a_dev_network_reopens_after_a_retirement() {
+    let shell = Shell::with_network(4);
+    shell.ok("cp home/dev/keys/operator4.key home/keys; keelway node retire node4 --wait --key operator4");
+    eventually(&shell, "keelway status | grep '^3 of 3 nodes'");
+    shell.ok("keelway dev stop; keelway dev --detach; keelway ns create room");
+}

@@ -1,0 +1,60 @@
+//! A survey takes nothing for healthy that it has not seen.
+
+use keelway_format::{Prefix, PublicKey};
+use keelway_node::seats::Seats;
+use keelway_node::survey::{Node, Survey, Trial};
+use serde_json::json;
+
+const MEMBERS: [PublicKey; 3] = [PublicKey([1; 32]), PublicKey([2; 32]), PublicKey([3; 32])];
+
+/// A member that sits on the first `held` committees, and leads none.
+fn member(key: PublicKey, held: u32) -> Node {
+    let seat = |n| {
+        json!({"committee": Prefix::nth(n, 16), "generation": 0, "members": MEMBERS, "outgoing": [],
+               "leads": false, "votes": true, "gated": false, "waits_for": []})
+    };
+    let seats = json!({"node": key, "time": 0, "version": 3, "roster_size": 1, "total": held, "leads": 0,
+                       "traffic": {"writes_per_s": 0, "hottest": []}, "seats": Vec::from_iter((0..held).map(seat))});
+    let (site, url) = Default::default();
+    Node {
+        name: key.to_string(),
+        key,
+        operator: key,
+        site,
+        url,
+        seats: serde_json::from_value(seats).unwrap(),
+    }
+}
+
+#[tokio::test]
+async fn a_member_that_lacks_only_the_last_of_thousands_of_seats_is_missed() {
+    let mut nodes = Vec::new();
+    for (key, held) in MEMBERS.into_iter().zip([4400, 4400, 4300]) {
+        let node = member(key, held);
+        let whole = node.seats.clone().unwrap();
+        let seats = Seats::all(async |from| Ok::<_, ()>(whole.page(from, usize::MAX))).await.ok();
+        nodes.push(Node { seats, ..node });
+    }
+    let survey = Survey::new(nodes, [].iter(), None);
+    assert_eq!((survey.committees.len(), survey.degraded()), (4400, 100));
+    assert_eq!(survey.stalls_without(&MEMBERS[..1]).len(), 100);
+}
+
+#[test]
+fn a_member_that_no_leader_has_seen_to_store_cannot_stand_in_for_another() {
+    let mut survey = Survey::new(MEMBERS.map(|key| member(key, 1)).into(), [].iter(), None);
+    survey
+        .committees
+        .values_mut()
+        .for_each(|one| one.trial = Some(Trial { after_index: 0, certified: true }));
+    assert_eq!(survey.stalls(&[]), []);
+    assert_eq!(survey.stalls_without(&MEMBERS[..1]).len(), 1);
+}
+
+#[test]
+fn a_member_that_cannot_talk_to_its_leader_is_missed() {
+    let mut nodes = MEMBERS.map(|key| member(key, 1));
+    nodes[0].seats.as_mut().unwrap().seats[0].leads = true;
+    nodes[2].seats.as_mut().unwrap().peer_protocol = 3;
+    assert_eq!(Survey::new(nodes.into(), [].iter(), None).degraded(), 1);
+}
