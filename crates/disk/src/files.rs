@@ -7,15 +7,18 @@ use crate::{Lock, Result, at, locked, sync_folder, unless_missing};
 use bytes::Bytes;
 use keelway_store::{Files, SEGMENT_BYTES, Segment};
 use rustix::fs::FallocateFlags;
+use rustix::io::retry_on_intr;
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::FileExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
 /// A segment reserves as much again as it holds, within these bounds.
 const RESERVE_BYTES: (u64, u64) = (256 << 10, 8 << 20);
+/// It reserves no more than this share of the free space.
+const FREE_BYTES_PER_RESERVED: u64 = 16;
 const EXTENSION: &str = ".segment";
 
 pub struct Folder {
@@ -75,12 +78,21 @@ impl Folder {
     }
 }
 
+fn free_bytes(path: &Path) -> io::Result<u64> {
+    let space = retry_on_intr(|| rustix::fs::statvfs(path))?;
+    Ok(space.f_bavail * space.f_frsize)
+}
+
 impl Open {
     fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let (mut reserved, end) = (locked(&self.reserved), offset + bytes.len() as u64);
         if end > *reserved {
-            let len = (end + end.clamp(RESERVE_BYTES.0, RESERVE_BYTES.1)).min(SEGMENT_BYTES.into());
-            rustix::fs::fallocate(&self.file, FallocateFlags::empty(), *reserved, len - *reserved)?;
+            let ahead = end.clamp(RESERVE_BYTES.0, RESERVE_BYTES.1);
+            let ahead = ahead.min(free_bytes(&self.path)? / FREE_BYTES_PER_RESERVED);
+            let len = (end + ahead).min(SEGMENT_BYTES.into());
+            retry_on_intr(|| {
+                rustix::fs::fallocate(&self.file, FallocateFlags::empty(), *reserved, len - *reserved)
+            })?;
             *reserved = len;
         }
         self.file.write_all_at(bytes, offset)?;
@@ -163,8 +175,7 @@ impl Files for Folder {
     }
 
     fn free_bytes(&self) -> Result<u64> {
-        let space = rustix::fs::statvfs(&self.path).map_err(|error| at(&self.path)(error.into()))?;
-        Ok(space.f_bavail * space.f_frsize)
+        free_bytes(&self.path).map_err(at(&self.path))
     }
 
     fn note(&self, name: &str) -> Result<Option<Vec<u8>>> {
