@@ -75,6 +75,8 @@ pub(crate) struct Storage {
     pub pinned: Pos,
     /// Whether a chore is changing the index.
     pub lent: bool,
+    /// Whether the journal must wait for the cleaner, which has work to do on a disk that is all but full.
+    pub awaits_room: bool,
 }
 
 impl Storage {
@@ -102,6 +104,7 @@ impl Storage {
             sync_asked: 0,
             pinned: Pos(0),
             lent: false,
+            awaits_room: false,
         }
     }
 
@@ -154,6 +157,11 @@ impl Storage {
         self.touch();
     }
 
+    /// The epoch at which the index will hold what is applied now.
+    pub fn next_epoch(&self) -> u64 {
+        self.next.epoch
+    }
+
     pub fn is_index_free(&self) -> bool {
         self.updating.is_none()
     }
@@ -195,7 +203,9 @@ impl Storage {
 
     /// Whether the disk has fallen so far behind that no more should be taken on.
     pub fn is_backlogged(&self, tuning: &Tuning) -> bool {
-        self.next_entries > tuning.index_backlog_entries || self.unflushed_bytes > UNFLUSHED_BYTES
+        self.next_entries > tuning.index_backlog_entries
+            || self.unflushed_bytes > UNFLUSHED_BYTES
+            || self.awaits_room
     }
 
     /// How long the flush that is out has taken so far.

@@ -1,8 +1,10 @@
 //! Giving back space.
 //!
 //! The index counts each segment's bytes that are in extents. A segment with none is removed. When
-//! enough can be gained, one walk over the index moves the extents out of all segments that are
-//! less than half used. So writes pay nothing for a map from segments to namespaces.
+//! enough can be gained, a walk over the index moves the extents out of the segments that are least
+//! used. So writes pay nothing for a map from segments to namespaces.
+//!
+//! A segment may be empty only when its walk ends, so a walk takes on no more than the disk has room for.
 //!
 //! Moved bytes are durable before the index points to them, and the index is durable before a
 //! segment is removed. A crash at any point loses only work.
@@ -10,6 +12,7 @@
 //! The journal's flushes wait in the device behind both the bytes that are moved and the blocks that
 //! are freed, so each step does little of either.
 
+use crate::disk::spare_bytes;
 use crate::rows::{self, Budget, Key, Step, go_on_if};
 use crate::walk::{self, OtherRows};
 use crate::{Disk, Pos, Result, Segment, StoreError, View, removal};
@@ -17,8 +20,16 @@ use keelway_format::decode;
 use keelway_marks::{mark, rule};
 use std::collections::{BTreeMap, BTreeSet};
 
-/// A walk starts when it would free a segment's worth, and one byte for this many in use.
+/// A walk starts when it would free a segment's worth, and one byte for this many in use,
 const LIVE_BYTES_PER_FREED: u64 = 16;
+/// or else this share of the free space, if that is no less than the same share of a segment.
+const FREE_BYTES_PER_FREED: u64 = 8;
+/// A segment is worth emptying if this share of it is unused,
+const SPARSE_SHARE: u64 = 2;
+/// or this share, while the disk is short of room.
+const SPARSE_SHARE_WHEN_SHORT: u64 = 8;
+/// After this many steps that carry out removals, one goes to giving back their space.
+const SWEEPS_IN_A_ROW: u32 = 8;
 /// Empty segments that one survey takes on.
 const REMOVALS_PER_SURVEY: usize = 16;
 /// A step frees this share of a segment, 2 MiB, or a block if that is more.
@@ -80,10 +91,26 @@ fn segments(disk: &Disk, view: &dyn View) -> Result<Vec<SegmentUsage>> {
 /// Holds only progress, so a new one may take over at any time.
 #[derive(Clone, Debug, Default)]
 pub struct Cleaner {
-    /// The segments being emptied, and where the walk goes on.
-    walk: Option<(BTreeSet<Segment>, Key)>,
+    /// With less free space than this, it also empties segments that are mostly in use.
+    pub wanted_bytes: u64,
+    /// Whether to look for empty segments before the walk goes on.
+    is_survey_due: bool,
+    sweeps: u32,
     /// Segments that the durable index does not point into, and how long each still is.
     empty: Vec<(Segment, u32)>,
+}
+
+/// It is kept in the index, since on a large disk it can take longer than a node runs.
+struct Walk {
+    /// The segments being emptied, and the most that is left in them.
+    sparse: BTreeSet<Segment>,
+    left_bytes: u64,
+    from: Key,
+}
+
+/// The most that a walk may have left to move.
+fn room_bytes(disk: &Disk) -> Result<u64> {
+    Ok(if rule("store.walks_fit_the_disk") { spare_bytes(&*disk.files)? / 2 } else { u64::MAX })
 }
 
 impl Cleaner {
@@ -105,44 +132,68 @@ impl Cleaner {
             return Ok(true);
         }
         let (mut step, mut budget) = (Step::next(disk)?, Budget::new(disk));
-        removal::sweep(&mut step, &mut budget)?;
-        if step.changes.is_empty() {
-            match self.walk.take() {
-                Some((sparse, from)) => {
-                    self.walk = move_out(&mut step, &sparse, from, &mut budget)?.map(|next| (sparse, next));
-                }
-                None => return self.survey(step, pinned),
-            }
+        let is_sweep_left_out = self.sweeps >= SWEEPS_IN_A_ROW && rule("store.sweeps_take_turns");
+        if !is_sweep_left_out {
+            removal::sweep(&mut step, &mut budget)?;
         }
         if !step.changes.is_empty() {
-            step.commit(false)?;
+            self.sweeps += 1;
+            return step.commit(false).map(|()| true);
         }
-        Ok(true)
+        self.sweeps = 0;
+        let mut walk = Walk::read(&step)?;
+        // Others use the disk too. A survey then picks fewer segments, and those that are nearest to empty.
+        if walk.as_ref().map_or(0, |walk| walk.left_bytes) > room_bytes(disk)? {
+            mark("store.walk_gives_way");
+            Walk::end(&mut step);
+            return step.commit(false).map(|()| true);
+        }
+        let is_survey_due = std::mem::take(&mut self.is_survey_due);
+        let Some(walk) = walk.take_if(|_| !is_survey_due) else {
+            return Ok(self.survey(step, pinned, walk.is_some())? || is_sweep_left_out);
+        };
+        let annex = step.state.annex_end.map(Pos::segment);
+        move_out(&mut step, walk, &mut budget)?;
+        self.is_survey_due = step.state.annex_end.map(Pos::segment) != annex;
+        step.commit(false).map(|()| true)
     }
 
     /// Finds empty segments, or else starts a walk if that is worth it.
-    fn survey(&mut self, mut step: Step, pinned: Pos) -> Result<bool> {
-        let disk = step.disk;
+    fn survey(&mut self, mut step: Step, pinned: Pos, is_walking: bool) -> Result<bool> {
+        let (disk, free_bytes) = (step.disk, step.disk.files.free_bytes()?);
         let mut segments = segments(disk, &*step.view)?;
         let live_bytes: u64 = segments.iter().map(|usage| usage.live_bytes).sum();
         let kept = pinned.min(step.state.replay_from).segment()..Segment::FIRST_ANNEX;
         let annex_end = step.state.annex_end;
+        let share = if free_bytes < self.wanted_bytes { SPARSE_SHARE_WHEN_SHORT } else { SPARSE_SHARE };
         segments.retain_mut(|usage| {
             if let Some(end) = annex_end.filter(|end| end.segment() == usage.segment) {
                 usage.bytes = end.offset().into();
             }
-            !kept.contains(&usage.segment) && 2 * usage.live_bytes <= usage.bytes
+            !kept.contains(&usage.segment) && share * usage.live_bytes <= (share - 1) * usage.bytes
         });
 
         let empty = segments.iter().filter(|usage| usage.live_bytes == 0).take(REMOVALS_PER_SURVEY);
         let empty: Vec<_> = empty.map(|usage| (usage.segment, usage.bytes as u32)).collect();
-        let gain_bytes: u64 = segments.iter().map(|usage| usage.bytes - usage.live_bytes).sum();
+        let mut going: BTreeSet<Segment> = empty.iter().map(|(segment, _)| *segment).collect();
         if empty.is_empty() {
-            if gain_bytes < (live_bytes / LIVE_BYTES_PER_FREED).max(disk.files.segment_bytes().into()) {
+            if is_walking {
+                return Ok(true);
+            }
+            let segment_bytes = u64::from(disk.files.segment_bytes());
+            let mut worth_bytes = (live_bytes / LIVE_BYTES_PER_FREED).max(segment_bytes);
+            if rule("store.full_disks_take_small_gains") {
+                worth_bytes = worth_bytes.min(free_bytes.max(segment_bytes) / FREE_BYTES_PER_FREED);
+            }
+            let gain_bytes: u64 = segments.iter().map(|usage| usage.bytes - usage.live_bytes).sum();
+            let walk = Walk::over(segments, room_bytes(disk)?);
+            if gain_bytes < worth_bytes || walk.sparse.is_empty() {
                 return Ok(false);
             }
             mark("store.cleaner_walks");
-            self.walk = Some((segments.iter().map(|usage| usage.segment).collect(), walk::start()));
+            step.put(Key::walk_segments(), &Vec::from_iter(walk.sparse.iter().map(|segment| segment.0)));
+            step.put(Key::walk_place(), &(walk.left_bytes, walk.from.0));
+            going = walk.sparse;
         }
         // The annex must not grow into a segment that is to go. A power cut can leave some beyond its end.
         let open = annex_end.map_or(Segment::FIRST_ANNEX, Pos::segment);
@@ -151,7 +202,7 @@ impl Cleaner {
                 && (annex_end.is_some_and(|end| end.segment() == *segment)
                     || rule("store.annex_passes_orphans"))
         };
-        if let Some(last) = segments.iter().map(|usage| usage.segment).filter(is_in_the_way).max() {
+        if let Some(last) = going.into_iter().filter(is_in_the_way).max() {
             step.state.annex_end = Some(last.next().at(0));
         }
         step.commit(!empty.is_empty() && rule("store.index_synced_before_removal"))?;
@@ -160,21 +211,44 @@ impl Cleaner {
     }
 }
 
-/// One step of a walk that copies extents from the `sparse` segments to the annex.
-fn move_out(
-    step: &mut Step,
-    sparse: &BTreeSet<Segment>,
-    from: Key,
-    budget: &mut Budget,
-) -> Result<Option<Key>> {
+impl Walk {
+    fn read(step: &Step) -> Result<Option<Self>> {
+        let Some((left_bytes, from)) = step.get(Key::walk_place())? else { return Ok(None) };
+        let sparse: Vec<u64> = step.get(Key::walk_segments())?.unwrap_or_default();
+        Ok(Some(Self { sparse: sparse.into_iter().map(Segment).collect(), left_bytes, from: Key(from) }))
+    }
+
+    fn end(step: &mut Step) {
+        step.delete(Key::walk_segments());
+        step.delete(Key::walk_place());
+    }
+
+    /// Takes on the segments that are least used. Half of the room is left over, unless the first needs it.
+    fn over(mut segments: Vec<SegmentUsage>, room_bytes: u64) -> Self {
+        segments.sort_by_key(|usage| (usage.live_bytes << 16) / usage.bytes.max(1));
+        let mut walk = Self { sparse: BTreeSet::new(), left_bytes: 0, from: walk::start() };
+        for usage in segments {
+            let most_bytes = if walk.sparse.is_empty() { room_bytes } else { room_bytes / 2 };
+            if walk.left_bytes + usage.live_bytes <= most_bytes {
+                walk.sparse.insert(usage.segment);
+                walk.left_bytes += usage.live_bytes;
+            }
+        }
+        walk
+    }
+}
+
+/// One step of a walk that copies extents to the annex.
+fn move_out(step: &mut Step, walk: Walk, budget: &mut Budget) -> Result<()> {
+    let Walk { sparse, left_bytes, from } = walk;
     let disk = step.disk;
     // A row can point to more than one step should copy. The next step then starts with it again.
-    let room_bytes = disk.files.segment_bytes().div_ceil(STEPS_PER_MOVED_SEGMENT) as usize;
+    let step_bytes = disk.files.segment_bytes().div_ceil(STEPS_PER_MOVED_SEGMENT) as usize;
     let (mut moved_bytes, mut unfinished) = (0, None);
     let next = walk::walk(&*step.view.clone(), from, OtherRows::Skip, budget, |key, mut holder| {
         let before = moved_bytes;
         for extent in holder.extents().iter_mut().filter(|extent| sparse.contains(&extent.at.segment())) {
-            if moved_bytes >= room_bytes {
+            if moved_bytes >= step_bytes {
                 unfinished.get_or_insert_with(|| Key(key.into()));
                 break;
             }
@@ -190,5 +264,10 @@ fn move_out(
         // A full step goes no further, since the next starts with the row that it left unfinished.
         Ok(if unfinished.is_some() { disk.files.segment_bytes() as usize } else { moved_bytes - before })
     })?;
-    Ok(unfinished.or(next))
+    let left_bytes = left_bytes.saturating_sub(moved_bytes as u64);
+    match unfinished.or(next) {
+        Some(from) => step.put(Key::walk_place(), &(left_bytes, from.0)),
+        None => Walk::end(step),
+    }
+    Ok(())
 }

@@ -54,6 +54,11 @@ pub(crate) fn piece_bytes(files: &dyn Files) -> usize {
     (files.segment_bytes() as usize / 256).max(1024)
 }
 
+/// The free space that work in the background may use. It leaves a quarter of a segment, 16 MiB, for flushes and checkpoints.
+pub(crate) fn spare_bytes(files: &dyn Files) -> Result<u64> {
+    Ok(files.free_bytes()?.saturating_sub(u64::from(files.segment_bytes() / 4)))
+}
+
 /// Rows to put, or with None to delete.
 pub type Changes = BTreeMap<Vec<u8>, Option<Vec<u8>>>;
 

@@ -72,12 +72,21 @@ pub fn forget_some(
     Ok((gone, next))
 }
 
+/// What a retention lets go.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Expiry {
+    pub floor: Seq,
+    /// The floor rises no further before this time, unless the namespace grows.
+    pub holds_until: Time,
+}
+
 /// A floor below which every entry is older than `retention` allows, or beyond its bytes. It may be
 /// lower than the highest such floor: runs go whole, and a long backlog takes several trims.
-pub fn retention_floor(disk: &Disk, ns: NsId, retention: Retention, now: Time) -> Result<Seq> {
+pub fn retention_floor(disk: &Disk, ns: NsId, retention: Retention, now: Time) -> Result<Expiry> {
     let view = disk.index.view()?;
     let summary = Summary::read(&*view, ns)?;
     let (mut floor, mut bytes, mut left) = (summary.trimmed.size() + 1, summary.bytes, RETENTION_EXTENTS);
+    let mut holds_until = Time(u64::MAX);
     extent::visit_from(&*view, &summary, 1, |extent| {
         (bytes, left) = (bytes - u64::from(extent.len), left - 1);
         let may_go = retention.max_age_ms.is_some_and(|age_ms| extent.time.plus_ms(age_ms) < now)
@@ -85,10 +94,12 @@ pub fn retention_floor(disk: &Disk, ns: NsId, retention: Retention, now: Time) -
             || extent.last() < floor;
         if may_go {
             floor = floor.max(extent.last() + 1);
+        } else if let Some(age_ms) = retention.max_age_ms {
+            holds_until = extent.time.plus_ms(age_ms);
         }
         Ok(go_on_if(may_go && left > 0))
     })?;
-    Ok(floor)
+    Ok(Expiry { floor, holds_until: if left > 0 { holds_until } else { now } })
 }
 
 /// Carries out recorded removals, as far as the budget goes.

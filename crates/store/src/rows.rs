@@ -57,6 +57,16 @@ impl Key {
         Self::table(b'a')
     }
 
+    /// The segments that the cleaner's walk is emptying.
+    pub fn walk_segments() -> Self {
+        Self::table(b'b').bytes(&[0])
+    }
+
+    /// The most that is left in them, and the key at which the walk goes on.
+    pub fn walk_place() -> Self {
+        Self::table(b'b').bytes(&[1])
+    }
+
     /// How many of a segment's bytes are in extents.
     pub fn live(segment: Segment) -> Self {
         Self::table(b'c').number(segment.0)

@@ -15,19 +15,26 @@ use crate::repair;
 use crate::storage::Storage;
 use keelway_format::{Action, Change, Entry, NsId, Prefix, Retention, Seq, Time};
 use keelway_marks::{mark, rule};
-use keelway_store::{self as store, Cleaner, Disk, Pos, Removal, Scrubber, StoreError};
-use std::collections::BTreeMap;
+use keelway_store::{self as store, Cleaner, Disk, Expiry, Pos, Removal, Scrubber, StoreError};
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 /// Heads that are only restated leave nothing live behind, so a journal that grows is worth cleaning.
 const CLEAN_EVERY_BYTES: u64 = 256 << 20;
 /// Once the journal has grown this much in one stretch of cleaning, the cleaner stops pausing, or it might never catch up.
 const CLEAN_BEHIND_BYTES: u64 = 1 << 30;
+/// With less than this share of the reserve free, no batch is taken on while the cleaner has work.
+const LAST_SHARE: u64 = 4;
 const SCRUB_ROUND_GAP: Duration = Duration::from_secs(24 * 3600);
 
 pub(crate) enum Chore {
-    Forget { committee: Prefix, from: NsId, kept: Vec<Prefix> },
-    Retain(Vec<(NsId, Retention, Time)>),
+    Forget {
+        committee: Prefix,
+        from: NsId,
+        kept: Vec<Prefix>,
+    },
+    /// With the epoch that the index has reached.
+    Retain(Vec<(NsId, Retention, Time)>, u64),
     Clean(Cleaner, Pos),
     Scrub(Scrubber),
     Measure,
@@ -35,8 +42,8 @@ pub(crate) enum Chore {
 
 pub(crate) enum Finished {
     Forgot { committee: Prefix, gone: Vec<NsId>, next: Option<NsId> },
-    Floors(Vec<(NsId, Retention, Seq)>),
-    Cleaned(Cleaner, bool),
+    Floors(Vec<(NsId, Retention, Expiry)>, u64),
+    Cleaned { cleaner: Cleaner, more: bool, free_bytes: u64 },
     Scrubbed(Scrubber, bool),
     FreeBytes(u64),
 }
@@ -53,14 +60,15 @@ impl Chore {
                 let (gone, next) = store::forget_some(disk, from..=*committee.ids().end(), &kept)?;
                 Finished::Forgot { committee, gone, next }
             }
-            Self::Retain(namespaces) => {
+            Self::Retain(namespaces, epoch) => {
                 let floor = |(ns, retention, now)| {
                     Ok((ns, retention, store::retention_floor(disk, ns, retention, now)?))
                 };
-                Finished::Floors(namespaces.into_iter().map(floor).collect::<Result<_, StoreError>>()?)
+                Finished::Floors(namespaces.into_iter().map(floor).collect::<Result<_, StoreError>>()?, epoch)
             }
             Self::Clean(mut cleaner, pinned) => {
-                cleaner.step(disk, pinned).map(|more| Finished::Cleaned(cleaner, more))?
+                let more = cleaner.step(disk, pinned)?;
+                Finished::Cleaned { cleaner, more, free_bytes: disk.files.free_bytes()? }
             }
             Self::Scrub(mut scrubber) => {
                 scrubber.step(disk).map(|more| Finished::Scrubbed(scrubber, more))?
@@ -80,9 +88,11 @@ pub(crate) struct Upkeep {
     /// The committee whose namespaces are being forgotten this moment.
     pub forgetting: Option<Prefix>,
     pub retention: Retentions,
+    /// Whether the last chore was retention's, so that it is the cleaner's turn.
+    has_retained: bool,
     cleaner: Cleaner,
-    /// The epoch from which the index has something to clean.
-    clean_after: Option<u64>,
+    /// The epochs that give the cleaner something to do.
+    clean_after: BTreeSet<u64>,
     cleaned_at: Pos,
     /// Where the journal ended when this stretch of cleaning began.
     cleaning_from: Option<Pos>,
@@ -95,7 +105,7 @@ pub(crate) struct Upkeep {
 
 impl Upkeep {
     pub fn new(retention: Retentions, scrub_at: Duration) -> Self {
-        Self { retention, scrub_at, clean_after: Some(0), ..Self::default() }
+        Self { retention, scrub_at, clean_after: [0].into(), ..Self::default() }
     }
 
     /// Forgets the committee's namespaces, once the index says that this node has left it.
@@ -103,8 +113,9 @@ impl Upkeep {
         self.left.insert(committee, (epoch, *committee.ids().start()));
     }
 
-    /// Acts on committed policy entries.
+    /// Acts on a namespace's newly committed entries, of which these are the policy entries.
     pub fn heed(&mut self, ns: NsId, entries: &[Entry], storage: &mut Storage) {
+        self.retention.grew(ns, storage);
         for entry in entries {
             for change in changes(entry) {
                 let floor = match *change {
@@ -151,7 +162,10 @@ impl Upkeep {
     /// Drops the entries below `floor` from this disk.
     pub fn trim(&mut self, ns: NsId, floor: Seq, storage: &mut Storage) {
         mark("core.trimmed");
-        self.clean_after = Some(storage.remove(Removal::Trim { ns, floor }));
+        if !rule("core.trims_put_off_no_cleaning") {
+            self.clean_after.clear();
+        }
+        self.clean_after.insert(storage.remove(Removal::Trim { ns, floor }));
     }
 }
 
@@ -176,6 +190,7 @@ pub(crate) fn dispatch(committees: &mut Committees, host: &mut Host) {
     host.upkeep.resume_at = None;
     let Some(chore) = measure(host)
         .or_else(|| forget(committees, host))
+        .or_else(|| clean(host).filter(|_| host.upkeep.has_retained))
         .or_else(|| retain(committees, host))
         .or_else(|| clean(host))
         .or_else(|| (host.upkeep.scrub_at <= now).then(|| Chore::Scrub(host.upkeep.scrubber.clone())))
@@ -183,6 +198,7 @@ pub(crate) fn dispatch(committees: &mut Committees, host: &mut Host) {
         return;
     };
     host.upkeep.busy = true;
+    host.upkeep.has_retained = matches!(chore, Chore::Retain(..));
     host.storage.lent = chore.writes();
     host.out.job(Work::Chore(chore));
 }
@@ -226,18 +242,18 @@ fn forget(committees: &Committees, host: &mut Host) -> Option<Chore> {
 /// Age is judged by the time that a majority's clocks have reached, even where log time is ahead of that.
 fn retain(committees: &mut Committees, host: &mut Host) -> Option<Chore> {
     let (upkeep, now) = (&mut host.upkeep, host.now);
-    let mut namespaces = Vec::new();
-    for (ns, retention) in upkeep.retention.take_due(now.elapsed, host.tuning.retain_every)? {
+    let (mut times, mut seatless) = (BTreeMap::new(), Vec::new());
+    let namespaces = upkeep.retention.take_due(now.elapsed, host.tuning.retain_every, |ns| {
         let Some(replica) = committees.owner(ns) else {
-            upkeep.retention.park(ns, &mut host.storage);
-            continue;
+            seatless.push(ns);
+            return None;
         };
-        if replica.lead.is_some() {
-            let time = host.clocks.agreed(replica.raft.config(), now).unwrap_or_default();
-            namespaces.push((ns, retention, time));
-        }
-    }
-    Some(Chore::Retain(namespaces))
+        replica.lead.as_ref()?;
+        let agreed = || host.clocks.agreed(replica.raft.config(), now).unwrap_or_default();
+        Some(*times.entry(replica.committee).or_insert_with(agreed))
+    })?;
+    seatless.into_iter().for_each(|ns| upkeep.retention.park(ns, &mut host.storage));
+    Some(Chore::Retain(namespaces, host.storage.indexed))
 }
 
 fn clean(host: &Host) -> Option<Chore> {
@@ -245,9 +261,11 @@ fn clean(host: &Host) -> Option<Chore> {
     // Reads go on when data is turned away, and their batches must not use up the reserve.
     let every_bytes =
         if host.is_nearly_full() { host.tuning.reserve_bytes.div_ceil(8) } else { CLEAN_EVERY_BYTES };
-    let due = upkeep.clean_after.is_some_and(|epoch| epoch <= storage.indexed)
+    let due = upkeep.clean_after.first().is_some_and(|epoch| *epoch <= storage.indexed)
         || storage.pinned.0 >= upkeep.cleaned_at.0 + every_bytes;
-    (due && storage.is_index_free()).then(|| Chore::Clean(upkeep.cleaner.clone(), storage.pinned))
+    let mut cleaner = (due && storage.is_index_free()).then(|| upkeep.cleaner.clone())?;
+    cleaner.wanted_bytes = host.tuning.reserve_bytes.saturating_mul(2);
+    Some(Chore::Clean(cleaner, storage.pinned))
 }
 
 pub(crate) fn finished(finished: Finished, committees: &mut Committees, host: &mut Host) {
@@ -262,22 +280,38 @@ pub(crate) fn finished(finished: Finished, committees: &mut Committees, host: &m
                 upkeep.left.entry(committee).and_modify(|(_, from)| *from = next);
             } else {
                 upkeep.left.remove(&committee);
-                upkeep.clean_after = Some(storage.sync());
+                upkeep.clean_after.insert(storage.sync());
             }
         }
-        Finished::Floors(floors) => {
-            for (ns, retention, floor) in floors {
-                if upkeep.retention.floor(ns).is_some_and(|agreed| agreed < floor)
-                    && let Some(lead) = committees.owner(ns).and_then(|replica| replica.lead.as_mut())
-                {
+        Finished::Floors(floors, epoch) => {
+            // Looking writes nothing, so the round goes on at once unless it adds to the log.
+            let pause = upkeep
+                .resume_at
+                .take_if(|_| upkeep.retention.is_in_a_round() && rule("core.rounds_do_not_pause"));
+            for (ns, retention, Expiry { floor, holds_until }) in floors {
+                if upkeep.retention.floor(ns).is_none_or(|agreed| floor <= agreed) {
+                    upkeep.retention.rest(ns, holds_until, epoch);
+                } else if let Some(lead) = committees.owner(ns).and_then(|replica| replica.lead.as_mut()) {
                     lead.trim(ns, floor, retention);
+                    upkeep.resume_at = upkeep.resume_at.or(pause);
                 }
             }
         }
-        Finished::Cleaned(cleaner, more) => {
+        Finished::Cleaned { cleaner, more, free_bytes } => {
             (upkeep.cleaner, upkeep.cleaned_at) = (cleaner, storage.pinned);
-            upkeep.clean_after =
-                upkeep.clean_after.filter(|epoch| *epoch > storage.indexed).or(more.then_some(0));
+            upkeep.free_bytes = Some(free_bytes);
+            upkeep.clean_after.retain(|epoch| *epoch > storage.indexed);
+            if more {
+                upkeep.clean_after.insert(0);
+                // So a checkpoint follows, and a restart does not undo the work.
+                storage.touch();
+            }
+            let is_last =
+                free_bytes < tuning.reserve_bytes / LAST_SHARE && rule("core.batches_wait_for_room");
+            if std::mem::replace(&mut storage.awaits_room, more && is_last) {
+                mark("core.journal_waits_for_cleaner");
+                committees.disk_done();
+            }
             upkeep.cleaning_from = more.then(|| upkeep.cleaning_from.unwrap_or(storage.end()));
             let is_behind = |from: Pos| is_nearly_full || storage.end().0 - from.0 > CLEAN_BEHIND_BYTES;
             if upkeep.cleaning_from.is_some_and(is_behind) {
@@ -292,6 +326,9 @@ pub(crate) fn finished(finished: Finished, committees: &mut Committees, host: &m
         Finished::FreeBytes(bytes) => {
             (upkeep.free_bytes, upkeep.measured, upkeep.resume_at) =
                 (Some(bytes), (storage.end(), now.elapsed), None);
+            if !is_nearly_full && bytes < tuning.reserve_bytes {
+                upkeep.clean_after.insert(0);
+            }
         }
     }
     if is_nearly_full != host.is_nearly_full() {

@@ -8,26 +8,44 @@
 
 use crate::record::Row;
 use crate::storage::Storage;
-use keelway_format::{DecodeError, NsId, Prefix, Retention, Seq, decode};
+use keelway_format::{DecodeError, NsId, Prefix, Retention, Seq, Time, decode};
 use keelway_marks::{mark, rule};
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+/// A step of a round looks at this many namespaces on the disk,
 const RETAINED_PER_CHORE: usize = 256;
+/// and passes over this many in memory.
+const PASSED_PER_CHORE: usize = 4096;
+
+#[derive(Clone, Copy)]
+struct Enforced {
+    retention: Retention,
+    /// Until this time it lets nothing more go, unless the namespace grows.
+    rests_until: Time,
+    /// The epoch at which the index holds all of the namespace.
+    whole_at: u64,
+}
+
+impl Enforced {
+    fn new(retention: Retention, whole_at: u64) -> Self {
+        Self { retention, rests_until: Time(0), whole_at }
+    }
+}
 
 #[derive(Default)]
 pub(crate) struct Retentions {
     /// The namespaces with a retention.
-    enforced: BTreeMap<NsId, Retention>,
+    enforced: BTreeMap<NsId, Enforced>,
     /// Those that no replica here orders.
-    parked: BTreeMap<NsId, Retention>,
+    parked: BTreeMap<NsId, Enforced>,
     /// See [`Row::Floor`]. A floor outlasts its retention.
     floors: BTreeMap<NsId, Seq>,
     /// See [`Row::Unexplained`].
     unexplained: BTreeMap<NsId, Seq>,
-    /// Where the round goes on, and when.
-    from: NsId,
+    /// Where the round goes on, if one is under way, and when that or the next was due.
+    from: Option<NsId>,
     due: Duration,
 }
 
@@ -35,7 +53,7 @@ impl Retentions {
     /// Takes in one of its rows.
     pub fn restore(&mut self, row: Row, value: &[u8]) -> Result<(), DecodeError> {
         match row {
-            Row::Retained(ns) => _ = self.enforced.insert(ns, decode(value)?),
+            Row::Retained(ns) => _ = self.enforced.insert(ns, Enforced::new(decode(value)?, 0)),
             Row::Floor(ns) => _ = self.floors.insert(ns, decode(value)?),
             Row::Unexplained(ns) => _ = self.unexplained.insert(ns, decode(value)?),
             _ => {}
@@ -45,7 +63,7 @@ impl Retentions {
 
     /// The retention by the applied entries.
     pub fn of(&self, ns: NsId) -> Option<Retention> {
-        self.enforced.get(&ns).or(self.parked.get(&ns)).copied()
+        self.enforced.get(&ns).or(self.parked.get(&ns)).map(|one| one.retention)
     }
 
     /// The applied floor, if the namespace has ever had a retention.
@@ -68,7 +86,7 @@ impl Retentions {
     pub fn set(&mut self, ns: NsId, retention: Retention, storage: &mut Storage) {
         let had_one = self.enforced.remove(&ns).is_some() | self.parked.remove(&ns).is_some();
         if retention != Retention::default() {
-            self.enforced.insert(ns, retention);
+            self.enforced.insert(ns, Enforced::new(retention, storage.next_epoch()));
             storage.put(Row::Retained(ns), &retention);
             // The times and lengths that it went by are gone with the entries.
             self.explain(ns, Seq::MAX, storage);
@@ -100,17 +118,46 @@ impl Retentions {
         self.explain(ns, Seq::MAX, storage);
     }
 
-    /// The next few namespaces of a round, if one is due.
-    pub fn take_due(&mut self, now: Duration, every: Duration) -> Option<Vec<(NsId, Retention)>> {
+    /// The namespace has new entries.
+    pub fn grew(&mut self, ns: NsId, storage: &Storage) {
+        if let Some(one) = self.enforced.get_mut(&ns).or(self.parked.get_mut(&ns)) {
+            *one = Enforced::new(one.retention, storage.next_epoch());
+        }
+    }
+
+    /// By the index at `epoch`, nothing more is to go until `time`.
+    pub fn rest(&mut self, ns: NsId, time: Time, epoch: u64) {
+        let one = self.enforced.get_mut(&ns).filter(|_| rule("core.retentions_rest"));
+        one.into_iter().filter(|one| one.whole_at <= epoch).for_each(|one| one.rests_until = time);
+    }
+
+    /// The next few namespaces of a round that may have something to drop, if a round is due.
+    /// `time_of` gives a namespace's time, if this node leads it.
+    pub fn take_due(
+        &mut self,
+        now: Duration,
+        every: Duration,
+        mut time_of: impl FnMut(NsId) -> Option<Time>,
+    ) -> Option<Vec<(NsId, Retention, Time)>> {
         self.deadline().filter(|due| *due <= now)?;
-        let mut rest = self.enforced.range(self.from..).map(|(ns, retention)| (*ns, *retention));
-        let some = rest.by_ref().take(RETAINED_PER_CHORE).collect();
-        let next = rest.next().map(|(ns, _)| ns);
-        self.from = next.unwrap_or_default();
-        if next.is_none() {
-            self.due = now + every;
+        if self.from.is_none() {
+            self.due = now;
+        }
+        let mut rest = self.enforced.range(self.from.unwrap_or_default()..);
+        let due = |(ns, one): (&NsId, &Enforced)| {
+            Some((*ns, one.retention, time_of(*ns).filter(|time| one.rests_until <= *time)?))
+        };
+        let some = rest.by_ref().take(PASSED_PER_CHORE).filter_map(due).take(RETAINED_PER_CHORE).collect();
+        self.from = rest.next().map(|(ns, _)| *ns);
+        if self.from.is_none() {
+            // However long a round takes, the other chores get a part of the time.
+            self.due = (self.due + every).max(now + every / 5);
         }
         Some(some)
+    }
+
+    pub fn is_in_a_round(&self) -> bool {
+        self.from.is_some()
     }
 
     pub fn deadline(&self) -> Option<Duration> {

@@ -2,8 +2,8 @@
 
 use crate::stage::*;
 use keelway_core::Lane;
-use keelway_format::{Change, Retention, Seq};
-use keelway_sim::{Failure, ms};
+use keelway_format::{Action, Change, FirstPolicy, Retention, Seq};
+use keelway_sim::{App, Failure, ms};
 
 const FELL: &str = "the floor fell";
 
@@ -78,6 +78,54 @@ fn nothing_goes_after_a_retention_is_lifted() {
         stage.run_for(ms(60_000))?;
         for node in [A, B, C] {
             expect(floor_under(&mut stage, node)? == 1, "every entry is kept")?;
+        }
+        stage.end()
+    });
+}
+
+fn keep_for(max_age_ms: u64) -> Change {
+    Change::SetRetention(Retention { max_age_ms: Some(max_age_ms), max_bytes: None })
+}
+
+#[test]
+fn a_retention_is_on_time_beside_many_that_have_nothing_to_drop() {
+    needs("core.rounds_do_not_pause", "it is dropped on time", || {
+        let mut plan = plan();
+        plan.tuning.chore_gap = ms(2_000);
+        let mut stage = Stage::with(plan)?;
+        let (user, owner) = (stage.via(A), stage.app.owner.clone());
+        let mut apps = vec![stage.app.clone()];
+        for number in 0..1_300 {
+            let mut first = FirstPolicy { name: format!("quiet {number}"), ..stage.app.first.clone() };
+            first.changes.push(keep_for(86_400_000));
+            let app = App::new(owner.clone(), first);
+            stage.save(user, app.ns, &owner, app.creation())?;
+            apps.push(app);
+        }
+        // The last in a round, which begins afresh at a restart.
+        let app = apps.iter().max_by_key(|app| app.ns).expect("there are some").clone();
+        stage.save(user, app.ns, &app.owner, Action::change(keep_for(1_000)))?;
+        let last = stage.save(user, app.ns, &app.owner, Action::data("brief"))?;
+        stage.restart_with_clocks(0)?;
+        stage.run_for(ms(9_000))?;
+        let user = stage.via(A);
+        expect(stage.floor(user, &app)? == last + 1, "it is dropped on time")?;
+        stage.judge(&apps).map(drop)
+    });
+}
+
+#[test]
+fn a_retention_with_nothing_to_drop_wakes_when_an_entry_comes_of_age_or_is_added() {
+    holds(|| {
+        let mut stage = Stage::new()?;
+        stage.change(keep_for(30_000))?;
+        for _ in 0..2 {
+            let (floor, last) = (floor_under(&mut stage, A)?, stage.bid(A, "a bid")?);
+            stage.run_for(ms(28_000))?;
+            expect(floor_under(&mut stage, A)? == floor, "nothing goes early")?;
+            stage.run_for(ms(8_000))?;
+            expect(floor_under(&mut stage, A)? == last + 1, "it is dropped on time")?;
+            stage.run_for(ms(20_000))?;
         }
         stage.end()
     });

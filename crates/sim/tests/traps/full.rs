@@ -195,3 +195,19 @@ fn a_member_whose_checks_hang_is_not_sent_the_same_entries_without_pause() {
         stage.end()
     });
 }
+
+#[test]
+fn steady_trims_do_not_keep_the_cleaner_from_its_work() {
+    needs("core.trims_put_off_no_cleaning", "the space is back", || {
+        let mut stage = Stage::new()?;
+        let (last, _) = fill(&mut stage, 100)?;
+        let used_bytes = stage.hosts[B].memory.used_bytes();
+        let (user, app) = (stage.via(A), stage.app.clone());
+        for _ in 0..1_500 {
+            stage.save(user, app.ns, &app.owner, Action::change(Change::Trim { floor: last }))?;
+            stage.run_for(ms(4))?;
+        }
+        expect(stage.hosts[B].memory.used_bytes() < used_bytes, "the space is back")?;
+        stage.end()
+    });
+}

@@ -5,7 +5,7 @@ use super::merge::Merge;
 use super::table::{Folder, Table};
 use super::tiers::{self, Size};
 use super::writer::{Numbers, Writer};
-use crate::disk::piece_bytes;
+use crate::disk::{piece_bytes, spare_bytes};
 use crate::{Changes, Result, Segment};
 use keelway_marks::mark;
 use std::ops::Range;
@@ -129,7 +129,11 @@ impl Keeper {
     pub fn begin_checkpoint(&mut self) -> Result<()> {
         if !self.fresh().is_empty() {
             self.finish_checkpoint()?;
-            let inputs = tiers::widen(&self.sizes(0..self.tables.len()), self.fresh());
+            let mut inputs = tiers::widen(&self.sizes(0..self.tables.len()), self.fresh());
+            // A checkpoint cannot give way, so on a full disk it writes only what it must.
+            if inputs != self.fresh() && self.bytes(inputs.clone()) >= spare_bytes(&*self.folder.files)? / 2 {
+                inputs = self.fresh();
+            }
             self.merges.push(self.merge_of(inputs, Some(self.piece_bytes))?);
         }
         Ok(())
@@ -152,7 +156,7 @@ impl Keeper {
             if self.merges.is_empty() && tiers::is_littered(&sizes[stored.clone()]) {
                 due.insert(0, stored.clone());
             }
-            let free_bytes = if due.is_empty() { 0 } else { self.folder.files.free_bytes()? };
+            let free_bytes = if due.is_empty() { 0 } else { spare_bytes(&*self.folder.files)? };
             let Some(inputs) = due.into_iter().find(|inputs| self.bytes(inputs.clone()) < free_bytes / 2)
             else {
                 return Ok(());
@@ -186,7 +190,8 @@ impl Keeper {
     fn step_merge(&mut self) -> Result<()> {
         let urgency = |at: &usize| (!self.merges[*at].is_checkpoint(), self.merges[*at].left_bytes);
         let Some(at) = (0..self.merges.len()).min_by_key(urgency) else { return Ok(()) };
-        if !self.merges[at].is_checkpoint() && self.folder.files.free_bytes()? <= self.merges[at].left_bytes {
+        if !self.merges[at].is_checkpoint() && spare_bytes(&*self.folder.files)? <= self.merges[at].left_bytes
+        {
             mark("store.merge_gives_way");
             self.garbage.extend(self.merges.remove(at).writer.segments());
             return Ok(());

@@ -1,5 +1,6 @@
 //! The store on a disk in memory.
 
+mod cleaning;
 mod crashes;
 mod namespaces;
 mod restarts;

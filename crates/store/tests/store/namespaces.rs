@@ -201,7 +201,7 @@ fn retention_keeps_what_is_young_or_fits() {
     let last_two_runs: u64 = twin.entries[88..].iter().map(|entry| entry.write.encoded_len() as u64).sum();
     store.trim(&mut twin, 15);
     let floor = |max_age_ms, max_bytes| {
-        retention_floor(&store.disk, twin.ns, Retention { max_age_ms, max_bytes }, Time(100)).unwrap()
+        retention_floor(&store.disk, twin.ns, Retention { max_age_ms, max_bytes }, Time(100)).unwrap().floor
     };
     assert_eq!(floor(None, None), 15);
     assert_eq!(floor(Some(55), None), 45);
