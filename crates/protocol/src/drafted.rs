@@ -1,8 +1,8 @@
 //! A draft on its way to being signed: which ID and deadline it gets, and whether it may get others.
 
-use crate::api::Draft;
+use crate::api::{Draft, Now};
 use crate::link::Link;
-use keelway_format::{Action, Body, Refusal, Time, WriteId};
+use keelway_format::{Action, Body, Refusal, Seq, Time, WriteId};
 use std::time::Duration;
 
 /// How often a draft is signed again for a wrong clock.
@@ -10,15 +10,17 @@ const RESIGNINGS: u8 = 3;
 
 pub(crate) struct Drafted {
     pub draft: Draft,
-    called_at: Duration,
-    /// The ID that it was last given, and until when the client expects that to be good.
+    called_at: Now,
+    /// Whether it must not land, and goes out only to learn whether its ID was saved before.
+    pub only_asks: bool,
+    /// The ID that it was last given, and up to what age the client expects that to be good.
     given: Option<(WriteId, Duration)>,
     resignings: u8,
 }
 
 impl Drafted {
-    pub fn new(draft: Draft, called_at: Duration) -> Self {
-        Self { draft, called_at, given: None, resignings: 0 }
+    pub fn new(draft: Draft, called_at: Now) -> Self {
+        Self { draft, called_at, only_asks: false, given: None, resignings: 0 }
     }
 
     pub fn id(&self) -> Option<WriteId> {
@@ -30,11 +32,13 @@ impl Drafted {
     pub fn body(&mut self, link: &mut Link, after: Option<WriteId>) -> Result<Body, Refusal> {
         let Draft { ns, ref action, ref id, expect_seq, lifetime, .. } = self.draft;
         let now = link.clock.for_deadline(link.now, ns);
-        if matches!(action, Action::Change(change) if change.closes_long_before(now)) {
+        self.only_asks = matches!(action, Action::Change(change) if change.closes_long_before(now));
+        if self.only_asks && id.is_none() {
             return Err(Refusal::ClosingTimePast);
         }
+        let expect_seq = if self.only_asks { Some(Seq::MAX) } else { expect_seq };
         let ms = |span: Duration| u64::try_from(span.as_millis()).unwrap_or(u64::MAX);
-        let called = Time(now.0.saturating_sub(ms(link.now.elapsed.saturating_sub(self.called_at))));
+        let called = Time(now.0.saturating_sub(ms(self.age(link.now))));
         let deadline = called.plus_ms(ms(lifetime));
         let id = match id {
             Some(text) => WriteId::from_text(text, deadline),
@@ -42,14 +46,20 @@ impl Drafted {
         };
         // A printed automatic ID brings its own deadline, which signing again cannot move.
         let good_for = if id.deadline() == deadline { lifetime } else { Duration::ZERO };
-        self.given = Some((id, self.called_at.saturating_add(good_for)));
+        self.given = Some((id, good_for));
         Ok(Body { ns, id, after, expect_seq, action: action.clone() })
     }
 
     /// Takes note that the committee has certified the deadline as past, and returns whether that came
     /// before the lifetime was over, so that a wrong clock is to blame.
-    pub fn may_sign_again(&mut self, now: Duration) -> bool {
+    pub fn may_sign_again(&mut self, now: Now) -> bool {
         self.resignings += 1;
-        self.resignings <= RESIGNINGS && self.given.is_some_and(|(_, good_until)| now < good_until)
+        self.resignings <= RESIGNINGS && self.given.is_some_and(|(_, good_for)| self.age(now) < good_for)
+    }
+
+    /// By whichever clock has run further, since the monotonic one may stop while the machine sleeps.
+    fn age(&self, now: Now) -> Duration {
+        let by_wall = Duration::from_millis(now.wall.0.saturating_sub(self.called_at.wall.0));
+        now.elapsed.saturating_sub(self.called_at.elapsed).max(by_wall)
     }
 }

@@ -4,12 +4,14 @@
 //! does. Sending in order only saves time: once one write is turned away, so are all those behind
 //! it, and the writer lets those answers drain before it goes back and sends them again.
 
+use crate::api::{Event, Id};
 use crate::calls::NEVER;
 use crate::link::Link;
-use crate::outcome::Outcome;
+use crate::outcome::{Outcome, Written};
 use keelway_format::wire::Tag;
 use keelway_format::{Action, NotYet, NsId, Refusal, SecretKey};
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::collections::{BTreeMap, BTreeSet};
+use std::{sync::Arc, time::Duration};
 
 /// How much longer than its back-off a writer waits for the answers still under way.
 const DRAIN: Duration = Duration::from_millis(250);
@@ -20,6 +22,8 @@ pub(crate) struct Writer {
     /// Tags ascend in the order of appending.
     pub open: BTreeSet<Tag>,
     pub unsent: BTreeSet<Tag>,
+    /// Saved writes that are reported only after the open ones before them, which may yet end `Unknown`.
+    pub saved: BTreeMap<Tag, (Id, Written)>,
     /// What becomes of every write from now on, since one has failed.
     pub broken: Option<Outcome>,
     pub closed: bool,
@@ -30,8 +34,20 @@ pub(crate) struct Writer {
 
 impl Writer {
     pub fn new(ns: NsId, key: Arc<SecretKey>) -> Self {
-        let (open, unsent) = Default::default();
-        Self { ns, key, open, unsent, broken: None, closed: false, tries: 0, paused_until: None }
+        let (open, unsent, saved) = Default::default();
+        Self { ns, key, open, unsent, saved, broken: None, closed: false, tries: 0, paused_until: None }
+    }
+
+    pub fn report_saved(&mut self, link: &mut Link, tag: Tag, id: Id, written: Written) {
+        self.open.remove(&tag);
+        self.unsent.remove(&tag);
+        self.tries = 0;
+        self.saved.insert(tag, (id, written));
+        let first_open = self.open.first().copied().unwrap_or(Tag::MAX);
+        while let Some(next) = self.saved.first_entry().filter(|next| *next.key() < first_open) {
+            let (id, written) = next.remove();
+            link.emit(Event::Written(id, written));
+        }
     }
 
     pub fn turned_away(&mut self, link: &mut Link, tag: Tag, hint_ms: u32) {

@@ -64,7 +64,7 @@ impl Writes {
 
     pub fn draft(&mut self, link: &mut Link, id: Id, draft: Draft, writer: Option<Id>, timeout: Duration) {
         let bytes = borsh::object_length(&draft.action).unwrap_or_default() + OVERHEAD_BYTES;
-        let draft = Some(Box::new(Drafted::new(draft, link.now.elapsed)));
+        let draft = Some(Box::new(Drafted::new(draft, link.now)));
         let give_up = link.after(timeout);
         self.bytes += bytes;
         let tag = self.enlist(link, Open { id, writer, bytes, draft, signed: None }, give_up);
@@ -166,6 +166,11 @@ impl Writes {
                 _ => return Err(Fault::lie("it called a valid write invalid")),
             },
             Decline::NotYet(NotYet::PredecessorMissing) => self.wait_turn(link, tag, Doubt::NoAnswer, 0),
+            // A later write of its writer is saved, and could only land after it.
+            Decline::NotYet(_) if self.is_proved_saved(tag) => self.retry(link, tag, Doubt::NoAnswer, 0),
+            Decline::NotYet(NotYet::SeqAhead { .. }) if self.only_asks(tag) => {
+                self.finish(link, tag, Outcome::Refused(Refusal::ClosingTimePast), None);
+            }
             Decline::NotYet(why) => {
                 if let NotYet::DeadlineTooFar { now } = why {
                     slow_clock(link, write.body.ns, now);
@@ -228,6 +233,15 @@ impl Writes {
         pauses.min().unwrap_or(NEVER).min(self.calls.deadline())
     }
 
+    fn only_asks(&self, tag: Tag) -> bool {
+        self.calls.get(tag).and_then(|call| call.what.draft.as_ref()).is_some_and(|drafted| drafted.only_asks)
+    }
+
+    fn is_proved_saved(&self, tag: Tag) -> bool {
+        let writer = self.calls.get(tag).and_then(|call| self.writers.get(&call.what.writer?));
+        writer.is_some_and(|writer| writer.saved.range(tag..).next().is_some())
+    }
+
     /// Gives a draft a tag, at the end of its writer's order.
     fn enlist(&mut self, link: &mut Link, open: Open, give_up: Duration) -> Tag {
         let tag = link.tag();
@@ -267,7 +281,7 @@ impl Writes {
     /// Starts afresh with a draft that expired before its time, and with all that waited for it.
     fn sign_again(&mut self, link: &mut Link, tag: Tag) -> bool {
         let Some(open) = self.calls.get_mut(tag).map(|call| &mut call.what) else { return false };
-        if !open.draft.as_mut().is_some_and(|drafted| drafted.may_sign_again(link.now.elapsed)) {
+        if !open.draft.as_mut().is_some_and(|drafted| drafted.may_sign_again(link.now)) {
             return false;
         }
         mark("protocol.signed-again");
@@ -315,18 +329,24 @@ impl Writes {
     }
 
     fn finish(&mut self, link: &mut Link, tag: Tag, outcome: Outcome, receipt: Option<HeldReceipt>) {
-        let Some(id) = self.report(link, tag, outcome, receipt) else { return };
-        let Some(writer) = self.writers.get_mut(&id) else { return };
-        self.stirred.insert(id);
+        let Some((id, written, writer)) = self.close(link, tag, outcome, receipt) else { return };
+        let Some((writer_id, writer)) = writer.and_then(|id| Some((id, self.writers.get_mut(&id)?))) else {
+            return link.emit(Event::Written(id, written));
+        };
+        self.stirred.insert(writer_id);
         if let Outcome::Saved(_) = outcome {
-            writer.open.remove(&tag);
-            writer.unsent.remove(&tag);
-            writer.tries = 0;
-            return;
+            return writer.report_saved(link, tag, id, written);
+        }
+        link.emit(Event::Written(id, written));
+        for (id, written) in writer.saved.split_off(&tag).into_values() {
+            // Only a doubt can come before a saved write. The caller goes back to the first doubt.
+            let outcome = if let Outcome::Unknown(_) = outcome { outcome } else { written.outcome };
+            let receipt = written.receipt.filter(|_| outcome == written.outcome);
+            link.emit(Event::Written(id, Written { outcome, write: written.write, receipt }));
         }
         mark("protocol.writer-broken");
         writer.broken = Some(unsent_successors_outcome(outcome));
-        for tag in self.cut(Some(id), tag) {
+        for tag in self.cut(Some(writer_id), tag) {
             let Some(call) = self.calls.get_mut(tag) else { continue };
             let was_sent = call.was_sent();
             let outcome = match &call.what.signed {
@@ -337,26 +357,27 @@ impl Writes {
                     unsent_successors_outcome(outcome)
                 }
             };
-            self.report(link, tag, outcome, None);
+            if let Some((id, written, _)) = self.close(link, tag, outcome, None) {
+                link.emit(Event::Written(id, written));
+            }
         }
     }
 
-    /// Closes one write, and returns its writer.
-    fn report(
+    /// Closes one write, and returns what to tell its caller, and its writer.
+    fn close(
         &mut self,
         link: &mut Link,
         tag: Tag,
         outcome: Outcome,
         receipt: Option<HeldReceipt>,
-    ) -> Option<Id> {
+    ) -> Option<(Id, Written, Option<Id>)> {
         let call = self.calls.remove(tag)?;
         if call.stage() == Stage::Sent && receipt.is_none() {
             link.send(Request::Cancel { tag });
         }
         let Open { id, writer, bytes, signed, .. } = call.what;
         self.bytes -= bytes;
-        link.emit(Event::Written(id, Written { outcome, write: signed.map(|(write, _)| write), receipt }));
-        writer
+        Some((id, Written { outcome, write: signed.map(|(write, _)| write), receipt }, writer))
     }
 }
 

@@ -5,6 +5,7 @@ mod connection;
 mod floors;
 mod interruptions;
 mod links;
+mod outcomes;
 mod reading;
 mod time;
 mod world;
