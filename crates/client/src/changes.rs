@@ -1,8 +1,11 @@
 //! Changes of policy that take several entries, under one name.
+//!
+//! The name belongs to the last entry, which is sent only once the others are saved. So whoever finds the
+//! name in the log, by a retry, a receipt or `keelway fate`, knows that the whole change is there.
 
-use crate::client::Client;
-use keelway_format::{Action, Change, Hash, NsId, PublicKey, SecretKey, Seq, limits};
-use keelway_protocol::{Draft, Written};
+use crate::client::{Client, Pending};
+use keelway_format::{Action, Change, Hash, NsId, PublicKey, SecretKey, Seq, Time, Write, WriteId, limits};
+use keelway_protocol::{Draft, Outcome, Written};
 use std::sync::Arc;
 
 /// One or more changes, to be saved in order.
@@ -30,8 +33,8 @@ impl Changes {
         Self::new(parts.map(|part| change(part.to_vec())).collect())
     }
 
-    /// The first change is written under this ID, the second under `ID/2`, and so on. Sending them all
-    /// again under the same ID saves only those that are missing.
+    /// The last change is written under this ID. The others are named after its printed form, as
+    /// `named-HEX/1` and so on. Sending them all again under the same ID saves only those that are missing.
     #[must_use]
     pub fn named(self, id: Option<String>) -> Self {
         Self { id: id.or(self.id), ..self }
@@ -59,20 +62,82 @@ impl Changes {
     }
 }
 
+/// Changes that are under way. Each write is started by the outcome of the one before it.
+struct Sending {
+    client: Client,
+    ns: NsId,
+    key: Arc<SecretKey>,
+    changes: Changes,
+    /// The last change under the ID of them all, in a form that cannot land.
+    question: Option<Write>,
+    done: Box<dyn FnOnce(Written) + Send>,
+}
+
+impl Sending {
+    fn last(&self) -> usize {
+        self.changes.list.len() - 1
+    }
+
+    fn draft(&self, part: usize) -> Draft {
+        let Changes { list, id, expect_seq } = &self.changes;
+        let derived = |id: &String| format!("{}/{}", WriteId::from_text(id, Time(0)), part + 1);
+        Draft {
+            id: if part == self.last() { id.clone() } else { id.as_ref().map(derived) },
+            expect_seq: expect_seq.map(|seq| seq.saturating_add(part as u64)),
+            ..Draft::shared(self.ns, self.key.clone(), Action::change(list[part].clone()))
+        }
+    }
+
+    /// Finds out first whether the ID is taken, so that a repeat or a conflict adds nothing to the log.
+    fn ask(mut self) {
+        let question = self.draft(self.last()).expect_seq(Seq::MAX);
+        self.client.clone().send_with(question, move |written| match written.outcome {
+            Outcome::NotYet(_) => {
+                self.question = written.write;
+                self.send(0);
+            }
+            _ => (self.done)(written),
+        });
+    }
+
+    fn send(self, part: usize) {
+        self.client.clone().send_with(self.draft(part), move |written| {
+            if part == self.last() && written.write.is_some() {
+                (self.done)(written);
+            } else if written.saved().is_ok() {
+                self.send(part + 1);
+            } else {
+                // An earlier entry's bytes and ID would pass for those of the whole.
+                (self.done)(Written { outcome: written.outcome, write: self.question, receipt: None });
+            }
+        });
+    }
+}
+
 impl Client {
     /// Sends each change once the one before it is saved. The outcome is that of the first that is not
-    /// saved, or else of the last. Dropping the future leaves the later changes unsent.
-    pub async fn change_all(&self, ns: NsId, key: &Arc<SecretKey>, changes: &Changes) -> Written {
-        let mut done = 0;
-        loop {
-            let id = changes.id().map(|id| if done == 0 { id.into() } else { format!("{id}/{}", done + 1) });
-            let expect_seq = changes.expect_seq.map(|seq| seq.saturating_add(done as u64));
-            let draft = Draft::shared(ns, key.clone(), Action::change(changes.list[done].clone()));
-            let written = self.send(Draft { id, expect_seq, ..draft }).await;
-            done += 1;
-            if done == changes.list.len() || written.saved().is_err() {
-                return written;
-            }
-        }
+    /// saved, or else of the last. Its ID stands for them all: send them again under it to finish them.
+    /// Submitting its `write` gives `Saved` only if all are saved, and sends no earlier change.
+    pub fn change_all(&self, ns: NsId, key: &Arc<SecretKey>, changes: &Changes) -> Pending {
+        let (pending, done) = Pending::new();
+        self.change_all_with(ns, key.clone(), changes.clone(), done);
+        pending
+    }
+
+    /// As [`Client::change_all`]. `done` runs once, on the connection's task, and must not block.
+    pub fn change_all_with(
+        &self,
+        ns: NsId,
+        key: Arc<SecretKey>,
+        changes: Changes,
+        done: impl FnOnce(Written) + Send + 'static,
+    ) {
+        let (client, number) = (self.clone(), self.open_changes().open());
+        let done = Box::new(move |written| {
+            done(written);
+            client.open_changes().settle(number);
+        });
+        let sending = Sending { client: self.clone(), ns, key, changes, question: None, done };
+        if sending.last() == 0 { sending.send(0) } else { sending.ask() }
     }
 }

@@ -5,6 +5,7 @@ use crate::dial::NodeUrl;
 use crate::driver::{Callback, Driver, Listener, Message, Status};
 use crate::options::{ConnectError, Options};
 use crate::reader::Reader;
+use crate::tally::Tally;
 use crate::writer::{Writer, Writers};
 use bytes::Bytes;
 use futures::FutureExt;
@@ -19,8 +20,8 @@ use keelway_protocol::{
     Written,
 };
 use std::pin::Pin;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll};
 use std::time::Duration;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -44,6 +45,8 @@ struct Shared {
     tuning: Tuning,
     last_id: AtomicU64,
     writers: Writers,
+    /// Changes of policy, whose later entries the connection's task does not know of yet.
+    changes: Mutex<Tally>,
 }
 
 /// A write that is under way.
@@ -92,8 +95,11 @@ impl Client {
         options.urls.iter().try_for_each(|url| NodeUrl::parse(url).map(drop))?;
         let (trust, tuning, timeout) = (options.trust.clone(), options.tuning, options.timeout);
         let (messages, status) = Driver::spawn(options);
-        let (last_id, writers) = Default::default();
-        Ok(Self { shared: Arc::new(Shared { messages, status, trust, tuning, last_id, writers }), timeout })
+        let (last_id, writers, changes) = Default::default();
+        Ok(Self {
+            shared: Arc::new(Shared { messages, status, trust, tuning, last_id, writers, changes }),
+            timeout,
+        })
     }
 
     /// Waits, within the time-out, until a node is connected.
@@ -115,7 +121,9 @@ impl Client {
         // The connection's task does not know of the writes that wait in a writer.
         let writers = self.shared.writers.flush();
         drop(self.shared.messages.send(Message::Flush(waiter)));
-        futures::future::join(writers, flushed).map(drop)
+        let (waiter, changes) = oneshot::channel();
+        self.open_changes().flush(waiter);
+        futures::future::join3(writers, changes, flushed).map(drop)
     }
 
     /// Ends the connection now, for all clones. Open writes are `Unknown`, with the bytes that may have been
@@ -185,6 +193,10 @@ impl Client {
 
     pub(crate) fn writers(&self) -> &Writers {
         &self.shared.writers
+    }
+
+    pub(crate) fn open_changes(&self) -> MutexGuard<'_, Tally> {
+        self.shared.changes.lock().expect("no holder of this lock panics")
     }
 
     pub(crate) fn tuning(&self) -> &Tuning {
@@ -266,17 +278,17 @@ impl Client {
         Writer::open(self.clone(), ns, key)
     }
 
-    /// Grants any number of keys, in as many entries as that takes. The outcome is that of the first
-    /// entry that fails, or else of the last. To name it, so that a repeat adds nothing, use [`Changes`].
-    pub async fn grant(&self, ns: NsId, key: &SecretKey, role: Role, keys: &[PublicKey]) -> Written {
+    /// Grants any number of keys, in as many entries as that takes. The outcome is as in
+    /// [`Client::change_all`]. To name it, so that a repeat adds nothing, use [`Changes`].
+    pub fn grant(&self, ns: NsId, key: &SecretKey, role: Role, keys: &[PublicKey]) -> Pending {
         let changes = Changes::of_keys(keys, |keys| Change::Grant { role, keys });
-        self.change_all(ns, &Arc::new(key.clone()), &changes).await
+        self.change_all(ns, &Arc::new(key.clone()), &changes)
     }
 
     /// Revokes keys for ever. Long lists are split as in [`Client::grant`].
-    pub async fn revoke(&self, ns: NsId, key: &SecretKey, keys: &[PublicKey], grants: Grants) -> Written {
+    pub fn revoke(&self, ns: NsId, key: &SecretKey, keys: &[PublicKey], grants: Grants) -> Pending {
         let changes = Changes::of_keys(keys, |keys| Change::Revoke { keys, grants });
-        self.change_all(ns, &Arc::new(key.clone()), &changes).await
+        self.change_all(ns, &Arc::new(key.clone()), &changes)
     }
 
     /// A file that proves a write's outcome to anybody who knows the network ID. [`audit::verify`]

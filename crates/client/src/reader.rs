@@ -61,6 +61,22 @@ impl Reader {
         std::future::poll_fn(|cx| self.poll_batch(cx)).await
     }
 
+    /// Waits until [`Reader::next_at_hand`] has an entry to give. The cursor does not move.
+    pub fn poll_at_hand(&mut self, cx: &mut Context) -> Poll<Option<Result<(), ReadError>>> {
+        while self.size_hint().0 == 0 {
+            self.rest = None;
+            let Some(batch) = ready!(self.feed.poll_batch(cx)?) else { return Poll::Ready(None) };
+            self.rest = Some((batch.entries.into_iter(), batch.page));
+        }
+        Poll::Ready(Some(Ok(())))
+    }
+
+    /// The next entry, if it is in the batch in hand.
+    pub fn next_at_hand(&mut self) -> Option<Entry> {
+        let (entries, page) = self.rest.as_mut()?;
+        entries.next().inspect(|entry| self.place.advance(page, entry.seq))
+    }
+
     pub fn poll_batch(&mut self, cx: &mut Context) -> Poll<Option<Result<Batch, ReadError>>> {
         let next = match self.rest.take().filter(|(entries, _)| entries.len() > 0) {
             Some((entries, page)) => Some(Ok(Batch { entries: entries.collect(), page })),
@@ -79,18 +95,8 @@ impl Stream for Reader {
     type Item = Result<Entry, ReadError>;
 
     fn poll_next(self: Pin<&mut Self>, cx: &mut Context) -> Poll<Option<Self::Item>> {
-        let Self { feed, place, rest, .. } = self.get_mut();
-        loop {
-            if let Some((entries, page)) = rest
-                && let Some(entry) = entries.next()
-            {
-                place.advance(page, entry.seq);
-                return Poll::Ready(Some(Ok(entry)));
-            }
-            *rest = None;
-            let Some(batch) = ready!(feed.poll_batch(cx)?) else { return Poll::Ready(None) };
-            *rest = Some((batch.entries.into_iter(), batch.page));
-        }
+        let reader = self.get_mut();
+        Poll::Ready(ready!(reader.poll_at_hand(cx)?).and_then(|()| reader.next_at_hand()).map(Ok))
     }
 
     /// At least the entries that are left of the batch in hand.

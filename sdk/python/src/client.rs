@@ -1,11 +1,11 @@
 //! One connection. Namespaces are IDs here; Python resolves names.
 
-use crate::errors::{Subject, connect_error, parse};
+use crate::errors::{Raised, Subject, connect_error, parse};
 use crate::key::{Key, seconds, time};
 use crate::outcome::{Failure, Saved};
 use crate::reader::{Feed, Places, Source};
 use crate::session::Session;
-use crate::task::{Task, enter_runtime, is_forked};
+use crate::task::{Task, is_forked};
 use crate::writer::{Data, Lane};
 use futures::{StreamExt, TryFutureExt, channel::oneshot, stream};
 use keelway_client::format::{Action, Change, FirstPolicy, Grants, NsId, Role};
@@ -58,11 +58,10 @@ impl Connection {
     }
 
     fn change_all(&self, ns: &str, key: &Key, changes: Changes, id: Option<String>) -> PyResult<Task> {
-        let (client, ns, key) = (self.0.open()?.clone(), parse(ns)?, key.0.clone());
+        let (client, ns, key) = (self.0.open()?, parse(ns)?, key.0.clone());
         let changes = changes.named(write_id(id)?);
         let (done, result) = self.reporter(ns, changes.id().map(Into::into));
-        let _runtime = enter_runtime()?;
-        self.0.changes.spawn(async move { done(client.change_all(ns, &key, &changes).await) });
+        client.change_all_with(ns, key, changes, done);
         Ok(Task::new(result))
     }
 
@@ -74,7 +73,7 @@ impl Connection {
     ) -> (impl FnOnce(Written) + Send + use<>, impl Future<Output = PyResult<Saved>> + use<>) {
         let ((sender, receiver), session) = (oneshot::channel(), self.0.clone());
         let done = move |written: Written| {
-            let failure = Failure::none(ns, name);
+            let failure = Failure::of_call(ns, name);
             failure.see(0, &written);
             drop(sender.send((failure, written, session)));
         };
@@ -217,7 +216,7 @@ impl Connection {
             let head = client.head(subject.ns, access).await;
             let head = head.map_err(|error| subject.error(error, client.trust()))?.item;
             let (ns, root) = (head.ns.to_string(), head.root.to_string());
-            Ok(Head { ns, size: head.size, root, time: seconds(head.time) })
+            Ok::<_, Raised>(Head { ns, size: head.size, root, time: seconds(head.time) })
         })
     }
 
@@ -246,7 +245,7 @@ impl Connection {
             if is_lone {
                 sources[0].check()?;
             }
-            Ok(Feed::new(sources))
+            Ok::<_, Raised>(Feed::new(sources))
         })
     }
 }

@@ -51,10 +51,29 @@ fn ns_id(text: &Bound<PyAny>) -> PyResult<NsId> {
 }
 
 impl Subject {
-    /// Only Python's own threads call this, as they poll a task.
-    pub fn error(&self, error: ReadError, trust: &Trust) -> PyErr {
+    pub fn error(&self, error: ReadError, trust: &Trust) -> Raised {
         let error = read_error(format!("{:?}: {error}", self.given), error, trust);
-        Python::attach(|py| error.value(py).setattr("ns", self.ns.to_string())).err().unwrap_or(error)
+        Raised { error, ns: Some(self.ns) }
+    }
+}
+
+/// An error whose exception is made only on the way out to Python. Making one lets other threads run, and
+/// one of those could wait, with the interpreter's lock, for a lock that this thread holds.
+pub struct Raised {
+    error: PyErr,
+    ns: Option<NsId>,
+}
+
+impl From<PyErr> for Raised {
+    fn from(error: PyErr) -> Self {
+        Self { error, ns: None }
+    }
+}
+
+impl From<Raised> for PyErr {
+    fn from(Raised { error, ns }: Raised) -> Self {
+        let Some(ns) = ns else { return error };
+        Python::attach(|py| error.value(py).setattr("ns", ns.to_string())).err().unwrap_or(error)
     }
 }
 

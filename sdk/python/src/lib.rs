@@ -6,6 +6,7 @@
 
 mod client;
 mod errors;
+mod exit;
 mod key;
 mod outcome;
 mod reader;
@@ -21,6 +22,7 @@ mod _native {
     #[pymodule_export]
     use crate::{
         client::{Connection, Head, namespace_id},
+        exit::has_untold_failure,
         key::Key,
         outcome::Saved,
         reader::{Entry, Feed, Places},
@@ -28,4 +30,10 @@ mod _native {
         task::{Bell, Task},
         writer::{Lane, Outcome},
     };
+
+    #[pymodule_init]
+    fn init(_module: &pyo3::Bound<pyo3::types::PyModule>) -> pyo3::PyResult<()> {
+        crate::exit::watch();
+        Ok(())
+    }
 }

@@ -53,14 +53,19 @@ pub fn saved(written: Written, name: Option<String>, trust: &Trust) -> PyResult<
 pub struct Failure {
     ns: NsId,
     name: Option<String>,
+    is_writers: bool,
     /// With its place in the order of the writes.
     first: Mutex<Option<(u64, Written)>>,
     told: AtomicBool,
 }
 
 impl Failure {
-    pub fn none(ns: NsId, name: Option<String>) -> Self {
-        Self { ns, name, first: Mutex::default(), told: AtomicBool::new(false) }
+    pub fn of_call(ns: NsId, name: Option<String>) -> Self {
+        Self { ns, name, is_writers: false, first: Mutex::default(), told: AtomicBool::new(false) }
+    }
+
+    pub fn of_writer(ns: NsId) -> Self {
+        Self { ns, name: None, is_writers: true, first: Mutex::default(), told: AtomicBool::new(false) }
     }
 
     /// Takes any outcome, and returns whether it is the first failure to be seen.
@@ -100,6 +105,10 @@ impl Failure {
             let id = id_of(written, self.name.clone()).map(|id| format!(" (id {id})")).unwrap_or_default();
             let text = format!("keelway: nobody waited for a write to {ns}, and it failed: {outcome}{id}\n");
             let _ = std::io::stderr().write_all(text.as_bytes());
+            // A program that gave up one call's wait, and ran on, has had its chance to retry that write.
+            if self.is_writers || crate::exit::has_begun() {
+                crate::exit::fail();
+            }
         }
     }
 }

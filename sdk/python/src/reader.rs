@@ -1,15 +1,15 @@
 //! Entries, and reads alone or merged.
 
-use crate::errors::Subject;
+use crate::errors::{Raised, Subject};
 use crate::key::seconds;
 use crate::session::Session;
 use crate::task::{Task, is_forked};
-use futures::stream::{BoxStream, SelectAll, Stream, StreamExt, poll_fn};
-use futures::{FutureExt, task::AtomicWaker};
+use futures::stream::{BoxStream, SelectAll, StreamExt, poll_fn};
+use futures::task::AtomicWaker;
 use keelway_client::format::{self, NsId};
 use keelway_client::{Cursor, Read, ReadError, Reader, Start};
 use pyo3::{exceptions::PyValueError, prelude::*};
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll, ready};
 
@@ -90,7 +90,7 @@ impl Source {
     }
 
     /// Fails if the read has ended with an error.
-    pub fn check(&self) -> PyResult<()> {
+    pub fn check(&self) -> Result<(), Raised> {
         let State::Ended(_, error) = &mut *self.state() else { return Ok(()) };
         error.take().map_or(Ok(()), |error| Err(self.subject.error(error, self.session.client.trust())))
     }
@@ -120,20 +120,21 @@ impl Source {
         self.state.lock().expect("no holder panics")
     }
 
-    /// The next entry, if it is in the page that the last one came from.
+    /// The next entry, if it is in the page in hand.
     fn next_in_page(&self) -> Option<Entry> {
         let State::Open(reader) = &mut *self.state() else { return None };
-        (reader.size_hint().0 > 0).then(|| reader.next().now_or_never()??.ok().map(Entry))?
+        reader.next_at_hand().map(Entry)
     }
 
-    fn poll_next(&self, cx: &mut Context) -> Poll<Option<PyResult<Entry>>> {
+    /// Waits until a page is in hand.
+    fn poll_page(&self, cx: &mut Context) -> Poll<Option<Result<(), Raised>>> {
         self.waiter.register(cx.waker());
         let next = match &mut *self.state() {
-            State::Open(reader) => ready!(reader.poll_next_unpin(cx)),
+            State::Open(reader) => ready!(reader.poll_at_hand(cx)),
             State::Ended(..) => None,
         };
         match next {
-            Some(Ok(entry)) => return Poll::Ready(Some(Ok(Entry(entry)))),
+            Some(Ok(())) => return Poll::Ready(Some(Ok(()))),
             Some(Err(error)) => self.end(Some(error)),
             None => self.end(None),
         }
@@ -150,31 +151,22 @@ pub struct Feed {
 
 /// Sources take turns by the page, so that only one page at a time lies outside the client's budget.
 struct Turns {
-    all: SelectAll<BoxStream<'static, (Arc<Source>, PyResult<Entry>)>>,
+    all: SelectAll<BoxStream<'static, Result<Arc<Source>, Raised>>>,
     current: Option<Arc<Source>>,
 }
 
 impl Turns {
-    fn next_in_page(&self) -> Option<Entry> {
-        self.current.as_ref()?.next_in_page()
-    }
-
-    fn poll_next(&mut self, cx: &mut Context) -> Poll<PyResult<Option<Entry>>> {
-        if let Some(entry) = self.next_in_page() {
-            return Poll::Ready(Ok(Some(entry)));
-        }
-        let (source, entry) = ready!(self.all.poll_next_unpin(cx)).unzip();
-        self.current = source;
-        Poll::Ready(entry.transpose())
+    fn poll_page(&mut self, cx: &mut Context) -> Poll<Result<bool, Raised>> {
+        self.current = ready!(self.all.poll_next_unpin(cx)).transpose()?;
+        Poll::Ready(Ok(self.current.is_some()))
     }
 }
 
 impl Feed {
     pub fn new(sources: Vec<Arc<Source>>) -> Self {
-        let entries = |source: Arc<Source>| {
-            poll_fn(move |cx| source.poll_next(cx).map(|next| Some((source.clone(), next?)))).boxed()
-        };
-        let all = sources.iter().cloned().map(entries).collect();
+        let pages =
+            |source: Arc<Source>| poll_fn(move |cx| source.poll_page(cx).map_ok(|()| source.clone())).boxed();
+        let all = sources.iter().cloned().map(pages).collect();
         Self { sources, turns: Arc::new(Mutex::new(Turns { all, current: None })) }
     }
 }
@@ -182,19 +174,28 @@ impl Feed {
 #[pymethods]
 impl Feed {
     #[staticmethod]
-    fn merge(feeds: Vec<PyRef<Self>>) -> Self {
-        Self::new(feeds.iter().flat_map(|feed| feed.sources.clone()).collect())
+    fn merge(feeds: Vec<PyRef<Self>>) -> PyResult<Self> {
+        let sources: Vec<_> = feeds.iter().flat_map(|feed| feed.sources.clone()).collect();
+        let mut seen = HashSet::new();
+        match sources.iter().map(|source| source.subject.ns).find(|ns| !seen.insert(*ns)) {
+            Some(ns) => Err(PyValueError::new_err(format!("two of the readers read {ns}: merge only one"))),
+            None => Ok(Self::new(sources)),
+        }
     }
 
-    /// The next entry, if it is at hand. This is much cheaper than `next`.
-    fn take(&self) -> Option<Entry> {
-        self.turns.lock().expect("no holder panics").next_in_page()
+    fn __iter__(this: Py<Self>) -> Py<Self> {
+        this
     }
 
-    /// Gives the next entry, or None at the end.
-    fn next(&self) -> Task {
+    /// The entries of the page in hand. Nothing else moves a cursor.
+    fn __next__(&self) -> Option<Entry> {
+        self.turns.lock().expect("no holder panics").current.as_ref()?.next_in_page()
+    }
+
+    /// Gives True once another page is in hand, or False at the end.
+    fn turn_page(&self) -> Task {
         let turns = self.turns.clone();
-        Task::new(std::future::poll_fn(move |cx| turns.lock().expect("no holder panics").poll_next(cx)))
+        Task::new(std::future::poll_fn(move |cx| turns.lock().expect("no holder panics").poll_page(cx)))
     }
 
     fn cursors(&self) -> Vec<String> {

@@ -12,15 +12,13 @@ use keelway_client::{Client, Options};
 use pyo3::prelude::*;
 use std::pin::pin;
 use std::sync::{Arc, Mutex, Weak};
-use tokio_util::{sync::CancellationToken, task::TaskTracker};
+use tokio_util::sync::CancellationToken;
 
 static SESSIONS: Registry<Session> = Registry::new();
 
 pub struct Session {
     pub client: Client,
     closing: CancellationToken,
-    /// Changes of policy. One may have entries that the client has not been given yet.
-    pub changes: TaskTracker,
     pub readers: Registry<Source>,
     /// The writers that have failed, perhaps with nobody looking.
     failed: Mutex<Vec<Arc<Failure>>>,
@@ -30,8 +28,8 @@ impl Session {
     pub fn start(options: Options) -> PyResult<Arc<Self>> {
         let _runtime = enter_runtime()?;
         let client = Client::start(options).map_err(connect_error)?;
-        let (closing, changes, failed) = Default::default();
-        let session = Arc::new(Self { client, closing, changes, readers: Registry::new(), failed });
+        let (closing, failed) = Default::default();
+        let session = Arc::new(Self { client, closing, readers: Registry::new(), failed });
         SESSIONS.add(&session);
         Ok(session)
     }
@@ -47,15 +45,16 @@ impl Session {
     }
 
     /// A call that writes nothing. Closing ends it with `Closed`.
-    pub fn ask<T, F>(&self, call: impl FnOnce(Client) -> F) -> PyResult<Task>
+    pub fn ask<T, E, F>(&self, call: impl FnOnce(Client) -> F) -> PyResult<Task>
     where
         T: for<'py> IntoPyObject<'py> + Send + 'static,
-        F: Future<Output = PyResult<T>> + Send + 'static,
+        E: From<PyErr> + Into<PyErr> + Send + 'static,
+        F: Future<Output = Result<T, E>> + Send + 'static,
     {
         let (answer, closing) = (call(self.open()?.clone()), self.closing.clone());
         Ok(Task::new(async move {
             match select(pin!(closing.cancelled()), pin!(answer)).await {
-                Either::Left(_) => Err(closed()),
+                Either::Left(_) => Err(closed().into()),
                 Either::Right((answer, _)) => answer,
             }
         }))
@@ -76,7 +75,7 @@ impl Session {
             self.readers.living().iter().for_each(|reader| reader.end_with_client());
             let session = self.clone();
             tokio::spawn(async move {
-                session.settled().await;
+                session.client.flush().await;
                 session.client.close();
             });
         }
@@ -84,16 +83,10 @@ impl Session {
 
     /// Waits for the writes so far, and fails with a writer's failure that nobody has been told of.
     pub async fn flush(self: Arc<Self>) -> PyResult<()> {
-        self.settled().await;
+        self.client.flush().await;
         let failed = self.failed.lock().expect("no holder panics").clone();
         let untold = failed.iter().find(|failure| !failure.is_told());
         untold.map_or(Ok(()), |failure| failure.tell(self.client.trust()))
-    }
-
-    async fn settled(&self) {
-        self.changes.close();
-        self.changes.wait().await;
-        self.client.flush().await;
     }
 }
 
@@ -103,12 +96,13 @@ pub fn settle(py: Python) -> PyResult<()> {
     if is_forked() {
         return Ok(());
     }
+    crate::exit::begin();
     let sessions = SESSIONS.living();
     if sessions.is_empty() {
         return Ok(());
     }
     let settle = |session: Arc<Session>| async move {
-        session.settled().await;
+        session.client.flush().await;
         session.failed.lock().expect("no holder panics").iter().for_each(|failure| failure.warn());
     };
     Task::new(async move { PyResult::Ok(join_all(sessions.into_iter().map(settle)).await.len()) })

@@ -64,7 +64,7 @@ struct Watch {
 
 impl Lane {
     pub fn new(session: &Arc<Session>, ns: NsId, key: &SecretKey) -> PyResult<Self> {
-        let watch = Watch { session: session.clone(), failure: Arc::new(Failure::none(ns, None)) };
+        let watch = Watch { session: session.clone(), failure: Arc::new(Failure::of_writer(ns)) };
         Ok(Self { writer: session.open()?.writer(ns, key), count: AtomicU64::new(0), watch: Arc::new(watch) })
     }
 }

@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import platform
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
@@ -57,10 +58,16 @@ def test_a_program_that_ends_saves_its_writes(
     ("body", "code"),
     [
         ("with connect() as client: produce(client, 1)", 1),
-        ("produce(connect(), 1)", 0),
-        ("client = connect(); produce(client, 1)", 0),
+        ("produce(connect(), 1)", 1),
+        ("client = connect(); produce(client, 1)", 1),
+        ("produce(connect(), 1); sys.exit(7)", 7 if platform.libc_ver()[0] == "glibc" else 1),
+        (
+            "worker = multiprocessing.get_context('fork').Process(target=lambda: produce(connect(), 1))\n"
+            "worker.start(); worker.join(); sys.exit(worker.exitcode)",
+            1,
+        ),
     ],
-    ids=["closed", "dropped", "left open"],
+    ids=["closed", "dropped", "left open", "with its own status", "in a worker"],
 )
 def test_a_failure_that_nobody_waited_for_is_told_once(
     body: str, code: int, client: Client, network: Network, tmp_path: Path
@@ -68,6 +75,30 @@ def test_a_failure_that_nobody_waited_for_is_told_once(
     client.close_namespace("room")
     done = run(client, network, tmp_path, body)
     assert (done.returncode, done.stderr.count("the namespace is closed")) == (code, 1), done.stderr
+
+
+def test_a_worker_that_connects_as_it_is_imported_saves_its_writes(
+    client: Client, network: Network, tmp_path: Path
+) -> None:
+    (tmp_path / "bidding.py").write_text(PROGRAM + "client = connect()\ndef work(): produce(client)")
+    body = f"""
+sys.path.append({str(tmp_path)!r})
+import bidding
+worker = multiprocessing.get_context("forkserver").Process(target=bidding.work)
+worker.start(); worker.join()
+"""
+    done = run(client, network, tmp_path, body)
+    assert (done.returncode, done.stderr, client.head("room").size) == (0, "", 20_001)
+
+
+def test_an_awaited_write_is_taken_at_the_call(client: Client, network: Network) -> None:
+    async def main() -> None:
+        async with keelway.AsyncClient(network.urls, network.id, key=client.key) as own:
+            for call in own.write("room", "bid"), own.revoke("room", keelway.Key.generate().public):
+                asyncio.create_task(call).cancel()
+
+    asyncio.run(main())
+    assert sorted(entry.kind for entry in client.read("room")) == ["create", "data", "revoke"]
 
 
 def test_closing_keeps_quiet_about_a_failure_that_was_raised(client: Client) -> None:
@@ -140,3 +171,18 @@ def test_closing_ends_merged_and_waiting_reads(client: Client) -> None:
         merged.close()
     with pytest.raises(keelway.Closed):
         list(bounded)
+
+
+def test_a_reader_may_be_asked_for_its_cursor_while_it_raises(
+    client: Client, network: Network, tmp_path: Path
+) -> None:
+    body = """
+import threading
+reader, errors = connect().read([f"absent {n}" for n in range(300)], on_error=lambda e: errors.append(e)), []
+consumer = threading.Thread(target=list, args=[reader])
+consumer.start()
+while consumer.is_alive():
+    reader.cursor
+print(len(errors))
+"""
+    assert run(client, network, tmp_path, body).stdout == "300\n"

@@ -64,3 +64,12 @@ def test_the_earliest_start_passes_over_trimmed_entries(client: Client) -> None:
     client.write("room", "old")
     client.trim("room", 3)
     assert [entry.kind for entry in client.read("room", "earliest")] == ["trim"]
+
+
+def test_a_namespace_that_is_named_twice_is_read_once(client: Client) -> None:
+    ns = client.namespace("room")
+    reader = client.read(["room", "room", ns, ns.upper()])
+    assert [entry.seq for entry in reader] == [1]
+    assert len(reader.cursor.splitlines()) == 1
+    with pytest.raises(ValueError, match="two of the readers"):
+        keelway.merge(client.read("room"), client.read(ns))

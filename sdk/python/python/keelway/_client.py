@@ -2,19 +2,17 @@
 
 from __future__ import annotations
 
-import atexit
-import functools
 import os
 import re
-import sys
 from collections.abc import Iterable
 from collections.abc import Set as AbstractSet
 from pathlib import Path
 from typing import TYPE_CHECKING, Literal, TypeAlias
 
-from ._native import Connection, Feed, Head, Key, Places, Saved, Task, namespace_id, settle
+from ._exit import settle_when_worker_ends
+from ._native import Connection, Feed, Head, Key, Places, Saved, Task, namespace_id
 from ._streams import AsyncWriter, OnError, Reader, Writer
-from ._tasks import awaiting, blocking, finish
+from ._tasks import awaiting, blocking, finish, taking
 
 if TYPE_CHECKING:
     from typing_extensions import Self
@@ -33,16 +31,6 @@ def _many(values: str | Iterable[str]) -> list[str]:
     return sorted(values) if isinstance(values, AbstractSet) else list(values)
 
 
-atexit.register(settle)
-
-
-@functools.cache
-def _settle_when_worker_ends() -> None:
-    """The workers that `multiprocessing` forks skip `atexit`, and run only its own handlers."""
-    if workers := sys.modules.get("multiprocessing.util"):
-        workers.Finalize(None, settle, exitpriority=0)
-
-
 class _Operations:
     """A namespace is its ID, or the name under which the client's own key created it. `key` signs in
     place of the client's own."""
@@ -53,7 +41,7 @@ class _Operations:
         """Connects in the background. `timeout` is the seconds that a write or one page may take."""
         self._connection = Connection(_many(urls), network, timeout)
         self._resumed: tuple[bytes | str, Places] | None = None
-        _settle_when_worker_ends()
+        settle_when_worker_ends()
         self.network = network
         self.key = key
 
@@ -68,6 +56,9 @@ class _Operations:
 
     def _subject(self, ns: str) -> dict[str, str]:
         return {"ns": self._id(ns), "given": ns}
+
+    def _distinct_subjects(self, namespaces: Iterable[str]) -> list[dict[str, str]]:
+        return list({subject["ns"]: subject for subject in map(self._subject, namespaces)}.values())
 
     def _places(self, resume: Resume) -> Places | None:
         """A file that does not exist yet has none. The last cursor is kept parsed, since reads of many
@@ -199,7 +190,7 @@ class _Operations:
         resume: Resume,
         span: tuple[Start, int | None, bool, bool],
     ) -> Task[Feed]:
-        subjects = self._subject(ns) if isinstance(ns, str) else [self._subject(one) for one in ns]
+        subjects = self._subject(ns) if isinstance(ns, str) else self._distinct_subjects(ns)
         return self._connection.read(subjects, key or self.key, token, self._places(resume), span)
 
 
@@ -266,16 +257,16 @@ class AsyncClient(_Operations):
     ready = awaiting(_Operations._ready)
     time = awaiting(_Operations._time)
     dial_leader = awaiting(_Operations._dial_leader)
-    create = awaiting(_Operations._create)
-    write = awaiting(_Operations._write)
-    grant = awaiting(_Operations._grant)
-    revoke = awaiting(_Operations._revoke)
-    set_public = awaiting(_Operations._set_public)
-    set_open = awaiting(_Operations._set_open)
-    close_namespace = awaiting(_Operations._close_namespace)
-    close_at = awaiting(_Operations._close_at)
-    trim = awaiting(_Operations._trim)
-    delete = awaiting(_Operations._delete)
+    create = taking(_Operations._create)
+    write = taking(_Operations._write)
+    grant = taking(_Operations._grant)
+    revoke = taking(_Operations._revoke)
+    set_public = taking(_Operations._set_public)
+    set_open = taking(_Operations._set_open)
+    close_namespace = taking(_Operations._close_namespace)
+    close_at = taking(_Operations._close_at)
+    trim = taking(_Operations._trim)
+    delete = taking(_Operations._delete)
     head = awaiting(_Operations._head)
 
     def writer(self, ns: str, *, key: Key | None = None) -> AsyncWriter:

@@ -50,18 +50,16 @@ class Reader:
         return self
 
     def __next__(self) -> Entry:
-        return self._feed.take() or self._wait()
-
-    def _wait(self) -> Entry:
         while True:
+            # Python runs signal handlers after a call, but not between a loop's step and a return. So no
+            # KeyboardInterrupt can come between moving the cursor and handing over the entry.
+            for entry in self._feed:
+                return entry
             try:
-                entry = self._feed.next().wait()
+                if not self._feed.turn_page().wait():
+                    raise StopIteration
             except ReadError as error:
                 self._on_error(error)
-            else:
-                if entry is None:
-                    raise StopIteration
-                return entry
 
     def __aiter__(self) -> Self:
         return self
@@ -69,14 +67,14 @@ class Reader:
     async def __anext__(self) -> Entry:
         if is_time_to_give_way():
             await asyncio.sleep(0)
-        entry = self._feed.take()
-        while entry is None:
+        while True:
+            for entry in self._feed:  # A loop, for the reason in `__next__`.
+                return entry
             try:
-                if (entry := await finish(self._feed.next())) is None:
+                if not await finish(self._feed.turn_page()):
                     raise StopAsyncIteration
             except ReadError as error:
                 self._on_error(error)
-        return entry
 
     def __enter__(self) -> Self:
         return self
@@ -86,7 +84,8 @@ class Reader:
 
 
 def merge(*readers: Reader, on_error: OnError = None) -> Reader:
-    """One reader over many, in the order of arrival. Each namespace keeps its own order.
+    """One reader over many, in the order of arrival. Each namespace keeps its own order, and may be in
+    only one of the readers.
 
     One namespace's `ReadError` ends only that namespace. It goes to `on_error`, or else it is raised,
     and iterating again goes on with the others.

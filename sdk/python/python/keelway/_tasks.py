@@ -75,3 +75,13 @@ def awaiting(start: Callable[P, Task[T]]) -> Callable[P, Coroutine[Any, Any, T]]
         return await finish(start(*args, **kwargs))
 
     return call
+
+
+def taking(start: Callable[P, Task[T]]) -> Callable[P, Coroutine[Any, Any, T]]:
+    """As `awaiting`, for a write. The call itself takes it, since its coroutine may never run."""
+
+    @functools.wraps(start)
+    def call(*args: P.args, **kwargs: P.kwargs) -> Coroutine[Any, Any, T]:
+        return finish(start(*args, **kwargs))
+
+    return call
