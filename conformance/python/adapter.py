@@ -47,11 +47,14 @@ class Adapter:
     def write(self, ns: str, data: str, **options: Any) -> Json:
         return outcome(self.client.write(ns, bytes.fromhex(data), **options))
 
-    def grant(self, key: keelway.Key, ns: str, keys: list[str]) -> Json:
-        return outcome(self.client.grant(ns, keys, key=key))
+    def grant(self, key: keelway.Key, ns: str, keys: list[str], id: str | None = None) -> Json:
+        return outcome(self.client.grant(ns, keys, key=key, id=id))
 
-    def revoke(self, key: keelway.Key, ns: str, keys: list[str]) -> Json:
-        return outcome(self.client.revoke(ns, keys, key=key))
+    def revoke(self, key: keelway.Key, ns: str, keys: list[str], id: str | None = None) -> Json:
+        return outcome(self.client.revoke(ns, keys, key=key, id=id))
+
+    def close_at(self, key: keelway.Key, ns: str, time: int, id: str | None = None) -> Json:
+        return outcome(self.client.close_at(ns, time / 1000, key=key, id=id))
 
     def close(self, key: keelway.Key, ns: str) -> Json:
         return outcome(self.client.close_namespace(ns, key=key))

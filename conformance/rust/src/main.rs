@@ -7,7 +7,7 @@ use keelway_client::format::{
     Change, Entry, Grants, Invitation, NsId, PublicKey, Role, SecretKey, Time, Token,
 };
 use keelway_client::{
-    Client, Draft, Options, Outcome, Pending, Read, ReadError, Reader, Start, Writer, Written,
+    Changes, Client, Draft, Options, Outcome, Pending, Read, ReadError, Reader, Start, Writer, Written,
 };
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -44,11 +44,17 @@ enum Op {
     },
     Grant {
         keys: Vec<PublicKey>,
+        id: Option<String>,
     },
     Revoke {
         keys: Vec<PublicKey>,
+        id: Option<String>,
     },
     Close,
+    CloseAt {
+        time: u64,
+        id: Option<String>,
+    },
     Invite {
         guest: PublicKey,
         expires: u64,
@@ -114,8 +120,17 @@ impl Adapter {
                 (draft.id, draft.expect_seq) = (id, expect_seq);
                 self.outcome(&client.send(draft).await)
             }
-            Op::Grant { keys } => self.outcome(&client.grant(ns, key()?, Role::Writer, &keys).await),
-            Op::Revoke { keys } => self.outcome(&client.revoke(ns, key()?, &keys, Grants::Stand).await),
+            Op::Grant { keys, id } => {
+                let changes = Changes::of_keys(&keys, |keys| Change::Grant { role: Role::Writer, keys });
+                self.change(ns, key()?, changes.named(id)).await
+            }
+            Op::Revoke { keys, id } => {
+                let changes = Changes::of_keys(&keys, |keys| Change::Revoke { keys, grants: Grants::Stand });
+                self.change(ns, key()?, changes.named(id)).await
+            }
+            Op::CloseAt { time, id } => {
+                self.change(ns, key()?, Changes::new(vec![Change::CloseAt(Some(Time(time)))]).named(id)).await
+            }
             Op::Close => self.outcome(&client.change(ns, key()?, Change::Close).await),
             Op::Invite { guest, expires } => {
                 json!({"text": Invitation::sign(key()?, ns, guest, true, Time(expires)).to_string()})
@@ -164,6 +179,10 @@ impl Adapter {
                 json!({"entries": entries, "cursor": reader.cursor().to_string()})
             }
         })
+    }
+
+    async fn change(&self, ns: NsId, key: &SecretKey, changes: Changes) -> Value {
+        self.outcome(&self.client.change_all(ns, &key.clone().into(), &changes).await)
     }
 
     fn outcome(&self, written: &Written) -> Value {

@@ -1,19 +1,20 @@
 /** The calls that an application makes. All share one connection, which moves between nodes as needed. */
 
-import { Moment } from "./clock.js";
-import { decode, encode, toBytes } from "./format/codec.js";
+import { Moment, settledBy } from "./clock.js";
+import { encode, toBytes } from "./format/codec.js";
 import { toHex } from "./format/hash.js";
 import { type Entry, policyEntries, provesPolicy } from "./format/page.js";
 import { type Action, type Change, FirstPolicy, type Grants, type Invitation } from "./format/types.js";
-import { LIMITS, type NodeInfo, type Role, Write } from "./format/types.js";
-import { namespaceId, parseId, payloadOf, printId, type Signer } from "./format/write.js";
+import { LIMITS, type NodeInfo, type Role } from "./format/types.js";
+import { checkId, namespaceId, type Signer, split } from "./format/write.js";
 import type { Span } from "./feed.js";
 import { checkPublic, parseInvitation, parseTicket, parseToken } from "./key.js";
-import { Lane } from "./lane.js";
+import { type Draft, Lane } from "./lane.js";
 import type { Status } from "./link.js";
 import { ReadError, saved, type Written } from "./outcome.js";
 import type { Access } from "./queries.js";
 import { parseCursor, Reader } from "./reader.js";
+import { recover, type Recovered } from "./recovery.js";
 import { Session } from "./session.js";
 import { Outbox, type Store } from "./store.js";
 import { Writer } from "./writer.js";
@@ -76,13 +77,6 @@ export interface ReadOptions extends AccessOptions {
   savedAs?: string;
 }
 
-export interface Recovered {
-  ns: string;
-  /** The payload, unless it is a change of policy. */
-  data: Uint8Array | undefined;
-  written: Promise<Written>;
-}
-
 export class Client {
   readonly network: string;
   /** The writes that an earlier run left in the outbox, oldest first. They have been sent again. */
@@ -115,18 +109,13 @@ export class Client {
     };
     const client = new Client(options, onStatus, outbox);
     try {
-      await new Promise<void>((resolve, reject) => {
-        const timer = setTimeout(() => reject(new Error(`cannot connect: ${trouble}`)), client.timeout({}));
-        connected = () => (clearTimeout(timer), resolve());
-      });
-      const { writes, probing } = client.session;
+      const timeoutMs = client.timeout({});
+      const isUp = new Promise<true>((resolve) => (connected = () => resolve(true)));
+      if (!(await settledBy(isUp, performance.now() + timeoutMs)))
+        throw new Error(`cannot connect: ${trouble}`);
       // If the local clock and the node disagree, `time()` is right only once a committee has settled it.
-      await probing;
-      client.recovered = left.map(({ name, write }) => {
-        const { ns, action } = decode(Write, write);
-        const written = writes.submit(write, client.timeout({}), { name, stored: Promise.resolve() });
-        return { ns, data: payloadOf(action), written };
-      });
+      await client.session.probing;
+      if (outbox) client.recovered = recover(client.session, outbox, left, { key: options.key, timeoutMs });
     } catch (error) {
       client.close();
       throw error;
@@ -168,7 +157,8 @@ export class Client {
 
   /** Sends an outcome's `write` again, as the same bytes. It gets its first number if it had one. */
   submit(write: Uint8Array, options: { timeoutMs?: number } = {}): Promise<Written> {
-    return this.session.writes.submit(write, this.timeout(options));
+    const { writes, parts } = this.session;
+    return (split(write).length > 1 ? parts : writes).submit(write, this.timeout(options));
   }
 
   /** Opens a pipeline of ordered writes. An invitation rides with them until one is saved. */
@@ -188,7 +178,7 @@ export class Client {
     return this.send(ns, { kind: "change", change: structuredClone(change) }, options);
   }
 
-  /** Gives a role to any number of public keys. The outcome is the first failure, or else the last entry. */
+  /** Gives a role to any number of public keys. It is `saved` once all its entries are, with the last one's number. */
   grant(ns: string, keys: string | string[], options: Bulk & { role?: Role } = {}): Promise<Written> {
     const { role = "writer" } = options;
     return this.inParts(ns, keys, (keys) => ({ kind: "grant", role, keys }), options);
@@ -317,9 +307,14 @@ export class Client {
     return timeoutMs ?? this.options.timeoutMs ?? TIMEOUT_MS;
   }
 
+  private terms(options: WriteOptions): Omit<Draft, "action" | "expectSeq"> {
+    const { id, lifetimeMs = LIFETIME_MS } = options;
+    checkId(id);
+    return { key: this.signer(options), id, lifetimeMs, calledAt: new Moment() };
+  }
+
   private send(ns: string, action: Action, options: WriteOptions, lane?: Lane): Promise<Written> {
-    const { id, expectSeq = null, lifetimeMs = LIFETIME_MS } = options;
-    const draft = { key: this.signer(options), action, id, expectSeq, lifetimeMs, calledAt: new Moment() };
+    const draft = { ...this.terms(options), action, expectSeq: options.expectSeq ?? null };
     return this.session.writes.draft(this.id(ns), draft, this.timeout(options), lane);
   }
 
@@ -329,15 +324,13 @@ export class Client {
     change: (keys: string[]) => Change,
     options: Bulk,
   ): Promise<Written> {
-    const rest = [keys].flat();
-    checkPublic(rest);
-    for (let part = 0; ; part++) {
-      const id =
-        part === 0 || options.id === undefined ? options.id : `${printId(parseId(options.id, 0))}/${part}`;
-      const action = { kind: "change", change: change(rest.splice(0, LIMITS.keysPerChange)) } as const;
-      const written = await this.send(ns, action, { ...options, id });
-      if (written.outcome !== "saved" || rest.length === 0) return written;
-    }
+    const all = [keys].flat();
+    checkPublic(all);
+    const changes = [];
+    do changes.push(change(all.splice(0, LIMITS.keysPerChange)));
+    while (all.length > 0);
+    if (changes.length === 1) return this.send(ns, { kind: "change", change: changes[0]! }, options);
+    return this.session.parts.draft(this.id(ns), changes, this.terms(options), this.timeout(options));
   }
 }
 

@@ -27,6 +27,23 @@ export class Moment {
   }
 }
 
+/** A timer fires at once if it is set for longer than this. */
+const LONGEST_TIMER_MS = 2 ** 31 - 1;
+
+/** Waits for `work`, or until `performance.now()` reaches `at`, which may be `Infinity`. */
+export async function settledBy<T>(work: Promise<T>, at: number): Promise<T | undefined> {
+  let timer: ReturnType<typeof setTimeout> | undefined;
+  const late = new Promise<undefined>((resolve) => {
+    const wait = () => {
+      const ms = at - performance.now();
+      if (ms > 0) timer = setTimeout(wait, Math.min(ms, LONGEST_TIMER_MS));
+      else resolve(undefined);
+    };
+    wait();
+  });
+  return Promise.race([work, late]).finally(() => clearTimeout(timer));
+}
+
 class Offsets {
   private readonly byPrefix = new Map<string, number>();
 

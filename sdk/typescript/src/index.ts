@@ -6,7 +6,6 @@ export {
   connect,
   type Options,
   type ReadOptions,
-  type Recovered,
   type WriteOptions,
 } from "./client.js";
 export type { Entry } from "./format/page.js";
@@ -16,5 +15,6 @@ export { invite, Key, type Terms, token } from "./key.js";
 export type { Status } from "./link.js";
 export { type Outcome, ReadError, saved, WriteError, type Written } from "./outcome.js";
 export type { Reader } from "./reader.js";
+export type { Recovered } from "./recovery.js";
 export type { Store } from "./store.js";
 export type { Writer } from "./writer.js";

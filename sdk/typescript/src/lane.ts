@@ -4,15 +4,18 @@
  * Each names the one before it as `after`, so the committee keeps the order whatever the network does.
  * Sending in order only saves time: once one write is turned away, so are all those behind it, and the
  * lane lets those answers drain before it goes back and sends them again.
+ *
+ * That holds only if the ID before it is new. A name that was saved earlier is a link to nothing, so a write
+ * behind a name goes ahead only once the name is known to be unused. Otherwise it waits until it is first.
  */
 
 import type { Moment } from "./clock.js";
 import type { Action, WriteId } from "./format/types.js";
-import type { Signed, Signer } from "./format/write.js";
+import { printId, type Signed, type Signer } from "./format/write.js";
 import type { Link } from "./link.js";
 import type { Doubt, Outcome, Written } from "./outcome.js";
 import { backoffMs, BULK_BYTES } from "./pace.js";
-import type { Kept } from "./store.js";
+import type { Kept, Outbox } from "./store.js";
 
 /** How much longer than its back-off a lane waits for the answers still under way. */
 const DRAIN_MS = 250;
@@ -32,6 +35,8 @@ export interface OpenWrite {
   readonly ns: string;
   readonly lane: Lane;
   readonly draft: Draft | undefined;
+  /** Absent if it is not to be stored. */
+  readonly outbox: Outbox | undefined;
   readonly weight: number;
   /** By `performance.now()`, as is `sentAt`. */
   giveUpAt: number;
@@ -39,6 +44,16 @@ export interface OpenWrite {
   readonly reject: (error: unknown) => void;
   tag: number;
   id: WriteId | undefined;
+  /** Whether an earlier open write of its lane has the same ID. */
+  isRepeat?: boolean;
+  /** Whether it can land only after all the open writes before it. */
+  isChained: boolean;
+  /** Its outcome, if it was saved and waits to be reported after the writes before it. */
+  held?: { outcome: Outcome; receipt: (() => Uint8Array) | undefined };
+  /** Resolves once it is signed and, if there is an outbox, stored. */
+  launched?: Promise<void>;
+  /** Whether it ended `unknown` while it was being signed. It still belongs in the outbox. */
+  isAbandoned?: boolean;
   /** How many more times it may be signed afresh. */
   resignings: number;
   signed: Signed | undefined;
@@ -54,13 +69,29 @@ export interface OpenWrite {
   doubt: Doubt;
 }
 
+/** Whether its ID may have been used before. */
+export const hasGivenId = ({ id, draft }: OpenWrite): boolean =>
+  id?.kind === "named" || draft?.id !== undefined;
+
+/** No log reaches this number. A write that expects it cannot land, and only asks what became of its ID. */
+export const NEVER_REACHED = Number.MAX_SAFE_INTEGER;
+
+let lanes = 0;
+
 export class Lane {
   /** In the order of writing. */
   readonly open = new Set<OpenWrite>();
   /** What becomes of every write from now on, since one has failed. */
   broken: Outcome | undefined;
-  /** The ID of the last write that was given one, unless it is closed. */
+  /** The last write that was given an ID, unless it is closed. */
   last: OpenWrite | undefined;
+  /** Sets it apart in the outbox. */
+  readonly number = ++lanes;
+  /** The latest open write under each ID that a caller gave. */
+  private readonly names = new Map<string, OpenWrite>();
+  /** The open writes again, since a set takes long to find its first member after many deletions. */
+  private order: OpenWrite[] = [];
+  private closedUpTo = 0;
   private unsent: OpenWrite[] = [];
   private sentUpTo = 0;
   private pause: { until: number; timer: ReturnType<typeof setTimeout> } | undefined;
@@ -70,10 +101,32 @@ export class Lane {
 
   add(write: OpenWrite): void {
     this.open.add(write);
+    this.order.push(write);
     this.unsent.push(write);
   }
 
+  get first(): OpenWrite | undefined {
+    while (this.closedUpTo < this.order.length && !this.open.has(this.order[this.closedUpTo]!))
+      this.closedUpTo++;
+    if (2 * this.closedUpTo >= this.order.length) {
+      this.order = this.order.slice(this.closedUpTo);
+      this.closedUpTo = 0;
+    }
+    return this.order[this.closedUpTo];
+  }
+
+  /** Makes a write that has its ID the one that the next will follow. */
+  append(write: OpenWrite): void {
+    this.last = write;
+    if (!hasGivenId(write)) return;
+    write.isRepeat = this.names.has(printId(write.id!));
+    this.names.set(printId(write.id!), write);
+  }
+
   remove(write: OpenWrite): void {
+    if (write.id && this.names.size > 0 && this.names.get(printId(write.id)) === write) {
+      this.names.delete(printId(write.id));
+    }
     this.open.delete(write);
     if (this.last === write) this.last = undefined;
     if (this.open.size === 0) this.rewind();
@@ -91,8 +144,8 @@ export class Lane {
     if (this.pause || !this.link.isUp) return;
     for (; this.sentUpTo < this.unsent.length; this.sentUpTo++) {
       const write = this.unsent[this.sentUpTo]!;
-      if (!this.open.has(write) || write.sentAt !== undefined) continue;
-      if (!write.isReady) break;
+      if (!this.open.has(write) || write.sentAt !== undefined || write.held) continue;
+      if (!write.isReady || !(write.isChained || write === this.first)) break;
       const { bytes } = write.signed!;
       write.sentAt = performance.now();
       write.hasLeft = true;

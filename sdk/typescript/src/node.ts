@@ -1,11 +1,11 @@
 /** The command line's keys and profiles, and a store in a folder. */
 
-import { mkdir, open, readdir, readFile, rm } from "node:fs/promises";
+import { randomUUID } from "node:crypto";
+import { mkdir, open, readdir, readFile, rename, rm, writeFile } from "node:fs/promises";
 import { homedir } from "node:os";
 import { dirname, join, resolve } from "node:path";
 import pLimit from "p-limit";
 import { parse } from "smol-toml";
-import writeAtomically from "write-file-atomic";
 import { Key, parseTicket } from "./key.js";
 import type { Store } from "./store.js";
 
@@ -71,6 +71,18 @@ async function makeFolder(folder: string): Promise<void> {
     await syncFolder(dirname(made));
 }
 
+/** `writeFile` goes on after a short write, so a full disk is an error and leaves the old file in place. */
+async function replaceFile(path: string, value: Uint8Array): Promise<void> {
+  const draft = join(dirname(path), `${randomUUID()}.tmp`);
+  try {
+    await writeFile(draft, value, { mode: 0o600, flush: true });
+    await rename(draft, path);
+  } catch (error) {
+    await rm(draft, { force: true });
+    throw error;
+  }
+}
+
 /** A file for each value. It is flushed and renamed into place, and then the folder is flushed. */
 export function folderStore(given: string): Store {
   const folder = resolve(given);
@@ -78,15 +90,24 @@ export function folderStore(given: string): Store {
   const limit = pLimit(FILES_OPEN);
   let making: Promise<void> | undefined;
   const made = () => (making ??= makeFolder(folder).finally(() => (making = undefined)));
+  const turns = new Map<string, Promise<void>>();
+  /** Changes to one name take effect in the order of the calls. */
+  const inTurn = (name: string, change: () => Promise<void>) => {
+    const turn: Promise<void> = (turns.get(name)?.then(change, change) ?? change()).finally(() => {
+      if (turns.get(name) === turn) turns.delete(name);
+    });
+    turns.set(name, turn);
+    return turn;
+  };
+  const replace = async (name: string, value: Uint8Array) => {
+    await made();
+    await replaceFile(path(name), value);
+    await syncFolder(folder);
+  };
   return {
     get: (name) => readFile(path(name)).catch(ifAbsent),
-    set: (name, value) =>
-      limit(async () => {
-        await made();
-        await writeAtomically(path(name), Buffer.from(value), { mode: 0o600 });
-        await syncFolder(folder);
-      }),
-    delete: (name) => rm(path(name), { force: true }),
+    set: (name, value) => inTurn(name, () => limit(replace, name, value)),
+    delete: (name) => inTurn(name, () => rm(path(name), { force: true })),
     async names() {
       await made();
       const files = (await readdir(folder)).filter((file) => file.endsWith(SUFFIX));

@@ -11,6 +11,7 @@ import type { Reading } from "./connection.js";
 import { ProofError } from "./format/tree.js";
 import type { Certificate, Reply } from "./format/types.js";
 import { Link, type Party, type Status } from "./link.js";
+import { Parts } from "./parts.js";
 import { Queries } from "./queries.js";
 import type { Outbox } from "./store.js";
 import { View } from "./view.js";
@@ -30,6 +31,7 @@ const PROBE_EVERY_MS = 10_000;
 export class Session implements Party {
   readonly link: Link;
   readonly writes: Writes;
+  readonly parts: Parts;
   readonly queries: Queries;
   readonly clock: Clock;
   readonly budget: Budget;
@@ -57,6 +59,7 @@ export class Session implements Party {
     this.clock = new Clock(network);
     this.budget = new Budget(this.link.pace.down);
     this.writes = new Writes(this.link, view, this.clock, options.outbox);
+    this.parts = new Parts(this.link, this.writes, options.outbox);
     this.queries = new Queries(this.link, view, this.clock);
   }
 

@@ -17,6 +17,13 @@ export interface Kept {
   stored: Promise<void>;
 }
 
+/** What an earlier run left. `lane` tells its ordered writers apart. */
+export interface Left {
+  name: string;
+  lane: string;
+  write: Uint8Array;
+}
+
 /** Signed writes whose fate nobody has been told. Sending them again is always safe. */
 export class Outbox {
   private readonly prefix: string;
@@ -30,9 +37,15 @@ export class Outbox {
     this.prefix = `outbox-${network}-`;
   }
 
-  keep(order: number, write: Uint8Array): Kept {
-    const name = `${this.prefix}${this.run}-${String(order).padStart(16, "0")}`;
+  /** `lane` is the same for all of one ordered writer's writes. */
+  keep(order: number, lane: number, write: Uint8Array): Kept {
+    const name = `${this.prefix}${this.run}-${String(order).padStart(16, "0")}_${lane}`;
     return { name, stored: this.store.set(name, write) };
+  }
+
+  /** Puts a write that was signed again in its first copy's place, so that a crash finds one of the two. */
+  replace({ name, stored }: Kept, write: Uint8Array): Kept {
+    return { name, stored: stored.then(() => this.store.set(name, write)) };
   }
 
   /** Never fails: a write that stays is sent once more, and gets the same answer. */
@@ -42,11 +55,11 @@ export class Outbox {
   }
 
   /** The writes that earlier runs left, oldest first. */
-  async load(): Promise<{ name: string; write: Uint8Array }[]> {
+  async load(): Promise<Left[]> {
     const left = [];
     for (const name of (await this.store.names()).filter((name) => name.startsWith(this.prefix)).sort()) {
       const write = await this.store.get(name);
-      if (write) left.push({ name, write });
+      if (write) left.push({ name, lane: name.replace(/-\d{16}_/, "_"), write });
     }
     return left;
   }

@@ -75,6 +75,8 @@ export class Writer {
   }
 
   private adapt(bytes: number, tookMs: number): void {
+    // A window that is mostly empty says nothing about what a fuller one would take.
+    if (tookMs < PROMPT_MS && 2 * this.openBytes < this.windowBytes) return;
     const wanted = this.windowBytes + (tookMs < PROMPT_MS ? bytes : -bytes);
     this.windowBytes = Math.min(WINDOW_BYTES.most, Math.max(WINDOW_BYTES.least, wanted));
   }

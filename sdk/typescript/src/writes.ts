@@ -6,7 +6,7 @@
  * certificate, or from this client's own check of the bytes, and never from a node's word.
  */
 
-import type { Clock } from "./clock.js";
+import { type Clock, Moment, settledBy } from "./clock.js";
 import { decode, Input } from "./format/codec.js";
 import { checkCovers, receiptLeaf } from "./format/directory.js";
 import { climb, ProofError } from "./format/tree.js";
@@ -20,9 +20,10 @@ import {
   scan,
   sign,
   type Signed,
+  type Signer,
   writeHash,
 } from "./format/write.js";
-import { type Draft, Lane, type OpenWrite, successorsOutcome } from "./lane.js";
+import { type Draft, hasGivenId, Lane, NEVER_REACHED, type OpenWrite, successorsOutcome } from "./lane.js";
 import type { Link } from "./link.js";
 import { type Doubt, notYet, type Outcome, refused, type Written } from "./outcome.js";
 import { BULK_BYTES } from "./pace.js";
@@ -35,16 +36,36 @@ const OPEN_BYTES = 256 << 20;
 /** About what an open write takes beside its payload. */
 const OVERHEAD_BYTES = 1024;
 /** How often a draft is signed again for a wrong clock. */
-const RESIGNINGS = 3;
+export const RESIGNINGS = 3;
 /** A closing time that is older than this is taken for a slip, such as seconds for milliseconds. */
 const LONG_PAST_MS = 86_400_000;
+
+/** The lifetime of a question about a recovered write's ID. */
+const ASKING_MS = 30_000;
+
+/** How a write from an earlier run is sent. `key` is its signer, if the client has that. */
+export interface Recovery {
+  kept: Kept;
+  lane?: Lane | undefined;
+  key?: Signer | undefined;
+}
+
+export const closedError = (): Error => new Error("the client is closed: connect again");
+
+/** Whether the answer to a write that cannot land says that nothing is saved under its ID. */
+const isUnused = (written: Written): boolean =>
+  written.outcome === "not_yet" && ["seq_ahead", "not_writer", "not_entitled"].includes(written.reason);
+
+/** A write with a new ID lands only after those before it. */
+const isProvedSaved = (write: OpenWrite): boolean =>
+  write.lane.behind(write).some((later) => later.held && !hasGivenId(later));
 
 export class Writes {
   private readonly open = new Map<number, OpenWrite>();
   private readonly lanes = new Set<Lane>();
   private weight = 0;
   private nonce = crypto.getRandomValues(new BigUint64Array(1))[0]!;
-  private isClosed = false;
+  isClosed = false;
 
   constructor(
     private readonly link: Link,
@@ -59,21 +80,27 @@ export class Writes {
     const closesAt =
       action.kind === "change" && action.change.kind === "close_at" ? action.change.time : null;
     if (closesAt !== null && closesAt < this.clock.time() - LONG_PAST_MS) {
-      return Promise.resolve({ outcome: "refused", reason: "closing_time_past" });
+      const past = { outcome: "refused", reason: "closing_time_past" } as const;
+      if (draft.id === undefined) return Promise.resolve(past);
+      // It may have been saved while the time was still recent.
+      return this.ask(ns, draft, timeoutMs).then((written) => (isUnused(written) ? past : written));
     }
-    return this.admit(ns, lane, draft, payloadOf(action)?.length ?? 0, timeoutMs, (write) => {
-      if (this.hasRoomFor(write)) this.sign(write);
-    });
+    return this.start(ns, draft, timeoutMs, lane, this.outbox);
   }
 
-  submit(given: Uint8Array, timeoutMs: number, kept?: Kept): Promise<Written> {
-    const bytes = new Uint8Array(given);
-    const { ns, id, action } = decode(Write, bytes);
-    const signed = { bytes, hash: writeHash(bytes, scan(new Input(bytes))) };
-    return this.admit(ns, new Lane(this.link), undefined, bytes.length, timeoutMs, (write) => {
-      Object.assign(write, { id, signed, kept, hasLeft: true });
-      if (this.hasRoomFor(write)) this.launch(write, Promise.resolve(signed), action);
-    });
+  /** Sends a signed write. `left` is given for one that the outbox has from an earlier run. */
+  submit(given: Uint8Array, timeoutMs: number, left?: Recovery): Promise<Written> {
+    return this.resend(given, timeoutMs, this.outbox, left);
+  }
+
+  /** As `submit`, for a write that the outbox has in another form. */
+  submitPart(part: Uint8Array, timeoutMs: number): Promise<Written> {
+    return this.resend(part, timeoutMs, undefined);
+  }
+
+  /** The deadline of a draft that is signed now. */
+  deadline(ns: string, { calledAt, lifetimeMs }: Pick<Draft, "calledAt" | "lifetimeMs">): number {
+    return Math.max(0, this.clock.signingTime(ns) - Math.floor(calledAt.ageMs)) + lifetimeMs;
   }
 
   /** The namespace of an open write. */
@@ -94,6 +121,7 @@ export class Writes {
   tick(owed: Owed): void {
     const now = performance.now();
     for (const write of this.open.values()) {
+      if (write.held) continue;
       if (write.giveUpAt <= now) this.finish(write, { outcome: "unknown", reason: write.doubt });
       else if (write.sentAt !== undefined) owed.write(write.sentAt, write.signed!.bytes.length);
       owed.declined(write.declinedAt);
@@ -158,7 +186,7 @@ export class Writes {
       }
       case "not_yet": {
         const { why } = decline;
-        if (why.kind === "predecessor_missing") return this.retry(write, write.doubt);
+        if (why.kind === "predecessor_missing" || isProvedSaved(write)) return this.retry(write, write.doubt);
         if (why.kind === "deadline_too_far") this.clock.say(this.link.directory.committee(write.ns), why.now);
         return this.finish(write, notYet(why));
       }
@@ -171,21 +199,88 @@ export class Writes {
     }
   }
 
-  private admit(
+  private start(
     ns: string,
+    draft: Draft,
+    timeoutMs: number,
     lane: Lane,
-    draft: Draft | undefined,
+    outbox: Outbox | undefined,
+  ): Promise<Written> {
+    const bytes = payloadOf(draft.action)?.length ?? 0;
+    return this.admit({ ns, lane, draft, outbox }, bytes, timeoutMs, (write) => {
+      if (this.hasRoomFor(write)) this.sign(write);
+    });
+  }
+
+  /** Finds out what became of a draft's ID, with a copy that cannot land. */
+  private ask(ns: string, draft: Draft, timeoutMs: number): Promise<Written> {
+    return this.start(ns, { ...draft, expectSeq: NEVER_REACHED }, timeoutMs, new Lane(this.link), undefined);
+  }
+
+  private resend(
+    given: Uint8Array,
+    timeoutMs: number,
+    outbox: Outbox | undefined,
+    left?: Recovery,
+  ): Promise<Written> {
+    const bytes = new Uint8Array(given);
+    const { ns, id, after, action } = decode(Write, bytes);
+    const signed = { bytes, hash: writeHash(bytes, scan(new Input(bytes))) };
+    const lane = left?.lane ?? new Lane(this.link);
+    return this.admit({ ns, lane, draft: undefined, outbox }, bytes.length, timeoutMs, (write) => {
+      Object.assign(write, { id, signed, kept: left?.kept, hasLeft: true });
+      if (!this.hasRoomFor(write)) return;
+      const before = lane.last;
+      lane.append(write);
+      if (before && after && printId(after) === printId(before.id!)) this.chain(write, before, left?.key);
+      this.launch(write, Promise.resolve(signed), action);
+    });
+  }
+
+  /** Lets a write go ahead of its turn, if the ID that it follows can only be saved by `before`. */
+  private chain(write: OpenWrite, before: OpenWrite, key: Draft["key"] | undefined): void {
+    write.isChained = !hasGivenId(before);
+    if (write.isChained || before.isRepeat || !key) return;
+    const { tag } = write;
+    const timeoutMs = write.giveUpAt - performance.now();
+    const action = {
+      kind: "data",
+      payload: { kind: "bytes", bytes: new Uint8Array() },
+      invitation: null,
+    } as const;
+    const lifetimeMs = write.draft?.lifetimeMs ?? ASKING_MS;
+    const question = {
+      key,
+      action,
+      id: printId(before.id!),
+      expectSeq: null,
+      lifetimeMs,
+      calledAt: new Moment(),
+    };
+    const heed = (written: Written) => {
+      if (!this.open.has(tag) || !isUnused(written)) return;
+      write.isChained = true;
+      write.lane.flush();
+    };
+    // With no answer, the write only waits for its turn.
+    this.ask(write.ns, question, timeoutMs).then(heed, () => undefined);
+  }
+
+  private admit(
+    given: Pick<OpenWrite, "ns" | "lane" | "draft" | "outbox">,
     bytes: number,
     timeoutMs: number,
     start: (write: OpenWrite) => void,
   ): Promise<Written> {
+    const { ns, lane, draft, outbox } = given;
     if (lane.broken) return Promise.resolve(lane.broken);
-    if (this.isClosed) return Promise.reject(new Error("the client is closed: connect again"));
+    if (this.isClosed) return Promise.reject(closedError());
     return new Promise((resolve, reject) => {
       const write: OpenWrite = {
         ns,
         lane,
         draft,
+        outbox,
         resolve,
         reject,
         weight: bytes + OVERHEAD_BYTES,
@@ -195,6 +290,7 @@ export class Writes {
         resignings: RESIGNINGS,
         signed: undefined,
         kept: undefined,
+        isChained: false,
         isReady: false,
         hasLeft: false,
         sentAt: undefined,
@@ -237,13 +333,15 @@ export class Writes {
 
   private sign(write: OpenWrite): void {
     const { ns, lane } = write;
-    const { key, action, id: text, expectSeq, lifetimeMs, calledAt } = write.draft!;
+    const { key, action, id: text, expectSeq } = write.draft!;
     try {
-      const deadline = Math.max(0, this.clock.signingTime(ns) - Math.floor(calledAt.ageMs)) + lifetimeMs;
+      const deadline = this.deadline(ns, write.draft!);
       this.nonce = BigInt.asUintN(64, this.nonce + 1n);
       write.id = text === undefined ? { kind: "auto", deadline, nonce: this.nonce } : parseId(text, deadline);
-      const after = lane.last?.id ?? null;
-      lane.last = write;
+      const before = lane.last;
+      const after = before?.id ?? null;
+      lane.append(write);
+      if (before) this.chain(write, before, key);
       this.launch(write, sign({ ns, id: write.id, after, expectSeq, action }, key), action);
     } catch (error) {
       this.fail(write, error);
@@ -254,18 +352,26 @@ export class Writes {
   private launch(write: OpenWrite, signing: Promise<Signed>, action: Write["action"]): void {
     const { tag } = write;
     const keepAndSend = async (signed: Signed) => {
-      if (!this.open.has(tag)) return;
+      if (write.tag !== tag || !(this.isOpen(write) || write.isAbandoned)) return;
       if (isTooLarge(action, signed.bytes.length)) return this.finish(write, refused({ kind: "too_large" }));
+      const { outbox, kept, lane } = write;
+      const isStored = kept && write.signed === signed;
       write.signed = signed;
-      if (this.outbox) {
+      if (outbox) {
         write.hasLeft = true;
-        await (write.kept ??= this.outbox.keep(tag, signed.bytes)).stored;
-        if (!this.open.has(tag)) return;
+        if (!isStored)
+          write.kept = kept
+            ? outbox.replace(kept, signed.bytes)
+            : outbox.keep(tag, lane.number, signed.bytes);
+        await write.kept!.stored;
       }
+      if (!this.open.has(tag)) return;
       write.isReady = true;
-      write.lane.flush();
+      lane.flush();
     };
-    signing.then(keepAndSend).catch((error) => this.open.has(tag) && this.fail(write, error));
+    write.launched = signing.then(keepAndSend).catch((error) => {
+      if (write.tag === tag) this.fail(write, error);
+    });
   }
 
   /**
@@ -284,9 +390,9 @@ export class Writes {
     if (writes.some(mayDouble) || writes.some(isFixed)) return false;
     for (const write of writes) {
       this.delist(write);
-      if (write.kept) this.outbox?.drop(write.kept);
-      write.signed = write.kept = write.sentAt = undefined;
-      write.isReady = false;
+      delete write.held;
+      write.signed = write.sentAt = undefined;
+      write.isReady = write.isChained = false;
     }
     expired.lane.last = [...expired.lane.open].at(-1);
     expired.lane.rewind();
@@ -308,19 +414,40 @@ export class Writes {
 
   private finish(write: OpenWrite, outcome: Outcome, receipt?: () => Uint8Array): void {
     if (!this.isOpen(write)) return;
-    const behind = outcome.outcome === "saved" ? [] : write.lane.behind(write);
+    const { lane } = write;
+    if (outcome.outcome === "saved") {
+      // One before it may yet end `unknown`, and then so must this one.
+      write.held = { outcome, receipt };
+      for (let first; (first = lane.first)?.held;) this.report(first, first.held.outcome, first.held.receipt);
+      return lane.flush();
+    }
+    const behind = lane.behind(write);
     this.report(write, outcome, receipt);
-    if (outcome.outcome === "saved") return;
-    write.lane.broken = successorsOutcome(outcome, false);
-    for (const successor of behind) this.report(successor, successorsOutcome(outcome, successor.hasLeft));
+    lane.broken = successorsOutcome(outcome, false);
+    for (const successor of behind) {
+      const { held, hasLeft } = successor;
+      // A name that was saved before stays saved, whatever becomes of the writes in front of its repeat.
+      if (held && outcome.outcome !== "unknown") this.report(successor, held.outcome, held.receipt);
+      else this.report(successor, successorsOutcome(outcome, hasLeft));
+    }
   }
 
   private report(write: OpenWrite, outcome: Outcome, receipt?: () => Uint8Array): void {
     this.delist(write);
-    const { id, signed, kept, hasLeft } = write;
-    // Bytes that were refused only because they never left must not leave now.
-    const isShown = hasLeft || (signed && outcome.outcome !== "refused");
-    write.resolve(isShown ? { ...outcome, id: printId(id!), write: signed?.bytes, receipt } : outcome);
-    if (kept && outcome.outcome !== "unknown") this.outbox?.drop(kept);
+    const { outbox, kept, launched } = write;
+    const resolve = () => {
+      const { id, signed, hasLeft, isAbandoned } = write;
+      // Bytes that were refused only because they never left must not leave now.
+      const isShown = hasLeft || isAbandoned || (signed && outcome.outcome !== "refused");
+      write.resolve(isShown ? { ...outcome, id: printId(id!), write: signed?.bytes, receipt } : outcome);
+    };
+    if (outcome.outcome !== "unknown") {
+      if (kept) outbox?.drop(kept);
+    } else if (outbox && launched && !write.isReady) {
+      write.isAbandoned = true;
+      // A program may exit as soon as it has the outcome.
+      return void settledBy(launched, write.giveUpAt).then(resolve);
+    }
+    resolve();
   }
 }

@@ -17,6 +17,7 @@ interface Call extends Pick<ReadOptions, "to" | "follow" | "resume" | "token"> {
   keys: string[];
   guest: string;
   expires: number;
+  time: number;
   start?: ReadOptions["from"];
   count: number;
 }
@@ -54,8 +55,10 @@ const ops: Record<string, (call: Call) => unknown> = {
   create: async ({ name, key }: Call) => ({ ns: await client.create(name, { key }) }),
   write: (call: Call) =>
     outcome(client.write(call.ns, Buffer.from(call.data, "hex"), { ...call, expectSeq: call.expect_seq })),
-  grant: ({ ns, keys, key }: Call) => outcome(client.grant(ns, keys, { key })),
-  revoke: ({ ns, keys, key }: Call) => outcome(client.revoke(ns, keys, { key })),
+  grant: ({ ns, keys, key, id }: Call) => outcome(client.grant(ns, keys, { key, id })),
+  revoke: ({ ns, keys, key, id }: Call) => outcome(client.revoke(ns, keys, { key, id })),
+  close_at: ({ ns, time, key, id }: Call) =>
+    outcome(client.change(ns, { kind: "close_at", time }, { key, id })),
   close: ({ ns, key }: Call) => outcome(client.change(ns, { kind: "close" }, { key })),
   invite: async ({ key, ns, guest, expires }: Call) => ({
     text: await invite(key, ns, guest, { expires, mayRead: true }),

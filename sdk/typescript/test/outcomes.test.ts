@@ -174,3 +174,21 @@ test("a revocation that is passed off as data is caught", async (t) => {
   );
   assert.match(left[0]!, /something false/);
 });
+
+test("an ID or a name that is no text is a bad argument", async (t) => {
+  const bus = await client(t);
+  const ns = await bus.create(t.name);
+  for (const id of [17, 17n, null, {}, "", "\ud800"] as string[]) {
+    assert.throws(() => bus.write(ns, "bid", { id }), TypeError);
+    assert.throws(() => bus.writer(ns).write("bid", { id }), TypeError);
+    await assert.rejects(bus.grant(ns, owner.public, { id }), TypeError);
+  }
+  assert.throws(() => bus.namespace(17 as unknown as string), TypeError);
+});
+
+test("a time-out may be longer than a timer holds", async (t) => {
+  const wire = await Wire.to(t, dev.urls[0]!, { roundTripMs: 20 });
+  for (const timeoutMs of [Infinity, 30 * 86_400_000]) {
+    assert.ok((await client(t, { urls: wire.url, timeoutMs })).url);
+  }
+});

@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
-import { existsSync, mkdtempSync, readlinkSync, realpathSync, rmSync } from "node:fs";
+import { spawnSync } from "node:child_process";
+import { existsSync, mkdtempSync, readdirSync, readlinkSync, realpathSync, rmSync } from "node:fs";
 import { type FileHandle, open } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join, relative } from "node:path";
@@ -15,7 +16,10 @@ test("a stored value's name is synced, and so is each new folder's", { skip }, a
   await handle.close();
   const synced: [folder: string, isRenamed: boolean][] = [];
   t.mock.method(Object.getPrototypeOf(handle) as FileHandle, "sync", function (this: FileHandle) {
-    const folder = relative(root, readlinkSync(`/proc/self/fd/${this.fd}`));
+    const folder = relative(root, readlinkSync(`/proc/self/fd/${this.fd}`)).replace(
+      /[^/]*\.tmp$/,
+      "new file",
+    );
     synced.push([folder, existsSync(join(root, "app/outbox/bid.keelway"))]);
     return Promise.resolve();
   });
@@ -24,6 +28,28 @@ test("a stored value's name is synced, and so is each new folder's", { skip }, a
   assert.deepEqual(synced, [
     ["app", false],
     ["", false],
+    ["app/outbox/new file", false],
     ["app/outbox", true],
   ]);
+});
+
+test("a value that fits only in part is an error, and leaves the old one", { skip }, async (t) => {
+  const root = mkdtempSync(join(tmpdir(), "keelway-store-"));
+  t.after(() => rmSync(root, { recursive: true }));
+  await folderStore(root).set("cursor", new Uint8Array([1]));
+  const program = `import { folderStore } from "${new URL("../src/node.js", import.meta.url).href}";
+    await folderStore(process.argv[1]).set("cursor", new Uint8Array(100_000)).catch(({ code }) => console.log(code));`;
+  const limited = [
+    "-c",
+    'ulimit -f 8 && exec "$@"',
+    "sh",
+    process.execPath,
+    "--input-type=module",
+    "-e",
+    program,
+    root,
+  ];
+  assert.equal(spawnSync("sh", limited, { encoding: "utf8" }).stdout, "EFBIG\n");
+  assert.deepEqual([...(await folderStore(root).get("cursor"))!], [1]);
+  assert.deepEqual(readdirSync(root), ["cursor.keelway"]);
 });

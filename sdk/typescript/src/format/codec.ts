@@ -201,7 +201,10 @@ export const string: Codec<string> = {
       throw new DecodeError("a string is not UTF-8");
     }
   },
-  write: (o, v) => bytes.write(o, toBytes(v)),
+  write(output, text) {
+    if (typeof text !== "string") throw new TypeError(`a name is a string, not of type ${typeof text}`);
+    bytes.write(output, toBytes(text));
+  },
 };
 
 export const option = <T>(codec: Codec<T>): Codec<T | null> => ({

@@ -82,6 +82,17 @@ export function scan(input: Input): Layout {
   return { digest: digest.digest(), payloadAt, payloadEnd, isStripped, signersAt, end: input.at };
 }
 
+/** The writes that are laid end to end in `bytes`. */
+export function split(bytes: Uint8Array): Uint8Array[] {
+  const [input, writes] = [new Input(bytes), [] as Uint8Array[]];
+  do {
+    const start = input.at;
+    Write.read(input);
+    writes.push(bytes.subarray(start, input.at));
+  } while (!input.isEmpty);
+  return writes;
+}
+
 export const writeHash = (bytes: Uint8Array, { digest, signersAt, end }: Layout): Hash =>
   hashing(Domain.Write).hash(digest).raw(bytes, signersAt, end).digest();
 
@@ -123,6 +134,13 @@ export const invitationDigest = (ns: string, guest: string, mayRead: boolean, ex
 
 export const tokenDigest = (ns: string, expires: number): Hash =>
   hashing(Domain.Token).put(NsId, ns).put(u64, expires).digest();
+
+/** Throws for what would share its ID with other values. UTF-8 spells all lone surrogates alike. */
+export function checkId(id: unknown): void {
+  if (id !== undefined && (typeof id !== "string" || id === "" || /\p{Surrogate}/u.test(id))) {
+    throw new TypeError("an `id` is a well-formed string that is not empty: use String() for a number");
+  }
+}
 
 /** The ID that `text` stands for: an ID as it was printed, or else a name. */
 export function parseId(text: string, deadline: number): WriteId {

@@ -1,0 +1,16 @@
+# A repeated name let an ordered write pass an earlier one
+
+Scripts: `repeated-name-breaks-order`
+State: fixed
+
+A model that tested the clients found it. A TypeScript writer was given orders 17, 18, 17 again and 19. Order 18 expired, and 19 was saved.
+
+Each write waits for the ID before it. The name "order 17" was long saved, so nothing tied 19 to 18.
+
+A write behind a name now goes ahead of its turn only if that name is unused. The writer knows the names that it has open, and asks the committee about the rest, with an empty write that cannot land.
+Any other write waits until it is the first open one. The outbox notes each write's writer, so that recovered writes keep the same rule. A conflict no longer lets later writes land either.
+
+The tests are in `sdk/typescript/test/order.test.ts`.
+
+A pipelined named write costs a second signature and a second round trip. Never sending ahead of a name would have needed no question, but allows two writes for each round trip, and the rest of a window would expire.
+That a name is unused is a node's word, as every `not_yet` is. A node that lies about it, or a second process that saves the same name at that moment, can still cut the chain at a name that is repeated.

@@ -1,0 +1,93 @@
+/**
+ * A change of policy that takes several entries.
+ *
+ * Its ID belongs to the last entry, which is sent only once the others are saved. So whoever finds the ID in
+ * the log knows that the whole change is there. All entries are signed at the call and laid end to end, and
+ * those bytes stand for the change in the outbox and in its outcome. They start with a copy of the last entry
+ * that cannot land, which finds out whether the ID is taken before anything is added to the log.
+ */
+
+import { bytesToHex, concatBytes } from "@noble/hashes/utils.js";
+import { settledBy } from "./clock.js";
+import { decode } from "./format/codec.js";
+import { type Change, Write } from "./format/types.js";
+import { parseId, printId, sign, split } from "./format/write.js";
+import { type Draft, NEVER_REACHED } from "./lane.js";
+import type { Link } from "./link.js";
+import type { Written } from "./outcome.js";
+import type { Kept, Outbox } from "./store.js";
+import { closedError, RESIGNINGS, type Writes } from "./writes.js";
+
+type Terms = Omit<Draft, "action" | "expectSeq">;
+
+const UNKNOWN = { outcome: "unknown", reason: "timeout" } as const;
+
+export class Parts {
+  constructor(
+    private readonly link: Link,
+    private readonly writes: Writes,
+    private readonly outbox: Outbox | undefined,
+  ) {}
+
+  /** Signs, stores and sends. Each entry has its own time-out, and a lifetime more than the one before it. */
+  async draft(ns: string, changes: Change[], terms: Terms, timeoutMs: number): Promise<Written> {
+    if (this.writes.isClosed) throw closedError();
+    const name = terms.id ?? `change-${bytesToHex(crypto.getRandomValues(new Uint8Array(12)))}`;
+    const id = printId(parseId(name, 0));
+    const order = this.link.tag();
+    let kept: Kept | undefined;
+    const prepare = async () => {
+      const whole = await this.sign(ns, changes, id, terms);
+      kept = kept ? this.outbox?.replace(kept, whole) : this.outbox?.keep(order, 0, whole);
+      await kept?.stored;
+      return whole;
+    };
+    for (let resignings = RESIGNINGS; ; resignings--) {
+      const whole = await settledBy(prepare(), performance.now() + timeoutMs);
+      if (!whole) return { ...UNKNOWN, id };
+      const written = await this.send(whole, timeoutMs);
+      const isEarly = terms.calledAt.ageMs < terms.lifetimeMs;
+      if (written.outcome === "refused" && written.reason === "expired" && isEarly && resignings > 0)
+        continue;
+      return this.settle(written, kept);
+    }
+  }
+
+  /** Sends what `draft` signed. `left` is its place in the outbox, if it is from an earlier run. */
+  async submit(given: Uint8Array, timeoutMs: number, left?: Kept): Promise<Written> {
+    if (this.writes.isClosed) throw closedError();
+    const whole = new Uint8Array(given);
+    const kept = left ?? this.outbox?.keep(this.link.tag(), 0, whole);
+    await kept?.stored;
+    return this.settle(await this.send(whole, timeoutMs), kept);
+  }
+
+  private async sign(ns: string, changes: Change[], id: string, terms: Terms): Promise<Uint8Array> {
+    const last = changes.length - 1;
+    const signPart = (part: number, expectSeq: number | null) => {
+      const deadline = this.writes.deadline(ns, { ...terms, lifetimeMs: terms.lifetimeMs * (part + 1) });
+      const own = parseId(part === last ? id : `${id}/${part + 1}`, deadline);
+      const action = { kind: "change", change: changes[part]! } as const;
+      return sign({ ns, id: own, after: null, expectSeq, action }, terms.key);
+    };
+    const parts = [signPart(last, NEVER_REACHED), ...changes.map((_, part) => signPart(part, null))];
+    return concatBytes(...(await Promise.all(parts)).map(({ bytes }) => bytes));
+  }
+
+  private async send(whole: Uint8Array, timeoutMs: number): Promise<Written> {
+    const parts = split(whole);
+    const id = printId(decode(Write, parts.at(-1)!).id);
+    let written: Written = UNKNOWN;
+    for (const [at, part] of parts.entries()) {
+      written = this.writes.isClosed ? UNKNOWN : await this.writes.submitPart(part, timeoutMs);
+      if (written.outcome !== (at === 0 ? "not_yet" : "saved")) break;
+    }
+    // An earlier entry's receipt says nothing of the whole.
+    return { ...written, id, write: whole, receipt: written.id === id ? written.receipt : undefined };
+  }
+
+  private settle(written: Written, kept: Kept | undefined): Written {
+    if (kept && written.outcome !== "unknown") this.outbox?.drop(kept);
+    return written;
+  }
+}

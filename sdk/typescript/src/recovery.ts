@@ -1,0 +1,53 @@
+/** Sends again what earlier runs left in the outbox. */
+
+import { bytesToHex } from "@noble/hashes/utils.js";
+import { decode } from "./format/codec.js";
+import { Write } from "./format/types.js";
+import { payloadOf, type Signer, split } from "./format/write.js";
+import { Lane } from "./lane.js";
+import type { Written } from "./outcome.js";
+import type { Session } from "./session.js";
+import type { Left, Outbox } from "./store.js";
+
+export interface Recovered {
+  ns: string;
+  /** The payload, unless it is a change of policy or the stored copy is damaged. */
+  data: Uint8Array | undefined;
+  written: Promise<Written>;
+}
+
+function open(bytes: Uint8Array): Write[] {
+  try {
+    return split(bytes).map((part) => decode(Write, part));
+  } catch {
+    return [];
+  }
+}
+
+export function recover(
+  { link, writes, parts }: Session,
+  outbox: Outbox,
+  all: Left[],
+  { key, timeoutMs }: { key: Signer | undefined; timeoutMs: number },
+): Recovered[] {
+  const opened = all.map((left) => ({ ...left, entries: open(left.write) }));
+  // Automatic IDs keep a writer's order by themselves. Names need its lane.
+  const named = opened.filter(({ entries }) => entries[0]?.after?.kind === "named");
+  const lanes = new Map(named.map(({ lane }) => [lane, new Lane(link)]));
+  return opened.map(({ name, lane, write, entries }) => {
+    const kept = { name, stored: Promise.resolve() };
+    if (!entries[0]) {
+      // The run that stored it may have sent it whole.
+      outbox.drop(kept);
+      const written = Promise.resolve({ outcome: "unknown", reason: "timeout" } as const);
+      return { ns: bytesToHex(write.subarray(0, 32)), data: undefined, written };
+    }
+    const { ns, action, signers } = entries[0];
+    const signer = signers.kind === "key" && signers.key === key?.public ? key : undefined;
+    const written =
+      entries.length > 1
+        ? parts.submit(write, timeoutMs, kept)
+        : writes.submit(write, timeoutMs, { kept, lane: lanes.get(lane), key: signer });
+    return { ns, data: payloadOf(action), written };
+  });
+}

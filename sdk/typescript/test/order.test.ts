@@ -1,0 +1,102 @@
+/** The log gets a prefix of a writer's writes, and the outcomes say so. */
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { saved, type Written } from "keelway";
+import { decode } from "../src/format/codec.js";
+import { type Request, Write } from "../src/format/types.js";
+import { payloadOf } from "../src/format/write.js";
+import { Writer } from "../src/writer.js";
+import { memoryStore } from "./memory.js";
+import { behind, client, gateway, numbers, texts } from "./network.js";
+
+const carries = (request: Request, text: string) =>
+  request.kind === "write" &&
+  new TextDecoder().decode(payloadOf(decode(Write, request.write).action)) === text;
+const withholding = (text: string) => ({
+  request: (request: Request) => (carries(request, text) ? [] : [request]),
+});
+
+for (const savedBy of ["this writer", "an earlier run"]) {
+  test(`a name that ${savedBy} saved does not let later writes pass earlier ones`, async (t) => {
+    const { bus, ns } = await behind(t, withholding("18"));
+    const writer = bus.writer(ns, { timeoutMs: 1000 });
+    saved(await bus.write(ns, "17", { id: "17" }));
+    const ids = savedBy === "this writer" ? ["16", "18", "16", "19"] : ["18", "17", "19"];
+    ids.forEach((id) => void writer.write(id, { id }));
+    await writer.flush();
+    assert.ok(!(await texts(bus.read(ns))).includes("19"));
+  });
+}
+
+test("a repeated name does not let a recovered write pass one that expired", async (t) => {
+  const store = memoryStore();
+  const { bus, ns } = await behind(t, withholding("18"), { store });
+  saved(await bus.write(ns, "17", { id: "17" }));
+  const writer = bus.writer(ns);
+  // An ID as it is printed, with a deadline in 1970.
+  void writer.write("18", { id: `auto-${"1".padStart(16, "0").repeat(2)}` });
+  for (const id of ["17", "19"]) void writer.write(id, { id });
+  bus.close();
+  await writer.flush();
+  const next = await client(t, { store });
+  assert.equal((await Promise.all(next.recovered.map(({ written }) => written))).length, 3);
+  assert.deepEqual(await texts(next.read(ns)), ["17"]);
+});
+
+test("new names go out together, without waiting for each other's outcomes", async (t) => {
+  const waiting: Request[] = [];
+  const request = (request: Request) => {
+    if (!numbers(5).some((text) => carries(request, text))) return [request];
+    return waiting.push(request) < 5 ? [] : waiting.length === 5 ? waiting : [request];
+  };
+  const ns = await (await client(t)).create(t.name);
+  const bus = await client(t, { urls: await gateway(t, { request }), discover: false });
+  const writer = bus.writer(ns);
+  assert.deepEqual(
+    await Promise.all(numbers(5).map((id) => writer.write(id, { id }).then(saved))),
+    [2, 3, 4, 5, 6],
+  );
+  assert.ok(waiting.length >= 5);
+});
+
+test("no write is reported saved behind one that is unknown", async (t) => {
+  let [first, sent] = [-1, () => {}];
+  const isJudged = new Promise<void>((resolve) => (sent = resolve));
+  const { bus, ns } = await behind(t, {
+    request(request) {
+      if (request.kind === "write" && carries(request, "0")) first = request.tag;
+      return [request];
+    },
+    reply(reply) {
+      if (reply.kind !== "verdicts") return [reply];
+      if (reply.verdicts.some(({ tag }) => tag === first)) return (sent(), []);
+      return [reply];
+    },
+  });
+  const writer = bus.writer(ns);
+  const pending = [writer.write("0")];
+  await isJudged;
+  pending.push(writer.write("1"));
+  while ((await bus.head(ns)).lastSeq < 3);
+  await bus.head(ns);
+  bus.close();
+  assert.notDeepEqual(
+    (await Promise.all(pending)).map(({ outcome }) => outcome),
+    ["unknown", "saved"],
+  );
+});
+
+test("a trickle does not widen the window", async () => {
+  let answer: Promise<Written> = Promise.resolve({ outcome: "saved", seq: 1 });
+  const writer = new Writer(() => answer.then(), null);
+  const payload = new Uint8Array(20_000);
+  for (let count = 0; count < 200; count++) await writer.write(payload);
+  answer = new Promise(() => {});
+  let open = 0;
+  while (await Promise.race([writer.ready().then(() => true), new Promise((full) => setImmediate(full))])) {
+    void writer.write(payload);
+    open++;
+  }
+  assert.equal(open, 13);
+});
