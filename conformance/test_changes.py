@@ -40,6 +40,7 @@ def test_a_long_change_is_saved_once_by_all_clients(network: Network, connect: C
     assert fate(first) == network.cli("fate", ns, "--id", "bidders")[0]["seq"] == 3
     for other in (connect(language=language) for language in ADAPTERS):
         assert [fate(other.call("grant", ns, keys=keys, id=id)) for id in ("bidders", first["id"])] == [3, 3]
+    assert fate(client.call("grant", ns, keys=[BOB.public, *keys[1:]], id="bidders")) == "refused: conflict"
 
     assert fate(client.write(ns, b"bid", id="taken")) == 4
     assert fate(client.call("grant", ns, keys=keys, id="taken")) == "refused: conflict"

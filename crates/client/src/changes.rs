@@ -88,11 +88,12 @@ impl Sending {
         }
     }
 
-    /// Finds out first whether the ID is taken, so that a repeat or a conflict adds nothing to the log.
+    /// Finds out first whether the ID is taken, so that a conflict adds nothing to the log. A repeat goes on,
+    /// since its earlier changes may differ from those that were saved.
     fn ask(mut self) {
         let question = self.draft(self.last()).expect_seq(Seq::MAX);
         self.client.clone().send_with(question, move |written| match written.outcome {
-            Outcome::NotYet(_) => {
+            Outcome::NotYet(_) | Outcome::Saved(_) => {
                 self.question = written.write;
                 self.send(0);
             }

@@ -32,6 +32,12 @@ impl Ring {
     }
 }
 
+/// A dial ignores the scheme's case and the spaces around a URL, so this must too.
+fn is_tls(url: &str) -> bool {
+    let scheme = url.trim().split_once("://").map_or("", |(scheme, _)| scheme);
+    ["https", "wss"].iter().any(|tls| scheme.eq_ignore_ascii_case(tls))
+}
+
 impl Nodes {
     pub fn new(urls: Vec<String>) -> Self {
         let mut given = Ring { urls, next: 0 };
@@ -73,7 +79,6 @@ impl Nodes {
     /// Adds a URL that a node named, and says whether it is now known. A client that was given only
     /// TLS URLs takes no others. The URL that was named longest ago makes way.
     pub fn admit(&mut self, url: &str) -> bool {
-        let is_tls = |url: &str| url.starts_with("https://") || url.starts_with("wss://");
         if self.given.has(url) || self.heard.has(url) {
             return true;
         } else if url.len() > URL_BYTES || (!is_tls(url) && self.given.urls.iter().all(|known| is_tls(known)))

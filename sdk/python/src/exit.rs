@@ -1,9 +1,9 @@
-//! The exit status of a process that leaves failed writes behind.
+//! The last wait for open writes, and the exit status of a process that leaves failed ones behind.
 //!
 //! Python gives an exit handler no way to change the status, so the C library's last handler does it.
 
 use crate::task::is_forked;
-use pyo3::prelude::*;
+use pyo3::{exceptions::PyRuntimeError, prelude::*};
 use std::sync::atomic::{AtomicBool, Ordering};
 
 static HAS_BEGUN: AtomicBool = AtomicBool::new(false);
@@ -37,9 +37,26 @@ extern "C" fn spoil_success() {
     }
 }
 
+extern "C" fn settle_last() {
+    if !is_forked() {
+        futures::executor::block_on(crate::session::settled());
+    }
+}
+
+/// Other exit handlers and destructors run after this package's `atexit` handler, and may write. So it waits
+/// once more, when no Python code is left to run.
+pub fn watch() -> PyResult<()> {
+    watch_status();
+    // SAFETY: the handler calls nothing of Python's.
+    match unsafe { pyo3::ffi::Py_AtExit(Some(settle_last)) } {
+        0 => Ok(()),
+        _ => Err(PyRuntimeError::new_err("the interpreter has no room for another exit handler")),
+    }
+}
+
 /// Only glibc tells a handler the status, so only there is a program's own status of failure kept.
 #[cfg(target_env = "gnu")]
-pub fn watch() {
+fn watch_status() {
     use std::ffi::{c_int, c_void};
     unsafe extern "C" {
         fn on_exit(handler: extern "C" fn(c_int, *mut c_void), argument: *mut c_void) -> c_int;
@@ -54,7 +71,7 @@ pub fn watch() {
 }
 
 #[cfg(not(target_env = "gnu"))]
-pub fn watch() {
+fn watch_status() {
     // SAFETY: Python never unloads an extension.
     unsafe { libc::atexit(spoil_success) };
 }

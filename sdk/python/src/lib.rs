@@ -33,7 +33,6 @@ mod _native {
 
     #[pymodule_init]
     fn init(_module: &pyo3::Bound<pyo3::types::PyModule>) -> pyo3::PyResult<()> {
-        crate::exit::watch();
-        Ok(())
+        crate::exit::watch()
     }
 }

@@ -7,7 +7,7 @@ use crate::errors::{closed, connect_error};
 use crate::outcome::Failure;
 use crate::reader::Source;
 use crate::task::{Task, check_process, enter_runtime, is_forked};
-use futures::future::{Either, join_all, select};
+use futures::future::{Either, FutureExt, join_all, select};
 use keelway_client::{Client, Options};
 use pyo3::prelude::*;
 use std::pin::pin;
@@ -91,23 +91,22 @@ impl Session {
 }
 
 /// For the end of the process: waits for every session's open writes, and reports untold failures.
-#[pyfunction]
-pub fn settle(py: Python) -> PyResult<()> {
-    if is_forked() {
-        return Ok(());
-    }
+pub fn settled() -> impl Future<Output = ()> + Send {
     crate::exit::begin();
-    let sessions = SESSIONS.living();
-    if sessions.is_empty() {
-        return Ok(());
-    }
     let settle = |session: Arc<Session>| async move {
         session.client.flush().await;
         session.failed.lock().expect("no holder panics").iter().for_each(|failure| failure.warn());
     };
-    Task::new(async move { PyResult::Ok(join_all(sessions.into_iter().map(settle)).await.len()) })
-        .wait(py)
-        .map(drop)
+    join_all(SESSIONS.living().into_iter().map(settle)).map(drop)
+}
+
+/// As [`settled`], while the interpreter still runs its threads and heeds Ctrl-C.
+#[pyfunction]
+pub fn settle(py: Python) -> PyResult<()> {
+    if is_forked() || SESSIONS.living().is_empty() {
+        return Ok(());
+    }
+    Task::new(settled().map(PyResult::Ok)).wait(py).map(drop)
 }
 
 /// Lists values without keeping them alive.

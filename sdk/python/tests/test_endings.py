@@ -43,8 +43,13 @@ def run(client: Client, network: Network, folder: Path, body: str) -> subprocess
         "    writer = connect(keelway.AsyncClient).writer('room')\n"
         "    tasks = [asyncio.create_task(writer.write(f'{n:<500}')) for n in range(20_000)]\n"
         "asyncio.run(main())",
+        "import threading\n"
+        "def late(client): threading.main_thread().join(); produce(client)\n"
+        "def work(): threading.Thread(target=late, args=[connect()]).start()\n"
+        "worker = multiprocessing.get_context('fork').Process(target=work)\n"
+        "worker.start(); worker.join()",
     ],
-    ids=["closed", "left open", "in a worker", "tasks left behind"],
+    ids=["closed", "left open", "in a worker", "tasks left behind", "in a worker's thread"],
 )
 def test_a_program_that_ends_saves_its_writes(
     body: str, client: Client, network: Network, tmp_path: Path
@@ -75,6 +80,20 @@ def test_a_failure_that_nobody_waited_for_is_told_once(
     client.close_namespace("room")
     done = run(client, network, tmp_path, body)
     assert (done.returncode, done.stderr.count("the namespace is closed")) == (code, 1), done.stderr
+
+
+def test_writes_of_a_later_exit_handler_are_saved(client: Client, network: Network, tmp_path: Path) -> None:
+    body = """
+import logging, os, socket
+class Late(logging.Handler):
+    def close(self):
+        urls = [f"http://127.0.0.1:{silent.getsockname()[1]}", url]
+        produce(keelway.Client(urls, network, key=key), 10)
+silent, key, handler = socket.create_server(("127.0.0.1", 0)), keelway.Key.load(path), Late()
+os.dup(silent.fileno())  # So that it outlasts the interpreter.
+"""
+    done = run(client, network, tmp_path, body)
+    assert (done.returncode, done.stderr, client.head("room").size) == (0, "", 11)
 
 
 def test_a_worker_that_connects_as_it_is_imported_saves_its_writes(

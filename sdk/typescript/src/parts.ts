@@ -80,7 +80,8 @@ export class Parts {
     let written: Written = UNKNOWN;
     for (const [at, part] of parts.entries()) {
       written = this.writes.isClosed ? UNKNOWN : await this.writes.submitPart(part, timeoutMs);
-      if (written.outcome !== (at === 0 ? "not_yet" : "saved")) break;
+      // A repeat goes on too, since its earlier entries may differ from those that were saved.
+      if (written.outcome !== "saved" && !(at === 0 && written.outcome === "not_yet")) break;
     }
     // An earlier entry's receipt says nothing of the whole.
     return { ...written, id, write: whole, receipt: written.id === id ? written.receipt : undefined };

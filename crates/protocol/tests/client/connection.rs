@@ -76,9 +76,11 @@ fn the_leader_is_dialled_now_and_after_it_is_lost() {
 
 #[test]
 fn a_client_on_tls_dials_no_plain_url() {
-    let mut world = World::new(&["https://gateway"]);
-    world.command(Command::DialLeader(world.ns));
-    assert_eq!((world.bid(), &*world.url), (Outcome::Saved(2), "https://gateway"));
+    for url in ["https://gateway", " https://gateway", "HTTPS://gateway", "Wss://gateway"] {
+        let mut world = World::new(&[url]);
+        world.command(Command::DialLeader(world.ns));
+        assert_eq!((world.bid(), &*world.url), (Outcome::Saved(2), url));
+    }
 }
 
 #[test]

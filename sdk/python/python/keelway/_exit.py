@@ -4,6 +4,7 @@ import atexit
 import functools
 import os
 import sys
+import threading
 from contextlib import suppress
 
 from ._native import has_untold_failure, settle
@@ -14,20 +15,37 @@ atexit.register(settle)
 @functools.cache
 def settle_when_worker_ends() -> None:
     """The workers that `multiprocessing` forks skip `atexit`, and run only its own handlers. A worker
-    drops those as it starts, which is after it has imported its module, so they are then added again."""
+    drops those as it starts, which is after it has imported its module, so this one is then added again."""
     if workers := sys.modules.get("multiprocessing.util"):
 
-        def add_handlers(_: object) -> None:
-            workers.Finalize(None, settle, exitpriority=0)
-            workers.Finalize(None, _fail_worker, exitpriority=-sys.maxsize)
+        def add_handler(_: object) -> None:
+            workers.Finalize(None, _end_worker, exitpriority=-sys.maxsize)
 
-        add_handlers(None)
-        workers.register_after_fork(settle_when_worker_ends, add_handlers)
+        add_handler(None)
+        workers.register_after_fork(settle_when_worker_ends, add_handler)
 
 
-def _fail_worker() -> None:
+def _end_worker() -> None:
+    """A worker's threads are joined only after its handlers have run, and may write until then."""
+    if not sys.modules["multiprocessing"].parent_process():
+        return
+    if _other_threads():
+        threading.Thread(target=_settle_worker).start()
+    else:
+        _settle_worker()
+
+
+def _other_threads() -> list[threading.Thread]:
+    own = (threading.main_thread(), threading.current_thread())
+    return [thread for thread in threading.enumerate() if not thread.daemon and thread not in own]
+
+
+def _settle_worker() -> None:
     """A worker ends with `os._exit`, which skips the handler that sets any other process's status."""
-    if has_untold_failure() and sys.modules["multiprocessing"].parent_process():
+    while threads := _other_threads():
+        threads[0].join()
+    settle()
+    if has_untold_failure():
         for stream in (sys.stdout, sys.stderr):
             with suppress(AttributeError, OSError, ValueError):
                 stream.flush()
