@@ -20,6 +20,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 const FULL_LINK_RETRY_MS: u32 = 100;
+/// A location with no more handovers than this may travel with votes and batches.
+const SHORT_CHAIN: usize = 8;
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct PeerMessage(pub(crate) Message);
@@ -33,16 +35,22 @@ impl PeerMessage {
                 !page.runs.is_empty()
             }
             Message::Gateway(ToGateway::Answer { reply: Reply::Policy { .. }, .. }) => true,
+            Message::Gateway(ToGateway::Answer { reply: Reply::Located { location, .. }, .. }) => {
+                location.chain.len() > SHORT_CHAIN
+            }
             _ => false,
         }
     }
 
-    /// What may go in place of a reader's page when the link has no room for it.
+    /// What may go in place of a query's answer when the link has no room for it.
     pub fn busy_instead(&self) -> Option<Self> {
         let Message::Gateway(ToGateway::Answer { committee, session, ref reply }) = self.0 else {
             return None;
         };
-        let (Reply::Page { tag, .. } | Reply::Policy { tag, .. }) = *reply else { return None };
+        let (Reply::Page { tag, .. } | Reply::Policy { tag, .. } | Reply::Located { tag, .. }) = *reply
+        else {
+            return None;
+        };
         let reply = Reply::Declined { tag, why: Decline::Busy { retry_ms: FULL_LINK_RETRY_MS } };
         Some(Self(Message::Gateway(ToGateway::Answer { committee, session, reply })))
     }

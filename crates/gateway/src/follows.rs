@@ -12,15 +12,18 @@ use crate::sessions::{Call, Open};
 use crate::{Context, Way};
 use foldhash::HashMap;
 use keelway_format::wire::{Reply, Tag};
-use keelway_format::{NsId, Page, PublicKey};
+use keelway_format::{NsId, Page, PublicKey, Time};
 use keelway_marks::rule;
 use keelway_peer::Session;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound::{Excluded, Included};
 use std::sync::Arc;
 use std::time::Duration;
 
 /// The session under which a gateway asks for its crowds, and for every follow.
 pub(crate) const SCOUT: Session = Session(Session::FIRST_OWN);
+const FIRST_CALL: Call = (Session(0), 0);
+const LAST_CALL: Call = (Session(u64::MAX), Tag::MAX);
 
 /// This node's subscription to a public namespace.
 #[derive(Default)]
@@ -41,8 +44,10 @@ struct Scout {
 
 #[derive(Default)]
 pub(crate) struct Follows {
-    /// Every follow, and whether it is granted.
-    all: BTreeMap<(NsId, Call), bool>,
+    all: BTreeSet<(NsId, Call)>,
+    granted: BTreeSet<(NsId, Call)>,
+    /// The granted follows that have tokens, by when those expire.
+    expiries: BTreeSet<(NsId, Time, Call)>,
     /// The follows that went to a member, by the tags that they went under. A client chooses its tags and may use one
     /// twice, so the page that answers one query could otherwise pass for the grant of another.
     pub sent: HashMap<Tag, Call>,
@@ -57,13 +62,24 @@ pub(crate) struct Follows {
 }
 
 impl Follows {
-    pub fn set(&mut self, ns: NsId, call: Call, is_granted: bool) {
-        self.all.insert((ns, call), is_granted);
+    pub fn set(&mut self, open: &Open, is_granted: bool) {
+        let (ns, call) = (open.ask.ns(), open.call());
+        let expiry = open.token().map(|token| (ns, token.expires, call));
+        self.all.insert((ns, call));
+        if is_granted {
+            self.granted.insert((ns, call));
+            self.expiries.extend(expiry);
+        } else {
+            self.granted.remove(&(ns, call));
+            expiry.inspect(|expiry| _ = self.expiries.remove(expiry));
+        }
     }
 
     /// Returns whether it was the namespace's last.
-    pub fn remove(&mut self, ns: NsId, call: Call, out: &mut Outbox) -> bool {
-        self.all.remove(&(ns, call));
+    pub fn remove(&mut self, open: &Open, out: &mut Outbox) -> bool {
+        let ns = open.ask.ns();
+        self.set(open, false);
+        self.all.remove(&(ns, open.call()));
         let was_last = !self.has(ns);
         if was_last {
             self.disband(ns, out);
@@ -75,13 +91,29 @@ impl Follows {
         self.of(ns).next().is_some()
     }
 
-    pub fn of(&self, ns: NsId) -> impl Iterator<Item = (Call, bool)> {
-        let all = (ns, (Session(0), 0))..=(ns, (Session(u64::MAX), Tag::MAX));
-        self.all.range(all).map(|((_, call), is_granted)| (*call, *is_granted))
+    pub fn of(&self, ns: NsId) -> impl Iterator<Item = Call> {
+        self.all.range((ns, FIRST_CALL)..=(ns, LAST_CALL)).map(|(_, call)| *call)
     }
 
     pub fn of_session(&self, ns: NsId, session: Session) -> impl Iterator<Item = Call> {
-        self.all.range((ns, (session, 0))..=(ns, (session, Tag::MAX))).map(|((_, call), _)| *call)
+        self.all.range((ns, (session, 0))..=(ns, (session, Tag::MAX))).map(|(_, call)| *call)
+    }
+
+    /// The connections that have a granted follow. It skips over each one's further follows, which may be very many.
+    pub fn audience(&self, ns: NsId) -> impl Iterator<Item = Session> {
+        let first =
+            move |from| self.granted.range((from, Included((ns, LAST_CALL)))).next().map(|(_, call)| call.0);
+        std::iter::successors(first(Included((ns, FIRST_CALL))), move |last| {
+            first(Excluded((ns, (*last, Tag::MAX))))
+        })
+    }
+
+    /// The granted follows whose tokens expired before `time`.
+    pub fn expired(&self, ns: NsId, time: Time) -> Vec<Call> {
+        self.expiries
+            .range((ns, Time(0), FIRST_CALL)..(ns, time, FIRST_CALL))
+            .map(|(.., call)| *call)
+            .collect()
     }
 
     /// Gives a page to each connection that has a granted follow. A crowd may get it later, joined to others.
@@ -125,14 +157,9 @@ impl Follows {
     }
 
     fn send(&self, page: &Arc<Page>, out: &mut Outbox) -> usize {
-        let (mut last, mut copies) = (None, 0);
-        for ((session, _), _) in self.of(page.head.item.ns).filter(|(_, is_granted)| *is_granted) {
-            if last.replace(session) != Some(session) {
-                out.reply(session, Reply::Live(page.clone()));
-                copies += 1;
-            }
-        }
-        copies
+        self.audience(page.head.item.ns)
+            .inspect(|session| out.reply(*session, Reply::Live(page.clone())))
+            .count()
     }
 
     pub fn join_crowd(&mut self, open: &Open) -> Way {

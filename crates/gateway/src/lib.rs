@@ -137,9 +137,7 @@ impl Gateway {
             return;
         }
         let (order, committee) = (self.next_order(), cx.directory.owner(ask.ns()).committee);
-        let (sent_to, way, is_granted, has_pass) = (None, Way::Direct, false, false);
-        let open = Open { ask, order, committee, sent_to, way, is_granted, has_pass };
-        if self.sessions.admit(open, &self.limits, cx.now).is_none() {
+        if self.sessions.admit(Open::new(ask, order, committee), &self.limits, cx.now).is_none() {
             mark("core.gateway_busy");
             self.out.counters.busy_answers += 1;
             return self.out.decline(session, tag, Decline::Busy { retry_ms: BUSY_RETRY_MS });
@@ -294,7 +292,7 @@ impl Gateway {
             What::Write(_) => Kind::Write,
         };
         if open.follower().is_some() {
-            self.follows.set(open.ask.ns(), call, false);
+            self.follows.set(open, false);
         }
         open.sent_to = route.assign(kind, &mut self.out);
         let Some(member) = open.sent_to else { return };
@@ -340,7 +338,7 @@ impl Gateway {
         let (ns, committee) = (open.ask.ns(), open.committee);
         self.recall(&open);
         self.routes.of(committee).remove(open.is_granted);
-        if open.follower().is_some() && self.follows.remove(ns, call, &mut self.out) {
+        if open.follower().is_some() && self.follows.remove(&open, &mut self.out) {
             self.witnesses.end(ns, &mut self.out);
             if let Some(member) = open.sent_to {
                 self.out.tell_member(member, ToMember::Unfollow { committee, ns });
@@ -401,7 +399,7 @@ impl Gateway {
         route.answered(from, cx.now);
         if matches!(answer, Answer::Page) && open.follower().is_some() {
             route.waiting -= usize::from(!std::mem::replace(&mut open.is_granted, true));
-            self.follows.set(open.ask.ns(), call, true);
+            self.follows.set(open, true);
             return true;
         }
         if let What::Write(write) = &open.ask.what {
@@ -448,9 +446,14 @@ impl Gateway {
 
     /// All are recalled before any is sent, so that each namespace starts again from its oldest write.
     fn resend(&mut self, mut calls: Vec<Call>, cx: Context<'_>) {
+        let mut shared = BTreeMap::new();
         calls.retain(|&(session, tag)| {
             // The other reader's live pages would go on, so the client must know that this grant has lapsed.
-            let lapses = self.shares_feed((session, tag));
+            let lapses = self.sessions.get((session, tag)).is_some_and(|open| {
+                let ns = open.ask.ns();
+                open.is_granted
+                    && *shared.entry((ns, session)).or_insert_with(|| self.shares_feed(ns, session))
+            });
             if lapses {
                 mark("core.shared_follow_lapses");
                 self.cancel(session, tag);
@@ -477,12 +480,14 @@ impl Gateway {
         calls.into_iter().for_each(|call| self.send(call, cx));
     }
 
-    /// Whether this is a granted follow, on a connection that follows the namespace as another reader too.
-    fn shares_feed(&self, call: Call) -> bool {
-        let Some(open) = self.sessions.get(call).filter(|open| open.is_granted) else { return false };
-        let mut others =
-            self.follows.of_session(open.ask.ns(), call.0).filter_map(|other| self.sessions.get(other));
-        others.any(|other| other.follower() != open.follower())
+    /// Whether a connection follows a namespace by rights that may end at different times.
+    fn shares_feed(&self, ns: NsId, session: Session) -> bool {
+        let follows = self.follows.of_session(ns, session).filter_map(|call| self.sessions.get(call));
+        let mut rights = follows.map(|open| {
+            open.token()
+                .map(|token| (token.key, rule("gateway.grants_lapse_by_token").then_some(token.expires)))
+        });
+        rights.next().is_some_and(|first| rights.any(|other| other != first))
     }
 
     /// Asks the nodes that were just sought who owns the namespaces that wait. A child must be found even while its

@@ -44,7 +44,7 @@ impl Gateway {
             if let Some(crowd) = self.follows.crowds.get_mut(&ns) {
                 crowd.relay.grant_at(size);
             }
-            if self.follows.has(ns) && !self.follows.of(ns).any(|(_, is_granted)| is_granted) {
+            if self.follows.has(ns) && self.follows.audience(ns).next().is_none() {
                 self.witnesses.start(ns, from, size, &mut self.out, cx.now);
             }
         }
@@ -106,12 +106,8 @@ impl Gateway {
             return;
         }
         // The follows whose tokens a private page has outlived are asked for again instead.
-        let has_expired = |open: &Open| {
-            let What::Query(asked) = &open.ask.what else { return false };
-            open.is_granted && asked.token.is_some_and(|token| token.expires < time)
-        };
         if !is_public && rule("core.follows_end_with_tokens") {
-            self.resend_follows(ns, has_expired, cx);
+            self.resend(self.follows.expired(ns, time), cx);
         }
         self.follows.publish(page, &mut self.out, cx.now);
         if !is_public {
@@ -141,8 +137,7 @@ impl Gateway {
     }
 
     fn resend_follows(&mut self, ns: NsId, pick: impl Fn(&Open) -> bool, cx: Context<'_>) {
-        let calls = self.follows.of(ns).map(|(call, _)| call);
-        let calls = calls.filter(|call| self.sessions.get(*call).is_some_and(&pick)).collect();
+        let calls = self.follows.of(ns).filter(|call| self.sessions.get(*call).is_some_and(&pick)).collect();
         self.resend(calls, cx);
     }
 

@@ -5,7 +5,7 @@ use crate::{Limits, Way};
 use foldhash::HashMap;
 use keelway_flow::{Budget, Rate};
 use keelway_format::wire::{Query, Tag};
-use keelway_format::{Prefix, PublicKey, limits};
+use keelway_format::{Prefix, PublicKey, Token, limits};
 use keelway_marks::rule;
 use keelway_peer::{Ask, Reader, Session, What};
 use std::time::Duration;
@@ -13,6 +13,9 @@ use std::time::Duration;
 /// Follows stay open, so they have room of their own and never crowd out reads and writes.
 const FOLLOWS_PER_SESSION: usize = 1 << 16;
 const FOLLOWS: usize = 1 << 20;
+/// The last quarter of them is for connections with fewer than this, which is enough for 16,384 connections.
+const FEW_FOLLOWS: usize = 16;
+const LOCATION_BYTES: usize = 32 << 10;
 /// How fast a connection may bring new keys that have no right to write.
 const STRANGERS: Rate = Rate::new(100, 256);
 
@@ -34,6 +37,10 @@ pub(crate) struct Open {
 }
 
 impl Open {
+    pub fn new(ask: Ask, order: u64, committee: Prefix) -> Self {
+        Self { ask, order, committee, sent_to: None, way: Way::Direct, is_granted: false, has_pass: false }
+    }
+
     pub fn call(&self) -> Call {
         (self.ask.asker.session, self.ask.tag)
     }
@@ -43,6 +50,13 @@ impl Open {
         match &self.ask.what {
             What::Query(asked) if asked.query == Query::Follow => Some(asked.token.map(|token| token.key)),
             _ => None,
+        }
+    }
+
+    pub fn token(&self) -> Option<&Token> {
+        match &self.ask.what {
+            What::Query(asked) => asked.token.as_ref(),
+            What::Write(_) => None,
         }
     }
 
@@ -56,7 +70,7 @@ impl Open {
         if self.follower().is_some() { 0 } else { self.ask.bytes }
     }
 
-    /// A read counts for the page that it will bring.
+    /// A read counts for the page that it will bring, and a look-up for its chain of handovers.
     fn session_bytes(&self) -> usize {
         match &self.ask.what {
             What::Query(asked)
@@ -64,6 +78,7 @@ impl Open {
             {
                 limits::PAGE_BYTES / 4
             }
+            What::Query(asked) if asked.query.locates() => LOCATION_BYTES,
             _ => self.bytes(),
         }
     }
@@ -122,7 +137,11 @@ impl Sessions {
         let room = limits.gateway_bytes;
         let room = if client.bytes < limits.session_bytes / 64 { room } else { room - room / 4 };
         let is_full = match open.follower() {
-            Some(_) => client.follows >= FOLLOWS_PER_SESSION || self.follows >= FOLLOWS,
+            Some(_) => {
+                let is_light = client.follows < FEW_FOLLOWS;
+                let room = if is_light { FOLLOWS } else { FOLLOWS - FOLLOWS / 4 };
+                client.follows >= FOLLOWS_PER_SESSION || self.follows >= room
+            }
             None => {
                 client.bytes >= limits.session_bytes
                     || self.bytes >= room
@@ -188,4 +207,50 @@ fn in_order<'a>(open: impl Iterator<Item = &'a Open>) -> Vec<Call> {
     let mut calls: Vec<_> = open.map(|open| (open.order, open.call())).collect();
     calls.sort_unstable();
     calls.into_iter().map(|(_, call)| call).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use keelway_format::NsId;
+    use keelway_peer::{Asker, OVERHEAD_BYTES, Question};
+    use std::sync::Arc;
+
+    const LIMITS: Limits = Limits {
+        session_bytes: 32 << 20,
+        gateway_bytes: 256 << 20,
+        first_credit_bytes: 0,
+        large_write_bytes: 0,
+        large_out_bytes: 0,
+        fan_out: 0,
+        give_up: Duration::ZERO,
+    };
+
+    /// How many such queries a new connection gets to open.
+    fn fill(sessions: &mut Sessions, query: Query) -> usize {
+        let asker = Asker::direct(PublicKey([0; 32]), Session(sessions.len() as u64));
+        let what = What::Query(Arc::new(Question { ns: NsId([0; 32]), token: None, query }));
+        let open = |tag| {
+            Open::new(
+                Ask { asker, tag, bytes: OVERHEAD_BYTES, came_at: Duration::ZERO, what: what.clone() },
+                tag,
+                "00/0".parse().unwrap(),
+            )
+        };
+        sessions.greet(asker.session);
+        (0..).take_while(|tag| sessions.admit(open(*tag), &LIMITS, Duration::ZERO).is_some()).count()
+    }
+
+    #[test]
+    fn connections_that_take_all_the_follows_that_they_can_leave_some_for_a_newcomer() {
+        let mut sessions = Sessions::default();
+        let taken =
+            Vec::from_iter((0..FOLLOWS / FOLLOWS_PER_SESSION).map(|_| fill(&mut sessions, Query::Follow)));
+        assert_eq!((taken[0], fill(&mut sessions, Query::Follow)), (FOLLOWS_PER_SESSION, FEW_FOLLOWS));
+    }
+
+    #[test]
+    fn a_look_up_counts_for_its_answer() {
+        assert_eq!(fill(&mut Sessions::default(), Query::Locate), 1024);
+    }
 }

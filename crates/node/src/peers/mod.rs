@@ -133,9 +133,10 @@ impl Peers {
     pub fn send(&self, driver: &Arc<Driver>, peer: PublicKey, message: PeerMessage) -> Option<Writer> {
         let link = self.table.lock().link(peer);
         // A disk is faster than a link, and readers must not be able to break one.
-        let is_crowded = message.is_bulk() && link.way(Channel::Bulk).outbox.is_crowded();
-        let message = is_crowded.then(|| message.busy_instead()).flatten().unwrap_or(message);
-        let channel = if message.is_bulk() { Channel::Bulk } else { Channel::Main };
+        let channel = |message: &PeerMessage| if message.is_bulk() { Channel::Bulk } else { Channel::Main };
+        let busy = message.busy_instead().filter(|_| link.way(channel(&message)).outbox.is_crowded());
+        let message = busy.unwrap_or(message);
+        let channel = channel(&message);
         let way = link.way(channel);
         let writer = way.outbox.push(message);
         if !way.claimed.load(Relaxed) && !way.dialled.swap(true, Relaxed) {
