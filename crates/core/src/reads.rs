@@ -33,7 +33,7 @@ impl Range {
     fn read(self, disk: &Disk) -> Result<Arc<Page>, StoreError> {
         let Self { head, tree, from, limit } = self;
         let store::Slice { left, runs, right } = store::read(disk, head.item.ns, from, limit, &tree)?;
-        Ok(Arc::new(Page { left, runs, right, head }))
+        Ok(Arc::new(Page { left, runs: runs.iter().map(keelway_feed::detached).collect(), right, head }))
     }
 }
 

@@ -23,6 +23,7 @@ mod watchers;
 pub use watchers::Watchers;
 
 use keelway_format::{Certified, Frontier, Head, NsId, Page, PublicKey, Run};
+use keelway_marks::rule;
 use keelway_peer::{Outlook, RELAYS_OFFERED, Reader, ToGateway};
 use pulses::Pulses;
 use rand::Rng;
@@ -58,6 +59,16 @@ pub struct Section<'a> {
     /// The tree after the section.
     pub tree: &'a Frontier,
     pub entries: Run,
+}
+
+/// A copy for a page. A run is cut from a whole batch, all of which a page that waits for a slow reader would keep
+/// alive, though only its own length is counted.
+pub fn detached(run: &Run) -> Run {
+    if rule("feed.pages_own_their_bytes") {
+        Run { writes: run.writes.to_vec().into(), ..*run }
+    } else {
+        run.clone()
+    }
 }
 
 impl Publication {
@@ -175,7 +186,10 @@ impl Feed {
         if is_relayed {
             self.pulses.add(page(section.tree.clone(), Vec::new()), pulse_at);
         }
-        let page = page(left, vec![section.entries]);
+        if direct.is_empty() {
+            return;
+        }
+        let page = page(left, vec![detached(&section.entries)]);
         for gateway in direct {
             send(gateway, ToGateway::Page { page: page.clone(), is_public, outlook });
         }

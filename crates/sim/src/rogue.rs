@@ -8,8 +8,9 @@ use crate::trace::say;
 use crate::world::World;
 use keelway_core::{Input, Session};
 use keelway_format::wire::{Query, Reply, Request, Tag};
-use keelway_format::{Hashed, PublicKey, Write, check_writes, decode, encode};
+use keelway_format::{Hashed, Page, PublicKey, Write, check_writes, decode, encode};
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 /// How many messages of each kind it keeps.
 const KEPT: usize = 64;
@@ -24,6 +25,7 @@ pub struct Rogue {
     session: Session,
     tags: Tag,
     live_pages: usize,
+    last_page: Option<Arc<Page>>,
     entries: u64,
     answered: BTreeSet<Tag>,
 }
@@ -38,6 +40,7 @@ impl Rogue {
             session: Session(FIRST_SESSION),
             tags: 0,
             live_pages: 0,
+            last_page: None,
             entries: 0,
             answered: BTreeSet::new(),
         }
@@ -54,6 +57,9 @@ impl Rogue {
     }
 
     pub fn hear(&mut self, session: Session, reply: &Reply) {
+        if let (Reply::Live(page) | Reply::Page { page, .. }, true) = (reply, session == self.session) {
+            self.last_page = Some(page.clone());
+        }
         match reply {
             _ if session != self.session => {}
             Reply::Live(_) => self.live_pages += 1,
@@ -108,6 +114,11 @@ impl World {
     /// How many live pages that connection has been sent.
     pub fn live_pages_on_bare_connection(&self) -> usize {
         self.rogue.live_pages
+    }
+
+    /// The last page that it has been sent, as it left the core.
+    pub fn take_page_from_bare_connection(&mut self) -> Option<Arc<Page>> {
+        self.rogue.last_page.take()
     }
 
     /// How many entries it has been sent in answer to queries.

@@ -28,6 +28,7 @@ mod old_entries;
 mod outcomes;
 mod overload;
 mod promises;
+mod readers;
 mod repair;
 mod restarts;
 mod senders;
