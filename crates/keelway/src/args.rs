@@ -67,7 +67,7 @@ pub struct Global {
     #[arg(id = "network_id", long = "network", value_name = "ID", global = true, env = "KEELWAY_NETWORK")]
     pub network: Option<NsId>,
     /// How long to wait for each answer
-    #[arg(long, global = true, env = "KEELWAY_TIMEOUT", default_value = "10s", value_parser = humantime::parse_duration)]
+    #[arg(long, global = true, env = "KEELWAY_TIMEOUT", default_value = "10s", value_parser = keelway_node::duration::parse)]
     pub timeout: Duration,
     /// Which network, nodes and key to use [default: the current one]
     #[arg(long, value_name = "NAME", global = true, env = "KEELWAY_PROFILE")]

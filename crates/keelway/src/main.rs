@@ -30,6 +30,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 const MAX_THREADS: usize = 8;
 
 fn main() -> ExitCode {
+    keelway_node::abort_on_panic();
     let exit = run(Cli::parse()).unwrap_or_else(|error| {
         let exit = Exit::of(&error);
         if exit != Exit::Done {

@@ -36,9 +36,20 @@ impl FromStr for When {
     type Err = &'static str;
     fn from_str(text: &str) -> Result<Self, Self::Err> {
         let at = || text.parse::<jiff::Timestamp>().ok()?.as_millisecond().try_into().ok().map(Time);
-        (humantime::parse_duration(text).ok().map(Self::In))
+        (keelway_node::duration::parse(text).ok().map(Self::In))
             .or_else(|| at().map(Self::At))
             .ok_or("give a wait such as 90s or 2h, or a time with its offset such as 2030-01-05T18:00:00Z")
+    }
+}
+
+/// A length of time.
+#[derive(Clone, Copy, Debug)]
+pub struct Age(pub Duration);
+
+impl FromStr for Age {
+    type Err = humantime::DurationError;
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        keelway_node::duration::parse(text).map(Self)
     }
 }
 

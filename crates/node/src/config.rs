@@ -41,15 +41,15 @@ pub struct Config {
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Repair {
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "crate::duration")]
     pub review_every: Option<Duration>,
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "crate::duration")]
     pub dead_after: Option<Duration>,
     pub balance: Option<bool>,
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "crate::duration")]
     pub lasting: Option<Duration>,
     pub busy_writes_per_s: Option<u32>,
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "crate::duration")]
     pub crowding_delay: Option<Duration>,
 }
 

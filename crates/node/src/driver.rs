@@ -12,9 +12,9 @@ use crate::inbox::Inbox;
 use crate::metrics::Metrics;
 use crate::outbox::Writer;
 use crate::peers::Peers;
-use crate::rest;
 use crate::sessions::Sessions;
 use crate::workers::Workers;
+use crate::{logs, panics::vital, rest};
 use keelway_core::{Command, CommandError, Input, Job, Lane, Node, Now, Output, Status};
 use keelway_format::Time;
 use keelway_store::Disk;
@@ -116,8 +116,8 @@ impl Driver {
             core: Mutex::new(core),
             disk,
             journal,
-            checkers: Workers::new("checker", cores.min(MAX_CHECKERS)),
-            clerks: Workers::new("clerk", usize::MAX),
+            checkers: Workers::new("checker", cores.min(MAX_CHECKERS))?,
+            clerks: Workers::new("clerk", usize::MAX)?,
             work: rest::Work::default(),
             standby_gives_back: AtomicBool::new(false),
             cpu_jobs: AtomicUsize::new(0),
@@ -136,7 +136,7 @@ impl Driver {
 
     /// Sees to what the calling task has added to the inbox. The caller holds no lock.
     pub fn drive(self: &Arc<Self>) {
-        self.take_turns(Caller::Socket);
+        vital(|| self.take_turns(Caller::Socket));
     }
 
     /// Makes the calling thread the standby.
@@ -163,16 +163,15 @@ impl Driver {
     }
 
     pub fn status(&self) -> Status {
-        let core = self.core.lock();
-        core.status(self.clock.now())
+        vital(|| self.core.lock().status(self.clock.now()))
     }
 
     pub fn introduction(&self, to: keelway_format::PublicKey) -> Option<keelway_core::Introduction> {
-        self.core.lock().introduction(to)
+        vital(|| self.core.lock().introduction(to))
     }
 
     pub fn apps(&self) -> Vec<keelway_core::AppStatus> {
-        self.core.lock().apps()
+        vital(|| self.core.lock().apps())
     }
 
     pub fn is_ready(&self) -> bool {
@@ -182,9 +181,7 @@ impl Driver {
     }
 
     pub fn command(self: &Arc<Self>, command: Command) -> Result<(), CommandError> {
-        let mut core = self.core.lock();
-        let result = core.command(self.clock.now(), command);
-        drop(core);
+        let result = vital(|| self.core.lock().command(self.clock.now(), command));
         self.inbox.ask_for_poll();
         self.drive();
         result
@@ -244,7 +241,7 @@ impl Driver {
             Output::Event(event) => tracing::info!(target: "keelway_core", "{event}"),
             Output::Stop(why) => {
                 tracing::error!("stopping: {why}");
-                std::process::exit(1);
+                logs::exit(1);
             }
         }
     }

@@ -1,20 +1,18 @@
 //! A node's process, from start to exit.
 
-use crate::config::{self, Config};
+use crate::config::Config;
 use crate::driver::{Clock, Driver};
 use crate::folders::{self, Label};
 use crate::sockets::{Share, Sockets};
-use crate::{admin, http, join, keyfile, peers, tcp};
+use crate::{admin, http, join, keyfile, logs, peers, tcp};
 use anyhow::{Context, Result, bail};
 use keelway_core::{Command, Node};
 use keelway_format::{DiskId, PublicKey, Time};
 use keelway_store::{Disk, Scrubber, StoreError};
 use rustix::fs::Mode;
-use std::io::IsTerminal;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 use tokio::signal::unix::{Signal, SignalKind, signal};
-use tracing_subscriber::{Layer, filter::Targets, layer::SubscriberExt, util::SubscriberInitExt};
 
 /// Enough to check more signatures than the core's one thread can number.
 const MAX_WORKERS: usize = 8;
@@ -46,13 +44,12 @@ pub fn init_disk(config: &Config, node: PublicKey, id: DiskId) -> Result<()> {
 
 /// Runs a node on this thread. Returns only if it cannot start; otherwise it ends the process.
 pub fn run_with(config: Config, new_disk: bool, host: Host) -> Result<()> {
-    start_logs(&config.log)?;
-    // A thread that died in the middle of a turn would leave a node that looks alive and is not.
-    let report = std::panic::take_hook();
-    std::panic::set_hook(Box::new(move |panic| {
-        report(panic);
-        std::process::abort();
-    }));
+    logs::start(&config.log)?;
+    crate::abort_on_panic();
+    run(config, new_disk, host).inspect_err(|_| logs::flush())
+}
+
+fn run(config: Config, new_disk: bool, host: Host) -> Result<()> {
     rustix::process::umask(Mode::RWXG | Mode::RWXO);
     let files = rlimit::increase_nofile_limit(u64::MAX).context("cannot raise the limit on open files")?;
     let sockets = Sockets::within(files)?;
@@ -164,18 +161,5 @@ async fn stop_on([mut terminate, mut interrupt]: [Signal; 2], driver: Arc<Driver
             "stopped while leading or writing a checkpoint: no other member took over, or the disk is slow"
         ),
     }
-    std::process::exit(0);
-}
-
-fn start_logs(log: &config::Log) -> Result<()> {
-    let levels: Targets = log.level.parse().with_context(|| format!("log.level is {:?}", log.level))?;
-    let lines = tracing_subscriber::fmt::layer().with_writer(std::io::stderr);
-    let lines = if log.json {
-        lines.json().boxed()
-    } else {
-        lines.with_ansi(std::io::stderr().is_terminal()).boxed()
-    };
-    let quiet_index =
-        levels.with_targets([("fjall", tracing::Level::WARN), ("lsm_tree", tracing::Level::WARN)]);
-    Ok(tracing_subscriber::registry().with(lines).with(quiet_index).try_init()?)
+    logs::exit(0);
 }

@@ -3,7 +3,7 @@
 use crate::driver::Driver;
 use crate::inbox::Source;
 use crate::outbox::{End, Outbox, Writer};
-use crate::unread::{Account, Budget};
+use crate::unread::{Account, Budget, Hold};
 use borsh::BorshDeserialize;
 use foldhash::HashMap;
 use keelway_core::{Input, Session};
@@ -21,24 +21,19 @@ const PART_REQUESTS: usize = 512;
 pub struct Sessions {
     opened: AtomicU64,
     outlets: Mutex<HashMap<u64, Arc<Outlet>>>,
-    budget: Budget,
+    pub budget: Arc<Budget>,
 }
 
 /// Where one session's replies wait.
 struct Outlet {
     outbox: Arc<Outbox<Reply>>,
-    unread: Account,
+    unread: Arc<Account>,
 }
 
 impl Sessions {
     /// Returns the writer to wake. A reply to a session that has closed is dropped.
     pub fn send(&self, session: Session, reply: Reply) -> Option<Writer> {
-        let mut outlets = self.outlets.lock();
-        if self.budget.is_exceeded() {
-            for number in self.budget.shed(outlets.iter().map(|(number, outlet)| (*number, &outlet.unread))) {
-                outlets.remove(&number).inspect(|outlet| outlet.outbox.end(End::Overflowed));
-            }
-        }
+        let outlets = self.outlets.lock();
         let outlet = outlets.get(&session.0)?;
         if reply.live().is_none() {
             outlet.unread.charge(borsh::object_length(&reply).expect("a reply has a length"));
@@ -74,7 +69,10 @@ impl OpenSession {
     fn numbered_from(first: u64, driver: Arc<Driver>) -> Self {
         let Sessions { opened, outlets, budget } = &driver.sessions;
         let number = first + opened.fetch_add(1, Relaxed);
-        let outlet = Arc::new(Outlet { outbox: Arc::default(), unread: budget.open_account() });
+        let outbox = Arc::<Outbox<Reply>>::default();
+        let ending = outbox.clone();
+        let outlet =
+            Arc::new(Outlet { outbox, unread: budget.open_account(move || ending.end(End::Overflowed)) });
         outlets.lock().insert(number, outlet.clone());
         driver.inbox.push(Input::Request(Session(number), Request::Ping));
         driver.drive();
@@ -123,6 +121,11 @@ impl OpenSession {
         let mut message = Vec::with_capacity(replies.iter().map(|(_, len)| len).sum());
         replies.iter().for_each(|(reply, _)| encode_into(reply, &mut message));
         message
+    }
+
+    /// Charges for the rest of the last message, which is a copy of live pages that no other client shares.
+    pub fn hold_message(&self, len: usize) -> Hold {
+        self.outlet.unread.hold(len.saturating_sub(self.sending.load(Relaxed)))
     }
 
     /// Resolves once the client can no longer be served, with what to tell it.

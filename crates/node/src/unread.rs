@@ -1,61 +1,129 @@
-//! One budget for the replies that wait for all of a node's clients.
+//! One budget for the memory that a node's clients hold by being slow: replies, answers and bodies on their way.
 //!
-//! Live pages are left out: their readers share them, and each outbox drops its own stale ones.
+//! Live pages that wait in an outbox are left out: their readers share them, and each outbox drops its own stale ones.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use bytes::Bytes;
+use foldhash::HashMap;
+use parking_lot::Mutex;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
 
-/// Past the first, the clients that hold the most are dropped until the rest hold less than the second.
+/// Past the first, clients are dropped until the rest hold less than the second.
 const SHED_ABOVE_BYTES: usize = 512 << 20;
 const SHED_TO_BYTES: usize = 384 << 20;
 
 #[derive(Default)]
-pub struct Budget(Arc<AtomicUsize>);
-
-/// The bytes that one client has yet to take. They go back to the budget on drop.
-pub struct Account {
+pub struct Budget {
     bytes: AtomicUsize,
-    total: Arc<AtomicUsize>,
+    /// All that was ever charged. It is the clock by which a client is seen to take nothing.
+    charged: AtomicU64,
+    opened: AtomicU64,
+    accounts: Mutex<HashMap<u64, Weak<Account>>>,
 }
 
+/// The bytes that one client holds. They go back to the budget on drop.
+pub struct Account {
+    budget: Arc<Budget>,
+    number: u64,
+    /// `None` once the client has been dropped.
+    held: Mutex<Option<Held>>,
+    drop_client: Box<dyn Fn() + Send + Sync>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Held {
+    bytes: usize,
+    /// [`Budget::charged`] when the client last gave some back, or held nothing.
+    since: u64,
+}
+
+/// A charge that lasts as long as this value.
+pub struct Hold(Arc<Account>, usize);
+
 impl Budget {
-    pub fn open_account(&self) -> Account {
-        Account { bytes: AtomicUsize::new(0), total: self.0.clone() }
+    /// `drop_client` must free what the client holds, and must not block.
+    pub fn open_account(self: &Arc<Self>, drop_client: impl Fn() + Send + Sync + 'static) -> Arc<Account> {
+        let (budget, number) = (self.clone(), self.opened.fetch_add(1, Relaxed));
+        let account = Arc::new(Account {
+            budget,
+            number,
+            held: Mutex::new(Some(Held::default())),
+            drop_client: Box::new(drop_client),
+        });
+        self.accounts.lock().insert(number, Arc::downgrade(&account));
+        account
     }
 
-    pub fn is_exceeded(&self) -> bool {
-        self.0.load(Relaxed) > SHED_ABOVE_BYTES
-    }
-
-    /// Empties the largest accounts until there is room again, and returns their holders.
-    pub fn shed<'a, T>(&self, accounts: impl Iterator<Item = (T, &'a Account)>) -> Vec<T> {
-        let mut accounts = Vec::from_iter(accounts);
-        accounts.sort_by_cached_key(|(_, account)| account.bytes.load(Relaxed));
-        let next = || {
-            let (holder, account) = accounts.pop().filter(|_| self.0.load(Relaxed) > SHED_TO_BYTES)?;
-            account.release(usize::MAX);
-            Some(holder)
-        };
-        std::iter::from_fn(next).collect()
+    /// Drops the clients that have held the most for longest until there is room again. One that is being served may hold
+    /// more than any that has stalled, but only briefly.
+    fn shed(&self) {
+        let mut accounts = Vec::from_iter(self.accounts.lock().values().filter_map(Weak::upgrade));
+        let now = self.charged.load(Relaxed);
+        let burden = |held: Held| held.bytes as u128 * u128::from(now.saturating_sub(held.since));
+        accounts.sort_by_cached_key(|account| account.held.lock().map(burden));
+        while let Some(account) = accounts.pop_if(|_| self.bytes.load(Relaxed) > SHED_TO_BYTES) {
+            if account.close() {
+                (account.drop_client)();
+            }
+        }
     }
 }
 
 impl Account {
     pub fn charge(&self, bytes: usize) {
-        self.total.fetch_add(bytes, Relaxed);
-        self.bytes.fetch_add(bytes, Relaxed);
+        let total = self.held.lock().as_mut().map(|held| {
+            let now = self.budget.charged.fetch_add(bytes as u64, Relaxed);
+            *held = Held { bytes: held.bytes + bytes, since: if held.bytes == 0 { now } else { held.since } };
+            self.budget.bytes.fetch_add(bytes, Relaxed) + bytes
+        });
+        if total > Some(SHED_ABOVE_BYTES) {
+            self.budget.shed();
+        }
     }
 
-    /// Releases no more than it holds, since it may have been shed meanwhile.
+    /// Gives back what was charged.
     pub fn release(&self, bytes: usize) {
-        let held = self.bytes.update(Relaxed, Relaxed, |held| held.saturating_sub(bytes));
-        self.total.fetch_sub(held.min(bytes), Relaxed);
+        if let Some(held) = self.held.lock().as_mut().filter(|_| bytes > 0) {
+            *held = Held { bytes: held.bytes - bytes, since: self.budget.charged.load(Relaxed) };
+            self.budget.bytes.fetch_sub(bytes, Relaxed);
+        }
+    }
+
+    pub fn hold(self: &Arc<Self>, bytes: usize) -> Hold {
+        self.charge(bytes);
+        Hold(self.clone(), bytes)
+    }
+
+    /// The same bytes, charged for as long as any part of them is kept.
+    pub fn track(self: &Arc<Self>, bytes: Bytes) -> Bytes {
+        struct Tracked {
+            bytes: Bytes,
+            _hold: Hold,
+        }
+        impl AsRef<[u8]> for Tracked {
+            fn as_ref(&self) -> &[u8] {
+                &self.bytes
+            }
+        }
+        Bytes::from_owner(Tracked { _hold: self.hold(bytes.len()), bytes })
+    }
+
+    /// Returns whether it was open.
+    fn close(&self) -> bool {
+        self.held.lock().take().map(|held| self.budget.bytes.fetch_sub(held.bytes, Relaxed)).is_some()
     }
 }
 
 impl Drop for Account {
     fn drop(&mut self) {
-        self.release(usize::MAX);
+        self.close();
+        self.budget.accounts.lock().remove(&self.number);
+    }
+}
+
+impl Drop for Hold {
+    fn drop(&mut self) {
+        self.0.release(self.1);
     }
 }
 
@@ -65,17 +133,33 @@ mod tests {
 
     #[test]
     fn those_who_hold_the_most_go_first_and_no_byte_is_released_twice() {
-        let budget = Budget::default();
+        let (budget, dropped) = (Arc::<Budget>::default(), Arc::new(Mutex::new(Vec::new())));
         let accounts = [100, 1, 300, 90, 95].map(|mib: usize| {
-            let account = budget.open_account();
+            let dropped = dropped.clone();
+            let account = budget.open_account(move || dropped.lock().push(mib));
             account.charge(mib << 20);
             account
         });
-        assert!(budget.is_exceeded());
-        assert_eq!(budget.shed(accounts.iter().enumerate()), [2]);
+        assert_eq!(*dropped.lock(), [300]);
         accounts[2].release(300 << 20);
-        assert_eq!(budget.0.load(Relaxed), 286 << 20);
+        assert_eq!(budget.bytes.load(Relaxed), 286 << 20);
         drop(accounts);
-        assert_eq!(budget.0.load(Relaxed), 0);
+        assert_eq!(budget.bytes.load(Relaxed), 0);
+    }
+
+    #[test]
+    fn many_who_have_stalled_go_before_a_newcomer_who_holds_more() {
+        let budget = Arc::<Budget>::default();
+        let _stalled = Vec::from_iter((0..500).map(|_| budget.open_account(|| ()).hold(1 << 20)));
+        let _served = budget.open_account(|| panic!("the newcomer is dropped")).hold(13 << 20);
+    }
+
+    #[test]
+    fn bytes_count_whole_until_their_last_part_is_gone() {
+        let budget = Arc::<Budget>::default();
+        let part = budget.open_account(|| ()).track(vec![0; 1000].into()).slice(999..);
+        assert_eq!(budget.bytes.load(Relaxed), 1000);
+        drop(part);
+        assert_eq!(budget.bytes.load(Relaxed), 0);
     }
 }

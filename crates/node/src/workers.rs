@@ -1,9 +1,11 @@
 //! Threads for the core's jobs. They start on demand, and the one that worked last works next.
 //!
 //! So a steady load stays on a few threads with warm caches, and the rest run out their time and end.
+//! The last one stays, since a host may be out of threads when the next job comes.
 
 use parking_lot::Mutex;
 use std::collections::VecDeque;
+use std::io;
 use std::sync::Arc;
 use std::sync::mpsc::{SyncSender, sync_channel};
 use std::thread::ThreadId;
@@ -30,8 +32,15 @@ struct State {
 }
 
 impl Workers {
-    pub fn new(name: &'static str, most_threads: usize) -> Self {
-        Self { name, most_threads, state: Arc::default() }
+    pub fn new(name: &'static str, most_threads: usize) -> io::Result<Self> {
+        let workers = Self { name, most_threads, state: Arc::default() };
+        workers.add_thread(&mut workers.state.lock())?;
+        Ok(workers)
+    }
+
+    fn add_thread(&self, state: &mut State) -> io::Result<()> {
+        let (this, thread) = (self.clone(), std::thread::Builder::new().name(self.name.into()));
+        thread.spawn(move || this.work()).map(|_| state.threads += 1)
     }
 
     pub fn run(&self, task: impl FnOnce() + Send + 'static) {
@@ -42,12 +51,8 @@ impl Workers {
         }
         state.waiting.push_back(Box::new(task));
         if state.threads < self.most_threads {
-            let (this, thread) = (self.clone(), std::thread::Builder::new().name(self.name.into()));
-            match thread.spawn(move || this.work()) {
-                Ok(_) => state.threads += 1,
-                // A host that is out of threads only makes the job wait, if there is anybody to wait for.
-                Err(error) => assert!(state.threads > 0, "cannot start a thread: {error}"),
-            }
+            // A host that is out of threads only makes the job wait.
+            _ = self.add_thread(&mut state);
         }
     }
 
@@ -73,6 +78,11 @@ impl Workers {
                     drop(state);
                     return tasks.recv().ok();
                 };
+                if state.threads == 1 {
+                    drop(state);
+                    crate::rest::give_back();
+                    return tasks.recv().ok();
+                }
                 state.idle.remove(at);
                 state.threads -= 1;
                 None
@@ -90,7 +100,7 @@ mod tests {
     #[test]
     fn jobs_run_side_by_side_up_to_the_limit_and_a_lone_one_stays_on_its_thread() {
         let (workers, barrier, (done, threads)) =
-            (Workers::new("test", 8), Arc::new(Barrier::new(8)), channel());
+            (Workers::new("test", 8).unwrap(), Arc::new(Barrier::new(8)), channel());
         let run = |barrier: Option<Arc<Barrier>>| {
             let done = done.clone();
             workers.run(move || {
@@ -114,8 +124,22 @@ mod tests {
     }
 
     #[test]
+    fn an_idle_pool_keeps_a_thread_so_that_no_job_depends_on_starting_one() {
+        let (workers, (done, threads)) = (Workers::new("test", 1).unwrap(), channel());
+        let thread = || {
+            let done = done.clone();
+            workers.run(move || done.send(std::thread::current().id()).unwrap());
+            threads.recv().unwrap()
+        };
+        let first = thread();
+        std::thread::sleep(LINGER.end + Duration::from_secs(1));
+        assert_eq!(thread(), first);
+    }
+
+    #[test]
     fn a_job_beyond_the_limit_is_seen_to_wait() {
-        let (workers, (release, held), (done, ran)) = (Workers::new("test", 1), channel(), channel());
+        let (workers, (release, held), (done, ran)) =
+            (Workers::new("test", 1).unwrap(), channel(), channel());
         workers.run(move || held.recv().unwrap());
         workers.run(move || done.send(()).unwrap());
         assert!(workers.has_waiting());

@@ -106,7 +106,8 @@ fn a_stream_on_a_node_that_reaches_no_majority_says_so_and_may_be_resumed() {
     (0..3).filter(|at| *at != leader).for_each(|at| net.devnet.kill(at).unwrap());
     let last = events.last().unwrap();
     assert_eq!((last.name.as_str(), &last.data["code"]), ("problem", &json!("unavailable")));
-    assert_eq!(net.events(leader, &path, Some(1)).next().unwrap().name, "problem");
+    let again = net.events(leader, &path, Some(1)).next().unwrap();
+    assert_eq!((last.id, again.id, again.name.as_str()), (1, 1, "problem"), "the reader keeps its place");
 }
 
 #[test]
@@ -184,4 +185,18 @@ fn pages_of_any_origin_may_call_unless_origins_are_listed() {
     assert!(allowed("https://any.example"));
     net.reconfigure(0, |config| config.clients.origins = vec!["https://app.example".into()]);
     assert!(allowed("https://app.example") && !allowed("https://any.example"));
+}
+
+#[test]
+fn a_write_whose_predecessor_is_not_saved_is_told_so() {
+    let net = Net::start(1);
+    let ns = net.create("orders", true);
+    let [first, second] = ["first", "second"].map(|text| sign(ns, &net.owner, Action::data(text)));
+    let second = keelway_format::Body { after: Some(first.body.id), ..second.body }.sign(&net.owner);
+    let (status, answer) = net.post(0, &second);
+    assert_eq!(
+        (status, &answer["outcome"], &answer["code"]),
+        (409, &json!("not_yet"), &json!("predecessor_missing"))
+    );
+    assert_eq!([&first, &second].map(|write| net.post(0, write).0), [200; 2]);
 }

@@ -8,5 +8,7 @@ mod headers;
 mod http;
 mod interruptions;
 mod newcomers;
+mod parameters;
 mod ports;
 mod support;
+mod unread;

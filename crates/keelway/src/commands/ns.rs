@@ -102,7 +102,7 @@ pub struct Settings {
     close_at: Option<OrNone<When>>,
     /// Drop data older than this, such as 30d, or none
     #[arg(long, value_name = "AGE")]
-    max_age: Option<OrNone<humantime::Duration>>,
+    max_age: Option<OrNone<values::Age>>,
     /// Drop the oldest data beyond this size, such as 10GB, or none
     #[arg(long, value_name = "SIZE")]
     max_size: Option<OrNone<Size>>,
@@ -173,7 +173,7 @@ impl Settings {
         let retention = Retention {
             max_age_ms: self
                 .max_age
-                .map_or(retention.max_age_ms, |age| age.0.map(|age| values::millis(*age))),
+                .map_or(retention.max_age_ms, |age| age.0.map(|age| values::millis(age.0))),
             max_bytes: self.max_size.map_or(retention.max_bytes, |size| size.0.map(|size| size.0)),
         };
         let placement = Placement {

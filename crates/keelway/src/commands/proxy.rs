@@ -87,7 +87,10 @@ async fn guard(State(proxy): State<Arc<Proxy>>, request: Request, next: Next) ->
     if given.is_some_and(|(scheme, token)| {
         scheme.eq_ignore_ascii_case(b"Bearer ") && token.ct_eq(proxy.token.as_bytes()).into()
     }) {
-        return next.run(request).await;
+        let answer = keelway_node::contain(next.run(request)).await;
+        return answer.unwrap_or_else(|| {
+            Failure(anyhow::anyhow!("the proxy failed: its log says why")).into_response()
+        });
     }
     let why =
         json!({"error": "send the token that `keelway proxy` printed, as `Authorization: Bearer TOKEN`"});

@@ -8,6 +8,7 @@ mod health;
 mod host;
 mod leaving;
 mod load;
+mod logs;
 mod repair;
 #[allow(dead_code, reason = "the client commands' tests use the rest")]
 #[path = "../cli/shell.rs"]

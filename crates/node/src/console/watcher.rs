@@ -4,9 +4,9 @@
 //! on theirs. With nobody looking it makes none and keeps nothing. No round waits for a slow node.
 
 use super::overview;
-use crate::Http;
 use crate::http::Api;
 use crate::seats::{LISTED_SEATS, Seats};
+use crate::{Http, contain};
 use bytes::Bytes;
 use keelway_format::{NodeInfo, PublicKey};
 use std::collections::{BTreeMap, BTreeSet};
@@ -47,7 +47,7 @@ impl Watcher {
         tokio::spawn(async move {
             loop {
                 wanted.notified().await;
-                watch(&api, &wanted, &publish).await;
+                contain(watch(&api, &wanted, &publish)).await;
                 publish.send_replace(None);
             }
         });
@@ -88,7 +88,7 @@ async fn watch(api: &Arc<Api>, wanted: &Notify, publish: &watch::Sender<Option<B
                 let (api, http, node, turns) = (api.clone(), http.clone(), node.clone(), turns.clone());
                 calls.spawn(async move {
                     let _turn = if is_hot { None } else { turns.acquire().await.ok() };
-                    (node.key, ask(&api, http, &node, seats).await)
+                    (node.key, contain(ask(&api, http, &node, seats)).await.flatten())
                 });
             }
         }

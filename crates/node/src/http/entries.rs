@@ -3,13 +3,14 @@
 use super::extract::{Namespace, Params, Span, access};
 use super::local::{Local, compute};
 use super::{Api, Problem};
+use crate::unread::{Account, Hold};
 use axum::body::Body;
-use axum::extract::State;
+use axum::extract::{Extension, State};
 use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use futures::{StreamExt, stream};
 use keelway_format::{Entry, NsId, Seq, json::EntryJson};
-use keelway_protocol::{Command, Cursor, Event, Read, ReadError, Start};
+use keelway_protocol::{Command, Cursor, Doubt, Event, Read, ReadError, Start};
 use serde::{Deserialize, Serialize};
 use std::convert::Infallible;
 use std::io::Write;
@@ -50,6 +51,7 @@ struct Range<'a> {
 
 pub async fn get(
     State(api): State<Arc<Api>>,
+    Extension(account): Extension<Arc<Account>>,
     Namespace(ns): Namespace,
     Params(reading): Params<Reading>,
     headers: HeaderMap,
@@ -63,9 +65,9 @@ pub async fn get(
         .is_some_and(|accept| accept.contains(EVENTS))
     {
         // A browser gives up for good on any other status, and shows the page no body.
-        return events(&api, read.follow()).await.or_else(|error| match last_event_id(&headers) {
-            Some(_) => Ok(event_stream(Body::from(as_problem_event(error)))),
-            None => Err(error.into()),
+        return events(&api, account, read.follow()).await.or_else(|error| match from {
+            Start::After(place) => Ok(event_stream(Body::from(as_problem_event(error, place.seq)))),
+            _ => Err(error.into()),
         });
     }
     let limit = reading.limit.map_or(DEFAULT_LIMIT, |limit| limit.get().min(MAX_LIMIT));
@@ -73,8 +75,12 @@ pub async fn get(
         read.to = Some(first.max(1).saturating_add(limit - 1).min(reading.to.unwrap_or(Seq::MAX)));
     }
     read.follow = reading.wait.is_some();
-    range(Feed::open(&api, read).await?, limit as usize, reading.wait.map_or(Duration::ZERO, |wait| wait.0))
-        .await
+    range(
+        Feed::open(&api, account, read).await?,
+        limit as usize,
+        reading.wait.map_or(Duration::ZERO, |wait| wait.0),
+    )
+    .await
 }
 
 fn last_event_id(headers: &HeaderMap) -> Option<&HeaderValue> {
@@ -102,20 +108,27 @@ fn start(ns: NsId, from: Option<&str>, headers: &HeaderMap) -> Result<Start, Pro
 /// Answers with the entries that exist. If there are none, waits up to `wait` for the first.
 async fn range(mut feed: Feed, limit: usize, wait: Duration) -> Result<Response, Problem> {
     let (first, mut entries, mut bytes) = (feed.next, Vec::new(), 0);
+    let mut held = Vec::new();
     while entries.len() < limit && bytes < ANSWER_BYTES {
         let more = match (feed.next <= feed.last_seq, entries.is_empty()) {
             (true, _) => {
-                timeout(feed.timeout, feed.more()).await.map_err(|_| keelway_protocol::Doubt::NoAnswer)?
+                timeout(feed.timeout, feed.more()).await.unwrap_or(Err(ReadError::Timeout(Doubt::NoAnswer)))
             }
             (false, true) => timeout(wait, feed.more()).await.unwrap_or(Ok(None)),
             (false, false) => break,
         };
+        // A caller who had to start again each time would never get past a slow link.
+        if matches!(more, Err(ReadError::Timeout(_))) && !entries.is_empty() {
+            break;
+        }
         let Some((batch, batch_bytes)) = more? else { break };
         entries.extend(batch);
         bytes += batch_bytes;
+        held.push(feed.account.hold(batch_bytes));
     }
     entries.truncate(limit);
     let (next, last_seq) = (first + entries.len() as Seq, feed.last_seq);
+    drop(feed);
     let encode = move || {
         serde_json::to_vec(&Range { entries: entries.iter().map(EntryJson::new).collect(), next, last_seq })
     };
@@ -124,9 +137,9 @@ async fn range(mut feed: Feed, limit: usize, wait: Duration) -> Result<Response,
         .into_response())
 }
 
-async fn events(api: &Api, read: Read) -> Result<Response, ReadError> {
+async fn events(api: &Api, account: Arc<Account>, read: Read) -> Result<Response, ReadError> {
     let to = read.to;
-    let feed = Feed::open(api, read).await?;
+    let feed = Feed::open(api, account, read).await?;
     if to.is_some_and(|to| to < feed.next) {
         // The one answer that stops a browser from reconnecting.
         return Ok(StatusCode::NO_CONTENT.into_response());
@@ -140,7 +153,7 @@ async fn events(api: &Api, read: Read) -> Result<Response, ReadError> {
                 Some((compute(bytes <= SMALL_BYTES, move || as_events(&entries)).await, Some(feed)))
             }
             Ok(None) => None,
-            Err(error) => Some((as_problem_event(error), None)),
+            Err(error) => Some((as_problem_event(error, feed.next - 1), None)),
         }
     });
     let kept_alive = stream::unfold(Box::pin(chunks), async |mut chunks| {
@@ -161,10 +174,11 @@ fn event_stream(body: Body) -> Response {
 }
 
 /// A page that leaves its stream open after a problem has it reopened by the browser, which is told how soon.
-fn as_problem_event(error: ReadError) -> Vec<u8> {
+/// The event repeats the reader's place, which a connection's first event would otherwise erase.
+fn as_problem_event(error: ReadError, place: Seq) -> Vec<u8> {
     let Problem { status, body } = error.into();
     let retry = if status == StatusCode::SERVICE_UNAVAILABLE { RETRY_OUTAGE } else { RETRY_REFUSAL };
-    format!("retry: {}\nevent: problem\ndata: {body}\n\n", retry.as_millis()).into()
+    format!("retry: {}\nid: {place}\nevent: problem\ndata: {body}\n\n", retry.as_millis()).into()
 }
 
 /// JSON holds no raw line break, so no payload can end its event or forge another.
@@ -184,16 +198,26 @@ struct Feed {
     next: Seq,
     last_seq: Seq,
     timeout: Duration,
+    account: Arc<Account>,
+    /// The charge for the pages that it has fetched ahead, which stay while the caller takes nothing.
+    ahead: Option<Hold>,
 }
 
 impl Feed {
-    async fn open(api: &Api, read: Read) -> Result<Self, ReadError> {
+    async fn open(api: &Api, account: Arc<Account>, read: Read) -> Result<Self, ReadError> {
         let timeout = read.timeout.unwrap_or(Duration::MAX);
         let mut local = Local::start(api, Command::Read(read));
         loop {
             match local.next_event().await {
                 Event::Started(_, head, cursor) => {
-                    return Ok(Self { local, next: cursor.seq + 1, last_seq: head.item.size, timeout });
+                    return Ok(Self {
+                        local,
+                        next: cursor.seq + 1,
+                        last_seq: head.item.size,
+                        timeout,
+                        account,
+                        ahead: None,
+                    });
                 }
                 Event::Ended(_, ended) => return Err(ended.err().unwrap_or(ReadError::Stopped)),
                 _ => {}
@@ -209,6 +233,7 @@ impl Feed {
                     self.local.command(Command::Consumed { bytes: batch.weight() });
                     self.next += batch.entries.len() as Seq;
                     self.last_seq = self.last_seq.max(batch.page.head.item.size);
+                    self.ahead = Some(self.account.hold(self.local.bytes_ahead()));
                     return Ok(Some((batch.entries, batch.page.payload_bytes())));
                 }
                 Event::Ended(_, ended) => return ended.map(|()| None),

@@ -49,7 +49,7 @@ impl Default for Span {
 impl<'de> Deserialize<'de> for Span {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let text = String::deserialize(deserializer)?;
-        let span = text.parse().map(Duration::from_secs).or_else(|_| humantime::parse_duration(&text));
+        let span = text.parse().map(Duration::from_secs).or_else(|_| crate::duration::parse(&text));
         let span = span.ok().filter(|span| *span <= LONGEST_SPAN);
         span.map(Self).ok_or_else(|| D::Error::custom("write a time like 30s or 500ms, of at most 5m"))
     }

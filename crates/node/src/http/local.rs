@@ -6,10 +6,10 @@
 use super::Api;
 use crate::driver::Driver;
 use crate::sessions::OpenSession;
-use keelway_format::{Decline, NsId, wire::Reply};
+use keelway_format::{Decline, NotYet, NsId, Seq, wire::Reply};
 use keelway_protocol::{
-    Access, Answer, Client, Command, Config, Conn, Doubt, Event, Id, Input, Now, Output, Question, ReadError,
-    Tuning,
+    Access, Answer, Client, Command, Config, Conn, Doubt, Event, Id, Input, Now, Outcome, Output, Question,
+    ReadError, Tuning, Written,
 };
 use std::collections::VecDeque;
 use std::{sync::Arc, time::Duration};
@@ -19,6 +19,8 @@ const READ_AHEAD_BYTES: usize = 4 << 20;
 /// A session within the process cannot be lost in silence, and there is no other node to turn to.
 const SELDOM: Duration = Duration::from_secs(3600);
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(5);
+/// Pages may be crossing a slow link from a member, unseen from here. Asking again would only queue copies behind them.
+const READ_AGAIN_AFTER: Duration = Duration::from_secs(60);
 
 pub struct Local {
     driver: Arc<Driver>,
@@ -29,6 +31,8 @@ pub struct Local {
     /// How long a follow outlasts an outage. Any other client would try another node, but this one has none.
     outage_limit: Option<Duration>,
     unavailable_since: Option<Duration>,
+    /// The last entry of any page that has come, and the size of the pages that are not handed on yet.
+    ahead: (Seq, usize),
 }
 
 impl Local {
@@ -40,7 +44,7 @@ impl Local {
             idle_ping_after: SELDOM,
             // A leader that is cut off finds out only when it is asked something.
             audit_every: outage_limit.map_or(SELDOM, |limit| (3 * limit).max(ASK_AGAIN_AFTER)),
-            patience: ASK_AGAIN_AFTER,
+            patience: if matches!(command, Command::Read(_)) { READ_AGAIN_AFTER } else { ASK_AGAIN_AFTER },
             read_ahead_bytes: READ_AHEAD_BYTES,
             ..Tuning::default()
         };
@@ -54,6 +58,7 @@ impl Local {
             outputs: VecDeque::new(),
             outage_limit,
             unavailable_since: None,
+            ahead: (0, 0),
         };
         local.command(command);
         local
@@ -78,6 +83,11 @@ impl Local {
         self.handle(Input::Command(ONLY_COMMAND, command));
     }
 
+    /// About how much a read holds of pages that it has yet to hand on. They are kept both encoded and decoded.
+    pub fn bytes_ahead(&self) -> usize {
+        2 * self.ahead.1.min(READ_AHEAD_BYTES)
+    }
+
     /// Not to be called again after it was cancelled.
     pub async fn next_event(&mut self) -> Event {
         loop {
@@ -91,7 +101,14 @@ impl Local {
                 continue;
             };
             match output {
-                Output::Event(event) => return event,
+                Output::Event(event) => {
+                    if let Event::Entries(_, batch) = &event {
+                        let (last, bytes) = &mut self.ahead;
+                        let left = bytes.saturating_sub(batch.page.payload_bytes());
+                        *bytes = if batch.page.last() < *last { left } else { 0 };
+                    }
+                    return event;
+                }
                 Output::Connect(conn, _) => {
                     let open = if self.is_admin { OpenSession::own } else { OpenSession::new };
                     self.session = Some((conn, open(self.driver.clone())));
@@ -133,7 +150,20 @@ impl Local {
                     self.outputs.push_back(Output::Event(ended));
                 }
             }
-            Input::Reply(_, Reply::Page { .. } | Reply::Live(_)) => self.unavailable_since = None,
+            Input::Reply(_, Reply::Page { page, .. } | Reply::Live(page)) => {
+                self.unavailable_since = None;
+                if !page.runs.is_empty() {
+                    self.ahead = (self.ahead.0.max(page.last()), self.ahead.1 + page.payload_bytes());
+                }
+            }
+            // The client would wait for a predecessor of its own, but this one has only the one write.
+            Input::Reply(
+                _,
+                Reply::Declined { why: Decline::NotYet(why @ NotYet::PredecessorMissing), .. },
+            ) => {
+                let written = Event::Written(ONLY_COMMAND, Written::bare(Outcome::NotYet(*why)));
+                self.outputs.push_back(Output::Event(written));
+            }
             _ => {}
         }
         self.client.handle(now, input);
@@ -147,5 +177,5 @@ impl Local {
 
 /// Keeps long work off the threads that serve sockets.
 pub async fn compute<T: Send + 'static>(is_small: bool, work: impl FnOnce() -> T + Send + 'static) -> T {
-    if is_small { work() } else { tokio::task::spawn_blocking(work).await.expect("a panic ends the process") }
+    if is_small { work() } else { crate::panics::aside(work).await }
 }

@@ -4,6 +4,7 @@
 //! with this node's core, so retries, proofs and gap-free reading are not written a second time.
 
 mod certificate;
+mod connection;
 mod entries;
 mod extract;
 mod local;

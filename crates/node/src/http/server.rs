@@ -1,27 +1,23 @@
 //! Accepts HTTP connections, within limits.
 
+use super::connection::{PATIENCE, converse};
 use super::{Certificate, Problem, certificate, health};
-use crate::config;
 use crate::driver::Driver;
 use crate::sockets::{Admission, Pass, Share};
 use crate::tcp::{self, Patience};
+use crate::{config, contain};
 use anyhow::Result;
 use axum::{Router, http::StatusCode};
-use hyper_util::rt::{TokioIo, TokioTimer};
-use hyper_util::service::TowerToHyperService;
 use keelway_format::SecretKey;
 use std::io::{self, IoSlice};
 use std::pin::Pin;
+use std::sync::Arc;
 use std::task::{Context, Poll};
-use std::{sync::Arc, time::Duration};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{Instant, timeout_at};
 use tokio_rustls::TlsAcceptor;
 
-/// How long a connection may take over its handshake, or wait to send a request's headers.
-const PATIENCE: Duration = Duration::from_secs(30);
-const HEADER_BYTES: usize = 64 << 10;
 const ADMIN_CONNECTIONS: usize = 64;
 const FULL: &str = r#"{"code":"too_many_connections","message":"this node takes no more connections, or none from this address","hint":"share one connection, or use another node"}"#;
 
@@ -86,7 +82,7 @@ impl Server {
                 continue;
             };
             let clear_text = insecure.unwrap_or(&server.router).clone();
-            tokio::spawn(server.clone().open(Admitted { stream, _pass: pass }, clear_text));
+            tokio::spawn(contain(server.clone().open(Admitted { stream, _pass: pass }, clear_text)));
         }
     }
 
@@ -99,25 +95,14 @@ impl Server {
             Some(tls) => {
                 let secured = async {
                     let stream = timeout_at(deadline, tls.accept(admitted)).await.ok()?.ok()?;
-                    converse(stream, self.router.clone()).await;
+                    converse(&self.driver, stream, self.router.clone()).await;
                     Some(())
                 };
                 Box::pin(secured).await?
             }
-            None => converse(admitted, clear_text).await,
+            None => converse(&self.driver, admitted, clear_text).await,
         }
         Some(())
-    }
-}
-
-async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static, router: Router) {
-    let connection = hyper::server::conn::http1::Builder::new()
-        .timer(TokioTimer::new())
-        .header_read_timeout(PATIENCE)
-        .max_buf_size(HEADER_BYTES)
-        .serve_connection(TokioIo::new(stream), TowerToHyperService::new(router));
-    if let Err(error) = connection.with_upgrades().await {
-        tracing::debug!(%error, "an HTTP connection failed");
     }
 }
 

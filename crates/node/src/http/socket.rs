@@ -10,11 +10,13 @@ use futures::{SinkExt, StreamExt};
 use hyper::upgrade::Upgraded;
 use hyper_util::rt::TokioIo;
 use keelway_format::limits::MESSAGE_BYTES;
-use std::{sync::Arc, time::Duration};
+use std::{pin::pin, sync::Arc, time::Duration};
 use tokio_websockets::{CloseCode, Limits, Message, ServerBuilder};
 
 /// How long a client gets to take the reason why it is being dropped.
 const FAREWELL: Duration = Duration::from_secs(1);
+/// A large live page is copied for all its readers at once, so only a copy that stays this long is held against one.
+const SLOW_SEND: Duration = Duration::from_secs(2);
 
 pub async fn upgrade(State(driver): State<Arc<Driver>>, mut request: Request) -> Result<Response, Problem> {
     let headers = request.headers();
@@ -25,11 +27,11 @@ pub async fn upgrade(State(driver): State<Arc<Driver>>, mut request: Request) ->
     })?;
     let accept = keelway_client::accept_for(key);
     let upgraded = hyper::upgrade::on(&mut request);
-    tokio::spawn(async move {
+    tokio::spawn(crate::contain(async move {
         if let Ok(stream) = upgraded.await {
             converse(OpenSession::new(driver), stream).await;
         }
-    });
+    }));
     let headers = [
         (header::CONNECTION, "upgrade"),
         (header::UPGRADE, "websocket"),
@@ -44,8 +46,17 @@ async fn converse(session: OpenSession, stream: Upgraded) {
     let sink = tokio::sync::Mutex::new(sink);
     let send = async {
         loop {
-            let message = Message::binary(session.next_message().await);
-            if sink.lock().await.send(message).await.is_err() {
+            let message = session.next_message().await;
+            let len = message.len();
+            let mut sending = pin!(async { sink.lock().await.send(Message::binary(message)).await });
+            let sent = match tokio::time::timeout(SLOW_SEND, &mut sending).await {
+                Ok(sent) => sent,
+                Err(_) => {
+                    let _held = session.hold_message(len);
+                    sending.await
+                }
+            };
+            if sent.is_err() {
                 break;
             }
         }

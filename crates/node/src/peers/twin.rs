@@ -29,7 +29,7 @@ pub async fn give_way_to_twin(driver: Arc<Driver>) {
                 "stopping: another process runs this node at {address}, its address in the roster. \
                  To move the node, stop that one first. To add a node, run `keelway node init` in an empty folder"
             );
-            std::process::exit(1);
+            crate::logs::exit(1);
         }
         _ = driver.peers.seems_alone.set(());
         sleep(LOOK_EVERY).await;

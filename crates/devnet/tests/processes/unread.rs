@@ -1,0 +1,26 @@
+//! What a node keeps for callers who do not take their answers.
+
+use crate::support::{Net, agent, eventually};
+use keelway_format::Action;
+use std::io::{Read, Write};
+use std::net::TcpStream;
+
+#[test]
+fn http_callers_who_take_no_answer_are_dropped_once_they_hold_too_much() {
+    let net = Net::start(1);
+    let (ns, node) = (net.create("feed", true), &net.devnet.nodes()[0]);
+    // JSON turns each of these bytes into six.
+    (0..5).for_each(|_| _ = net.save(0, ns, Action::data(vec![0; 1_000_000])));
+    let call = |_| {
+        let mut caller = TcpStream::connect(node.url.trim_start_matches("http://")).unwrap();
+        write!(caller, "GET /v1/ns/{ns}/entries?timeout=60s HTTP/1.1\r\nhost: node\r\n\r\n").unwrap();
+        caller.read_exact(&mut [0; 12]).unwrap();
+        caller
+    };
+    let _callers = Vec::from_iter((0..20).map(call));
+    eventually("some are dropped", || {
+        let metrics = agent().get(format!("http://{}/metrics", node.admin)).call();
+        !metrics.unwrap().body_mut().read_to_string().unwrap().contains("\nkeelway_slow_clients_total 0\n")
+    });
+    assert_eq!(net.get(0, &format!("/v1/ns/{ns}/entries?to=2")).0, 200);
+}

@@ -1,0 +1,15 @@
+//! A node whose log is not being read.
+
+use crate::shell::Shell;
+
+#[test]
+fn a_node_whose_log_is_a_full_pipe_serves_and_stops() {
+    let shell = Shell::offline();
+    shell.ok("keelway dev --detach --nodes 1; keelway ns create room; keelway dev stop; mkfifo log");
+    let _node = shell.start(
+        "bash -c 'exec 2<>log; dd if=/dev/zero of=log oflag=nonblock 2>/dev/null; \
+         exec flock pid sh -c \"echo \\$\\$ >pid; exec keelway node run --config home/dev/node1/node.toml --notes notes\"'",
+    );
+    shell.ok("keelway write room served --timeout 60s");
+    shell.ok("kill $(cat pid); flock --timeout 60 pid true");
+}
