@@ -9,7 +9,8 @@ loses a committed entry, and the model does it in 5 steps.
 ## The rule
 
 Each start draws a start ID, unless a note outside the data folder proves that the disk is the one last used. A member is gated
-until it knows that an entry *rejoin(member, start ID)* is committed. A quorum is a majority of ungated members, or else every member.
+until it knows that an entry *rejoin(member, start ID)* is committed. A quorum is a majority of ungated members, or else every member,
+unless a majority of them [run on copies of their data](bugs/restored-ex-members-fork.md).
 Rejoins are part of the configuration, so catch-up and carve-outs carry them with no code of their own.
 
 | Simpler option | How it fails |
@@ -51,7 +52,7 @@ a child commits only after its carve-out, and that somebody can be elected. No s
 |---|---|---|
 | restore | 2 terms, 1 write, a backup at any time, 1 restore | 44,361 |
 | note | 2 terms, 1 restore, 1 process restart | 14,379 |
-| vouch | 2 terms, 1 restore, 1 reboot, 1 vouching | 124,684 |
+| vouch | 2 terms, 1 restore, 1 reboot, 1 vouching | 121,998 |
 | power cut | 1 term, 2 reboots | 3,088 |
 | moved disk | 2 terms, a disk that runs elsewhere and whose old copy returns | 16,006 |
 | moved disk and restart | The same with 3 terms and 1 process restart | 587,320 |
@@ -59,6 +60,12 @@ a child commits only after its carve-out, and that somebody can be elected. No s
 | change | 2 terms, one voter replaced | 66,463 |
 | change and restore | 1 term, one voter replaced, 1 restore | 13,084 |
 | carve-out | 1 parent term, 2 child terms, 1 restore | 984,806 |
+| restore of files | 2 terms, 1 restore that the member can tell, 1 reboot | 121,827 |
+| vouch and pause | As vouch, with a process that is paused while a snapshot runs elsewhere | 629,477 |
+| shrink | 5 members of which 2 are dead, and a change onto those | 1,279 |
+| former members | 1 term, all 3 replaced by 1, and all 3 restored | 205,348 |
+| two restores | The same with 2 terms and 2 restored | 1,887,079 |
+| lone founder | 1 member that grows to 3, 1 restore, 1 reboot | 293,383 |
 | restore, 3 terms | With lost answers | 1,384,890 |
 | moved disk, 3 terms | With lost answers and 1 process restart | 1,576,491 |
 | change and restore, 2 terms | | 598,915 |
@@ -66,8 +73,8 @@ a child commits only after its carve-out, and that somebody can be elected. No s
 | carve-out and change | 1 term each, 1 restore | 9,020,413 |
 | five, 2 terms | 1 restore | 9,878,602 |
 
-`cargo test -p keelway-model` runs the first ten, and then removes each of 16 rules and demands a counterexample (4 to 14 steps).
-It took 20 s on two cores of a busy machine. `cargo run --release -p keelway-model` runs them all.
+`cargo test -p keelway-model` runs the first sixteen, and then removes each of 19 rules and demands a counterexample (4 to 14 steps).
+It took 30 s on four cores of a busy machine. `cargo run --release -p keelway-model` runs them all.
 
 The bounds are small, and a restore without a backup goes to the founding state. A request and its answer are one step, flushes are instant, and certificates
 and the contents of namespaces are left out. Two carve-out rules are obeyed but not shown to be needed: none during a joint configuration, and no change of
@@ -75,9 +82,9 @@ members until the child has committed. They concern certificates and the deletio
 
 ## What the gate does not cover
 
-- If every member that held an entry is restored to before it, the entry is gone, and "every member" goes on without it.
+- If every member that held an entry is restored to before it, the entry is gone, and "every member" goes on without it: at an operator's word if files were restored, and by itself if images were.
 - When reboots and dead members together leave no ungated majority, the committee waits for an operator to vouch.
-- A false vouching loses writes: the model shows it in 6 steps. Vouching also presumes that no old copy of that disk will start again.
+- A false vouching loses writes: the model shows it in 6 steps.
 - A removed member that is created again under its old identity, even empty, can complete an "every member" quorum with a
   stale one (trap 29). Tombstones are the host's duty.
 - A snapshot of a whole running machine restores the note along with the disk, and cannot be detected.

@@ -18,6 +18,8 @@ pub struct Config {
     pub key: SecretKey,
     pub founding: Arc<FirstPolicy>,
     pub tuning: Tuning,
+    /// The data is known to have been copied since it was last opened, as by a restore or a move to another disk.
+    pub is_copy: bool,
 }
 
 pub enum Input {
@@ -51,6 +53,8 @@ pub enum Command {
     Drain,
     /// The operator's word that this disk was never restored from a copy.
     Vouch,
+    /// The operator's word that no committee of this node has gone on from where its members' copied data ends.
+    ConfirmRestore,
     /// Stop taking an app's writes, or take them again.
     Block {
         app: PublicKey,
@@ -87,6 +91,10 @@ pub enum CommandError {
     UnknownNode(PublicKey),
     #[error("a committee has 1 to 7 members, on different nodes")]
     BadMembers,
+    #[error(
+        "that committee is to have {0} members: name as many, or have its namespace ask for another number"
+    )]
+    WrongSize(usize),
     #[error("that prefix has a committee already")]
     AlreadyCarved,
     #[error("the committee is changing its members: try again shortly")]

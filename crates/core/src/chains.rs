@@ -45,7 +45,7 @@ impl Host {
         }
     }
 
-    fn ask_for_part(&mut self, sender: PublicKey, committee: Prefix) {
+    pub fn ask_for_part(&mut self, sender: PublicKey, committee: Prefix) {
         self.out.send(sender, Message::ChainAfter(committee, self.directory.reach(&committee)));
     }
 

@@ -267,6 +267,8 @@ impl Committees {
         let leaves_out = |charter: &keelway_format::Charter| {
             charter.generation > seat.generation && !charter.everyone().any(|member| *member == seat.member)
         };
+        let replica = self.replicas.get_mut(&committee).expect("it has a seat");
+        replica.heed_latest_charter(host);
         if host.directory.latest(&committee).is_some_and(leaves_out) {
             self.retire(committee, host);
         }

@@ -46,6 +46,9 @@ pub(crate) struct Host {
     pub meter: Meter,
     pub draining: bool,
     pub vouched: bool,
+    pub is_restore_confirmed: bool,
+    /// See [`crate::inquiry`].
+    pub is_inquiring: bool,
     pub out: Outbox,
     pub storage: Storage,
     pub spaces: Spaces,

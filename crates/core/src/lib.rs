@@ -33,6 +33,7 @@ mod frontend;
 mod host;
 mod hottest;
 mod ids;
+mod inquiry;
 mod intake;
 mod job;
 mod lead;

@@ -143,6 +143,8 @@ pub(crate) enum Message {
     Listed(Vec<keelway_format::NodeInfo>),
     /// To a leader that has sent entries: the sender's disk is nearly full, whatever it last reported.
     NearlyFull,
+    /// The latest generation that the sender knows of each committee. Whichever node knows less is sent the chain.
+    Generations(Vec<(Prefix, u64)>),
 }
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]

@@ -136,6 +136,9 @@ pub struct ReplicaStatus {
     pub leader: Option<PublicKey>,
     pub leads: bool,
     pub gated: bool,
+    /// Whether it is gated on data that is a copy, which no operator has confirmed.
+    #[serde(default)]
+    pub copied: bool,
     pub catching_up: bool,
     /// Whether it lacks committed entries, and has no room for them on its disk.
     #[serde(default)]

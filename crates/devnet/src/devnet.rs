@@ -97,6 +97,17 @@ impl Devnet {
         })?;
         let come_up = || {
             in_parallel(self.nodes.len(), |at| self.wait_for(at, "/livez"))?;
+            // The network's folder may be a copy. Every node that it has is running, so none elsewhere holds later data.
+            for at in 0..self.nodes.len() {
+                if self.status(at)?["replicas"]
+                    .as_array()
+                    .into_iter()
+                    .flatten()
+                    .any(|one| one["copied"] == true)
+                {
+                    self.command(at, "confirm-restore", Value::Null)?;
+                }
+            }
             in_parallel(self.nodes.len(), |at| self.wait_until(at, "/readyz", || self.is_shut_out(at)))?;
             roster::create(self, PATIENCE)
         };

@@ -36,6 +36,12 @@ pub enum Rule {
     NeverOverAReplica,
     /// An empty replica counts if the counter's committed rejoins name its start.
     EmptyFounderCounts,
+    /// "Every member" is no quorum if a majority of them are known copies that have not rejoined.
+    CopiesMakeNoQuorum,
+    /// A vouch ends with the rejoin, and counts only while no later start has rejoined.
+    VouchesEnd,
+    /// A change of members begins only once a majority of the new ones have answered, ungated.
+    NewVotersAreMustered,
 }
 
 /// One search. Members are numbered from 0.
@@ -59,6 +65,12 @@ pub struct Bounds {
     pub backups: bool,
     /// Their disks may also run elsewhere first.
     pub moves: bool,
+    /// Or a snapshot may run elsewhere while their processes are paused.
+    pub pauses: bool,
+    /// A restore is of files, which the member can tell. Otherwise it is of an image.
+    pub restores_show: bool,
+    /// The members that never say anything.
+    pub dead: Members,
     pub vouches: u8,
     pub without: Option<Rule>,
 }
@@ -76,12 +88,20 @@ impl Bounds {
         restorable: Members::NONE,
         backups: false,
         moves: false,
+        pauses: false,
+        restores_show: false,
+        dead: Members::NONE,
         vouches: 0,
         without: None,
     };
 
     pub(crate) fn has(&self, rule: Rule) -> bool {
         self.without != Some(rule)
+    }
+
+    pub(crate) fn living(&self) -> impl Iterator<Item = Member> + use<> {
+        let dead = self.dead;
+        self.members().filter(move |member| !dead.has(*member))
     }
 
     pub(crate) fn members(&self) -> impl Iterator<Item = Member> + use<> {

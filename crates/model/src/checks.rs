@@ -19,8 +19,45 @@ pub const FIVE: Bounds =
 pub const CHANGE: Bounds = Bounds { new_voters: MOVE, ..Bounds::CALM };
 pub const CHANGE_AND_RESTORE: Bounds = Bounds { new_voters: MOVE, terms: [1, 0], ..ONE_RESTORE };
 pub const CARVE_OUT: Bounds = Bounds { terms: [1, 2], ..ONE_RESTORE };
+pub const VOUCH_AND_PAUSE: Bounds = Bounds { pauses: true, ..VOUCH };
+pub const SHRINK: Bounds = Bounds {
+    voters: Members::of(&[0, 1, 2, 3, 4]),
+    new_voters: Some(Members::of(&[0, 3, 4])),
+    dead: Members::of(&[3, 4]),
+    writes: 1,
+    ..Bounds::CALM
+};
 
-pub const QUICK: &[(&str, Bounds)] = &[
+const FILES: Bounds = Bounds { restores_show: true, backups: true, ..Bounds::CALM };
+/// All three founders may be restored, before or after the committee has left them for a fourth.
+pub const FORMER_MEMBERS: Bounds = Bounds {
+    new_voters: Some(Members::of(&[3])),
+    restorable: Members::of(&[0, 1, 2]),
+    backups: false,
+    terms: [1, 0],
+    ..FILES
+};
+pub const TWO_RESTORES: Bounds = Bounds { restorable: Members::of(&[0, 1]), terms: [2, 0], ..FORMER_MEMBERS };
+pub const LONE_FOUNDER: Bounds = Bounds {
+    voters: Members::of(&[0]),
+    new_voters: Some(Members::of(&[0, 1, 2])),
+    restorable: Members::of(&[0]),
+    reboots: 1,
+    ..FILES
+};
+
+/// A majority may be restored in these, and then rightly waits for an operator. So nobody need be electable.
+const MANY_COPIES: &[(&str, Bounds)] =
+    &[("former members", FORMER_MEMBERS), ("two restores", TWO_RESTORES), ("lone founder", LONE_FOUNDER)];
+const SAFETY: &[&str] = &[NO_LOSS, ONE_LEADER, ONE_OWNER];
+
+/// Each search that the tests run, with what it must keep.
+pub fn quick() -> impl Iterator<Item = (&'static str, Bounds, &'static [&'static str])> {
+    let whole = QUICK.iter().map(|(name, bounds)| (*name, *bounds, PROMISES));
+    whole.chain(MANY_COPIES.iter().map(|(name, bounds)| (*name, *bounds, SAFETY)))
+}
+
+const QUICK: &[(&str, Bounds)] = &[
     ("restore", RESTORE),
     ("note", NOTE),
     ("vouch", VOUCH),
@@ -31,6 +68,9 @@ pub const QUICK: &[(&str, Bounds)] = &[
     ("change", CHANGE),
     ("change and restore", CHANGE_AND_RESTORE),
     ("carve-out", CARVE_OUT),
+    ("restore of files", Bounds { restores_show: true, reboots: 1, writes: 0, ..RESTORE }),
+    ("vouch and pause", VOUCH_AND_PAUSE),
+    ("shrink", SHRINK),
 ];
 
 pub const WIDE: &[(&str, Bounds)] = &[

@@ -62,7 +62,9 @@ impl Bounds {
         let Some((counter, config)) = counter.and_then(|it| Some((it, it.config(self)?))) else {
             return false;
         };
-        config.has_quorum(self, |voter| Some(counter.believes(self, voter, answer(voter)?)))
+        config.has_quorum(self, |voter| {
+            answer(voter).map(|said| (counter.believes(self, voter, said), said.is_copy))
+        })
     }
 
     fn lead(&self, state: &mut State, committee: Committee, leader: Member) -> Option<()> {
@@ -112,7 +114,7 @@ impl Bounds {
         let is_next = committee == Committee::Parent && !has(kind);
         require(match kind {
             Kind::Write => state.used.writes < self.writes,
-            Kind::Joint => is_next && self.new_voters.is_some() && is_settled && !child_is_pending,
+            Kind::Joint => is_next && is_settled && !child_is_pending && self.is_mustered(state, leader)?,
             Kind::Leave => is_next && is_settled && replica.find(Kind::Joint)? <= replica.commit,
             Kind::CarveOut => is_next && self.terms[1] > 0 && replica.config(self)?.outgoing == Members::NONE,
             Kind::Rejoin(..) => false,
@@ -120,6 +122,18 @@ impl Bounds {
         state.used.writes += u8::from(kind == Kind::Write);
         state.replica_mut(committee, leader)?.log.push(Entry { term: replica.term, kind });
         self.commit(state, committee, leader)
+    }
+
+    /// Whether a majority of the new voters have answered `leader`, ungated. Only the dead can fail to, and without
+    /// any it is not asked, so that the other searches cover changes that begin at any moment.
+    fn is_mustered(&self, state: &State, leader: Member) -> Option<bool> {
+        let (voters, replica) = (self.new_voters?, state.replica(Committee::Parent, leader)?);
+        let answers = self.answers(state, Committee::Parent, leader);
+        let counts = |voter: &Member| {
+            answers[usize::from(*voter)].is_some_and(|said| replica.believes(self, *voter, said))
+        };
+        let is_asked = self.dead != Members::NONE && self.has(Rule::NewVotersAreMustered);
+        Some(!is_asked || voters.iter().filter(counts).count() > voters.iter().count() / 2)
     }
 
     pub(crate) fn replicate(
@@ -181,11 +195,12 @@ impl Bounds {
         self.commit(state, committee, leader)
     }
 
-    /// Whether each committee could elect somebody with every member up. While no start ID has changed, it must
-    /// also manage with any one member down.
+    /// Whether each committee could elect somebody with every living member up. While none is dead and no start ID has
+    /// changed, it must also manage with any one member down.
     pub(crate) fn is_electable(&self, state: &State) -> bool {
         let same_starts = state.starts == [0; MAX_MEMBERS] && !state.copies.contains(&OldCopy::Restored);
-        let mut outages = self.members().filter(|_| same_starts).map(Some).chain([None]);
+        let mut outages =
+            self.members().filter(|_| same_starts && self.dead == Members::NONE).map(Some).chain([None]);
         outages.all(|down| {
             [Committee::Parent, Committee::Child].iter().all(|it| self.can_elect(state, *it, down))
         })
@@ -193,12 +208,12 @@ impl Bounds {
 
     fn can_elect(&self, state: &State, committee: Committee, down: Option<Member>) -> bool {
         let log_end = |member| state.replica(committee, member).copied().unwrap_or_default().log_end();
-        let up = || self.members().filter(|member| Some(*member) != down);
+        let up = || self.living().filter(|member| Some(*member) != down);
         let wins = |member: Member| {
             let replica =
                 state.replica(committee, member).filter(|replica| self.may_campaign(replica, member));
             self.is_quorum(replica, |voter| {
-                let grants = Some(voter) != down && log_end(member) >= log_end(voter);
+                let grants = up().any(|one| one == voter) && log_end(member) >= log_end(voter);
                 grants.then(|| state.answer(self, committee, voter, 0))
             })
         };

@@ -19,6 +19,7 @@ impl Bounds {
             (Action::Reboot(member), state.used.reboots < self.reboots),
             (Action::BackUp(member), restorable && not_taken && self.backups),
             (Action::MoveDisk(member), restorable && not_taken && self.moves),
+            (Action::Pause(member), restorable && not_taken && self.pauses),
             (Action::Restore(member), restorable && *copy != OldCopy::Restored),
             (Action::Vouch(member), may_vouch && state.used.vouches < self.vouches),
         ];
@@ -40,13 +41,15 @@ impl Bounds {
         let (old, note_matches) = match state.copies[usize::from(member)] {
             OldCopy::NotTaken => (Node::founder(self), matches(&Node::founder(self))),
             OldCopy::Backup(old) => (old, matches(&old)),
-            OldCopy::Moved(old) => (old, true),
+            OldCopy::Moved(old) | OldCopy::Paused(old) => (old, true),
             OldCopy::Restored => return None,
         };
         state.copies[usize::from(member)] = OldCopy::Restored;
         *state.node_mut(member) = old;
         if !note_matches {
             state.draw_start(member);
+            let node = state.node_mut(member);
+            node.copied_at = self.restores_show.then_some(node.start).or(node.copied_at);
         }
         Some(())
     }
@@ -106,6 +109,11 @@ impl State {
         if moves {
             self.draw_start(member);
         }
+    }
+
+    pub(crate) fn pause(&mut self, member: Member) {
+        self.copies[usize::from(member)] = OldCopy::Paused(*self.node(member));
+        self.draw_start(member);
     }
 
     pub(crate) fn vouch(&mut self, member: Member) {

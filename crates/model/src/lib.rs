@@ -58,7 +58,9 @@ pub enum Action {
     BackUp(Member),
     /// The disk is copied, and the copy runs on another host. The first host keeps its note.
     MoveDisk(Member),
-    /// The process starts on the old copy, with whatever note its host has.
+    /// The process is paused, and a snapshot of its disk runs on another host.
+    Pause(Member),
+    /// The process starts on the old copy, with whatever note its host has, or the paused one goes on.
     Restore(Member),
     Vouch(Member),
 }
@@ -72,14 +74,16 @@ impl Model for Bounds {
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
-        for member in self.members() {
+        for member in self.living() {
             for committee in [Committee::Parent, Committee::Child] {
                 let Some(replica) = state.replica(committee, member) else { continue };
                 let first_term = replica.term + Term::from(replica.role != Role::Candidate);
-                for other in self.members().filter(|other| *other != member) {
+                let is_alone =
+                    replica.config(self).is_some_and(|it| it.voters.with(it.outgoing).iter().eq([member]));
+                for other in self.living().filter(|other| *other != member || is_alone) {
                     let vote = |term| Action::Vote { committee, candidate: member, term, voter: other };
                     actions.extend((first_term..=self.terms[committee as usize]).map(vote));
-                    if replica.role == Role::Leader {
+                    if replica.role == Role::Leader && other != member {
                         let send = |answered| Action::Replicate {
                             committee,
                             leader: member,
@@ -115,6 +119,7 @@ impl Model for Bounds {
             Action::Reboot(member) => state.reboot(member),
             Action::BackUp(member) => state.back_up(member, false),
             Action::MoveDisk(member) => state.back_up(member, true),
+            Action::Pause(member) => state.pause(member),
             Action::Restore(member) => self.restore(&mut state, member)?,
             Action::Vouch(member) => state.vouch(member),
         }

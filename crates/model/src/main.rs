@@ -3,14 +3,15 @@
 use std::process::ExitCode;
 use std::time::Instant;
 
-use keelway_model::checks::{PROMISES, QUICK, WIDE};
+use keelway_model::checks::{PROMISES, WIDE, quick};
 
 fn main() -> ExitCode {
     let wanted = std::env::args().nth(1).unwrap_or_default();
     let threads = std::thread::available_parallelism().map_or(1, usize::from);
-    for (name, bounds) in QUICK.iter().chain(WIDE).filter(|(name, _)| name.contains(&wanted)) {
+    let wide = WIDE.iter().map(|(name, bounds)| (*name, *bounds, PROMISES));
+    for (name, bounds, promises) in quick().chain(wide).filter(|(name, ..)| name.contains(&wanted)) {
         let began = Instant::now();
-        let search = bounds.search(PROMISES, threads);
+        let search = bounds.search(promises, threads);
         println!("{name}: {} states in {:.1?}", search.states, began.elapsed());
         if let Some((promise, steps)) = search.counterexample {
             println!("broken: {promise}");

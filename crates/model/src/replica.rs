@@ -71,14 +71,17 @@ impl Config {
         self.voters.with(self.outgoing).has(member)
     }
 
-    /// `answer` is `None` for a voter that does not agree, or else whether it counts as ungated.
-    pub fn has_quorum(&self, bounds: &Bounds, answer: impl Fn(Member) -> Option<bool>) -> bool {
+    /// `answer` is `None` for a voter that does not agree, or else whether it counts as ungated and is a known copy.
+    pub fn has_quorum(&self, bounds: &Bounds, answer: impl Fn(Member) -> Option<(bool, bool)>) -> bool {
         let agrees = |half: Members| {
             let size = half.iter().count();
-            let answers: ArrayVec<[bool; MAX_MEMBERS]> = half.iter().filter_map(&answer).collect();
-            let ungated = answers.iter().filter(|ungated| **ungated || !bounds.has(Rule::Gate)).count();
+            let answers: ArrayVec<[(bool, bool); MAX_MEMBERS]> = half.iter().filter_map(&answer).collect();
+            let ungated = answers.iter().filter(|(ungated, _)| *ungated || !bounds.has(Rule::Gate)).count();
+            let copies = answers.iter().filter(|(ungated, is_copy)| *is_copy && !ungated).count();
+            let is_founded = copies <= size / 2 || !bounds.has(Rule::CopiesMakeNoQuorum);
             let excused = usize::from(!bounds.has(Rule::LostMembersCount));
-            ungated > size / 2 || answers.len() + excused >= size && bounds.has(Rule::EveryMemberIsAQuorum)
+            ungated > size / 2
+                || answers.len() + excused >= size && is_founded && bounds.has(Rule::EveryMemberIsAQuorum)
         };
         agrees(self.voters)
             && (self.outgoing == Members::NONE || !bounds.has(Rule::BothHalves) || agrees(self.outgoing))
@@ -99,6 +102,7 @@ pub enum Gate {
 pub struct Answer {
     pub start: Start,
     pub gate: Gate,
+    pub is_copy: bool,
     pub index: Index,
 }
 
@@ -181,7 +185,11 @@ impl Replica {
         let last = self.last_index();
         let since = match answer.gate {
             Gate::Closed => return false,
-            Gate::Vouched => return true,
+            Gate::Vouched => {
+                let is_later =
+                    |index| self.rejoin_at(member, index).is_some_and(|(start, _)| start > answer.start);
+                return !(bounds.has(Rule::VouchesEnd) && (self.commit..=last).any(is_later));
+            }
             Gate::Lifted(at) if bounds.has(Rule::NoOtherStartSince) => at.min(last),
             Gate::Lifted(_) => last,
             Gate::Empty => self.commit,

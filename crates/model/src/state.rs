@@ -1,7 +1,7 @@
 //! Everything that exists in one state of the model.
 
-use crate::Bounds;
 use crate::replica::{Answer, Config, Gate, Index, Kind, Log, MAX_MEMBERS, Member, Members, Replica, Start};
+use crate::{Bounds, Rule};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Committee {
@@ -14,6 +14,8 @@ pub enum Committee {
 pub struct Node {
     pub start: Start,
     pub vouched: bool,
+    /// The first start since its files were last copied.
+    pub copied_at: Option<Start>,
     pub replicas: [Option<Replica>; 2],
 }
 
@@ -25,6 +27,8 @@ pub enum OldCopy {
     Backup(Node),
     /// Left behind on a host whose note still matches it.
     Moved(Node),
+    /// A process that will go on, with its memory.
+    Paused(Node),
     Restored,
 }
 
@@ -68,6 +72,7 @@ impl Node {
         Self {
             start: 0,
             vouched: false,
+            copied_at: None,
             replicas: [Some(Replica { birth: Some(birth), ..Replica::default() }), None],
         }
     }
@@ -75,7 +80,8 @@ impl Node {
 
 impl State {
     pub fn founded(bounds: &Bounds) -> Self {
-        let mut nodes = [Node { start: 0, vouched: false, replicas: [None; 2] }; MAX_MEMBERS];
+        let mut nodes =
+            [Node { start: 0, vouched: false, copied_at: None, replicas: [None; 2] }; MAX_MEMBERS];
         bounds.members().for_each(|member| nodes[usize::from(member)] = Node::founder(bounds));
         Self {
             nodes,
@@ -105,11 +111,14 @@ impl State {
 
     /// What `member` would say now. One with no replica is asked as if it had an empty one.
     pub fn answer(&self, bounds: &Bounds, committee: Committee, member: Member, index: Index) -> Answer {
-        let Node { start, vouched, .. } = *self.node(member);
+        let Node { start, vouched, copied_at, .. } = *self.node(member);
         let replica = self.replica(committee, member).copied().unwrap_or_default();
+        let has_rejoined = |since| replica.lifted.is_some_and(|(lifted, _)| lifted >= since);
+        let is_vouched = vouched && !(has_rejoined(start) && bounds.has(Rule::VouchesEnd));
         Answer {
             start,
-            gate: if vouched { Gate::Vouched } else { replica.gate(bounds, member, start) },
+            gate: if is_vouched { Gate::Vouched } else { replica.gate(bounds, member, start) },
+            is_copy: copied_at.is_some_and(|since| !has_rejoined(since)),
             index,
         }
     }

@@ -7,8 +7,9 @@ const THREADS: usize = 2;
 
 #[test]
 fn every_promise_holds() {
-    for (name, bounds) in QUICK {
-        let search = bounds.search(PROMISES, THREADS);
+    for (name, bounds, promises) in quick() {
+        let search = bounds.search(promises, THREADS);
+        println!("{name}: {} states", search.states);
         assert_eq!(search.counterexample, None, "{name}");
         assert!(search.states > 1000, "{name} explores next to nothing");
     }
@@ -34,6 +35,11 @@ fn every_rule_is_needed() {
         (Rule::ChildStartsOnCommit, CARVE_OUT, ONE_OWNER),
         (Rule::NeverOverAReplica, CARVE_OUT, NO_LOSS),
         (Rule::EmptyFounderCounts, CARVE_OUT, ELECTABLE),
+        (Rule::CopiesMakeNoQuorum, FORMER_MEMBERS, NO_LOSS),
+        (Rule::CopiesMakeNoQuorum, TWO_RESTORES, NO_LOSS),
+        (Rule::CopiesMakeNoQuorum, LONE_FOUNDER, NO_LOSS),
+        (Rule::VouchesEnd, VOUCH_AND_PAUSE, NO_LOSS),
+        (Rule::NewVotersAreMustered, SHRINK, ELECTABLE),
     ];
     let unneeded = needs.into_iter().filter(|(rule, bounds, promise)| {
         let search = Bounds { without: Some(*rule), ..*bounds }.search(&[promise], THREADS);

@@ -71,6 +71,7 @@ pub fn server(
     let router = Router::new()
         .route("/drain", post(async |node: Node| obey(node, Command::Drain)))
         .route("/vouch", post(async |node: Node| obey(node, Command::Vouch)))
+        .route("/confirm-restore", post(async |node: Node| obey(node, Command::ConfirmRestore)))
         .route(
             "/move",
             post(async |node: Node, Json(Move { committee, nodes })| {

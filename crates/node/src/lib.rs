@@ -20,6 +20,7 @@ mod join;
 pub mod keyfile;
 mod logs;
 mod metrics;
+mod origin;
 mod outbox;
 mod panics;
 mod peers;

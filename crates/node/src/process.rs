@@ -4,7 +4,7 @@ use crate::config::Config;
 use crate::driver::{Clock, Driver};
 use crate::folders::{self, Label};
 use crate::sockets::{Share, Sockets};
-use crate::{admin, http, join, keyfile, logs, peers, tcp};
+use crate::{admin, http, join, keyfile, logs, origin, peers, tcp};
 use anyhow::{Context, Result, bail};
 use keelway_core::{Command, Node};
 use keelway_format::{DiskId, PublicKey, Time};
@@ -81,16 +81,18 @@ fn run(config: Config, new_disk: bool, host: Host) -> Result<()> {
     let label = Label::check(&config.data, node, network)?;
     folders::prepare_data(&config.data)?;
     let notes = folders::prepare_notes(&config, node)?;
+    let is_copy = origin::is_copy(&config.data)?;
     let open = || {
         let disk = (host.wrap_disk)(keelway_disk::open(&config.data, &notes)?);
         let (key, founding) = (key.clone(), founding.clone());
-        let config = keelway_core::Config { key, founding, tuning: tuning.clone() };
+        let config = keelway_core::Config { key, founding, tuning: tuning.clone(), is_copy };
         Ok((Node::open(config, &disk, rand::random(), clock.now())?, disk))
     };
     if new_disk {
         replace_disk(&config, node, open().and_then(|(_, disk)| Scrubber::check_all(&disk)))?;
     }
     let (core, disk) = open().with_context(|| config.data.display().to_string())?;
+    origin::mark(&config.data)?;
 
     let admin_token = admin::Token::issue(&config.admin_token_file())?;
 
@@ -102,6 +104,12 @@ fn run(config: Config, new_disk: bool, host: Host) -> Result<()> {
     let disk_id = keelway_store::disk_id(&disk)?;
     let driver = Driver::start(core, clock, disk, peers, runtime.handle().clone(), cores)?;
     label.attach(disk_id, &driver.peers.nodes())?;
+    if driver.status().replicas.iter().any(|replica| replica.copied) {
+        tracing::warn!(
+            "this node's data is a copy, and waits for its committees to take it back. If most of their members \
+             were restored or moved too, see `keelway status`"
+        );
+    }
     let trust = keelway_protocol::Trust::founded(founding.clone())?;
     if !config.join.is_empty() {
         runtime.spawn(join::addresses(driver.clone(), config.join.clone(), trust.clone()));
@@ -113,6 +121,7 @@ fn run(config: Config, new_disk: bool, host: Host) -> Result<()> {
     runtime.spawn(clients.serve(for_clients));
     runtime.spawn(admin::server(driver.clone(), &config.admin, admin_token, trust, node).serve(for_admin));
     runtime.spawn(driver.clone().rest());
+    runtime.spawn(origin::keep_marked(driver.clone(), config.data.clone()));
     runtime.spawn(stop_on(signals, driver.clone()));
     let (peers, clients, admin) = (config.peers.listen, config.clients.listen, config.admin.listen);
     tracing::info!(%node, %network, %peers, %clients, %admin, verifier = keelway_format::backend(), "started");

@@ -44,6 +44,9 @@ pub struct Seat {
     /// Whether it holds the committee's state as a member, and is not just learning it.
     pub votes: bool,
     pub gated: bool,
+    /// Whether it is gated on data that is a copy, which no operator has confirmed.
+    #[serde(default)]
+    pub copied: bool,
     /// The members whose answers it lacks.
     pub waits_for: Vec<PublicKey>,
     /// The last index of its log.
@@ -80,6 +83,7 @@ impl Seats {
                 outgoing: replica.outgoing,
                 leads: replica.leads,
                 gated: replica.gated,
+                copied: replica.copied,
                 waits_for: replica.waits_for,
                 last_index: replica.last_index,
                 stored: replica.stored,

@@ -33,6 +33,8 @@ pub struct Committee {
     pub leader: Option<PublicKey>,
     /// The members that have answered for it, and whether each is gated.
     present: BTreeMap<PublicKey, bool>,
+    /// Those among them whose data is an unconfirmed copy.
+    copied: BTreeSet<PublicKey>,
     /// The members whose answers another member lacks.
     pub(crate) unheard: BTreeSet<PublicKey>,
     /// The highest index in any member's log.
@@ -61,8 +63,19 @@ impl Committee {
     fn has_quorum(&self, is_gated: impl Fn(&PublicKey) -> Option<bool>) -> bool {
         [&self.members, &self.outgoing].into_iter().filter(|half| !half.is_empty()).all(|half| {
             let ungated = half.iter().filter_map(&is_gated).filter(|gated| !gated).count();
-            2 * ungated > half.len() || half.iter().all(|member| is_gated(member).is_some())
+            2 * ungated > half.len()
+                || (half.iter().all(|member| is_gated(member).is_some()) && !self.is_mostly_copies(half))
         })
+    }
+
+    fn is_mostly_copies(&self, half: &[PublicKey]) -> bool {
+        2 * half.iter().filter(|member| self.copied.contains(member)).count() > half.len()
+    }
+
+    /// The members that run on copies, if they are too many to go on without an operator's word.
+    fn blocking_copies(&self) -> impl Iterator<Item = &PublicKey> {
+        let blocks = self.is_mostly_copies(&self.members) || self.is_mostly_copies(&self.outgoing);
+        self.copied.iter().filter(move |_| blocks)
     }
 
     /// Whether the leader still waits for `member` to store the trial's batch.
@@ -100,6 +113,9 @@ pub struct Stall {
     /// Members that would be enough, but cannot reach each other.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub apart: Vec<String>,
+    /// The members that run on copies of their data, if they are too many to go on without an operator's word.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub copied: Vec<String>,
 }
 
 impl Survey {
@@ -123,6 +139,7 @@ impl Survey {
                     (committee.members, committee.outgoing) = (seat.members.clone(), seat.outgoing.clone());
                 }
                 committee.present.insert(*node, seat.gated);
+                committee.copied.extend(seat.copied.then_some(*node));
                 committee.unheard.extend(&seat.waits_for);
                 // A deposed leader may not know it yet. Its successor has stored more.
                 if seat.leads && seat.stored.values().max() >= committee.stored.values().max() {
@@ -205,6 +222,7 @@ impl Survey {
     /// The committees that have no quorum, or would have none without the `stopped` nodes.
     pub fn stalls(&self, stopped: &[PublicKey]) -> Vec<Stall> {
         let stall = |(prefix, committee): (&Prefix, &Committee)| {
+            let copied = || Vec::from_iter(committee.blocking_copies().map(|member| self.name(member)));
             // A certified trial shows that some quorum works. To do without a member, it matters which.
             let counts = |member: &PublicKey| {
                 stopped.is_empty() || !(stopped.contains(member) || committee.is_unseen(member))
@@ -217,14 +235,20 @@ impl Survey {
                 let members = committee.everyone().filter(|member| state(member) == wanted);
                 Vec::from_iter(members.map(|member| self.name(member)).collect::<BTreeSet<_>>())
             };
-            let vouch =
-                || if has_quorum(true) && !has_quorum(false) { names(Some(true)) } else { Vec::new() };
+            let vouch = || {
+                if has_quorum(true) && !has_quorum(false) && copied().is_empty() {
+                    names(Some(true))
+                } else {
+                    Vec::new()
+                }
+            };
             let serves = has_quorum(false) && committee.trial.is_none_or(|trial| trial.certified);
             (!serves).then(|| Stall {
                 committee: *prefix,
                 waits_for: names(None),
                 vouch: vouch(),
                 apart: Vec::new(),
+                copied: copied(),
             })
         };
         self.committees.iter().filter_map(stall).collect()
@@ -258,7 +282,13 @@ impl Survey {
             let loses_leader = committee.leader.is_some_and(|leader| stopped.contains(&leader));
             (loses_leader && committee.has_quorum(state) && !left().any(could_lead)).then(|| {
                 let apart = left().map(|member| self.name(member)).collect();
-                Stall { committee: *prefix, waits_for: Vec::new(), vouch: Vec::new(), apart }
+                Stall {
+                    committee: *prefix,
+                    waits_for: Vec::new(),
+                    vouch: Vec::new(),
+                    apart,
+                    copied: Vec::new(),
+                }
             })
         };
         self.committees.iter().filter_map(stall).collect()

@@ -13,27 +13,63 @@ const GLANCE: Duration = Duration::from_millis(100);
 /// How many commands in a row the leader may turn away. It does so while another change is under way.
 const REFUSALS: usize = 100;
 
-/// Gives `ns` a committee of its own if it has none, and returns once that has exactly `nodes` as members.
+#[derive(Deserialize)]
+struct Status {
+    node: PublicKey,
+    replicas: Vec<Replica>,
+}
+
+#[derive(Deserialize)]
+struct Replica {
+    committee: Prefix,
+    pinned: bool,
+    members: BTreeSet<PublicKey>,
+}
+
+/// Whether any of these nodes says that an operator chose just these members.
+async fn is_pinned(
+    admins: impl Iterator<Item = &AdminPort>,
+    committee: Prefix,
+    members: &BTreeSet<PublicKey>,
+) -> bool {
+    let says_so = |one: &Replica| one.committee == committee && one.pinned && one.members == *members;
+    for admin in admins {
+        if admin.get::<Status>("/status").await.is_ok_and(|status| status.replicas.iter().any(says_so)) {
+            return true;
+        }
+    }
+    false
+}
+
+/// Gives `ns` a committee of its own if it has none, and returns once that has exactly `nodes` as members, to stay.
 /// `admins` are the admin ports that may be used. The move goes on if this is cancelled after it has begun.
 pub async fn to(client: &Client, admins: &[AdminPort], ns: NsId, nodes: &[PublicKey]) -> Result<()> {
-    #[derive(Deserialize)]
-    struct Status {
-        node: PublicKey,
-    }
     let mut ports = BTreeMap::new();
     for admin in admins {
         ports.extend(admin.get::<Status>("/status").await.ok().map(|status| (status.node, admin)));
     }
     let (committee, wanted) = (Prefix::whole(ns), BTreeSet::from_iter(nodes.iter().copied()));
     let (mut begun, mut refusals) = (None, 0);
+    let (mut has_moved, mut unpinned) = (false, 0);
     loop {
         let location = client.locate(ns).await?;
         anyhow::ensure!(location.size > 0, ReadError::NotFound);
         let charter = client.trust().directory().context("no node has been reached")?.owner(ns).clone();
         let members: BTreeSet<_> = charter.members.iter().map(|member| member.node).collect();
         let is_own = charter.committee == committee;
-        if is_own && charter.outgoing.is_empty() && members == wanted {
-            return Ok(());
+        let is_in_place = is_own && charter.outgoing.is_empty() && members == wanted;
+        let is_asked = begun.is_some_and(|(path, _)| path == "/move");
+        if is_in_place {
+            // A leader pins its aim before it changes any member, and a node that has left cannot show that.
+            let witnesses = ports.iter().filter(|(node, _)| wanted.contains(node)).map(|(_, admin)| *admin);
+            if has_moved || is_pinned(witnesses, committee, &wanted).await {
+                return Ok(());
+            }
+            unpinned += usize::from(is_asked);
+            anyhow::ensure!(
+                unpinned <= REFUSALS,
+                "the namespace is on those nodes, but may not stay there: is one of them held at `version = 1`?"
+            );
         }
         let step = match is_own {
             true => ("/move", json!({ "committee": committee, "nodes": nodes })),
@@ -44,7 +80,10 @@ pub async fn to(client: &Client, admins: &[AdminPort], ns: NsId, nodes: &[Public
         match ports.get(&location.leader) {
             Some(_) if is_told => {}
             Some(admin) => match admin.post(step.0, step.1).await {
-                Ok(()) => (begun, refusals) = (Some((step.0, location.leader)), 0),
+                Ok(()) => {
+                    (begun, refusals) = (Some((step.0, location.leader)), 0);
+                    has_moved |= is_own && !is_in_place;
+                }
                 Err(error) if refusals == REFUSALS => return Err(error),
                 Err(_) => refusals += 1,
             },

@@ -1,7 +1,7 @@
 //! Who is in a committee, and what makes a quorum of them.
 //!
-//! A quorum is a majority of ungated voters, or else every voter, in each half when joint. Elections and commits
-//! share that one definition, [`Config::quorum_index`].
+//! A quorum is a majority of ungated voters, or else every voter, in each half when joint. Every voter is not enough
+//! if a majority of them may have old data. Elections and commits share that one definition.
 
 use std::fmt::Debug;
 
@@ -16,6 +16,14 @@ pub const MAX_MEMBERS: usize = 32;
 /// The host's name for a member. A member that loses its disk must come back under another name.
 pub trait Member: Copy + Ord + Debug {}
 impl<M: Copy + Ord + Debug> Member for M {}
+
+/// What a voter's answer is worth.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Trust {
+    MayBeOld,
+    Gated,
+    Ungated,
+}
 
 /// A committee's members. It is in force from the moment that it is appended.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -84,6 +92,17 @@ impl<M: Member> Config<M> {
 
     /// The highest index that a quorum has reached. `answer` gives a voter's index, and whether it is ungated.
     pub fn quorum_index(&self, answer: impl Fn(M) -> (Index, bool)) -> Index {
+        self.trusted_index(|voter| {
+            let (index, ungated) = answer(voter);
+            (index, if ungated { Trust::Ungated } else { Trust::Gated })
+        })
+    }
+
+    pub(crate) fn is_trusted_quorum(&self, agrees: impl Fn(M) -> Option<Trust>) -> bool {
+        self.trusted_index(|voter| agrees(voter).map_or((0, Trust::Gated), |trust| (1, trust))) > 0
+    }
+
+    pub(crate) fn trusted_index(&self, answer: impl Fn(M) -> (Index, Trust)) -> Index {
         let incoming = half_index(&self.voters, &answer);
         if self.is_joint() && rule("raft.joint_needs_both_halves") {
             incoming.min(half_index(&self.outgoing, &answer))
@@ -101,11 +120,15 @@ impl<M: Member> Config<M> {
     }
 }
 
-fn half_index<M: Member>(half: &[M], answer: &impl Fn(M) -> (Index, bool)) -> Index {
-    let mut answers: Vec<(Index, bool)> = half.iter().map(|voter| answer(*voter)).collect();
+fn half_index<M: Member>(half: &[M], answer: &impl Fn(M) -> (Index, Trust)) -> Index {
+    let mut answers: Vec<(Index, Trust)> = half.iter().map(|voter| answer(*voter)).collect();
     answers.sort_unstable_by(|a, b| b.cmp(a));
-    let by_majority = answers.iter().filter(|(_, ungated)| *ungated).nth(half.len() / 2);
+    let by_majority = answers.iter().filter(|(_, trust)| *trust == Trust::Ungated).nth(half.len() / 2);
+    let old = answers.iter().filter(|(_, trust)| *trust == Trust::MayBeOld).count();
     let excused = usize::from(!rule("raft.lost_members_count"));
-    let by_everyone = answers.iter().nth_back(excused).filter(|_| rule("raft.every_member_is_a_quorum"));
+    let by_everyone = answers
+        .iter()
+        .nth_back(excused)
+        .filter(|_| old <= half.len() / 2 && rule("raft.every_member_is_a_quorum"));
     by_majority.max(by_everyone).map_or(0, |(index, _)| *index)
 }

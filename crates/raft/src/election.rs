@@ -185,7 +185,9 @@ impl<M: Member> Raft<M> {
     }
 
     fn may_campaign(&self) -> bool {
-        !self.is_removed() && (self.checked == self.log.last_index() || !rule("raft.check_before_campaign"))
+        !self.is_removed()
+            && !self.is_outrun()
+            && (self.checked == self.log.last_index() || !rule("raft.check_before_campaign"))
     }
 
     fn ballot(&self, term: Term) -> Ballot {
@@ -242,9 +244,8 @@ impl<M: Member> Raft<M> {
             return;
         }
         let grants = [&seeker.grants[..], &[(self.me, self.standing())]].concat();
-        let won = self.config().has_quorum(|voter| match grants.iter().find(|(from, _)| *from == voter) {
-            Some((_, standing)) => (true, self.believes(voter, *standing)),
-            None => (false, false),
+        let won = self.config().is_trusted_quorum(|voter| {
+            grants.iter().find(|(from, _)| *from == voter).map(|(_, standing)| self.trust(voter, *standing))
         });
         match seeker.phase {
             Phase::PreVoting if won && self.is_disputed() => self.win_dispute(),
@@ -258,6 +259,10 @@ impl<M: Member> Raft<M> {
     fn log_end(&self) -> (Term, Index) {
         let last = if rule("raft.vote_counts_unchecked_tail") { self.log.last_index() } else { self.checked };
         (self.log.term(last).unwrap_or(0), last)
+    }
+
+    fn is_up_to_date(&self, ballot: Ballot) -> bool {
+        (ballot.last_term, ballot.last_index) >= self.log_end() && ballot.last_index >= self.proven.1
     }
 
     /// `from` says that it has no leader.
@@ -280,7 +285,7 @@ impl<M: Member> Raft<M> {
             self.send(from, Message::Stale { term: self.vote.term });
         }
         let (theirs, ours) = ((ballot.last_term, ballot.last_index), self.log_end());
-        let worthy = ballot.term > self.vote.term && theirs >= ours;
+        let worthy = ballot.term > self.vote.term && self.is_up_to_date(ballot);
         let granted = worthy && self.leader().is_none();
         self.send(from, Message::PreVoteAnswer { term: ballot.term, granted, standing: self.standing() });
         if !self.config().is_member(from) {
@@ -315,7 +320,7 @@ impl<M: Member> Raft<M> {
         if ballot.term < self.vote.term {
             return self.send(from, Message::Stale { term: self.vote.term });
         }
-        let up_to_date = (ballot.last_term, ballot.last_index) >= self.log_end();
+        let up_to_date = self.is_up_to_date(ballot);
         // A stranger may be a newcomer that this log does not show yet. It is heard only if it can be of use.
         if !self.config().is_member(from) && (self.leader().is_some() || !up_to_date) {
             return mark("raft.stranger_vote_ignored");

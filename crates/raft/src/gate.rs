@@ -3,15 +3,18 @@
 //! Both ends judge. A member claims to be ungated only once it knows that the rejoin of its start is committed.
 //! Whoever counts the claim believes it only if its own log shows no other start of that member since.
 //! An empty replica knows of no rejoin, so there the counter's own commit index decides.
+//!
+//! Gated members are still a quorum if they are every member, as after a power cut. That holds only while each
+//! majority has one member that has forgotten nothing. Otherwise the configuration itself may be an old one, whose
+//! committee has gone on elsewhere. So members also say when they have cause to think that their data is old.
+
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use keelway_marks::{mark, rule};
 
-use crate::{Index, Member, Raft};
-
-/// Random, and kept only for as long as the disk is provably the one last used.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
-pub struct StartId(pub [u8; 16]);
+use crate::config::Trust;
+use crate::{Index, Member, Raft, StartId};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Gate {
@@ -20,7 +23,7 @@ pub enum Gate {
     Lifted {
         at: Index,
     },
-    /// The operator says that this start's disk was never restored.
+    /// The operator says that this start's disk was never restored. It lasts until the rejoin.
     Vouched,
     /// Closed, by a replica that holds no log and so cannot tell whether a rejoin names it.
     Empty,
@@ -31,6 +34,8 @@ pub enum Gate {
 pub struct Standing {
     pub start: StartId,
     pub gate: Gate,
+    /// Its data is a copy that has not rejoined, or its host is still asking whether the committee has moved on.
+    pub may_be_old: bool,
 }
 
 impl<M: Member> Raft<M> {
@@ -45,9 +50,51 @@ impl<M: Member> Raft<M> {
         index <= self.recovered && self.log.config_at(index - 1).start_of(self.me) == Some(self.start)
     }
 
-    /// The operator vouches for this start, so its answers count as ungated. It is not saved.
-    pub fn vouch(&mut self, now: std::time::Duration) {
-        self.vouched = true;
+    /// The operator vouches for this start, so its answers count as ungated until it has rejoined. It is not saved.
+    pub fn vouch(&mut self, now: Duration) {
+        self.vouched |= self.gated() || !rule("raft.vouches_end");
+        self.standing_rose(now);
+    }
+
+    /// Whether its data is a copy, of which neither a rejoin nor the operator has said that it may be used.
+    pub fn is_unconfirmed_copy(&self) -> bool {
+        let Some(lineage) = self.start.lineage().filter(|_| !self.is_confirmed) else { return false };
+        let rejoined =
+            [self.vote.lifted.map(|(start, _)| start), self.config_at(self.commit).start_of(self.me)];
+        !rejoined.into_iter().flatten().any(|start| start.lineage() == Some(lineage))
+    }
+
+    /// The operator says that the committee has gone no further than its members' data shows. It is not saved.
+    pub fn confirm_copy(&mut self, now: Duration) {
+        self.is_confirmed = true;
+        self.standing_rose(now);
+    }
+
+    /// Whether the host is still asking other nodes if the committee has moved on.
+    pub fn set_inquiring(&mut self, now: Duration, is_inquiring: bool) {
+        if std::mem::replace(&mut self.is_inquiring, is_inquiring) && !is_inquiring && self.gated() {
+            self.standing_rose(now);
+        }
+    }
+
+    /// The host has proof that the committee has committed the entry at `index`, in this `generation`.
+    /// A log that falls short of either leads no more, and gets no vote here.
+    pub fn outrun(&mut self, now: Duration, generation: u64, index: Index) {
+        if rule("raft.later_charters_stop_old_members") {
+            self.proven = self.proven.max((generation, index));
+        }
+        if self.is_outrun() {
+            self.resign(now);
+        }
+    }
+
+    /// Whether its log falls short of what [`outrun`](Self::outrun) has proved.
+    pub fn is_outrun(&self) -> bool {
+        let (generation, index) = self.proven;
+        self.config().generation < generation || self.log.last_index() < index
+    }
+
+    fn standing_rose(&mut self, now: Duration) {
         self.owe_ack();
         self.advance_commit(now);
         self.retry_soon(now);
@@ -67,14 +114,30 @@ impl<M: Member> Raft<M> {
             _ if self.log.last_index() == 0 && rule("raft.empty_founder_counts") => Gate::Empty,
             _ => Gate::Closed,
         };
-        Standing { start: self.start, gate }
+        let may_be_old =
+            !matches!(gate, Gate::Lifted { .. }) && (self.is_inquiring || self.is_unconfirmed_copy());
+        Standing { start: self.start, gate, may_be_old }
+    }
+
+    pub(crate) fn trust(&self, member: M, standing: Standing) -> Trust {
+        match standing {
+            _ if self.believes(member, standing) => Trust::Ungated,
+            Standing { may_be_old: true, .. } if rule("raft.copies_make_no_quorum") => Trust::MayBeOld,
+            _ => Trust::Gated,
+        }
     }
 
     /// Whether an answer of `member` counts as ungated.
     pub fn believes(&self, member: M, standing: Standing) -> bool {
         let since = match standing.gate {
             Gate::Closed => return false,
-            Gate::Vouched => return true,
+            // The operator spoke of the past. A snapshot of the disk may have run since.
+            Gate::Vouched => {
+                let mut starts =
+                    self.log.configs_since(self.commit).filter_map(|config| config.start_of(member));
+                let has_rival = starts.any(|start| start.rivals(standing.start));
+                return !(has_rival && rule("raft.vouches_end") && rule("raft.restart_gate"));
+            }
             // The tip alone is not enough: it names an old copy's start again as soon as that copy answers.
             Gate::Lifted { at } if rule("raft.no_other_start_since") => at,
             Gate::Lifted { .. } => Index::MAX,
@@ -92,6 +155,7 @@ impl<M: Member> Raft<M> {
         change(self);
         if !named_before && named(self) {
             mark("raft.gate_lifted");
+            self.vouched &= !rule("raft.vouches_end");
             self.vote.lifted = Some((self.start, self.commit));
             self.save_vote();
         }

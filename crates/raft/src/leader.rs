@@ -8,6 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use keelway_marks::{mark, rule};
 
+use crate::config::Trust;
 use crate::membership::Transfer;
 use crate::peer::Peer;
 use crate::replica::Role;
@@ -19,6 +20,8 @@ pub(crate) struct Leader<M> {
     /// The other members of the configuration at the tip.
     pub peers: Vec<Peer<M>>,
     pub transfer: Option<Transfer<M>>,
+    /// When it last called on the voters of a change to come.
+    pub mustered_at: Option<Duration>,
     since: Duration,
     /// It steps down then, unless it has committed something more.
     commit_by: Option<Duration>,
@@ -93,11 +96,28 @@ impl<M: Member> Raft<M> {
         self.progress(member).is_some_and(|progress| progress.ungated)
     }
 
+    /// How far `voter` holds this leader's log, and what its word is worth.
+    fn latest_answer(&self, voter: M) -> (Index, Trust) {
+        let Role::Leader(leader) = &self.role else { return (0, Trust::Gated) };
+        let (matched, standing) = match leader.peer(voter) {
+            Some(peer) => (peer.matched, peer.standing),
+            None if voter == self.me => (self.durable_index(), Some(self.standing())),
+            None => (0, None),
+        };
+        (matched, standing.map_or(Trust::Gated, |said| self.trust(voter, said)))
+    }
+
+    /// Whether the voters that `agree` are a quorum, by their latest answers.
+    fn is_quorum(&self, agrees: impl Fn(M) -> bool) -> bool {
+        self.config().is_trusted_quorum(|voter| agrees(voter).then(|| self.latest_answer(voter).1))
+    }
+
     /// Takes office. The first entry also rejoins the voters that need it.
     pub(crate) fn lead(&mut self, now: Duration, grants: &[(M, Standing)]) {
         let leader = Leader {
             peers: vec![],
             transfer: None,
+            mustered_at: None,
             since: now,
             commit_by: None,
             slow_waits: 0,
@@ -175,9 +195,7 @@ impl<M: Member> Raft<M> {
     pub(crate) fn advance_commit(&mut self, now: Duration) {
         // A commit can lift this leader's own gate, which can commit more.
         while self.is_leader() {
-            let index = self.config().quorum_index(|voter| {
-                self.progress(voter).map_or((0, false), |progress| (progress.matched, progress.ungated))
-            });
+            let index = self.config().trusted_index(|voter| self.latest_answer(voter));
             let own_term = self.log.term(index) == Some(self.vote.term) || !rule("raft.commit_own_term_only");
             if index <= self.commit || !own_term {
                 break;
@@ -244,8 +262,7 @@ impl<M: Member> Raft<M> {
     fn waits_for_slow_quorum(&mut self, now: Duration) -> bool {
         let lately = self.timing.step_down + self.slack;
         let answers = |voter| self.progress(voter).is_some_and(|progress| now < progress.heard_at + lately);
-        let is_slow =
-            self.config().has_quorum(|voter| (voter == self.me || answers(voter), self.counts(voter)));
+        let is_slow = self.is_quorum(|voter| voter == self.me || answers(voter));
         let Role::Leader(leader) = &mut self.role else { return false };
         leader.slow_waits += 1;
         leader.commit_by = Some(now + self.timing.step_down);
@@ -254,8 +271,7 @@ impl<M: Member> Raft<M> {
 
     fn quorum_answered(&self) -> bool {
         let Role::Leader(leader) = &self.role else { return false };
-        self.config()
-            .has_quorum(|voter| (leader.peer(voter).is_none_or(|peer| peer.answered), self.counts(voter)))
+        self.is_quorum(|voter| leader.peer(voter).is_none_or(|peer| peer.answered))
     }
 
     /// Composes the appends that are due, and sets the deadlines for their answers.

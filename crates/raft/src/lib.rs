@@ -14,7 +14,7 @@
 //! # What the host owes
 //! - **Failure detection.** There are no heartbeats. Call [`Raft::suspect`] whenever [`Raft::leader`] names a
 //!   member that is not known to be alive: a late message can bring a dead leader back.
-//! - **Start IDs.** Draw a new [`StartId`] unless the disk is provably the one last used.
+//! - **Start IDs.** Take the [next](StartId::next) [`StartId`] unless the disk is provably the one last used.
 //! - **Saves in order.** What survives a crash is a prefix of the `Save*` effects.
 //! - **Births and removals.** Never create a replica because of a message, nor over a tombstone (trap 29).
 //!   If a replica was created empty and its birth is replayed later, give the birth to [`Raft::restore`].
@@ -35,17 +35,19 @@ mod membership;
 mod message;
 mod peer;
 mod replica;
+mod start;
 mod timing;
 
 pub use config::{Config, MAX_MEMBERS, Member};
 pub use effect::{Effect, Vote};
 pub use election::Vacancy;
-pub use gate::{Gate, Standing, StartId};
+pub use gate::{Gate, Standing};
 pub use log::{Base, Entry};
 pub use membership::ChangeError;
 pub use message::{Ballot, Message};
 pub use peer::Progress;
 pub use replica::Raft;
+pub use start::StartId;
 pub use timing::Timing;
 
 /// A period with at most one leader.

@@ -6,8 +6,9 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use keelway_marks::mark;
+use keelway_marks::{mark, rule};
 
+use crate::peer::Peer;
 use crate::replica::Role;
 use crate::{Config, Index, MAX_MEMBERS, Member, Message, Raft};
 
@@ -47,13 +48,40 @@ impl<M: Member> Raft<M> {
         self.change(now, config)
     }
 
+    /// Calls on `voters`, and returns whether a majority of them have answered that call, ungated and caught up.
+    /// Ask again after each answer. A call lapses after a while, and is then made afresh.
+    pub fn muster(&mut self, now: Duration, voters: &[M]) -> bool {
+        let lasts = self.timing.step_down + self.slack;
+        let is_ready = self.settled_config().is_ok() && self.have_newcomers_caught_up(voters);
+        let Role::Leader(leader) = &mut self.role else { return false };
+        leader.mustered_at.take_if(|at| *at + lasts <= now || !is_ready);
+        if is_ready && leader.mustered_at.is_none() {
+            leader.mustered_at = Some(now);
+            leader.peers.iter_mut().filter(|peer| voters.contains(&peer.member)).for_each(Peer::ask);
+        }
+        let Some(since) = leader.mustered_at else { return false };
+        let is_present = |voter: &&M| match self.progress(**voter) {
+            Some(own) if **voter == self.me => own.ungated,
+            progress => {
+                progress.is_some_and(|progress| progress.heard_at > since) && self.is_caught_up(**voter)
+            }
+        };
+        voters.iter().filter(is_present).count() > voters.len() / 2 || !rule("raft.new_voters_are_mustered")
+    }
+
+    fn have_newcomers_caught_up(&self, voters: &[M]) -> bool {
+        voters.iter().all(|voter| self.config().is_voter(*voter) || self.is_caught_up(*voter))
+    }
+
     /// Begins a change to `voters`. The newcomers among them stop being learners.
+    ///
+    /// It cannot be withdrawn, and nothing commits without a quorum of `voters`, so [`muster`](Self::muster) them first.
     pub fn enter_joint(&mut self, now: Duration, voters: Vec<M>) -> Result<Index, ChangeError> {
         let mut config = self.settled_config()?;
         if config.is_joint() {
             return Err(ChangeError::Joint);
         }
-        if !voters.iter().all(|voter| config.is_voter(*voter) || self.is_caught_up(*voter)) {
+        if !self.have_newcomers_caught_up(&voters) {
             return Err(ChangeError::NotCaughtUp);
         }
         config.learners.retain(|learner| !voters.contains(learner));

@@ -91,7 +91,7 @@ impl<M: Member> Peer<M> {
         self.ask();
     }
 
-    fn ask(&mut self) {
+    pub fn ask(&mut self) {
         if self.due == Due::Nothing {
             self.due = Due::Empty;
         }

@@ -67,6 +67,8 @@ pub struct Seat<'a> {
     pub load: u32,
     /// A member that must go, or a candidate that is only for replacing one.
     pub reluctant: bool,
+    /// A member that does not help just now. A committee that shrinks lets it go first.
+    pub is_absent: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -155,7 +157,7 @@ impl<'a> Draft<'a> {
         while self.seats.len() > self.wishes.size.max(1) {
             let worth = |at: &usize| {
                 let seat = self.seats[*at];
-                (!seat.reluctant, self.flaws(Some(*at), None), std::cmp::Reverse(seat.load))
+                (!seat.is_absent, !seat.reluctant, self.flaws(Some(*at), None), std::cmp::Reverse(seat.load))
             };
             let least = (0..self.seats.len()).min_by_key(worth).expect("there is a seat");
             self.seats.remove(least);

@@ -27,7 +27,12 @@ fn replan(
     dead: &[usize],
     wishes: Wishes,
 ) -> Option<Vec<usize>> {
-    let seat = |at: usize| Seat { node: &nodes[at], load: loads[at], reluctant: dead.contains(&at) };
+    let seat = |at: usize| Seat {
+        node: &nodes[at],
+        load: loads[at],
+        reluctant: dead.contains(&at),
+        is_absent: false,
+    };
     let seats: Vec<_> = members.iter().copied().map(seat).collect();
     let free = (0..nodes.len()).filter(|at| !members.contains(at) && !dead.contains(at));
     let plan = plan(&seats, &free.map(seat).collect::<Vec<_>>(), wishes)?;

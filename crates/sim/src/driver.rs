@@ -57,6 +57,11 @@ impl Process {
         }
     }
 
+    /// Its timer and its links were lost while its machine was paused.
+    pub fn resumed(self) -> Self {
+        Self { poll_at: None, links: BTreeMap::new(), ..self }
+    }
+
     fn number(&mut self, session: Session) -> Session {
         let known = self.sessions.iter().rposition(|known| *known == session);
         self.sessions.extend(known.is_none().then_some(session));

@@ -2,6 +2,7 @@
 //!
 //! Any number of nodes may crash, lose power or be cut off at once. Only the victims, who are a
 //! minority of every committee, ever lose what they had flushed or judge wrongly: the promises allow no more.
+//! Afterwards [`crate::revival`] restores others, where they are no majority of any committee's present members.
 
 use crate::dice::{Dice, ms};
 use crate::net::Party;
@@ -249,7 +250,8 @@ impl Faults {
         world.mend();
         world.isolate(&side);
         for (node, copies) in &self.victims {
-            world.restore(*node, &copies[copies.len() - 1 - self.dice.below(copies.len().min(2))]);
+            let restore = self.dice.pick(&[World::restore, World::restore_image]);
+            restore(world, *node, &copies[copies.len() - 1 - self.dice.below(copies.len().min(2))]);
             world.start(*node);
         }
         vec![(self.dice.scale(ms(200), ms(6_000)), Cure::Mend)]
@@ -400,7 +402,8 @@ impl Faults {
                 if self.dice.chance(0.3) {
                     world.cut_power(node);
                 }
-                world.restore(node, &copies[self.dice.below(copies.len())]);
+                let restore = self.dice.pick(&[World::restore, World::restore_image]);
+                restore(world, node, &copies[self.dice.below(copies.len())]);
             }
             Fault::Wipe => world.wipe(node),
             Fault::Retire => world.post_standing(0, node, Standing::Retired),

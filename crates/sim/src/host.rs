@@ -6,7 +6,7 @@ use crate::net::Party;
 use crate::trace::say;
 use crate::witness::Witness;
 use crate::world::{Event, Failure, World};
-use keelway_core::{Command, Config, Job, Lane, Node, Now, Status};
+use keelway_core::{Command, Config, Input, Job, Lane, Node, Now, Status};
 use keelway_format::{DiskId, SecretKey, Time};
 use keelway_store::memory::{Backup, Memory};
 use keelway_store::{Disk, StoreError};
@@ -29,6 +29,8 @@ pub struct Host {
     pub(crate) may_stop: bool,
     /// The disk has lost or changed what was flushed, so nobody may vouch for it.
     pub(crate) is_damaged: bool,
+    /// Its files have been put back one by one, which the next start can tell.
+    is_copy: bool,
     pub(crate) needs_new_disk: bool,
     pub(crate) has_new_disk: bool,
     /// The others must go on without it.
@@ -73,6 +75,7 @@ impl Host {
             flush,
             may_stop,
             is_damaged,
+            is_copy: false,
             needs_new_disk,
             has_new_disk: false,
             is_given_up: false,
@@ -91,6 +94,13 @@ impl Host {
             started_at: Duration::ZERO,
         }
     }
+}
+
+/// See [`World::pause_machine`].
+pub struct Paused {
+    memory: Memory,
+    process: Option<Process>,
+    started_at: Duration,
 }
 
 impl World {
@@ -112,10 +122,11 @@ impl World {
         let (now, host) = (self.clock(node), &mut self.hosts[node]);
         let mut tuning = self.plan.tuning.clone();
         tuning.version -= u16::from(self.plan.old_nodes.contains(&node));
-        let config = Config { key: host.key.clone(), founding: self.founding.clone(), tuning };
+        let config =
+            Config { key: host.key.clone(), founding: self.founding.clone(), tuning, is_copy: host.is_copy };
         match Node::open(config, &host.disk, self.dice.bytes(), now) {
             Ok(core) => {
-                host.lives += 1;
+                (host.lives, host.is_copy) = (host.lives + 1, false);
                 host.process = Some(Process::new(core, node, host.lives));
                 say!(self, Story, "n{node} starts");
                 self.poll(node);
@@ -148,6 +159,12 @@ impl World {
 
     /// Kills the node, and puts an old copy in place of its data.
     pub fn restore(&mut self, node: usize, backup: &Backup) {
+        self.restore_image(node, backup);
+        self.hosts[node].is_copy = true;
+    }
+
+    /// The same from a block-level image, which leaves no trace.
+    pub fn restore_image(&mut self, node: usize, backup: &Backup) {
         self.kill(node);
         say!(self, Story, "n{node} is restored from an old copy");
         self.hosts[node].memory.restore(backup);
@@ -173,6 +190,30 @@ impl World {
         let host = &mut self.hosts[node];
         ((host.witness, host.disk), host.is_damaged) = (Witness::watch(&memory), true);
         std::mem::replace(&mut host.memory, memory)
+    }
+
+    /// Puts the node's machine aside with its process, as a hypervisor would, and gives the node another.
+    pub fn pause_machine(&mut self, node: usize, memory: Memory) -> Paused {
+        say!(self, Story, "n{node}'s machine is paused");
+        let host = &mut self.hosts[node];
+        let (process, started_at) = (host.process.take(), host.started_at);
+        (host.witness, host.disk) = Witness::watch(&memory);
+        host.is_damaged = true;
+        let memory = std::mem::replace(&mut host.memory, memory);
+        self.unplug(Party::Node(node), false);
+        Paused { memory, process, started_at }
+    }
+
+    /// Kills the node, and lets its paused machine go on. That finds all its links broken.
+    pub fn resume_machine(&mut self, node: usize, paused: Paused) {
+        self.swap_machine(node, paused.memory);
+        say!(self, Story, "n{node}'s paused machine goes on");
+        (self.hosts[node].process, self.hosts[node].started_at) =
+            (paused.process.map(Process::resumed), paused.started_at);
+        for other in self.nodes().filter(|other| *other != node) {
+            self.feed(node, Input::PeerDown(self.key_of(other)));
+        }
+        self.poll(node);
     }
 
     pub fn freeze(&mut self, node: usize) {

@@ -20,6 +20,7 @@ mod net;
 mod operators;
 mod plan;
 mod post;
+mod revival;
 mod rogue;
 mod script;
 mod signer;
@@ -37,6 +38,7 @@ mod world;
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 pub use dice::{ms, us};
+pub use host::Paused;
 pub use liar::Overheard;
 pub use net::Party;
 pub use plan::Plan;

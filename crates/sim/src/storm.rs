@@ -88,6 +88,7 @@ fn play(seed: u64, detail: Detail) -> Result<Summary, Failure> {
         (dice.pick(&[ms(20), ms(200), ms(200), ms(2_000)]), dice.pick(&[0.2, 0.4, 0.6]));
     let mut requests = 0;
     storm.world.run_for(dice.pick(&[ms(0), ms(300), ms(300)]))?;
+    let backups = dice.chance(0.2).then(|| storm.world.back_up_all());
     while requests < REQUESTS || storm.injected == 0 {
         for _ in 0..dice.pick(&[1, 2, 4, 10]) {
             requests += workload.step(&mut storm.world).max(1);
@@ -123,6 +124,10 @@ fn play(seed: u64, detail: Detail) -> Result<Summary, Failure> {
     if world.plan.tuning.reserve_bytes >= ROOMY_RESERVE_BYTES && dice.chance(0.5) {
         world.heal();
         world.prove_progress_on_full_disks(&workload.apps(), dice.pick(&[3, 7]))?;
+    }
+    if let Some(backups) = backups {
+        world.heal();
+        world.revive_former_members(&backups, &workload.apps(), &mut dice)?;
     }
     let report = world.judge(&workload.apps())?;
     if dice.chance(0.05) {

@@ -49,7 +49,7 @@ pub use migration::migrate;
 pub use namespace::{Stored, list, load, read_policy, size};
 pub use note::renounce_start;
 pub use page::{Slice, TILE_LEVEL, read, read_runs};
-pub use recovery::{Opened, disk_id, init, open};
+pub use recovery::{Opened, disk_id, init, open, open_with};
 pub use remains::{Remains, RemainsCursor, read_remains};
 pub use removal::{Expiry, Removal, forget_some, retention_floor};
 pub use scrubber::Scrubber;

@@ -55,6 +55,15 @@ fn journal_missing() -> StoreError {
 
 /// Recovers the disk. `entropy` must be fresh. All that this returns is durable.
 pub fn open(disk: &Disk, entropy: [u8; 16]) -> Result<Opened> {
+    open_with(disk, entropy, |_| entropy)
+}
+
+/// As [`open`]. If a new start ID is needed, `next_start` makes it from the last one.
+pub fn open_with(
+    disk: &Disk,
+    entropy: [u8; 16],
+    next_start: impl FnOnce([u8; 16]) -> [u8; 16],
+) -> Result<Opened> {
     let disk_id = disk_id(disk)?;
     let (flushed, synced) = (Flushed::read(disk, disk_id)?, Synced::read(disk, disk_id)?);
     let step = Step::next(disk)?;
@@ -71,7 +80,7 @@ pub fn open(disk: &Disk, entropy: [u8; 16]) -> Result<Opened> {
     });
     let is_plain_restart = is_current || !rule("store.new_start_without_note");
     mark(if is_plain_restart { "store.start_kept" } else { "store.start_drawn" });
-    let start = if is_plain_restart { tail.header.start } else { entropy };
+    let start = if is_plain_restart { tail.header.start } else { next_start(tail.header.start) };
 
     let mut meta = Vec::new();
     rows::scan(&*step.view, Key::meta(&[]), Key::after_meta(), |key, value| {

@@ -70,6 +70,8 @@ pub(crate) struct Lead {
     certifying: BTreeSet<Prefix>,
     /// The namespaces that wait to be carved out.
     expectant: BTreeSet<NsId>,
+    /// An operator chose the latest aim, and the log does not say so yet.
+    owes_pin: bool,
 }
 
 impl Lead {
@@ -94,6 +96,7 @@ impl Lead {
             parked: Parked::default(),
             certifying: BTreeSet::new(),
             expectant: BTreeSet::new(),
+            owes_pin: false,
         }
     }
 

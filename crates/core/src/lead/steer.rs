@@ -10,13 +10,16 @@ use crate::batch::Op;
 use crate::host::Host;
 use crate::message::MemberMessage;
 use crate::replica::{Replica, charter};
-use keelway_format::{Charter, Member, NsId, Prefix, PublicKey, limits};
+use keelway_format::{Charter, Member, NsId, Placement, Prefix, PublicKey, limits};
 use keelway_marks::{mark, rule};
+use std::time::Duration;
 
 /// A parent does work for each unfinished birth whenever it runs, so it starts only this many at once.
 const BIRTHS_AT_ONCE: usize = 128;
 /// Past this, a namespace is carved out after its next request.
 const MAX_EXPECTANT: usize = 1 << 17;
+/// How soon a pin that waits for a member's version is looked at again.
+const PIN_WAIT: Duration = Duration::from_millis(20);
 
 impl Lead {
     pub fn carve(&mut self, prefix: Prefix, replica: &Replica) -> Result<(), CommandError> {
@@ -76,26 +79,64 @@ impl Lead {
         };
         let members = nodes.iter().map(seat).collect::<Result<_, _>>()?;
         self.ops.push(Op::Aim(members));
+        self.owes_pin = false;
         Ok(())
     }
 
-    /// Keeps the members that an operator has just aimed at, if the committee is ready for that kind of entry.
-    pub fn pin(&mut self, replica: &Replica, host: &Host) {
-        let version = |node| {
-            if node == host.out.me {
-                Some(host.tuning.version)
-            } else {
-                host.reports.latest(&node).map(|report| report.version)
+    /// Aims at an operator's choice, which is then kept.
+    pub fn move_to(
+        &mut self,
+        nodes: &[PublicKey],
+        replica: &Replica,
+        host: &mut Host,
+    ) -> Result<(), CommandError> {
+        self.care.look_up_placement(replica, host);
+        let is_own = replica.committee.bit_len() == Prefix::WHOLE_ID_BITS;
+        let usual = usize::from(host.directory.genesis().settings.members);
+        let wrong = match &self.care.placement {
+            None if is_own => return Err(CommandError::Busy),
+            Some(Placement { members: Some(asked), .. }) => {
+                Some(usize::from(*asked)).filter(|asked| *asked != nodes.len())
             }
+            // A young network may have fewer nodes than it asks for.
+            _ => (nodes.len() < usual.min(replica.raft.config().voters.len())).then_some(usual),
         };
-        let all_know =
-            replica.raft.config().members().all(|member| version(member.node) >= Some(Op::Pin.since()));
-        if all_know || !rule("core.new_kinds_wait_for_all") {
+        if let Some(size) = wrong.filter(|_| rule("core.moves_keep_the_size")) {
+            return Err(CommandError::WrongSize(size));
+        }
+        self.aim(nodes, replica, host)?;
+        self.owes_pin = true;
+        self.pin(replica, host);
+        Ok(())
+    }
+
+    /// Pins the aim, unless a member is held at a version that lacks that kind of entry. A member whose version is
+    /// not known is asked first. If it stays silent, it is taken to run the default.
+    fn pin(&mut self, replica: &Replica, host: &mut Host) {
+        let (me, now, soon) = (host.out.me, host.now.elapsed, host.tuning.repair.soon());
+        let version = |node| if node == me { Some(host.tuning.version) } else { host.reports.version(&node) };
+        let nodes = || replica.raft.config().members().map(|member| member.node);
+        let is_held_back = nodes().filter_map(version).any(|version| version < Op::Pin.since());
+        let awaited: Vec<_> =
+            nodes().filter(|node| version(*node).is_none() && !host.reports.is_silent(node, host)).collect();
+        if is_held_back && rule("core.new_kinds_wait_for_all") {
+            self.owes_pin = false;
+        } else if awaited.is_empty() {
+            self.owes_pin = false;
             self.ops.push(Op::Pin);
+        } else {
+            self.owes_pin &= rule("core.pins_wait_for_reports");
+            awaited
+                .into_iter()
+                .for_each(|node| host.reports.ask(node, soon, host.folded.roster.size, now, &mut host.out));
         }
     }
 
     pub(super) fn steer(&mut self, replica: &mut Replica, host: &mut Host) {
+        if self.owes_pin {
+            self.pin(replica, host);
+            replica.wake_by(host.now.elapsed + PIN_WAIT);
+        }
         let committee = replica.committee;
         let config = replica.raft.config();
         if host.directory.charter(&committee, config.generation).is_none() {
@@ -117,9 +158,11 @@ impl Lead {
         let carving =
             replica.carved.pending_count() > 0 || self.ops.iter().any(|op| matches!(op, Op::Carve(_)));
         // It names members as they sit now, and one that is removed meanwhile could not take that seat again.
-        let aiming =
-            self.ops.iter().any(|op| matches!(op, Op::Aim(_))) && rule("core.queued_aims_hold_a_move");
-        if replica.ledger.births.is_empty() && !carving && !aiming && move_on(replica, host) {
+        let aiming = self.ops.iter().any(|op| matches!(op, Op::Aim(_) | Op::Pin))
+            && rule("core.queued_aims_hold_a_move");
+        // This leader may leave with the move, and a pin that is not in the log would go with it.
+        if replica.ledger.births.is_empty() && !carving && !aiming && !self.owes_pin && move_on(replica, host)
+        {
             replica.wake_by(host.now.elapsed);
         }
     }
@@ -153,8 +196,11 @@ fn move_on(replica: &mut Replica, host: &mut Host) -> bool {
             host.out.post(replica.envelope(learner), MemberMessage::Dismiss);
         }
         stepped
-    } else {
+    } else if replica.raft.muster(now, aim) {
         replica.raft.enter_joint(now, aim.clone())
+    } else {
+        replica.wake_by(now + host.tuning.raft.step_down);
+        return false;
     };
     if stepped.is_ok() {
         mark("core.members_changed");

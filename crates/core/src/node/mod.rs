@@ -9,6 +9,7 @@ use crate::admission::{Deferred, Quarantine};
 use crate::committees::Committees;
 use crate::doubts::Doubts;
 use crate::host::{Host, Recipient};
+use crate::inquiry::{self, Inquiry};
 use crate::intake::Intake;
 use crate::job::Outcome;
 use crate::message::{Got, MemberMessage, Message};
@@ -35,6 +36,7 @@ pub struct Node {
     doubts: Doubts,
     errands: Errands,
     reviewer: Reviewer,
+    inquiry: Inquiry,
     /// The peers whose links have broken, and who have not been heard from since.
     broken: BTreeSet<PublicKey>,
     stopped: bool,
@@ -59,6 +61,7 @@ impl Node {
             Input::PeerDown(node) => {
                 self.broken.extend(self.host.is_peer(&node).then_some(node));
                 self.host.reports.link_broke(node);
+                self.inquiry.link_broke(node, now.elapsed);
                 self.host.clocks.link_broke(node);
                 self.distrust(node, true);
             }
@@ -87,6 +90,7 @@ impl Node {
                 host.out.send(from, Message::ChainPart(committee, known, host.chain_after(&committee, known)))
             }
             Message::ChainPart(committee, asked, part) => host.learn_part(from, committee, asked, &part),
+            Message::Generations(known) => inquiry::compare(from, &known, committees, host),
             Message::Clock(time) => host.clocks.hear(from, time, host.now.elapsed),
             Message::NearlyFull => host.reports.nearly_full(from),
             Message::Ping => host.out.send(from, Message::Pong),
@@ -210,6 +214,7 @@ impl Node {
             }
             std::mem::take(&mut self.quarantine.checked).into_iter().for_each(|one| self.on_checked(one));
             upkeep::dispatch(&mut self.committees, &mut self.host);
+            self.inquiry.poll(&mut self.committees, &mut self.host);
             self.reviewer.poll(&mut self.committees, &mut self.errands, &mut self.host);
             while self.settle() {}
             self.restock();
@@ -283,6 +288,7 @@ impl Node {
             self.doubts.deadline(),
             self.gateway.deadline(),
             liveness.deadline(),
+            Some(self.inquiry.deadline()),
         ];
         let background = [self.errands.deadline(&self.host), Some(self.reviewer.deadline(&self.host))];
         let all = own.into_iter().chain(background).chain([

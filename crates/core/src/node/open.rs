@@ -4,6 +4,7 @@ use super::Node;
 use crate::admission::{Apps, Quarantine};
 use crate::committees::Committees;
 use crate::host::{Host, Outbox};
+use crate::inquiry::Inquiry;
 use crate::intake::Intake;
 use crate::record::Seat;
 use crate::recovery::recover;
@@ -27,8 +28,11 @@ impl Node {
         let mut random = ChaCha8Rng::from_seed(entropy);
         let mut directory =
             Directory::new(config.founding).map_err(|error| StoreError::Damaged(error.to_string()))?;
-        let fresh_start = random.random();
-        let opened = keelway_store::open(disk, fresh_start)?;
+        let (entropy, mut is_plain_restart) = (random.random(), true);
+        let opened = keelway_store::open_with(disk, entropy, |last| {
+            is_plain_restart = false;
+            StartId(last).next(config.is_copy, now.wall.0 / 1000, entropy).0
+        })?;
         let mut folded = Folded::new(directory.genesis(), keelway_store::size(disk, directory.network())?);
         let recovered =
             recover(disk, opened.epoch, &opened.meta, opened.records, &mut directory, &mut folded)?;
@@ -54,7 +58,9 @@ impl Node {
             viable: Default::default(),
             draining: false,
             // Trap 18: a matching note keeps each gate as it was, open or closed.
-            vouched: opened.start != fresh_start && !rule("core.note_lifts_no_gate"),
+            vouched: is_plain_restart && !rule("core.note_lifts_no_gate"),
+            is_restore_confirmed: false,
+            is_inquiring: rule("core.rebooted_members_inquire"),
             storage: Storage::new(opened.journal, opened.epoch),
             spaces: Default::default(),
             reads: Default::default(),
@@ -73,6 +79,7 @@ impl Node {
         let gateway =
             Gateway::new(host.out.me, host.tuning.gateway(), ChaCha8Rng::from_rng(&mut host.random));
         let mut node = Self {
+            inquiry: Inquiry::new(&host),
             host,
             intake: Intake::default(),
             deferred: Default::default(),

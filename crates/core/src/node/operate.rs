@@ -85,6 +85,14 @@ impl Node {
                 host.liveness.call_roll(committees.colleagues(), now.elapsed, &mut host.out);
                 return Ok(());
             }
+            Command::ConfirmRestore => {
+                host.is_restore_confirmed = true;
+                committees.visit(|replica| {
+                    replica.raft.confirm_copy(now.elapsed);
+                    true
+                });
+                return Ok(());
+            }
             Command::Join { entries, handovers } => {
                 host.learn(handovers);
                 host.fold_roster(entries);
@@ -105,7 +113,7 @@ impl Node {
         let replica = committees.touch(&committee).ok_or(CommandError::NotLeader)?;
         let mut lead = replica.lead.take().ok_or(CommandError::NotLeader)?;
         let result = match command {
-            Command::Move { nodes, .. } => lead.aim(&nodes, replica, host).map(|()| lead.pin(replica, host)),
+            Command::Move { nodes, .. } => lead.move_to(&nodes, replica, host),
             Command::Carve { prefix } => lead.carve(prefix, replica),
             Command::Transfer { to, .. } => {
                 let member =
@@ -121,6 +129,7 @@ impl Node {
             Command::Drain
             | Command::Vouch
             | Command::PingColleagues
+            | Command::ConfirmRestore
             | Command::Join { .. }
             | Command::Block { .. } => Ok(()),
         };

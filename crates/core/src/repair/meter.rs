@@ -4,6 +4,7 @@ use super::is_shared;
 use crate::Repair;
 use crate::batch::Section;
 use crate::host::Host;
+use crate::replica::Replica;
 use crate::strain::Peak;
 use keelway_format::{NsId, Placement, Prefix, PublicKey};
 use keelway_raft::Index;
@@ -187,14 +188,24 @@ impl Care {
         }
     }
 
-    /// Ends the period, if it has lasted long enough.
-    pub fn roll(&mut self, committee: Prefix, host: &mut Host) {
-        let (now, ns) = (host.now.elapsed, *committee.ids().start());
-        if !is_shared(committee)
-            && let Some(policy) = host.spaces.tip(ns).and_then(|tip| tip.log.policy())
-        {
-            self.saw(committee, policy.placement());
+    /// Brings `placement` up to date. If it is not known and the namespace sleeps, that is woken.
+    pub fn look_up_placement(&mut self, replica: &Replica, host: &mut Host) {
+        let (committee, ns) = (replica.committee, *replica.committee.ids().start());
+        if is_shared(committee) {
+            return;
         }
+        if self.placement.is_none() {
+            host.spaces.want(ns, committee, replica.clock.tip, host.now.elapsed, &mut host.storage);
+        }
+        if let Some(tip) = host.spaces.tip(ns) {
+            self.saw(committee, tip.log.policy().map_or(&Placement::default(), |policy| policy.placement()));
+        }
+    }
+
+    /// Ends the period, if it has lasted long enough.
+    pub fn roll(&mut self, replica: &Replica, host: &mut Host) {
+        self.look_up_placement(replica, host);
+        let now = host.now.elapsed;
         let span = now.saturating_sub(self.began);
         if span < host.tuning.repair.review_every {
             return;

@@ -206,7 +206,7 @@ impl Reviewer {
 impl Review<'_> {
     fn committee(&mut self, lead: &mut Lead, replica: &mut Replica, host: &mut Host) {
         let (now, config) = (host.now.elapsed, replica.raft.config());
-        lead.care.roll(replica.committee, host);
+        lead.care.roll(replica, host);
         self.members.extend(config.members().map(|member| member.node));
         let may_have_new_disk = |member: &Member| {
             host.nodes.get(&member.node).is_some_and(|listed| listed.disk != member.disk)

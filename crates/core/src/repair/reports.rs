@@ -113,6 +113,8 @@ pub(crate) fn announce(committees: &Committees, host: &mut Host) {
 struct Neighbour {
     /// Its last report, and when that came. A broken link voids it: the node may have been replaced.
     report: Option<(Report, Duration)>,
+    /// From its last report, however old.
+    version: Option<u16>,
     /// By its last word. A broken link voids that, since the news that it has room again may be lost.
     is_nearly_full: bool,
     asked_at: Option<Duration>,
@@ -156,7 +158,12 @@ impl Reports {
         let neighbour = self.nodes.entry(node).or_default();
         (neighbour.report, neighbour.owes_since, neighbour.silence) =
             (Some((report, now)), None, Duration::ZERO);
-        neighbour.is_nearly_full = report.troubles.is_nearly_full;
+        (neighbour.is_nearly_full, neighbour.version) =
+            (report.troubles.is_nearly_full, Some(report.version));
+    }
+
+    pub fn version(&self, node: &PublicKey) -> Option<u16> {
+        self.nodes.get(node)?.version
     }
 
     pub fn nearly_full(&mut self, node: PublicKey) {

@@ -36,10 +36,6 @@ impl Review<'_> {
         if replica.raft.config().is_joint() {
             return true;
         }
-        if !is_shared(committee) && lead.care.placement.is_none() {
-            let (ns, now) = (*committee.ids().start(), host.now.elapsed);
-            host.spaces.want(ns, committee, replica.clock.tip, now, &mut host.storage);
-        }
         let is_calm = is_calm(lead, replica, host);
         let split =
             placement::next_split(committee, self.census.prefix_bits, |half| replica.carved.has(half));
@@ -96,6 +92,11 @@ impl Review<'_> {
                 host.reports.is_dead(&member.node, witnesses, since, host).then_some("a member stays silent")
             }
         };
+        let is_absent = |member: &Member| {
+            let has_reported =
+                host.reports.latest(&member.node).is_some() && !host.reports.is_silent(&member.node, host);
+            *member != replica.seat.member && !(has_reported && replica.raft.is_caught_up(*member))
+        };
         let seat = |member: &Member| {
             let load =
                 if let Scale::Room(_) = scale { u32::MAX } else { self.load(&member.node, scale, host) };
@@ -103,6 +104,7 @@ impl Review<'_> {
                 node: &roster.nodes.get(&member.node)?.info,
                 load,
                 reluctant: must_go(member).is_some(),
+                is_absent: is_absent(member) && rule("core.absent_members_go_first"),
             })
         };
         let seats: Vec<Seat> = members.iter().map(seat).collect::<Option<_>>()?;
@@ -176,7 +178,7 @@ impl Review<'_> {
             _ => listing.standing == Standing::Spare,
         };
         (is_fit && !is_seated && listing.standing.may_sit() && !host.reports.is_silent(node, host))
-            .then_some(Seat { node: &listing.info, load, reluctant })
+            .then_some(Seat { node: &listing.info, load, reluctant, is_absent: false })
     }
 
     /// Aims at the plan, once all its newcomers have just said that they can take it on.

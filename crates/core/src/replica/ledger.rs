@@ -219,6 +219,24 @@ impl Replica {
         }
     }
 
+    /// A log that ends before the latest charter was certified is an old one, even if that charter still names this
+    /// member. It must not lead, and nor must any other like it, so the members that it shows are told too.
+    pub fn heed_latest_charter(&mut self, host: &mut Host) {
+        let generation = host.directory.latest(&self.committee).map_or(0, |latest| latest.generation);
+        // A birth is certified by the parent.
+        let Some(handover) = host.directory.handover(&self.committee, generation).filter(|_| generation > 0)
+        else {
+            return;
+        };
+        self.raft.outrun(host.now.elapsed, generation, handover.certificate.statement.index);
+        if self.raft.config().generation < generation {
+            mark("core.outrun_by_a_charter");
+            for member in self.raft.config().all_voters().filter(|member| *member != self.seat.member) {
+                host.out.notify(member.node, Notice::Chain(self.committee));
+            }
+        }
+    }
+
     /// The members of the charter before the latest learn from the leader whether they are still wanted.
     fn tell_the_removed(&self, host: &mut Host) {
         let Some(latest) = host.directory.latest(&self.committee).filter(|_| self.raft.is_leader()) else {

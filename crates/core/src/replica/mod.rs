@@ -109,8 +109,12 @@ impl Replica {
         let entries = tail.into_iter().map(|(entry, _)| entry).collect();
         let seed = host.random.next_u64();
         let mut raft = Raft::new(seat.member, host.start, vote, base, entries, host.tuning.raft, seed, now);
+        raft.set_inquiring(now, host.is_inquiring);
         if host.vouched {
             raft.vouch(now);
+        }
+        if host.is_restore_confirmed {
+            raft.confirm_copy(now);
         }
         Self {
             committee,
@@ -486,6 +490,7 @@ impl Replica {
             leader: self.raft.leader().map(|leader| leader.node),
             leads: self.raft.is_leader(),
             gated: self.raft.gated(),
+            copied: self.raft.gated() && self.raft.is_unconfirmed_copy(),
             catching_up: self.import.is_some() || self.applied == 0,
             too_full: self.is_left_behind(host),
             pinned: self.ledger.pinned,

@@ -10,6 +10,7 @@ mod leaving;
 mod load;
 mod logs;
 mod repair;
+mod restores;
 #[allow(dead_code, reason = "the client commands' tests use the rest")]
 #[path = "../cli/shell.rs"]
 mod shell;

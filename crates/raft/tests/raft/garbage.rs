@@ -42,7 +42,7 @@ impl Nonsense {
         let gate = *[Gate::Closed, Gate::Empty, Gate::Vouched, Gate::Lifted { at: second }]
             .choose(&mut self.0)
             .unwrap();
-        let standing = Standing { start: self.start(), gate };
+        let standing = Standing { start: self.start(), gate, may_be_old: gate == Gate::Empty };
         let ballot = Ballot { term, start: self.start(), last_term: other_term, last_index: index };
         match self.0.random_range(0..16) {
             0 => Message::PreVote(ballot),

@@ -68,7 +68,7 @@ fn trap_16_two_restored_members_do_not_take_each_others_word() {
         stage.bid(A, "on all three")?;
         stage.isolate(&[A]);
         for (node, backup) in &backups {
-            stage.restore(*node, backup);
+            stage.restore_image(*node, backup);
             stage.start(*node);
         }
         stage.try_bid(C, "on B and C")?;

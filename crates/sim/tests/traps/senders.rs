@@ -25,6 +25,7 @@ use Sender::*;
 const SENDERS: &[(Sender, &[&str], &[&str])] = &[
     (Anybody, &["Ping", "Pong", "Clock", "HowAreYou", "Report", "RosterSize", "NearlyFull"], &[]),
     (Anybody, &["Chain", "ChainAfter", "ChainPart"], &["ChainAfter", "ChainPart"]),
+    (Anybody, &["Generations"], &["Chain", "ChainAfter"]),
     (Anybody, &["Describe"], &["Listed"]),
     (Anybody, &["Ticket", "ReaskAll", "Reask", "Unfollow", "Leave"], &[]),
     (Anybody, &["Watch", "Unwatch"], &[]),
@@ -43,7 +44,7 @@ const SENDERS: &[(Sender, &[&str], &[&str])] = &[
 ];
 
 /// What nodes send each other whatever happens.
-const BACKGROUND: [&str; 6] = ["Ping", "Pong", "Clock", "HowAreYou", "Report", "RosterSize"];
+const BACKGROUND: [&str; 7] = ["Generations", "Ping", "Pong", "Clock", "HowAreYou", "Report", "RosterSize"];
 /// The node with no seat, no client and no request.
 const STRANGER: usize = 9;
 const NO_EFFECT: &str = "a message from the wrong node has no effect";

@@ -19,7 +19,7 @@ fn a_node_with_no_disk_reserve_comes_to_rest() {
 
 #[test]
 fn a_member_that_was_removed_unawares_can_join_a_child() {
-    needs("core.stale_parents_ask_their_leader", STUCK, || {
+    let script = || {
         let mut stage = Stage::new()?;
         stage.tell("A and C leave. C never hears of it, and A still answers its pings");
         stage.cut(&[C], &[B, D, E]);
@@ -30,6 +30,11 @@ fn a_member_that_was_removed_unawares_can_join_a_child() {
         expect(stage.replica(C, root()).is_some(), "C takes itself for a member")?;
         stage.move_to(child, &[B, C, D])?;
         stage.end()
+    };
+    holds(script);
+    // The parent's new leader would also tell C, in its own time.
+    keelway_marks::without_rule("core.former_members_are_told", || {
+        needs("core.stale_parents_ask_their_leader", STUCK, script)
     });
 }
 

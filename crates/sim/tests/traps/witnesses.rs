@@ -11,7 +11,7 @@ fn a_new_voter_does_not_wait_for_witnesses_that_have_left() {
         stage.tell("A no longer knows that the move was committed, and D and E have to catch up again");
         stage.kill(A);
         for (node, backup) in &backups {
-            stage.restore(*node, backup);
+            stage.restore_image(*node, backup);
         }
         for node in [A, D, E] {
             stage.start(node);

@@ -42,6 +42,8 @@ pub enum Command {
     },
     /// Give your word that this node's disk was never restored from a copy, so that it counts at once
     Vouch(Flags),
+    /// Give your word that no other node holds later data than the copies that this one and its fellows run on
+    ConfirmRestore(Flags),
     /// List what each app has put on this node, the heaviest first
     Apps(Flags),
     /// Stop this node from taking an app's writes, apart from revocations and the like
@@ -128,8 +130,17 @@ impl Command {
             Self::Vouch(flags) => {
                 let admin = AdminPort::of(&flags.load()?, http(context))?;
                 admin.post("/vouch", json!({})).await.context(NO_ADMIN)?;
-                out.result(&json!({"vouched": true}), "vouched, until the node next starts")
+                out.result(&json!({"vouched": true}), "vouched, until the node has rejoined or next starts")
                     .map(|()| Exit::Done)
+            }
+            Self::ConfirmRestore(flags) => {
+                let admin = AdminPort::of(&flags.load()?, http(context))?;
+                admin.post("/confirm-restore", json!({})).await.context(NO_ADMIN)?;
+                out.result(
+                    &json!({"confirmed": true}),
+                    "confirmed: its committees go on once all their members run",
+                )
+                .map(|()| Exit::Done)
             }
             Self::Apps(flags) => {
                 let admin = AdminPort::of(&flags.load()?, http(context))?;

@@ -99,13 +99,20 @@ pub fn list_stalls(out: &mut Out, survey: &Survey, stalls: &[Stall], has: &str) 
     for (name, why) in survey.unfit() {
         out.text(format_args!("{name} answers, but {why}"))?;
     }
-    for Stall { committee, waits_for, vouch, apart } in stalls.iter().take(STALLS_SHOWN) {
+    for Stall { committee, waits_for, vouch, apart, copied } in stalls.iter().take(STALLS_SHOWN) {
         let why = match waits_for.join(", ") {
             _ if !apart.is_empty() => format!("{} cannot reach each other's peer ports", apart.join(", ")),
             names if names.is_empty() => "its members answer, but have certified nothing".into(),
             names => format!("it waits for {names}"),
         };
         out.text(format_args!("committee {committee} {has} no quorum: {why}"))?;
+        if !copied.is_empty() {
+            out.text(format_args!(
+                "  {} run on copies of their data. If the committee has moved to other nodes since, start those. Only if \
+                 no node holds later data, run `keelway node confirm-restore` on each",
+                copied.join(", ")
+            ))?;
+        }
         if !vouch.is_empty() {
             out.text(format_args!(
                 "  {} restarted. If the others cannot come back, run `keelway node vouch` on each of these \

@@ -1,0 +1,153 @@
+//! Keeps former members from reviving a committee that has moved on.
+//!
+//! A disk that is put back from a block-level image looks to its node like a power cut. Only other nodes can tell it
+//! that its committees have since changed their members. So a node with gated replicas asks around, and for its first
+//! moments helps no gated members to a quorum. It may know none of the present members, so leaders also tell their
+//! committees' former members, and call them again whenever a link breaks.
+
+use crate::committees::Committees;
+use crate::host::{Host, Notice};
+use crate::message::Message;
+use keelway_format::{Prefix, PublicKey};
+use keelway_marks::{mark, rule};
+use rand::seq::IteratorRandom;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+/// How many nodes each round of questions goes to.
+const NODES_ASKED: usize = 8;
+/// The gap between rounds just after a start, and between calls to a former member that is down.
+const SOON: Duration = Duration::from_millis(500);
+const COMMITTEES_PER_MESSAGE: usize = 4096;
+/// The most chains that one message sets moving. The rest follow in later rounds.
+const CHAINS_PER_MESSAGE: usize = 256;
+
+type Generations = Vec<(Prefix, u64)>;
+
+pub(crate) struct Inquiry {
+    ends_at: Duration,
+    ask_at: Duration,
+    /// When to list the former members again and tell the new ones, and when to tell them all.
+    tell_at: Duration,
+    round_at: Duration,
+    /// What each former member of a committee that is led here was last told.
+    told: BTreeMap<PublicKey, Generations>,
+    /// Those among them whose links have broken since, and when to call them.
+    lost: BTreeSet<PublicKey>,
+    recall_at: Option<Duration>,
+}
+
+impl Inquiry {
+    pub fn new(host: &Host) -> Self {
+        let now = host.now.elapsed;
+        let (told, lost) = Default::default();
+        Self {
+            ends_at: now + host.tuning.inquiry,
+            ask_at: now,
+            tell_at: now,
+            round_at: now,
+            told,
+            lost,
+            recall_at: None,
+        }
+    }
+
+    pub fn deadline(&self) -> Duration {
+        self.recall_at.into_iter().fold(self.ask_at.min(self.tell_at), Duration::min)
+    }
+
+    pub fn link_broke(&mut self, node: PublicKey, now: Duration) {
+        if self.told.contains_key(&node) {
+            self.lost.insert(node);
+            self.recall_at.get_or_insert(now + SOON);
+        }
+    }
+
+    pub fn poll(&mut self, committees: &mut Committees, host: &mut Host) {
+        let (now, period) = (host.now.elapsed, host.tuning.repair.review_every);
+        if self.ask_at <= now {
+            if self.ends_at <= now && std::mem::take(&mut host.is_inquiring) {
+                committees.visit(|replica| {
+                    replica.raft.set_inquiring(now, false);
+                    replica.raft.gated()
+                });
+            }
+            ask_around(committees, host);
+            self.ask_at = if now < self.ends_at { self.ends_at.min(now + SOON) } else { now + period };
+        }
+        if self.tell_at <= now {
+            let before = std::mem::replace(&mut self.told, former_members(committees, host));
+            let is_round = self.round_at <= now;
+            for (node, known) in self.told.iter().filter(|(node, _)| is_round || !before.contains_key(node)) {
+                send(*node, known, host);
+            }
+            if is_round {
+                self.round_at = now + period;
+            }
+            self.tell_at = self.round_at;
+        } else if host.folded.news {
+            self.tell_at = self.tell_at.min(now + SOON);
+        }
+        if self.recall_at.take_if(|at| *at <= now).is_some() {
+            for node in std::mem::take(&mut self.lost) {
+                self.told.get(&node).into_iter().for_each(|known| send(node, known, host));
+            }
+        }
+    }
+}
+
+fn ask_around(committees: &Committees, host: &mut Host) {
+    let gated = committees.iter().filter(|replica| replica.raft.gated() && replica.raft.leader().is_none());
+    let latest = gated.filter_map(|replica| host.directory.latest(&replica.committee));
+    let known: Generations = latest.map(|charter| (charter.committee, charter.generation)).collect();
+    if known.is_empty() || !rule("core.gated_members_ask_around") {
+        return;
+    }
+    let others = host.nodes.keys().copied().filter(|node| *node != host.out.me);
+    for node in others.sample(&mut host.random, NODES_ASKED) {
+        send(node, &known, host);
+    }
+}
+
+fn former_members(committees: &Committees, host: &Host) -> BTreeMap<PublicKey, Generations> {
+    let mut former = BTreeMap::<PublicKey, Generations>::new();
+    let led =
+        committees.iter().filter(|replica| replica.lead.is_some() && rule("core.former_members_are_told"));
+    for latest in led.filter_map(|replica| host.directory.latest(&replica.committee)) {
+        let earlier = (0..latest.generation).filter_map(|at| host.directory.charter(&latest.committee, at));
+        let mut nodes: BTreeSet<_> =
+            earlier.flat_map(|charter| &charter.members).map(|one| one.node).collect();
+        nodes.retain(|node| host.nodes.contains_key(node) && latest.everyone().all(|one| one.node != *node));
+        for node in nodes {
+            former.entry(node).or_default().push((latest.committee, latest.generation));
+        }
+    }
+    former
+}
+
+fn send(to: PublicKey, known: &[(Prefix, u64)], host: &mut Host) {
+    known
+        .chunks(COMMITTEES_PER_MESSAGE)
+        .for_each(|part| host.out.send(to, Message::Generations(part.to_vec())));
+}
+
+/// Sends `from` the chains that it lacks, and asks it for those that a replica here lacks.
+pub(crate) fn compare(from: PublicKey, known: &[(Prefix, u64)], committees: &Committees, host: &mut Host) {
+    let mut chains = 0;
+    for (committee, theirs) in known {
+        let ours = host.directory.latest(committee).map(|charter| charter.generation);
+        if ours > Some(*theirs) {
+            mark("core.inquiry_answered");
+            host.out.notify(from, Notice::Chain(*committee));
+        } else if ours < Some(*theirs) && committees.get(committee).is_some() {
+            mark("core.former_member_told");
+            host.ask_for_part(from, *committee);
+        } else {
+            continue;
+        }
+        chains += 1;
+        if chains == CHAINS_PER_MESSAGE {
+            return;
+        }
+    }
+}

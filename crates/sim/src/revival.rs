@@ -1,0 +1,54 @@
+//! Restores as many nodes as the promises allow, which is all but a majority of each committee's present members.
+//!
+//! They may well be all the members that a committee once had. They are left alone together, and are written to.
+
+use crate::dice::{Dice, ms};
+use crate::script::App;
+use crate::world::{Failure, World};
+use keelway_format::{Action, Change, PublicKey, Retention};
+use keelway_protocol::Draft;
+use keelway_store::memory::Backup;
+
+impl World {
+    pub(crate) fn back_up_all(&self) -> Vec<Backup> {
+        self.hosts.iter().map(|host| host.memory.backup()).collect()
+    }
+
+    /// `backups` has one for each node.
+    pub(crate) fn revive_former_members(
+        &mut self,
+        backups: &[Backup],
+        apps: &[App],
+        dice: &mut Dice,
+    ) -> Result<(), Failure> {
+        let user = self.user(&Vec::from_iter(self.nodes()), true);
+        apps.iter().try_for_each(|app| self.prove_progress(user, app))?;
+        let replicas = self.nodes().filter_map(|node| self.status(node)).flat_map(|status| status.replicas);
+        let present: Vec<Vec<PublicKey>> = replicas.flat_map(|one| [one.members, one.outgoing]).collect();
+        let mut restored = Vec::new();
+        for node in dice.shuffled(self.nodes()) {
+            let is_lost = |key: &&PublicKey| {
+                self.node_with(**key).is_none_or(|one| one == node || self.hosts[one].is_damaged)
+            };
+            let survives = |members: &Vec<PublicKey>| {
+                !members.contains(&self.key_of(node))
+                    || 2 * members.iter().filter(is_lost).count() < members.len()
+            };
+            if !self.hosts[node].has_new_disk && present.iter().all(survives) {
+                self.restore(node, &backups[node]);
+                restored.push(node);
+            }
+        }
+        let Some(&gateway) = restored.first() else { return Ok(()) };
+        self.tell("the restored nodes are left alone together");
+        self.lose_waiting();
+        self.isolate(&restored);
+        restored.iter().for_each(|node| self.start(*node));
+        let user = self.user(&[gateway], false);
+        for app in apps {
+            let action = Action::change(Change::SetRetention(Retention::default()));
+            self.send(user, Draft::new(app.ns, &app.owner, action), ms(8_000));
+        }
+        self.run_for(ms(8_000))
+    }
+}

@@ -1,0 +1,184 @@
+//! Old data that comes back on enough former members to look like their whole committee.
+
+use crate::stage::*;
+use keelway_core::Command;
+use keelway_protocol::Outcome;
+use keelway_sim::{Failure, Plan, World, ms};
+use keelway_store::memory::{Backup, Memory};
+
+type Restore = fn(&mut World, usize, &Backup);
+
+/// Backs up A, B and C, moves the committee to D, E and F, and saves a bid there.
+fn move_away(stage: &mut Stage) -> Result<[Backup; 3], Failure> {
+    let backups = [A, B, C].map(|node| stage.hosts[node].memory.backup());
+    stage.move_to(root(), &[D, E, F])?;
+    stage.bid(D, "on the new members")?;
+    stage.run_for(ms(2_000))?;
+    Ok(backups)
+}
+
+fn bring_back(stage: &mut Stage, nodes: &[usize], backups: &[Backup], restore: Restore) {
+    nodes.iter().for_each(|node| restore(stage, *node, &backups[*node]));
+    stage.lose_waiting();
+    nodes.iter().for_each(|node| stage.start(*node));
+}
+
+#[test]
+fn restored_former_members_do_not_revive_their_committee() {
+    needs("raft.copies_make_no_quorum", LOST, || {
+        let mut stage = Stage::new()?;
+        let backups = move_away(&mut stage)?;
+        stage.isolate(&[A, B, C]);
+        bring_back(&mut stage, &[A, B, C], &backups, World::restore);
+        stage.tell("neither a restart nor a reboot makes a copy the original");
+        stage.restart(A);
+        [B, C].into_iter().for_each(|node| stage.cut_power(node));
+        [B, C].into_iter().for_each(|node| stage.start(node));
+        stage.try_bid(A, "on the old members")?;
+        stage.end()
+    });
+}
+
+#[test]
+fn nor_do_two_of_them_with_one_that_missed_the_move() {
+    needs("raft.copies_make_no_quorum", LOST, || {
+        let mut stage = Stage::new()?;
+        stage.kill(C);
+        let backups = move_away(&mut stage)?;
+        stage.isolate(&[A, B, C]);
+        bring_back(&mut stage, &[A, B], &backups, World::restore);
+        stage.start(C);
+        stage.try_bid(A, "on the old members")?;
+        stage.end()
+    });
+}
+
+/// A committee of one grows to three, and its founder is put back to when it was alone.
+fn founder_comes_back(restore: Restore, is_cut_off: bool) -> Result<Stage, Failure> {
+    let mut stage = Stage::with(Plan::calm(3, &[&[A]]))?;
+    let backup = [stage.hosts[A].memory.backup()];
+    stage.move_to(root(), &[A, B, C])?;
+    stage.bid(B, "on all three")?;
+    stage.isolate(if is_cut_off { &[A] } else { &[] });
+    bring_back(&mut stage, &[A], &backup, restore);
+    Ok(stage)
+}
+
+#[test]
+fn a_restored_founder_does_not_lead_alone() {
+    needs("raft.copies_make_no_quorum", LOST, || {
+        let mut stage = founder_comes_back(World::restore, true)?;
+        stage.try_bid(A, "on the founder")?;
+        stage.end()
+    });
+}
+
+#[test]
+fn a_later_charter_stops_an_old_log_though_it_still_names_the_member() {
+    needs("raft.later_charters_stop_old_members", LOST, || {
+        let mut stage = founder_comes_back(World::restore_image, false)?;
+        stage.tell("A hears of the later charter, and then nothing more");
+        for node in [B, C] {
+            stage.hosts[node].withholds = vec!["Raft", "Offer"];
+        }
+        stage.run_for(ms(1_000))?;
+        stage.isolate(&[A]);
+        stage.try_bid(A, "on the founder")?;
+        stage.end()
+    });
+}
+
+/// The images leave no trace. Only the nodes that are not `apart` can say that the committee has moved.
+fn images_come_back(plan: Plan, apart: &[usize]) -> Verdict {
+    let mut stage = Stage::with(plan)?;
+    if !stage.plan.latecomers.is_empty() {
+        stage.create(A, &stage.roster.clone())?;
+    }
+    stage.run_for(ms(500))?;
+    let backups = [A, B, C].map(|node| stage.hosts[node].memory.backup());
+    stage.plan.latecomers.clone().into_iter().try_for_each(|node| stage.join(node, A))?;
+    move_away(&mut stage)?;
+    stage.bid(G, "through a node with no seat")?;
+    stage.cut(&[A, B, C], apart);
+    stage.tell("the other nodes are slow to reach the restored ones");
+    [D, E, F, G].into_iter().for_each(|node| stage.freeze(node));
+    bring_back(&mut stage, &[A, B, C], &backups, World::restore_image);
+    stage.run_for(ms(1_000))?;
+    [D, E, F, G].into_iter().for_each(|node| stage.thaw(node));
+    stage.run_for(ms(4_000))?;
+    stage.bid(D, "on the new members again")?;
+    let is_led =
+        [A, B, C].iter().any(|node| stage.status(*node).is_some_and(|one| one.counters.terms_led > 0));
+    expect(!is_led, REVIVED)?;
+    stage.try_bid(A, "through a former member")?;
+    stage.end()
+}
+
+const REVIVED: &str = "no former member leads";
+
+#[test]
+fn members_that_are_all_gated_first_ask_other_nodes() {
+    for rule in ["core.rebooted_members_inquire", "core.gated_members_ask_around"] {
+        needs(rule, REVIVED, || images_come_back(plan(), &[D, E, F]));
+    }
+}
+
+#[test]
+fn present_members_tell_former_ones_that_have_never_heard_of_them() {
+    let plan = || Plan { latecomers: vec![D, E, F, G], ..plan() };
+    needs("core.former_members_are_told", REVIVED, || images_come_back(plan(), &[G]));
+}
+
+#[test]
+fn a_whole_network_that_is_restored_goes_on_at_its_operators_word() {
+    holds(|| {
+        let mut stage = Stage::new()?;
+        stage.bid(A, "before the backup")?;
+        [A, B, C].into_iter().for_each(|node| stage.cut_power(node));
+        let backups = [A, B, C].map(|node| stage.hosts[node].memory.backup());
+        bring_back(&mut stage, &[A, B, C], &backups, World::restore);
+        expect(matches!(stage.try_bid(A, "too soon")?, Outcome::Unknown(_)), "it waits")?;
+        expect(stage.replica(A, root()).is_some_and(|a| a.copied), "its status says why")?;
+        [A, B, C].into_iter().for_each(|node| _ = stage.command(node, Command::ConfirmRestore));
+        stage.bid(A, "after the word")?;
+        stage.run_for(ms(500))?;
+        stage.tell("they have rejoined, so a power cut needs nobody's word");
+        [A, B, C].into_iter().for_each(|node| stage.cut_power(node));
+        [A, B, C].into_iter().for_each(|node| stage.start(node));
+        stage.bid(A, "after the cut")?;
+        stage.end()
+    });
+}
+
+/// B is rightly vouched for. A snapshot of its disk then runs elsewhere, and saves a bid with A, before B thaws.
+fn vouched_process_thaws(rejoins_first: bool) -> Verdict {
+    let mut stage = Stage::new()?;
+    stage.cut_power(B);
+    stage.isolate(if rejoins_first { &[] } else { &[B] });
+    stage.start(B);
+    stage.command(B, Command::Vouch);
+    stage.run_for(ms(1_000))?;
+    let snapshot = Memory::new();
+    snapshot.restore(&stage.hosts[B].memory.backup());
+    let paused = stage.pause_machine(B, snapshot);
+    stage.isolate_instead(&[]);
+    stage.start(B);
+    stage.make_leader(root(), A)?;
+    stage.run_for(ms(1_000))?;
+    stage.isolate(&[C]);
+    stage.bid(A, "on A and the snapshot")?;
+    stage.isolate_instead(&[A]);
+    stage.resume_machine(B, paused);
+    stage.try_bid(C, "on B and C")?;
+    stage.end()
+}
+
+#[test]
+fn a_vouch_ends_with_the_rejoin() {
+    needs("raft.vouches_end", LOST, || vouched_process_thaws(true));
+}
+
+#[test]
+fn a_vouch_yields_to_a_later_start() {
+    needs("raft.vouches_end", LOST, || vouched_process_thaws(false));
+}

@@ -1,0 +1,80 @@
+//! Changes of members that would leave a committee too few, or that an operator wants kept.
+
+use crate::stage::*;
+use keelway_core::Command;
+use keelway_format::{Change, Placement};
+use keelway_sim::{Failure, Plan, ms};
+
+fn five_with_two_dead(dead: [usize; 2]) -> Result<Stage, Failure> {
+    let mut stage = Stage::with(Plan::calm(5, &[&[A, B, C, D, E]]))?;
+    let child = stage.child();
+    stage.carve(root(), child)?;
+    stage.make_leader(child, A)?;
+    stage.bid(A, "on all five")?;
+    dead.into_iter().for_each(|node| stage.cut_power(node));
+    Ok(stage)
+}
+
+fn ask_for(stage: &mut Stage, members: u8) -> Verdict {
+    stage.change(Change::SetPlacement(Placement { members: Some(members), ..Placement::default() })).map(drop)
+}
+
+#[test]
+fn a_change_waits_for_a_live_majority_of_the_new_members() {
+    needs("raft.new_voters_are_mustered", STUCK, || {
+        let mut stage = five_with_two_dead([D, E])?;
+        ask_for(&mut stage, 3)?;
+        let (committee, nodes) = (stage.child(), [A, D, E].map(|node| stage.key_of(node)).to_vec());
+        expect(stage.command(A, Command::Move { committee, nodes }), "the move is taken")?;
+        stage.run_for(ms(5_000))?;
+        stage.bid(A, "on the three that live")?;
+        stage.end()
+    });
+}
+
+#[test]
+fn a_committee_that_shrinks_lets_its_dead_go() {
+    needs("core.absent_members_go_first", STUCK, || {
+        for dead in [[B, C], [B, D], [B, E], [C, D], [C, E], [D, E]] {
+            let mut stage = five_with_two_dead(dead)?;
+            ask_for(&mut stage, 3)?;
+            let (child, dead) = (stage.child(), dead.map(|node| stage.key_of(node)));
+            stage.insist("three live members", |world| {
+                let seat = world.replica(A, child).filter(|seat| seat.outgoing.is_empty());
+                seat.is_some_and(|seat| seat.members.iter().all(|member| !dead.contains(member)))
+            })?;
+            stage.bid(A, "on the three that live")?;
+            stage.end()?;
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_move_leaves_as_many_members_as_are_asked_for() {
+    const REFUSED: &str = "too few are refused";
+    needs("core.moves_keep_the_size", REFUSED, || {
+        let mut stage = Stage::new()?;
+        let nodes = vec![stage.key_of(A)];
+        expect(!stage.command(A, Command::Move { committee: root(), nodes }), REFUSED)?;
+        let committee = stage.child();
+        stage.carve(root(), committee)?;
+        ask_for(&mut stage, 5)?;
+        let nodes = [D, E, F].map(|node| stage.key_of(node)).to_vec();
+        expect(!stage.command_leader(committee, Command::Move { committee, nodes }), REFUSED)?;
+        stage.end()
+    });
+}
+
+#[test]
+fn a_move_is_pinned_though_an_old_member_is_down() {
+    const PINNED: &str = "the members are pinned";
+    needs("core.pins_wait_for_reports", PINNED, || {
+        let mut stage = Stage::new()?;
+        stage.kill(C);
+        [A, B].into_iter().for_each(|node| stage.restart(node));
+        stage.move_to(root(), &[D, E, F])?;
+        expect(stage.replica(D, root()).is_some_and(|seat| seat.pinned), PINNED)?;
+        stage.end()
+    });
+}
