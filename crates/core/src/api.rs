@@ -26,6 +26,9 @@ pub enum Input {
     Request(Session, Request),
     Closed(Session),
     Peer(PublicKey, PeerMessage),
+    /// A message from this peer has been coming in for a while, and more of it has just arrived. Repeat it every
+    /// [`crate::RECEIVING_EVERY`] for as long as that is so.
+    Receiving(PublicKey),
     /// Messages to or from this peer may have been lost.
     PeerDown(PublicKey),
     /// From a node that has proved its key and may be no peer. See [`crate::Node::introduction`].

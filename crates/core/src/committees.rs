@@ -19,6 +19,9 @@ use rand::Rng;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+/// Longer than any election takes.
+const STRANDED_AFTER: Duration = Duration::from_secs(5);
+
 pub(crate) struct Committees {
     pub disk: DiskId,
     pub backlog: Backlog,
@@ -197,6 +200,9 @@ impl Committees {
             MemberMessage::Raft(_) | MemberMessage::Offer(_) | MemberMessage::BareOffer(_) => {
                 if let Some(parent) = self.bearer(committee) {
                     let is_unborn = self.unborn.contains_key(&committee);
+                    if self.is_stranded(parent, committee, host) {
+                        host.out.post(envelope.back(), MemberMessage::Missing);
+                    }
                     let parent = self.touch(&parent).expect("it was listed");
                     if parent.carved.is_pending(&committee) || is_unborn {
                         parent.early.insert(committee, (envelope, message));
@@ -221,9 +227,21 @@ impl Committees {
             let ancestor = &self.replicas[ancestor];
             let has_state = ancestor.applied > 0 && !self.tombstones.contains_key(&child);
             let to_come = !ancestor.carved.has(&child) || ancestor.carved.is_pending(&child);
-            has_state && to_come
-                || self.unborn.keys().any(|unborn| *unborn == child || unborn.is_above(&child))
+            has_state && to_come || self.is_being_born(child)
         })
+    }
+
+    /// Whether `bearer` has long had no leader, and so may never get as far as making `child`. A child whose birth is
+    /// on record has a majority that holds its entries, so it need not wait for that.
+    fn is_stranded(&self, bearer: Prefix, child: Prefix, host: &Host) -> bool {
+        let since = self.replicas[&bearer].leaderless_since;
+        since.is_some_and(|since| since + STRANDED_AFTER <= host.now.elapsed)
+            && !self.is_being_born(child)
+            && rule("core.children_outlive_their_parents")
+    }
+
+    fn is_being_born(&self, child: Prefix) -> bool {
+        self.unborn.keys().any(|unborn| *unborn == child || unborn.is_above(&child))
     }
 
     fn admit(&mut self, envelope: Envelope, generation: u64, chain: &[Handover], host: &mut Host) {
@@ -234,7 +252,9 @@ impl Committees {
         let Some(charter) = host.directory.latest(&committee) else { return };
         let has = |member| charter.everyone().any(|one| *one == member);
         let seat = Seat { member: to, generation: generation.min(charter.generation + 1) };
-        if !has(from) || (!has(to) && charter.generation > generation) || self.bearer(committee).is_some() {
+        let is_to_come =
+            self.bearer(committee).is_some_and(|bearer| !self.is_stranded(bearer, committee, host));
+        if !has(from) || (!has(to) && charter.generation > generation) || is_to_come {
             return;
         }
         if host.upkeep.forgetting.is_some() {
@@ -307,7 +327,7 @@ impl Committees {
                 self.timers.insert((at, committee));
             }
             let newborn = host.directory.latest(&committee).is_none();
-            if newborn && replica.raft.commit() > 1 && host.viable.insert(committee) {
+            if newborn && replica.is_viable(host) && host.viable.insert(committee) {
                 self.dirty.extend(self.ancestors(committee));
             }
             self.conceive(committee, host);

@@ -15,6 +15,7 @@ use crate::storage::Storage;
 use crate::strain::Strain;
 use crate::upkeep::Upkeep;
 use crate::watchdog::Watchdog;
+use crate::windows::Windows;
 use crate::{Counters, Event, Job, LeaderChanges, Now, Output, PeerMessage, Session, Tuning};
 use keelway_format::wire::{Reply, Tag};
 use keelway_format::{Decline, Directory, Head, NodeInfo, Prefix, PublicKey, SecretKey, Ticket};
@@ -57,6 +58,7 @@ pub(crate) struct Host {
     pub liveness: Liveness,
     pub strain: Strain,
     pub watchdog: Watchdog,
+    pub windows: Windows,
     pub upkeep: Upkeep,
     pub apps: Apps,
     pub counters: Counters,

@@ -54,6 +54,7 @@ mod strain;
 mod tuning;
 mod upkeep;
 mod watchdog;
+mod windows;
 
 pub use admission::AppStatus;
 pub use api::{Command, CommandError, Config, Event, Input, Now, Output};
@@ -62,6 +63,7 @@ pub use job::{Done, Job, Lane};
 pub use keelway_flow::Rate;
 pub use keelway_peer::{Packer, Session, Unpacker};
 pub use keelway_store::{Disk, StoreError};
+pub use liveness::RECEIVING_EVERY;
 pub use message::PeerMessage;
 pub use node::Node;
 pub use roster::Introduction;

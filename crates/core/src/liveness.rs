@@ -18,6 +18,8 @@ use keelway_marks::{mark, rule};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+/// How often a driver says that a long message is still coming in.
+pub const RECEIVING_EVERY: Duration = Duration::from_millis(50);
 /// How long after traffic a peer counts as busy.
 const BUSY_FOR: Duration = Duration::from_secs(2);
 /// Other messages put off a ping's time-out by at most this.
@@ -47,6 +49,8 @@ struct Peer {
     slowest_answer: Peak,
     /// Its ping has timed out, but nodes are slow just now.
     spared_until: Duration,
+    /// When it last said that a long message from this node was coming in.
+    receiving_at: Duration,
 }
 
 impl Peer {
@@ -127,6 +131,26 @@ impl Liveness {
         if let Some(peer) = self.peers.get_mut(&peer) {
             peer.heard_at = now;
         }
+    }
+
+    /// The answer to any ping waits behind the long message that is coming in from `key`, and so do this node's answers
+    /// to what follows it.
+    pub fn receiving(&mut self, key: PublicKey, now: Duration, out: &mut Outbox) {
+        if let Some(peer) = self.peers.get_mut(&key).filter(|_| rule("core.long_messages_show_life")) {
+            (peer.heard_at, peer.unanswered) = (now, 0);
+            peer.pinged_at = peer.pinged_at.map(|_| now);
+        }
+        out.send(key, Message::Receiving);
+    }
+
+    pub fn is_receiving(&mut self, key: PublicKey, now: Duration) {
+        if rule("core.leaders_wait_for_long_messages") {
+            self.peers.entry(key).or_default().receiving_at = now;
+        }
+    }
+
+    pub fn receiving_at(&self, key: &PublicKey) -> Option<Duration> {
+        self.peers.get(key).map(|peer| peer.receiving_at)
     }
 
     pub fn pong(&mut self, peer: PublicKey, now: Duration, tuning: &Tuning) {

@@ -42,8 +42,14 @@ impl PeerMessage {
         }
     }
 
-    /// What may go in place of a query's answer when the link has no room for it.
+    /// What may go in place of a query's answer, or a catch-up's entries, when the link has no room for it.
     pub fn busy_instead(&self) -> Option<Self> {
+        if let Message::Member(envelope, MemberMessage::Fetched { token, got: Got::Entries(_) }) = self.0 {
+            return Some(Self(Message::Member(
+                envelope,
+                MemberMessage::Fetched { token, got: Got::Withdrawn },
+            )));
+        }
         let Message::Gateway(ToGateway::Answer { committee, session, ref reply }) = self.0 else {
             return None;
         };
@@ -145,6 +151,11 @@ pub(crate) enum Message {
     NearlyFull,
     /// The latest generation that the sender knows of each committee. Whichever node knows less is sent the chain.
     Generations(Vec<(Prefix, u64)>),
+    /// Answered by `Marked`, with the same number. See [`crate::windows`].
+    Mark(u64),
+    Marked(u64),
+    /// A long message from the receiver is coming in, and whatever follows it will be answered late.
+    Receiving,
 }
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
@@ -217,6 +228,8 @@ pub(crate) enum MemberMessage {
         checked: Index,
         namespaces: Vec<NsId>,
     },
+    /// To one that has no leader: the committee, whose birth is not on record, has committed an entry.
+    Viable,
 }
 
 /// A leader's invitation to catch up to `base` by fetching namespaces.

@@ -18,8 +18,10 @@ const PATIENCE: Duration = Duration::from_secs(20);
 /// The wait before another try, for a node that is not in the roster and for one that is.
 const RETRY_UNLISTED: Duration = Duration::from_secs(1);
 const RETRY_LISTED: Duration = Duration::from_secs(300);
-/// How often a node that is not ready asks where the `join` nodes are.
+/// How often a node asks where a `join` node is: while it is not ready or has just started, and at other times.
 const ASK_ADDRESSES: Duration = Duration::from_secs(2);
+const ASK_ADDRESSES_LATER: Duration = Duration::from_secs(30);
+const JUST_STARTED: Duration = Duration::from_secs(120);
 
 /// Reads the network file, after fetching it if it is missing and the settings say from where.
 pub async fn network(config: &Config) -> Result<Directory> {
@@ -57,7 +59,7 @@ pub async fn roster(driver: Arc<Driver>, urls: Vec<String>, founding: Arc<FirstP
     }
 }
 
-/// From the start until the node is ready, asks the `join` nodes for their peer ports. If every address has
+/// Asks each `join` node for its peer port, until it has answered and this node is ready. If every address has
 /// changed, the roster cannot say so until its own committee has met again.
 pub async fn addresses(driver: Arc<Driver>, urls: Vec<String>, trust: Trust) {
     #[derive(serde::Deserialize)]
@@ -66,13 +68,15 @@ pub async fn addresses(driver: Arc<Driver>, urls: Vec<String>, trust: Trust) {
         peer_address: String,
     }
     let http = Http::new(PATIENCE).trusting(trust).reading_at_most(4 << 10);
+    let began = tokio::time::Instant::now();
     let follow = async |url: &String| loop {
-        tokio::time::sleep(ASK_ADDRESSES).await;
+        let is_urgent = began.elapsed() < JUST_STARTED || !driver.is_ready();
+        tokio::time::sleep(if is_urgent { ASK_ADDRESSES } else { ASK_ADDRESSES_LATER }).await;
         if let Ok(Whereabouts { node, peer_address }) = http.get(url, "/v1/network").await {
             driver.peers.hint(node, peer_address);
-        }
-        if driver.is_ready() {
-            break;
+            if driver.is_ready() {
+                break;
+            }
         }
     };
     futures::future::join_all(urls.iter().map(follow)).await;

@@ -64,6 +64,8 @@ pub(crate) struct Seeker<M> {
     unheard: Vec<M>,
     /// The voters that let a whole pre-vote pass, and have not answered since.
     pub silent: Vec<M>,
+    /// The voters whose links have broken since it lost its leader.
+    lost: Vec<M>,
 }
 
 impl<M> Default for Seeker<M> {
@@ -76,6 +78,7 @@ impl<M> Default for Seeker<M> {
             grants: vec![],
             unheard: vec![],
             silent: vec![],
+            lost: vec![],
         }
     }
 }
@@ -172,6 +175,22 @@ impl<M: Member> Raft<M> {
     pub(crate) fn retry_soon(&mut self, now: Duration) {
         let wait = self.jitter.spread(self.timing.election);
         self.retry_by(now + wait);
+    }
+
+    /// Each failed dial to a dead voter breaks its link again. That is no news, and must not cut short a campaign
+    /// that the living are answering, or members that are far apart would never finish one.
+    pub(crate) fn lose_voter(&mut self, now: Duration, voter: M) {
+        let Role::Seeker(seeker) = &mut self.role else { return };
+        let is_news = !seeker.lost.contains(&voter);
+        seeker.lost.extend(is_news.then_some(voter));
+        let is_unanswered = seeker.phase == Phase::PreVoting && seeker.grants.is_empty();
+        if is_news
+            || is_unanswered
+            || seeker.phase == Phase::Checking
+            || !rule("raft.failed_dials_end_no_campaign")
+        {
+            self.retry_soon(now);
+        }
     }
 
     pub(crate) fn tick_seeker(&mut self, now: Duration) {

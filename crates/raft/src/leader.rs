@@ -91,6 +91,15 @@ impl<M: Member> Raft<M> {
         })
     }
 
+    /// `member` said at that time that it is busy receiving from this node, so its answers will be late.
+    pub fn is_receiving(&mut self, member: M, at: Duration) {
+        if let Role::Leader(leader) = &mut self.role
+            && let Some(peer) = leader.peer_mut(member).filter(|peer| peer.heard_at < at)
+        {
+            (peer.heard_at, peer.answered) = (at, true);
+        }
+    }
+
     /// Whether this leader counts `member`'s latest answer, or its own state, as ungated.
     pub fn counts(&self, member: M) -> bool {
         self.progress(member).is_some_and(|progress| progress.ungated)
@@ -264,6 +273,9 @@ impl<M: Member> Raft<M> {
         let answers = |voter| self.progress(voter).is_some_and(|progress| now < progress.heard_at + lately);
         let is_slow = self.is_quorum(|voter| voter == self.me || answers(voter));
         let Role::Leader(leader) = &mut self.role else { return false };
+        // A member that holds the whole log says nothing unless it is asked.
+        let complete = leader.peers.iter_mut().filter(|peer| peer.matched == self.log.last_index());
+        complete.filter(|_| rule("raft.waiting_leaders_call_the_roll")).for_each(Peer::probe);
         leader.slow_waits += 1;
         leader.commit_by = Some(now + self.timing.step_down);
         is_slow && leader.slow_waits < SLOW_COMMIT_WAITS && rule("raft.slow_quorum_keeps_its_leader")
@@ -275,14 +287,16 @@ impl<M: Member> Raft<M> {
     }
 
     /// Composes the appends that are due, and sets the deadlines for their answers.
-    pub(crate) fn replicate(&mut self, now: Duration) {
+    pub(crate) fn replicate(&mut self, now: Duration, mut may_carry: impl FnMut(M, u64) -> bool) {
         let Role::Leader(leader) = &mut self.role else { return };
         let (term, commit, held_by_all) = (self.vote.term, self.commit, self.held_by_all);
         for peer in &mut leader.peers {
             let takes_tail =
                 self.log.config().is_voter(peer.member) || !rule("raft.learners_get_committed_only");
             let limit = if takes_tail { self.log.last_index() } else { commit };
-            while let Some((prev_index, entries)) = peer.next_append(&self.log, limit, commit, &self.timing) {
+            while let Some((prev_index, entries)) =
+                peer.next_append(&self.log, limit, commit, &self.timing, &mut may_carry)
+            {
                 let prev_term = self.log.term(prev_index).unwrap_or(0);
                 let message = Message::Append { term, prev_index, prev_term, entries, commit, held_by_all };
                 self.effects.push(Effect::Send { to: peer.member, message });

@@ -188,6 +188,7 @@ impl<M: Member> Peer<M> {
         limit: Index,
         commit: Index,
         timing: &Timing,
+        mut may_carry: impl FnMut(M, u64) -> bool,
     ) -> Option<(Index, Vec<Entry<M>>)> {
         if self.probing && self.due == Due::Nothing {
             return None;
@@ -199,12 +200,17 @@ impl<M: Member> Peer<M> {
         let prev = self.sent;
         let has_room = log.bytes_between(self.settled, prev) < timing.in_flight_bytes;
         let carries = if self.probing { self.due == Due::WithEntries } else { has_room };
-        let entries: Vec<Entry<M>> = (prev + 1..=limit)
+        let mut entries: Vec<Entry<M>> = (prev + 1..=limit)
             .take_while(|index| {
                 carries && (*index == prev + 1 || log.bytes_between(prev, *index) <= timing.append_bytes())
             })
             .filter_map(|index| log.entry(index).cloned())
             .collect();
+        if !entries.is_empty()
+            && !may_carry(self.member, log.bytes_between(prev, prev + entries.len() as Index))
+        {
+            entries.clear();
+        }
         // A gated member may be waiting for just this commit index, so it does not wait for a lull.
         let gated = self.standing.is_some_and(|standing| standing.gate == Gate::Closed);
         if entries.is_empty() && self.due == Due::Nothing && !(gated && self.commit_sent < commit) {

@@ -184,11 +184,17 @@ impl<M: Member> Raft<M> {
 
     /// What the host must do, in order. Appends and answers are composed here, so many inputs give one message.
     pub fn drain(&mut self, now: Duration) -> Vec<Effect<M>> {
+        self.drain_within(now, |_, _| true)
+    }
+
+    /// As [`drain`](Self::drain), for a host whose replicas share links. Entries of so many bytes go to a member only
+    /// if `may_carry` allows it. Drain again once there is room.
+    pub fn drain_within(&mut self, now: Duration, may_carry: impl FnMut(M, u64) -> bool) -> Vec<Effect<M>> {
         self.answer_vote();
         match self.role {
             Role::Seeker(_) => {}
             Role::Follower(_) => self.answer_leader(),
-            Role::Leader(_) => self.replicate(now),
+            Role::Leader(_) => self.replicate(now, may_carry),
         }
         std::mem::take(&mut self.effects)
     }
@@ -196,7 +202,7 @@ impl<M: Member> Raft<M> {
     /// Messages to or from `member` may have been lost.
     pub fn link_reset(&mut self, now: Duration, member: M) {
         match &mut self.role {
-            Role::Seeker(_) if self.log.config().is_voter(member) => self.retry_soon(now),
+            Role::Seeker(_) if self.log.config().is_voter(member) => self.lose_voter(now, member),
             Role::Follower(follower) if follower.leader == member => self.owe_ack(),
             Role::Leader(leader) => leader.probe(member),
             _ => {}

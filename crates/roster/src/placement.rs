@@ -9,6 +9,9 @@ use keelway_format::{NodeInfo, NsId, Prefix, PublicKey};
 
 /// Rounding the committees up to a power of two gives a node up to twice as many.
 const MIN_SEATS_PER_NODE: usize = 4;
+/// The most members that are swapped together for one gain, and the most swaps that the search for them weighs.
+const MOST_SWAPS: usize = 4;
+const MOST_TRIES: usize = 4096;
 
 /// How many bits long the prefixes of a network with this many serving nodes should be.
 pub fn prefix_bits(nodes: usize, members: usize) -> u16 {
@@ -56,6 +59,12 @@ impl Flaws {
             flaws.past_minority += at_site.saturating_sub(size / 2);
         }
         flaws
+    }
+
+    fn mends_any_of(self, other: Self) -> bool {
+        self.colleagues < other.colleagues
+            || self.outside < other.outside
+            || self.past_minority < other.past_minority
     }
 }
 
@@ -116,6 +125,9 @@ pub fn plan(members: &[Seat], candidates: &[Seat], wishes: Wishes) -> Option<Pla
             });
         }
     }
+    if wishes.spread && draft.newcomers.is_empty() {
+        draft.untangle();
+    }
     let Draft { seats, newcomers, .. } = draft;
     let changed = !newcomers.is_empty() || seats.len() != members.len();
     changed.then(|| Plan { members: seats.iter().map(|seat| seat.node.key).collect(), newcomers })
@@ -151,6 +163,54 @@ impl<'a> Draft<'a> {
         self.newcomers.push(best.node.key);
         self.seats.splice(at..self.seats.len().min(at + 1), [Seat { reluctant: false, ..best }]);
         true
+    }
+
+    /// Swaps several members at once, where each swap alone would mend one flaw only by making another.
+    fn untangle(&mut self) {
+        let flaws = self.flaws(None, None);
+        if flaws == Flaws::default() {
+            return;
+        }
+        // Only a node's operator and site matter here, so the best of each such group stands for it.
+        let mut groups: Vec<Seat> = self.candidates.iter().copied().filter(|one| !one.reluctant).collect();
+        groups.sort_by_key(|one| {
+            (one.node.operator, &one.node.site, one.load, scramble(self.wishes.salt, one.node.key))
+        });
+        groups.dedup_by_key(|one| (one.node.operator, &one.node.site));
+        let mut tries = MOST_TRIES;
+        _ = (2..=MOST_SWAPS).any(|swaps| self.swap_until_under(flaws, &groups, swaps, &mut tries));
+    }
+
+    /// Leaves the seats as they were unless it succeeds.
+    fn swap_until_under(
+        &mut self,
+        target: Flaws,
+        groups: &[Seat<'a>],
+        swaps: usize,
+        tries: &mut usize,
+    ) -> bool {
+        let before = self.flaws(None, None);
+        if before < target || swaps == 0 {
+            return before < target;
+        }
+        for (at, one) in (0..self.seats.len()).flat_map(|at| groups.iter().map(move |one| (at, *one))) {
+            let Some(left) = tries.checked_sub(1) else { return false };
+            *tries = left;
+            let is_free = self.others(None).all(|other| other.key != one.node.key);
+            if is_free
+                && !self.newcomers.contains(&self.seats[at].node.key)
+                && self.flaws(Some(at), Some(one.node)).mends_any_of(before)
+            {
+                let holder = std::mem::replace(&mut self.seats[at], one);
+                self.newcomers.push(one.node.key);
+                if self.swap_until_under(target, groups, swaps - 1, tries) {
+                    return true;
+                }
+                self.seats[at] = holder;
+                self.newcomers.pop();
+            }
+        }
+        false
     }
 
     fn shrink(&mut self) {

@@ -111,3 +111,12 @@ proptest! {
         prop_assert!(operators < 3 || committees.iter().all(|members| flaws(members).colleagues == 0));
     }
 }
+
+#[test]
+fn two_members_are_swapped_together_where_neither_swap_gains_alone() {
+    let (ams, fra, lon) = (0, 1, 2);
+    let nodes = nodes([(0, ams), (1, fra), (2, ams), (0, fra), (1, lon)]);
+    let wishes = Wishes { spread: true, ..size(3) };
+    assert_eq!(replan(&nodes, &[0; 5], &[0, 1, 2], &[], wishes), Some(vec![4, 3, 2]));
+    assert_eq!(replan(&nodes, &[0; 5], &[3, 4, 2], &[], wishes), None);
+}

@@ -7,6 +7,7 @@ use crate::dice::ms;
 use crate::liar::Overheard;
 use crate::trace::say;
 use crate::world::{Event, World};
+use keelway_core::{Input, RECEIVING_EVERY};
 use keelway_format::{NsId, Seq};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fmt;
@@ -223,7 +224,8 @@ impl World {
         let Some(end) = self.net.ends.get_mut(&to).filter(|end| !end.is_severed) else { return };
         let usual = self.net.slow.get(&(end.remote, end.party)).unwrap_or(&self.plan.link_delay);
         let mut wait = pause + self.dice.around(*usual, self.plan.stray);
-        if let (Party::Node(sender), Party::Node(_), Packet::Bytes(bytes, _)) =
+        let mut trickles = None;
+        if let (Party::Node(sender), Party::Node(receiver), Packet::Bytes(bytes, _)) =
             (end.remote, end.party, &packet)
         {
             let host = &mut self.hosts[sender];
@@ -232,11 +234,23 @@ impl World {
                 let takes = Duration::from_nanos(bytes.len() as u64 * 1_000_000_000 / rate);
                 host.link_free_at = host.link_free_at.max(self.now) + takes;
                 wait += host.link_free_at - self.now;
+                trickles = (takes > RECEIVING_EVERY).then_some((sender, receiver));
             }
         }
         end.incoming.push_back((self.now + wait, packet));
         if end.incoming.len() == 1 {
             self.after(wait, Event::Arrive(to));
+        }
+        if let Some((sender, receiver)) = trickles {
+            self.after(RECEIVING_EVERY, Event::Trickle(sender, receiver));
+        }
+    }
+
+    /// Here messages leave one after another. A real link is shared, so each long one trickles until all have left.
+    pub(crate) fn trickle(&mut self, from: usize, to: usize) {
+        if self.now < self.hosts[from].link_free_at && self.is_running(from) && !self.is_cut(from, to) {
+            self.feed(to, Input::Receiving(self.key_of(from)));
+            self.after(RECEIVING_EVERY, Event::Trickle(from, to));
         }
     }
 

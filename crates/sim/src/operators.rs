@@ -39,7 +39,7 @@ impl World {
     }
 
     /// The node's operator writes this to the roster, and does not wait.
-    pub(crate) fn post_standing(&mut self, user: usize, node: usize, standing: Standing) {
+    pub fn post_standing(&mut self, user: usize, node: usize, standing: Standing) {
         say!(self, Story, "n{node}'s operator calls it {standing}");
         let action = Record::Standing(self.key_of(node), standing).action();
         self.send(user, Draft::new(self.roster.ns, &self.operator_keys[node], action), ms(20_000));

@@ -68,6 +68,8 @@ pub(crate) enum Event {
     Arrive(Socket),
     TimeOut(Socket),
     Ended(Socket),
+    /// Part of a long message from the first node has reached the second.
+    Trickle(usize, usize),
     Start(usize),
     Poll(Life),
     RunJobs(Life),
@@ -283,6 +285,7 @@ impl World {
             Event::Arrive(socket) => self.arrive(socket),
             Event::TimeOut(socket) => self.time_out(socket),
             Event::Ended(socket) => self.ended(socket),
+            Event::Trickle(from, to) => self.trickle(from, to),
             Event::Start(node) => self.start(node),
             Event::Poll(life) if self.is_alive(life) => self.poll_if_due(life.node),
             Event::RunJobs(life) if self.is_alive(life) => self.run_jobs(life.node),

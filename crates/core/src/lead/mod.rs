@@ -72,6 +72,8 @@ pub(crate) struct Lead {
     expectant: BTreeSet<NsId>,
     /// An operator chose the latest aim, and the log does not say so yet.
     owes_pin: bool,
+    /// The learners that it has dropped, and has yet to tell.
+    dismissed: Vec<Member>,
 }
 
 impl Lead {
@@ -97,6 +99,7 @@ impl Lead {
             certifying: BTreeSet::new(),
             expectant: BTreeSet::new(),
             owes_pin: false,
+            dismissed: Vec::new(),
         }
     }
 
@@ -178,7 +181,7 @@ impl Lead {
             |member| site(member) != site(me) && crate::repair::is_fit_to_lead(member, replica, host);
         if let Some(to) = self.distances.review(me, voters, may_lead, now) {
             mark("core.shorter_path");
-            self.care.hand_over(Some(to), "another member has a shorter path", replica, host);
+            self.care.place_lead(to, "another member has a shorter path", replica, host);
         }
     }
 

@@ -133,6 +133,14 @@ impl Lead {
     }
 
     pub(super) fn steer(&mut self, replica: &mut Replica, host: &mut Host) {
+        // A learner never takes its number again, so it is told only once no later leader can still list it.
+        let committed = replica.raft.config_at(replica.raft.commit());
+        let is_final = |learner: &mut Member| {
+            !committed.is_member(*learner) || !rule("core.dismissals_wait_for_the_commit")
+        };
+        for learner in self.dismissed.extract_if(.., is_final) {
+            host.out.post(replica.envelope(learner), MemberMessage::Dismiss);
+        }
         if self.owes_pin {
             self.pin(replica, host);
             replica.wake_by(host.now.elapsed + PIN_WAIT);
@@ -161,7 +169,11 @@ impl Lead {
         let aiming = self.ops.iter().any(|op| matches!(op, Op::Aim(_) | Op::Pin))
             && rule("core.queued_aims_hold_a_move");
         // This leader may leave with the move, and a pin that is not in the log would go with it.
-        if replica.ledger.births.is_empty() && !carving && !aiming && !self.owes_pin && move_on(replica, host)
+        if replica.ledger.births.is_empty()
+            && !carving
+            && !aiming
+            && !self.owes_pin
+            && move_on(replica, &mut self.dismissed, host)
         {
             replica.wake_by(host.now.elapsed);
         }
@@ -175,7 +187,7 @@ impl Lead {
 }
 
 /// Takes the next step toward the aim, if it can be taken now.
-fn move_on(replica: &mut Replica, host: &mut Host) -> bool {
+fn move_on(replica: &mut Replica, dismissed: &mut Vec<Member>, host: &mut Host) -> bool {
     let (now, config, aim) = (host.now.elapsed, replica.raft.config(), &replica.ledger.aim);
     if !replica.is_moving() {
         return false;
@@ -192,9 +204,7 @@ fn move_on(replica: &mut Replica, host: &mut Host) -> bool {
         replica.raft.leave_joint(now)
     } else if newcomers != config.learners {
         let stepped = replica.raft.set_learners(now, newcomers);
-        for learner in dropped.into_iter().filter(|_| stepped.is_ok()) {
-            host.out.post(replica.envelope(learner), MemberMessage::Dismiss);
-        }
+        dismissed.extend(dropped.into_iter().filter(|_| stepped.is_ok()));
         stepped
     } else if replica.raft.muster(now, aim) {
         replica.raft.enter_joint(now, aim.clone())

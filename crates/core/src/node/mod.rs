@@ -58,7 +58,9 @@ impl Node {
                 self.host.clocks.tell(from, crate::clocks::TELL_EVERY, now, &mut self.host.out);
                 self.on_message(from, message.0);
             }
+            Input::Receiving(from) => self.host.liveness.receiving(from, now.elapsed, &mut self.host.out),
             Input::PeerDown(node) => {
+                self.host.windows.link_broke(node);
                 self.broken.extend(self.host.is_peer(&node).then_some(node));
                 self.host.reports.link_broke(node);
                 self.inquiry.link_broke(node, now.elapsed);
@@ -91,6 +93,11 @@ impl Node {
             }
             Message::ChainPart(committee, asked, part) => host.learn_part(from, committee, asked, &part),
             Message::Generations(known) => inquiry::compare(from, &known, committees, host),
+            Message::Mark(total) => host.out.send(from, Message::Marked(total)),
+            Message::Marked(total) => {
+                host.windows.arrived(from, total).iter().for_each(|committee| _ = committees.touch(committee))
+            }
+            Message::Receiving => host.liveness.is_receiving(from, host.now.elapsed),
             Message::Clock(time) => host.clocks.hear(from, time, host.now.elapsed),
             Message::NearlyFull => host.reports.nearly_full(from),
             Message::Ping => host.out.send(from, Message::Pong),

@@ -68,6 +68,7 @@ impl Node {
             liveness: Default::default(),
             strain: Default::default(),
             watchdog: Default::default(),
+            windows: Default::default(),
             upkeep,
             apps,
             counters: Counters::default(),

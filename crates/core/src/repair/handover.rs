@@ -22,8 +22,8 @@ const HUNG_FLUSH_FLIGHTS: u32 = 4;
 const FIRST_LOOK: Duration = Duration::from_millis(1);
 /// However many committees it leads, it asks one node no more often than this.
 const ASK_GAP: Duration = Duration::from_millis(20);
-/// The wait after a first handover that leaves this member in the lead. It doubles with each, up to 2^10 times this.
-const FIRST_RETRY: Duration = Duration::from_millis(250);
+/// The wait after a first handover that leaves this member in the lead. It grows fourfold with each, up to 256 times this.
+const FIRST_RETRY: Duration = Duration::from_millis(500);
 
 /// A member's tries at handing over since another last led. An heir may be unable to win its election, which
 /// the old leader then wins again.
@@ -37,7 +37,7 @@ impl Handovers {
     fn may_try(&mut self, now: Duration) -> bool {
         let is_due = self.next_at <= now || !rule("core.failed_handovers_back_off");
         if is_due {
-            *self = Self { tries: self.tries + 1, next_at: now + FIRST_RETRY * (1 << self.tries.min(10)) };
+            *self = Self { tries: self.tries + 1, next_at: now + FIRST_RETRY * 4u32.pow(self.tries.min(4)) };
         }
         is_due
     }
@@ -60,6 +60,22 @@ impl Care {
         }
     }
 
+    /// Hands over to a member that is better placed, unless such a handover has lately failed. Returns whether it does.
+    pub fn place_lead(
+        &mut self,
+        to: Member,
+        why: &'static str,
+        replica: &mut Replica,
+        host: &mut Host,
+    ) -> bool {
+        let may_try = replica.raft.can_propose()
+            && (replica.placements.may_try(host.now.elapsed) || !rule("core.failed_placements_back_off"));
+        if may_try {
+            self.hand_over(Some(to), why, replica, host);
+        }
+        may_try
+    }
+
     /// The reasons to hand over that cannot wait for a review.
     pub fn make_way_if_unfit(&mut self, replica: &mut Replica, host: &mut Host) {
         // Raft begins one kind of handover by itself.
@@ -71,7 +87,7 @@ impl Care {
             "this node is stopping"
         } else if own.is_hung {
             "this node's jobs hang"
-        } else if own.is_nearly_full {
+        } else if own.is_short_of_disk {
             "this node's disk is nearly full"
         } else if flush_hangs {
             "this node's flush hangs"

@@ -36,9 +36,11 @@ impl Review<'_> {
             self.awaited.insert(to.node);
             return false;
         }
+        if !lead.care.place_lead(to, why, replica, host) {
+            return false;
+        }
         self.has_evened_leads |= why == UNEVEN;
         mark("core.leadership_moved");
-        lead.care.hand_over(Some(to), why, replica, host);
         let (me, shared) = (host.out.me, u32::from(is_shared(replica.committee)));
         host.reports.expect(&to.node, |report| report.leads = report.leads.saturating_add(shared));
         host.reports.expect(&me, |report| report.leads = report.leads.saturating_sub(shared));

@@ -115,8 +115,6 @@ fn per_s(count: u64, span: Duration) -> u32 {
 #[derive(Default)]
 pub(crate) struct Care {
     pub leads_since: Duration,
-    /// Since when a majority has answered this leader's questions.
-    pub steady_since: Duration,
     /// What the namespace asks for, if the committee is one namespace's own and the leader has seen its policy.
     pub placement: Option<Placement>,
     began: Duration,
@@ -145,7 +143,7 @@ pub(crate) struct Care {
 
 impl Care {
     pub fn new(now: Duration) -> Self {
-        Self { leads_since: now, steady_since: now, began: now, ..Self::default() }
+        Self { leads_since: now, began: now, ..Self::default() }
     }
 
     /// A batch is certified `took` after it was made. `gateway` brought one of its writes.

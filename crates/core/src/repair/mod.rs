@@ -25,9 +25,11 @@ use crate::lead::Lead;
 use crate::replica::Replica;
 use crate::roster::Errands;
 use keelway_format::{Member, Prefix, PublicKey};
+use keelway_marks::rule;
 use keelway_roster::placement::{prefix_bits, salt, scramble};
 use keelway_roster::{Record, Standing};
 use rand::RngExt;
+use rand::seq::IteratorRandom;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -40,7 +42,9 @@ const SHORTLIST_PER_GROUP: usize = 2;
 const SHORTLIST_GROUPS: usize = 16;
 /// How many nodes are asked in order to tell a few deaths from a partition.
 const WITNESSES: usize = 16;
-/// How many of them every node asks all the time, so that news of the roster reaches nodes with no seat.
+/// How many listed nodes that it has never heard from a leader tries in one review.
+const STRANGERS_PER_REVIEW: usize = 64;
+/// How many nodes every node asks all the time, so that news of the roster reaches nodes with no seat.
 const GOSSIPS: usize = 2;
 
 /// What the roster and the directory say of the whole network.
@@ -50,8 +54,10 @@ struct Census {
     shares: BTreeMap<PublicKey, u32>,
     /// The nodes that may take a seat, emptiest first.
     by_shares: Vec<PublicKey>,
-    witnesses: Vec<PublicKey>,
-    prefix_bits: u16,
+    /// The same, in an order of this node's own.
+    scrambled: Vec<PublicKey>,
+    /// The founders, and the nodes that hold any seat. Others may be listed and never have run.
+    proven: BTreeSet<PublicKey>,
 }
 
 impl Census {
@@ -61,14 +67,27 @@ impl Census {
             charter.members.iter().for_each(|member| *shares.entry(member.node).or_default() += 1);
         }
         let (listings, salt) = (host.folded.roster.nodes.values(), salt(&host.out.me.0));
-        let serving = listings.clone().filter(|one| one.standing == Standing::Serving).count();
         let mut by_shares: Vec<_> =
             listings.filter(|one| one.standing.may_sit()).map(|one| one.info.key).collect();
         by_shares.sort_by_key(|node| scramble(salt, *node));
-        let witnesses = by_shares.iter().copied().take(WITNESSES).collect();
+        let scrambled = by_shares.clone();
         by_shares.sort_by_cached_key(|node| shares.get(node).copied().unwrap_or(0));
-        let prefix_bits = prefix_bits(serving, host.directory.genesis().settings.members.into());
-        Self { shares, by_shares, witnesses, prefix_bits }
+        let seated = host.directory.charters().flat_map(|charter| &charter.members).map(|member| member.node);
+        let proven = seated.chain(host.directory.genesis().nodes.iter().map(|node| node.key)).collect();
+        Self { shares, by_shares, scrambled, proven }
+    }
+
+    fn has_run(&self, node: &PublicKey, host: &Host) -> bool {
+        self.proven.contains(node)
+            || host.reports.has_answered(node)
+            || !rule("core.only_running_nodes_count")
+    }
+
+    /// Committees never merge, so they split only for nodes that are known to have run.
+    fn prefix_bits(&self, host: &Host) -> u16 {
+        let serves = |node: &&PublicKey| host.folded.roster.nodes[*node].standing == Standing::Serving;
+        let serving = self.scrambled.iter().filter(serves).filter(|node| self.has_run(node, host));
+        prefix_bits(serving.count(), host.directory.genesis().settings.members.into())
     }
 
     /// A few nodes among which a good newcomer is likely: the emptiest, and the emptiest of each group.
@@ -78,7 +97,9 @@ impl Census {
                 && *groups.entry(group).and_modify(|count| *count += 1).or_insert(1) <= SHORTLIST_PER_GROUP
         }
         let (mut sites, mut operators, mut shortlist) = (BTreeMap::new(), BTreeMap::new(), Vec::new());
-        for node in self.by_shares.iter().filter(|node| !host.reports.is_silent(node, host)) {
+        let (known, unknown): (Vec<&PublicKey>, Vec<_>) =
+            self.by_shares.iter().partition(|node| self.has_run(node, host));
+        for node in known.into_iter().chain(unknown).filter(|node| !host.reports.is_silent(node, host)) {
             let info = &host.folded.roster.nodes[node].info;
             let stands_for_group = has_room(&mut sites, &info.site, SHORTLIST_GROUPS)
                 | has_room(&mut operators, info.operator, SHORTLIST_GROUPS);
@@ -96,6 +117,8 @@ fn is_shared(committee: Prefix) -> bool {
 struct Review<'a> {
     census: &'a Census,
     shortlist: Vec<PublicKey>,
+    witnesses: Vec<PublicKey>,
+    prefix_bits: u16,
     /// The committees led here that are changing their members.
     moving: usize,
     /// The members and witnesses, who are asked how they are once in each period.
@@ -117,6 +140,8 @@ pub(crate) struct Reviewer {
     cursor: Prefix,
     /// Whether any review since the cursor last came round has had work.
     sweep_had_work: bool,
+    /// Whether the next review looks at the same committees again.
+    repeats: bool,
     due: Duration,
     evens_leads_from: Duration,
 }
@@ -146,23 +171,32 @@ impl Reviewer {
         let mut led: Vec<Prefix> =
             leads().map(|replica| replica.committee).filter(|one| *one >= self.cursor).collect();
         let moving = leads().filter(|replica| replica.is_moving()).count();
-        self.cursor = led.get(COMMITTEES_PER_REVIEW).copied().unwrap_or_default();
+        let (next, parts) =
+            (led.get(COMMITTEES_PER_REVIEW).copied(), leads().count().div_ceil(COMMITTEES_PER_REVIEW));
         led.truncate(COMMITTEES_PER_REVIEW);
         self.sweep_had_work |= post(&led, committees, errands, host);
-        self.sweep_had_work |= self.review(&led, moving, committees, host);
-        let hurry = self.sweep_had_work;
-        self.sweep_had_work &= self.cursor != Prefix::default();
-        let wait = if hurry { repair.soon() } else { repair.review_every };
+        let (unfinished, awaits_word) = self.review(&led, moving, committees, host);
+        let hurry = self.sweep_had_work || unfinished || awaits_word;
+        // The answers would be stale by the time that the cursor came round again.
+        self.repeats =
+            awaits_word && parts > 1 && !self.repeats && rule("core.reviews_wait_for_their_answers");
+        if !self.repeats {
+            self.cursor = next.unwrap_or_default();
+        }
+        self.sweep_had_work = hurry && self.cursor != Prefix::default();
+        let wait =
+            if hurry { repair.soon() } else { repair.soon().max(repair.review_every / parts.max(1) as u32) };
         self.due = now + wait + host.random.random_range(Duration::ZERO..=wait / 8);
     }
 
+    /// Returns whether there is more to do, and whether a step waits for some node's word.
     fn review(
         &mut self,
         led: &[Prefix],
         moving: usize,
         committees: &mut Committees,
         host: &mut Host,
-    ) -> bool {
+    ) -> (bool, bool) {
         let census = &*self.census.get_or_insert_with(|| Census::take(host));
         let (members, awaited) = Default::default();
         let shortlist = if led.is_empty() { Vec::new() } else { census.shortlist(host) };
@@ -171,6 +205,14 @@ impl Reviewer {
         let mut review = Review {
             census,
             shortlist,
+            witnesses: census
+                .scrambled
+                .iter()
+                .copied()
+                .filter(|node| census.has_run(node, host))
+                .take(WITNESSES)
+                .collect(),
+            prefix_bits: census.prefix_bits(host),
             moving,
             members,
             awaited,
@@ -180,10 +222,21 @@ impl Reviewer {
         };
         // Those that are silent are asked too, so that they are found again.
         let mut answering = 0;
-        for node in census.witnesses.iter().filter(|node| **node != host.out.me) {
+        for node in census.scrambled.iter().take(WITNESSES).filter(|node| **node != host.out.me) {
             review.members.extend((answering < GOSSIPS).then_some(*node));
             answering += usize::from(!host.reports.is_silent(node, host));
         }
+        if !led.is_empty() {
+            let (silent, unasked): (Vec<&PublicKey>, Vec<_>) = census
+                .scrambled
+                .iter()
+                .filter(|node| !census.has_run(node, host))
+                .partition(|node| host.reports.owes(node));
+            let again = silent.into_iter().sample(&mut host.random, WITNESSES);
+            review.members.extend(unasked.into_iter().take(STRANGERS_PER_REVIEW).chain(again));
+        }
+        // A follower keeps count too, since it may lead by the time that the member is due to be replaced.
+        review.members.extend(committees.colleagues().filter(|node| host.reports.owes(node)));
         for committee in led {
             let Some(replica) = committees.touch(committee) else { continue };
             let Some(mut lead) = replica.lead.take() else { continue };
@@ -199,7 +252,7 @@ impl Reviewer {
                 .iter()
                 .for_each(|node| host.reports.ask(*node, every, size, host.now.elapsed, &mut host.out));
         }
-        review.unfinished || !review.awaited.is_empty()
+        (review.unfinished, !review.awaited.is_empty())
     }
 }
 
@@ -215,12 +268,12 @@ impl Review<'_> {
         };
         self.awaited.extend(config.members().filter(may_have_new_disk).map(|member| member.node));
         if config.members().any(|member| host.reports.is_silent(&member.node, host)) {
-            self.members.extend(&self.census.witnesses);
+            self.members.extend(&self.witnesses);
         }
         // A leader that hears too few may be the one that is cut off, and what it has missed counts for nothing.
         let answers = config.voters.iter().filter(|member| !host.reports.is_silent(&member.node, host));
         if 2 * answers.count() <= config.voters.len() {
-            lead.care.steady_since = now;
+            replica.steady_since = now;
             // An idle leader has no other reason to find out that it cannot save a write.
             if keelway_marks::rule("core.unanswered_leader_checks_its_quorum") {
                 replica.raft.verify_quorum(now);

@@ -16,6 +16,8 @@ use std::time::Duration;
 
 /// When many nodes are silent at once, each gets this many times as long.
 const PARTITION_PATIENCE: u32 = 6;
+/// A disk may hover at its reserve. So a node wants no lead and no seat until it has had room for this long.
+const ROOM_MUST_LAST: Duration = Duration::from_secs(30);
 
 /// A node's own word. It steers placement, and nothing else.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
@@ -33,6 +35,7 @@ pub(crate) struct Report {
     /// It is stopping, drained, hung or nearly full, and wants no more seats and no lead.
     pub declines: bool,
     pub troubles: Troubles,
+    pub is_nearly_full: bool,
 }
 
 /// Why a node would rather not lead. They compare by the worst first, so the lesser is the fitter to lead.
@@ -40,15 +43,18 @@ pub(crate) struct Report {
 pub(crate) struct Troubles {
     pub is_stopping: bool,
     pub is_hung: bool,
-    pub is_nearly_full: bool,
+    /// It is nearly full, or lately was.
+    pub is_short_of_disk: bool,
 }
 
 impl Troubles {
     pub fn own(host: &Host) -> Self {
+        let was_full =
+            host.reports.crossed_reserve_at.is_some_and(|at| host.now.elapsed < at + ROOM_MUST_LAST);
         Self {
             is_stopping: host.draining,
             is_hung: host.watchdog.is_hung(),
-            is_nearly_full: host.is_nearly_full(),
+            is_short_of_disk: host.is_nearly_full() || (was_full && rule("core.room_must_last")),
         }
     }
 }
@@ -59,7 +65,9 @@ impl Report {
         let (me, now) = (host.out.me, host.now.elapsed);
         let (troubles, recent) =
             (Troubles::own(host), host.reports.within(&me, host.tuning.repair.soon() / 8, now));
-        if let Some(recent) = recent.filter(|recent| recent.troubles == troubles) {
+        if let Some(recent) = recent
+            .filter(|recent| (recent.troubles, recent.is_nearly_full) == (troubles, host.is_nearly_full()))
+        {
             return *recent;
         }
         // The asker's copy of the roster may be older.
@@ -76,6 +84,7 @@ impl Report {
             flush_us: u32::try_from(host.meter.flush.as_micros()).unwrap_or(u32::MAX),
             declines: is_drained || troubles != Troubles::default(),
             troubles,
+            is_nearly_full: host.is_nearly_full(),
         };
         for replica in committees.iter() {
             let shared = is_shared(replica.committee);
@@ -93,6 +102,7 @@ impl Report {
 pub(crate) fn answer(asker: PublicKey, roster_size: Seq, committees: &Committees, host: &mut Host) {
     let report = Report::own(committees, host);
     host.out.send(asker, Message::Report(report));
+    host.reports.warned.extend(report.is_nearly_full.then_some(asker));
     host.reports.nodes.entry(asker).or_default().met_at = host.now.elapsed;
     host.folded.hear_of(roster_size);
     if roster_size < host.folded.roster.size {
@@ -100,11 +110,18 @@ pub(crate) fn answer(asker: PublicKey, roster_size: Seq, committees: &Committees
     }
 }
 
-/// Tells the members of this node's committees how it is, so that their leaders need not wait for a review.
+/// This node's free space has crossed the reserve. Tells its committees, and whoever takes it for nearly full, so that
+/// no leader has to wait for a review.
 pub(crate) fn announce(committees: &Committees, host: &mut Host) {
+    host.reports.crossed_reserve_at = Some(host.now.elapsed);
     let report = Report::own(committees, host);
     let members = committees.iter().flat_map(|replica| replica.raft.config().members());
-    for node in BTreeSet::from_iter(members.map(|member| member.node)) {
+    let mut nodes = BTreeSet::from_iter(members.map(|member| member.node));
+    if rule("core.warnings_are_taken_back") {
+        nodes.append(&mut host.reports.warned);
+    }
+    for node in nodes {
+        host.reports.warned.extend(report.is_nearly_full.then_some(node));
         host.out.send(node, Message::Report(report));
     }
 }
@@ -129,6 +146,9 @@ struct Neighbour {
 #[derive(Default)]
 pub(crate) struct Reports {
     nodes: BTreeMap<PublicKey, Neighbour>,
+    crossed_reserve_at: Option<Duration>,
+    /// The nodes that this one has told that it is nearly full.
+    warned: BTreeSet<PublicKey>,
 }
 
 impl Reports {
@@ -158,8 +178,11 @@ impl Reports {
         let neighbour = self.nodes.entry(node).or_default();
         (neighbour.report, neighbour.owes_since, neighbour.silence) =
             (Some((report, now)), None, Duration::ZERO);
-        (neighbour.is_nearly_full, neighbour.version) =
-            (report.troubles.is_nearly_full, Some(report.version));
+        (neighbour.is_nearly_full, neighbour.version) = (report.is_nearly_full, Some(report.version));
+    }
+
+    pub fn has_answered(&self, node: &PublicKey) -> bool {
+        self.version(node).is_some()
     }
 
     pub fn version(&self, node: &PublicKey) -> Option<u16> {
@@ -172,6 +195,10 @@ impl Reports {
 
     pub fn is_nearly_full(&self, node: &PublicKey) -> bool {
         self.nodes.get(node).is_some_and(|neighbour| neighbour.is_nearly_full)
+    }
+
+    pub fn owes(&self, node: &PublicKey) -> bool {
+        self.nodes.get(node).is_some_and(|neighbour| neighbour.owes_since.is_some())
     }
 
     /// The neighbours that owe no answer.

@@ -9,6 +9,7 @@ use keelway_format::{Member, Placement, Prefix, PublicKey};
 use keelway_marks::{mark, rule};
 use keelway_roster::Standing;
 use keelway_roster::placement::{self, Plan, Seat, Wishes};
+use std::time::Duration;
 
 /// A node starts no move while it leads this many, or while the newcomer is copying this many.
 const MOVES_AT_ONCE: usize = 4;
@@ -37,8 +38,7 @@ impl Review<'_> {
             return true;
         }
         let is_calm = is_calm(lead, replica, host);
-        let split =
-            placement::next_split(committee, self.census.prefix_bits, |half| replica.carved.has(half));
+        let split = placement::next_split(committee, self.prefix_bits, |half| replica.carved.has(half));
         let crowder = host.meter.crowder(repair.lasting).filter(|ns| repair.balance && replica.owns(*ns));
         let carve = match crowder {
             Some(ns) if is_shared(committee) => Some((Prefix::whole(ns), "it crowds its neighbours")),
@@ -79,6 +79,17 @@ impl Review<'_> {
         let (roster, members) = (&host.folded.roster, replica.aimed_at());
         let default = Placement::default();
         let asked = lead.care.placement.as_ref().unwrap_or(&default);
+        // What it counted before this term stands, once it has had time to ask again as the leader.
+        let has_asked = host.now.elapsed >= lead.care.leads_since + host.tuning.repair.review_every;
+        let carries_over = has_asked && rule("core.silence_outlasts_a_term");
+        let steady_since =
+            replica.steady_since.max(if carries_over { Duration::ZERO } else { lead.care.leads_since });
+        // An operator's choice stands, since the data may be meant for those nodes alone.
+        let is_full_newcomer = |member: &Member| {
+            host.reports.is_nearly_full(&member.node)
+                && !replica.raft.config().is_voter(*member)
+                && !replica.ledger.pinned
+        };
         let must_go = |member: &Member| {
             let listing = roster.nodes.get(&member.node)?;
             // This node's copy of the roster may be older than the one that the member was chosen from.
@@ -87,9 +98,12 @@ impl Review<'_> {
                 Some("a member is drained or retired")
             } else if listing.info.disk != member.disk && runs_on(listing.info.disk) {
                 Some("a member has a new disk")
+            } else if is_full_newcomer(member) && rule("core.full_newcomers_give_way") {
+                Some("a newcomer has no room")
             } else {
-                let (witnesses, since) = (&self.census.witnesses, lead.care.steady_since);
-                host.reports.is_dead(&member.node, witnesses, since, host).then_some("a member stays silent")
+                host.reports
+                    .is_dead(&member.node, &self.witnesses, steady_since, host)
+                    .then_some("a member stays silent")
             }
         };
         let is_absent = |member: &Member| {

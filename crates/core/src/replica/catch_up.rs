@@ -7,7 +7,7 @@ use super::Replica;
 use crate::host::Host;
 use crate::message::{Got, MemberMessage, Offer, Want};
 use crate::reads::{Fetcher, Reading};
-use keelway_format::Member;
+use keelway_format::{Member, Prefix};
 use keelway_marks::{mark, rule};
 
 const BIRTHS_PER_STEP: usize = 1024;
@@ -48,10 +48,15 @@ impl Replica {
 
     pub(super) fn on_fetch(&mut self, from: Member, stamp: u64, token: u64, want: Want, host: &mut Host) {
         let fetch = Fetcher { envelope: self.envelope(from), stamp: self.stamp, token };
-        // This node may sit on a child that the asker has left. A child is the parent's until its birth is on record.
+        // This node may sit on a child that the asker has left. A child is the parent's until its birth is on record,
+        // even if it lies under another whose birth is.
         let may_copy = |ns| {
             let owner = host.directory.owner(ns);
+            let is_nearer = |child: &Prefix| child.covers(ns) && owner.committee.is_above(child);
+            let is_unborn =
+                self.ledger.births.keys().any(is_nearer) && rule("core.unborn_children_are_served");
             let is_anothers = self.committee.is_above(&owner.committee)
+                && !is_unborn
                 && self.is_past_birth_of(&owner.committee)
                 && !owner.everyone().any(|member| member.node == from.node);
             self.committee.covers(ns) && !(is_anothers && rule("core.fetches_stay_in_their_committee"))

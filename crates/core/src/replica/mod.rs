@@ -16,6 +16,7 @@ mod rounds;
 mod serving;
 mod survey;
 mod tally;
+mod trips;
 mod witness;
 
 pub(crate) use fetches::Lookahead;
@@ -69,6 +70,7 @@ pub(crate) struct Replica {
     checked: usize,
     certifier: Certifier,
     link: link::LinkGauge,
+    trips: trips::Trips,
     /// Raft's latest ticket at each place in the journal that is not flushed yet.
     tickets: VecDeque<(Pos, u64)>,
     pub lead: Option<Box<Lead>>,
@@ -85,7 +87,13 @@ pub(crate) struct Replica {
     room: room::Room,
     /// It does not campaign before this, unless it has had a leader.
     pub defers_until: Duration,
+    /// Its tries at handing over because it is in trouble, and because another member is better placed.
     pub handovers: Handovers,
+    pub placements: Handovers,
+    pub leaderless_since: Option<Duration>,
+    /// Since when it has been in touch with a majority, as far as it can tell.
+    pub steady_since: Duration,
+    is_said_to_be_viable: bool,
     watched: Option<PublicKey>,
     /// When to be driven again, for reasons other than Raft's.
     wake_at: Option<Duration>,
@@ -128,6 +136,7 @@ impl Replica {
             checked: 0,
             certifier: Certifier::default(),
             link: link::LinkGauge::default(),
+            trips: trips::Trips::default(),
             tickets: VecDeque::new(),
             lead: None,
             frontend: Frontend::new(committee, seat.member),
@@ -140,6 +149,10 @@ impl Replica {
             room: room::Room::default(),
             defers_until: Duration::ZERO,
             handovers: Handovers::default(),
+            placements: Handovers::default(),
+            leaderless_since: Some(now),
+            steady_since: now,
+            is_said_to_be_viable: false,
             watched: None,
             wake_at: None,
             timer: None,
@@ -173,6 +186,7 @@ impl Replica {
                 self.introduced.push_front(member);
                 self.introduced.truncate(2 * limits::MEMBERS);
             }
+            MemberMessage::Viable => self.is_said_to_be_viable = true,
             MemberMessage::Admit { chain, .. } => _ = host.learn_from(from.node, &chain),
             MemberMessage::Signed { term, index, standing, signature } => {
                 self.certifier.on_signed(from, (term, index), (standing, signature), &self.raft);
@@ -274,12 +288,30 @@ impl Replica {
             return self.raft.suspect(now, Vacancy::Rejection);
         }
         let is_pre_vote = matches!(message, keelway_raft::Message::PreVote(_));
+        if is_pre_vote && host.viable.contains(&self.committee) {
+            host.out.post(self.envelope(from), MemberMessage::Viable);
+        }
         if !self.has_room_for(from, &message, host) || (is_pre_vote && self.abstains(host)) {
             return;
         }
-        self.raft.allow(host.strain.slack(now));
+        self.allow_slack(host);
         self.raft.step(now, from, message);
         self.dismiss_if_stray(from, host);
+    }
+
+    /// A flush that hangs is this node's failure, and no sign that the others are slow too.
+    fn allow_slack(&mut self, host: &Host) {
+        let now = host.now.elapsed;
+        let has_failed =
+            host.watchdog.hangs(crate::Lane::Journal, now) && rule("core.hung_flushes_get_no_slack");
+        self.raft.allow(if has_failed { Duration::ZERO } else { host.strain.slack(now) });
+    }
+
+    /// Whether the committee has committed an entry. The parent's leader waits for that before it certifies the birth,
+    /// and its own replica of the child may be too full to follow, or cut off from the child's leader.
+    pub fn is_viable(&self, host: &Host) -> bool {
+        let is_told = self.is_said_to_be_viable || self.is_left_behind(host);
+        self.raft.commit() > 1 || (is_told && rule("core.others_vouch_for_a_birth"))
     }
 
     /// Whether it can acknowledge nothing more, and so takes no part in elections. A leader that needed its vote
@@ -309,12 +341,20 @@ impl Replica {
     pub fn drive(&mut self, host: &mut Host) {
         let now = host.now.elapsed;
         self.wake_at = None;
-        self.raft.allow(host.strain.slack(now));
+        self.allow_slack(host);
         while let Some((_, ticket)) = self.tickets.pop_front_if(|(end, _)| *end <= host.storage.flushed) {
             self.raft.flushed(now, ticket);
         }
         if self.raft.leader().is_some() {
             self.defers_until = Duration::ZERO;
+        }
+        if self.raft.is_leader() && self.raft.deadline().is_some_and(|at| at <= now) {
+            for member in Vec::from_iter(self.raft.config().members()) {
+                host.liveness
+                    .receiving_at(&member.node)
+                    .into_iter()
+                    .for_each(|at| self.raft.is_receiving(member, at));
+            }
         }
         if self.defers_until <= now {
             self.raft.tick(now);
@@ -335,7 +375,16 @@ impl Replica {
 
         let leader = self.raft.leader().map(|leader| leader.node).filter(|node| *node != host.out.me);
         if leader.is_some() {
-            self.handovers = Handovers::default();
+            (self.handovers, self.placements) = Default::default();
+        }
+        if self.raft.leader().is_none() {
+            self.leaderless_since.get_or_insert(now);
+        } else if self
+            .leaderless_since
+            .take()
+            .is_some_and(|since| since + host.tuning.repair.review_every <= now)
+        {
+            self.steady_since = now;
         }
         host.liveness.watch(&mut self.watched, leader, now, &host.tuning);
     }
@@ -358,7 +407,10 @@ impl Replica {
 
     pub fn perform_effects(&mut self, host: &mut Host) {
         let mut last_ticket = None;
-        for effect in self.raft.drain(host.now.elapsed) {
+        let (committee, window) = (self.committee, host.tuning.raft.in_flight_bytes);
+        let may_carry =
+            |to: Member, bytes| host.windows.take(to.node, committee, bytes, window, host.now.elapsed);
+        for effect in self.raft.drain_within(host.now.elapsed, may_carry) {
             let (step, body, ticket) = match effect {
                 Effect::Send { to, message } => {
                     host.out.post(self.envelope(to), MemberMessage::Raft(message));
@@ -387,6 +439,7 @@ impl Replica {
             host.storage.append(&Record::Replica(self.committee, step), body);
             last_ticket = Some(ticket);
         }
+        host.windows.send_marks(host.now.elapsed, &mut host.out);
         if let Some(ticket) = last_ticket {
             let end = if rule("core.flush_before_answer") { host.storage.end() } else { Pos(0) };
             self.tickets.push_back((end, ticket));

@@ -87,6 +87,17 @@ impl Replica {
         self.link.echoed(sent_us, host.now.elapsed);
         let took_us = (host.now.elapsed.as_micros() as u64).checked_sub(sent_us);
         if let Some((leader, took_us)) = self.raft.leader().zip(took_us) {
+            // A round trip to a busy leader passes its full queue, so whoever leads would seem far from all.
+            let took_us = if leader == from || self.raft.is_leader() {
+                let recalled = self.trips.recall(from, host.now.elapsed);
+                recalled
+                    .filter(|_| rule("core.leaders_recall_their_distances"))
+                    .unwrap_or(took_us)
+                    .min(took_us)
+            } else {
+                self.trips.remember(from, took_us, host.now.elapsed);
+                took_us
+            };
             host.out.post(self.envelope(leader), MemberMessage::Distance(from, took_us));
         }
     }

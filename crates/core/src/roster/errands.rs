@@ -7,7 +7,7 @@ use crate::host::Host;
 use crate::{Event, Input, Session};
 use keelway_format::Decline;
 use keelway_format::wire::{Reply, Request};
-use keelway_marks::mark;
+use keelway_marks::{mark, rule};
 use keelway_protocol::{self as client, Client, Command, Conn, Draft, Id, Read, Trust};
 use keelway_roster::Record;
 use rand::RngExt;
@@ -167,10 +167,14 @@ impl Errand {
     }
 }
 
-/// A node that is not in the roster has no peers, and so no way to read it.
+/// A node that is not in the roster has no peers, and so no way to read it. But one that a peer has spoken to is in it,
+/// whatever its own copy says, as after the loss of its disk.
 fn is_behind(host: &Host) -> bool {
     let Host { folded, nodes, out, .. } = host;
-    folded.rumoured_size.max(folded.held_size) > folded.roster.size && nodes.contains_key(&out.me)
+    let is_listed = nodes.contains_key(&out.me);
+    let is_told = folded.rumoured_size > folded.roster.size
+        && (is_listed || rule("core.peers_show_a_node_its_listing"));
+    is_told || (folded.held_size > folded.roster.size && is_listed)
 }
 
 fn now(host: &Host) -> client::Now {

@@ -11,7 +11,7 @@ use crate::tcp::{self, Patience};
 use anyhow::{Context, Result, anyhow, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use keelway_core::{Input, Packer, PeerMessage, Unpacker};
+use keelway_core::{Input, Packer, PeerMessage, RECEIVING_EVERY, Unpacker};
 use keelway_format::limits::MESSAGE_BYTES;
 use keelway_format::{PublicKey, decode, encode, encode_into};
 use std::convert::Infallible;
@@ -209,7 +209,10 @@ impl Connection<'_> {
     async fn receive(&self, mut reader: impl AsyncRead + Unpin) -> Result<Infallible> {
         let Self { driver, link, .. } = self;
         let (mut buffer, mut unpacker) = (Vec::new(), Unpacker::default());
+        // When the core last heard of the frame that is coming in, or else when that began.
+        let mut told_at = Instant::now();
         loop {
+            let was_empty = buffer.is_empty();
             buffer.reserve(READ_BYTES);
             match reader.read_buf(&mut buffer).await {
                 Ok(1..) => {}
@@ -223,7 +226,15 @@ impl Connection<'_> {
                 inputs.push(Input::Peer(link.peer, message));
             }
             let used = buffer.len() - rest.len();
+            if used < buffer.len() && (used > 0 || was_empty) {
+                told_at = Instant::now();
+            }
             if used == 0 {
+                if matches!(self.channel, Channel::Main) && told_at.elapsed() >= RECEIVING_EVERY {
+                    told_at = Instant::now();
+                    driver.inbox.push(Input::Receiving(link.peer));
+                    driver.drive();
+                }
                 continue;
             }
             buffer.drain(..used);

@@ -71,3 +71,35 @@ fn gateways_hold_a_backlog_that_would_wait_too_long_at_the_leader() {
         stage.end()
     });
 }
+
+#[test]
+fn many_committees_do_not_flood_the_link_to_a_member_that_returns() {
+    const BOUNDED: &str = "the link's queue stays within twice the window";
+    const WINDOW_BYTES: u64 = 256 << 10;
+    needs("core.committees_share_a_links_window", BOUNDED, || {
+        let mut plan = keelway_sim::Plan::calm(3, &[&[A, B, C]]);
+        plan.tuning.raft.in_flight_bytes = WINDOW_BYTES;
+        let mut stage = Stage::with(plan)?;
+        let (user, mut apps) = (stage.via(A), Vec::from_iter((0..40).map(|_| stage.app_under(root()))));
+        for app in &apps {
+            stage.create(A, app)?;
+            stage.carve(root(), keelway_format::Prefix::whole(app.ns))?;
+        }
+        stage.kill(C);
+        for app in &apps {
+            stage.save(user, app.ns, &app.owner, keelway_format::Action::data(vec![7; 30_000]))?;
+        }
+        stage.run_for(ms(5_000))?;
+        stage.tell("C returns behind a slow link, so that nothing reaches it for a second");
+        stage.start(C);
+        stage.slow_down(A, C, ms(1_000));
+        let mut sent = Vec::new();
+        for _ in 0..100 {
+            sent.push(stage.hosts[A].sent_bytes);
+            stage.run_for(ms(100))?;
+        }
+        expect(sent.windows(9).all(|second| second[8] - second[0] < 2 * WINDOW_BYTES), BOUNDED)?;
+        apps.push(stage.app.clone());
+        stage.judge(&apps).map(drop)
+    });
+}

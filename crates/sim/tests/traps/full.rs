@@ -6,7 +6,7 @@ use keelway_format::{Action, Change, Grants, NotYet, Seq};
 use keelway_protocol::{Draft, Outcome};
 use keelway_sim::{Failure, Plan, ms};
 
-const RESERVE: u64 = 1 << 20;
+pub const RESERVE: u64 = 1 << 20;
 const DISK_FULL: Outcome = Outcome::NotYet(NotYet::DiskFull);
 
 /// These nodes have room for about a hundred large bids above their reserve.
@@ -18,7 +18,7 @@ fn with_small_disks(nodes: &[usize]) -> Result<Stage, Failure> {
     Ok(stage)
 }
 
-fn leave_free(stage: &mut Stage, node: usize, bytes: u64) {
+pub fn leave_free(stage: &mut Stage, node: usize, bytes: u64) {
     let memory = &stage.hosts[node].memory;
     memory.set_capacity(memory.used_bytes() + bytes);
 }

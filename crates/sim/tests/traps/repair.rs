@@ -8,11 +8,11 @@ use keelway_roster::{Record, Standing};
 use keelway_sim::{Detail, Failure, Plan, World, ms};
 use std::time::Duration;
 
-const DEAD_AFTER: Duration = ms(5_000);
+pub const DEAD_AFTER: Duration = ms(5_000);
 const MOVED: &str = "the members stay";
 
 /// A network with a roster, that reviews its committees every second.
-fn stage(mut plan: Plan) -> Result<Stage, Failure> {
+pub fn stage(mut plan: Plan) -> Result<Stage, Failure> {
     let repair = &mut plan.tuning.repair;
     (repair.review_every, repair.dead_after, repair.lasting) = (ms(1_000), DEAD_AFTER, ms(3_000));
     let mut stage = Stage::with(plan)?;
@@ -26,7 +26,7 @@ impl Stage {
         self.replica(self.leader(committee)?, committee)
     }
 
-    fn members(&self, committee: Prefix) -> Vec<usize> {
+    pub fn members(&self, committee: Prefix) -> Vec<usize> {
         let settled = self.led(committee).filter(|replica| replica.outgoing.is_empty());
         let keys = settled.into_iter().flat_map(|replica| replica.members);
         let mut nodes: Vec<_> = keys.filter_map(|key| self.node_with(key)).collect();
@@ -34,7 +34,7 @@ impl Stage {
         nodes
     }
 
-    fn await_members(&mut self, committee: Prefix, fit: impl Fn(&[usize]) -> bool) -> Verdict {
+    pub fn await_members(&mut self, committee: Prefix, fit: impl Fn(&[usize]) -> bool) -> Verdict {
         let end = self.time().plus_ms(60_000);
         while !fit(&self.members(committee)) {
             expect(self.time() < end, "the committee reaches the members that it should have")?;

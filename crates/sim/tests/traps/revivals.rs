@@ -182,3 +182,16 @@ fn a_vouch_ends_with_the_rejoin() {
 fn a_vouch_yields_to_a_later_start() {
     needs("raft.vouches_end", LOST, || vouched_process_thaws(false));
 }
+
+#[test]
+#[ignore = "former members that come back from block-level images, and reach no other node, cannot tell that from a power cut"]
+fn images_that_reach_nobody_do_not_revive_their_committee() {
+    holds(|| {
+        let mut stage = Stage::new()?;
+        let backups = move_away(&mut stage)?;
+        stage.isolate(&[A, B, C]);
+        bring_back(&mut stage, &[A, B, C], &backups, World::restore_image);
+        stage.try_bid(A, "on the old members")?;
+        stage.end()
+    });
+}

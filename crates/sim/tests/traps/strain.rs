@@ -116,7 +116,7 @@ fn a_leader_whose_flush_alone_hangs_hands_over_and_says_why() {
 
 #[test]
 fn slow_disks_elect_in_one_round() {
-    needs("core.slow_flushes_stretch_elections", STUCK, || {
+    needs("core.slow_flushes_stretch_elections", ONE_ROUND, || {
         terms_rise(1, plan(), |stage| {
             slow_down_disks(stage, 400);
             stage.bid(D, "slow")?;

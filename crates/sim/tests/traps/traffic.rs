@@ -116,5 +116,8 @@ fn the_lead_goes_to_the_shortest_path_and_then_stays() {
         stage.end()
     };
     needs("core.leaders_take_the_shortest_path", SHORTEST, script);
-    needs("core.jitter_moves_no_leader", "the lead stays there", script);
+    // Distances that a leader recalls from before its term favour it too.
+    keelway_marks::without_rule("core.leaders_recall_their_distances", || {
+        needs("core.jitter_moves_no_leader", "the lead stays there", script)
+    });
 }

@@ -42,7 +42,8 @@ pub enum Command {
     },
     /// Give your word that this node's disk was never restored from a copy, so that it counts at once
     Vouch(Flags),
-    /// Give your word that no other node holds later data than the copies that this one and its fellows run on
+    /// Give your word that no other node holds later data than the copies that this one and its fellows run on, and that
+    /// any folders they were moved from are deleted
     ConfirmRestore(Flags),
     /// List what each app has put on this node, the heaviest first
     Apps(Flags),

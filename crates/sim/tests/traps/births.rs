@@ -1,0 +1,90 @@
+//! Children that must not depend on the state of their parent's members.
+
+use crate::full::{RESERVE, leave_free};
+use crate::stage::*;
+use keelway_core::{Command, Lane};
+use keelway_format::Prefix;
+use keelway_sim::{Failure, Party, Plan, ms};
+
+/// Five members and two gateways. Whoever misses an entry must catch up.
+pub fn five_members() -> Plan {
+    let mut plan = Plan::calm(7, &[&[A, B, C, D, E]]);
+    plan.tuning.log_window_bytes = 0;
+    plan
+}
+
+#[test]
+fn a_birth_is_recorded_though_the_parents_leader_cannot_follow_the_child() {
+    for is_full in [true, false] {
+        needs("core.others_vouch_for_a_birth", STUCK, || {
+            let mut plan = plan();
+            (plan.tuning.reserve_bytes, plan.tuning.log_window_bytes) = (RESERVE, 0);
+            plan.tuning.retain_every = ms(100);
+            let mut stage = Stage::with(plan)?;
+            let (app, child) = (stage.app.clone(), stage.child());
+            if is_full {
+                [A, B, C].into_iter().for_each(|node| leave_free(&mut stage, node, RESERVE / 4));
+                let user = stage.via(A);
+                stage.floor(user, &app)?;
+                stage.run_for(ms(500))?;
+            }
+            stage.tell("the child elects a leader and commits before it is born at A");
+            stage.hold(A, Lane::Index);
+            stage.command(A, Command::Carve { prefix: child });
+            stage.run_for(ms(500))?;
+            let leader = stage.leader(child).ok_or(Failure::Unexpected("the child has a leader"))?;
+            if !is_full {
+                stage.cut_one_way(Party::Node(leader), Party::Node(A));
+            }
+            stage.release(A);
+            let user = stage.via(D);
+            stage.floor(user, &app)?;
+            expect(stage.leader(root()) == Some(A), "A still leads the parent")?;
+            stage.end()
+        });
+    }
+}
+
+#[test]
+fn catch_up_serves_an_unborn_child_under_one_that_has_moved_away() {
+    needs("core.unborn_children_are_served", STUCK, || {
+        let mut stage = Stage::with(five_members())?;
+        let (inner, outer) = (stage.child(), Prefix::of(stage.app.ns, 1));
+        stage.tell("E misses a bid and a carve-out. C and D reboot before the child starts, so it needs E");
+        stage.kill(E);
+        stage.bid(A, "which E lacks")?;
+        [C, D].into_iter().for_each(|node| stage.hold(node, Lane::Index));
+        stage.command(A, Command::Carve { prefix: inner });
+        for node in [C, D] {
+            stage.run_for(ms(500))?;
+            stage.cut_power(node);
+            stage.release(node);
+            stage.start(node);
+            stage.insist("a rejoin", |world| world.replica(node, root()).is_some_and(|one| !one.gated))?;
+        }
+        stage.tell("a child above it is born, and moves away from E");
+        stage.carve(root(), outer)?;
+        stage.move_to(outer, &[A, B, C, D, F])?;
+        expect(stage.leader(inner).is_none(), "the inner child waits")?;
+        stage.start(E);
+        stage.bid(A, "in the inner child")?;
+        stage.end()
+    });
+}
+
+#[test]
+fn a_member_joins_a_child_though_it_missed_the_birth_and_the_parent_is_down() {
+    needs("core.children_outlive_their_parents", STUCK, || {
+        let mut stage = Stage::new()?;
+        stage.kill(C);
+        stage.bid(A, "which C lacks")?;
+        let child = stage.child();
+        stage.carve(root(), child)?;
+        stage.move_to(child, &[A, B, C, D, E])?;
+        stage.bid(D, "on the child")?;
+        [A, B].into_iter().for_each(|node| stage.kill(node));
+        stage.start(C);
+        stage.bid(D, "on C, D and E")?;
+        stage.end()
+    });
+}

@@ -1,0 +1,184 @@
+//! Leads that would change hands again and again, or never settle on anybody.
+
+use crate::births::five_members;
+use crate::full::{RESERVE, leave_free};
+use crate::stage::*;
+use keelway_core::{Command, Lane};
+use keelway_format::Action;
+use keelway_roster::Standing;
+use keelway_sim::{Party, Plan, ms};
+
+#[test]
+fn a_leader_waits_for_a_slow_catch_up_that_its_quorum_needs() {
+    needs("raft.waiting_leaders_call_the_roll", CHURN, || {
+        let mut plan = plan();
+        plan.tuning.log_window_bytes = 0;
+        let mut stage = Stage::with(plan)?;
+        stage.tell(
+            "after a power cut every member is needed. B holds all, and nobody can serve C its catch-up",
+        );
+        stage.kill(C);
+        stage.bid(A, "which C lacks")?;
+        stage.run_for(ms(6_000))?;
+        [A, B, C].into_iter().for_each(|node| stage.cut_power(node));
+        [A, B, C].into_iter().for_each(|node| stage.start(node));
+        [A, B].into_iter().for_each(|node| stage.hold(node, Lane::Read));
+        stage.run_for(ms(90_000))?;
+        stage.end()
+    });
+}
+
+#[test]
+fn a_leader_whose_flush_hangs_steps_down_when_no_member_can_take_over() {
+    needs("core.hung_flushes_get_no_slack", STUCK, || {
+        let mut plan = plan();
+        plan.tuning.log_window_bytes = 0;
+        let mut stage = Stage::with(plan)?;
+        stage.tell("C needs a catch-up that A cannot serve, and B is stopping");
+        stage.cut_one_way(Party::Node(A), Party::Node(C));
+        stage.bid(A, "which C lacks")?;
+        stage.run_for(ms(20))?;
+        stage.hold(A, Lane::Journal);
+        stage.hold(A, Lane::Read);
+        stage.lose_waiting();
+        stage.mend();
+        stage.command(B, Command::Drain);
+        let bid = stage.signed_bid("which waits for A's flush", 60_000);
+        stage.plant(A, &bid);
+        stage.bid(D, "on B and C")?;
+        stage.end()
+    });
+}
+
+#[test]
+fn disks_that_hover_at_the_reserve_do_not_pass_the_lead_round() {
+    needs("core.room_must_last", CHURN, || {
+        let mut plan = plan();
+        (plan.tuning.reserve_bytes, plan.tuning.retain_every) = (RESERVE, ms(100));
+        let mut stage = Stage::with(plan)?;
+        let (user, app) = (stage.via(D), stage.app.clone());
+        for _ in 0..20 {
+            let leader = stage.leader(root());
+            for node in [A, B, C] {
+                leave_free(&mut stage, node, RESERVE / 8 * if leader == Some(node) { 7 } else { 9 });
+            }
+            stage.floor(user, &app)?;
+            stage.run_for(ms(1_000))?;
+        }
+        stage.tell("room that lasts does draw the lead");
+        stage.run_for(ms(45_000))?;
+        stage.bid(D, "at a leader with room")?;
+        stage.end()
+    });
+}
+
+#[test]
+fn a_hung_leader_that_can_neither_commit_nor_hand_over_causes_few_elections() {
+    holds(|| {
+        let mut stage = Stage::with(five_members())?;
+        stage.tell("C needs a catch-up that A cannot serve, and is cut off from B, the only heir");
+        [C, E].into_iter().for_each(|node| stage.kill(node));
+        stage.bid(A, "which C lacks")?;
+        stage.kill(D);
+        stage.cut(&[B], &[C]);
+        stage.hold(A, Lane::Read);
+        stage.start(C);
+        stage.try_bid(A, "in vain")?;
+        stage.run_for(ms(80_000))?;
+        stage.end()
+    });
+}
+
+#[test]
+fn a_newcomer_that_was_full_when_it_was_asked_says_that_it_has_room_again() {
+    needs("core.warnings_are_taken_back", "nearly full", || {
+        let mut plan = Plan::calm(4, &[&[A]]);
+        (plan.tuning.reserve_bytes, plan.tuning.retain_every) = (RESERVE, ms(100));
+        let mut stage = Stage::with(plan)?;
+        stage.tell("A hears that D is nearly full, and D gets room before it has a seat");
+        leave_free(&mut stage, D, RESERVE / 8 * 7);
+        stage.restart(D);
+        stage.run_for(ms(200))?;
+        stage.say(A, D, "HowAreYou", 0u64);
+        stage.run_for(ms(20))?;
+        leave_free(&mut stage, D, 8 * RESERVE);
+        stage.run_for(ms(300))?;
+        stage.move_to(root(), &[A, D])?;
+        stage.bid(A, "on A and D")?;
+        stage.end()
+    });
+}
+
+#[test]
+fn a_drained_leader_whose_successor_cannot_be_elected_tries_less_and_less_often() {
+    needs("core.failed_placements_back_off", CHURN, || {
+        let mut plan = Plan::calm(5, &[&[A, B, C, D, E]]);
+        plan.tuning.repair.review_every = ms(1_000);
+        let mut stage = Stage::with(plan)?;
+        let (user, roster) = (stage.via(A), stage.roster.clone());
+        stage.save(user, roster.ns, &roster.owner, roster.creation())?;
+        stage.tell("the others cannot reach each other, and no node is free to take A's seat");
+        [B, C, D].into_iter().for_each(|node| stage.cut(&[node], &Vec::from_iter(node + 1..=E)));
+        stage.post_standing(user, A, Standing::Drained);
+        stage.run_for(ms(60_000))?;
+        stage.end()
+    });
+}
+
+#[test]
+fn one_large_write_on_a_slow_link_deposes_nobody() {
+    const STAYS: &str = "the leader stays";
+    for rule in ["core.long_messages_show_life", "core.leaders_wait_for_long_messages"] {
+        needs(rule, STAYS, || {
+            let mut stage = Stage::with(Plan::calm(5, &[&[A, B, C, D, E]]))?;
+            let (user, app, term) = (stage.via(A), stage.app.clone(), stage.term(A));
+            stage.hosts[A].link_rate = Some(100_000);
+            stage.send(
+                user,
+                keelway_protocol::Draft::new(app.ns, &app.owner, Action::data(vec![7; 200_000])),
+                ms(30_000),
+            );
+            stage.run_for(ms(12_000))?;
+            expect(stage.term(B) == term && stage.leader(root()) == Some(A), STAYS)?;
+            stage.end()
+        });
+    }
+}
+
+#[test]
+fn members_that_are_far_apart_elect_though_dials_to_the_dead_keep_failing() {
+    needs("raft.failed_dials_end_no_campaign", STUCK, || {
+        let mut stage = Stage::new()?;
+        [(B, C), (C, B)].into_iter().for_each(|(from, to)| stage.slow_down(from, to, ms(150)));
+        stage.kill(A);
+        stage.bid(B, "on B and C")?;
+        stage.end()
+    });
+}
+
+#[test]
+fn a_full_link_is_not_taken_for_distance() {
+    const RESTS: &str = "the lead comes to rest";
+    needs("core.leaders_recall_their_distances", CHURN, || {
+        let mut plan = crate::audience::busy(Plan::calm(6, &[&[A, B, C, D, E]]));
+        (plan.tuning.repair.balance, plan.tuning.repair.review_every) = (true, ms(1_000));
+        (plan.tuning.batch_bytes, plan.tuning.batches_in_flight) = (1, 4);
+        let mut stage = Stage::with(plan)?;
+        (A..=E).for_each(|node| stage.hosts[node].link_rate = Some(2_000_000));
+        let user = stage.via(F);
+        let fill_the_link = |stage: &mut Stage, seconds: u64| {
+            for _ in 0..seconds * 1_000 / 20 {
+                crate::audience::send_bid(stage, user, vec![7; 12_000]);
+                stage.run_for(ms(20))?;
+            }
+            Ok(stage.term(B))
+        };
+        fill_the_link(&mut stage, 7)?;
+        stage.tell("the lead changes hands under that load");
+        let to = Some(stage.key_of(B));
+        stage.command_leader(root(), Command::Transfer { committee: root(), to });
+        let term = stage.term(B) + 1;
+        expect(fill_the_link(&mut stage, 12)? == term, RESTS)?;
+        stage.end()
+    });
+}
