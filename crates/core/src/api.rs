@@ -78,6 +78,8 @@ pub enum Command {
         committee: Prefix,
         to: Option<PublicKey>,
     },
+    /// One of the nodes that this one's settings name has answered the driver.
+    JoinAnswered,
     /// The roster's next entries, which the driver has read and verified as a client, and the handovers that
     /// it met. This is how a node finds peers when it knows none that are alive.
     Join {

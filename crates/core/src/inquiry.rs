@@ -42,7 +42,7 @@ impl Inquiry {
         let now = host.now.elapsed;
         let (told, lost) = Default::default();
         Self {
-            ends_at: now + host.tuning.inquiry,
+            ends_at: now + host.tuning.inquiry.max(host.tuning.inquiry_unanswered),
             ask_at: now,
             tell_at: now,
             round_at: now,
@@ -50,6 +50,11 @@ impl Inquiry {
             lost,
             recall_at: None,
         }
+    }
+
+    /// Another node runs, and will soon have said what it knows.
+    pub fn answered(&mut self, host: &Host) {
+        self.ends_at = self.ends_at.min(host.now.elapsed + host.tuning.inquiry);
     }
 
     pub fn deadline(&self) -> Duration {

@@ -1,4 +1,4 @@
-//! Limits and waits. None but `inquiry` bears on safety, and the simulator shrinks them to prove it.
+//! Limits and waits. None but the inquiry's bears on safety, and the simulator shrinks them to prove it.
 
 use crate::Rate;
 use keelway_raft::Timing;
@@ -20,6 +20,8 @@ pub struct Tuning {
     pub head_start: Duration,
     /// How long a node that has just started listens for later charters, before it helps gated members to a quorum.
     pub inquiry: Duration,
+    /// How long it goes on listening if none of the nodes that its settings name has answered. Zero if they name none.
+    pub inquiry_unanswered: Duration,
     /// Signature jobs that may run at once, for requests and again for each committee's batches.
     pub workers: usize,
     /// A batch with more signatures than this is shared among workers.
@@ -151,6 +153,7 @@ impl Default for Tuning {
             raft: Timing::default(),
             head_start: Duration::from_secs(10),
             inquiry: Duration::from_secs(3),
+            inquiry_unanswered: Duration::ZERO,
             workers: 4,
             signatures_per_job: 16,
             requests_per_job: 128,

@@ -65,7 +65,7 @@ impl Node {
     /// Starts on an operator's command. Poll afterward.
     pub fn command(&mut self, now: Now, command: Command) -> Result<(), CommandError> {
         self.host.now = now;
-        let Self { host, committees, .. } = self;
+        let Self { host, committees, inquiry, .. } = self;
         let committee = match &command {
             Command::Drain => {
                 host.draining = true;
@@ -91,6 +91,10 @@ impl Node {
                     replica.raft.confirm_copy(now.elapsed);
                     true
                 });
+                return Ok(());
+            }
+            Command::JoinAnswered => {
+                inquiry.answered(host);
                 return Ok(());
             }
             Command::Join { entries, handovers } => {
@@ -130,6 +134,7 @@ impl Node {
             | Command::Vouch
             | Command::PingColleagues
             | Command::ConfirmRestore
+            | Command::JoinAnswered
             | Command::Join { .. }
             | Command::Block { .. } => Ok(()),
         };

@@ -9,7 +9,7 @@ fn a_node_with_no_seat_finds_the_others_new_addresses_though_it_starts_first() {
         Vec::from_iter(shell.nodes().iter().map(|node| text(&node["url"]).replace("127.0.0.1", "127.0.0.2")));
     let operator = text(&shell.nodes()[3]["operator"]);
     shell.ok(&format!(
-        "keelway ns create room --public; keelway node drain node4 --wait --key {operator}; keelway dev stop"
+        "cp home/dev/keys/{operator}.key home/keys; keelway ns create room --public; keelway node drain node4 --wait --key {operator}; keelway dev stop"
     ));
     shell.ok(r"sed -i 's/127\.0\.0\.1:/127.0.0.2:/' home/dev/node?/node.toml home/profiles/dev.toml");
     let join = urls[..3].join(",");
@@ -21,7 +21,7 @@ fn a_node_with_no_seat_finds_the_others_new_addresses_though_it_starts_first() {
     shell.ok("sleep 4");
     let _members = [1, 2, 3].map(run);
     let ns = text(&shell.json(0, "keelway ns show room --timeout 30s")["ns"]);
-    shell.ok(&format!("curl -sf --retry 10 --retry-delay 1 {}/v1/ns/{ns}/entries", urls[3]));
+    shell.ok(&format!("curl -sf --retry 3 --retry-delay 1 {}/v1/ns/{ns}", urls[3]));
 }
 
 #[test]

@@ -130,6 +130,29 @@ fn present_members_tell_former_ones_that_have_never_heard_of_them() {
 }
 
 #[test]
+fn members_wait_longer_while_none_of_their_join_nodes_answers() {
+    holds(|| {
+        let mut plan = plan();
+        plan.tuning.inquiry_unanswered = ms(60_000);
+        let mut stage = Stage::with(plan)?;
+        let backups = move_away(&mut stage)?;
+        stage.isolate(&[A, B, C]);
+        bring_back(&mut stage, &[A, B, C], &backups, World::restore_image);
+        stage.try_bid(A, "on the old members")?;
+        stage.isolate_instead(&[]);
+        stage.tell("after a power cut, an answer ends the longer wait");
+        [D, E, F].into_iter().for_each(|node| stage.cut_power(node));
+        [D, E, F].into_iter().for_each(|node| stage.start(node));
+        [D, E, F].into_iter().for_each(|node| _ = stage.command(node, Command::JoinAnswered));
+        expect(
+            matches!(stage.try_bid(D, "after the cut")?, Outcome::Saved(_)),
+            "it is saved within seconds",
+        )?;
+        stage.end()
+    });
+}
+
+#[test]
 fn a_whole_network_that_is_restored_goes_on_at_its_operators_word() {
     holds(|| {
         let mut stage = Stage::new()?;
