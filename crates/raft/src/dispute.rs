@@ -1,9 +1,9 @@
 //! An entry that fails the host's check for what may be nobody's fault.
 //!
 //! Catch-up can give the host committed history that its tail was never part of, and the tail then fails against it.
-//! Such a tail will be replaced, so it waits. But if it does hold all that is committed, the entry is truly bad, and
-//! no other log may be long enough to replace it. Two things show that: a leader that has the same entry, and
-//! a quorum of pre-votes.
+//! Such a tail will be replaced, so it waits. But if the tail is part of that history, the entry is truly bad, and
+//! no other log may be long enough to replace it. Two things show that: the commit of the entries that catch-up
+//! has overtaken, and a quorum of pre-votes. A leader that has the same tail shows nothing, since it may be deposed.
 
 use keelway_marks::{mark, rule};
 
@@ -19,8 +19,8 @@ pub(crate) enum Dispute {
 }
 
 impl<M: Member> Raft<M> {
-    /// The entry at `index` failed its check, perhaps against another history than its own. Returns false if this
-    /// log is known to hold all that is committed, so that the host must [`reject`](Self::reject) it.
+    /// An entry failed its check, and catch-up has overtaken the one at `index`, which is no later. Returns false if
+    /// both are known to share one history, so that the host must [`reject`](Self::reject) the failed entry.
     pub fn dispute(&mut self, index: Index) -> bool {
         if self.dispute != Dispute::Won {
             self.dispute = Dispute::Open(index);
@@ -30,7 +30,8 @@ impl<M: Member> Raft<M> {
 
     /// Whether it is of no use to check the tail again yet.
     pub fn is_disputed(&self) -> bool {
-        matches!(self.dispute, Dispute::Open(index) if self.matched < index)
+        let known = if rule("raft.only_commits_end_disputes") { self.commit } else { self.matched };
+        matches!(self.dispute, Dispute::Open(index) if known < index)
     }
 
     /// Whether it asks for pre-votes, though it could not stand.

@@ -2,7 +2,7 @@
 
 use super::{Replica, SHUN_FOR};
 use crate::Event;
-use crate::batch::{Batch, Op};
+use crate::batch::{Batch, Op, Section};
 use crate::candidate::{Candidate, Check, Effects, Part};
 use crate::clocks::LogClock;
 use crate::host::Host;
@@ -124,9 +124,8 @@ impl Replica {
                     break;
                 }
                 Check::Invalid(_)
-                    if self.is_overtaken(host)
-                        && rule("core.overtaken_tails_wait")
-                        && self.raft.dispute(index) =>
+                    if rule("core.overtaken_tails_wait")
+                        && self.last_overtaken(host).is_some_and(|last| self.raft.dispute(last)) =>
                 {
                     self.rewind(host);
                 }
@@ -156,14 +155,15 @@ impl Replica {
         news
     }
 
-    /// Whether the next batch is of an earlier term, and catch-up has given out numbers that the tail gives too.
-    /// It may then be judged against another history than its own, so its failure says nothing of any node.
-    fn is_overtaken(&self, host: &mut Host) -> bool {
-        let mut sections =
-            self.slots.range(..=self.checked).flat_map(|slot| &slot.candidate.batch.header.sections);
-        self.slots[self.checked].term < self.raft.term()
-            && sections
-                .any(|section| host.spaces.tip(section.ns).is_some_and(|tip| tip.applied >= section.first))
+    /// The last batch, up to the next one to check, whose numbers catch-up has given out too. Unless that batch is
+    /// committed, the next may be judged against another history than its own, and its failure says nothing of any node.
+    fn last_overtaken(&self, host: &mut Host) -> Option<Index> {
+        let mut is_overtaken =
+            |section: &Section| host.spaces.tip(section.ns).is_some_and(|tip| tip.applied >= section.first);
+        let mut slots = self.slots.range(..=self.checked);
+        let at =
+            slots.rposition(|slot| slot.candidate.batch.header.sections.iter().any(&mut is_overtaken))?;
+        Some(self.applied + at as Index + 1)
     }
 
     fn check_next(&mut self, index: Index, host: &mut Host) -> Check {

@@ -273,21 +273,24 @@ fn rejecting_an_entry_lowers_a_commit_index_that_covered_it() {
 }
 
 #[test]
-fn an_entry_that_the_leader_has_too_cannot_be_disputed() {
-    let mut world = World::led_by_a(&[A, B, C]);
-    world.node(C).slow_checks = true;
-    let index = world.write(A, "x").unwrap();
-    world.run(ms(10));
+fn an_entry_can_be_disputed_until_it_is_committed() {
+    let world = World::led_by_a(&[A, B, C]);
     let mut raft = world.raft(C).clone();
-    assert!(!raft.dispute(index));
+    let (term, prev_index) = (raft.term(), raft.last_index());
+    let entries = vec![keelway_raft::Entry { term, config: None, data: "x".into() }];
+    let append = |commit| Message::Append {
+        term,
+        prev_index,
+        prev_term: term,
+        entries: entries.clone(),
+        commit,
+        held_by_all: 0,
+    };
+    raft.step(world.now, A, append(prev_index));
+    assert!(raft.dispute(prev_index + 1), "the leader has it too, but may be deposed");
 
-    raft.step(world.now, B, Message::Stale { term: raft.term() + 1 });
-    assert!(raft.dispute(index), "nobody leads the new term yet");
-    let (term, prev_term) = (raft.term(), raft.term() - 1);
-    let append =
-        Message::Append { term, prev_index: index, prev_term, entries: vec![], commit: 0, held_by_all: 0 };
-    raft.step(world.now, B, append);
-    assert!(!raft.is_disputed());
+    raft.step(world.now, A, append(prev_index + 1));
+    assert!(!raft.is_disputed() && !raft.dispute(prev_index + 1));
 }
 
 #[test]

@@ -1,6 +1,9 @@
-//! A member that catches up must not wait for a witness that will never come.
+//! The second member that a catch-up is held against.
 
 use crate::stage::*;
+use keelway_core::Lane;
+use keelway_protocol::Outcome;
+use keelway_sim::{Failure, Party, Plan, ms};
 
 #[test]
 fn a_new_voter_does_not_wait_for_witnesses_that_have_left() {
@@ -17,6 +20,40 @@ fn a_new_voter_does_not_wait_for_witnesses_that_have_left() {
             stage.start(node);
         }
         stage.bid(A, "on the new members")?;
+        stage.end()
+    });
+}
+
+#[test]
+fn a_member_that_catches_up_past_a_deposed_leader_finds_no_fault_with_its_batches() {
+    needs("raft.only_commits_end_disputes", "rejects an honest batch", || {
+        let mut plan = Plan::calm(7, &[&[A, B, C, D, E]]);
+        plan.tuning.log_window_bytes = 0;
+        plan.tuning.raft.step_down = ms(10_000);
+        let mut stage = Stage::with(plan)?;
+        stage.tell("E misses a bid, and is slow to begin its catch-up");
+        stage.cut_one_way(Party::Node(A), Party::Node(E));
+        stage.bid(A, "which E lacks")?;
+        stage.run_for(ms(20))?;
+        stage.hold(E, Lane::Read);
+        stage.lose_waiting();
+        stage.mend();
+        stage.demand("a catch-up", |world| world.replica(E, root()).is_some_and(|e| e.catching_up))?;
+
+        stage.tell("A numbers two bids, and its successor gives the second the first's number");
+        stage.isolate(&[A, E]);
+        let offered = ["first", "second"].map(|text| stage.signed_bid(text, 30_000));
+        offered.iter().for_each(|bid| stage.plant(A, bid));
+        expect(stage.offer(B, &offered[1])? == Outcome::Saved(4), "the second is saved")?;
+        stage.run_for(ms(50))?;
+
+        stage.tell("E copies that entry from its witness, and hears of no later term");
+        let leader = stage.leader(root()).ok_or(Failure::Unexpected("there is a leader"))?;
+        stage.isolate_instead(&[]);
+        stage.cut(&[A], &[B, C, D, F, G]);
+        stage.cut(&[E], &[leader]);
+        stage.release(E);
+        stage.run_for(ms(1_000))?;
         stage.end()
     });
 }
