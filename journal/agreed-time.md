@@ -24,6 +24,9 @@ A jump on a majority passed at once. A member that was 25 s ahead was also given
 - The leader carries each reading forward by its own monotonic clock. Delay only makes a reading early, and an early time ends nothing too soon.
 - The stamp is the majority's time, or else the last stamp carried forward. That loses one part in 1,024, so a monotonic clock that runs fast cannot ratchet log time ahead.
 - A node believes a forward step of over a second only once that very step has lasted 10 minutes. This is what keeps a majority's brief jump out. A step back is believed at once.
+- The host's uptime, which nobody can set, carries that across a restart of the process: a note in memory holds the time of the boot. It also counts a sleep, which is therefore no jump.
+- Nodes remember whose clocks have agreed with their own, and say so. If a member comes back with a clock that has left a steady one behind, the leader goes by the steady one for 10 minutes.
+- The leader also works out the latest that it can be, counting each absent member as the latest that it hears. If a closing time or an expiry lies between that and the stamp, it answers `busy`.
 - The followers' check stays, against a faulty build. A sound leader with a wrong clock no longer trips it, so it keeps the lead, and balancing has nothing to fight.
 
 ## Wrong guesses
@@ -43,6 +46,7 @@ Seeds 2,010,000 to 2,011,000, judged by true time. All pass with every rule in p
 
 ## What is left
 
-- A majority that *starts* with clocks ahead, or stays ahead for 10 minutes, takes log time with it. A node cannot tell that from a long outage. `status` then names the committee, and retention still goes by the clocks.
-- A true step forward, as after a laptop's sleep, takes effect 10 minutes late if a majority takes it together. A restart makes it count at once.
-- With one member down, another's clock slow, and a leader that has just restarted, stamps are early until the third returns.
+- Time goes ahead with a majority that stays ahead for 10 minutes, or whose hosts all *boot* with clocks ahead while no member that stayed up is heard. That cannot be told from a long outage.
+  `status` and `doctor` then fail and name the committee, and retention still goes by the clocks.
+- A true step forward that the hosts' uptimes do not show, as after a majority's virtual machines were paused together, takes effect 10 minutes late. It cannot be told from a brief wrong jump. After a restart, what it would end gets `busy` meanwhile.
+- With one member down, another's clock slow, and a leader that has just restarted, stamps are early until the third returns. Deadlines go by the stamps.

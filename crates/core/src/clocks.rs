@@ -2,15 +2,21 @@
 //!
 //! Log time never goes back, and it closes, expires and drops things for good. So a time enters a log
 //! only if a majority of the committee's clocks have reached it, and a node does not believe a jump of
-//! its own clock until the jump has lasted. `journal/agreed-time.md` has the reasons.
+//! its own clock until the jump has lasted. While the clocks that are heard leave open whether a time has come,
+//! nothing that ends at that time is allowed or refused. `journal/agreed-time.md` has the reasons.
+
+mod own;
 
 use crate::Now;
 use crate::host::Outbox;
 use crate::message::Message;
+use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
 use keelway_format::{Member, PublicKey, Time};
-use keelway_marks::{mark, rule};
+use keelway_marks::rule;
 use keelway_raft::Config;
+use keelway_store::{ClockNote, Disk, StoreError, Uptime};
+use own::OwnClock;
 use std::time::Duration;
 
 /// Clocks that differ by no more than this agree, and a step that is no longer is believed at once.
@@ -49,42 +55,82 @@ impl Reading {
     }
 }
 
+/// What a node tells a peer of the time.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Word {
+    time: Time,
+    /// How much later it may be.
+    doubt_ms: u64,
+    /// Whether the peer's clock has agreed with the sender's, which has been steady since.
+    you_agreed: bool,
+}
+
 #[derive(Default)]
 struct Peer {
-    heard: Option<Reading>,
-    told: Option<Reading>,
+    /// With the moment at which it came.
+    heard: Option<(Word, Duration)>,
+    /// With whether that was in doubt.
+    told: Option<(Reading, bool)>,
+    /// Whether its clock has agreed with the one that this node believes now.
+    has_agreed: bool,
+    /// Since when the two have differed.
+    parted_at: Option<Duration>,
+}
+
+/// Of two clocks that agreed and now differ, the one that has been steady throughout, if just one says so.
+#[derive(Clone, Copy, PartialEq)]
+enum Steady {
+    Mine,
+    Theirs,
+    Both,
 }
 
 /// This node's clock and those of its peers.
 pub(crate) struct Clocks {
     me: PublicKey,
-    /// The wall clock as it was before any jump that is not believed yet.
-    steady: Reading,
-    /// The wall clock just after that jump.
-    jumped: Option<Reading>,
+    own: OwnClock,
     peers: HashMap<PublicKey, Peer>,
 }
 
 impl Clocks {
-    pub fn new(me: PublicKey, now: Now) -> Self {
-        Self { me, steady: Reading::of(now), jumped: None, peers: HashMap::default() }
+    /// `uptime` was read at `now`. Blocks, to read and renew the note.
+    pub fn open(me: PublicKey, now: Now, uptime: Option<Uptime>, disk: &Disk) -> Result<Self, StoreError> {
+        let mut own = OwnClock::new(now, uptime, ClockNote::find(disk)?);
+        if let Some(note) = own.note() {
+            note.leave(disk)?;
+            own.noted(note, uptime, now);
+        }
+        Ok(Self { me, own, peers: HashMap::default() })
     }
 
     /// Compares the wall clock with the monotonic one.
     pub fn watch(&mut self, now: Now) {
-        self.jumped.take_if(|jumped| !jumped.agrees_with(now));
-        let has_lasted = self.jumped.is_some_and(|jumped| jumped.at + JUMP_BELIEVED_AFTER <= now.elapsed);
-        if self.steady.agrees_with(now) || has_lasted || !rule("core.jumps_must_last") {
-            (self.steady, self.jumped) = (Reading::of(now), None);
-        } else if self.jumped.is_none() {
-            mark("core.clock_jumped");
-            self.jumped = Some(Reading::of(now));
+        if self.own.watch(now) {
+            self.peers.values_mut().for_each(|peer| (peer.has_agreed, peer.parted_at) = (false, None));
         }
     }
 
-    /// The time by this node. After a jump it is the earlier of the two candidates, which ends nothing too soon.
+    /// The note to leave, if one is due. [`Clocks::noted`] must follow.
+    pub fn note(&self) -> Option<ClockNote> {
+        self.own.note()
+    }
+
+    pub fn noted(&mut self, note: ClockNote, uptime: Option<Uptime>, now: Now) {
+        let slept_ms = self.own.noted(note, uptime, now);
+        for (word, at) in self.peers.values_mut().filter_map(|peer| peer.heard.as_mut()) {
+            // What was told after the sleep counts it already.
+            if self.own.agrees_with(
+                Reading { time: word.time.plus_ms(slept_ms), at: *at }.time(now.elapsed),
+                now.elapsed,
+            ) {
+                word.time = word.time.plus_ms(slept_ms);
+            }
+        }
+    }
+
+    /// The time by this node.
     pub fn own(&self, now: Now) -> Time {
-        if self.steady.agrees_with(now) { now.wall } else { now.wall.min(self.steady.time(now.elapsed)) }
+        self.own.time(now)
     }
 
     /// How far the wall clock is ahead of the time by this node, after a jump that is not believed yet.
@@ -93,17 +139,24 @@ impl Clocks {
     }
 
     /// Tells `peer` the time, unless it was told less than `every` ago and that still holds.
-    pub fn tell(&mut self, peer: PublicKey, every: Duration, now: Now, out: &mut Outbox) {
+    pub fn tell(&mut self, to: PublicKey, every: Duration, now: Now, out: &mut Outbox) {
         let own = Now { wall: self.own(now), ..now };
-        let told = &mut self.peers.entry(peer).or_default().told;
-        if !told.is_some_and(|told| now.elapsed < told.at + every && told.agrees_with(own)) {
-            *told = Some(Reading::of(own));
-            out.send(peer, Message::Clock(own.wall));
+        let (peer, doubt_ms) = (self.peers.entry(to).or_default(), self.own.latest(now).0 - own.wall.0);
+        let holds = |(told, was_in_doubt): (Reading, bool)| {
+            now.elapsed < told.at + every && told.agrees_with(own) && was_in_doubt == (doubt_ms > 0)
+        };
+        if !peer.told.is_some_and(holds) {
+            peer.told = Some((Reading::of(own), doubt_ms > 0));
+            let you_agreed = peer.has_agreed && self.own.is_steady() && own.wall == now.wall;
+            out.send(to, Message::Clock(Word { time: own.wall, doubt_ms, you_agreed }));
         }
     }
 
-    pub fn hear(&mut self, peer: PublicKey, time: Time, now: Duration) {
-        self.peers.entry(peer).or_default().heard = Some(Reading { time, at: now });
+    pub fn hear(&mut self, from: PublicKey, word: Word, now: Duration) {
+        let (peer, agrees) = (self.peers.entry(from).or_default(), self.own.agrees_with(word.time, now));
+        peer.heard = Some((word, now));
+        peer.has_agreed |= agrees;
+        peer.parted_at = (!agrees).then(|| peer.parted_at.unwrap_or(now));
     }
 
     /// What `peer` was last told may have been lost.
@@ -111,22 +164,81 @@ impl Clocks {
         self.peers.entry(peer).and_modify(|peer| peer.told = None);
     }
 
-    /// A time that `node`'s clock has reached. It is early by as long as the node's word took to come.
-    pub fn of(&self, node: PublicKey, now: Now) -> Option<Time> {
+    /// What `node` would tell now. It is early by as long as the node's word took to come.
+    fn word(&self, node: PublicKey, now: Now) -> Option<Word> {
         if node == self.me {
-            return Some(self.own(now));
+            let time = self.own(now);
+            return Some(Word { time, doubt_ms: self.own.latest(now).0 - time.0, you_agreed: false });
         }
-        let heard = self.peers.get(&node)?.heard.filter(|heard| now.elapsed < heard.at + READING_LIFE)?;
-        Some(heard.time(now.elapsed))
+        let (word, at) = self.peers.get(&node)?.heard.filter(|(_, at)| now.elapsed < *at + READING_LIFE)?;
+        Some(Word { time: Reading { time: word.time, at }.time(now.elapsed), ..word })
+    }
+
+    /// A time that `node`'s clock has reached.
+    pub fn of(&self, node: PublicKey, now: Now) -> Option<Time> {
+        self.word(node, now).map(|word| word.time)
+    }
+
+    /// The voters whose clocks have parted from this node's: each one's time, whose clock is the steady one, and since when.
+    fn parted(&self, config: &Config<Member>, now: Now) -> impl Iterator<Item = (Time, Steady, Duration)> {
+        config.all_voters().filter_map(move |voter| {
+            let peer = self.peers.get(&voter.node)?;
+            let (since, word) = (peer.parted_at?, self.word(voter.node, now)?);
+            let steady = match (peer.has_agreed && self.own.is_steady(), word.you_agreed) {
+                (true, false) => Steady::Mine,
+                (false, true) => Steady::Theirs,
+                (true, true) => Steady::Both,
+                (false, false) => return None,
+            };
+            Some((word.time, steady, since))
+        })
     }
 
     /// The latest time that the clocks of a majority of the voters have reached, if so many are known.
+    ///
+    /// A clock that has left a steady one behind has jumped, though its own node may not know it. For as long as
+    /// a jump must last, the steady one counts.
     pub fn agreed(&self, config: &Config<Member>, now: Now) -> Option<Time> {
+        let own = self.own(now);
         if !rule("core.time_needs_a_majority") {
-            return Some(self.own(now));
+            return Some(own);
         }
         let reached = config.quorum_index(|voter| (self.of(voter.node, now).map_or(0, |time| time.0), true));
-        (reached > 0).then_some(Time(reached))
+        let steady = self.parted(config, now).filter_map(|(theirs, steady, since)| {
+            let is_fresh =
+                now.elapsed < since + JUMP_BELIEVED_AFTER && rule("core.steady_members_are_believed");
+            match steady {
+                Steady::Mine if is_fresh && own < theirs => Some(own),
+                Steady::Theirs if is_fresh && theirs < own => Some(theirs),
+                _ => None,
+            }
+        });
+        (reached > 0).then(|| steady.fold(Time(reached), Time::min))
+    }
+
+    /// The latest that it can be if a majority's clocks are right, whatever those that are not heard say.
+    pub fn latest(&self, config: &Config<Member>, now: Now) -> Time {
+        let latest_by = |node| self.word(node, now).map(|word| word.time.plus_ms(word.doubt_ms));
+        let own = self.own.latest(now);
+        let is_backed = config.all_voters().any(|voter| {
+            let time = self.of(voter.node, now).filter(|_| voter.node != self.me);
+            time.is_some_and(|time| time.0.abs_diff(own.0) <= TOLERANCE_MS)
+        });
+        let (mut mine, mut is_unopposed) = (own, self.own.is_steady());
+        for (theirs, steady, _) in self.parted(config, now) {
+            is_unopposed &= steady == Steady::Mine;
+            if steady == Steady::Theirs && !is_backed {
+                mine = mine.min(theirs);
+            }
+        }
+        // A clock counts as what it would say if it had run on since it agreed with a steady one.
+        let bound = |node| match self.peers.get(&node) {
+            _ if node == self.me => Some(mine),
+            Some(peer) if peer.has_agreed && is_unopposed => Some(own),
+            _ => latest_by(node),
+        };
+        let highest = config.all_voters().filter_map(|voter| bound(voter.node)).max().unwrap_or(own);
+        Time(config.quorum_index(|voter| (bound(voter.node).unwrap_or(highest).0, true)))
     }
 }
 
@@ -139,19 +251,25 @@ pub(crate) fn ahead_ms(time: Time, of: Time) -> i64 {
 pub(crate) struct LogClock {
     /// The time of the last checked batch.
     pub tip: Time,
-    /// The latest time that the committee is known to have reached.
+    /// The latest time that the committee is known to have reached, by its checked batches and by its committed ones.
     reached: Reading,
+    settled: Reading,
+}
+
+fn run_on(from: Reading, now: Duration) -> Time {
+    let age_ms = if rule("core.log_time_runs_on") { from.age_ms(now) } else { 0 };
+    from.time.plus_ms(age_ms - age_ms / RUN_ON_LOSS)
 }
 
 impl LogClock {
     pub fn new(tip: Time, now: Duration) -> Self {
-        Self { tip, reached: Reading { time: tip, at: now } }
+        let reached = Reading { time: tip, at: now };
+        Self { tip, reached, settled: reached }
     }
 
     /// The time that a batch made now would carry.
     pub fn read(&self, now: Duration) -> Time {
-        let age_ms = if rule("core.log_time_runs_on") { self.reached.age_ms(now) } else { 0 };
-        self.reached.time.plus_ms(age_ms - age_ms / RUN_ON_LOSS)
+        run_on(self.reached, now)
     }
 
     /// A batch with this time is now the last checked one.
@@ -161,29 +279,20 @@ impl LogClock {
         }
         self.tip = time;
     }
-}
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    const DAY_MS: u64 = 86_400_000;
-
-    fn at(seconds: u64, off_ms: u64) -> Now {
-        Now { elapsed: Duration::from_secs(seconds), wall: Time(DAY_MS + 1000 * seconds + off_ms) }
+    /// A batch with this time is committed.
+    pub fn settle(&mut self, time: Time, now: Duration) {
+        if time > run_on(self.settled, now) {
+            self.settled = Reading { time, at: now };
+        }
     }
 
-    #[test]
-    fn a_jump_is_believed_only_once_that_very_jump_has_lasted() {
-        let mut clocks = Clocks::new(PublicKey::default(), at(0, 0));
-        let mut believed_off_ms = |seconds, off_ms| {
-            clocks.watch(at(seconds, off_ms));
-            clocks.own(at(seconds, off_ms)).0 - at(seconds, 0).wall.0
-        };
-        assert_eq!(believed_off_ms(10, 5_000), 0);
-        assert_eq!(believed_off_ms(609, DAY_MS), 0);
-        assert_eq!(believed_off_ms(1208, DAY_MS), 0);
-        assert_eq!(believed_off_ms(1209, DAY_MS), DAY_MS);
-        assert_eq!(believed_off_ms(1210, 0), 0);
+    /// Forgets the batches after the last committed one, whose time is `tip`, but not the time that has passed since.
+    pub fn rewind(&mut self, tip: Time, now: Duration) {
+        if !rule("core.rewinds_keep_the_time") {
+            *self = Self::new(tip, now);
+        }
+        self.settle(tip, now);
+        (self.tip, self.reached) = (tip, self.settled);
     }
 }

@@ -142,7 +142,7 @@ pub(crate) enum Message {
     ChainPart(Prefix, Reach, Vec<Handover>),
 
     /// The time by the sender. It counts only in committees where the sender votes.
-    Clock(Time),
+    Clock(crate::clocks::Word),
 
     /// Asks for the listings of nodes that the sender's copy of the roster lacks. Answered by `Listed`.
     Describe(Vec<PublicKey>),

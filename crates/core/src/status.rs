@@ -81,7 +81,7 @@ impl ClockFault {
             |ms: i64| format!("{} s {}", ms.unsigned_abs() / 1000, if ms < 0 { "behind" } else { "ahead" });
         match *self {
             Self::Jumped { node, ahead_ms } => format!(
-                "the clock of {} has jumped {}. The node believes a jump after {} minutes or a restart: \
+                "the clock of {} has jumped {}. The node believes a jump after {} minutes or a reboot: \
                  if the clock is wrong, set it right before either",
                 name(&node),
                 span(ahead_ms),

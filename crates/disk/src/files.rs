@@ -5,7 +5,7 @@
 
 use crate::{Lock, Result, at, locked, sync_folder, unless_missing};
 use bytes::Bytes;
-use keelway_store::{Files, SEGMENT_BYTES, Segment};
+use keelway_store::{Files, SEGMENT_BYTES, Segment, Uptime};
 use rustix::fs::FallocateFlags;
 use rustix::io::retry_on_intr;
 use std::collections::BTreeMap;
@@ -206,5 +206,12 @@ impl Files for Folder {
         locked(&self.notes).remove(name);
         let path = self.notes_path.join(name);
         unless_missing(fs::remove_file(&path)).map(drop).map_err(at(&path))
+    }
+
+    fn uptime(&self) -> Option<Uptime> {
+        let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
+        let boot = u128::from_str_radix(&boot.trim().replace('-', ""), 16).ok()?.to_be_bytes();
+        let seconds: f64 = fs::read_to_string("/proc/uptime").ok()?.split(' ').next()?.parse().ok()?;
+        Some(Uptime { boot, ms: (seconds * 1000.0) as i64 })
     }
 }

@@ -143,7 +143,7 @@ async fn clock(survey: &Survey, http: &Http, node: PublicKey) -> Result<((), Str
     struct Network {
         time: u64,
     }
-    if let Some(fault) = survey.clock_faults().get(&Some(node)) {
+    if let Some(fault) = [Some(node), None].iter().find_map(|whose| survey.clock_faults().remove(whose)) {
         bail!("{fault}");
     }
     let mut skews = Vec::new();

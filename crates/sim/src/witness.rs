@@ -70,4 +70,8 @@ impl Files for Witness {
     fn remove_note(&self, name: &str) -> Result<()> {
         self.memory.remove_note(name)
     }
+
+    fn uptime(&self) -> Option<keelway_store::Uptime> {
+        self.memory.uptime()
+    }
 }

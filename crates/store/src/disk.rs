@@ -46,6 +46,19 @@ pub trait Files: Send + Sync {
     fn set_note(&self, name: &str, note: &[u8]) -> Result<()>;
 
     fn remove_note(&self, name: &str) -> Result<()>;
+
+    /// How long the host that keeps the notes has been up, if it can tell.
+    fn uptime(&self) -> Option<Uptime> {
+        None
+    }
+}
+
+/// A reading of the host's own clock, which nobody can set, and which outlasts a process and runs on in a sleep.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Uptime {
+    /// Drawn anew at each boot.
+    pub boot: [u8; 16],
+    pub ms: i64,
 }
 
 /// About how much work in the background writes with one flush: 256 KiB, or less with a test's small

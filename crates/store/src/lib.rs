@@ -40,14 +40,14 @@ mod varint;
 mod walk;
 
 pub use cleaner::{Cleaner, SegmentUsage, Usage, usage};
-pub use disk::{Changes, Disk, Files, Index, View, Visit};
+pub use disk::{Changes, Disk, Files, Index, Uptime, View, Visit};
 pub use error::StoreError;
 pub use extent::Extent;
 pub use ids::find_ids;
 pub use journal::{Flush, Journal, RECORD_BYTES, read_record};
 pub use migration::migrate;
 pub use namespace::{Stored, list, load, read_policy, size};
-pub use note::renounce_start;
+pub use note::{ClockNote, renounce_start};
 pub use page::{Slice, TILE_LEVEL, read, read_runs};
 pub use recovery::{Opened, disk_id, init, open, open_with};
 pub use remains::{Remains, RemainsCursor, read_remains};

@@ -6,7 +6,7 @@
 //!
 //! The index is the real [`Tree`], on segments of its own. They share the journal's faults, but not its capacity.
 
-use crate::{Changes, Disk, Files, Index, Result, Segment, StoreError, Tree, View};
+use crate::{Changes, Disk, Files, Index, Result, Segment, StoreError, Tree, Uptime, View};
 use bytes::Bytes;
 use rand::rngs::ChaCha8Rng;
 use rand::{RngExt, SeedableRng};
@@ -46,6 +46,7 @@ struct Host {
     segment_bytes: u32,
     capacity_bytes: u64,
     is_failing: bool,
+    uptime: Option<Uptime>,
     /// How many more changes succeed before the process dies.
     changes_left: Option<u32>,
     is_dead: bool,
@@ -165,6 +166,11 @@ impl Memory {
     /// While set, a write to a segment reaches the kernel but not the device, and fails.
     pub fn fail_flushes(&self, is_failing: bool) {
         self.host().is_failing = is_failing;
+    }
+
+    /// The host cannot tell its uptime until this is called, and that does not run on by itself.
+    pub fn set_uptime(&self, uptime: Uptime) {
+        self.host().uptime = Some(uptime);
     }
 
     /// Limits the bytes in the journal's segments together.
@@ -291,6 +297,10 @@ impl Files for Memory {
 
     fn remove_note(&self, name: &str) -> Result<()> {
         self.change(|host| drop(host.notes.remove(name)))
+    }
+
+    fn uptime(&self) -> Option<Uptime> {
+        self.host().uptime
     }
 }
 

@@ -51,3 +51,29 @@ impl Note for Synced {
 pub fn renounce_start(disk: &Disk) -> Result<()> {
     disk.files.remove_note(&Flushed::name(crate::disk_id(disk)?))
 }
+
+/// What a node believes the time to be, for its next start on the same boot. It has no bearing on the start ID.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ClockNote {
+    pub boot: [u8; 16],
+    /// The time of the boot, by the clock that the node believes,
+    pub booted_ms: i64,
+    /// and by the wall clock. If they differ, that has jumped,
+    pub wall_booted_ms: i64,
+    /// at this uptime.
+    pub jumped_at_ms: i64,
+}
+
+impl Note for ClockNote {
+    const KIND: &str = "clock";
+}
+
+impl ClockNote {
+    pub fn find(disk: &Disk) -> Result<Option<Self>> {
+        Self::read(disk, crate::disk_id(disk)?)
+    }
+
+    pub fn leave(&self, disk: &Disk) -> Result<()> {
+        self.write(disk, crate::disk_id(disk)?)
+    }
+}

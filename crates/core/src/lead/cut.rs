@@ -3,6 +3,7 @@
 use super::Lead;
 use super::flight::Answers;
 use super::queue::Queue;
+use super::time::Stamp;
 use crate::Tuning;
 use crate::admission::Apps;
 use crate::batch::{Batch, Header, Op, Section, Writes};
@@ -30,10 +31,13 @@ const MAX_OPS: usize = 256;
 const OPS_BYTES: usize = 1 << 20;
 /// How many of a namespace's writes have their IDs looked up together.
 const LOOKUP_AHEAD: usize = 4096;
+/// The answer to a request that may be too late, while the members' clocks leave that open.
+const TIME_IN_DOUBT: Decline = Decline::Busy { retry_ms: 250 };
 
 #[derive(Default)]
 struct Draft {
     index: Index,
+    stamp: Stamp,
     header: Header,
     writes: Writes,
     /// What its requests counted for in their queues.
@@ -82,12 +86,13 @@ impl Draft {
 
 impl Lead {
     /// Gives each ready namespace a turn, and proposes what comes of it, if anything does.
-    pub(super) fn cut(&mut self, time: Time, replica: &mut Replica, host: &mut Host) {
+    pub(super) fn cut(&mut self, stamp: Stamp, replica: &mut Replica, host: &mut Host) {
         let (now, committee) = (host.now.elapsed, replica.committee);
         let nearly_full = !has_room(replica, host);
-        let mut draft = Draft { index: replica.raft.last_index() + 1, nearly_full, ..Draft::default() };
-        draft.header.time = time;
-        let turns = self.queues.start_round(time, now).min(MAX_SECTIONS);
+        let mut draft =
+            Draft { index: replica.raft.last_index() + 1, stamp, nearly_full, ..Draft::default() };
+        draft.header.time = stamp.time;
+        let turns = self.queues.start_round(stamp.time, now).min(MAX_SECTIONS);
         let fair = self.queues.fair_share(host.tuning.batch_bytes, MAX_SECTIONS);
         let fair = fair.filter(|_| rule("core.unused_shares_are_passed_on")).unwrap_or(0);
         for turn in 0..turns {
@@ -224,6 +229,10 @@ impl Lead {
                     mark("core.data_turned_away");
                     draft.decline(&ask, Decline::NotYet(NotYet::DiskFull));
                 }
+                Decision::Accept if draft.stamp.may_be_past(&write.body.action, growing.tip.log.policy()) => {
+                    mark("core.write_at_a_doubtful_time");
+                    draft.decline(&ask, TIME_IN_DOUBT);
+                }
                 Decision::Accept => {
                     if let Err(why) = apps.admit(&growing.tip.log, write, time, now) {
                         draft.decline(&ask, Decline::NotYet(why));
@@ -259,7 +268,7 @@ impl Lead {
             let What::Query(question) = &ask.what else { unreachable!("writes have their own list") };
             let (query, reader) = (question.query, Box::new(question.token.map(|token| token.key)));
             let allowed = Answer::Query { section: draft.header.sections.len() as u32, query, reader };
-            let permit = permit(question, ask.asker.session.is_own(), tip, floor, time);
+            let permit = permit(question, ask.asker.session.is_own(), tip, floor, draft.stamp);
             if let (Ok(()), Query::Follow, Some(follower)) = (permit, query, ask.asker.via) {
                 self.followed.insert((ns, follower), draft.index);
             }
@@ -308,7 +317,14 @@ fn retention_at_tip(ns: NsId, host: &Host) -> Option<Retention> {
 }
 
 /// Whether a query may be answered. Privacy covers data, so a node needs no token for policy entries.
-fn permit(question: &Question, is_nodes_own: bool, tip: &Tip, floor: Seq, now: Time) -> Result<(), Decline> {
+fn permit(
+    question: &Question,
+    is_nodes_own: bool,
+    tip: &Tip,
+    floor: Seq,
+    stamp: Stamp,
+) -> Result<(), Decline> {
+    let now = stamp.time;
     let Some(policy) = tip.log.policy() else {
         return if question.query == Query::Follow {
             Err(Decline::NotYet(NotYet::NoNamespace))
@@ -328,6 +344,10 @@ fn permit(question: &Question, is_nodes_own: bool, tip: &Tip, floor: Seq, now: T
     }
     if !policy.may_read(question.token.as_ref().map(|token| &token.key)) {
         return Err(Decline::NotReader);
+    }
+    if question.token.is_some_and(|token| stamp.leaves_open(token.expires)) && !policy.may_read(None) {
+        mark("core.token_at_a_doubtful_time");
+        return Err(TIME_IN_DOUBT);
     }
     let floor = floor.max(policy.floor());
     match (question.query, policy.deleted_at()) {

@@ -2,11 +2,12 @@
 
 use super::Lead;
 use crate::Now;
-use crate::clocks::{Clocks, TOLERANCE_MS, ahead_ms};
+use crate::clocks::{Clocks, JUMP_BELIEVED_AFTER, TOLERANCE_MS, ahead_ms};
 use crate::host::Host;
 use crate::replica::Replica;
 use crate::status::ClockFault;
-use keelway_format::Time;
+use keelway_format::{Action, Change, Time};
+use keelway_log::Policy;
 use keelway_marks::{mark, rule};
 use std::time::Duration;
 
@@ -15,19 +16,55 @@ const CLOCKS_WAIT: Duration = Duration::from_millis(500);
 /// A clock that is further than this from its committee's is reported. Slow links add to the difference.
 const REPORTED_MS: u64 = 2 * TOLERANCE_MS;
 
+/// A stamp that is this far past the log's own time is a leap.
+const LEAP_MS: u64 = 60_000;
+
+/// When a batch is made.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Stamp {
+    /// What it carries: a time that has surely come.
+    pub time: Time,
+    /// The latest that it may be.
+    latest: Time,
+}
+
+impl Stamp {
+    /// Whether `end` is still to come by the stamp, but may have passed.
+    pub fn leaves_open(self, end: Time) -> bool {
+        self.time <= end && end < self.latest
+    }
+
+    /// Whether a write that is good at the stamp may in truth be too late.
+    pub fn may_be_past(self, action: &Action, policy: Option<&Policy>) -> bool {
+        let may_be_closed = policy.and_then(Policy::closing_time).is_some_and(|end| self.leaves_open(end));
+        match action {
+            Action::Data { invitation, .. } => {
+                may_be_closed || invitation.as_ref().is_some_and(|one| self.leaves_open(one.expires.time()))
+            }
+            Action::Change(change) => may_be_closed && matches!(**change, Change::CloseAt(_)),
+            Action::Create(_) => false,
+        }
+    }
+}
+
 impl Lead {
     /// The time for a batch made now, or None if the leader must first hear more of the members' clocks.
     ///
     /// A leader that has just started knows only the time of its last batch, which may be long past. The
     /// first clocks that it hears may include one that is far behind.
-    pub(super) fn time_to_stamp(&mut self, replica: &mut Replica, host: &Host) -> Option<Time> {
+    pub(super) fn time_to_stamp(&mut self, replica: &mut Replica, host: &Host) -> Option<Stamp> {
         let (now, config) = (host.now, replica.raft.config());
         let (agreed, run_on) = (host.clocks.agreed(config, now), replica.clock.read(now.elapsed));
         let time =
             agreed.filter(|agreed| *agreed > run_on || !rule("core.log_time_never_falls")).unwrap_or(run_on);
         if !self.has_stamped {
             let is_ahead = |node| host.clocks.of(node, now) > Some(time.plus_ms(TOLERANCE_MS));
-            let is_disputed = config.all_voters().any(|voter| is_ahead(voter.node));
+            // After a reboot, only a member that has stayed up can tell a wrong clock from a long outage.
+            let is_leap = time > run_on.plus_ms(LEAP_MS)
+                && replica.clock.tip > Time(0)
+                && now.elapsed < JUMP_BELIEVED_AFTER;
+            let is_missed = |node| is_leap && host.clocks.of(node, now).is_none();
+            let is_disputed = config.all_voters().any(|voter| is_ahead(voter.node) || is_missed(voter.node));
             let has_waited = self.care.leads_since + CLOCKS_WAIT <= now.elapsed;
             self.has_stamped =
                 agreed.is_some() && (!is_disputed || has_waited || !rule("core.disputed_time_waits"));
@@ -37,7 +74,9 @@ impl Lead {
                 replica.raft.resign(now.elapsed);
             }
         }
-        self.has_stamped.then_some(time)
+        let latest = host.clocks.latest(replica.raft.config(), now);
+        let is_in_doubt = latest > time.plus_ms(TOLERANCE_MS) && rule("core.doubtful_times_decide_nothing");
+        self.has_stamped.then_some(Stamp { time, latest: if is_in_doubt { latest } else { time } })
     }
 }
 

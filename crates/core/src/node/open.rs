@@ -25,6 +25,7 @@ use std::collections::BTreeSet;
 impl Node {
     /// Recovers from `disk`, blocking while it reads.
     pub fn open(config: Config, disk: &Disk, entropy: [u8; 32], now: Now) -> Result<Self, StoreError> {
+        let uptime = disk.files.uptime();
         let mut random = ChaCha8Rng::from_seed(entropy);
         let mut directory =
             Directory::new(config.founding).map_err(|error| StoreError::Damaged(error.to_string()))?;
@@ -43,7 +44,7 @@ impl Node {
         let apps = Apps::new(directory.network(), tickets, config.tuning.policy_items, recovered.apps);
         let mut host = Host {
             out: Outbox::new(config.key.public(), random.next_u64()),
-            clocks: crate::clocks::Clocks::new(config.key.public(), now),
+            clocks: crate::clocks::Clocks::open(config.key.public(), now, uptime, disk)?,
             key: config.key,
             start: StartId(opened.start),
             tuning: config.tuning,

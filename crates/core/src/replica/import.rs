@@ -315,6 +315,7 @@ impl Replica {
         let Offer { ledger, carved, .. } = self.import.take().expect("only an import restores").survey.offer;
         self.drop_slots_through(base.index);
         self.clock.set(ledger.time, host.now.elapsed);
+        self.clock.settle(ledger.time, host.now.elapsed);
         (self.ledger, self.carved) = (ledger.clone(), Carved::new(carved.clone(), base.index));
         host.storage.touch();
         Step::Restore(Box::new(Origin { base, ledger, carved }))

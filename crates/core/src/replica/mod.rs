@@ -329,7 +329,7 @@ impl Replica {
     fn has_future_batch(&self, entries: &[Entry<Member>], term: u64, settled: usize, host: &Host) -> bool {
         let held = self.slots.iter().rev().find_map(Slot::time).max(Some(self.clock.read(host.now.elapsed)));
         let held = held.filter(|_| rule("core.clock_judges_only_rises")).unwrap_or_default();
-        let mut latest = host.clocks.own(host.now).max(held);
+        let mut latest = host.now.wall.max(held);
         entries.iter().enumerate().any(|(at, entry)| {
             let (before, time) = (latest, Batch::time_of(&entry.data).unwrap_or_default());
             latest = latest.max(time);

@@ -4,7 +4,6 @@ use super::{Replica, SHUN_FOR};
 use crate::Event;
 use crate::batch::{Batch, Op, Section};
 use crate::candidate::{Candidate, Check, Effects, Part};
-use crate::clocks::LogClock;
 use crate::host::Host;
 use crate::storage::Placed;
 use keelway_format::{Hashed, ItemTree, Member, Statement, Time};
@@ -81,7 +80,7 @@ impl Replica {
         self.checked = 0;
         self.frontend.reset(host);
         self.carved.rewind();
-        self.clock = LogClock::new(self.ledger.time, host.now.elapsed);
+        self.clock.rewind(self.ledger.time, host.now.elapsed);
     }
 
     pub(super) fn drop_slots_through(&mut self, index: Index) {
@@ -225,6 +224,7 @@ impl Replica {
             let slot = self.slots.pop_front().expect("a checked slot");
             (self.applied, self.checked) = (self.applied + 1, self.checked - 1);
             self.ledger.time = slot.time().unwrap_or(self.ledger.time);
+            self.clock.settle(self.ledger.time, host.now.elapsed);
             let batch = slot.candidate.batch;
             for growth in slot.growths {
                 let report_by = host.now.elapsed + host.tuning.pulse_every;

@@ -15,7 +15,9 @@ use crate::repair;
 use crate::storage::Storage;
 use keelway_format::{Action, Change, Entry, NsId, Prefix, Retention, Seq, Time};
 use keelway_marks::{mark, rule};
-use keelway_store::{self as store, Cleaner, Disk, Expiry, Pos, Removal, Scrubber, StoreError};
+use keelway_store::{
+    self as store, Cleaner, ClockNote, Disk, Expiry, Pos, Removal, Scrubber, StoreError, Uptime,
+};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -38,6 +40,7 @@ pub(crate) enum Chore {
     Clean(Cleaner, Pos),
     Scrub(Scrubber),
     Measure,
+    Note(ClockNote),
 }
 
 pub(crate) enum Finished {
@@ -46,6 +49,7 @@ pub(crate) enum Finished {
     Cleaned { cleaner: Cleaner, more: bool, free_bytes: u64 },
     Scrubbed(Scrubber, bool),
     FreeBytes(u64),
+    Noted(ClockNote, Option<Uptime>),
 }
 
 impl Chore {
@@ -74,6 +78,7 @@ impl Chore {
                 scrubber.step(disk).map(|more| Finished::Scrubbed(scrubber, more))?
             }
             Self::Measure => Finished::FreeBytes(disk.files.free_bytes()?),
+            Self::Note(note) => note.leave(disk).map(|()| Finished::Noted(note, disk.files.uptime()))?,
         })
     }
 }
@@ -188,7 +193,8 @@ pub(crate) fn dispatch(committees: &mut Committees, host: &mut Host) {
         return;
     }
     host.upkeep.resume_at = None;
-    let Some(chore) = measure(host)
+    let Some(chore) = (host.clocks.note().map(Chore::Note))
+        .or_else(|| measure(host))
         .or_else(|| forget(committees, host))
         .or_else(|| clean(host).filter(|_| host.upkeep.has_retained))
         .or_else(|| retain(committees, host))
@@ -270,7 +276,7 @@ fn clean(host: &Host) -> Option<Chore> {
 
 pub(crate) fn finished(finished: Finished, committees: &mut Committees, host: &mut Host) {
     let is_nearly_full = host.is_nearly_full();
-    let Host { upkeep, storage, tuning, now, .. } = host;
+    let Host { upkeep, storage, tuning, now, clocks, .. } = host;
     (upkeep.busy, upkeep.forgetting, storage.lent) = (false, None, false);
     upkeep.resume_at = Some(now.elapsed + tuning.chore_gap);
     match finished {
@@ -322,6 +328,10 @@ pub(crate) fn finished(finished: Finished, committees: &mut Committees, host: &m
         Finished::Scrubbed(scrubber, more) => {
             upkeep.scrubber = scrubber;
             upkeep.scrub_at = now.elapsed + if more { 20 * tuning.chore_gap } else { SCRUB_ROUND_GAP };
+        }
+        Finished::Noted(note, uptime) => {
+            clocks.noted(note, uptime, *now);
+            upkeep.resume_at = None;
         }
         Finished::FreeBytes(bytes) => {
             (upkeep.free_bytes, upkeep.measured, upkeep.resume_at) =

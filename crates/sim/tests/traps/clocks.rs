@@ -5,6 +5,7 @@ use keelway_core::ClockFault;
 use keelway_format::{Action, Change, Invitation, Refusal, Retention, Role};
 use keelway_protocol::{Answer, Draft, Outcome, Question};
 use keelway_sim::{Failure, ms};
+use keelway_store::Uptime;
 
 const HOUR_MS: u64 = 3_600_000;
 const DAY_MS: i64 = 86_400_000;
@@ -120,7 +121,7 @@ fn a_leader_whose_clock_is_ahead_keeps_the_lead_and_names_itself() {
 
 #[test]
 fn one_slow_clock_holds_no_closing_back_from_a_leader_that_has_just_started() {
-    needs("core.disputed_time_waits", "the auction has closed", || {
+    let script = || {
         let mut stage = Stage::new()?;
         stage.change(Change::CloseAt(Some(stage.time().plus_ms(20_000))))?;
         let bid = stage.signed_bid("late", 100_000);
@@ -137,6 +138,11 @@ fn one_slow_clock_holds_no_closing_back_from_a_leader_that_has_just_started() {
         let bid = stage.submit(user, &bid, ms(10_000));
         expect(stage.await_outcome(bid)? == Outcome::Refused(Refusal::Closed), "the auction has closed")?;
         stage.end()
+    };
+    holds(script);
+    // Either rule is enough here.
+    needs("core.disputed_time_waits", "the auction has closed", || {
+        keelway_marks::without_rule("core.doubtful_times_decide_nothing", script)
     });
 }
 
@@ -158,6 +164,117 @@ fn log_time_that_a_majority_took_ahead_is_reported_and_drops_nothing_once_clocks
             "tokens work",
         )?;
         expect(faults(&stage).iter().any(|fault| fault.node().is_none()), "log time is reported")?;
+        stage.end()
+    });
+}
+
+/// An auction that closes in 100 s, and whose member B has always had a clock that is a day slow.
+fn closing_auction() -> Result<Stage, Failure> {
+    let mut stage = Stage::new()?;
+    [A, B, C].into_iter().for_each(|node| stage.kill(node));
+    stage.hosts[B].clock_ms = -DAY_MS;
+    [A, B, C].into_iter().for_each(|node| stage.start(node));
+    stage.make_leader(root(), A)?;
+    stage.change(Change::CloseAt(Some(stage.time().plus_ms(100_000))))?;
+    Ok(stage)
+}
+
+#[test]
+fn a_slow_clock_and_an_absent_member_let_no_bid_land_after_the_close() {
+    for leader in [A, B] {
+        needs("core.doubtful_times_decide_nothing", "the bid is not saved", || {
+            let mut stage = closing_auction()?;
+            stage.run_for(ms(1_000))?;
+            [A, B, C].into_iter().for_each(|node| stage.kill(node));
+            stage.run_for(ms(140_000))?;
+            [A, B].into_iter().for_each(|node| stage.start(node));
+            stage.make_leader(root(), leader)?;
+            let bid = stage.signed_bid("late", 100_000);
+            expect(!matches!(stage.offer(A, &bid)?, Outcome::Saved(_)), "the bid is not saved")?;
+            stage.change(Change::SetPublic(false))?;
+            stage.start(C);
+            expect(stage.offer(A, &bid)? == Outcome::Refused(Refusal::Closed), "the auction has closed")?;
+            stage.end()
+        });
+    }
+}
+
+#[test]
+fn a_batch_that_is_cut_does_not_turn_the_time_back() {
+    needs("core.rewinds_keep_the_time", "the auction has closed", || {
+        let mut stage = closing_auction()?;
+        stage.run_for(ms(50_000))?;
+        stage.tell("A numbers a bid alone, which its successor cuts");
+        stage.isolate(&[A]);
+        let lost = stage.signed_bid("alone", 1_000);
+        stage.plant(A, &lost);
+        stage.run_for(ms(8_000))?;
+        stage.isolate_instead(&[]);
+        stage.run_for(ms(1_000))?;
+        stage.make_leader(root(), A)?;
+        stage.kill(C);
+        stage.run_for(ms(45_000))?;
+        expect(stage.try_bid(A, "late")? == Outcome::Refused(Refusal::Closed), "the auction has closed")?;
+        stage.end()
+    });
+}
+
+#[test]
+fn a_member_that_stays_up_keeps_the_others_from_starting_into_tomorrow() {
+    for leader in [A, C] {
+        needs("core.steady_members_are_believed", "the auction is open", || {
+            let mut stage = timed_auction()?;
+            for node in [A, B] {
+                start_with_clock(&mut stage, node, DAY_MS);
+            }
+            stage.make_leader(root(), leader)?;
+            stage.change(Change::SetPublic(false))?;
+            stage.run_for(ms(60_000))?;
+            for node in [A, B] {
+                start_with_clock(&mut stage, node, 0);
+            }
+            stage.make_leader(root(), A)?;
+            expect(matches!(stage.try_bid(A, "in time")?, Outcome::Saved(_)), "the auction is open")?;
+            is_unharmed(stage)
+        });
+    }
+}
+
+/// Every member's host has been up since the world began, and has slept for so long.
+fn set_uptimes(stage: &Stage, slept_ms: i64) {
+    let uptime = Uptime { boot: [1; 16], ms: stage.time().0 as i64 + slept_ms };
+    [A, B, C].into_iter().for_each(|node| stage.hosts[node].memory.set_uptime(uptime));
+}
+
+#[test]
+fn hosts_that_stay_up_keep_their_nodes_from_starting_into_tomorrow() {
+    needs("core.clocks_outlast_a_restart", "the auction is open", || {
+        let mut stage = timed_auction()?;
+        for clock_ms in [0, DAY_MS, 0] {
+            set_uptimes(&stage, 0);
+            stage.restart_with_clocks(clock_ms)?;
+            stage.change(Change::SetPublic(false))?;
+            stage.run_for(ms(20_000))?;
+        }
+        expect(matches!(stage.try_bid(A, "in time")?, Outcome::Saved(_)), "the auction is open")?;
+        is_unharmed(stage)
+    });
+}
+
+#[test]
+fn the_time_that_hosts_have_slept_counts_at_once() {
+    needs("core.sleep_is_no_jump", "the auction has closed", || {
+        let mut stage = Stage::new()?;
+        stage.tell("the members begin three hours early, so that they wake at the true time");
+        let early_ms = 3 * HOUR_MS as i64;
+        stage.change(Change::CloseAt(Some(stage.time().plus_ms(2 * HOUR_MS))))?;
+        [A, B, C].into_iter().for_each(|node| stage.kill(node));
+        stage.run_for(ms(early_ms as u64))?;
+        set_uptimes(&stage, 0);
+        stage.restart_with_clocks(-early_ms)?;
+        set_uptimes(&stage, early_ms);
+        stage.hosts.iter_mut().for_each(|host| host.clock_ms = 0);
+        expect(stage.try_bid(A, "late")? == Outcome::Refused(Refusal::Closed), "the auction has closed")?;
         stage.end()
     });
 }

@@ -27,7 +27,8 @@ impl Args {
         nodes.sort_by_key(|node| (node.name.len(), &node.name));
         let down: Vec<_> = nodes.iter().filter(|node| node.seats.is_none()).map(|node| &*node.name).collect();
         let (stalls, degraded) = (survey.stalls(&[]), survey.degraded());
-        let exit = if stalls.is_empty() { Exit::Done } else { Exit::Unknown };
+        let is_log_time_ahead = survey.clock_faults().contains_key(&None);
+        let exit = if stalls.is_empty() && !is_log_time_ahead { Exit::Done } else { Exit::Unknown };
         let rows: Vec<Value> = nodes.iter().map(|node| describe(node, &survey)).collect();
         let names = |keys: &[_]| keys.iter().map(|key| survey.name(key)).collect::<Vec<_>>();
         let leader = |key: Option<_>| key.map(|key| survey.name(&key));
