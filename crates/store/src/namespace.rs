@@ -77,29 +77,29 @@ pub fn size(disk: &Disk, ns: NsId) -> Result<Seq> {
 /// Namespaces with their sizes, and where to go on.
 type Listing = (Vec<(NsId, Seq)>, Option<NsId>);
 
-/// Looks at up to `scan_limit` of the namespaces in `ids`, and returns those whose last entry is
-/// stamped `changed_since` or later.
-pub fn list(
-    disk: &Disk,
-    ids: RangeInclusive<NsId>,
-    changed_since: Time,
-    scan_limit: usize,
-) -> Result<Listing> {
+/// A list passes over up to this many namespaces for each that it may hold.
+const PASSED_PER_LISTED: usize = 256;
+
+/// The first of the namespaces in `ids` whose last entry is stamped `changed_since` or later, up to `limit`.
+/// It may end sooner, after many that have not changed.
+pub fn list(disk: &Disk, ids: RangeInclusive<NsId>, changed_since: Time, limit: usize) -> Result<Listing> {
     let mut listed = Vec::new();
-    let next = scan_summaries(&*disk.index.view()?, ids, scan_limit, |ns, row| {
-        let (time, size) = Summary::peek(row)?;
-        listed.extend((size > 0 && time >= changed_since).then_some((ns, size)));
-        Ok(())
-    })?;
+    let next =
+        scan_summaries(&*disk.index.view()?, ids, limit.saturating_mul(PASSED_PER_LISTED), |ns, row| {
+            let (time, size) = Summary::peek(row)?;
+            let is_listed = size > 0 && time >= changed_since;
+            listed.extend(is_listed.then_some((ns, size)));
+            Ok(if is_listed { PASSED_PER_LISTED } else { 1 })
+        })?;
     Ok((listed, next))
 }
 
-/// Visits up to `limit` summaries, at least one, and returns the next one's ID.
+/// Visits at least one summary, and more until the costs that `visit` returns reach `limit`. Returns the next one's ID.
 pub(crate) fn scan_summaries(
     view: &dyn View,
     ids: RangeInclusive<NsId>,
     limit: usize,
-    mut visit: impl FnMut(NsId, &[u8]) -> Result<()>,
+    mut visit: impl FnMut(NsId, &[u8]) -> Result<usize>,
 ) -> Result<Option<NsId>> {
     let (mut left, mut next) = (limit.max(1), None);
     rows::scan(view, Key::summary(*ids.start()), Key::summary(*ids.end()), |key, row| {
@@ -107,8 +107,7 @@ pub(crate) fn scan_summaries(
         if left == 0 {
             next = Some(ns);
         } else {
-            left -= 1;
-            visit(ns, row)?;
+            left = left.saturating_sub(visit(ns, row)?);
         }
         Ok(go_on_if(next.is_none()))
     })?;

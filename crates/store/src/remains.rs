@@ -8,9 +8,14 @@ use crate::rows::{self, Key, Kind, Shelf, Step, go_on_if};
 use crate::summary::Summary;
 use crate::{Disk, Removal, Result, StoreError, View, extent, ids, removal};
 use borsh::{BorshDeserialize, BorshSerialize};
-use keelway_format::limits::PAGE_BYTES;
-use keelway_format::{Entry, Frontier, IdKey, NsId, Seen, Seq, Time, decode};
+use keelway_format::limits::{DEADLINE_AHEAD_MS, PAGE_BYTES};
+use keelway_format::{Bucket, Entry, Frontier, IdKey, NsId, Seen, Seq, Time, decode};
 use keelway_marks::{mark, rule};
+
+/// A part reads up to this many pages of IDs that are not asked for.
+const READ_PER_SENT: usize = 32;
+/// The encoded length of an ID in a part.
+const SENT_ID_BYTES: usize = ids::PACKED_BYTES + 9;
 
 /// One part of a copy.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -48,7 +53,7 @@ fn read_part(
     from: Seq,
     cursor: Option<RemainsCursor>,
 ) -> Result<Remains> {
-    let Summary { time, trimmed, shelf, ids, .. } = Summary::read(view, ns)?;
+    let Summary { time, trimmed, shelf, ids, shelved_until, .. } = Summary::read(view, ns)?;
     let mut part = Remains { ns, tree: trimmed, time, policy: Vec::new(), ids, next: None };
     let mut resume = Vec::new();
     if let Some(cursor) = cursor {
@@ -59,29 +64,68 @@ fn read_part(
         (part.tree, part.ids, resume) = (cursor.tree, Vec::new(), cursor.key);
     }
     if let Some(shelf) = shelf {
-        let first = Key(resume.max(Key::shelf(shelf, Kind::Annexed).0));
-        let mut bytes = 0;
-        rows::scan(view, first, Key::shelf(shelf, Kind::Named).last(), |key, row| {
-            if bytes >= PAGE_BYTES.min(disk.files.segment_bytes() as usize) {
-                part.next = Some(RemainsCursor { tree: part.tree.clone(), shelf, key: key.into() });
-                return Ok(go_on_if(false));
-            }
-            bytes += key.len() + row.len();
-            match Key::on_shelf(key) {
-                Some((_, Kind::Policy)) => part.policy.push(decode(row)?),
-                None | Some((_, Kind::Extents | Kind::Tiles)) => {}
-                Some((_, Kind::Named)) if !rule("store.remains_keep_named_ids") => {}
-                Some((_, kind)) => {
-                    let ids = ids::in_row(disk, kind, key, row)?;
-                    bytes += if kind == Kind::Annexed { ids.len() * ids::PACKED_BYTES } else { 0 };
-                    part.ids.extend(ids);
+        let page_bytes = PAGE_BYTES.min(disk.files.segment_bytes() as usize);
+        let (seqs, mut bytes) = (from..=part.tree.size(), 0);
+        for kind in [Kind::Annexed, Kind::Policy, Kind::Automatic, Kind::Named] {
+            let all = Key::shelf(shelf, kind);
+            let last =
+                if kind == Kind::Policy { all.clone().number(*seqs.end()) } else { all.clone().last() };
+            let first = match kind {
+                _ if part.next.is_some() || resume > last.0 => continue,
+                _ if resume > all.0 => Key(resume.clone()),
+                Kind::Named if !rule("store.remains_keep_named_ids") => continue,
+                Kind::Named => all,
+                Kind::Policy => all.number(from),
+                _ => all.number(first_bucket(disk, view, (shelf, kind), from, shelved_until)?.0),
+            };
+            rows::scan(view, first, last, |key, row| {
+                if bytes >= page_bytes * READ_PER_SENT {
+                    part.next = Some(RemainsCursor { tree: part.tree.clone(), shelf, key: key.into() });
+                    return Ok(go_on_if(false));
                 }
-            }
-            Ok(go_on_if(true))
-        })?;
+                if kind == Kind::Policy {
+                    bytes += (key.len() + row.len()) * READ_PER_SENT;
+                    part.policy.push(decode(row)?);
+                    return Ok(go_on_if(true));
+                }
+                for id in ids::in_row(disk, kind, key, row)? {
+                    let is_wanted = seqs.contains(&id.1.seq);
+                    bytes += SENT_ID_BYTES * if is_wanted { READ_PER_SENT } else { 1 };
+                    part.ids.extend(is_wanted.then_some(id));
+                }
+                Ok(go_on_if(true))
+            })?;
+        }
     }
     part.keep_from(from);
     Ok(part)
+}
+
+/// A bucket that is no later than that of any automatic ID from entry `from` on.
+///
+/// A deadline is at most [`DEADLINE_AHEAD_MS`] after its entry's time, and no earlier than that. So the ID of any
+/// earlier entry gives such a bucket, and a binary search finds a late one.
+fn first_bucket(
+    disk: &Disk,
+    view: &dyn View,
+    (shelf, kind): (Shelf, Kind),
+    from: Seq,
+    end: Bucket,
+) -> Result<Bucket> {
+    let span = Bucket::of(Time(DEADLINE_AHEAD_MS)).0 + 1;
+    let (mut low, mut high, all) = (0, end.0, Key::shelf(shelf, kind));
+    while high.saturating_sub(low) > span / 8 && rule("store.remains_pass_over_old_ids") {
+        let (middle, mut sample) = (low.midpoint(high), None);
+        rows::scan(view, all.clone().number(middle), all.clone().number(high), |key, row| {
+            sample = ids::in_row(disk, kind, key, row)?.pop();
+            Ok(go_on_if(false))
+        })?;
+        match sample {
+            Some((IdKey { bucket: Some(bucket), .. }, seen)) if seen.seq < from => low = bucket.0,
+            _ => high = middle,
+        }
+    }
+    Ok(Bucket(low.saturating_sub(span)))
 }
 
 impl Remains {

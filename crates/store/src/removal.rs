@@ -61,12 +61,11 @@ pub fn forget_some(
 ) -> Result<(Vec<NsId>, Option<NsId>)> {
     let (mut step, mut gone) = (Step::next(disk)?, Vec::new());
     let next = scan_summaries(&*step.view.clone(), ids, FORGET_NAMESPACES, |ns, row| {
-        if kept.iter().any(|prefix| prefix.covers(ns)) {
-            Ok(())
-        } else {
+        if !kept.iter().any(|prefix| prefix.covers(ns)) {
             gone.push(ns);
-            forget(&mut step, ns, &decode(row)?)
+            forget(&mut step, ns, &decode(row)?)?;
         }
+        Ok(1)
     })?;
     step.commit(false)?;
     Ok((gone, next))

@@ -13,6 +13,8 @@ use keelway_marks::{mark, rule};
 const BIRTHS_PER_STEP: usize = 1024;
 /// The encoded length of a prefix that is a whole ID.
 const PREFIX_BYTES: usize = 34;
+/// That of a namespace and its floor.
+const FLOOR_BYTES: usize = 40;
 
 impl Replica {
     pub(super) fn offer(&self, to: Member, host: &mut Host) {
@@ -84,7 +86,7 @@ impl Replica {
             }
             Want::Floors(from) if self.committee.covers(from) => {
                 let mut rest = host.upkeep.retention.floors(from..=*self.committee.ids().end());
-                let floors = rest.by_ref().take(host.tuning.catch_up_namespaces).collect();
+                let floors = rest.by_ref().take(host.tuning.catch_up_bytes.div_ceil(FLOOR_BYTES)).collect();
                 return answer(Got::Floors { floors, next: rest.next().map(|(ns, _)| ns) });
             }
             Want::Dropped(from) if self.committee.covers(from) => {

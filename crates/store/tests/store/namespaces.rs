@@ -138,7 +138,7 @@ fn listing_and_forgetting_go_by_prefix() {
     let listed = |at: usize| (twins[at].ns, twins[at].size());
     let all = Prefix::default().ids();
     assert_eq!(
-        list(&store.disk, all.clone(), Time(3), 4),
+        list(&store.disk, all.clone(), Time(3), 2),
         Ok((vec![listed(2), listed(3)], Some(twins[4].ns)))
     );
     let (gone, next) = forget_some(&store.disk, Prefix::nth(1, 1).ids(), &[Prefix::nth(6, 3)]).unwrap();
@@ -272,4 +272,41 @@ fn a_trimmed_namespace_is_copied_with_its_policy_and_ids() {
     let (named, _) =
         twin.ids.iter().rfind(|(key, seen)| key.bucket.is_none() && seen.seq < twin.floor).unwrap();
     assert_eq!(find_ids(&target.disk, twin.ns, &[*named]), Ok(vec![None]));
+}
+
+#[test]
+fn quiet_namespaces_do_not_fill_a_list() {
+    let (mut store, mut busy) = (Store::new(), Twin::new(255));
+    (0..255).for_each(|number| store.grow(&mut Twin::new(number), 1, 1, 5));
+    store.grow(&mut busy, 3, 1, 5);
+    assert_eq!(list(&store.disk, Prefix::default().ids(), Time(2), 2), Ok((vec![(busy.ns, 3)], None)));
+}
+
+#[test]
+fn a_short_gap_is_copied_without_reading_a_long_past() {
+    let (mut store, mut twin) = (Store::new(), Twin::new(0));
+    // Deadlines rise by 20 ms an entry, so this is 40 minutes, of IDs in the annex and then in rows.
+    store.grow(&mut twin, 100, 1000, 0);
+    (0..400).for_each(|_| store.grow(&mut twin, 1, 50, 0));
+    store.trim(&mut twin, 120_001);
+    let parts = |from: Seq| {
+        let part = |cursor| read_remains(&store.disk, twin.ns, from, cursor).unwrap();
+        let parts = Vec::from_iter(std::iter::successors(Some(part(None)), |last| {
+            last.next.clone().map(Some).map(part)
+        }));
+        let mut ids = Vec::from_iter(parts.iter().flat_map(|part| part.ids.clone()));
+        ids.sort_by_key(|(_, seen)| seen.seq);
+        assert!(ids == twin.ids[from as usize - 1..120_000], "every ID from {from} on comes once");
+        assert!(
+            parts
+                .iter()
+                .flat_map(|part| &part.policy)
+                .map(|entry| entry.seq)
+                .eq((from..=120_000).filter(|seq| seq % 11 == 1))
+        );
+        parts.len()
+    };
+    [2, 50_000, 99_999, 110_000].into_iter().for_each(|from| _ = parts(from));
+    assert!(parts(119_900) <= 5);
+    assert!(without_rule("store.remains_pass_over_old_ids", || parts(119_900)) > 10);
 }
