@@ -47,7 +47,7 @@ struct Draft {
     leaves: Vec<Hash>,
     growths: Vec<Growth>,
     answers: Answers,
-    /// Whether only changes of policy are taken, for want of disk.
+    /// Whether the present section takes only changes of policy, for want of disk.
     nearly_full: bool,
     /// Of the apps that it creates namespaces for, whose limits the next leader must know.
     tickets: Vec<Ticket>,
@@ -89,8 +89,7 @@ impl Lead {
     pub(super) fn cut(&mut self, stamp: Stamp, replica: &mut Replica, host: &mut Host) {
         let (now, committee) = (host.now.elapsed, replica.committee);
         let nearly_full = !has_room(replica, host);
-        let mut draft =
-            Draft { index: replica.raft.last_index() + 1, stamp, nearly_full, ..Draft::default() };
+        let mut draft = Draft { index: replica.raft.last_index() + 1, stamp, ..Draft::default() };
         draft.header.time = stamp.time;
         let turns = self.queues.start_round(stamp.time, now).min(MAX_SECTIONS);
         let fair = self.queues.fair_share(host.tuning.batch_bytes, MAX_SECTIONS);
@@ -113,12 +112,20 @@ impl Lead {
                 continue;
             };
             let tip = host.spaces.want(ns, committee, draft.header.time, now, &mut host.storage);
-            if tip.as_ref().is_some_and(|tip| !tip.is_free_for(committee)) {
-                self.warming.push_back((now + super::WARMING, ns));
+            let is_free = tip.map(|tip| tip.is_free_for(committee));
+            // Followers check batches in order, so one that has yet to load the namespace would hold up all others.
+            let is_alone = replica.raft.config().members().count() == 1;
+            let warm_at = is_free.map(|_| host.spaces.warm_at(ns)).filter(|at| *at > now && !is_alone);
+            if let Some(at) = warm_at.or((is_free == Some(false)).then_some(now + super::WARMING)) {
+                self.warming.insert(self.warming.partition_point(|(other, _)| *other <= at), (at, ns));
             }
-            let ready = tip.is_some_and(|tip| tip.is_free_for(committee))
+            let ready = is_free == Some(true)
+                && warm_at.is_none()
                 && (host.spaces.prepare(ns, committee, queue.writes().take(1))
                     || host.spaces.prepare(ns, committee, queue.writes().take(LOOKUP_AHEAD)));
+            // Operators must be able to add a node that has room.
+            let is_roster = ns == host.directory.network() && rule("core.the_roster_uses_the_reserve");
+            draft.nearly_full = nearly_full && (!is_roster || host.upkeep.is_down_to_the_last(&host.tuning));
             let floor = if queue.queries.is_empty() { 1 } else { replica.floor(ns, host) };
             if let Some(tip) = host.spaces.tip(ns).filter(|_| ready) {
                 let (apps, tuning) = (&mut host.apps, &host.tuning);

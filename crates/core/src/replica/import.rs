@@ -312,6 +312,7 @@ impl Replica {
         mark("core.import_finished");
         self.rounds.end(host.now.elapsed);
         host.out.event(Event::CaughtUp(self.committee));
+        host.upkeep.caught_up(host.now.elapsed + host.tuning.retain_every);
         let Offer { ledger, carved, .. } = self.import.take().expect("only an import restores").survey.offer;
         self.drop_slots_through(base.index);
         self.clock.set(ledger.time, host.now.elapsed);

@@ -232,6 +232,9 @@ impl Replica {
                 host.apply(growth, &batch.data, slot.placed.body);
             }
             batch.header.ops.iter().for_each(|op| self.apply_op(op, host));
+            if batch.header.ops.iter().any(|op| matches!(op, Op::Record(_))) {
+                host.upkeep.seek_strays_by(host.now.elapsed + host.tuning.repair.review_every);
+            }
             host.storage.touch();
         }
         self.raft.compact(self.applied, host.tuning.log_window_bytes);

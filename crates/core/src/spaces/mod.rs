@@ -25,7 +25,7 @@ use std::time::Duration;
 
 const LOAD_JOBS: usize = 4;
 const LOOKUPS_PER_JOB: usize = 256;
-/// A namespace stays awake one more `sleep_after` for each so many keys and IDs that it must load.
+/// A namespace stays awake one more `sleep_after` for each so many keys, policy entries and IDs that it must load.
 const WEIGHT_PER_STAY: usize = 1000;
 const MAX_STAYS: usize = 300;
 const LIVELY_STAYS: usize = 15;
@@ -33,6 +33,8 @@ const LIVELY_STAYS: usize = 15;
 const CHEAP_WEIGHT: usize = 8;
 /// From this many keys and IDs on, loading takes long enough to hold up a batch.
 const LARGE_WEIGHT: usize = 8192;
+/// The most that a leader waits for its followers to load a namespace.
+const MAX_WARMING: Duration = Duration::from_secs(2);
 
 struct Space {
     state: State,
@@ -41,6 +43,8 @@ struct Space {
     /// The stamp of the last entry that was indexed while this space existed.
     indexed_time: Option<Time>,
     used_at: Duration,
+    /// When its load began, and once that has ended, when the other members should have loaded it too.
+    warm_at: Duration,
     is_lively: bool,
     /// Its share of [`Spaces::recent_ids`].
     recent_ids: usize,
@@ -55,6 +59,7 @@ impl Space {
             indexed: 0,
             indexed_time: None,
             used_at: now,
+            warm_at: now,
             is_lively: false,
             recent_ids: 0,
             waiting: Vec::new(),
@@ -129,7 +134,7 @@ impl Spaces {
             }
             State::Dropped { .. } => {
                 self.tokens += 1;
-                space.state = State::Loading { token: self.tokens };
+                (space.state, space.warm_at) = (State::Loading { token: self.tokens }, now);
                 self.lookups.push_back(Lookup {
                     ns,
                     token: self.tokens,
@@ -208,6 +213,8 @@ impl Spaces {
                     if token == *awaited =>
                 {
                     large = tip.weight() >= LARGE_WEIGHT;
+                    let took = now.saturating_sub(space.warm_at).min(MAX_WARMING);
+                    space.warm_at = if large { now + took } else { now };
                     if is_lively
                         && !space.is_lively
                         && self.lively < tuning.lively_namespaces
@@ -224,9 +231,14 @@ impl Spaces {
                 _ => mark("core.late_load"),
             }
             // Or it could fall asleep again while its leader waits for the followers to load it.
-            space.used_at = if large { now + WARMING } else { now };
+            space.used_at = if large { space.warm_at.max(now) + WARMING } else { now };
             self.woken.extend(space.waiting.drain(..).map(|committee| Woken { committee, ns, large }));
         }
+    }
+
+    /// When the followers should have loaded a namespace that this node has, if they began as it ended.
+    pub fn warm_at(&self, ns: NsId) -> Duration {
+        self.spaces.get(&ns).map_or(Duration::ZERO, |space| space.warm_at)
     }
 
     /// A batch that grew this namespace has committed.
@@ -374,5 +386,23 @@ mod tests {
         assert_eq!(spaces.tip(ns).unwrap().weight(), 100_000);
         spaces.sweep(Duration::from_secs(31), &tuning);
         assert_eq!(spaces.len(), 0);
+    }
+
+    #[test]
+    fn a_long_policy_is_large_though_it_names_no_keys() {
+        use keelway_format::{Action, Body, Change, Entry, FirstPolicy, Frontier, SecretKey, WriteId};
+        let (network, owner) = (NsId([1; 32]), SecretKey::from_seed([2; 32]));
+        let first = FirstPolicy::plain(network, owner.public(), "queue");
+        let (ns, id) = (first.id(), WriteId::Auto { deadline: Time(1), nonce: 0 });
+        let [creation, trim] = [Action::Create(Box::new(first)), Action::change(Change::Trim { floor: 2 })]
+            .map(|action| Body::new(ns, id, action).sign(&owner));
+        let writes = std::iter::once(creation).chain(std::iter::repeat_n(trim, LARGE_WEIGHT));
+        let policy =
+            Vec::from_iter((1..).zip(writes).map(|(seq, write)| Entry { seq, time: Time(0), write }));
+        let mut tree = Frontier::default();
+        policy.iter().for_each(|entry| tree.push(entry.leaf()));
+        assert!(
+            Tip::restore(network, ns, Stored { tree, policy, ..Stored::default() }).weight() >= LARGE_WEIGHT
+        );
     }
 }

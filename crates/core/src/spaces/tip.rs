@@ -17,16 +17,20 @@ pub(crate) struct Tip {
     pub applied: Seq,
     /// The committee whose batches account for the entries past `applied`.
     pub(super) writer: Prefix,
+    /// The policy entries that a load must read, whether or not they name keys.
+    policy_entries: usize,
 }
 
 impl Tip {
     pub(super) fn restore(network: NsId, ns: NsId, stored: Stored) -> Self {
+        let policy_entries = stored.policy.len();
         let log = Log::restore(network, ns, stored.tree, stored.policy);
         Self {
             applied: log.size(),
             log,
             ids: Ids::new(stored.horizon, stored.recent),
             writer: Prefix::default(),
+            policy_entries,
         }
     }
 
@@ -87,7 +91,7 @@ impl Tip {
     }
 
     pub(super) fn weight(&self) -> usize {
-        self.log.policy().map_or(0, |policy| policy.key_count()) + self.ids.len()
+        self.log.policy().map_or(0, |policy| policy.key_count()).max(self.policy_entries) + self.ids.len()
     }
 }
 
@@ -116,6 +120,7 @@ impl Growing<'_> {
     /// `at` and `len` place the appended writes in their batch. None if there were none.
     pub fn finish(mut self, at: usize, len: usize) -> Option<Growth> {
         (self.growth.extent.at, self.growth.extent.len) = (Pos(at as u64), len as u32);
+        self.tip.policy_entries += self.growth.policy.len();
         (self.growth.extent.count > 0).then(|| Growth { tree: self.tip.log.tree().clone(), ..self.growth })
     }
 }

@@ -5,9 +5,11 @@
 //! retention, where a namespace has asked for it, and a daily scrub.
 
 mod retention;
+mod strays;
 
 pub(crate) use retention::Retentions;
 
+use crate::Tuning;
 use crate::committees::Committees;
 use crate::host::Host;
 use crate::job::Work;
@@ -40,6 +42,7 @@ pub(crate) enum Chore {
     Clean(Cleaner, Pos),
     Scrub(Scrubber),
     Measure,
+    Seek(Vec<Prefix>),
     Note(ClockNote),
 }
 
@@ -49,6 +52,7 @@ pub(crate) enum Finished {
     Cleaned { cleaner: Cleaner, more: bool, free_bytes: u64 },
     Scrubbed(Scrubber, bool),
     FreeBytes(u64),
+    Strays(Vec<Prefix>),
     Noted(ClockNote, Option<Uptime>),
 }
 
@@ -77,6 +81,7 @@ impl Chore {
             Self::Scrub(mut scrubber) => {
                 scrubber.step(disk).map(|more| Finished::Scrubbed(scrubber, more))?
             }
+            Self::Seek(children) => Finished::Strays(strays::held(disk, children)?),
             Self::Measure => Finished::FreeBytes(disk.files.free_bytes()?),
             Self::Note(note) => note.leave(disk).map(|()| Finished::Noted(note, disk.files.uptime()))?,
         })
@@ -92,6 +97,9 @@ pub(crate) struct Upkeep {
     left: BTreeMap<Prefix, (u64, NsId)>,
     /// The committee whose namespaces are being forgotten this moment.
     pub forgetting: Option<Prefix>,
+    /// When to look for [`strays`], and the children that have been looked at since the last catch-up.
+    seek_at: Option<Duration>,
+    sought: BTreeSet<Prefix>,
     pub retention: Retentions,
     /// Whether the last chore was retention's, so that it is the cleaner's turn.
     has_retained: bool,
@@ -110,12 +118,33 @@ pub(crate) struct Upkeep {
 
 impl Upkeep {
     pub fn new(retention: Retentions, scrub_at: Duration) -> Self {
-        Self { retention, scrub_at, clean_after: [0].into(), ..Self::default() }
+        Self {
+            retention,
+            scrub_at,
+            seek_at: Some(Duration::ZERO),
+            clean_after: [0].into(),
+            ..Self::default()
+        }
     }
 
     /// Forgets the committee's namespaces, once the index says that this node has left it.
     pub fn leave(&mut self, committee: Prefix, epoch: u64) {
         self.left.insert(committee, (epoch, *committee.ids().start()));
+    }
+
+    pub fn is_down_to_the_last(&self, tuning: &Tuning) -> bool {
+        self.free_bytes.is_some_and(|free| free < tuning.reserve_bytes / LAST_SHARE)
+    }
+
+    /// A birth may have been recorded, so some namespaces may no longer be this node's to keep.
+    pub fn seek_strays_by(&mut self, at: Duration) {
+        self.seek_at = Some(self.seek_at.map_or(at, |known| known.min(at)));
+    }
+
+    /// A catch-up has ended. It may have passed over births, or copied the namespaces of a child that was unborn.
+    pub fn caught_up(&mut self, seek_by: Duration) {
+        self.sought.clear();
+        self.seek_strays_by(seek_by);
     }
 
     /// Acts on a namespace's newly committed entries, of which these are the policy entries.
@@ -195,6 +224,7 @@ pub(crate) fn dispatch(committees: &mut Committees, host: &mut Host) {
     host.upkeep.resume_at = None;
     let Some(chore) = (host.clocks.note().map(Chore::Note))
         .or_else(|| measure(host))
+        .or_else(|| strays::seek(committees, host))
         .or_else(|| forget(committees, host))
         .or_else(|| clean(host).filter(|_| host.upkeep.has_retained))
         .or_else(|| retain(committees, host))
@@ -213,7 +243,7 @@ pub(crate) fn deadline(host: &Host) -> Option<Duration> {
     let upkeep = &host.upkeep;
     let retain_at = upkeep.retention.deadline();
     let measure_at = host.is_nearly_full().then_some(upkeep.measured.1 + host.tuning.retain_every);
-    let due = [retain_at, measure_at, Some(upkeep.scrub_at)].into_iter().flatten().min();
+    let due = [retain_at, measure_at, upkeep.seek_at, Some(upkeep.scrub_at)].into_iter().flatten().min();
     upkeep.resume_at.or(due).filter(|_| !upkeep.busy)
 }
 
@@ -312,8 +342,7 @@ pub(crate) fn finished(finished: Finished, committees: &mut Committees, host: &m
                 // So a checkpoint follows, and a restart does not undo the work.
                 storage.touch();
             }
-            let is_last =
-                free_bytes < tuning.reserve_bytes / LAST_SHARE && rule("core.batches_wait_for_room");
+            let is_last = upkeep.is_down_to_the_last(tuning) && rule("core.batches_wait_for_room");
             if std::mem::replace(&mut storage.awaits_room, more && is_last) {
                 mark("core.journal_waits_for_cleaner");
                 committees.disk_done();
@@ -325,6 +354,7 @@ pub(crate) fn finished(finished: Finished, committees: &mut Committees, host: &m
                 upkeep.resume_at = None;
             }
         }
+        Finished::Strays(held) => strays::forget(held, committees, host),
         Finished::Scrubbed(scrubber, more) => {
             upkeep.scrubber = scrubber;
             upkeep.scrub_at = now.elapsed + if more { 20 * tuning.chore_gap } else { SCRUB_ROUND_GAP };

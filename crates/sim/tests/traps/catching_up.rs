@@ -372,3 +372,24 @@ fn copying_speed() {
         assert!(overlapping <= singly + 20 && (round_trip_ms < 30 || 2 * overlapping < singly));
     }
 }
+
+#[test]
+fn a_member_that_misses_a_carve_out_and_a_move_forgets_the_namespace() {
+    needs("core.strays_are_forgotten", "C has forgotten it", || {
+        let mut plan = plan();
+        plan.tuning.log_window_bytes = 0;
+        let mut stage = Stage::with(plan)?;
+        let (child, ns) = (stage.child(), stage.app.ns);
+        stage.create(A, &stage.roster.clone())?;
+        stage.checkpoint(C);
+        stage.kill(C);
+        stage.carve(root(), child)?;
+        stage.move_to(child, &[D, E, F])?;
+        stage.start(C);
+        let disk = stage.hosts[C].memory.disk();
+        expect(keelway_store::size(&disk, ns) == Ok(2), "C returns with the namespace")?;
+        stage.run_for(ms(30_000))?;
+        expect(keelway_store::size(&disk, ns) == Ok(0), "C has forgotten it")?;
+        stage.end()
+    });
+}

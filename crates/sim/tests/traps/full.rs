@@ -211,3 +211,18 @@ fn steady_trims_do_not_keep_the_cleaner_from_its_work() {
         stage.end()
     });
 }
+
+#[test]
+fn operators_can_act_while_every_disk_is_full() {
+    needs("core.the_roster_uses_the_reserve", "disks are nearly full", || {
+        let mut plan = plan();
+        (plan.tuning.reserve_bytes, plan.latecomers) = (RESERVE, vec![G]);
+        let mut stage = Stage::with(plan)?;
+        stage.create(A, &stage.roster.clone())?;
+        [A, B, C].into_iter().for_each(|node| leave_free(&mut stage, node, 2 * RESERVE));
+        let (last, outcome) = fill(&mut stage, 200)?;
+        expect(outcome == DISK_FULL, "data is turned away")?;
+        stage.join(G, D)?;
+        recovers_by_a_trim(stage, last)
+    });
+}
