@@ -27,4 +27,19 @@ Of seeds 2,010,000 to 2,011,000, 44 fail if reads go by the disk and not by the 
 ## Floors left by 0.2.0
 
 The outside check's upgrade run failed on this. Under 0.2.0 three members had reached floors of 87, 126 and 170 in one namespace, each alone. After the upgrade, a reader was told the floor of whichever member served it, until the next retention passed all three, 8 s later.
-Nothing was lost or changed. The cure would be for members to report the floors on their disks, and for the leader to propose the highest. It is not built.
+Nothing was lost or changed.
+
+| Option | Why not |
+|---|---|
+| Work out a floor that no member can have passed | After a lifted retention, it drops entries that every member still holds |
+| Refill the members that have dropped more | Entries that were reported as trimmed come back |
+| A member reports its floor when a read runs into it | Until then others serve entries below it, which later vanish |
+| **Each node looks for its floors at its first start, and the leader proposes the highest** | Chosen |
+
+- The search reads every namespace's policy once. A member that dropped nothing must still know that there was a retention, both to take the floor and to hold reads back if it leads, and 0.2.0 kept no row for a lifted one.
+- It counts trims that 0.2.0 had recorded and its cleaner had not carried out.
+- A leader answers `busy` to ranges of those namespaces until the floor is committed. Writes, heads and live pages go on.
+- It waits 10 s for all voters, since a live majority must go on. A member that returns later with a higher floor still raises it.
+- The row that records the search goes with the next update. Written at once, it cost each new node an update, which shifted two of the simulator's scripts into failing.
+
+`the_floors_that_members_of_0_2_0_reached_alone_become_one` starts three nodes on disks that 0.2.0 wrote, and reads three namespaces with each member away in turn. Before this, 4 of its 12 reads began at 1 and the rest at 24.

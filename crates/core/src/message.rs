@@ -230,6 +230,11 @@ pub(crate) enum MemberMessage {
     },
     /// To one that has no leader: the committee, whose birth is not on record, has committed an entry.
     Viable,
+    /// To the leader: a part of the floors that the sender has inherited, and that the log has yet to agree on.
+    Inherited {
+        floors: Vec<(NsId, Seq)>,
+        is_last: bool,
+    },
 }
 
 /// A leader's invitation to catch up to `base` by fetching namespaces.

@@ -87,6 +87,10 @@ pub(crate) enum Row {
     Unexplained(NsId),
     /// The floor that the log has agreed for a namespace that has, or has had, a retention.
     Floor(NsId),
+    /// A floor that a member reached alone under 0.1.0 or 0.2.0, until the log has agreed on one that is as high.
+    Inherited(NsId),
+    /// The node has looked for such floors on its disk.
+    FloorsSought,
 }
 
 impl Row {

@@ -56,9 +56,11 @@ pub(crate) fn recover(
             Row::Tombstone(committee) => {
                 recovered.tombstones.insert(committee, decode(value).map_err(damaged)?);
             }
-            row @ (Row::Retained(_) | Row::Unexplained(_) | Row::Floor(_)) => {
-                recovered.retention.restore(row, value).map_err(damaged)?
-            }
+            row @ (Row::Retained(_)
+            | Row::Unexplained(_)
+            | Row::Floor(_)
+            | Row::Inherited(_)
+            | Row::FloorsSought) => recovered.retention.restore(row, value).map_err(damaged)?,
             row @ (Row::Roster | Row::Listing(_) | Row::Posted(_)) => {
                 folded.restore(row, value).map_err(damaged)?
             }

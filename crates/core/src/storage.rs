@@ -167,8 +167,13 @@ impl Storage {
     }
 
     pub fn put(&mut self, row: Row, value: &impl BorshSerialize) {
-        self.next.meta.push((encode(&row), Some(encode(value))));
+        self.put_later(row, value);
         self.touch();
+    }
+
+    /// As [`Storage::put`], but it calls for no update of its own.
+    pub fn put_later(&mut self, row: Row, value: &impl BorshSerialize) {
+        self.next.meta.push((encode(&row), Some(encode(value))));
     }
 
     pub fn delete(&mut self, row: Row) {

@@ -71,6 +71,13 @@ pub fn forget_some(
     Ok((gone, next))
 }
 
+/// The first entry that is left once the cleaner has carried out the trims so far.
+pub fn trim_floor(disk: &Disk, ns: NsId) -> Result<Seq> {
+    let view = disk.index.view()?;
+    let waiting: Option<Seq> = rows::get(&*view, Key::trim(ns))?;
+    Ok((Summary::read(&*view, ns)?.trimmed.size() + 1).max(waiting.unwrap_or(1)))
+}
+
 /// What a retention lets go.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Expiry {

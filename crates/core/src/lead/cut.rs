@@ -59,8 +59,8 @@ struct Turn<'a> {
     committee: Prefix,
     /// About how many bytes of requests to take.
     share: usize,
-    /// The lowest number that its retention leaves to be read.
-    floor: Seq,
+    /// The lowest number that its retention leaves to be read, if the members are known to agree on it.
+    floor: Option<Seq>,
     tip: &'a mut Tip,
     apps: &'a mut Apps,
     tuning: &'a Tuning,
@@ -126,7 +126,8 @@ impl Lead {
             // Operators must be able to add a node that has room.
             let is_roster = ns == host.directory.network() && rule("core.the_roster_uses_the_reserve");
             draft.nearly_full = nearly_full && (!is_roster || host.upkeep.is_down_to_the_last(&host.tuning));
-            let floor = if queue.queries.is_empty() { 1 } else { replica.floor(ns, host) };
+            let is_agreed = !queue.queries.is_empty() && !host.upkeep.retention.is_inherited(ns);
+            let floor = is_agreed.then(|| replica.floor(ns, host));
             if let Some(tip) = host.spaces.tip(ns).filter(|_| ready) {
                 let (apps, tuning) = (&mut host.apps, &host.tuning);
                 self.section(
@@ -147,7 +148,7 @@ impl Lead {
         }
 
         for op in self.take_ops() {
-            if matches!(op, Op::Trim { ns, retention, .. } if retention_at_tip(ns, host) != Some(retention))
+            if matches!(op, Op::Trim { ns, retention, .. } if retention_at_tip(ns, host) != retention)
                 && rule("core.lifted_retention_drops_nothing")
             {
                 mark("core.trim_overtaken");
@@ -319,8 +320,12 @@ fn has_room(replica: &Replica, host: &Host) -> bool {
 }
 
 /// A namespace that is asleep has no entries that are not applied.
-fn retention_at_tip(ns: NsId, host: &Host) -> Option<Retention> {
-    host.spaces.policy(ns).map(|policy| policy.retention()).or(host.upkeep.retention.of(ns))
+fn retention_at_tip(ns: NsId, host: &Host) -> Retention {
+    host.spaces
+        .policy(ns)
+        .map(|policy| policy.retention())
+        .or(host.upkeep.retention.of(ns))
+        .unwrap_or_default()
 }
 
 /// Whether a query may be answered. Privacy covers data, so a node needs no token for policy entries.
@@ -328,7 +333,7 @@ fn permit(
     question: &Question,
     is_nodes_own: bool,
     tip: &Tip,
-    floor: Seq,
+    floor: Option<Seq>,
     stamp: Stamp,
 ) -> Result<(), Decline> {
     let now = stamp.time;
@@ -356,10 +361,14 @@ fn permit(
         mark("core.token_at_a_doubtful_time");
         return Err(TIME_IN_DOUBT);
     }
-    let floor = floor.max(policy.floor());
+    let floor = floor.map(|floor| floor.max(policy.floor()));
     match (question.query, policy.deleted_at()) {
         (Query::Read { limit: 1.., .. } | Query::Follow, Some(at)) => Err(Decline::Deleted { at }),
-        (Query::Read { from, limit: 1.. }, _) if from.max(1) < floor => Err(Decline::Trimmed { floor }),
+        (Query::Read { from, limit: 1.. }, _) => match floor {
+            Some(floor) if from.max(1) < floor => Err(Decline::Trimmed { floor }),
+            Some(_) => Ok(()),
+            None => Err(Decline::Busy { retry_ms: BUSY_RETRY_MS }),
+        },
         _ => Ok(()),
     }
 }

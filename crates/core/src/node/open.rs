@@ -76,6 +76,7 @@ impl Node {
             leader_changes: Default::default(),
             hottest: Default::default(),
         };
+        host.upkeep.retention.seek_floors(disk, &mut host.storage)?;
         host.announce_book();
         let committees = Committees::new(opened.disk_id, recovered.replicas, recovered.tombstones, &mut host);
         let gateway =

@@ -8,6 +8,7 @@ mod catch_up;
 mod certifier;
 mod fetches;
 mod import;
+mod inheritance;
 mod ledger;
 mod link;
 mod pipeline;
@@ -77,6 +78,7 @@ pub(crate) struct Replica {
     pub frontend: Frontend,
     import: Option<Box<Import>>,
     rounds: Rounds,
+    inheritance: inheritance::Inheritance,
     /// Names the state that offers are made from. See [`crate::message::Offer::stamp`].
     pub stamp: u64,
     /// The latest message for each child that is carved out but not born here yet.
@@ -142,6 +144,7 @@ impl Replica {
             frontend: Frontend::new(committee, seat.member),
             import: None,
             rounds: Rounds::default(),
+            inheritance: Default::default(),
             stamp: host.random.next_u64(),
             early: BTreeMap::new(),
             introduced: VecDeque::new(),
@@ -218,6 +221,7 @@ impl Replica {
                 let (generation, chain) = (self.raft.config().generation, host.chain(&self.committee));
                 host.out.post(self.envelope(from), MemberMessage::Admit { generation, chain });
             }
+            MemberMessage::Inherited { floors, is_last } => self.on_inherited(from, floors, is_last, host),
             MemberMessage::Offer(offer) => self.on_offer(from, *offer, false, host),
             MemberMessage::BareOffer(offer) => self.on_offer(from, *offer, true, host),
             MemberMessage::Fetch { stamp, token, want } => self.on_fetch(from, stamp, token, want, host),
@@ -371,6 +375,7 @@ impl Replica {
             self.perform_effects(host);
         }
         self.drive_lead(host);
+        self.drive_inheritance(host);
         self.drive_frontend(host);
 
         let leader = self.raft.leader().map(|leader| leader.node).filter(|node| *node != host.out.me);

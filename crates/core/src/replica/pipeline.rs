@@ -232,8 +232,14 @@ impl Replica {
                 host.apply(growth, &batch.data, slot.placed.body);
             }
             batch.header.ops.iter().for_each(|op| self.apply_op(op, host));
-            if batch.header.ops.iter().any(|op| matches!(op, Op::Record(_))) {
-                host.upkeep.seek_strays_by(host.now.elapsed + host.tuning.repair.review_every);
+            for op in &batch.header.ops {
+                match *op {
+                    Op::Record(_) => {
+                        host.upkeep.seek_strays_by(host.now.elapsed + host.tuning.repair.review_every)
+                    }
+                    Op::Trim { ns, floor, .. } => host.upkeep.retention.settle(ns, floor, &mut host.storage),
+                    _ => {}
+                }
             }
             host.storage.touch();
         }

@@ -4,6 +4,7 @@
 //! One small chore runs at a time, between the index's updates. None is due on an idle node but
 //! retention, where a namespace has asked for it, and a daily scrub.
 
+mod inherited;
 mod retention;
 mod strays;
 

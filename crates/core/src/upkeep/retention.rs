@@ -10,6 +10,7 @@ use crate::record::Row;
 use crate::storage::Storage;
 use keelway_format::{DecodeError, NsId, Prefix, Retention, Seq, Time, decode};
 use keelway_marks::{mark, rule};
+use keelway_store::{Disk, StoreError};
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -44,6 +45,10 @@ pub(crate) struct Retentions {
     floors: BTreeMap<NsId, Seq>,
     /// See [`Row::Unexplained`].
     unexplained: BTreeMap<NsId, Seq>,
+    /// See [`Row::Inherited`].
+    inherited: BTreeMap<NsId, Seq>,
+    /// See [`Row::FloorsSought`].
+    has_sought_floors: bool,
     /// Where the round goes on, if one is under way, and when that or the next was due.
     from: Option<NsId>,
     due: Duration,
@@ -56,9 +61,47 @@ impl Retentions {
             Row::Retained(ns) => _ = self.enforced.insert(ns, Enforced::new(decode(value)?, 0)),
             Row::Floor(ns) => _ = self.floors.insert(ns, decode(value)?),
             Row::Unexplained(ns) => _ = self.unexplained.insert(ns, decode(value)?),
+            Row::Inherited(ns) => _ = self.inherited.insert(ns, decode(value)?),
+            Row::FloorsSought => self.has_sought_floors = true,
             _ => {}
         }
         Ok(())
+    }
+
+    /// Looks for inherited floors, unless an earlier start has. It blocks while it reads every namespace's policy.
+    pub fn seek_floors(&mut self, disk: &Disk, storage: &mut Storage) -> Result<(), StoreError> {
+        if !std::mem::replace(&mut self.has_sought_floors, true) {
+            for (ns, floor) in super::inherited::find(disk)? {
+                self.raise(ns, 1, storage);
+                self.inherit(ns, floor, storage);
+            }
+            storage.put_later(Row::FloorsSought, &());
+        }
+        Ok(())
+    }
+
+    pub fn inherited(&self, committee: Prefix) -> impl Iterator<Item = (NsId, Seq)> {
+        self.inherited.range(committee.ids()).map(|(ns, floor)| (*ns, *floor))
+    }
+
+    pub fn is_inherited(&self, ns: NsId) -> bool {
+        self.inherited.contains_key(&ns)
+    }
+
+    /// Some member's disk has this floor. Only the highest is kept.
+    pub fn inherit(&mut self, ns: NsId, floor: Seq, storage: &mut Storage) {
+        if self.inherited.get(&ns).is_none_or(|known| *known < floor) {
+            self.inherited.insert(ns, floor);
+            storage.put(Row::Inherited(ns), &floor);
+        }
+    }
+
+    /// The log has agreed on this floor, which may be lower than an inherited one.
+    pub fn settle(&mut self, ns: NsId, floor: Seq, storage: &mut Storage) {
+        if self.inherited.get(&ns).is_some_and(|known| *known <= floor) {
+            self.inherited.remove(&ns);
+            storage.delete(Row::Inherited(ns));
+        }
     }
 
     /// The retention by the applied entries.
@@ -111,6 +154,7 @@ impl Retentions {
 
     /// The namespace is deleted, or the index no longer holds it.
     pub fn forget(&mut self, ns: NsId, storage: &mut Storage) {
+        self.settle(ns, Seq::MAX, storage);
         if self.floors.remove(&ns).is_some() {
             storage.delete(Row::Floor(ns));
         }
@@ -145,7 +189,9 @@ impl Retentions {
         }
         let mut rest = self.enforced.range(self.from.unwrap_or_default()..);
         let due = |(ns, one): (&NsId, &Enforced)| {
-            Some((*ns, one.retention, time_of(*ns).filter(|time| one.rests_until <= *time)?))
+            let time =
+                time_of(*ns).filter(|time| one.rests_until <= *time && !self.inherited.contains_key(ns))?;
+            Some((*ns, one.retention, time))
         };
         let some = rest.by_ref().take(PASSED_PER_CHORE).filter_map(due).take(RETAINED_PER_CHORE).collect();
         self.from = rest.next().map(|(ns, _)| *ns);

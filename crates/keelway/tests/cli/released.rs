@@ -38,3 +38,13 @@ fn opens_whole(release: &str) {
     assert_eq!(shell.json(0, "keelway write auction more --key bob")["seq"], 306);
     shell.ok("keelway verify export && keelway verify receipt");
 }
+
+/// In each of three namespaces, two members had dropped entries 1 to 23, and the third had dropped none.
+/// The script runs in a network namespace of its own, where the roster's ports are free.
+#[test]
+fn the_floors_that_members_of_0_2_0_reached_alone_become_one() {
+    let (shell, folder) = (Shell::offline(), concat!(env!("CARGO_MANIFEST_DIR"), "/tests/released"));
+    shell.ok(&format!("tar -xzf '{folder}/0.2.0-floors.tar.gz'"));
+    let firsts = shell.ok(&format!("unshare --map-root-user --net bash '{folder}/read-floors.sh'"));
+    assert_eq!(Vec::from_iter(firsts.lines()), ["24"; 12]);
+}
