@@ -305,4 +305,10 @@ pub(crate) enum Got {
         floors: Vec<(NsId, Seq)>,
         next: Option<NsId>,
     },
+    /// A [`Got::List`] that leaves out the namespaces of these children, in which the asker has no seat.
+    Screened {
+        sizes: Vec<(NsId, Seq)>,
+        next: Option<NsId>,
+        withheld: Vec<Prefix>,
+    },
 }

@@ -182,10 +182,11 @@ impl Node {
                 match *served {
                     Served::Reader(to, reply) => host.out.answer(to, reply),
                     Served::Member(fetch, got) => {
-                        let stands = committees
-                            .get(&fetch.envelope.committee)
-                            .is_some_and(|one| one.stamp == fetch.stamp);
-                        let got = if stands { got } else { Got::Withdrawn };
+                        let source =
+                            committees.get(&fetch.envelope.committee).filter(|one| one.stamp == fetch.stamp);
+                        let got = source.map_or(Got::Withdrawn, |one| {
+                            one.screen(fetch.envelope.to, got, &host.directory)
+                        });
                         host.out.post(fetch.envelope, MemberMessage::Fetched { token: fetch.token, got });
                     }
                 }

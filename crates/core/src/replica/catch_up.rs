@@ -7,7 +7,7 @@ use super::Replica;
 use crate::host::Host;
 use crate::message::{Got, MemberMessage, Offer, Want};
 use crate::reads::{Fetcher, Reading};
-use keelway_format::{Member, Prefix};
+use keelway_format::{Directory, Member, NsId, Prefix};
 use keelway_marks::{mark, rule};
 
 const BIRTHS_PER_STEP: usize = 1024;
@@ -48,21 +48,53 @@ impl Replica {
         host.out.post(self.envelope(to), message);
     }
 
+    /// This node may sit on a child that the asker has left. A child is the parent's until its birth is on record,
+    /// even if it lies under another whose birth is.
+    fn may_copy(&self, from: Member, ns: NsId, directory: &Directory) -> bool {
+        let owner = directory.owner(ns);
+        let is_nearer = |child: &Prefix| child.covers(ns) && owner.committee.is_above(child);
+        let is_unborn = self.ledger.births.keys().any(is_nearer) && rule("core.unborn_children_are_served");
+        let is_anothers = self.committee.is_above(&owner.committee)
+            && !is_unborn
+            && self.is_past_birth_of(&owner.committee)
+            && !owner.everyone().any(|member| member.node == from.node);
+        self.committee.covers(ns) && !(is_anothers && rule("core.fetches_stay_in_their_committee"))
+    }
+
+    /// Takes out of an answer the namespaces that the asker may not copy, since even their IDs are not its to know.
+    pub fn screen(&self, asker: Member, got: Got, directory: &Directory) -> Got {
+        let hider = |ns| {
+            let is_hidden =
+                !self.may_copy(asker, ns, directory) && rule("core.lists_stay_in_their_committee");
+            is_hidden.then(|| directory.owner(ns).committee)
+        };
+        let screen_next = |next: Option<NsId>| {
+            let is_whole = |child: &Prefix| !self.ledger.births.keys().any(|born| child.is_above(born));
+            next.map(|ns| hider(ns).filter(is_whole).map_or(ns, |child| *child.ids().end()))
+        };
+        match got {
+            Got::Floors { mut floors, next } => {
+                floors.retain(|(ns, _)| hider(*ns).is_none());
+                Got::Floors { floors, next: screen_next(next) }
+            }
+            Got::List { mut sizes, next } => {
+                let mut withheld = Vec::from_iter(next.and_then(hider));
+                sizes.retain(|(ns, _)| hider(*ns).map(|child| withheld.push(child)).is_none());
+                withheld.dedup();
+                let next = screen_next(next);
+                if withheld.is_empty() {
+                    Got::List { sizes, next }
+                } else {
+                    Got::Screened { sizes, next, withheld }
+                }
+            }
+            got => got,
+        }
+    }
+
     pub(super) fn on_fetch(&mut self, from: Member, stamp: u64, token: u64, want: Want, host: &mut Host) {
         let fetch = Fetcher { envelope: self.envelope(from), stamp: self.stamp, token };
-        // This node may sit on a child that the asker has left. A child is the parent's until its birth is on record,
-        // even if it lies under another whose birth is.
-        let may_copy = |ns| {
-            let owner = host.directory.owner(ns);
-            let is_nearer = |child: &Prefix| child.covers(ns) && owner.committee.is_above(child);
-            let is_unborn =
-                self.ledger.births.keys().any(is_nearer) && rule("core.unborn_children_are_served");
-            let is_anothers = self.committee.is_above(&owner.committee)
-                && !is_unborn
-                && self.is_past_birth_of(&owner.committee)
-                && !owner.everyone().any(|member| member.node == from.node);
-            self.committee.covers(ns) && !(is_anothers && rule("core.fetches_stay_in_their_committee"))
-        };
+        let may_copy = |ns| self.may_copy(from, ns, &host.directory);
         let mut answer = |got| host.out.post(fetch.envelope, MemberMessage::Fetched { token, got });
         let stands = stamp == self.stamp || matches!(want, Want::Witness(_) | Want::Dropped(_));
         if !stands || !self.raft.config().is_member(from) || !host.reads.has_room() {
@@ -87,7 +119,8 @@ impl Replica {
             Want::Floors(from) if self.committee.covers(from) => {
                 let mut rest = host.upkeep.retention.floors(from..=*self.committee.ids().end());
                 let floors = rest.by_ref().take(host.tuning.catch_up_bytes.div_ceil(FLOOR_BYTES)).collect();
-                return answer(Got::Floors { floors, next: rest.next().map(|(ns, _)| ns) });
+                let got = Got::Floors { floors, next: rest.next().map(|(ns, _)| ns) };
+                return answer(self.screen(fetch.envelope.to, got, &host.directory));
             }
             Want::Dropped(from) if self.committee.covers(from) => {
                 let (ids, limit) = (from..=*self.committee.ids().end(), host.tuning.catch_up_namespaces);

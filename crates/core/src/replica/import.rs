@@ -129,6 +129,14 @@ impl Replica {
             return;
         }
         import.heard = now;
+        let got = match got {
+            Got::Screened { sizes, next, withheld }
+                if withheld.iter().all(|child| import.survey.leaves_out(child)) =>
+            {
+                Got::List { sizes, next }
+            }
+            got => got,
+        };
         match got {
             Got::Carved { prefixes, next } if prefixes.iter().all(|child| self.committee.is_above(child)) => {
                 import.survey.add_children(prefixes);

@@ -94,6 +94,13 @@ impl Survey {
         self.settled.covering(ns).take(nearest).any(|(_, settled)| *settled)
     }
 
+    /// Whether the offer needs none of the namespaces that `child` orders.
+    pub fn leaves_out(&self, child: &Prefix) -> bool {
+        let mut above =
+            self.settled.covering(*child.ids().start()).filter(|(one, _)| one.bit_len() <= child.bit_len());
+        above.next().is_some_and(|(_, settled)| *settled)
+    }
+
     /// `next`, or the last ID of the settled child that it lies in.
     fn skip_settled(&self, next: NsId) -> Option<NsId> {
         let births = || self.offer.ledger.births.keys();

@@ -393,3 +393,31 @@ fn a_member_that_misses_a_carve_out_and_a_move_forgets_the_namespace() {
         stage.end()
     });
 }
+
+#[test]
+fn a_member_of_the_parent_is_not_told_the_namespaces_of_a_child_that_it_has_left() {
+    needs("core.lists_stay_in_their_committee", "the auction is not named", || {
+        let mut plan = plan();
+        plan.tuning.log_window_bytes = 0;
+        let mut stage = Stage::with(plan)?;
+        let (ns, half) = (stage.app.ns, Prefix::nth(u64::from(stage.app.ns.0[0] >> 7) as _, 1));
+        stage.carve(root(), half)?;
+        stage.move_to(half, &[A, B, D])?;
+        stage.run_for(ms(1_000))?;
+        stage.kill(C);
+        stage.bid(A, "in the child")?;
+        let other = stage.app_under(Prefix::nth(u64::from(1 - (ns.0[0] >> 7)) as _, 1));
+        stage.create(A, &other)?;
+        stage.take_letters();
+        stage.start(C);
+        stage.run_for(ms(2_000))?;
+        let answers =
+            Vec::from_iter(stage.take_letters().into_iter().filter(|letter| letter.kind == "Fetched"));
+        let names =
+            |ns: &[u8; 32]| answers.iter().any(|letter| letter.body.windows(32).any(|bytes| bytes == ns));
+        expect(names(&other.ns.0), "C catches up")?;
+        expect(!names(&ns.0), "the auction is not named")?;
+        let apps = [stage.app.clone(), other];
+        stage.judge(&apps).map(drop)
+    });
+}
