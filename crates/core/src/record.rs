@@ -91,6 +91,8 @@ pub(crate) enum Row {
     Inherited(NsId),
     /// The node has looked for such floors on its disk.
     FloorsSought,
+    /// The log time from which a catch-up has copied on one node's word, and that node.
+    Unwitnessed(Prefix),
 }
 
 impl Row {

@@ -60,7 +60,8 @@ pub(crate) fn recover(
             | Row::Unexplained(_)
             | Row::Floor(_)
             | Row::Inherited(_)
-            | Row::FloorsSought) => recovered.retention.restore(row, value).map_err(damaged)?,
+            | Row::FloorsSought
+            | Row::Unwitnessed(_)) => recovered.retention.restore(row, value).map_err(damaged)?,
             row @ (Row::Roster | Row::Listing(_) | Row::Posted(_)) => {
                 folded.restore(row, value).map_err(damaged)?
             }

@@ -38,6 +38,8 @@ pub(super) struct Import {
     /// The leader, and later a witness.
     source: Member,
     witnesses: Witnesses,
+    /// The log time from which it checks an earlier copy, if that is all that it does.
+    pub late_since: Option<Time>,
     survey: Survey,
     /// The survey's question that is out, and whether it is the source that has it, and not this node's index.
     asked: Option<(u64, bool)>,
@@ -77,7 +79,7 @@ impl Replica {
             return;
         }
         let within = |child: &Prefix| self.committee.is_above(child);
-        if self.import.as_ref().is_some_and(|import| import.leader == from)
+        if self.import.as_ref().is_some_and(|import| import.leader == from && import.late_since.is_none())
             || !(offer.base.config.is_well_formed()
                 && offer.voters.len() <= 2 * limits::MEMBERS
                 && offer.carved.iter().chain(offer.ledger.births.keys()).all(within))
@@ -87,11 +89,25 @@ impl Replica {
         mark("core.import_started");
         host.out.event(Event::CatchingUp(self.committee));
         self.rewind(host);
+        let witnesses = Witnesses::new(&offer, from, self.seat.member);
+        self.begin_import(from, witnesses, Survey::new(self.committee, offer, is_bare), None, host);
+    }
+
+    fn begin_import(
+        &mut self,
+        from: Member,
+        witnesses: Witnesses,
+        survey: Survey,
+        late_since: Option<Time>,
+        host: &Host,
+    ) {
+        let now = host.now.elapsed;
         self.import = Some(Box::new(Import {
             leader: from,
             source: from,
-            witnesses: Witnesses::new(&offer, from, self.seat.member),
-            survey: Survey::new(self.committee, offer, is_bare),
+            witnesses,
+            late_since,
+            survey,
             asked: None,
             fetches: Fetches::default(),
             heard: now,
@@ -105,7 +121,31 @@ impl Replica {
         }));
     }
 
+    /// Holds an earlier copy against a witness that has answered only now. Raft stays where it is.
+    fn hear_late_witness(&mut self, witness: Member, stamp: u64, host: &mut Host) {
+        let Some(&(since, _)) = host.upkeep.retention.unwitnessed.get(&self.committee) else { return };
+        mark("core.late_witness_found");
+        self.rewind(host);
+        let (term, base, carved) =
+            (self.raft.term(), self.raft.base_at(self.applied), self.carved.committed());
+        let mut ledger = self.ledger.clone();
+        ledger.births.retain(|child, _| host.directory.latest(child).is_none());
+        let offer = Offer { term, stamp, base, voters: Vec::new(), ledger, carved, chain: Vec::new() };
+        self.begin_import(
+            witness,
+            Witnesses::default(),
+            Survey::new(self.committee, offer, false),
+            Some(since),
+            host,
+        );
+    }
+
     pub(super) fn on_fetched(&mut self, from: Member, token: u64, got: Got, host: &mut Host) {
+        if let Got::Witness(stamp) = got
+            && self.takes_late_witness(token)
+        {
+            return self.hear_late_witness(from, stamp, host);
+        }
         let Some(import) = self.import.as_mut() else { return };
         if let Got::Witness(stamp) = got
             && import.witnesses.take(from)
@@ -172,6 +212,7 @@ impl Replica {
     }
 
     pub(super) fn drive_import(&mut self, host: &mut Host) {
+        self.seek_late_witness(host);
         let Some(mut import) = self.import.take().filter(|_| !host.is_full()) else { return };
         let now = host.now.elapsed;
         loop {
@@ -197,7 +238,9 @@ impl Replica {
             import.heard = now;
         }
         self.ask_ahead(&mut import, host);
-        if import.is_idle() && import.survey.next_want(self.ledger.time).is_none() {
+        if import.is_idle()
+            && import.survey.next_want(import.late_since.unwrap_or(self.ledger.time)).is_none()
+        {
             let survey = &mut import.survey;
             let gap =
                 host.upkeep.retention.unexplained(self.committee).find(|(ns, _)| !survey.is_settled(*ns));
@@ -226,6 +269,9 @@ impl Replica {
             self.wake_by(import.heard + PATIENCE);
         }
         let is_synced = import.sync.is_some_and(|epoch| epoch <= host.storage.synced);
+        if is_synced && import.late_since.is_some() {
+            return self.owe_no_witness(host);
+        }
         let base = is_synced.then(|| import.survey.offer.base.clone());
         self.import = Some(import);
         if let Some(base) = base {
@@ -238,7 +284,12 @@ impl Replica {
     /// Ends the copy once a witness has been heard out, or there is none to wait for.
     fn seek_witness(&mut self, import: &mut Import, host: &mut Host) {
         match import.witnesses.search(host.now.elapsed) {
-            Search::Over => import.sync = Some(host.storage.sync()),
+            Search::Over => {
+                if import.witnesses.is_missed {
+                    self.owe_a_witness(import.leader, host);
+                }
+                import.sync = Some(host.storage.sync());
+            }
             Search::Wait(until) => self.wake_by(until),
             Search::Ask(until) => {
                 for member in &import.witnesses.candidates {
@@ -267,7 +318,7 @@ impl Replica {
         }
         if import.asked.is_none()
             && import.fetches.is_all_asked()
-            && let Some(want) = import.survey.next_want(self.ledger.time)
+            && let Some(want) = import.survey.next_want(import.late_since.unwrap_or(self.ledger.time))
         {
             self.survey(import, want, host);
         }

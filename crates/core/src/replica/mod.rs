@@ -78,6 +78,7 @@ pub(crate) struct Replica {
     pub frontend: Frontend,
     import: Option<Box<Import>>,
     rounds: Rounds,
+    late_witness: witness::LateWitness,
     inheritance: inheritance::Inheritance,
     /// Names the state that offers are made from. See [`crate::message::Offer::stamp`].
     pub stamp: u64,
@@ -144,6 +145,7 @@ impl Replica {
             frontend: Frontend::new(committee, seat.member),
             import: None,
             rounds: Rounds::default(),
+            late_witness: Default::default(),
             inheritance: Default::default(),
             stamp: host.random.next_u64(),
             early: BTreeMap::new(),

@@ -54,7 +54,7 @@ impl Replica {
         self.cut(index, host);
         assert_eq!(index, self.applied + self.slots.len() as Index + 1, "Raft's log has no gaps");
         self.slots.push_back(slot);
-        if self.import.take().is_some() {
+        if self.import.take_if(|import| import.late_since.is_none()).is_some() {
             mark("core.log_overtakes_import");
         }
     }

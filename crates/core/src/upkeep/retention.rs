@@ -8,7 +8,7 @@
 
 use crate::record::Row;
 use crate::storage::Storage;
-use keelway_format::{DecodeError, NsId, Prefix, Retention, Seq, Time, decode};
+use keelway_format::{DecodeError, NsId, Prefix, PublicKey, Retention, Seq, Time, decode};
 use keelway_marks::{mark, rule};
 use keelway_store::{Disk, StoreError};
 use std::collections::BTreeMap;
@@ -45,6 +45,8 @@ pub(crate) struct Retentions {
     floors: BTreeMap<NsId, Seq>,
     /// See [`Row::Unexplained`].
     unexplained: BTreeMap<NsId, Seq>,
+    /// See [`Row::Unwitnessed`].
+    pub unwitnessed: BTreeMap<Prefix, (Time, PublicKey)>,
     /// See [`Row::Inherited`].
     inherited: BTreeMap<NsId, Seq>,
     /// See [`Row::FloorsSought`].
@@ -62,6 +64,7 @@ impl Retentions {
             Row::Floor(ns) => _ = self.floors.insert(ns, decode(value)?),
             Row::Unexplained(ns) => _ = self.unexplained.insert(ns, decode(value)?),
             Row::Inherited(ns) => _ = self.inherited.insert(ns, decode(value)?),
+            Row::Unwitnessed(committee) => _ = self.unwitnessed.insert(committee, decode(value)?),
             Row::FloorsSought => self.has_sought_floors = true,
             _ => {}
         }

@@ -7,7 +7,7 @@ use keelway_sim::ms;
 use std::ops::ControlFlow::Continue;
 
 /// Deletes rows from a node's index behind its back, which no checksum can show, and makes it the leader.
-fn lose_rows(stage: &mut Stage, node: usize, is_lost: impl Fn(&[u8]) -> bool) -> Verdict {
+pub fn lose_rows(stage: &mut Stage, node: usize, is_lost: impl Fn(&[u8]) -> bool) -> Verdict {
     stage.run_for(ms(15_000))?;
     stage.kill(node);
     let (index, mut lost) = (stage.hosts[node].memory.disk().index, keelway_store::Changes::new());

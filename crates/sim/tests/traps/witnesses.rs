@@ -1,7 +1,9 @@
 //! The second member that a catch-up is held against.
 
+use crate::damage::lose_rows;
 use crate::stage::*;
 use keelway_core::Lane;
+use keelway_format::{Action, encode};
 use keelway_protocol::Outcome;
 use keelway_sim::{Failure, Party, Plan, ms};
 
@@ -55,5 +57,33 @@ fn a_member_that_catches_up_past_a_deposed_leader_finds_no_fault_with_its_batche
         stage.release(E);
         stage.run_for(ms(1_000))?;
         stage.end()
+    });
+}
+
+#[test]
+fn a_voter_that_had_no_witness_gets_what_its_leader_had_lost_once_one_returns() {
+    needs("core.late_witnesses_are_heard", "B holds the auction", || {
+        let mut plan = plan();
+        plan.tuning.log_window_bytes = 0;
+        let mut stage = Stage::with(plan)?;
+        stage.tell("B misses a namespace, which A then loses, and C is away when B catches up");
+        stage.kill(B);
+        let (lost, user) = (stage.app_under(root()), stage.via(A));
+        stage.create(A, &lost)?;
+        let last = stage.save(user, lost.ns, &lost.owner, Action::data("the only bid"))?;
+        lose_rows(&mut stage, A, |key| key == encode(&(b'n', lost.ns)))?;
+        stage.run_for(ms(1_000))?;
+        stage.kill(C);
+        stage.start(B);
+        stage.bid(A, "with B's help")?;
+        let size = |stage: &Stage| keelway_store::size(&stage.hosts[B].memory.disk(), lost.ns);
+        expect(size(&stage) == Ok(0), "B has copied the loss")?;
+        stage.restart(B);
+        stage.start(C);
+        for _ in 0..250 {
+            stage.bid(A, "meanwhile")?;
+            stage.run_for(ms(100))?;
+        }
+        expect(size(&stage) == Ok(last), "B holds the auction")
     });
 }
