@@ -8,7 +8,7 @@ use crate::reads::{Reading, Served};
 use crate::spaces::{Loaded, Lookup};
 use crate::upkeep::{Chore, Finished};
 use keelway_format::{Hashed, NsId, Prefix, Seq};
-use keelway_store::{Disk, Flush, Pos, StoreError, Update};
+use keelway_store::{Disk, Flush, Pos, Scrubber, StoreError, Update};
 use std::time::Duration;
 
 /// The kind of thread that a job wants.
@@ -109,7 +109,7 @@ impl Job {
     /// Does the work, blocking as long as that takes.
     pub fn run(self, disk: &Disk) -> Done {
         let lane = self.lane();
-        Done(self.0.run(disk), (lane, self.1))
+        Done(self.0.run(disk).inspect_err(|error| Scrubber::remember(disk, error)), (lane, self.1))
     }
 }
 

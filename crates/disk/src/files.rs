@@ -19,6 +19,7 @@ use std::sync::{Arc, Mutex};
 const RESERVE_BYTES: (u64, u64) = (256 << 10, 8 << 20);
 /// It reserves no more than this share of the free space.
 const FREE_BYTES_PER_RESERVED: u64 = 16;
+const SUSPECT: &str = "damaged";
 const EXTENSION: &str = ".segment";
 
 pub struct Folder {
@@ -176,6 +177,17 @@ impl Files for Folder {
 
     fn free_bytes(&self) -> Result<u64> {
         free_bytes(&self.path).map_err(at(&self.path))
+    }
+
+    fn is_suspect(&self) -> Result<bool> {
+        self.path.join(SUSPECT).try_exists().map_err(at(&self.path))
+    }
+
+    fn set_suspect(&self, is_suspect: bool) -> Result<()> {
+        let path = self.path.join(SUSPECT);
+        let changed = if is_suspect { File::create(&path).map(drop) } else { fs::remove_file(&path) };
+        unless_missing(changed).map_err(at(&path))?;
+        sync_folder(&self.path)
     }
 
     fn note(&self, name: &str) -> Result<Option<Vec<u8>>> {

@@ -59,6 +59,14 @@ impl Files for Witness {
         self.memory.free_bytes()
     }
 
+    fn is_suspect(&self) -> Result<bool> {
+        self.memory.is_suspect()
+    }
+
+    fn set_suspect(&self, is_suspect: bool) -> Result<()> {
+        self.memory.set_suspect(is_suspect)
+    }
+
     fn note(&self, name: &str) -> Result<Option<Vec<u8>>> {
         self.memory.note(name)
     }

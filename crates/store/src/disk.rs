@@ -38,6 +38,11 @@ pub trait Files: Send + Sync {
 
     fn free_bytes(&self) -> Result<u64>;
 
+    /// Whether the folder is marked as one in which damage has been met.
+    fn is_suspect(&self) -> Result<bool>;
+
+    fn set_suspect(&self, is_suspect: bool) -> Result<()>;
+
     /// Notes outlive the process but not the host's memory, and are no part of a backup.
     fn note(&self, name: &str) -> Result<Option<Vec<u8>>>;
 

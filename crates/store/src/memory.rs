@@ -35,6 +35,7 @@ pub struct Memory {
 #[derive(Clone, Default)]
 pub struct Backup {
     segments: BTreeMap<Segment, Vec<u8>>,
+    is_suspect: bool,
 }
 
 #[derive(Default)]
@@ -285,6 +286,14 @@ impl Files for Memory {
     fn free_bytes(&self) -> Result<u64> {
         let host = self.host();
         Ok(host.capacity_bytes.saturating_sub(host.used_bytes(JOURNAL)))
+    }
+
+    fn is_suspect(&self) -> Result<bool> {
+        Ok(self.host().data.is_suspect)
+    }
+
+    fn set_suspect(&self, is_suspect: bool) -> Result<()> {
+        self.change(|host| host.data.is_suspect = is_suspect)
     }
 
     fn note(&self, name: &str) -> Result<Option<Vec<u8>>> {

@@ -69,6 +69,7 @@ pub fn open_with(
     let step = Step::next(disk)?;
     let state = step.state.clone();
     cleaner::check_none_missing(disk, &*step.view)?;
+    crate::Scrubber::clear_suspicion(disk)?;
 
     let mut records = Vec::new();
     let tail = replay(disk, &state, &mut records)?;

@@ -2,7 +2,7 @@
 
 use crate::rows::{self, Budget, Key, go_on_if};
 use crate::walk::{self, OtherRows};
-use crate::{Disk, Result, extent};
+use crate::{Disk, Result, StoreError, extent};
 
 /// A place in an endless round of every row and entry.
 #[derive(Clone, Debug, Default)]
@@ -16,6 +16,27 @@ impl Scrubber {
         let mut scrubber = Self::default();
         while scrubber.step(disk)? {}
         Ok(())
+    }
+
+    /// If `error` is damage, has every start look for it, and refuse while it is there.
+    pub fn remember(disk: &Disk, error: &StoreError) {
+        if matches!(error, StoreError::Damaged(_)) && keelway_marks::rule("store.damage_is_remembered") {
+            // The damage is the error to report, whether or not the disk takes the mark.
+            _ = disk.files.set_suspect(true);
+        }
+    }
+
+    /// Fails if damage that has been met is still there.
+    pub(crate) fn clear_suspicion(disk: &Disk) -> Result<()> {
+        if !disk.files.is_suspect()? {
+            return Ok(());
+        }
+        match Self::check_all(disk) {
+            Err(StoreError::Damaged(what)) => Err(StoreError::Damaged(format!(
+                "{what} (to run on with the damage until it is next read, delete the file `journal/damaged`)"
+            ))),
+            checked => checked.and_then(|()| disk.files.set_suspect(false)),
+        }
     }
 
     /// Reads and checks the next few MB, and returns whether this round has more. It changes

@@ -154,6 +154,18 @@ impl Files for Faulty {
         self.real.remove(segment)
     }
 
+    fn is_suspect(&self) -> Stored<bool> {
+        self.real.is_suspect()
+    }
+
+    fn set_suspect(&self, is_suspect: bool) -> Stored<()> {
+        self.real.set_suspect(is_suspect)
+    }
+
+    fn uptime(&self) -> Option<keelway_store::Uptime> {
+        self.real.uptime()
+    }
+
     fn note(&self, name: &str) -> Stored<Option<Vec<u8>>> {
         self.real.note(name)
     }

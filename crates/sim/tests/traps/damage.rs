@@ -61,3 +61,31 @@ fn a_newcomer_takes_no_trimmed_entries_without_their_ids() {
         })
     });
 }
+
+#[test]
+fn a_node_that_has_met_damage_does_not_start_on_it_again() {
+    needs("store.damage_is_remembered", "C's disk does not open", || {
+        let mut plan = plan();
+        (plan.segment_bytes, plan.tuning.first_scrub) = (2 << 10, ms(20_000));
+        let mut stage = Stage::with(plan)?;
+        stage.bid(A, "the needle")?;
+        (0..50).try_for_each(|_| stage.bid(A, "a later bid").map(drop))?;
+        stage.run_for(ms(10_000))?;
+        let (memory, disk) = (stage.hosts[C].memory.clone(), stage.hosts[C].memory.disk());
+        let find = |(segment, len)| {
+            let bytes = disk.files.read(segment, 0, len).ok()??;
+            Some((segment, bytes.windows(10).position(|bytes| bytes == b"the needle")? as u32))
+        };
+        let places = Vec::from_iter(disk.files.list().expect("the disk works").into_iter().filter_map(find));
+        let put = |byte| {
+            places.iter().for_each(|(segment, at)| disk.files.write(*segment, *at, byte).expect("it works"))
+        };
+        put(b"T");
+        let stopped = stage.run_for(ms(60_000));
+        expect(stopped.is_err_and(|why| why.to_string().contains("damaged")), "the scrubber stops C")?;
+        memory.crash();
+        expect(keelway_store::open(&disk, [1; 16]).is_err(), "C's disk does not open")?;
+        put(b"t");
+        expect(keelway_store::open(&disk, [2; 16]).is_ok(), "it opens once it is mended")
+    });
+}
