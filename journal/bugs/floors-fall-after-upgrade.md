@@ -12,3 +12,5 @@ Each node now looks for its floors once, and reports them. The leader proposes t
 
 The first start on older data reads every namespace's policy, since data of 0.3.0 may hold such floors too. If a voter is away, ranges of namespaces that have had a retention wait 10 s.
 A member that returns later than that with a higher floor raises it then.
+
+An upgrade run could still fail on what 0.2.0 itself answered before its nodes stopped. The outside check now records when each node was upgraded, and prints those faults apart. Every floor that 0.2.0 named binds the new build.

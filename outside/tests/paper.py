@@ -6,7 +6,7 @@ from witness import wire
 from witness.judge import Verdict, judge
 from witness.load.socket import Answer, attempt
 from witness.proofs import Entry, Tree
-from witness.record import Clock, Event, Floor, Founding, Head, Logged, Seen, Vouched, glimpse_of
+from witness.record import Clock, Event, Floor, Founding, Head, Logged, Seen, Upgraded, Vouched, glimpse_of
 from witness.wire import Key, Role, Write, WriteId, blob, u32, u64
 
 OWNER, ALICE, BOB, DESK, READER, STRANGER, *NODES = (Key(bytes([n]) * 32) for n in range(9))
@@ -77,8 +77,11 @@ class Paper:
         asked, done = next(self.clock), next(self.clock)
         self.events.append(Head("socket", NS.hex(), asked, done, size, (root or tree.root()).hex(), CHARTER))
 
-    def floor(self, seq: int) -> None:
-        self.events.append(Floor(NS.hex(), next(self.clock), next(self.clock), seq))
+    def floor(self, seq: int, url: str = "a") -> None:
+        self.events.append(Floor(NS.hex(), next(self.clock), next(self.clock), seq, url))
+
+    def upgrade(self, *urls: str) -> None:
+        self.events += (Upgraded(url, next(self.clock)) for url in urls)
 
     def vouch(self, root: bytes, certified: bytes, carried: str = "") -> None:
         self.events.append(Vouched(NS.hex(), root.hex(), certified.hex(), carried, 1))

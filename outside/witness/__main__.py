@@ -21,7 +21,7 @@ from .load.client import Client, Stage
 from .network import Network
 from .play import Disturbance, play
 from .proofs import Directory
-from .record import Clock, clock_ms, load, now
+from .record import Clock, Trouble, clock_ms, load, now
 
 EXAMPLES_SHOWN = 3
 NEEDED = [
@@ -130,16 +130,24 @@ def record(args: argparse.Namespace, folder: Path) -> None:
         network.close()
 
 
+def show(label: str, troubles: list[Trouble]) -> Counter[str]:
+    """Prints the first few for each promise, and counts them all."""
+    broken: Counter[str] = Counter()
+    for promise, what in troubles:
+        broken[promise] += 1
+        if broken[promise] <= EXAMPLES_SHOWN:
+            print(f"{label} {promise}: {what}")
+    return broken
+
+
 def report(folder: Path, args: argparse.Namespace) -> bool:
     gc.disable()  # The judge keeps millions of objects to its end, and collecting only walks over them.
     verdict = judge(load(sorted(folder.glob("*.jsonl"))))
     for name, count in sorted(verdict.counts.items()):
         print(f"{count:>10,} {name}")
-    broken: Counter[str] = Counter()
-    for promise, what in verdict.violations:
-        broken[promise] += 1
-        if broken[promise] <= EXAMPLES_SHOWN:
-            print(f"VIOLATION of {promise}: {what}")
+    if by_old_build := show("THE OLD BUILD broke", verdict.by_old_build):
+        print(f"{by_old_build.total()} violations by the old build, before the upgrade", dict(by_old_build))
+    broken = show("VIOLATION of", verdict.violations)
     needed = NEEDED + [name for extra in args.extras for name in NEEDED_OF[extra]]
     needed += [NEEDED_OF_FAULT[kind] for kind in args.faults if kind in NEEDED_OF_FAULT]
     # One round can have so few expiries that each falls where the hall stands still.

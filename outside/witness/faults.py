@@ -13,7 +13,7 @@ from .load.client import ROOMS, STANDING, Client, Stuck
 from .load.http import BRIEFLY, BROKEN
 from .network import Network, Node
 from .proofs import Charter, Directory, bits, charter_name, prefix_text
-from .record import PROGRESS_LIMIT_S, Backlog, Counted, Fault, Outage, Trouble, now
+from .record import PROGRESS_LIMIT_S, Backlog, Counted, Fault, Outage, Trouble, Upgraded, now
 from .wire import data
 
 TARGETS = ["auction", "auction", "auction", "hall", "hall", "private", "door", "mixed", "ledger"]
@@ -188,6 +188,7 @@ async def upgrade(faults: Faults, target: Target) -> None:
     for nodes in ([target.leader], faults.others([target.leader])):
         await asyncio.gather(*(_stop_cleanly(faults, node) for node in nodes))
         for node in nodes:
+            faults.client.record(Upgraded(node.url, now()))
             node.binary = faults.client.stage.binary
             node.start()
         await asyncio.sleep(faults.hold_s)

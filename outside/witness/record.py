@@ -92,6 +92,14 @@ class Floor(NamedTuple):
     asked: float
     done: float
     seq: int
+    url: str = ""
+
+
+class Upgraded(NamedTuple):
+    """The node's old build had stopped by then, and its new one had not started."""
+
+    url: str
+    at: float
 
 
 class Clock(NamedTuple):
@@ -172,6 +180,7 @@ Event = (
     | Seen
     | Head
     | Floor
+    | Upgraded
     | Clock
     | Vouched
     | Founding

@@ -23,6 +23,7 @@ from ..record import (
     Outage,
     Seen,
     Trouble,
+    Upgraded,
     Vouched,
 )
 from ..wire import Change, Cursor, PolicyChange
@@ -40,12 +41,16 @@ class Verdict:
     violations: list[Trouble]
     counts: Counter[str]
     """How much of each kind of evidence there was."""
+    by_old_build: list[Trouble]
+    """What the build that a run upgraded from got wrong about floors. It does not fail the run."""
 
 
 def judge(events: Iterable[Event]) -> Verdict:
     histories: dict[str, History] = defaultdict(History)
     founding, found, outages = Founding("", ""), [], []
     backlogs: list[Backlog] = []
+    upgraded_at: dict[str, float] = {}
+    by_old_build: list[Trouble] = []
     handovers: dict[str, None] = {}
     vouched: dict[Vouched, None] = {}
     counts: Counter[str] = Counter()
@@ -68,6 +73,8 @@ def judge(events: Iterable[Event]) -> Verdict:
                 counts["heads"] += 1
             case Floor():
                 histories[event.ns].floors.append(event)
+            case Upgraded():
+                upgraded_at[event.url] = event.at
             case Clock():
                 clock_ms = event.ms
             case Logged():
@@ -98,7 +105,8 @@ def judge(events: Iterable[Event]) -> Verdict:
     for ns, history in histories.items():
         namespace = Namespace(founding.network, ns, history, clock_ms)
         found += namespace.judge()
-        found += (Trouble(promise, f"{ns[:12]}: {what}") for promise, what in judge_floors(namespace))
+        for promise, what, is_old in judge_floors(namespace, upgraded_at):
+            (by_old_build if is_old else found).append(Trouble(promise, f"{ns[:12]}: {what}"))
         changes = (entry.write.action for entry in namespace.log if isinstance(entry.write.action, PolicyChange))
         counts.update(f"changes: {Change(change.kind).name.lower()}" for change in changes)
         if namespace.policy.retentions:
@@ -110,7 +118,7 @@ def judge(events: Iterable[Event]) -> Verdict:
         found += _backlog(backlog, histories[backlog.ns])
     for outage in outages:
         found += _outage(outage, histories)
-    return Verdict(found, counts)
+    return Verdict(found, counts, by_old_build)
 
 
 def _certificates(

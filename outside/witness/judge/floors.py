@@ -1,32 +1,51 @@
-"""Judges the floors that nodes named when they declined a read."""
+"""Judges the floors that nodes named when they declined a read.
+
+The members of 0.1.0 and 0.2.0 each enforced a retention alone. In a run that upgrades, what they got wrong that way
+is reported apart. A floor that they named still binds the new build.
+"""
 
 from bisect import bisect_left
 from collections.abc import Iterator
 from itertools import accumulate
 from math import inf
+from typing import NamedTuple
 
 from .namespace import CLOCK_STEP_MS, Namespace
 
 
-def judge_floors(namespace: Namespace) -> Iterator[tuple[str, str]]:
+class Finding(NamedTuple):
+    promise: str
+    what: str
+    by_old_build: bool = False
+
+
+def judge_floors(namespace: Namespace, upgraded_at: dict[str, float]) -> Iterator[Finding]:
+    """`upgraded_at` has the time at which each node's old build had stopped, by its URL."""
     floors = sorted(namespace.history.floors, key=lambda floor: floor.done)
     times, highest = [floor.done for floor in floors], [0, *accumulate((floor.seq for floor in floors), max)]
-    policy, after_lifting = namespace.policy, dict[float, int]()
+    policy, after_lifting = namespace.policy, dict[tuple[float, bool], int]()
     for seen in namespace.history.seen:
         if seen.entries and seen.asked and seen.entries[0][0] < (known := highest[bisect_left(times, seen.asked)]):
-            yield "trimmed", f"{seen.stream} got {seen.entries[0][0]}, having asked after {known} was named the floor"
+            what = f"{seen.stream} got {seen.entries[0][0]}, having asked after {known} was named the floor"
+            # Entries take a majority's certificate, which the new build has only once the old one has stopped.
+            yield Finding("trimmed", what, seen.done < max(upgraded_at.values(), default=-inf))
     for floor in floors:
+        is_old = floor.done < upgraded_at.get(floor.url, -inf)
         trimmed = max((seq for at, seq in policy.trims if namespace.first_sent(at) < floor.done), default=0)
         retentions = [one for one in policy.retentions if namespace.first_sent(one.began) < floor.done]
         last_dropped = namespace.entry(floor.seq - 1)
         age_ms = namespace.wall_ms(floor.done) + CLOCK_STEP_MS - last_dropped.time if last_dropped else -inf
         if floor.seq < (known := highest[bisect_left(times, floor.asked)]):
-            yield "trimmed", f"the floor went back from {known}: {floor}"
+            yield Finding("trimmed", f"the floor went back from {known}: {floor}", is_old and bool(retentions))
         elif floor.seq <= trimmed:
             continue
         elif not any(floor.seq <= one.ended and age_ms >= one.max_age_ms for one in retentions):
-            yield "saved-is-kept", f"no trim or retention allows {floor}"
+            yield Finding("saved-is-kept", f"no trim or retention allows {floor}")
         elif (lifted := retentions[-1].ended) <= namespace.size_before(floor.asked):
-            first = after_lifting.setdefault(lifted, floor.seq)
-            if first != floor.seq:
-                yield "saved-is-kept", f"the floor was {first} after the retention was lifted at {lifted}: {floor}"
+            # The new build's first floor may be one that some member of the old build had reached unseen.
+            first = after_lifting.setdefault((lifted, is_old), floor.seq)
+            for named, by_old_build in ((first, is_old), (after_lifting.get((lifted, True), first), True)):
+                if named != floor.seq:
+                    what = f"the floor was {named} after the retention was lifted at {lifted}: {floor}"
+                    yield Finding("saved-is-kept", what, by_old_build)
+                    break

@@ -145,7 +145,7 @@ class Socket:
         asked = now()
         page = await self._query(tag, ns, token, query)
         if isinstance(page, Answer) and page.reason in ("trimmed", "deleted") and page.seq:
-            self.record(Floor(ns.hex(), asked, now(), page.seq))
+            self.record(Floor(ns.hex(), asked, now(), page.seq, self.url))
         if not isinstance(page, Page):
             return None
         self._note(ns, page, token, asked, start)
