@@ -107,6 +107,8 @@ pub(crate) enum Op {
     Pin,
     /// The namespace's entries below `floor` are past this retention, which is in force at the end of the batch.
     Trim { ns: NsId, floor: Seq, retention: Retention },
+    /// Only in catch-up: the number of the last [old use](keelway_format::Expiry) of an invitation among the entries.
+    OldThrough { ns: NsId, seq: Seq },
 }
 
 impl Op {

@@ -4,7 +4,7 @@
 //! same function that the leader used, and the batch's items are worked out afresh. Nothing that
 //! the leader concluded is taken over.
 
-use crate::batch::{Batch, Section};
+use crate::batch::{Batch, Op, Section};
 use crate::host::Host;
 use crate::job::Work;
 use crate::spaces::{Tip, WARM_WRITES};
@@ -144,7 +144,14 @@ impl Candidate {
         let mut effects = Effects { growths: Vec::new(), leaves: Some(Vec::with_capacity(writes.len() + 1)) };
         for (section, at, writes) in sections() {
             let tip = host.spaces.tip(section.ns).expect("it was awake a moment ago");
-            if let Err(why) = repeat(section, at, writes, committee, tip, &mut effects) {
+            let old_through = self.batch.header.ops.iter().filter_map(|op| match op {
+                Op::OldThrough { ns, seq } if *ns == section.ns => Some(*seq),
+                _ => None,
+            });
+            tip.log.set_old_through(old_through.max().unwrap_or(0));
+            let repeated = repeat(section, at, writes, committee, tip, &mut effects);
+            tip.log.set_old_through(0);
+            if let Err(why) = repeated {
                 return Check::Invalid(why);
             }
         }

@@ -3,7 +3,7 @@
 //! a queue and a share of their own.
 
 use crate::Tuning;
-use crate::batch::{Batch, Header, Section, Writes};
+use crate::batch::{Batch, Header, Op, Section, Writes};
 use crate::host::{Outbox, Recipient};
 use crate::job::Work;
 use crate::message::{Envelope, Got, Span};
@@ -220,12 +220,15 @@ fn entries(disk: &Disk, spans: Vec<Span>, max_bytes: usize) -> Result<Got, Store
             Err(StoreError::Trimmed { .. }) => break,
             runs => runs?,
         };
+        let first = from;
         for run in runs {
             let accepted = writes.push_run(&run);
             header.sections.push(Section { accepted, ..Section::new(ns, from, run.time) });
 
             from += Seq::from(run.count);
         }
+        let old = store::last_old_use(disk, ns, first..=from - 1)?;
+        header.ops.extend(old.map(|seq| Op::OldThrough { ns, seq }));
         if from <= to || writes.len() >= max_bytes {
             break;
         }

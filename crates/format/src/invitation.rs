@@ -6,7 +6,7 @@
 
 use crate::ids::{Domain, Hash, NsId, PublicKey, Time};
 use crate::signature::{Claim, Purpose, SecretKey, Signature};
-use crate::write::{Action, Body, Payload, Signers, Write, WriteId};
+use crate::write::{Action, Body, Hashed, Payload, Signers, Write, WriteId};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 /// A right to write, signed offline for one key. It rides with that key's first write.
@@ -23,6 +23,9 @@ pub struct Invitation {
 ///
 /// Version 1 has the version in the top 16 bits and the time below them. Any other value is version 0, and is all
 /// time. Every write that carries a version 0 invitation is itself a policy entry, as stored logs require.
+///
+/// 0.1.0 and 0.2.0 read every value as version 0, so what they numbered with a value of version 1 is an *old use*: a
+/// policy entry as it stands, that never expired. Its bytes do not show that, and the policy's hash does.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Expiry(pub u64);
 
@@ -37,6 +40,13 @@ impl Expiry {
 
     pub fn time(self) -> Time {
         Time(if self.is_version_1() { self.0 & Self::LATEST } else { self.0 })
+    }
+
+    /// Whether it reads as a time before there was a version 1, so that it was meant as version 0.
+    pub fn predates_its_version(self) -> bool {
+        /// The start of 2027.
+        const FIRST: Time = Time(1_798_761_600_000);
+        self.is_version_1() && self.time() < FIRST
     }
 
     fn is_version_1(self) -> bool {
@@ -70,8 +80,25 @@ impl Write {
         Some(Self { body, signers: Signers::Key(guest, Signature([0; 64])) })
     }
 
+    /// Whether this, which is among a namespace's policy entries, is an [old use](Expiry).
+    pub fn is_old_use(&self) -> bool {
+        self.redemption().is_some_and(|redemption| redemption != *self)
+    }
+
     /// Whether this stands for a write on a policy page. It is in no log, and only its issuer has signed it.
     pub fn is_redemption(&self) -> bool {
         self.is_stripped() && self.redemption().as_ref() == Some(self)
+    }
+}
+
+impl Hashed {
+    /// What to judge in place of an [old use](Expiry).
+    #[must_use]
+    pub fn never_expiring(&self) -> Self {
+        let mut copy = self.clone();
+        if let Action::Data { invitation: Some(invitation), .. } = &mut copy.write.body.action {
+            invitation.expires = Expiry(u64::MAX);
+        }
+        copy
     }
 }

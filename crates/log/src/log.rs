@@ -16,6 +16,7 @@ pub struct Log {
     tree: Frontier,
     policy_hash: Hash,
     policy: Option<Box<Policy>>,
+    old_through: Seq,
 }
 
 impl Log {
@@ -30,7 +31,7 @@ impl Log {
         tree: Frontier,
         policy_entries: impl IntoIterator<Item = Entry>,
     ) -> Self {
-        let mut log = Self { network, ns, tree, policy_hash: Hash::default(), policy: None };
+        let mut log = Self { network, ns, tree, policy_hash: Hash::default(), policy: None, old_through: 0 };
         policy_entries.into_iter().for_each(|entry| log.fold(&entry.write, entry.seq, &entry.leaf()));
         log
     }
@@ -54,7 +55,24 @@ impl Log {
     /// so this leaves out the rules that some release lacked.
     pub fn judge_numbered(&self, write: &Hashed, time: Time, known: Known) -> Decision {
         debug_assert_eq!(write.body.ns, self.ns, "a write is judged by its own namespace");
+        if self.is_old_use(write) {
+            return self.before().judge(&write.never_expiring(), time, known);
+        }
         self.before().judge(write, time, known)
+    }
+
+    /// Says that 0.2.0 or earlier numbered the entries up to `seq`, which matters for [their invitations](keelway_format::Expiry).
+    pub fn set_old_through(&mut self, seq: Seq) {
+        self.old_through = seq;
+    }
+
+    fn is_old_use(&self, next: &Write) -> bool {
+        (self.size() < self.old_through || !keelway_marks::rule("invitations-have-versions"))
+            && next.redemption().is_some()
+    }
+
+    fn entry_for<'a>(&self, next: &'a Write) -> Option<Cow<'a, Write>> {
+        if self.is_old_use(next) { Some(Cow::Borrowed(next)) } else { Policy::entry_for(self.policy(), next) }
     }
 
     fn before(&self) -> Before<'_> {
@@ -76,8 +94,9 @@ impl Log {
     pub fn append(&mut self, write: &Hashed, time: Time, completed: impl FnMut(Subtree, &Hash)) -> Seq {
         let seq = self.size() + 1;
         let leaf = leaf_hash(seq, time, &write.hash);
+        let kept = self.entry_for(write);
         self.tree.push_subtree(0, leaf, completed);
-        match Policy::entry_for(self.policy(), write) {
+        match kept {
             Some(Cow::Borrowed(write)) => self.fold(write, seq, &leaf),
             Some(Cow::Owned(stand_in)) => self.fold(&stand_in, seq, &leaf_hash(seq, time, &stand_in.hash())),
             None => {}
@@ -87,7 +106,7 @@ impl Log {
 
     /// What [`Log::restore`] and policy pages need of an accepted write that is appended next, if anything.
     pub fn policy_entry(&self, write: &Write, time: Time) -> Option<Entry> {
-        let write = Policy::entry_for(self.policy(), write)?.stripped();
+        let write = self.entry_for(write)?.stripped();
         Some(Entry { seq: self.size() + 1, time, write })
     }
 

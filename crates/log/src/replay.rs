@@ -7,7 +7,7 @@ use crate::accept::{Before, Decision, Known};
 use crate::policy::Policy;
 use keelway_format::{
     Action, Bucket, Entry, Fingerprint, Hash, Hashed, IdKey, NotYet, NsId, Payload, Refusal, Seq, Time,
-    Verdict, WriteId, check_writes, leaf_hash, limits, next_policy_hash, verify_each,
+    Verdict, Write, WriteId, check_writes, leaf_hash, limits, next_policy_hash, verify_each,
 };
 use std::borrow::Cow;
 use std::collections::BTreeMap;
@@ -90,6 +90,10 @@ pub(crate) struct Replay {
     pub last: Seq,
     pub policy: Option<Box<Policy>>,
     pub policy_hash: Hash,
+    /// The same if every invitation so far was an [old use](keelway_format::Expiry).
+    pub old_policy_hash: Hash,
+    /// The invitations up to this number are old uses.
+    pub old_through: Seq,
     /// How many entries name a predecessor that may have been skipped or forgotten.
     pub unseen_predecessors: u64,
     time: Time,
@@ -107,6 +111,8 @@ impl Replay {
             last: 0,
             policy: None,
             policy_hash: Hash::default(),
+            old_policy_hash: Hash::default(),
+            old_through: 0,
             unseen_predecessors: 0,
             time: Time(0),
             skipped_until: None,
@@ -121,7 +127,10 @@ impl Replay {
         let IdKey { bucket, fingerprint } = write.id_key();
         let ids = bucket.map_or(&mut self.named, |bucket| self.automatic.entry(bucket).or_default());
         ids.insert(fingerprint, *seq);
-        if let Some(kept) = Policy::entry_for(self.policy.as_deref(), write) {
+        if write.body.action.is_policy() {
+            self.old_policy_hash = next_policy_hash(&self.old_policy_hash, leaf);
+        }
+        if let Some(kept) = self.entry_for(entry) {
             let leaf = match &kept {
                 Cow::Borrowed(_) => *leaf,
                 Cow::Owned(stand_in) => leaf_hash(*seq, entry.time, &stand_in.hash()),
@@ -133,16 +142,36 @@ impl Replay {
         Ok(())
     }
 
+    /// [`Replay::step`] for one that is known to be a policy entry.
+    pub fn step_kept(&mut self, entry: &Prepared) -> Result<(), BadEntry> {
+        if entry.write.is_old_use() {
+            self.old_through = self.old_through.max(entry.seq);
+        }
+        self.step(entry)
+    }
+
+    /// An old use whose expiry was meant as version 0, and has passed if it is read as version 1.
+    fn seems_expired(entry: &Prepared) -> bool {
+        let expires = entry.write.body.action.invitation().map(|invitation| invitation.expires);
+        !entry.is_redemption
+            && expires.is_some_and(|one| one.predates_its_version() && one.time() < entry.time)
+    }
+
+    fn entry_for<'a>(&self, entry: &'a Prepared) -> Option<Cow<'a, Write>> {
+        if (entry.seq <= self.old_through && entry.write.is_old_use()) || Self::seems_expired(entry) {
+            return Some(Cow::Borrowed(&entry.write));
+        }
+        Policy::entry_for(self.policy.as_deref(), &entry.write)
+    }
+
     /// [`Replay::step`] for an entry that came without the data entries around it.
     pub fn step_policy(&mut self, entry: &Prepared, last_allowed: Seq) -> Result<(), BadEntry> {
         let fault = if entry.seq > last_allowed {
             Fault::OutOfOrder
-        } else if Policy::entry_for(self.policy.as_deref(), &entry.write).as_deref()
-            != Some(&entry.write.write)
-        {
+        } else if !entry.write.is_old_use() && self.entry_for(entry).as_deref() != Some(&entry.write.write) {
             Fault::NotPolicy
         } else {
-            return self.step(entry);
+            return self.step_kept(entry);
         };
         Err(BadEntry { seq: entry.seq, fault })
     }
@@ -170,7 +199,12 @@ impl Replay {
         let unseen = !seen && write.body.after.is_some_and(|id| self.may_have_missed(id));
         self.unseen_predecessors += u64::from(unseen);
         let before = Before { network: self.network, size: seq - 1, policy: self.policy.as_deref() };
-        match before.judge(write, time, Known { own: None, predecessor: seen || unseen }) {
+        let as_judged = Self::seems_expired(entry).then(|| write.never_expiring());
+        match before.judge(
+            as_judged.as_ref().unwrap_or(write),
+            time,
+            Known { own: None, predecessor: seen || unseen },
+        ) {
             Decision::Accept => Ok(()),
             Decision::Final(Verdict::Saved(of)) => Err(Fault::Duplicate { of }),
             Decision::Final(Verdict::Refused(why)) => Err(Fault::Refused(why)),

@@ -90,7 +90,7 @@ impl PolicyTrail {
         self.entries.truncate(self.proved.map_or(0, |(_, count)| count));
         self.replay = Replay::new(self.network, self.replay.ns);
         for entry in prepare(self.entries.iter().cloned()) {
-            self.replay.step(&entry).expect("these entries passed before");
+            self.replay.step_kept(&entry).expect("these entries passed before");
         }
     }
 

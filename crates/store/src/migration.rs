@@ -127,15 +127,20 @@ impl Migration<'_> {
         extents.into_iter().map(convert).collect()
     }
 
-    fn summary(&mut self, old: OldSummary) -> Result<Summary> {
+    fn summary(&mut self, mut old: OldSummary) -> Result<Summary> {
         let OldSummary { time, tree, trimmed, bytes, shelf, ids, .. } = old;
         // Any other namespace had a shelf, or held its policy entries in its summary.
-        let is_tiny = shelf.is_none() && old.policy.is_empty();
+        let mut is_tiny = shelf.is_none() && old.policy.is_empty();
         let until = Bucket(old.last_shelved_bucket.map_or(0, |last| last.0.saturating_add(1)));
         let (shelved_until, annexed_until, extents) = (until, until, self.extents(old.extents));
         let policy = Vec::new();
         let mut summary =
             Summary { time, tree, trimmed, bytes, shelf, shelved_until, annexed_until, policy, extents, ids };
+        // An old use of an invitation cannot be told from the entries, so it goes on a shelf.
+        if is_tiny && summary.tree.size() > 1 {
+            old.policy = summary.old_tiny_policy(self.step.disk)?;
+            is_tiny = !old.policy.iter().any(|entry| entry.write.is_old_use());
+        }
         if !is_tiny {
             let shelf = *summary.shelf.get_or_insert_with(|| self.step.new_shelf());
             if old.has_shelved_policy {

@@ -56,7 +56,10 @@ impl Summary {
         self.shelf.is_none()
             && self.bytes + sum(|extent| extent.len) <= TINY_BYTES
             && self.tree.size() + sum(|extent| extent.count) <= TINY_ENTRIES
-            && !growths.iter().flat_map(|growth| &growth.policy).any(|entry| entry.write.is_redemption())
+            && !growths
+                .iter()
+                .flat_map(|growth| &growth.policy)
+                .any(|entry| entry.write.redemption().is_some())
     }
 
     /// The numbers of all the policy entries on the shelf, unless they are many.
@@ -66,11 +69,17 @@ impl Summary {
 
     /// The policy entries of a tiny namespace. A write that could have made a redemption has made none there.
     pub fn tiny_policy(&self, disk: &Disk) -> Result<Vec<Entry>> {
+        let mut policy = self.old_tiny_policy(disk)?;
+        policy.retain(|entry| entry.write.redemption().is_none());
+        Ok(policy)
+    }
+
+    /// The same as 0.2.0 and earlier saw it.
+    pub fn old_tiny_policy(&self, disk: &Disk) -> Result<Vec<Entry>> {
         let mut policy = Vec::new();
         for (extent, run) in self.extents.iter().zip(extent::read_all(disk, &self.extents)?) {
-            let writes = (extent.first..)
-                .zip(run.decode()?)
-                .filter(|(_, write)| write.body.action.is_policy() && write.redemption().is_none());
+            let writes =
+                (extent.first..).zip(run.decode()?).filter(|(_, write)| write.body.action.is_policy());
             policy.extend(writes.map(|(seq, write)| Entry { seq, time: run.time, write: write.stripped() }));
         }
         Ok(policy)

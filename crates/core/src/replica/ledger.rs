@@ -208,7 +208,7 @@ impl Replica {
             }
             Op::Pin => self.ledger.pinned = true,
             Op::Trim { ns, floor, .. } => host.upkeep.trim_to_agreed(*ns, *floor, &mut host.storage),
-            Op::Certify(_) => {}
+            Op::Certify(_) | Op::OldThrough { .. } => {}
             Op::Record(handovers) => {
                 host.learn(handovers);
                 for handover in handovers {

@@ -1,6 +1,6 @@
 //! Data that a release has written opens, whole, in every later one.
 
-use crate::shell::Shell;
+use crate::shell::{Running, Shell};
 use std::net::TcpListener;
 
 #[test]
@@ -18,18 +18,33 @@ fn the_data_of_0_3_0_opens_whole() {
     opens_whole("0.3.0");
 }
 
-fn opens_whole(release: &str) {
+#[test]
+fn a_very_long_invitation_of_0_2_0_outlasts_the_upgrade() {
     let shell = Shell::offline();
+    let _node = open(&shell, "0.2.0-long-invitation");
+    shell.ok("keelway verify export");
+    for lot in ["small", "big"] {
+        shell.ok(&format!("keelway write {lot} again --key guest; keelway ns policy {lot}"));
+        shell.ok(&format!("keelway export {lot} --out {lot}; keelway verify {lot}"));
+    }
+}
+
+fn open(shell: &Shell, release: &str) -> Running {
     shell.ok(&format!("tar -xzf '{}/tests/released/{release}.tar.gz'", env!("CARGO_MANIFEST_DIR")));
     // An address that nothing else here uses, so the port stays free.
     let address = TcpListener::bind("127.0.1.1:0").unwrap().local_addr().unwrap();
     shell.ok(&format!("sed -i 's|^nodes = .*|nodes = [\"http://{address}\"]|' home/profiles/dev.toml"));
-    let _node = shell.start(&format!(
+    let node = shell.start(&format!(
         "keelway node run --config home/dev/node1/node.toml --notes \"$PWD/notes\" --log-level warn \
          --clients-listen {address} --peers-listen 127.0.0.1:0 --admin-listen 127.0.0.1:0"
     ));
     shell.ok(&format!("curl -sf --retry 60 --retry-delay 1 --retry-all-errors http://{address}/readyz"));
+    node
+}
 
+fn opens_whole(release: &str) {
+    let shell = Shell::offline();
+    let _node = open(&shell, release);
     let read = r#"for read in auction "trimmed --from 80" own; do keelway read $read --json; done"#;
     assert_eq!(shell.ok(read), shell.ok("cat entries.json"));
     shell.fails(5, "keelway read trimmed --from 2", "80");

@@ -20,7 +20,7 @@ pub struct ExportWriter<W> {
 impl<W: io::Write> ExportWriter<W> {
     /// Starts an export of the entries from `first` to `head`: from 1, unless some were trimmed.
     ///
-    /// `policy_entries` must hold every policy entry below `first`, and any others are left out.
+    /// `policy_entries` must hold every policy entry up to the head. The file gets those below `first`.
     /// A `first` past the head gives an export of policy entries alone.
     pub fn new(
         out: W,
@@ -34,6 +34,9 @@ impl<W: io::Write> ExportWriter<W> {
         let mut file = FileWriter::new(out, directory)?;
         file.introduce(&head.certificate, directory)?;
         file.put(&Record::Export { head: head.clone(), first })?;
+        if let Some(last) = policy_entries.iter().rfind(|entry| entry.write.is_old_use()) {
+            file.put(&Record::OldThrough(last.seq))?;
+        }
         let mut below = policy_entries.iter().take_while(|entry| entry.seq < first).peekable();
         while below.peek().is_some() {
             let (mut entries, mut bytes) = (Vec::new(), 0);

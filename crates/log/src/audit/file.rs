@@ -32,6 +32,8 @@ pub enum Record {
         write: Option<Box<Write>>,
     },
     Fork(Box<Fork>),
+    /// In an export, before its entries: the number of the last [old use](keelway_format::Expiry) of an invitation.
+    OldThrough(Seq),
 }
 
 pub(super) struct FileWriter<W> {

@@ -239,6 +239,9 @@ impl Verifier {
                 self.subject =
                     Subject::Export(Box::new(Export { head, first, next: first, tree: None, replay }));
             }
+            (Part::Other(Record::OldThrough(seq)), Subject::Export(export)) => {
+                export.replay.old_through = seq
+            }
             (Part::Policy(entries), Subject::Export(export)) => {
                 entries.iter().try_for_each(|entry| export.replay.step_policy(entry, export.first - 1))?;
             }
@@ -298,7 +301,9 @@ impl Export {
 
     fn finish(self) -> Result<Report, AuditError> {
         let Self { head, first, tree, replay, .. } = self;
-        if tree.is_some_and(|tree| tree.root() != head.root) || replay.policy_hash != head.policy_hash {
+        // An export by 0.2.0 does not say that its invitations are old uses.
+        let has_policy = [replay.policy_hash, replay.old_policy_hash].contains(&head.policy_hash);
+        if tree.is_some_and(|tree| tree.root() != head.root) || !has_policy {
             return Err(AuditError::Entries { first: 1, last: head.size, why: ProofError::BadEntries });
         }
         let Replay { policy, unseen_predecessors, .. } = replay;

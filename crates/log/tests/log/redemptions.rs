@@ -1,9 +1,9 @@
 //! What a policy keeps of a write that carries an invitation.
 
 use crate::room::*;
-use keelway_format::{Action, Entry, Grants, Payload, Refusal, Role, Signers, encode};
-use keelway_log::audit::Report;
-use keelway_log::{BadEntry, Fault, PolicyTrail, TrailError};
+use keelway_format::*;
+use keelway_log::audit::{ExportWriter, Report};
+use keelway_log::{BadEntry, Decision, Fault, Known, PolicyTrail, TrailError};
 
 const GUEST: u8 = 7;
 
@@ -85,6 +85,43 @@ fn a_redemption_needs_its_issuers_signature_and_right_and_hides_nothing() {
     let unentitled = trail(&room, |entries| entries[1].write = redemption(5));
     assert_eq!(unentitled.err(), bad(2, Fault::NotAllowed(keelway_format::NotYet::NotEntitled)));
     let whole = trail(&room, |entries| entries[1].write = room.entries[1].write.stripped());
-    assert_eq!(whole.err(), bad(2, Fault::NotPolicy));
+    assert_eq!(whole.err(), Some(keelway_format::ProofError::BadEntries.into()));
     assert!(trail(&room, |entries| entries[2].write = redemption(OWNER)).is_err(), "it hid a revocation");
+}
+
+/// A bid whose invitation 0.2.0 signed to last for so many years.
+fn invited_for(room: &mut Room, years: u64) -> Write {
+    let mut action = room.invited(OWNER, GUEST, false);
+    if let Action::Data { invitation: Some(invitation), .. } = &mut action {
+        invitation.expires = Expiry(room.time.0 + years * 31_557_600_000);
+        let digest = invitation.claim(room.ns(), public(GUEST)).digest;
+        invitation.signature = crate::support::key(OWNER).sign(Purpose::Invitation, &digest);
+    }
+    room.write(&[GUEST], action)
+}
+
+#[test]
+fn what_an_older_release_numbered_with_a_very_long_invitation_still_verifies() {
+    for years in [8_900, 9_999, 17_000] {
+        let mut room = Room::new();
+        room.must(&[OWNER], keep_for_a_day());
+        room.log.set_old_through(4);
+        for _ in 0..2 {
+            let write = invited_for(&mut room, years);
+            let numbered = room.log.judge_numbered(&Hashed::new(write.clone()), room.time, Known::NEW);
+            assert_eq!(numbered, Decision::Accept);
+            room.force(&write);
+        }
+        let leaves = room.entries.iter().map(Entry::leaf);
+        let as_of_old = leaves.fold(Hash::default(), |hash, leaf| next_policy_hash(&hash, &leaf));
+        assert_eq!(room.head().item.policy_hash, as_of_old);
+
+        let mut unmarked = ExportWriter::new(Vec::new(), &room.directory, &room.head(), 1, &[]).unwrap();
+        unmarked.page(&room.page(1, 4), &room.directory).unwrap();
+        verify(room.network(), &unmarked.finish().unwrap()).unwrap();
+
+        room.must(&[8], room.invited(OWNER, 8, false));
+        assert!(trail(&room, |_| {}).unwrap().policy().unwrap().has_role(&public(GUEST), Role::Writer));
+        (1..=6).for_each(|first| drop(verify(room.network(), &room.export(first, 2)).unwrap()));
+    }
 }

@@ -26,6 +26,11 @@ pub fn revoke(whom: &[u8], grants: Grants) -> Action {
     Action::change(Change::Revoke { keys: keys(whom), grants })
 }
 
+/// With this, an export may start anywhere.
+pub fn keep_for_a_day() -> Action {
+    Action::change(Change::SetRetention(Retention { max_age_ms: Some(86_400_000), max_bytes: None }))
+}
+
 pub fn bid() -> Action {
     Action::data("bid 100")
 }

@@ -2,8 +2,9 @@
 
 use crate::overload::counters;
 use crate::stage::*;
-use keelway_format::{Action, Change, Retention};
+use keelway_format::{Action, Change, Invitation, Retention};
 use keelway_marks::without_rule;
+use keelway_protocol::{Draft, Outcome};
 use keelway_sim::ms;
 
 #[test]
@@ -36,6 +37,26 @@ fn a_member_takes_a_batch_that_told_a_stranger_its_creation_was_saved() {
         stage.kill(B);
         stage.bid(A, "it needs the member that was away")?;
         expect(counters(&stage, C).batches_rejected == 0, "no batch is rejected")?;
+        stage.end()
+    });
+}
+
+#[test]
+fn a_new_member_copies_an_old_use_of_an_invitation_as_it_was_hashed() {
+    holds(|| {
+        let mut stage = Stage::new()?;
+        let (app, guest, user) = (stage.app.clone(), stage.new_key(), stage.via(A));
+        let expires = stage.time().plus_ms(600_000);
+        let invitation = Invitation::sign(&app.owner, app.ns, guest.public(), false, expires);
+        without_rule("invitations-have-versions", || {
+            let bid =
+                stage.send(user, Draft::data(app.ns, &guest, "first").invitation(invitation), ms(10_000));
+            expect(stage.await_outcome(bid)? == Outcome::Saved(3), "the bid is saved")?;
+            stage.run_for(ms(3_000))
+        })?;
+        stage.move_to(root(), &[A, B, D])?;
+        stage.kill(B);
+        stage.bid(A, "it needs the new member's signature")?;
         stage.end()
     });
 }

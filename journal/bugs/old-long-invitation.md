@@ -1,0 +1,23 @@
+# A very long invitation of 0.2.0 was read as one of 0.3.0
+
+Scripts: `old-long-invitation`
+State: fixed
+
+A model that tested the operator's tools found it. A guest had used an invitation made with `--expires 9999y` under 0.2.0. After the upgrade honest exports failed, the guest of a small namespace lost its rights,
+and a member with a new disk got another policy hash than the rest, which stalled the committee once that member was needed.
+
+0.3.0 keeps an invitation's version in the top bits of its expiry, and an expiry 8,900 to 17,800 years ahead has those bits. It then hashed a redemption where 0.2.0 had hashed the write.
+
+No rule on the value can cure this, since `9999y` of 0.2.0 and `1080y` of 0.3.0 are the same number, and both may be in logs. The stored policy entries do show which it was, and so does the certified hash. So:
+
+- The migration reads each tiny namespace of more than one entry, and gives a shelf to one that has such a write.
+- The source of a catch-up says which entries are old uses.
+- A policy page may hold such a write, and an export names the last one. An export by 0.2.0 is checked against the hash as 0.2.0 made it.
+
+The cost is that read in the migration, and one more look-up for each namespace in a step of catch-up.
+
+Two cases are not cured. A tiny namespace that 0.3.0 has already migrated has lost the entry from its policy on every member, and has had heads certified without it.
+And a use that a member had not yet put in its index when 0.2.0 stopped is replayed as a new one, so stop the writers a few seconds before the nodes.
+
+The tests are `what_an_older_release_numbered_with_a_very_long_invitation_still_verifies`, `a_new_member_copies_an_old_use_of_an_invitation_as_it_was_hashed`,
+and `a_very_long_invitation_of_0_2_0_outlasts_the_upgrade`, which opens a folder that 0.2.0 wrote.
