@@ -93,6 +93,10 @@ pub(crate) enum Row {
     FloorsSought,
     /// The log time from which a catch-up has copied on one node's word, and that node.
     Unwitnessed(Prefix),
+    /// An entry of the roster that bears on admissions. Its number is big-endian, so that they are read in order.
+    Admission([u8; 8]),
+    /// The operators whose admissions have fallen. A fold that has no such row is of 0.3.0 or earlier.
+    Fallen,
 }
 
 impl Row {

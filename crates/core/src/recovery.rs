@@ -62,8 +62,8 @@ pub(crate) fn recover(
             | Row::Inherited(_)
             | Row::FloorsSought
             | Row::Unwitnessed(_)) => recovered.retention.restore(row, value).map_err(damaged)?,
-            row @ (Row::Roster | Row::Listing(_) | Row::Posted(_)) => {
-                folded.restore(row, value).map_err(damaged)?
+            row @ (Row::Roster | Row::Listing(_) | Row::Posted(_) | Row::Admission(_) | Row::Fallen) => {
+                folded.restore(row, value, directory.genesis()).map_err(damaged)?
             }
             Row::App(app) => recovered.apps.push((app, decode(value).map_err(damaged)?)),
             Row::Handover(..) => directory.restore(decode(value).map_err(damaged)?),

@@ -167,7 +167,7 @@ impl Policy {
     }
 
     /// Folds in a policy entry that was accepted at `seq`.
-    pub(crate) fn fold(policy: &mut Option<Box<Self>>, write: &Write, seq: Seq) {
+    pub fn fold(policy: &mut Option<Box<Self>>, write: &Write, seq: Seq) {
         if let Some(policy) = policy {
             policy.count(write, seq);
         }

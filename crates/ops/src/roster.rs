@@ -30,10 +30,8 @@ pub async fn add(client: &Client, operator: &SecretKey, roster: &Roster, card: &
         return Err(Ignored::OtherOperator(card.operator).into());
     }
     card.check(roster)?;
-    if !roster.nodes.contains_key(&card.key) {
-        // A node posts its own new disks, and its committees' handovers.
-        client.grant(client.network(), operator, Role::Writer, &[card.key]).await.saved()?;
-    }
+    // A node posts its own new disks, and its committees' handovers. A listed one's grant may have fallen.
+    client.grant(client.network(), operator, Role::Writer, &[card.key]).await.saved()?;
     let [node, name] = card.records();
     if roster.operators.get(&card.operator) != Some(&card.operator_name) {
         publish(client, operator, &name).await?;

@@ -3,7 +3,7 @@
 //! The log has judged each entry's right to be there. The fold adds one rule: a record counts only if
 //! it is about its own signer, or its signer's own node. Any other is skipped, never an error.
 
-use crate::{Record, Standing};
+use crate::{Admissions, Record, Standing};
 use borsh::{BorshDeserialize, BorshSerialize};
 use keelway_format::{
     Action, Author, Change, Entry, Genesis, Handover, NodeInfo, PublicKey, Role, Seq, decode, limits,
@@ -27,6 +27,7 @@ pub struct Roster {
     /// The present operators' names.
     pub operators: BTreeMap<PublicKey, String>,
     pub nodes: BTreeMap<PublicKey, Listing>,
+    pub admissions: Admissions,
 }
 
 /// What one entry brought.
@@ -36,6 +37,8 @@ pub struct Folded {
     pub nodes: Vec<PublicKey>,
     /// Not checked yet.
     pub handovers: Vec<Handover>,
+    /// Whether a stored roster must keep the entry, for [`Admissions::take`].
+    pub is_kept: bool,
 }
 
 /// Why a record does not count.
@@ -69,6 +72,7 @@ impl Roster {
             size: 0,
             operators: genesis.operators.iter().map(|one| (one.key, one.name.clone())).collect(),
             nodes: (0..).zip(&genesis.nodes).map(listing).collect(),
+            admissions: Admissions::default(),
         }
     }
 
@@ -78,14 +82,23 @@ impl Roster {
             return Folded::default();
         }
         self.size = entry.seq;
+        let is_kept = self.admissions.take(entry);
         let record = entry.write.payload().and_then(|payload| decode(payload).ok());
-        match (&entry.write.body.action, entry.write.author(), record) {
+        let folded = match (&entry.write.body.action, entry.write.author(), record) {
             (Action::Change(change), ..) => Folded { nodes: self.change(change), ..Folded::default() },
             (_, Author::Key(signer), Some(record)) if self.check(signer, &record).is_ok() => {
                 self.record(signer, record)
             }
             _ => Folded::default(),
-        }
+        };
+        Folded { is_kept, ..folded }
+    }
+
+    /// Whether a revocation of `keys` names a node that is not `signer`'s.
+    pub fn names_anothers_node(&self, keys: &[PublicKey], signer: Author) -> bool {
+        keys.iter()
+            .filter_map(|key| self.nodes.get(key))
+            .any(|node| Author::Key(node.info.operator) != signer)
     }
 
     /// Whether `record` would count as the next entry.
@@ -155,26 +168,47 @@ impl Roster {
         folded
     }
 
-    /// Returns the nodes that it retires.
+    /// Returns the nodes whose standing it sets.
     fn change(&mut self, change: &Change) -> Vec<PublicKey> {
-        let mut retired = Vec::new();
         match change {
             Change::Grant { role: Role::Inviter, keys } => {
-                for key in keys {
-                    self.operators.entry(*key).or_insert_with(|| format!("{key:?}"));
-                }
+                keys.iter().flat_map(|key| self.admit(*key)).collect()
             }
-            Change::Revoke { keys, .. } => {
-                let keys: BTreeSet<_> = keys.iter().collect();
-                self.operators.retain(|key, _| !keys.contains(key));
-                for Listing { info, standing } in self.nodes.values_mut() {
-                    if keys.contains(&info.key) || keys.contains(&info.operator) {
-                        *standing = Standing::Retired;
-                        retired.push(info.key);
-                    }
-                }
+            Change::Revoke { keys, .. } => self.revoke(&keys.iter().collect()),
+            _ => Vec::new(),
+        }
+    }
+
+    /// An operator whose admission had fallen gets back its nodes, but for any whose name has been taken.
+    fn admit(&mut self, operator: PublicKey) -> Vec<PublicKey> {
+        self.operators.entry(operator).or_insert_with(|| format!("{operator:?}"));
+        let mut nodes = self.admissions.fallen.remove(&operator).unwrap_or_default();
+        nodes.retain(|node, _| self.nodes.get(node).is_some_and(|one| self.named(&one.info.name).is_none()));
+        for (node, standing) in &nodes {
+            self.nodes.entry(*node).and_modify(|listing| listing.standing = *standing);
+        }
+        nodes.into_keys().collect()
+    }
+
+    /// Removes the operators whom it names or whose admissions fall with it, and retires their nodes.
+    fn revoke(&mut self, keys: &BTreeSet<&PublicKey>) -> Vec<PublicKey> {
+        let Self { operators, nodes, admissions, .. } = self;
+        operators.retain(|key, _| !keys.contains(key));
+        let fell: Vec<_> = operators.extract_if(.., |key, _| admissions.has_fallen(key)).collect();
+        let fallen = &mut admissions.fallen;
+        fallen.retain(|key, _| !keys.contains(key));
+        fallen.extend(fell.into_iter().map(|(key, _)| (key, BTreeMap::new())));
+        let mut retired = Vec::new();
+        for Listing { info, standing } in nodes.values_mut() {
+            let (is_named, kept) = (keys.contains(&info.key), fallen.get_mut(&info.operator));
+            match kept {
+                Some(kept) if is_named => _ = kept.remove(&info.key),
+                Some(kept) if *standing != Standing::Retired => _ = kept.insert(info.key, *standing),
+                None if is_named || keys.contains(&info.operator) => {}
+                _ => continue,
             }
-            _ => {}
+            *standing = Standing::Retired;
+            retired.push(info.key);
         }
         retired
     }

@@ -6,9 +6,11 @@
 //!
 //! [`placement`] holds the rules by which a committee picks its own members from that list.
 
+mod admissions;
 mod fold;
 pub mod placement;
 mod record;
 
+pub use admissions::Admissions;
 pub use fold::{Folded, Ignored, Listing, Roster};
 pub use record::{Record, Standing, admission, dismissal};

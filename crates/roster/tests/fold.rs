@@ -25,12 +25,16 @@ fn node(seed: u8, operator: u8) -> NodeInfo {
 
 /// Acme has nodes 10 and 11, and only the first has a seat.
 fn founded() -> Roster {
-    Roster::founded(&Genesis {
+    Roster::founded(&genesis())
+}
+
+fn genesis() -> Genesis {
+    Genesis {
         settings: NetworkSettings { members: 3, own_committees: false, tickets: false },
         operators: vec![Operator { key: key(ACME).public(), name: "acme".into() }],
         nodes: vec![node(10, ACME), node(11, ACME)],
         committees: vec![(Prefix::default(), vec![0])],
-    })
+    }
 }
 
 fn entry(seq: Seq, signer: u8, action: Action) -> Entry {
@@ -118,4 +122,45 @@ fn unknown_records_are_skipped_and_entries_out_of_turn_are_not_folded() {
         roster.fold(&entry(seq, ACME, listing(node(12, ACME)).action()));
     }
     assert_eq!(roster, Roster { size: 1, ..founded() });
+}
+
+const HEIR: u8 = 4;
+
+/// The first steward admits Bolt, which lists nodes 20 to 22, and is then rotated out and revoked with all its grants.
+fn after_a_fall() -> Roster {
+    let (mut roster, steward) = (founded(), key(STEWARD).public());
+    let (network, changes) = (Network::Founding(Box::new(genesis())), vec![admission(key(ACME).public())]);
+    let first = FirstPolicy { network, name: "roster".into(), owners: Owners::one(steward), changes };
+    append(&mut roster, STEWARD, Action::Create(Box::new(first)));
+    append(&mut roster, STEWARD, Action::change(admission(key(BOLT).public())));
+    for seed in 20..=22 {
+        append(&mut roster, BOLT, listing(node(seed, BOLT)).action());
+    }
+    append(&mut roster, BOLT, Record::Standing(key(20).public(), Standing::Spare).action());
+    append(&mut roster, STEWARD, Action::change(Change::SetOwners(Owners::one(key(HEIR).public()))));
+    let revoke = |grants| Action::change(Change::Revoke { keys: vec![steward], grants });
+    assert_eq!(append(&mut roster, HEIR, revoke(Grants::FallAfter(2))), []);
+    assert_eq!(append(&mut roster, HEIR, revoke(Grants::Fall)).len(), 3);
+    roster
+}
+
+fn standings<const N: usize>(roster: &Roster, seeds: [u8; N]) -> [Standing; N] {
+    seeds.map(|seed| roster.nodes[&key(seed).public()].standing)
+}
+
+#[test]
+fn an_operator_goes_with_its_admission_and_a_founder_stays() {
+    let mut roster = after_a_fall();
+    assert_eq!(Vec::from_iter(roster.operators.keys()), [&key(ACME).public()]);
+    assert_eq!(standings(&roster, [10, 20, 21]), [Standing::Serving, Standing::Retired, Standing::Retired]);
+    is_ignored(&mut roster, BOLT, listing(node(23, BOLT)), Ignored::NotOperator(key(BOLT).public()));
+}
+
+#[test]
+fn a_new_admission_brings_back_the_nodes_that_are_not_revoked_or_replaced() {
+    let mut roster = after_a_fall();
+    append(&mut roster, HEIR, Action::change(dismissal(key(21).public())));
+    append(&mut roster, ACME, listing(NodeInfo { name: "node22".into(), ..node(12, ACME) }).action());
+    assert_eq!(append(&mut roster, HEIR, Action::change(admission(key(BOLT).public()))), [key(20).public()]);
+    assert_eq!(standings(&roster, [20, 21, 22]), [Standing::Spare, Standing::Retired, Standing::Retired]);
 }

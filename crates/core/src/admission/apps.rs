@@ -8,9 +8,10 @@ use crate::record::Row;
 use crate::storage::Storage;
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
-use keelway_format::{Action, NotYet, NsId, PublicKey, Ticket, Time, Write};
-use keelway_log::{Log, Policy};
-use keelway_marks::mark;
+use keelway_format::{Action, Change, NotYet, NsId, PublicKey, Ticket, Time, Write};
+use keelway_log::{Log, Policy, guard};
+use keelway_marks::{mark, rule};
+use keelway_roster::Roster;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -56,8 +57,9 @@ pub struct AppStatus {
 
 #[derive(Default)]
 pub(crate) struct Apps {
-    /// The roster, which needs no ticket. None if no namespace does.
-    ticketed: Option<NsId>,
+    /// The roster, which needs no ticket.
+    network: NsId,
+    has_tickets: bool,
     /// [`crate::Tuning::policy_items`].
     policy_items: u64,
     apps: Vec<App>,
@@ -72,6 +74,15 @@ fn creator(write: &Write) -> Option<PublicKey> {
     matches!(write.body.action, Action::Create(_)).then(|| Some(write.signatures().next()?.0))?
 }
 
+/// The roster's policy takes the founding nodes for guests of the steward who signed its first entry, also once
+/// that key is a mere operator's.
+fn revokes_anothers_node(log: &Log, write: &Write, roster: &Roster) -> bool {
+    let Some(Change::Revoke { keys, .. }) = guard(&write.body.action) else { return false };
+    !log.policy().is_some_and(|policy| policy.is_governed_by(write))
+        && roster.names_anothers_node(keys, write.author())
+        && rule("core.operators_revoke_their_own")
+}
+
 impl Apps {
     pub fn new(
         network: NsId,
@@ -81,7 +92,7 @@ impl Apps {
     ) -> Self {
         let places = saved.iter().enumerate().map(|(at, (key, _))| (*key, at)).collect();
         let apps = saved.into_iter().map(|(key, standing)| App { key, standing, ..App::default() }).collect();
-        Self { ticketed: has_tickets.then_some(network), policy_items, apps, places, ..Self::default() }
+        Self { network, has_tickets, policy_items, apps, places, ..Self::default() }
     }
 
     fn find(&mut self, key: PublicKey) -> Option<&mut App> {
@@ -105,7 +116,7 @@ impl Apps {
     }
 
     pub fn has_tickets(&self) -> bool {
-        self.ticketed.is_some()
+        self.has_tickets
     }
 
     pub fn ticket(&mut self, app: PublicKey) -> Option<Ticket> {
@@ -139,21 +150,30 @@ impl Apps {
     }
 
     /// The leader's word on a write that `log` would accept.
-    pub fn admit(&mut self, log: &Log, write: &Write, time: Time, now: Duration) -> Result<(), NotYet> {
+    pub fn admit(
+        &mut self,
+        log: &Log,
+        write: &Write,
+        roster: &Roster,
+        time: Time,
+        now: Duration,
+    ) -> Result<(), NotYet> {
+        if write.body.ns == self.network && revokes_anothers_node(log, write, roster) {
+            return Err(NotYet::NotEntitled);
+        }
         if !log.has_room_for(write, self.policy_items) {
             mark("core.policy_full");
             return Err(NotYet::OverQuota);
         }
-        let ticketed = self.ticketed;
-        if (ticketed.is_none() && self.apps.is_empty())
-            || ticketed == Some(write.body.ns)
+        if (!self.has_tickets && self.apps.is_empty())
+            || (self.has_tickets && write.body.ns == self.network)
             || log.is_free(&write.body.action)
         {
             return Ok(());
         }
         let app = log.policy().map(Policy::creator);
         let creates = app.is_none();
-        let unticketed = if creates && ticketed.is_some() { Err(NotYet::NoTicket) } else { Ok(()) };
+        let unticketed = if creates && self.has_tickets { Err(NotYet::NoTicket) } else { Ok(()) };
         let Some(app) = app.or_else(|| creator(write)).and_then(|key| self.find(key)) else {
             return unticketed;
         };

@@ -63,6 +63,7 @@ struct Turn<'a> {
     floor: Option<Seq>,
     tip: &'a mut Tip,
     apps: &'a mut Apps,
+    roster: &'a keelway_roster::Roster,
     tuning: &'a Tuning,
     now: Duration,
 }
@@ -129,11 +130,11 @@ impl Lead {
             let is_agreed = !queue.queries.is_empty() && !host.upkeep.retention.is_inherited(ns);
             let floor = is_agreed.then(|| replica.floor(ns, host));
             if let Some(tip) = host.spaces.tip(ns).filter(|_| ready) {
-                let (apps, tuning) = (&mut host.apps, &host.tuning);
+                let (apps, roster, tuning) = (&mut host.apps, &host.folded.roster, &host.tuning);
                 self.section(
                     &mut draft,
                     &mut queue,
-                    Turn { ns, committee, share, floor, tip, apps, tuning, now },
+                    Turn { ns, committee, share, floor, tip, apps, roster, tuning, now },
                 );
                 draft.answers.bulk_bytes += if is_bulk { draft.writes.len() - before } else { 0 };
                 let placement = tip.log.policy().map(|policy| policy.placement());
@@ -208,7 +209,7 @@ impl Lead {
     /// Takes a share of one namespace's requests. It must state the same items, in the
     /// same order, as a follower's `candidate::repeat`.
     fn section(&mut self, draft: &mut Draft, queue: &mut Queue, turn: Turn<'_>) {
-        let Turn { ns, committee, share, floor, tip, apps, tuning, now } = turn;
+        let Turn { ns, committee, share, floor, tip, apps, roster, tuning, now } = turn;
         let (time, start, until) = (draft.header.time, draft.writes.len(), draft.bytes + share);
         let mut section = Section::new(ns, tip.log.size() + 1, time);
         let (mut judged, mut has_other): (Vec<(Ask, Arc<Hashed>)>, _) = (Vec::new(), false);
@@ -242,7 +243,7 @@ impl Lead {
                     draft.decline(&ask, TIME_IN_DOUBT);
                 }
                 Decision::Accept => {
-                    if let Err(why) = apps.admit(&growing.tip.log, write, time, now) {
+                    if let Err(why) = apps.admit(&growing.tip.log, write, roster, time, now) {
                         draft.decline(&ask, Decline::NotYet(why));
                         continue;
                     }

@@ -73,7 +73,7 @@ impl Errands {
         }
         if is_due && !self.is_open() {
             let read =
-                Read::new(host.directory.network()).from(host.folded.roster.size + 1).timeout(PATIENCE);
+                Read::new(host.directory.network()).from(host.folded.read_size() + 1).timeout(PATIENCE);
             // What was heard may be false, so it is good for one read.
             host.folded.rumoured_size = 0;
             self.start(Command::Read(read), host);
@@ -172,9 +172,9 @@ impl Errand {
 fn is_behind(host: &Host) -> bool {
     let Host { folded, nodes, out, .. } = host;
     let is_listed = nodes.contains_key(&out.me);
-    let is_told = folded.rumoured_size > folded.roster.size
+    let is_told = folded.rumoured_size > folded.read_size()
         && (is_listed || rule("core.peers_show_a_node_its_listing"));
-    is_told || (folded.held_size > folded.roster.size && is_listed)
+    is_told || (folded.known_size() > folded.read_size() && is_listed)
 }
 
 fn now(host: &Host) -> client::Now {

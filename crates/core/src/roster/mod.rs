@@ -21,13 +21,15 @@ use keelway_format::{
     DecodeError, Directory, Entry, Genesis, Handover, NodeInfo, Prefix, PublicKey, Seq, decode,
 };
 use keelway_marks::{mark, rule};
-use keelway_roster::{Roster, Standing};
+use keelway_roster::{Listing, Roster, Standing};
 use newcomers::Newcomers;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 pub(crate) struct Folded {
     pub roster: Roster,
+    /// While `roster` is as 0.3.0 or earlier folded it, the fold from entry 1 that will take its place.
+    refold: Option<Box<Roster>>,
     /// Each committee's latest generation that the roster holds.
     posted: BTreeMap<Prefix, u64>,
     /// The roster's size by other nodes' word, and by what this node has applied as one of its members.
@@ -44,6 +46,7 @@ impl Folded {
     pub fn new(genesis: &Genesis, held_size: Seq) -> Self {
         Self {
             roster: Roster::founded(genesis),
+            refold: None,
             rumoured_size: 0,
             held_size,
             posted: BTreeMap::new(),
@@ -53,14 +56,29 @@ impl Folded {
         }
     }
 
-    pub fn restore(&mut self, row: Row, value: &[u8]) -> Result<(), DecodeError> {
+    pub fn restore(&mut self, row: Row, value: &[u8], genesis: &Genesis) -> Result<(), DecodeError> {
         match row {
-            Row::Roster => (self.roster.size, self.roster.operators) = decode(value)?,
+            Row::Roster => {
+                (self.roster.size, self.roster.operators) = decode(value)?;
+                self.refold = Some(Box::new(Roster::founded(genesis)));
+            }
+            Row::Admission(_) => _ = self.roster.admissions.take(&decode(value)?),
+            Row::Fallen => (self.roster.admissions.fallen, self.refold) = (decode(value)?, None),
             Row::Listing(node) => drop(self.roster.nodes.insert(node, decode(value)?)),
             Row::Posted(committee) => drop(self.posted.insert(committee, decode(value)?)),
             _ => {}
         }
         Ok(())
+    }
+
+    /// The number of the last entry that need not be read.
+    fn read_size(&self) -> Seq {
+        self.refold.as_deref().unwrap_or(&self.roster).size
+    }
+
+    /// The least that the roster holds, as far as this node has heard.
+    fn known_size(&self) -> Seq {
+        self.rumoured_size.max(self.held_size).max(self.roster.size)
     }
 
     pub fn hear_of(&mut self, size: Seq) {
@@ -95,11 +113,41 @@ fn seated(directory: &Directory) -> impl Iterator<Item = PublicKey> {
 }
 
 impl Host {
+    /// Returns what has changed in the fold that is in use.
+    fn fold_entry(&mut self, entry: &Entry) -> keelway_roster::Folded {
+        let Folded { roster, refold, .. } = &mut self.folded;
+        let mut folded = refold.as_deref_mut().unwrap_or(roster).fold(entry);
+        folded.is_kept &= rule("core.admissions_are_stored");
+        if folded.is_kept {
+            self.storage.put(Row::Admission(entry.seq.to_be_bytes()), entry);
+        }
+        let caught_up = refold.take_if(|refold| refold.size == roster.size);
+        if refold.is_some() {
+            return Default::default();
+        }
+        let has_news = folded.is_kept || caught_up.is_some() || !roster.admissions.fallen.is_empty();
+        if let Some(mut new) = caught_up {
+            // A node that only the old fold lists was added by an operator whose admission had fallen.
+            for (key, old) in &roster.nodes {
+                new.nodes
+                    .entry(*key)
+                    .or_insert_with(|| Listing { standing: Standing::Retired, ..old.clone() });
+            }
+            let changed = new.nodes.iter().filter(|(key, new)| roster.nodes.get(key) != Some(new));
+            folded.nodes = changed.map(|(key, _)| *key).collect();
+            *roster = *new;
+        }
+        if has_news {
+            self.storage.put(Row::Fallen, &roster.admissions.fallen);
+        }
+        folded
+    }
+
     /// Folds in those of these verified entries that come next.
     pub fn fold_roster(&mut self, entries: &[Entry]) {
-        let (before, mut book_changed) = (self.folded.roster.size, false);
+        let (before, mut book_changed) = (self.folded.read_size(), false);
         for entry in entries {
-            let folded = self.folded.roster.fold(entry);
+            let folded = self.fold_entry(entry);
             for node in folded.nodes {
                 let listing = &self.folded.roster.nodes[&node];
                 self.storage.put(Row::Listing(node), listing);
@@ -121,7 +169,7 @@ impl Host {
             }
         }
         let roster = &self.folded.roster;
-        if roster.size > before {
+        if roster.size > before && self.folded.refold.is_none() {
             self.storage.put(Row::Roster, &(roster.size, &roster.operators));
             self.folded.news = true;
             self.reports.answering().for_each(|node| self.out.send(node, Message::RosterSize(roster.size)));

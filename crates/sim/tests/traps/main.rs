@@ -4,6 +4,7 @@
 //! Run one with `--nocapture` to read its story.
 
 mod absence;
+mod admissions;
 mod assemblers;
 mod audience;
 mod backlogs;

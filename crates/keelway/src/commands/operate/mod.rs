@@ -64,10 +64,11 @@ impl Operator {
                 (delivery, keelway_roster::admission(context.home.public_key(&operator)?))
             }
             Self::Remove(Target { operator, delivery }) => {
-                let operators = roster::read(context.client()?).await?.operators;
+                let keelway_roster::Roster { operators, admissions, .. } =
+                    roster::read(context.client()?).await?;
+                let is_known = |key: &_| operators.contains_key(key) || admissions.fallen.contains_key(key);
                 // A key goes before a name, since operators name themselves.
-                let by_key =
-                    context.home.public_key(&operator).ok().filter(|key| operators.contains_key(key));
+                let by_key = context.home.public_key(&operator).ok().filter(is_known);
                 let by_name = operators.iter().find(|(_, name)| **name == operator).map(|(key, _)| *key);
                 let key = by_key
                     .or(by_name)

@@ -1,0 +1,74 @@
+//! What nodes make of the roster's stewards and operators.
+
+use crate::stage::*;
+use keelway_format::{Action, Change, Grants, NotYet, Owners, SecretKey, Ticket};
+use keelway_marks::without_rule;
+use keelway_protocol::{Command, Draft, Outcome};
+use keelway_roster::admission;
+use keelway_sim::{Detail, Failure, Plan, World, ms};
+
+/// A network with tickets, whose roster is open.
+pub fn opened() -> Result<World, Failure> {
+    let mut world = World::new(Plan { tickets: true, ..plan() }, 0, Detail::Story);
+    world.make_leader(root(), A)?;
+    let (roster, user) = (world.roster.clone(), world.user(&[A], false));
+    world.save(user, roster.ns, &roster.owner, roster.creation())?;
+    Ok(world)
+}
+
+/// Changes the roster, and gives every node time to read it.
+pub fn govern(world: &mut World, key: &SecretKey, change: Change) -> Result<Outcome, Failure> {
+    let (user, draft) = (world.user(&[A], false), Draft::new(world.network(), key, Action::change(change)));
+    let write = world.send(user, draft, ms(2_000));
+    let outcome = world.await_outcome(write)?;
+    world.run_for(ms(3_000)).map(|()| outcome)
+}
+
+/// What comes of a new app's creation with a ticket from `operator`.
+fn create_by(world: &mut World, operator: &SecretKey) -> Result<Outcome, Failure> {
+    let (app, user) = (world.app_under(root()), world.user(&[A], false));
+    let draft = Ticket::draft(app.owner.public(), world.time(), world.time().plus_ms(600_000));
+    world.call(user, Command::UseTicket(Box::new(draft.signed(operator, world.network()))));
+    let creation = world.send(user, Draft::new(app.ns, &app.owner, app.creation()), ms(2_000));
+    world.await_outcome(creation)
+}
+
+#[test]
+fn an_admission_falls_at_a_node_that_has_restarted_since_or_has_an_older_fold() {
+    holds(|| {
+        for left_out in ["", "core.admissions_are_stored"] {
+            let (mut world, steward, heir, rogue) = without_rule(left_out, || {
+                let mut world = opened()?;
+                let (steward, heir, rogue) = (world.roster.owner.clone(), world.new_key(), world.new_key());
+                govern(&mut world, &steward, admission(rogue.public()))?;
+                govern(&mut world, &steward, Change::SetOwners(Owners::one(heir.public())))?;
+                world.run_for(ms(10_000)).map(|()| (world, steward, heir, rogue))
+            })?;
+            world.kill(A);
+            world.start(A);
+            world.make_leader(root(), A)?;
+            expect(create_by(&mut world, &rogue)? == Outcome::Saved(1), "it is an operator")?;
+            govern(
+                &mut world,
+                &heir,
+                Change::Revoke { keys: vec![steward.public()], grants: Grants::FallAfter(1) },
+            )?;
+            expect(create_by(&mut world, &rogue)? == Outcome::NotYet(NotYet::NoTicket), "it is one no more")?;
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_former_steward_revokes_only_its_own_nodes() {
+    needs("core.operators_revoke_their_own", "another's node is safe", || {
+        let mut world = opened()?;
+        let (steward, heir) = (world.roster.owner.clone(), world.new_key());
+        govern(&mut world, &steward, admission(steward.public()))?;
+        govern(&mut world, &steward, Change::SetOwners(Owners::one(heir.public())))?;
+        let revoke = Change::Revoke { keys: vec![world.key_of(G)], grants: Grants::Stand };
+        let outcome = govern(&mut world, &steward, revoke.clone())?;
+        expect(outcome == Outcome::NotYet(NotYet::NotEntitled), "another's node is safe")?;
+        expect(matches!(govern(&mut world, &heir, revoke)?, Outcome::Saved(_)), "the stewards may revoke it")
+    });
+}
