@@ -109,6 +109,8 @@ pub(crate) enum Op {
     Trim { ns: NsId, floor: Seq, retention: Retention },
     /// Only in catch-up: the number of the last [old use](keelway_format::Expiry) of an invitation among the entries.
     OldThrough { ns: NsId, seq: Seq },
+    /// Gives every member this ticket to keep, for when it leads.
+    Ticket(Box<keelway_format::Ticket>),
 }
 
 impl Op {

@@ -18,7 +18,7 @@ use crate::watchdog::Watchdog;
 use crate::windows::Windows;
 use crate::{Counters, Event, Job, LeaderChanges, Now, Output, PeerMessage, Session, Tuning};
 use keelway_format::wire::{Reply, Tag};
-use keelway_format::{Decline, Directory, Head, NodeInfo, Prefix, PublicKey, SecretKey, Ticket};
+use keelway_format::{Decline, Directory, Head, NodeInfo, Prefix, PublicKey, SecretKey, Ticket, Time};
 use keelway_peer::{Asker, ToGateway};
 use keelway_raft::StartId;
 use keelway_store::{Growth, Pos};
@@ -89,17 +89,20 @@ impl Host {
 
     /// Keeps a ticket if it is news, and an operator's. Returns false if checking it was work wasted.
     pub fn show_ticket(&mut self, ticket: Ticket) -> bool {
-        /// A ticket from further ahead could not be replaced by the next one.
+        let is_wanted = self.apps.is_news(&ticket) && self.is_operator(&ticket.operator);
+        !is_wanted || self.is_far_ahead(ticket.issued) || self.apps.keep(ticket, &mut self.storage)
+    }
+
+    /// A ticket from far ahead could not be replaced by the next one. This node's clock may be the wrong one, so
+    /// all the others that it knows must agree.
+    fn is_far_ahead(&self, time: Time) -> bool {
         const AHEAD_MS: u64 = 600_000;
-        let is_timely = ticket.issued <= self.now.wall.plus_ms(AHEAD_MS);
-        if !(is_timely && self.apps.is_news(&ticket) && self.is_operator(&ticket.operator)) {
-            return true;
-        }
-        let holds = ticket.claim(self.directory.network()).holds();
-        if holds {
-            self.apps.keep(ticket, &mut self.storage);
-        }
-        holds
+        let is_behind = |clock: Time| clock.plus_ms(AHEAD_MS) < time;
+        let others = self.nodes.keys().filter(|node| **node != self.out.me);
+        let mut clocks = others.filter_map(|node| self.clocks.of(*node, self.now));
+        let is_alone = self.nodes.len() < 2 || !keelway_marks::rule("core.tickets_go_by_all_clocks");
+        is_behind(self.now.wall)
+            && (is_alone || (clocks.next().is_some_and(is_behind) && clocks.all(is_behind)))
     }
 
     /// The epoch at which the index will hold an applied head. It is hurried there if need be.

@@ -2,6 +2,7 @@
 //!
 //! What concerns gateways is in [`keelway_peer`].
 
+use crate::admission::TicketCursor;
 use crate::batch::Batch;
 use crate::frontend::{Forward, Manifest};
 use crate::repair::Report;
@@ -133,8 +134,6 @@ pub(crate) enum Message {
     },
     /// A link has broken since the last of these, perhaps unseen by the receiver: it should ask everything again.
     ReaskAll,
-    /// From a leader to its followers, after a creation.
-    Ticket(Box<Ticket>),
 
     /// To a node that sent only the end of this committee's chain. Answered by `ChainPart`.
     ChainAfter(Prefix, Reach),
@@ -266,6 +265,8 @@ pub(crate) enum Want {
     Carved(Index, Prefix),
     /// Leave to fetch from a voter that has applied this index. It needs no stamp.
     Witness(Index),
+    /// The tickets that the source has taken since this.
+    Tickets(TicketCursor),
     /// The floors that retention has raised, from this namespace on.
     Floors(NsId),
     /// The floors to which namespaces are trimmed on disk, from this one on. It needs no stamp.
@@ -293,6 +294,11 @@ pub(crate) enum Got {
     Entries(Bytes),
     /// In place of the start of the first span, which is trimmed.
     Remains(Box<Remains>),
+    Tickets {
+        tickets: Vec<Ticket>,
+        cursor: TicketCursor,
+        has_more: bool,
+    },
     /// The offer does not stand any more.
     Withdrawn,
     /// The stamp with which to fetch from a witness.

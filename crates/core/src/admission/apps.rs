@@ -1,9 +1,13 @@
 //! Tickets, quotas and blocks. An app is the key that signed a namespace's first entry.
 //!
 //! Where the network has tickets, every member counts what each app has put on its own disk, and the
-//! leader holds its count against the app's latest ticket. No node asks another, so a limit is for each
+//! leader holds its count against the app's tickets. No node asks another, so a limit is for each
 //! node. The counts go to disk with the entries that they count.
+//!
+//! A leader puts an app's tickets in the first batch of its term that concerns the app, and again when they change.
+//! A member that skips batches by catching up copies its source's tickets.
 
+use super::tickets::{Standing, Use};
 use crate::record::Row;
 use crate::storage::Storage;
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -13,23 +17,23 @@ use keelway_log::{Log, Policy, guard};
 use keelway_marks::{mark, rule};
 use keelway_roster::Roster;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// By now whatever a leader has let through is either counted or lost.
 const SETTLES_IN: Duration = Duration::from_secs(2);
 
-#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
-struct Use {
-    namespaces: u64,
-    bytes: u64,
-}
+/// Each that is news costs its receiver a signature check.
+const TICKETS_PER_STEP: usize = 128;
 
-/// What a node keeps on disk about an app.
-#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Standing {
-    used: Use,
-    ticket: Option<Box<Ticket>>,
-    blocked: bool,
+/// For each app, the version of its tickets that a leader has put in a batch.
+pub(crate) type Told = HashMap<PublicKey, u64>;
+
+/// How far a node's tickets have been copied. It means something only to the process that gave it out.
+#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct TicketCursor {
+    process: [u8; 16],
+    version: u64,
 }
 
 #[derive(Default)]
@@ -39,6 +43,8 @@ struct App {
     /// Its use once the batches in flight commit, and until when that holds.
     promised: (Use, Duration),
     is_unsaved: bool,
+    /// Its key in [`Apps::versions`], or 0 if it has no ticket.
+    version: u64,
 }
 
 /// One app on one node, for its operator.
@@ -48,7 +54,7 @@ pub struct AppStatus {
     /// Created on this node, or copied to it. Neither count ever falls.
     pub namespaces: u64,
     pub bytes: u64,
-    /// From the latest ticket that this node has seen.
+    /// From the ticket that allows the most bytes.
     pub max_namespaces: Option<u64>,
     pub max_bytes: Option<u64>,
     pub operator: Option<PublicKey>,
@@ -67,6 +73,11 @@ pub(crate) struct Apps {
     /// The place that was looked up last. Writes come in runs, so most need no look-up.
     last: usize,
     unsaved: Vec<usize>,
+    process: [u8; 16],
+    /// The places of the apps that have tickets, in the order of their last changes.
+    versions: BTreeMap<u64, usize>,
+    /// How far this node has copied each other node's tickets.
+    pub copied: HashMap<PublicKey, TicketCursor>,
 }
 
 /// The app that a write would create a namespace for.
@@ -89,10 +100,21 @@ impl Apps {
         has_tickets: bool,
         policy_items: u64,
         saved: Vec<(PublicKey, Standing)>,
+        process: [u8; 16],
     ) -> Self {
         let places = saved.iter().enumerate().map(|(at, (key, _))| (*key, at)).collect();
         let apps = saved.into_iter().map(|(key, standing)| App { key, standing, ..App::default() }).collect();
-        Self { network, has_tickets, policy_items, apps, places, ..Self::default() }
+        let mut new = Self { network, has_tickets, policy_items, apps, places, process, ..Self::default() };
+        (0..new.apps.len()).for_each(|at| new.note_tickets(at));
+        new
+    }
+
+    fn note_tickets(&mut self, at: usize) {
+        let (app, next) = (&mut self.apps[at], self.versions.keys().next_back().map_or(1, |last| last + 1));
+        if !app.standing.tickets.is_empty() {
+            self.versions.remove(&std::mem::replace(&mut app.version, next));
+            self.versions.insert(next, at);
+        }
     }
 
     fn find(&mut self, key: PublicKey) -> Option<&mut App> {
@@ -119,24 +141,49 @@ impl Apps {
         self.has_tickets
     }
 
-    pub fn ticket(&mut self, app: PublicKey) -> Option<Ticket> {
-        self.find(app)?.standing.ticket.as_deref().copied()
+    /// The tickets that a leader needs to see before this write.
+    pub fn tickets_for(&mut self, write: &Write) -> &[Ticket] {
+        creator(write).and_then(|app| self.find(app)).map_or(&[], |app| &app.standing.tickets)
     }
 
-    /// The ticket that a leader needs to see before this write.
-    pub fn ticket_for(&mut self, write: &Write) -> Option<Ticket> {
-        self.ticket(creator(write)?)
+    /// The app's tickets, unless `told` has them as they are.
+    pub fn tell(&mut self, key: PublicKey, told: &mut Told) -> &[Ticket] {
+        let app = self.find(key).filter(|app| app.version > 0 && rule("core.tickets_are_logged"));
+        app.filter(|app| told.insert(key, app.version) != Some(app.version))
+            .map_or(&[], |app| &app.standing.tickets)
     }
 
-    /// Whether a ticket would replace the one that is held, if it is genuine.
+    /// Some of the tickets that have changed since `cursor`, the cursor after them, and whether there are more.
+    pub fn tickets_since(&self, cursor: TicketCursor) -> (Vec<Ticket>, TicketCursor, bool) {
+        let version = if cursor.process == self.process { cursor.version } else { 0 };
+        let (mut tickets, mut cursor) = (Vec::new(), TicketCursor { process: self.process, version });
+        for (version, at) in self.versions.range(version.saturating_add(1)..) {
+            if tickets.len() >= TICKETS_PER_STEP {
+                return (tickets, cursor, true);
+            }
+            tickets.extend(&self.apps[*at].standing.tickets);
+            cursor.version = *version;
+        }
+        (tickets, cursor, false)
+    }
+
+    /// Whether a ticket would be kept, if it is genuine.
     pub fn is_news(&mut self, ticket: &Ticket) -> bool {
-        self.has_tickets() && self.ticket(ticket.app).is_none_or(|held| held.issued < ticket.issued)
+        self.has_tickets() && self.find(ticket.app).is_none_or(|app| app.standing.is_news(ticket))
     }
 
-    /// Takes a ticket that has been checked.
-    pub fn keep(&mut self, ticket: Ticket, storage: &mut Storage) {
-        self.change(ticket.app).ticket = Some(Box::new(ticket));
-        storage.touch();
+    /// Keeps a ticket if it is news. Returns false if it is not genuine, so that checking it was work wasted.
+    pub fn keep(&mut self, ticket: Ticket, storage: &mut Storage) -> bool {
+        if !self.is_news(&ticket) {
+            return true;
+        }
+        let holds = ticket.claim(self.network).holds();
+        if holds {
+            self.change(ticket.app).keep(ticket);
+            self.note_tickets(self.last);
+            storage.touch();
+        }
+        holds
     }
 
     pub fn block(&mut self, app: PublicKey, blocked: bool, storage: &mut Storage) {
@@ -177,21 +224,22 @@ impl Apps {
         let Some(app) = app.or_else(|| creator(write)).and_then(|key| self.find(key)) else {
             return unticketed;
         };
-        let Standing { used, ticket, blocked } = &app.standing;
+        let Standing { used, tickets, blocked } = &app.standing;
         if *blocked {
             return Err(NotYet::Blocked);
         }
-        let Some(ticket) = ticket.as_ref().filter(|ticket| !creates || time <= ticket.expires) else {
+        if tickets.is_empty() {
             return unticketed;
-        };
+        }
         let promised = if now < app.promised.1 { app.promised.0 } else { *used };
         let namespaces = promised.namespaces.max(used.namespaces) + u64::from(creates);
         let size = write.payload().map_or_else(|| write.encoded_len(), |payload| payload.len());
         let bytes = promised.bytes.max(used.bytes) + size as u64;
-        if (creates && namespaces > ticket.max_namespaces) || bytes > ticket.max_bytes {
-            mark("core.over_quota");
-            return Err(NotYet::OverQuota);
-        }
+        let allowed = match creates {
+            true => app.standing.may_create(Use { namespaces, bytes }, roster, time),
+            false => app.standing.may_hold(bytes, roster),
+        };
+        allowed.inspect_err(|_| mark("core.over_quota"))?;
         app.promised = (Use { namespaces, bytes }, now + SETTLES_IN);
         Ok(())
     }
@@ -213,15 +261,18 @@ impl Apps {
     }
 
     /// The heaviest first.
-    pub fn status(&self) -> Vec<AppStatus> {
-        let status = |App { key, standing: Standing { used, ticket, blocked }, .. }: &App| AppStatus {
-            app: *key,
-            namespaces: used.namespaces,
-            bytes: used.bytes,
-            max_namespaces: ticket.as_ref().map(|ticket| ticket.max_namespaces),
-            max_bytes: ticket.as_ref().map(|ticket| ticket.max_bytes),
-            operator: ticket.as_ref().map(|ticket| ticket.operator),
-            blocked: *blocked,
+    pub fn status(&self, roster: &Roster) -> Vec<AppStatus> {
+        let status = |App { key, standing, .. }: &App| {
+            let ticket = standing.limits(roster).max_by_key(|ticket| ticket.max_bytes);
+            AppStatus {
+                app: *key,
+                namespaces: standing.used.namespaces,
+                bytes: standing.used.bytes,
+                max_namespaces: ticket.map(|ticket| ticket.max_namespaces),
+                max_bytes: ticket.map(|ticket| ticket.max_bytes),
+                operator: ticket.map(|ticket| ticket.operator),
+                blocked: standing.blocked,
+            }
         };
         let mut apps: Vec<_> = self.apps.iter().map(status).collect();
         apps.sort_unstable_by_key(|app| (std::cmp::Reverse(app.bytes), app.app));

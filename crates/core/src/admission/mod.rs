@@ -5,13 +5,15 @@ mod apps;
 mod deferred;
 mod lines;
 mod quarantine;
+mod tickets;
 mod urgency;
 
 pub use apps::AppStatus;
-pub(crate) use apps::{Apps, Standing};
+pub(crate) use apps::{Apps, TicketCursor, Told};
 pub(crate) use deferred::Deferred;
 pub(crate) use lines::{Lines, Place};
 pub(crate) use quarantine::Quarantine;
+pub(crate) use tickets::Standing;
 pub(crate) use urgency::Urgency;
 
 use keelway_format::PublicKey;

@@ -9,13 +9,12 @@ use crate::admission::Apps;
 use crate::batch::{Batch, Header, Op, Section, Writes};
 use crate::frontend::{Answer, ShortKey};
 use crate::host::{BUSY_RETRY_MS, Host};
-use crate::message::Message;
 use crate::replica::Replica;
 use crate::spaces::{Tip, WARM_WRITES};
 use keelway_format::wire::Query;
 use keelway_format::{
-    Decline, Hash, Hashed, Item, ItemTree, NotYet, NsId, Placement, Prefix, Receipt, Retention, Seq, Ticket,
-    Time, Verdict, limits,
+    Decline, Hash, Hashed, Item, ItemTree, NotYet, NsId, Placement, Prefix, Receipt, Retention, Seq, Time,
+    Verdict, limits,
 };
 use keelway_log::Decision;
 use keelway_marks::{mark, rule};
@@ -49,8 +48,6 @@ struct Draft {
     answers: Answers,
     /// Whether the present section takes only changes of policy, for want of disk.
     nearly_full: bool,
-    /// Of the apps that it creates namespaces for, whose limits the next leader must know.
-    tickets: Vec<Ticket>,
 }
 
 /// One namespace's turn in a batch.
@@ -184,11 +181,6 @@ impl Lead {
     }
 
     fn propose(&mut self, mut draft: Draft, replica: &mut Replica, host: &mut Host) {
-        for ticket in draft.tickets {
-            for member in replica.raft.config().members() {
-                host.out.send(member.node, Message::Ticket(Box::new(ticket)));
-            }
-        }
         let batch = Batch::new(draft.header, draft.writes);
         for growth in &mut draft.growths {
             growth.extent.at.0 += batch.writes_at as u64;
@@ -232,7 +224,6 @@ impl Lead {
             draft.bytes += ask.bytes;
             draft.waited_byte_us += ask.bytes as u64 * now.saturating_sub(ask.came_at).as_micros() as u64;
             self.pool.took(ShortKey::of(ask.asker.gateway), ask.bytes, now);
-            draft.tickets.extend(apps.ticket_for(write).filter(|one| draft.tickets.last() != Some(one)));
             match growing.tip.judge(write, time) {
                 Decision::Accept if draft.nearly_full && !growing.tip.log.is_free(&write.body.action) => {
                     mark("core.data_turned_away");
@@ -285,6 +276,10 @@ impl Lead {
         }
         if section.accepted.count > 0 {
             self.followers_of(ns).for_each(|follower| _ = draft.answers.of(Some(follower)));
+        }
+        if let Some(policy) = tip.log.policy() {
+            let tickets = apps.tell(policy.creator(), &mut self.told);
+            draft.header.ops.extend(tickets.iter().map(|ticket| Op::Ticket(Box::new(*ticket))));
         }
         draft.state(&tip.log.head(time));
         draft.header.sections.push(section);

@@ -47,6 +47,7 @@ pub(crate) struct Lead {
     pub care: Care,
     queues: Queues,
     company: bulk::Company,
+    told: crate::admission::Told,
     /// For the next batch.
     ops: Vec<Op>,
     flights: VecDeque<Flight>,
@@ -84,6 +85,7 @@ impl Lead {
             care: Care::new(now),
             queues: Queues::default(),
             company: bulk::Company::default(),
+            told: Default::default(),
             ops: Vec::new(),
             flights: VecDeque::new(),
             pacing: Pacing::default(),

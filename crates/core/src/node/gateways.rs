@@ -11,17 +11,16 @@ use keelway_gateway::Output;
 use keelway_marks::{mark, rule};
 use keelway_peer::{Ask, Asker, Forwarded, NAMESPACES_PER_SEEK, ToMember};
 
-/// Puts each creation's ticket before it.
+/// Puts each creation's tickets before it.
 fn with_tickets(requests: Vec<Forwarded>, apps: &mut Apps) -> Vec<Forwarded> {
     if !apps.has_tickets() {
         return requests;
     }
     let mut all = Vec::with_capacity(requests.len());
     for one in requests {
-        if let Request::Write { write, .. } = &one.request
-            && let Some(ticket) = apps.ticket_for(write)
-        {
-            all.push(Forwarded { session: one.session, request: Request::Ticket(Box::new(ticket)) });
+        if let Request::Write { write, .. } = &one.request {
+            let shown = apps.tickets_for(write).iter().map(|ticket| Request::Ticket(Box::new(*ticket)));
+            all.extend(shown.map(|request| Forwarded { session: one.session, request }));
         }
         all.push(one);
     }

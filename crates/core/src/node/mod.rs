@@ -18,11 +18,10 @@ use crate::repair::{self, Reviewer};
 use crate::replica::Replica;
 use crate::roster::Errands;
 use crate::upkeep::{self};
-use crate::{Event, Input, Now, Output, Session};
+use crate::{Event, Input, Now, Output};
 use keelway_format::PublicKey;
 use keelway_format::wire::Reply;
 use keelway_gateway::Gateway;
-use keelway_peer::Asker;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -127,7 +126,6 @@ impl Node {
                     follows
                 });
             }
-            Message::Ticket(ticket) => self.show_ticket(Asker::direct(from, Session(0)), *ticket),
         }
     }
 

@@ -41,7 +41,8 @@ impl Node {
         let first_scrub = config.tuning.first_scrub.mul_f64(1.0 + random.random::<f64>());
         let upkeep = Upkeep::new(recovered.retention, now.elapsed + first_scrub);
         let tickets = directory.genesis().settings.tickets;
-        let apps = Apps::new(directory.network(), tickets, config.tuning.policy_items, recovered.apps);
+        let apps =
+            Apps::new(directory.network(), tickets, config.tuning.policy_items, recovered.apps, fresh_start);
         let mut host = Host {
             out: Outbox::new(config.key.public(), random.next_u64()),
             clocks: crate::clocks::Clocks::open(config.key.public(), now, uptime, disk)?,

@@ -59,7 +59,7 @@ impl Node {
 
     /// What each app has put on this node.
     pub fn apps(&self) -> Vec<AppStatus> {
-        self.host.apps.status()
+        self.host.apps.status(&self.host.folded.roster)
     }
 
     /// Starts on an operator's command. Poll afterward.

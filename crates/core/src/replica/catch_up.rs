@@ -110,6 +110,10 @@ impl Replica {
                 let prefixes = children.by_ref().take(count).collect();
                 return answer(Got::Carved { prefixes, next: children.next() });
             }
+            Want::Tickets(cursor) => {
+                let (tickets, cursor, has_more) = host.apps.tickets_since(cursor);
+                return answer(Got::Tickets { tickets, cursor, has_more });
+            }
             Want::Births(start) => {
                 let mut children = self.carved.from(start);
                 let some = children.by_ref().take(BIRTHS_PER_STEP);

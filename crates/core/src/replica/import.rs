@@ -91,6 +91,10 @@ impl Replica {
         self.rewind(host);
         let witnesses = Witnesses::new(&offer, from, self.seat.member);
         self.begin_import(from, witnesses, Survey::new(self.committee, offer, is_bare), None, host);
+        let has_tickets = host.apps.has_tickets() && rule("core.catch_up_carries_tickets");
+        if let Some(import) = self.import.as_mut().filter(|_| has_tickets) {
+            import.survey.next_tickets = Some(host.apps.copied.get(&from.node).copied().unwrap_or_default());
+        }
     }
 
     fn begin_import(
@@ -185,6 +189,11 @@ impl Replica {
             Got::Births { births, next } => {
                 births.chunks(1).for_each(|birth| host.learn(birth));
                 import.survey.next_birth = next;
+            }
+            Got::Tickets { tickets, cursor, has_more } => {
+                tickets.into_iter().for_each(|ticket| _ = host.apps.keep(ticket, &mut host.storage));
+                host.apps.copied.insert(from.node, cursor);
+                import.survey.next_tickets = has_more.then_some(cursor);
             }
             Got::Floors { floors, next } => import.survey.add_floors(floors, next),
             Got::List { sizes, next } => {

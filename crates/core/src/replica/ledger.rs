@@ -180,7 +180,7 @@ impl Replica {
                 Ok(Some(stated.leaf()))
             }
             Op::Trim { ns, .. } if self.owns(*ns) => Ok(None),
-            Op::Record(_) | Op::Pin => Ok(None),
+            Op::Record(_) | Op::Pin | Op::Ticket(_) => Ok(None),
             _ => Err("it makes a change that the committee cannot make"),
         }
     }
@@ -207,6 +207,7 @@ impl Replica {
                 (self.ledger.aim, self.ledger.pinned) = (members.clone(), false);
             }
             Op::Pin => self.ledger.pinned = true,
+            Op::Ticket(ticket) => _ = host.apps.keep(**ticket, &mut host.storage),
             Op::Trim { ns, floor, .. } => host.upkeep.trim_to_agreed(*ns, *floor, &mut host.storage),
             Op::Certify(_) | Op::OldThrough { .. } => {}
             Op::Record(handovers) => {

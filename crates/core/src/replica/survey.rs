@@ -14,6 +14,7 @@ pub(super) struct Survey {
     /// Where to go on, in the order of asking.
     pub next_carved: Option<Prefix>,
     pub next_birth: Option<Prefix>,
+    pub next_tickets: Option<crate::admission::TicketCursor>,
     next_floor: Option<NsId>,
     next_listed: Option<NsId>,
     /// A floor rises with no new entry, so the list does not show it.
@@ -32,6 +33,7 @@ impl Survey {
             settled: PrefixMap::default(),
             next_carved: is_bare.then_some(committee),
             next_birth: None,
+            next_tickets: None,
             next_floor: rule("core.catch_up_carries_floors").then(|| *committee.ids().start()),
             floors: Vec::new(),
             next_listed: Some(*committee.ids().start()),
@@ -50,7 +52,11 @@ impl Survey {
     pub fn next_want(&self, changed_since: Time) -> Option<Want> {
         let carved = self.next_carved.map(|from| Want::Carved(self.offer.base.index, from));
         let list = self.next_listed.map(|from| Want::List { from, changed_since });
-        carved.or(self.next_birth.map(Want::Births)).or(self.next_floor.map(Want::Floors)).or(list)
+        carved
+            .or(self.next_birth.map(Want::Births))
+            .or(self.next_floor.map(Want::Floors))
+            .or(list)
+            .or(self.next_tickets.map(Want::Tickets))
     }
 
     pub fn add_floors(&mut self, mut floors: Vec<(NsId, Seq)>, next: Option<NsId>) {

@@ -28,7 +28,7 @@ const SENDERS: &[(Sender, &[&str], &[&str])] = &[
     (Anybody, &["Generations"], &["Chain", "ChainAfter"]),
     (Anybody, &["Mark", "Marked", "Receiving"], &["Marked"]),
     (Anybody, &["Describe"], &["Listed"]),
-    (Anybody, &["Ticket", "ReaskAll", "Reask", "Unfollow", "Leave"], &[]),
+    (Anybody, &["ReaskAll", "Reask", "Unfollow", "Leave"], &[]),
     (Anybody, &["Watch", "Unwatch"], &[]),
     (Anybody, &["Ask", "Probe", "Who", "Whose"], &["Serving", "Reask", "Chain"]),
     (Anybody, &["Join"], &["Elsewhere"]),

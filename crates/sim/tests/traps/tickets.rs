@@ -1,9 +1,10 @@
 //! Whose tickets a node honours. The command line turns the others away, so only a script can show one to a node.
 
+use crate::admissions::{govern, opened};
 use crate::stage::*;
-use keelway_format::{NotYet, Ticket};
+use keelway_format::{NotYet, Ticket, wire::Request};
 use keelway_protocol::{Command, Draft, Outcome};
-use keelway_sim::{Detail, Plan, World, ms};
+use keelway_sim::{App, Detail, Failure, Plan, World, ms};
 
 #[test]
 fn only_a_ticket_that_an_operator_has_signed_lets_an_app_create() {
@@ -23,5 +24,112 @@ fn only_a_ticket_that_an_operator_has_signed_lets_an_app_create() {
             expect(world.await_outcome(creation)? == outcome, "only the operator's ticket counts")?;
         }
         world.judge(&[app]).map(drop)
+    });
+}
+
+const OVER_QUOTA: Outcome = Outcome::NotYet(NotYet::OverQuota);
+
+/// Shows `node` a ticket from the operator of the node `operator`.
+fn show(world: &mut World, node: usize, operator: usize, app: &App, max_bytes: u64) -> Verdict {
+    world.run_for(ms(10))?;
+    let draft = Ticket::draft(app.owner.public(), world.time(), world.time().plus_ms(600_000));
+    let ticket = Ticket { max_bytes, ..draft }.signed(&world.operator_keys[operator], world.network());
+    world.request(node, Request::Ticket(Box::new(ticket)));
+    Ok(())
+}
+
+/// An app that A's operator has given 5,000 bytes, and that has used 3,000.
+fn small_app() -> Result<(World, App), Failure> {
+    let mut world = opened()?;
+    let (app, user) = (world.app_under(root()), world.user(&[A], false));
+    show(&mut world, A, A, &app, 5_000)?;
+    world.save(user, app.ns, &app.owner, app.creation())?;
+    expect(write_3000(&mut world, &app)? == Outcome::Saved(2), "the first write fits")?;
+    world.run_for(ms(300)).map(|()| (world, app))
+}
+
+fn write_3000(world: &mut World, app: &App) -> Result<Outcome, Failure> {
+    let user = world.user(&[A], false);
+    let write = world.send(user, Draft::data(app.ns, &app.owner, vec![0; 3_000]), ms(3_000));
+    world.await_outcome(write)
+}
+
+#[test]
+fn a_ticket_outlasts_a_kill_of_every_member() {
+    needs("core.tickets_are_logged", "the quota holds", || {
+        let (mut world, app) = small_app()?;
+        [A, B, C].into_iter().for_each(|node| world.kill(node));
+        [A, B, C].into_iter().for_each(|node| world.start(node));
+        world.make_leader(root(), B)?;
+        expect(write_3000(&mut world, &app)? == OVER_QUOTA, "the quota holds")
+    });
+}
+
+#[test]
+fn a_member_that_was_away_learns_a_larger_ticket() {
+    holds(|| {
+        let (mut world, app) = small_app()?;
+        world.run_for(ms(10_000))?;
+        world.kill(C);
+        show(&mut world, A, A, &app, 50_000)?;
+        expect(write_3000(&mut world, &app)? == Outcome::Saved(3), "the larger ticket counts")?;
+        world.start(C);
+        world.make_leader(root(), C)?;
+        expect(write_3000(&mut world, &app)? == Outcome::Saved(4), "it counts under the next leader")
+    });
+}
+
+#[test]
+fn new_members_learn_the_tickets_of_a_quiet_app() {
+    needs("core.catch_up_carries_tickets", "the quota holds", || {
+        let (mut world, app) = small_app()?;
+        world.run_for(ms(10_000))?;
+        world.move_to(root(), &[D, E, F])?;
+        expect(write_3000(&mut world, &app)? == OVER_QUOTA, "the quota holds")
+    });
+}
+
+#[test]
+fn another_operator_can_raise_a_limit_while_it_lasts_and_never_lower_it() {
+    holds(|| {
+        let (mut world, app) = small_app()?;
+        show(&mut world, A, F, &app, 50_000)?;
+        show(&mut world, A, G, &app, 1)?;
+        expect(write_3000(&mut world, &app)? == Outcome::Saved(3), "the largest ticket counts")?;
+        let (steward, operator) = (world.roster.owner.clone(), world.operator_keys[F].public());
+        govern(&mut world, &steward, keelway_roster::dismissal(operator))?;
+        expect(write_3000(&mut world, &app)? == OVER_QUOTA, "a removed operator's ticket does not count")
+    });
+}
+
+fn create(world: &mut World, app: &App) -> Result<Outcome, Failure> {
+    let user = world.user(&[A], false);
+    let creation = world.send(user, Draft::new(app.ns, &app.owner, app.creation()), ms(3_000));
+    world.await_outcome(creation)
+}
+
+#[test]
+fn a_removed_operators_ticket_creates_nothing() {
+    holds(|| {
+        let mut world = opened()?;
+        let (app, steward) = (world.app_under(root()), world.roster.owner.clone());
+        show(&mut world, A, G, &app, 5_000)?;
+        let removal = keelway_roster::dismissal(world.operator_keys[G].public());
+        govern(&mut world, &steward, removal)?;
+        expect(create(&mut world, &app)? == Outcome::NotYet(NotYet::NoTicket), "the ticket is void")
+    });
+}
+
+#[test]
+fn a_leader_with_a_slow_clock_takes_a_fresh_ticket() {
+    needs("core.tickets_go_by_all_clocks", "the ticket counts", || {
+        let mut world = opened()?;
+        world.hosts[A].clock_ms = -3_600_000;
+        world.kill(A);
+        world.start(A);
+        world.make_leader(root(), A)?;
+        let app = world.app_under(root());
+        show(&mut world, A, B, &app, 5_000)?;
+        expect(create(&mut world, &app)? == Outcome::Saved(1), "the ticket counts")
     });
 }

@@ -1,0 +1,94 @@
+//! The tickets that a node holds for one app: the latest from each operator.
+//!
+//! No operator's ticket replaces another's, so none can stop an app that it did not let in.
+
+use borsh::io::{self, Read, Write};
+use borsh::{BorshDeserialize, BorshSerialize};
+use keelway_format::{NotYet, Ticket, Time, decode_all};
+use keelway_roster::Roster;
+
+#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub(super) struct Use {
+    pub namespaces: u64,
+    pub bytes: u64,
+}
+
+/// What a node keeps on disk about an app.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Standing {
+    pub(super) used: Use,
+    /// In the order in which their operators first came.
+    pub(super) tickets: Vec<Ticket>,
+    pub(super) blocked: bool,
+}
+
+/// Up to 0.3.0 there was one ticket, so the others follow the row as it was then.
+impl BorshSerialize for Standing {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        (self.used, self.tickets.first(), self.blocked).serialize(writer)?;
+        self.tickets.iter().skip(1).try_for_each(|ticket| ticket.serialize(writer))
+    }
+}
+
+impl BorshDeserialize for Standing {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (used, first, blocked): (_, Option<Ticket>, _) = BorshDeserialize::deserialize_reader(reader)?;
+        let mut rest = Vec::new();
+        reader.read_to_end(&mut rest)?;
+        let others: Vec<Ticket> = decode_all(&rest).map_err(io::Error::other)?;
+        Ok(Self { used, tickets: first.into_iter().chain(others).collect(), blocked })
+    }
+}
+
+impl Standing {
+    pub(super) fn is_news(&self, ticket: &Ticket) -> bool {
+        self.tickets.iter().all(|held| held.operator != ticket.operator || held.issued < ticket.issued)
+    }
+
+    pub(super) fn keep(&mut self, ticket: Ticket) {
+        match self.tickets.iter_mut().find(|held| held.operator == ticket.operator) {
+            Some(held) => *held = ticket,
+            None => self.tickets.push(ticket),
+        }
+    }
+
+    /// The tickets that limit the app's existing namespaces. The first outlasts its operator, or a removal
+    /// would leave them with no limit, or with whatever another operator has chosen.
+    pub(super) fn limits<'a>(&'a self, roster: &'a Roster) -> impl Iterator<Item = &'a Ticket> {
+        let others = self.tickets.iter().skip(1).filter(|one| roster.operators.contains_key(&one.operator));
+        self.tickets.first().into_iter().chain(others)
+    }
+
+    /// Whether some ticket lets the app come to `bytes`.
+    pub(super) fn may_hold(&self, bytes: u64, roster: &Roster) -> Result<(), NotYet> {
+        let fits = self.limits(roster).any(|ticket| bytes <= ticket.max_bytes);
+        if fits { Ok(()) } else { Err(NotYet::OverQuota) }
+    }
+
+    /// Whether some ticket lets the app come to `wanted` by a creation at `time`.
+    pub(super) fn may_create(&self, wanted: Use, roster: &Roster, time: Time) -> Result<(), NotYet> {
+        let is_valid = |one: &&Ticket| time <= one.expires && roster.operators.contains_key(&one.operator);
+        let mut valid = self.tickets.iter().filter(is_valid).peekable();
+        valid.peek().ok_or(NotYet::NoTicket)?;
+        let fits = valid.any(|one| wanted.namespaces <= one.max_namespaces && wanted.bytes <= one.max_bytes);
+        if fits { Ok(()) } else { Err(NotYet::OverQuota) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use keelway_format::{PublicKey, decode, encode};
+
+    #[test]
+    fn a_row_of_0_3_0_is_read_and_so_is_one_with_several_tickets() {
+        let ticket = |seed| Ticket {
+            operator: PublicKey([seed; 32]),
+            ..Ticket::draft(PublicKey::default(), Time(1), Time(2))
+        };
+        let mut standing: Standing = decode(&encode(&((3u64, 4u64), Some(ticket(1)), true))).unwrap();
+        standing.keep(ticket(2));
+        let Standing { used, tickets, blocked } = decode(&encode(&standing)).unwrap();
+        assert_eq!((used.namespaces, used.bytes, tickets, blocked), (3, 4, vec![ticket(1), ticket(2)], true));
+    }
+}
