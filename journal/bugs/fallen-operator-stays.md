@@ -1,6 +1,6 @@
 # The roster's list of operators disagreed with its policy
 
-Scripts: `fallen-operator-stays`, `former-steward-retires-all-founders`
+Scripts: `fallen-operator-stays`, `former-steward-retires-all-founders`, `fallen-founders-lose-seats`
 State: fixed
 
 A model that tested rights found both. A leaked steward key admitted an operator, and the stewards revoked that key with its grants. The operator had no rights in the policy, yet it stayed in the list, issued tickets, and its node got a seat and private data.
@@ -8,7 +8,7 @@ And a founder that had once been the sole steward could revoke every other found
 
 The fold kept its own list, and ignored what a revocation says about grants. It now runs the policy over the entries that bear on admissions, and each node stores those. An operator whose admission falls leaves the list, and its nodes are retired.
 A fall can take honest operators with it, so a new admission gives the nodes back. Founders do not fall with the steward who signed the first entry, since that would retire the whole network. They lose the right to write until they are admitted again,
-and `node add` now grants a listed node anew.
+and `node add` now grants a listed node anew. Without that, as a model that tested the operator's tools found, such a node could never post a new disk.
 
 A fold that an older release stored lacks those entries. The node goes on using it, reads the roster again from entry 1, and changes over once it has caught up.
 
