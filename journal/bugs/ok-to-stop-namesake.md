@@ -1,6 +1,6 @@
 # `ok-to-stop` approved an outage in four ways
 
-Scripts: `ok-to-stop-namesake`, `ok-to-stop-many-seats`, `ok-to-stop-only-bridge`, `ok-to-stop-mixed-releases`
+Scripts: `ok-to-stop-namesake`, `ok-to-stop-many-seats`, `ok-to-stop-only-bridge`, `ok-to-stop-mixed-releases`, `ok-to-stop-silent-leader`
 State: fixed
 
 Two models that tested the operator's tools found these. In each, the command exited 0, and after the stop no write was saved. The root is one habit: what the check had not seen, it took for healthy.

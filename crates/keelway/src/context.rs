@@ -6,8 +6,8 @@ use crate::exit::Exit;
 use crate::files;
 use crate::home::{DEV, Home, Label, Profile};
 use anyhow::{Context as _, Result, bail};
-use keelway_client::{Access, Client, Options, ReadError, Trust};
-use keelway_format::{Directory, FirstPolicy, NsId, SecretKey};
+use keelway_client::{Access, Client, Options, Read, ReadError, Start, Trust};
+use keelway_format::{Directory, FirstPolicy, NsId, SecretKey, Seq};
 use keelway_log::PolicyTrail;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -127,6 +127,12 @@ impl Context {
             bail!(ReadError::NotFound);
         }
         Ok(trail)
+    }
+
+    /// The last entry that a trim or a retention has dropped, or 0.
+    pub async fn trimmed(&self, ns: NsId) -> Result<Seq> {
+        let read = Read { access: self.access()?, from: Start::Earliest, ..Read::new(ns) };
+        Ok(self.client()?.read(read).await?.cursor().seq)
     }
 
     /// Why no node is in use, if none is.

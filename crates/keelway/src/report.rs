@@ -27,6 +27,9 @@ pub struct Report {
     keys: Option<usize>,
     #[serde(skip)]
     pub exit: Exit,
+    /// Whether the command has `--id`. Those that do not are simply repeated.
+    #[serde(skip)]
+    takes_id: bool,
 }
 
 impl Report {
@@ -46,7 +49,11 @@ impl Report {
             seq: written.saved().ok(),
             reason,
             message: explain(written.outcome, signer),
-            id: automatic.map(|id| id.to_string()).or(name.map(Into::into)),
+            id: automatic
+                .map(|id| id.to_string())
+                .or(name.map(Into::into))
+                .or(written.id().map(|id| id.to_string())),
+            takes_id: true,
             keys: None,
             exit: written.outcome.into(),
         }
@@ -55,6 +62,11 @@ impl Report {
     #[must_use]
     pub fn about(self, ns: NsId, name: &str) -> Self {
         Self { ns: Some(ns), name: Some(name.into()), ..self }
+    }
+
+    #[must_use]
+    pub fn without_flag(self) -> Self {
+        Self { takes_id: false, ..self }
     }
 
     #[must_use]
@@ -101,7 +113,11 @@ impl fmt::Display for Report {
         }
         match &self.id {
             Some(id) if matches!(self.exit, Exit::Unknown | Exit::NotYet) => {
-                write!(f, " (to retry, add --id {id})")
+                if self.takes_id {
+                    write!(f, " (to retry, add --id {id})")
+                } else {
+                    write!(f, " (it is safe to repeat the command)")
+                }
             }
             _ => Ok(()),
         }

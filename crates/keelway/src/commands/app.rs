@@ -144,7 +144,7 @@ async fn change_all(context: &Context, out: &mut Out, app: String, changes: &[Ch
             print::note(format_args!("{name}: skipped, as it is deleted"));
             continue;
         }
-        let report = Report::new(&written, None, Some(&signer.name)).about(ns, &name);
+        let report = Report::new(&written, None, Some(&signer.name)).about(ns, &name).without_flag();
         exit = exit.max(report.list(out)?);
         failures += u64::from(report.exit != Exit::Done);
     }

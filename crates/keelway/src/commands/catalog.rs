@@ -1,5 +1,6 @@
 //! An app's catalog: an ordinary namespace whose data entries name the app's others.
 
+use super::revocable;
 use crate::context::{Context, Signer};
 use crate::print;
 use anyhow::Result;
@@ -25,12 +26,10 @@ pub struct Catalog {
 
 impl Catalog {
     pub async fn open(context: &Context, ns: NsId) -> Result<Self> {
-        let read = Read { access: context.access()?, from: Start::Earliest, ..Read::new(ns) };
-        let trimmed = match context.client()?.read(read).await {
-            Ok(mut reader) => reader.cursor().seq,
-            Err(ReadError::NotFound | ReadError::NotReader | ReadError::Deleted { .. }) => 0,
-            Err(error) => return Err(error.into()),
-        };
+        let trimmed = context
+            .trimmed(ns)
+            .await
+            .or_else(|error| if revocable::is_hopeless(&error) { Ok(0) } else { Err(error) })?;
         Ok(Self { ns, trimmed })
     }
 

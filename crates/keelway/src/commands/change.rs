@@ -1,13 +1,16 @@
 //! The one way in which commands change a policy: send the change, or propose it to a file.
 
-use super::{closing, proof, proposal};
+use super::{proof, proposal};
 use crate::context::Context;
 use crate::values::{self, When};
-use crate::{exit::Exit, print::Out, report::Report, signals};
+use crate::{exit::Exit, print, print::Out, report::Report, signals};
 use anyhow::{Result, ensure};
-use keelway_client::Changes;
-use keelway_format::{Action, Change, NsId, Seq, Time};
-use std::{path::PathBuf, time::Duration};
+use keelway_client::{Changes, Written};
+use keelway_format::{Action, Change, NsId, SecretKey, Seq, Time};
+use std::{path::PathBuf, sync::Arc};
+
+pub const SOME_MAY_STAND: &str =
+    "This takes several entries, and those before the one that failed stand: `keelway ns policy` shows them.";
 
 #[derive(clap::Args)]
 pub struct Proposing {
@@ -27,14 +30,11 @@ pub struct Delivery {
     id: Option<String>,
     /// Take this number or none
     #[arg(long, value_name = "N")]
-    expect_seq: Option<Seq>,
+    pub expect_seq: Option<Seq>,
     #[command(flatten)]
     receipt: proof::ReceiptFile,
     #[command(flatten)]
     proposing: Proposing,
-    /// The wait from which a closing time among the changes was worked out.
-    #[arg(skip)]
-    pub closing_wait: Option<Duration>,
 }
 
 impl Proposing {
@@ -61,6 +61,20 @@ impl Delivery {
         ns: NsId,
         changes: Vec<Change>,
     ) -> Result<Exit> {
+        let send = async |key: &Arc<SecretKey>, changes: Changes| {
+            Ok(context.client()?.change_all(ns, key, &changes).await)
+        };
+        self.send_by(context, out, ns, changes, send).await
+    }
+
+    pub async fn send_by(
+        self,
+        context: &Context,
+        out: &mut Out,
+        ns: NsId,
+        changes: Vec<Change>,
+        send: impl AsyncFnOnce(&Arc<SecretKey>, Changes) -> Result<Written>,
+    ) -> Result<Exit> {
         spare_roster(context, ns, &changes)?;
         if let Some(path) = &self.proposing.propose {
             let actions = changes.into_iter().map(Action::change);
@@ -70,9 +84,12 @@ impl Delivery {
         let receipt_file = self.receipt.open()?;
         signals::defer()?;
         let changes = Changes::new(changes).named(self.id).expecting(self.expect_seq);
-        let written = closing::change_all(context, ns, &signer.key, &changes, self.closing_wait).await?;
+        let written = send(&signer.key, changes.clone()).await?;
         let exit =
             Report::new(&written, changes.id(), Some(&signer.name)).counting(changes.list()).show(out)?;
+        if written.saved().is_err() && changes.list().len() > 1 {
+            print::note(SOME_MAY_STAND);
+        }
         proof::save_receipt(context, &written, receipt_file)?;
         Ok(exit)
     }

@@ -1,10 +1,9 @@
 //! Closing times, which cannot be undone once they have passed.
 
-use crate::{context::Context, exit::Exit, print, values};
+use crate::{context::Context, exit::Exit, values};
 use anyhow::{Result, bail, ensure};
-use keelway_client::{Changes, Outcome, ReadError, Written};
-use keelway_format::{Action, Body, Change, Entry, NsId, Refusal, SecretKey, Time, limits};
-use std::sync::Arc;
+use keelway_client::{Outcome, ReadError};
+use keelway_format::{Action, Body, Change, Entry, Refusal, Time, limits};
 use std::time::Duration;
 
 /// How far apart a command may have read the time and signed its change.
@@ -45,38 +44,8 @@ pub async fn refuse_past_unless_saved(context: &Context, body: &Body) -> Result<
     if is_saved { Ok(()) } else { refuse_past([&body.action]) }
 }
 
-/// Sends changes whose closing time, if any, was given as `wait`.
-///
-/// A wait comes to another time on each run, so a repeat conflicts with its own first run. It then
-/// goes on with the time that the first run saved.
-pub async fn change_all(
-    context: &Context,
-    ns: NsId,
-    key: &Arc<SecretKey>,
-    changes: &Changes,
-    wait: Option<Duration>,
-) -> Result<Written> {
-    let client = context.client()?;
-    let written = client.change_all(ns, key, changes).await;
-    let (Outcome::Refused(Refusal::Conflict { at }), Some(wait)) = (written.outcome, wait) else {
-        return Ok(written);
-    };
-    let entries = client.policy(ns, context.access()?).await?.entries;
-    let Some(time) =
-        entries.iter().find(|entry| entry.seq == at).and_then(|entry| closing_after(entry, wait))
-    else {
-        return Ok(written);
-    };
-    print::note(format_args!("An earlier run set the closing time {time}, in entry {at}."));
-    let as_before = |change: &Change| match change {
-        Change::CloseAt(_) => Change::CloseAt(Some(time)),
-        other => other.clone(),
-    };
-    Ok(client.change_all(ns, key, &changes.clone().map(as_before)).await)
-}
-
 /// The closing time that this entry sets, if that was `wait` ahead when the entry was signed.
-fn closing_after(entry: &Entry, wait: Duration) -> Option<Time> {
+pub fn closing_after(entry: &Entry, wait: Duration) -> Option<Time> {
     let Action::Change(change) = &entry.write.body.action else { return None };
     let Change::CloseAt(Some(time)) = **change else { return None };
     let signed = entry.write.body.id.deadline().0.saturating_sub(limits::DEFAULT_DEADLINE_MS);

@@ -5,10 +5,10 @@
 
 use super::change::Proposing;
 use super::ns::{self, Settings};
-use super::{catalog::Catalog, closing, lines, proposal, sweep, ticket};
+use super::{catalog::Catalog, lines, proposal, setter::Setter, sweep, ticket};
 use crate::context::{Context, Signer};
 use crate::exit::{Exit, unknown_if_unheard};
-use crate::{print, print::Escaped, print::Out, report::Report, values};
+use crate::{print, print::Escaped, print::Out, report::Report, signals, values};
 use anyhow::{Context as _, Result, bail, ensure};
 use futures::{StreamExt, future};
 use keelway_client::{Changes, Client, Outcome, Written};
@@ -59,7 +59,7 @@ struct Creator<'a> {
     client: &'a Client,
     signer: Signer,
     settings: Vec<Change>,
-    closing_wait: Option<Duration>,
+    flags: &'a Settings,
     /// When the closing time in `settings` was worked out.
     began: Instant,
     catalog: Option<Catalog>,
@@ -79,8 +79,11 @@ impl Args {
         if let Some(text) = &self.ticket {
             ticket::keep(context, text).await?;
         }
-        let closing_wait = self.settings.closing_wait();
-        let now = if closing_wait.is_some() { self.proposing.now(context, network).await? } else { Time(0) };
+        let now = if self.settings.closing_wait().is_some() {
+            self.proposing.now(context, network).await?
+        } else {
+            Time(0)
+        };
         let began = Instant::now();
         let settings = self.settings.changes(&context.home, now, Default::default())?;
         if let Some(path) = &self.proposing.propose {
@@ -106,7 +109,7 @@ impl Args {
             client: context.client()?,
             signer: context.signer()?,
             settings,
-            closing_wait,
+            flags: &self.settings,
             began,
             catalog: None,
         };
@@ -115,7 +118,7 @@ impl Args {
             if catalog == creator.client.namespace(creator.signer.key.public(), app) {
                 let written = creator.client.create(&creator.signer.key, checked_name(app)?).1.await;
                 if written.saved().is_err() {
-                    return Report::new(&written, None, None).about(catalog, app).show(out);
+                    return Report::new(&written, None, None).about(catalog, app).without_flag().show(out);
                 }
             }
             creator.catalog = Some(Catalog::open(context, catalog).await?);
@@ -123,13 +126,14 @@ impl Args {
         if self.name == "-" {
             return unknown_if_unheard(creator.create_all(out).await);
         }
+        signals::defer()?;
         let (ns, report) = creator.list(creator.create(self.name.clone()).await?).await;
         if report.exit != Exit::Done {
             return report.show(out);
         }
         out.result(&report, ns)?;
         adopt_name(context, &self.name, ns).await?;
-        if self.settings.own_committee == Some(true) {
+        if self.settings.own_committee == Some(true) && !signals::is_deferred() {
             await_own_committee(context, ns).await;
         }
         Ok(Exit::Done)
@@ -142,11 +146,12 @@ impl Creator<'_> {
         let (ns, pending) = client.create(&signer.key, &name);
         let (mut written, mut step) = (pending.await, None);
         for setting in &self.settings {
-            if written.saved().is_ok() {
+            if let Ok(size) = written.saved() {
                 let id = format!("create/{}", Action::change(setting.clone()).kind());
                 let changes = Changes::new(vec![self.as_of_now(setting)]).named(Some(id));
-                let wait = self.closing_wait.filter(|_| matches!(setting, Change::CloseAt(_)));
-                written = closing::change_all(context, ns, &signer.key, &changes, wait).await?;
+                written = Setter { context, ns, key: &signer.key, settings: self.flags }
+                    .send(changes, Some(size))
+                    .await?;
                 step = Some("it exists, but a setting is not saved");
             }
         }
@@ -155,7 +160,7 @@ impl Creator<'_> {
 
     /// A wait counts from each namespace's own creation, however slowly the names come.
     fn as_of_now(&self, setting: &Change) -> Change {
-        match (setting, self.closing_wait) {
+        match (setting, self.flags.closing_wait()) {
             (Change::CloseAt(Some(time)), Some(_)) => {
                 Change::CloseAt(Some(time.plus_ms(values::millis(self.began.elapsed()))))
             }
@@ -172,8 +177,9 @@ impl Creator<'_> {
                 (written, step) = (listed, Some("it exists, but is not in the app's catalog"));
             }
         }
-        let mut report = Report::new(&written, None, Some(&signer.name)).about(ns, &name);
-        report.id = None;
+        let mut report = Report::new(&written, None, Some(&signer.name)).about(ns, &name).without_flag();
+        // A repeated creation has another ID each time, and prints the same.
+        report.id.take_if(|_| written.saved().is_ok());
         report.message = match (written.outcome, report.message, step) {
             (Outcome::Refused(Refusal::Conflict { at }), ..) => {
                 Some(format!("it exists, and entry {at} gave it another setting: use `keelway ns set`"))

@@ -17,6 +17,7 @@ mod proxy;
 mod read;
 mod revocable;
 mod rights;
+mod setter;
 mod sweep;
 pub mod ticket;
 mod write;

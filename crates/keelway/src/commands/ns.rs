@@ -1,16 +1,18 @@
 //! `keelway ns`.
 
 use super::change::Delivery;
-use super::create;
+use super::{create, setter::Setter};
 use crate::values::{self, OrNone, Size, When};
 use crate::{context::Context, exit::Exit, home::Home, print::Out};
 use anyhow::{Result, bail, ensure};
 use clap::builder::{BoolishValueParser, PossibleValuesParser, TypedValueParser};
-use keelway_client::ReadError;
-use keelway_format::{Change, NsId, Owners, Placement, Prefix, PublicKey, Retention, Seq, Time, limits};
+use keelway_client::{Changes, ReadError};
+use keelway_format::{
+    Change, NsId, Owners, Placement, Prefix, PublicKey, Retention, SecretKey, Seq, Time, limits,
+};
 use keelway_roster::Standing;
 use serde_json::json;
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -167,23 +169,39 @@ impl Settings {
         Ok(())
     }
 
-    /// A change replaces a whole retention or placement, so the parts not given come from `old`.
-    pub fn changes(&self, home: &Home, now: Time, old: (Retention, Placement)) -> Result<Vec<Change>> {
-        let (retention, placement) = old;
-        let retention = Retention {
-            max_age_ms: self
-                .max_age
-                .map_or(retention.max_age_ms, |age| age.0.map(|age| values::millis(age.0))),
-            max_bytes: self.max_size.map_or(retention.max_bytes, |size| size.0.map(|size| size.0)),
-        };
-        let placement = Placement {
-            own_committee: self.own_committee.unwrap_or(placement.own_committee),
-            members: self.members.map_or(placement.members, |members| members.0),
+    /// Whether this change has a part that the flags do not give.
+    pub fn copies_into(&self, change: &Change) -> bool {
+        match change {
+            Change::SetRetention(_) => self.max_age.is_none() || self.max_size.is_none(),
+            Change::SetPlacement(_) => {
+                self.own_committee.is_none() || self.members.is_none() || self.sites.is_none()
+            }
+            _ => false,
+        }
+    }
+
+    pub fn retention(&self, old: Retention) -> Retention {
+        Retention {
+            max_age_ms: self.max_age.map_or(old.max_age_ms, |age| age.0.map(|age| values::millis(age.0))),
+            max_bytes: self.max_size.map_or(old.max_bytes, |size| size.0.map(|size| size.0)),
+        }
+    }
+
+    pub fn placement(&self, old: Placement) -> Placement {
+        Placement {
+            own_committee: self.own_committee.unwrap_or(old.own_committee),
+            members: self.members.map_or(old.members, |members| members.0),
             sites: self
                 .sites
                 .clone()
-                .map_or(placement.sites, |sites| if is_none(&sites) { Vec::new() } else { sites }),
-        };
+                .map_or(old.sites, |sites| if is_none(&sites) { Vec::new() } else { sites }),
+        }
+    }
+
+    /// A change replaces a whole retention or placement, so the parts not given come from `old`.
+    /// Those that let strangers in come last, so that they are not saved if another is refused.
+    pub fn changes(&self, home: &Home, now: Time, old: (Retention, Placement)) -> Result<Vec<Change>> {
+        let (retention, placement) = (self.retention(old.0), self.placement(old.1));
         let recovery = match self.recovery.as_deref() {
             Some(keys) if is_none(keys) => Some(None),
             Some(keys) => {
@@ -192,12 +210,12 @@ impl Settings {
             None => None,
         };
         let changes = [
-            self.public.map(Change::SetPublic),
-            self.open.map(Change::SetOpen),
             self.close_at.map(|when| Change::CloseAt(when.0.map(|when| when.time(now)))),
             self.sets_retention().then_some(Change::SetRetention(retention)),
             recovery.map(Change::SetRecovery),
             self.sets_placement().then_some(Change::SetPlacement(placement)),
+            self.public.map(Change::SetPublic),
+            self.open.map(Change::SetOpen),
         ];
         Ok(changes.into_iter().flatten().collect())
     }
@@ -233,19 +251,23 @@ async fn set(
     out: &mut Out,
     ns: NsId,
     settings: Settings,
-    mut delivery: Delivery,
+    delivery: Delivery,
 ) -> Result<Exit> {
     settings.check_placement(context).await?;
-    let mut old = None;
+    let (mut old, mut copied_at) = (Default::default(), None);
     if settings.sets_retention() || settings.sets_placement() {
-        old =
-            context.trail(ns).await?.policy().map(|policy| (policy.retention(), policy.placement().clone()));
+        let trail = context.trail(ns).await?;
+        let (policy, head) = trail.policy().zip(trail.head()).ok_or(ReadError::NotFound)?;
+        old = (policy.retention(), policy.placement().clone());
+        copied_at = delivery.expect_seq.is_none().then_some(head.size);
     }
-    delivery.closing_wait = settings.closing_wait();
-    let now = if delivery.closing_wait.is_some() { delivery.now(context, ns).await? } else { Time(0) };
-    let changes = settings.changes(&context.home, now, old.unwrap_or_default())?;
+    let now = if settings.closing_wait().is_some() { delivery.now(context, ns).await? } else { Time(0) };
+    let changes = settings.changes(&context.home, now, old)?;
     ensure!(!changes.is_empty(), Exit::Usage.because("give a setting: see `keelway ns set --help`"));
-    delivery.send(context, out, ns, changes).await
+    let send = async |key: &Arc<SecretKey>, changes: Changes| {
+        Setter { context, ns, key, settings: &settings }.send(changes, copied_at).await
+    };
+    delivery.send_by(context, out, ns, changes, send).await
 }
 
 async fn show(context: &Context, out: &mut Out, ns: NsId) -> Result<Exit> {
@@ -284,6 +306,11 @@ async fn policy(context: &Context, out: &mut Out, ns: NsId, list_keys: bool) -> 
         }
         return Ok(Exit::Done);
     }
-    out.fields(&json!(policy.summary(&head)))?;
+    let mut summary = json!(policy.summary(&head));
+    // A retention raises the floor with no policy entry.
+    if policy.deleted_at().is_none() {
+        summary["first_seq"] = (context.trimmed(ns).await? + 1).into();
+    }
+    out.fields(&summary)?;
     Ok(Exit::Done)
 }

@@ -5,7 +5,7 @@
 
 use super::{change, closing, create};
 use crate::values::{self, When};
-use crate::{context::Context, exit::Exit, files, print, print::Out, report::Report};
+use crate::{context::Context, exit::Exit, files, print, print::Out, report::Report, signals};
 use anyhow::{Context as _, Result, bail, ensure};
 use base64::{Engine, engine::general_purpose::STANDARD};
 use keelway_format::{
@@ -161,6 +161,7 @@ impl Submit {
         for write in &copies[0].0 {
             closing::refuse_past_unless_saved(context, &write.body).await?;
         }
+        signals::defer()?;
         let (client, last) = (context.client()?, copies[0].0.len() - 1);
         for (step, body) in bodies(&copies[0]).into_iter().enumerate() {
             let mut shares: Vec<_> = copies.iter().flat_map(|copy| copy.0[step].signatures()).collect();
@@ -178,7 +179,7 @@ impl Submit {
             }
             let write = body.with_shares(shares);
             let written = client.submit(write.clone()).await;
-            let mut report = Report::new(&written, None, None);
+            let mut report = Report::new(&written, None, None).without_flag();
             report.ns = Some(write.body.ns);
             if let Some(Owners { threshold, keys }) = owners {
                 let signed = signers(&write).filter(|key| keys.contains(key)).count();
@@ -189,6 +190,9 @@ impl Submit {
             }
             if let (Action::Create(first), Exit::Done) = (&write.body.action, report.exit) {
                 create::adopt_name(context, &first.name, write.body.ns).await?;
+            }
+            if step > 0 && report.exit != Exit::Done {
+                print::note(change::SOME_MAY_STAND);
             }
             if step == last || report.exit != Exit::Done {
                 return report.show(out);

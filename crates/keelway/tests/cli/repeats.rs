@@ -77,3 +77,47 @@ fn a_trimmed_catalog_serves_for_what_it_still_lists_and_can_be_refilled() {
     let listed = shell.json_lines(0, "keelway app list shop");
     assert_eq!(Vec::from_iter(listed.iter().map(|listing| text(&listing["name"]))), ["new", "old"]);
 }
+
+#[test]
+fn a_setting_puts_back_nothing_that_another_command_has_just_changed() {
+    let shell = Shell::with_network(3);
+    // One setting takes the next number or tries again. Several are mended afterward.
+    for (lot, more) in (0..20).zip(["", "--public"].into_iter().cycle()) {
+        shell.ok(&format!(
+            "keelway ns create lot{lot} --max-age 30d
+             keelway ns set lot{lot} --max-age none & keelway ns set lot{lot} --max-size 1GB {more}; wait $!"
+        ));
+        let policy = shell.json(0, &format!("keelway ns policy lot{lot}"));
+        assert_eq!(
+            (policy["max_age_ms"].as_u64(), policy["max_bytes"].as_u64()),
+            (None, Some(1_000_000_000))
+        );
+    }
+
+    let set = "keelway ns set lot0 --max-age 1d --id once";
+    let saved = shell.json(0, set);
+    shell.ok("keelway ns set lot0 --max-size 2GB");
+    assert_eq!(shell.json(0, set), saved);
+    shell.ok("keelway ns create old; keelway ns set old --max-age 1s; keelway ns create old --max-size 1GB");
+    assert_eq!(shell.json(0, "keelway ns policy old")["max_age_ms"], 1000);
+}
+
+#[test]
+fn a_refused_setting_lets_no_stranger_in() {
+    let shell = Shell::with_network(3);
+    shell.ok("keelway ns create lot; keelway ns close lot");
+    shell.fails(3, "keelway ns set lot --public --open --close-at 1h", "several entries");
+    let policy = shell.json(0, "keelway ns policy lot");
+    assert_eq!((policy["public"].as_bool(), policy["open"].as_bool()), (Some(false), Some(false)));
+}
+
+#[test]
+fn a_policy_names_the_floor_that_a_retention_has_reached() {
+    let shell = Shell::with_network(3);
+    let ns = shell.ok("keelway ns create lot --public --max-age 1s");
+    shell.ok("keelway write lot bid");
+    shell.ok("for _ in $(seq 300); do keelway read lot --from 4 --to 4 || exit 0; sleep 0.2; done; exit 1");
+    assert_eq!(shell.json(0, "keelway ns policy lot")["first_seq"], 5);
+    let url = text(&shell.nodes()[0]["url"]);
+    assert_eq!(shell.ok(&format!("curl -fsS --noproxy '*' {url}/v1/ns/{ns}/policy | jq .first_seq")), "5");
+}

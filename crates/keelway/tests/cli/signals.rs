@@ -62,3 +62,23 @@ fn a_stopped_write_and_a_stopped_proxy_answer_for_what_they_sent() {
     assert_eq!(post.finish().0[0]["outcome"], "saved");
     assert_eq!(proxy.finish(), (vec![], None));
 }
+
+#[test]
+fn a_stopped_submission_or_creation_answers_and_every_sent_change_has_an_id() {
+    let shell = Shell::with_network(3);
+    shell.ok("keelway key new bob; keelway ns create lot --app shop; keelway grant lot bob");
+    shell.ok("keelway ns close lot --propose plan; keelway sign plan");
+    let pids = shell.nodes().iter().map(|node| node["pid"].to_string()).collect::<Vec<_>>().join(" ");
+    for command in ["submit plan", "ns create other --public"] {
+        shell.ok(&format!("kill -STOP {pids}"));
+        let running = shell.start(&format!("keelway {command} --json"));
+        running.await_handler();
+        running.signal("TERM");
+        shell.ok(&format!("kill -CONT {pids}"));
+        let (results, code) = running.finish();
+        assert_eq!((text(&results[0]["outcome"]).as_str(), code), ("saved", None));
+    }
+    assert!(shell.json(0, "keelway submit plan")["id"].is_string());
+    assert!(shell.json(3, "keelway ns create other --public=false")["id"].is_string());
+    assert!(shell.json_lines(0, "keelway app revoke shop bob").iter().all(|result| result["id"].is_string()));
+}

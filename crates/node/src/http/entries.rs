@@ -193,9 +193,9 @@ fn as_events(entries: &[Entry]) -> Vec<u8> {
 }
 
 /// A read that has its first head.
-struct Feed {
+pub struct Feed {
     local: Local,
-    next: Seq,
+    pub next: Seq,
     last_seq: Seq,
     timeout: Duration,
     account: Arc<Account>,
@@ -204,7 +204,7 @@ struct Feed {
 }
 
 impl Feed {
-    async fn open(api: &Api, account: Arc<Account>, read: Read) -> Result<Self, ReadError> {
+    pub async fn open(api: &Api, account: Arc<Account>, read: Read) -> Result<Self, ReadError> {
         let timeout = read.timeout.unwrap_or(Duration::MAX);
         let mut local = Local::start(api, Command::Read(read));
         loop {

@@ -1,12 +1,14 @@
 //! `GET /v1/ns/{id}/policy`: the policy in force, replayed from its entries.
 
+use super::entries::Feed;
 use super::extract::{Namespace, Params, access};
 use super::local::{Local, compute};
 use super::lookups::Asking;
 use super::{Api, Problem};
-use axum::{Json, extract::State, http::HeaderMap};
+use crate::unread::Account;
+use axum::{Extension, Json, extract::State, http::HeaderMap};
 use keelway_log::PolicyTrail;
-use keelway_protocol::{Answer, Doubt, Question, ReadError};
+use keelway_protocol::{Answer, Doubt, Question, Read, ReadError, Start};
 use serde_json::{Value, json};
 use std::sync::Arc;
 
@@ -16,6 +18,7 @@ const LISTED_KEYS: usize = 100;
 
 pub async fn get(
     State(api): State<Arc<Api>>,
+    Extension(account): Extension<Arc<Account>>,
     Namespace(ns): Namespace,
     Params(Asking { token, timeout }): Params<Asking>,
     headers: HeaderMap,
@@ -23,6 +26,13 @@ pub async fn get(
     let access = access(token.as_deref(), &headers)?;
     // A caller who may not read, or whose committee is down, takes nobody's turn.
     Local::ask(&api, ns, access.clone(), Question::Head, timeout.0).await?;
+    // A retention raises the floor with no policy entry.
+    let read =
+        Read { access: access.clone(), from: Start::Earliest, timeout: Some(timeout.0), ..Read::new(ns) };
+    let floor = match Feed::open(&api, account, read).await {
+        Err(ReadError::Deleted { .. }) => None,
+        opened => Some(opened?.next),
+    };
     let turn = tokio::time::timeout(timeout.0, api.replays.clone().acquire_owned()).await;
     let turn = turn.map_err(|_| Doubt::Busy)?;
     let Answer::Policy(page) = Local::ask(&api, ns, access, Question::Policy, timeout.0).await? else {
@@ -34,6 +44,7 @@ pub async fn get(
         trail.add(&page, &directory).map_err(ReadError::BadPolicy)?;
         let (policy, head) = trail.policy().zip(trail.head()).ok_or(ReadError::NotFound)?;
         let mut answer = json!(policy.summary(&head));
+        answer["first_seq"] = floor.unwrap_or(policy.floor()).into();
         answer["key_count"] = policy.holders().count().into();
         answer["keys"] = policy.holders().take(LISTED_KEYS).map(|key| json!(policy.holder(key))).collect();
         Ok(Json(answer))

@@ -1,0 +1,119 @@
+//! Sends the settings that a command's flags ask for.
+//!
+//! The flags alone do not fix a change. A closing time may be a wait, and a retention or a placement is
+//! replaced whole, so the part that was not given is copied from the policy. A repeat may therefore differ from
+//! its first run, and a copy may be out of date by the time that it lands.
+
+use super::{closing, ns::Settings};
+use crate::{context::Context, print};
+use anyhow::{Context as _, Result};
+use keelway_client::{Changes, Outcome, Written};
+use keelway_format::{Action, Change, Entry, NsId, Refusal, SecretKey, Seq};
+use keelway_log::Policy;
+use std::mem::discriminant;
+use std::sync::Arc;
+
+/// How often a change asks for the very next number, before its namespace is taken to be too busy for that.
+const EXACT_TRIES: usize = 8;
+
+pub struct Setter<'a> {
+    pub context: &'a Context,
+    pub ns: NsId,
+    pub key: &'a Arc<SecretKey>,
+    pub settings: &'a Settings,
+}
+
+impl Setter<'_> {
+    /// `copied_at` is the log's size when the parts were copied. It is None if the user has set a condition.
+    pub async fn send(&self, mut changes: Changes, copied_at: Option<Seq>) -> Result<Written> {
+        let copies = changes.list().iter().any(|change| self.settings.copies_into(change));
+        let Some(mut copied_at) = copied_at.filter(|_| copies) else { return self.repeat(changes).await };
+        for _ in 0..if changes.list().len() == 1 { EXACT_TRIES } else { 0 } {
+            let written = self.repeat(changes.clone().expecting(Some(copied_at + 1))).await?;
+            if !matches!(written.outcome, Outcome::Refused(Refusal::SeqPassed { .. })) {
+                return Ok(written);
+            }
+            let trail = self.context.trail(self.ns).await?;
+            let (policy, head) = trail.policy().zip(trail.head()).context("the namespace has no policy")?;
+            (changes, copied_at) = (changes.map(|change| self.over(policy, change)), head.size);
+        }
+        let written = self.repeat(changes.clone()).await?;
+        if let Ok(last) = written.saved() {
+            self.mend(changes.list(), copied_at, last).await?;
+        }
+        Ok(written)
+    }
+
+    /// `change`, with the parts that were not given taken from `policy`.
+    fn over(&self, policy: &Policy, change: &Change) -> Change {
+        match change {
+            Change::SetRetention(_) => Change::SetRetention(self.settings.retention(policy.retention())),
+            Change::SetPlacement(_) => {
+                Change::SetPlacement(self.settings.placement(policy.placement().clone()))
+            }
+            other => other.clone(),
+        }
+    }
+
+    /// If one of this command's entries, which lie after `copied_at` and up to `last`, has undone a change that
+    /// came just before it, makes that change again.
+    async fn mend(&self, sent: &[Change], copied_at: Seq, last: Seq) -> Result<()> {
+        let trail = self.context.trail(self.ns).await?;
+        let mut later = Vec::new();
+        for entry in trail.entries().iter().rev().take_while(|entry| entry.seq > copied_at) {
+            let Some(change) = change_of(entry).filter(|change| self.settings.copies_into(change)) else {
+                continue;
+            };
+            let is_in_force = !later.contains(&discriminant(change));
+            later.push(discriminant(change));
+            let is_own = entry.seq <= last && sent.contains(change);
+            let before = trail.policy_at(entry.seq - 1).filter(|_| is_own && is_in_force);
+            if let Some(meant) =
+                before.map(|policy| self.over(&policy, change)).filter(|meant| meant != change)
+            {
+                self.context.client()?.change(self.ns, self.key, meant).await.saved()?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Where a change conflicts with an entry that the same flags could have made, goes on with that entry's.
+    async fn repeat(&self, mut changes: Changes) -> Result<Written> {
+        let client = self.context.client()?;
+        loop {
+            let written = client.change_all(self.ns, self.key, &changes).await;
+            let Outcome::Refused(Refusal::Conflict { at }) = written.outcome else { return Ok(written) };
+            let entries = client.policy(self.ns, self.context.access()?).await?.entries;
+            let earlier =
+                entries.iter().find(|entry| entry.seq == at && self.fulfils(entry)).and_then(change_of);
+            let replaces =
+                |earlier: &Change, own: &Change| discriminant(earlier) == discriminant(own) && earlier != own;
+            let Some(earlier) =
+                earlier.filter(|earlier| changes.list().iter().any(|own| replaces(earlier, own)))
+            else {
+                return Ok(written);
+            };
+            print::note(format_args!(
+                "An earlier run saved this as entry {at}: {}",
+                Action::change(earlier.clone())
+            ));
+            changes = changes.map(|own| if replaces(earlier, own) { earlier } else { own }.clone());
+        }
+    }
+
+    /// Whether this entry's change, of a kind that the flags do not fix, is as they ask.
+    fn fulfils(&self, entry: &Entry) -> bool {
+        match change_of(entry) {
+            Some(Change::CloseAt(_)) => {
+                self.settings.closing_wait().is_some_and(|wait| closing::closing_after(entry, wait).is_some())
+            }
+            Some(Change::SetRetention(saved)) => self.settings.retention(*saved) == *saved,
+            Some(Change::SetPlacement(saved)) => self.settings.placement(saved.clone()) == *saved,
+            _ => false,
+        }
+    }
+}
+
+fn change_of(entry: &Entry) -> Option<&Change> {
+    if let Action::Change(change) = &entry.write.body.action { Some(change) } else { None }
+}
