@@ -42,7 +42,7 @@ impl Node {
         let upkeep = Upkeep::new(recovered.retention, now.elapsed + first_scrub);
         let tickets = directory.genesis().settings.tickets;
         let apps =
-            Apps::new(directory.network(), tickets, config.tuning.policy_items, recovered.apps, fresh_start);
+            Apps::new(directory.network(), tickets, config.tuning.policy_items, recovered.apps, entropy);
         let mut host = Host {
             out: Outbox::new(config.key.public(), random.next_u64()),
             clocks: crate::clocks::Clocks::open(config.key.public(), now, uptime, disk)?,

@@ -120,7 +120,9 @@ async fn check_granted(context: &Context, catalog: NsId, keys: &[PublicKey]) -> 
 async fn change_all(context: &Context, out: &mut Out, app: String, changes: &[Change]) -> Result<Exit> {
     let (signer, catalog) = (&context.signer()?, context.ns(&app)?);
     let encoded = encode(changes);
-    let id = &format!("app/{}", hex::encode(Sha256::digest(&encoded)));
+    // Under 0.3.0, `app/` named the first of several entries, and an ID now names the last.
+    let kind = if changes.len() == 1 { "app" } else { "app-whole" };
+    let id = &format!("{kind}/{}", hex::encode(Sha256::digest(&encoded)));
     let policies = &Semaphore::new(POLICIES_IN_FLIGHT);
     // A revoked key must lose the catalog too, but a writer of lots has no business listing them.
     let itself = matches!(changes, [Change::Revoke { .. }, ..]).then_some(Listing {

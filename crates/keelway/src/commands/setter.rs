@@ -67,7 +67,7 @@ impl Setter<'_> {
             let is_in_force = !later.contains(&discriminant(change));
             later.push(discriminant(change));
             let is_own = entry.seq <= last && sent.contains(change);
-            let before = trail.policy_at(entry.seq - 1).filter(|_| is_own && is_in_force);
+            let before = trail.policy_at(entry.seq).filter(|_| is_own && is_in_force);
             if let Some(meant) =
                 before.map(|policy| self.over(&policy, change)).filter(|meant| meant != change)
             {
