@@ -34,7 +34,7 @@ An operator who rolls a disk back can mark it as a copy with one command. The sa
 ## The tests
 
 `crates/model` searches three restored former members, two of them, and a lone founder. Without the rule it loses an entry in 8, 8 and 5 steps. `traps/revivals.rs` has a script for each rule above, which fails without it.
-A fifth of the simulator's seeds now end by restoring as many nodes as leaves each committee a majority of its present members, and leaving those alone with a client. One more is ignored, and shows the case that is left. `operators/restores.rs` and the tests in `origin.rs` use real files.
+A fifth of the simulator's seeds now end by restoring as many nodes as leaves each committee a majority of its present members, and leaving those alone with a client. Without the rule, 5 of the first 4,000 seeds fail. One more is ignored, and shows the case that is left. `operators/restores.rs` and the tests in `origin.rs` use real files.
 Two older scripts that restore two of three members now restore images, which is what they did before a node could tell the difference.
 
 ## The cost

@@ -3,6 +3,7 @@
 //! They may well be all the members that a committee once had. They are left alone together, and are written to.
 
 use crate::dice::{Dice, ms};
+use crate::net::Party;
 use crate::script::App;
 use crate::world::{Failure, World};
 use keelway_format::{Action, Change, PublicKey, Retention};
@@ -39,12 +40,17 @@ impl World {
                 restored.push(node);
             }
         }
-        let Some(&gateway) = restored.first() else { return Ok(()) };
+        if restored.is_empty() {
+            return Ok(());
+        }
         self.tell("the restored nodes are left alone together");
         self.lose_waiting();
         self.isolate(&restored);
         restored.iter().for_each(|node| self.start(*node));
-        let user = self.user(&[gateway], false);
+        // The restored nodes may all be retired, so after the healing the client must know others.
+        let others = Vec::from_iter(self.nodes().filter(|node| !restored.contains(node)));
+        let user = self.user(&[&restored[..], &others].concat(), false);
+        others.iter().for_each(|node| self.cut_one_way(Party::User(user), Party::Node(*node)));
         for app in apps {
             let action = Action::change(Change::SetRetention(Retention::default()));
             self.send(user, Draft::new(app.ns, &app.owner, action), ms(8_000));
