@@ -13,8 +13,9 @@ And a few hundred trims a second kept any space from coming back.
 | Nothing kept requests from outrunning the cleaner | Below a quarter of the reserve, a node takes on no batch while the cleaner has work |
 | Checkpoints, merges and the space that a segment reserves ahead could take the last byte | Checkpoints take in older tables only if there is room. Merges leave 16 MiB. A segment reserves at most a sixteenth of what is free |
 | Each trim put the cleaner off until the next update, and any step that ran went to the trims | Each update with a trim stays due, and every ninth step at the latest goes to freeing space |
-| A restart began the walk again | The walk's place is a row of the index, and a checkpoint follows the cleaner's work |
+| A restart began the walk again | The walk's place is a row of the index, and the cleaner begins a checkpoint every 5 s |
 
 The store's `cleaning::` tests and the simulator's `steady_trims_do_not_keep_the_cleaner_from_its_work` show these. The wait for the cleaner and the limits on checkpoints and reserved space have no test of their own.
 
 A nearly full disk now walks its index more often and copies more. Making the moved bytes durable did not cure restarts: the walk still spent its time passing the rows that it had done.
+Calling for an update after each step looped in seed 72012784: with the simulator's tiny segments each update copied a stalled tail forward, which left more to clean.

@@ -22,7 +22,7 @@ const UNFLUSHED_BYTES: usize = 64 << 20;
 /// A checkpoint begins after this much of the journal, which bounds what a restart must check again,
 const CHECKPOINT_BYTES: u64 = 32 << 20;
 /// and this long after the first update that the last one lacks.
-const CHECKPOINT_AFTER: Duration = Duration::from_secs(5);
+pub(crate) const CHECKPOINT_AFTER: Duration = Duration::from_secs(5);
 /// Only the list of a committee's children can make a record this long.
 const PIECE_BYTES: usize = keelway_store::RECORD_BYTES / 2;
 
@@ -63,7 +63,7 @@ pub(crate) struct Storage {
     /// Where the journal ended when the last checkpoint began, and when the next is due, if any is.
     checkpointed: Pos,
     checkpoint_at: Option<Duration>,
-    needs_tending: bool,
+    pub needs_tending: bool,
     is_tending: bool,
     /// The epoch of the last update that the index holds.
     pub indexed: u64,

@@ -15,7 +15,7 @@ use crate::committees::Committees;
 use crate::host::Host;
 use crate::job::Work;
 use crate::repair;
-use crate::storage::Storage;
+use crate::storage::{CHECKPOINT_AFTER, Storage};
 use keelway_format::{Action, Change, Entry, NsId, Prefix, Retention, Seq, Time};
 use keelway_marks::{mark, rule};
 use keelway_store::{
@@ -40,7 +40,8 @@ pub(crate) enum Chore {
     },
     /// With the epoch that the index has reached.
     Retain(Vec<(NsId, Retention, Time)>, u64),
-    Clean(Cleaner, Pos),
+    /// With whether to begin a checkpoint, so that a restart does not undo the work.
+    Clean(Cleaner, Pos, bool),
     Scrub(Scrubber),
     Measure,
     Seek(Vec<Prefix>),
@@ -50,7 +51,7 @@ pub(crate) enum Chore {
 pub(crate) enum Finished {
     Forgot { committee: Prefix, gone: Vec<NsId>, next: Option<NsId> },
     Floors(Vec<(NsId, Retention, Expiry)>, u64),
-    Cleaned { cleaner: Cleaner, more: bool, free_bytes: u64 },
+    Cleaned { cleaner: Cleaner, more: bool, free_bytes: u64, needs_tending: bool },
     Scrubbed(Scrubber, bool),
     FreeBytes(u64),
     Strays(Vec<Prefix>),
@@ -75,9 +76,13 @@ impl Chore {
                 };
                 Finished::Floors(namespaces.into_iter().map(floor).collect::<Result<_, StoreError>>()?, epoch)
             }
-            Self::Clean(mut cleaner, pinned) => {
+            Self::Clean(mut cleaner, pinned, is_saved) => {
                 let more = cleaner.step(disk, pinned)?;
-                Finished::Cleaned { cleaner, more, free_bytes: disk.files.free_bytes()? }
+                if is_saved {
+                    disk.index.begin_checkpoint()?;
+                }
+                let (free_bytes, needs_tending) = (disk.files.free_bytes()?, disk.index.needs_tending());
+                Finished::Cleaned { cleaner, more, free_bytes, needs_tending }
             }
             Self::Scrub(mut scrubber) => {
                 scrubber.step(disk).map(|more| Finished::Scrubbed(scrubber, more))?
@@ -108,6 +113,8 @@ pub(crate) struct Upkeep {
     /// The epochs that give the cleaner something to do.
     clean_after: BTreeSet<u64>,
     cleaned_at: Pos,
+    /// Since when the cleaner has worked without beginning a checkpoint.
+    unsaved_since: Option<Duration>,
     /// Where the journal ended when this stretch of cleaning began.
     cleaning_from: Option<Pos>,
     scrubber: Scrubber,
@@ -227,7 +234,7 @@ pub(crate) fn dispatch(committees: &mut Committees, host: &mut Host) {
         .or_else(|| measure(host))
         .or_else(|| strays::seek(committees, host))
         .or_else(|| forget(committees, host))
-        .or_else(|| clean(host).filter(|_| host.upkeep.has_retained))
+        .or_else(|| host.upkeep.has_retained.then(|| clean(host)).flatten())
         .or_else(|| retain(committees, host))
         .or_else(|| clean(host))
         .or_else(|| (host.upkeep.scrub_at <= now).then(|| Chore::Scrub(host.upkeep.scrubber.clone())))
@@ -293,16 +300,17 @@ fn retain(committees: &mut Committees, host: &mut Host) -> Option<Chore> {
     Some(Chore::Retain(namespaces, host.storage.indexed))
 }
 
-fn clean(host: &Host) -> Option<Chore> {
-    let (upkeep, storage) = (&host.upkeep, &host.storage);
+fn clean(host: &mut Host) -> Option<Chore> {
     // Reads go on when data is turned away, and their batches must not use up the reserve.
     let every_bytes =
         if host.is_nearly_full() { host.tuning.reserve_bytes.div_ceil(8) } else { CLEAN_EVERY_BYTES };
+    let (upkeep, storage) = (&mut host.upkeep, &host.storage);
     let due = upkeep.clean_after.first().is_some_and(|epoch| *epoch <= storage.indexed)
         || storage.pinned.0 >= upkeep.cleaned_at.0 + every_bytes;
     let mut cleaner = (due && storage.is_index_free()).then(|| upkeep.cleaner.clone())?;
     cleaner.wanted_bytes = host.tuning.reserve_bytes.saturating_mul(2);
-    Some(Chore::Clean(cleaner, storage.pinned))
+    let is_saved = upkeep.unsaved_since.take_if(|since| *since + CHECKPOINT_AFTER <= host.now.elapsed);
+    Some(Chore::Clean(cleaner, storage.pinned, is_saved.is_some()))
 }
 
 pub(crate) fn finished(finished: Finished, committees: &mut Committees, host: &mut Host) {
@@ -334,15 +342,13 @@ pub(crate) fn finished(finished: Finished, committees: &mut Committees, host: &m
                 }
             }
         }
-        Finished::Cleaned { cleaner, more, free_bytes } => {
+        Finished::Cleaned { cleaner, more, free_bytes, needs_tending } => {
             (upkeep.cleaner, upkeep.cleaned_at) = (cleaner, storage.pinned);
             upkeep.free_bytes = Some(free_bytes);
             upkeep.clean_after.retain(|epoch| *epoch > storage.indexed);
-            if more {
-                upkeep.clean_after.insert(0);
-                // So a checkpoint follows, and a restart does not undo the work.
-                storage.touch();
-            }
+            upkeep.clean_after.extend(more.then_some(0));
+            upkeep.unsaved_since = more.then(|| upkeep.unsaved_since.unwrap_or(now.elapsed));
+            storage.needs_tending |= needs_tending;
             let is_last = upkeep.is_down_to_the_last(tuning) && rule("core.batches_wait_for_room");
             if std::mem::replace(&mut storage.awaits_room, more && is_last) {
                 mark("core.journal_waits_for_cleaner");
