@@ -66,10 +66,12 @@ impl Replica {
         let hider = |ns| {
             let is_hidden =
                 !self.may_copy(asker, ns, directory) && rule("core.lists_stay_in_their_committee");
-            is_hidden.then(|| directory.owner(ns).committee)
+            // The nearest child, since the asker may need one that lies under another which it does not.
+            let unborn = self.ledger.births.keys().copied().filter(|child| child.covers(ns));
+            is_hidden.then(|| unborn.chain([directory.owner(ns).committee]).max_by_key(Prefix::bit_len))?
         };
         let screen_next = |next: Option<NsId>| {
-            let is_whole = |child: &Prefix| !self.ledger.births.keys().any(|born| child.is_above(born));
+            let is_whole = |child: &Prefix| !self.carved.from(*child).take(2).any(|one| child.is_above(&one));
             next.map(|ns| hider(ns).filter(is_whole).map_or(ns, |child| *child.ids().end()))
         };
         match got {
