@@ -1,4 +1,4 @@
-//! Fails a run in which terms or messages grow without progress.
+//! Fails a run in which terms, messages or chores grow without progress.
 //!
 //! A run that ends well can still have spent its storm passing the lead round a thousand times a second.
 //! Faults and commands rightly cause elections and messages, so counting starts again at each of them.
@@ -14,6 +14,8 @@ const MAX_TERMS: u32 = 12;
 const MAX_MESSAGES: u32 = 1_000;
 /// A backlog that is answered all at once after a thaw can fall across two seconds. A loop goes on.
 const LOUD_SECONDS: u32 = 3;
+/// The jobs on its index that one node may run while no client is given anything.
+const MAX_INDEX_JOBS: u32 = 20_000;
 const SECOND: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
@@ -22,16 +24,18 @@ pub(crate) struct Churn {
     /// By sender and receiver: the count in this second, and how many loud seconds came just before it.
     messages: BTreeMap<(usize, usize), (u32, u32)>,
     messages_since: Duration,
+    index_jobs: BTreeMap<usize, u32>,
 }
 
 impl Churn {
     /// A fault has begun or ended, or an operator has given a command.
     pub fn disturb(&mut self) {
         self.terms.clear();
-        self.messages.clear();
+        self.progress();
     }
 
     pub fn progress(&mut self) {
+        self.index_jobs.clear();
         self.messages.clear();
     }
 }
@@ -46,6 +50,14 @@ impl World {
         *terms += 1;
         if *terms > MAX_TERMS {
             self.fail(Failure::Churn(format!("the terms of {committee}")));
+        }
+    }
+
+    pub(crate) fn count_index_job(&mut self, node: usize) {
+        let count = self.churn.index_jobs.entry(node).or_default();
+        *count += 1;
+        if *count > MAX_INDEX_JOBS {
+            self.fail(Failure::Churn(format!("n{node}'s jobs on its index")));
         }
     }
 

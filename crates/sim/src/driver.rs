@@ -188,6 +188,9 @@ impl World {
         let (life, due) = (process.life, process.jobs.extract_if(.., is_due).collect::<Vec<_>>());
         for (number, (_, job)) in due {
             say!(self, Messages, "n{node} runs {:?} job {number}", job.lane());
+            if job.lane() == keelway_core::Lane::Index {
+                self.count_index_job(node);
+            }
             let done = job.run(&self.hosts[node].disk);
             let wait = self.dice.around(self.plan.cpu, self.plan.stray);
             self.after(wait, Event::Done(life, Box::new(done)));
