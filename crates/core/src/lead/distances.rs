@@ -38,6 +38,10 @@ fn pair(one: Member, other: Member) -> (u32, u32) {
 impl Distances {
     pub fn measured(&mut self, one: Member, other: Member, round_trip: Duration) {
         let add = |(first, second): &mut (Duration, Option<Duration>)| {
+            // A member tells what it recalls at every survey, and one lucky trip must not count as two.
+            if round_trip == *first {
+                return;
+            }
             let longer = round_trip.max(*first);
             (*first, *second) =
                 (round_trip.min(*first), Some(second.map_or(longer, |known| known.min(longer))));
