@@ -2,7 +2,7 @@
 
 use crate::stage::*;
 use keelway_core::{Command, Lane};
-use keelway_format::{Action, Change, Grants, NotYet, Seq};
+use keelway_format::{Action, Change, Grants, NotYet, Role, Seq};
 use keelway_protocol::{Draft, Outcome};
 use keelway_sim::{Failure, Plan, ms};
 
@@ -224,5 +224,26 @@ fn operators_can_act_while_every_disk_is_full() {
         expect(outcome == DISK_FULL, "data is turned away")?;
         stage.join(G, D)?;
         recovers_by_a_trim(stage, last)
+    });
+}
+
+#[test]
+fn requests_that_add_no_entry_wait_for_a_slow_cleaner() {
+    needs("core.batches_wait_for_room", "the disk is full", || {
+        let mut plan = plan();
+        (plan.tuning.reserve_bytes, plan.index) = (2 * RESERVE, ms(40));
+        let mut stage = Stage::with(plan)?;
+        let keys = Vec::from_iter((0..300).map(|_| stage.new_key().public()));
+        let (app, deadline) = (stage.app.clone(), stage.time().plus_ms(200_000));
+        let grant = Action::change(Change::Grant { role: Role::Reader, keys });
+        let grant = stage.sign(app.ns, &app.owner, grant, deadline);
+        [A, B, C].into_iter().for_each(|node| leave_free(&mut stage, node, RESERVE));
+        let user = stage.via(A);
+        for _ in 0..600 {
+            let repeat = stage.submit(user, &grant, ms(60_000));
+            expect(stage.await_outcome(repeat)? == Outcome::Saved(3), "each repeat is answered")?;
+            stage.run_for(ms(30))?;
+        }
+        stage.end()
     });
 }
