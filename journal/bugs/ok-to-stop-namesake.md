@@ -15,8 +15,6 @@ Two models that tested the operator's tools found these. In each, the command ex
 Dialling the peer ports from the operator's machine would have passed the third script, but says nothing of the links between members. Asking with the review's own question was rejected too: its unanswered time counts toward a node's death, so a stranger who asked often could have put off a repair.
 Anybody may ask for the pings, so a node sends at most two rounds a second.
 
-`network found` now also refuses names that differ only in case, since look-ups ignore it.
-
 The tests are `a_name_that_a_retired_node_shares_stands_for_both` and `the_only_member_that_the_others_reach_may_not_stop` in `crates/keelway/tests/operators/leaving.rs`, and those in `crates/node/tests/survey.rs`.
 Asking about a leader costs about 0.3 s more, and up to 5 s more if the answer is no. The console still reads one page from each node.
 

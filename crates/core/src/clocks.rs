@@ -21,6 +21,8 @@ use std::time::Duration;
 
 /// Clocks that differ by no more than this agree, and a step that is no longer is believed at once.
 pub(crate) const TOLERANCE_MS: u64 = 1_000;
+/// A clock that is further than this from the others is reported. Slow links add to the difference.
+pub(crate) const REPORTED_MS: u64 = 2 * TOLERANCE_MS;
 /// How long a jump must last before the node believes it.
 pub(crate) const JUMP_BELIEVED_AFTER: Duration = Duration::from_secs(600);
 /// How often a node tells the time to a peer that talks to it.
@@ -136,6 +138,16 @@ impl Clocks {
     /// How far the wall clock is ahead of the time by this node, after a jump that is not believed yet.
     pub fn jump_ms(&self, now: Now) -> Option<i64> {
         Some(ahead_ms(now.wall, self.own(now))).filter(|ms| *ms > 0)
+    }
+
+    /// How far this node's time is ahead of that of most peers that it has lately heard, if they are two or more.
+    pub fn outvoted_by_ms(&self, now: Now) -> Option<i64> {
+        let (own, heard) = (self.own(now), self.peers.keys().filter(|peer| **peer != self.me));
+        let mut ahead =
+            Vec::from_iter(heard.filter_map(|peer| self.of(*peer, now)).map(|time| ahead_ms(own, time)));
+        ahead.sort_unstable();
+        let (low, high) = (*ahead.get(ahead.len().checked_sub(1)? / 2)?, ahead[ahead.len() / 2]);
+        (ahead.len() > 1 && low.signum() == high.signum()).then_some(if low > 0 { low } else { high })
     }
 
     /// Tells `peer` the time, unless it was told less than `every` ago and that still holds.

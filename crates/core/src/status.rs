@@ -1,7 +1,7 @@
 //! A node's state, for its operator.
 
 use crate::Now;
-use crate::clocks::JUMP_BELIEVED_AFTER;
+use crate::clocks::{JUMP_BELIEVED_AFTER, REPORTED_MS};
 use crate::committees::Committees;
 use crate::host::Host;
 use keelway_format::{Prefix, PublicKey};
@@ -52,7 +52,7 @@ pub struct Status {
 pub enum ClockFault {
     /// This node's clock has jumped, and the node does not believe it yet.
     Jumped { node: PublicKey, ahead_ms: i64 },
-    /// A member's clock is not at the time of a committee that this node leads.
+    /// A member's clock is not at the time of a committee that this node leads, or this node's is not at its peers'.
     Differs { node: PublicKey, ahead_ms: i64 },
     /// The log time of such a committee is ahead of its members' clocks.
     LogAhead { committee: Prefix, ahead_ms: i64 },
@@ -63,8 +63,14 @@ impl ClockFault {
     pub(crate) fn all(committees: &Committees, host: &Host, now: Now) -> Vec<Self> {
         let own = host.clocks.jump_ms(now).map(|ahead_ms| Self::Jumped { node: host.out.me, ahead_ms });
         let led = committees.iter().flat_map(|replica| replica.clock_faults(&host.clocks, now));
+        // Each operator watches only its own nodes.
+        let outvoted = (host.clocks.outvoted_by_ms(now))
+            .filter(|ms| {
+                ms.unsigned_abs() > REPORTED_MS && keelway_marks::rule("core.wrong_clocks_report_themselves")
+            })
+            .map(|ahead_ms| Self::Differs { node: host.out.me, ahead_ms });
         let mut named = std::collections::BTreeSet::new();
-        own.into_iter().chain(led).filter(|fault| named.insert(fault.node())).collect()
+        own.into_iter().chain(led).chain(outvoted).filter(|fault| named.insert(fault.node())).collect()
     }
 
     /// The node whose clock it is.
@@ -88,7 +94,7 @@ impl ClockFault {
                 JUMP_BELIEVED_AFTER.as_secs() / 60
             ),
             Self::Differs { node, ahead_ms } => format!(
-                "the clock of {} is {}, by its committee's time: check NTP on the committee's members",
+                "the clock of {} is {}, by its peers' time: check NTP on it and on them",
                 name(&node),
                 span(ahead_ms)
             ),

@@ -115,6 +115,17 @@ mod tests {
     }
 
     #[test]
+    fn names_that_differ_only_in_case_are_one_name() {
+        let mut nodes = nodes(2, 1, 1);
+        (nodes[0].name, nodes[1].name, nodes[1].key) = ("node".into(), "Node".into(), PublicKey([1; 32]));
+        let operators = vec![Operator { key: nodes[0].operator, name: "acme".into() }];
+        let settings = NetworkSettings { members: 3, own_committees: false, tickets: false };
+        let stewards = Owners::new(1, vec![nodes[0].operator]);
+        let founded = found(Founders { stewards, settings, operators, nodes, seatless: 0 });
+        assert!(founded.is_err_and(|error| error.to_string().contains("two nodes are named")));
+    }
+
+    #[test]
     fn a_network_with_no_spare_node_has_one_committee() {
         assert_eq!(lay_out(&nodes(3, 3, 1), 3), [(Prefix::default(), vec![0, 1, 2])]);
     }

@@ -2,7 +2,7 @@
 
 use super::Lead;
 use crate::Now;
-use crate::clocks::{Clocks, JUMP_BELIEVED_AFTER, TOLERANCE_MS, ahead_ms};
+use crate::clocks::{Clocks, JUMP_BELIEVED_AFTER, REPORTED_MS, TOLERANCE_MS, ahead_ms};
 use crate::host::Host;
 use crate::replica::Replica;
 use crate::status::ClockFault;
@@ -13,8 +13,6 @@ use std::time::Duration;
 
 /// How long a new leader waits for more clocks if one of those that it has heard is well ahead of the rest.
 const CLOCKS_WAIT: Duration = Duration::from_millis(500);
-/// A clock that is further than this from its committee's is reported. Slow links add to the difference.
-const REPORTED_MS: u64 = 2 * TOLERANCE_MS;
 
 /// A stamp that is this far past the log's own time is a leap.
 const LEAP_MS: u64 = 60_000;

@@ -2,8 +2,10 @@
 
 use serde_json::Value;
 use std::io::{BufRead, BufReader};
+use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
+use std::sync::Mutex;
 use std::sync::mpsc::{self, Receiver};
 use std::time::Duration;
 use tempfile::TempDir;
@@ -11,7 +13,7 @@ use tempfile::TempDir;
 /// Long enough that only a hang reaches it.
 const PATIENCE: Duration = Duration::from_secs(60);
 
-pub struct Shell(TempDir);
+pub struct Shell(TempDir, Mutex<Vec<TcpListener>>);
 
 #[derive(Debug)]
 pub struct Ran {
@@ -23,7 +25,7 @@ pub struct Ran {
 
 impl Shell {
     pub fn offline() -> Self {
-        Self(TempDir::new().unwrap())
+        Self(TempDir::new().unwrap(), Mutex::default())
     }
 
     /// With a network of `nodes` nodes and committees of three.
@@ -52,8 +54,18 @@ impl Shell {
         command
     }
 
+    /// A detached network holds its ports only while its nodes run, and another test's must not take them meanwhile.
+    fn keep_ports(&self) {
+        let nodes = std::fs::read_dir(self.path("home/dev")).into_iter().flatten().flatten();
+        let settings =
+            nodes.filter_map(|node| keelway_node::Config::read(&node.path().join("node.toml")).ok());
+        let ports = settings.map(|settings| settings.clients.listen.port());
+        self.1.lock().unwrap().extend(keelway_devnet::reclaim(ports));
+    }
+
     pub fn run(&self, script: &str) -> Ran {
         let output = self.command(script).output().unwrap();
+        self.keep_ports();
         let text = |bytes| String::from_utf8_lossy(bytes).into_owned();
         let (stdout, stderr) = (text(&output.stdout), text(&output.stderr));
         Ran { code: output.status.code().unwrap_or(-1), stdout, stderr, bytes: output.stdout.clone() }
