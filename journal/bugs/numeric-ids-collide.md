@@ -7,6 +7,6 @@ A model that tested the clients found it. Orders 17 and 18 were both told `saved
 
 The string codec passed on whatever was no string. A number has no length, so the hasher took in nothing.
 
-An `id` that is no string, is empty or has a lone surrogate is now a `TypeError`, and the codec refuses other types, which covers namespaces' names. The test is "an ID or a name that is no text is a bad argument" in `outcomes.test.ts`.
+An `id` that is no string, is empty or has a lone surrogate is now a `TypeError`, and the codec refuses other types, which covers namespaces' names. So does the codec of flags, which took the text `"false"` for true and could make a namespace public. The test is "an ID, a name or a flag of another type is a bad argument" in `outcomes.test.ts`.
 
 A program that passed numbers or `""` now throws. None could have worked.

@@ -70,23 +70,27 @@ pub struct Dialler {
     tls: Option<Arc<rustls::ClientConfig>>,
     /// The keys that the roster has vouched for, by host and port.
     listed: Arc<Mutex<HashMap<(String, u16), PublicKey>>>,
+    /// How often each host and port has been dialled.
+    turns: Arc<Mutex<HashMap<(String, u16), usize>>>,
 }
 
 impl Dialler {
     pub fn new(trust: Trust, tls: Option<Arc<rustls::ClientConfig>>) -> Self {
-        Self { trust: Some(trust), tls, listed: Arc::default() }
+        Self { trust: Some(trust), tls, ..Self::default() }
     }
 
     pub async fn open(&self, url: &NodeUrl) -> Result<Stream, DialError> {
+        let turn = self.next_turn(url);
+        let connect = |connector| connect(url, connector, turn);
         if !url.is_tls() {
-            return connect(url, Connector::Plain).await;
+            return connect(Connector::Plain).await;
         }
         if let Some(tls) = self.tls.clone().filter(|_| url.key.is_none()) {
-            return connect(url, Connector::Rustls(tls.into())).await;
+            return connect(Connector::Rustls(tls.into())).await;
         }
         let listed = self.listed.lock().expect("no panic").get(&url.place()).copied();
         let identity = Identity::new(url.key.or(listed));
-        let (error, shown) = match connect(url, identity.connector()).await {
+        let (error, shown) = match connect(identity.connector()).await {
             Ok(stream) => return Ok(stream),
             Err(error) => (error, identity.refused_key()),
         };
@@ -105,14 +109,24 @@ impl Dialler {
             .into());
         }
         self.listed.lock().expect("no panic").insert(url.place(), shown);
-        connect(url, Identity::new(Some(shown)).connector()).await
+        connect(Identity::new(Some(shown)).connector()).await
+    }
+
+    fn next_turn(&self, url: &NodeUrl) -> usize {
+        let mut turns = self.turns.lock().expect("no panic");
+        if turns.len() >= PLACES {
+            turns.clear();
+        }
+        *turns.entry(url.place()).and_modify(|turn| *turn += 1).or_default()
     }
 }
 
+/// The most hosts whose turns are counted. Nodes can name any number.
+const PLACES: usize = 1024;
 const NAME_THE_KEY: &str = "use the URL with #KEY that `keelway status --nodes` shows";
 
-async fn connect(url: &NodeUrl, connector: Connector) -> Result<Stream, DialError> {
-    let stream = crate::tcp::connect((url.host(), url.port()), None).await?;
+async fn connect(url: &NodeUrl, connector: Connector, turn: usize) -> Result<Stream, DialError> {
+    let stream = crate::tcp::connect_in_turn((url.host(), url.port()), None, turn).await?;
     Ok(connector.wrap(url.host(), Metered::new(stream)?).await?)
 }
 

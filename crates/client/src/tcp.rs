@@ -11,13 +11,26 @@ const HEAD_START: Duration = Duration::from_millis(250);
 
 /// The first connection that any of the host's addresses accepts. `from` is the source address.
 pub async fn connect(host: impl ToSocketAddrs, from: Option<IpAddr>) -> io::Result<TcpStream> {
+    connect_in_turn(host, from, 0).await
+}
+
+/// As [`connect`], for a host that was dialled `turn` times before. Each turn starts at another address, since
+/// one that accepts connections may still not serve.
+pub async fn connect_in_turn(
+    host: impl ToSocketAddrs,
+    from: Option<IpAddr>,
+    turn: usize,
+) -> io::Result<TcpStream> {
     let attempt = async |to| {
         let socket = socket_for(to)?;
         from.map(|ip| socket.bind((ip, 0).into())).transpose()?;
         socket.set_nodelay(true)?;
         socket.connect(to).await
     };
-    let mut untried = alternate_families(lookup_host(host).await?.collect()).into_iter();
+    let mut addresses = alternate_families(lookup_host(host).await?.collect());
+    let first = turn.checked_rem(addresses.len()).unwrap_or(0);
+    addresses.rotate_left(first);
+    let mut untried = addresses.into_iter();
     let (mut attempts, mut failure) = (FuturesUnordered::new(), io::ErrorKind::HostUnreachable.into());
     loop {
         attempts.extend(untried.next().map(attempt));
@@ -61,6 +74,16 @@ mod tests {
         let addresses = [&silent, &working].map(|listener| listener.local_addr().unwrap());
         let stream = timeout(Duration::from_secs(60), connect(&addresses[..], None)).await.unwrap().unwrap();
         assert_eq!(stream.peer_addr().unwrap(), addresses[1]);
+    }
+
+    #[tokio::test]
+    async fn each_turn_starts_at_the_next_address() {
+        let listeners = [(); 2].map(|()| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+        let addresses = listeners.each_ref().map(|listener| listener.local_addr().unwrap());
+        for turn in 0..4 {
+            let stream = connect_in_turn(&addresses[..], None, turn).await.unwrap();
+            assert_eq!(stream.peer_addr().unwrap(), addresses[turn % 2]);
+        }
     }
 
     #[test]

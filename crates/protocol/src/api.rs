@@ -51,7 +51,7 @@ pub struct Tuning {
     pub ping_after: Duration,
     /// The same, when nothing waits.
     pub idle_ping_after: Duration,
-    /// How long a ping or a dial may take. It doubles with each node in a row that fails it.
+    /// How long a ping or a dial may take. It doubles as nodes in a row fail it.
     pub answer_within: Duration,
     /// How long a request waits on a node that answers pings and nothing else.
     pub patience: Duration,

@@ -12,7 +12,7 @@ use crate::trust::Trust;
 use crate::writer::Writer;
 use crate::writes::Writes;
 use keelway_format::wire::{Location, Query, Reply, Tag};
-use keelway_format::{Certificate, NsId, PolicyPage, Prefix, ProofError, Time};
+use keelway_format::{Certificate, Decline, NsId, PolicyPage, Prefix, ProofError, Time};
 use keelway_marks::{mark, rule};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -22,6 +22,8 @@ const PARKED_BYTES: usize = 64 << 20;
 const PARKINGS: u8 = 3;
 /// After this, a client that wanted the leader makes do with the node that it has.
 const LEADER_SEARCH: Duration = Duration::from_secs(15);
+/// A leader that the client loses within this time of moving to it is not gone back to.
+const LEADER_REST: Duration = Duration::from_secs(60);
 /// How long the client waits to hear which nodes there are.
 const SCOUTING: Duration = Duration::from_secs(10);
 
@@ -37,6 +39,8 @@ pub struct Client {
     parked_bytes: usize,
     /// The namespace whose leader to stay with.
     leader_of: Option<NsId>,
+    /// The leader's URL that the client last moved to, and until when it will not move there again.
+    tried_leader: Option<(String, Duration)>,
 }
 
 impl Client {
@@ -53,6 +57,7 @@ impl Client {
             parked: BTreeMap::new(),
             parked_bytes: 0,
             leader_of: None,
+            tried_leader: None,
         }
     }
 
@@ -93,9 +98,8 @@ impl Client {
         self.link.now = now;
         self.expire_queries();
         self.writes.poll(&mut self.link);
-        if let Some(tag) = self.reads.audit(&mut self.link) {
-            self.void_parked(tag);
-        }
+        self.reads.audit(&mut self.link);
+        self.reads.take_turns(&mut self.link);
         if self.link.take_scouting() {
             let (roster, give_up) = (self.link.trust.network(), self.link.after(SCOUTING));
             self.reads.queries.ask(&mut self.link, locate(Asker::Scout, roster), give_up);
@@ -149,7 +153,7 @@ impl Client {
     }
 
     fn leave(&mut self, fault: Fault) {
-        let lost = fault != Fault::Moved;
+        let (lost, lied) = (fault != Fault::Moved, matches!(fault, Fault::Lied(_)));
         self.link.leave(fault);
         self.parked.clear();
         self.parked_bytes = 0;
@@ -157,17 +161,27 @@ impl Client {
             let Some(call) = self.reads.queries.calls.get_mut(tag) else { continue };
             if let Asker::Charters(_) | Asker::Dialler | Asker::Clock(_) = call.what.asker {
                 self.reads.queries.calls.remove(tag);
-            } else if let Query::Policy { from } = &mut call.what.query {
-                // The pages so far are unproved, and may be why the node was left.
-                *from = 1;
+            } else if let Some(fetch) = self.policies.get_mut(&tag) {
+                if lied {
+                    // The pages so far are unproved, and may be why the node was left.
+                    fetch.start_over();
+                }
+                fetch.is_mixed = fetch.next() > 1;
+                call.what.query = Query::Policy { from: fetch.next() };
             }
         }
-        self.policies.clear();
         self.writes.rewind();
         self.reads.rewind();
         if lost {
             self.look_for_leader();
         }
+    }
+
+    /// The client is not at this leader, though it moved there a moment ago.
+    fn has_just_failed(&self, url: &str) -> bool {
+        self.tried_leader
+            .as_ref()
+            .is_some_and(|(tried, until)| tried == url && self.link.now.elapsed < *until)
     }
 
     fn look_for_leader(&mut self) {
@@ -197,14 +211,17 @@ impl Client {
                     Question::Time => Open::fresh_time(Asker::Caller(id), ns, link),
                 };
                 let give_up = link.after(timeout);
-                self.reads.queries.ask(link, open, give_up);
+                let tag = self.reads.queries.ask(link, open, give_up);
+                if question == Question::Policy {
+                    self.policies.insert(tag, PolicyFetch::new(timeout));
+                }
             }
             Command::Cancel => {
                 self.reads.close(link, id);
                 self.writes.close_writer(id);
             }
             Command::DialLeader(ns) => {
-                self.leader_of = Some(ns);
+                (self.leader_of, self.tried_leader) = (Some(ns), None);
                 self.look_for_leader();
             }
             Command::UseTicket(ticket) => link.use_ticket(*ticket),
@@ -241,6 +258,9 @@ impl Client {
             Reply::Verdicts(verdicts) => self.writes.judged(link, &mut self.reads.view, verdicts)?,
             Reply::Declined { tag, why } => {
                 self.writes.declined(link, tag, why)?;
+                if why == Decline::Unavailable {
+                    self.reads.stalled(link, tag);
+                }
                 if self.reads.queries.calls.get(tag).is_some() && rule("declines-void-parked-answers") {
                     self.void_parked(tag);
                 }
@@ -340,7 +360,10 @@ impl Client {
             }
             Asker::Dialler if self.link.node() != Some(location.leader) => {
                 let leader = location.members.iter().find(|member| member.key == location.leader);
-                if let Some(leader) = leader.filter(|leader| self.link.nodes.admit(&leader.url)) {
+                if let Some(leader) = leader.filter(|leader| self.link.nodes.admit(&leader.url))
+                    && !self.has_just_failed(&leader.url)
+                {
+                    self.tried_leader = Some((leader.url.clone(), self.link.after(LEADER_REST)));
                     self.leave(Fault::Moved);
                     self.link.nodes.prefer(&leader.url);
                 }
@@ -362,10 +385,9 @@ impl Client {
         let (Asker::Caller(id), Query::Policy { .. }) = (open.asker, open.query) else {
             return Err(Fault::lie("it answered another question"));
         };
-        let fetch = self.policies.entry(tag).or_default();
-        let (whole, calls) = (fetch.add(page)?, &mut self.reads.queries.calls);
-        if let Some(whole) = whole {
-            calls.remove(tag);
+        let Some(fetch) = self.policies.get_mut(&tag) else { return Ok(()) };
+        if let Some(whole) = fetch.add(page)? {
+            self.reads.queries.calls.remove(tag);
             self.policies.remove(&tag);
             self.reads.view.raise(whole.head.item.ns, whole.head.item.size);
             self.link.progressed();
@@ -374,10 +396,14 @@ impl Client {
                 id,
                 exists.then_some(Answer::Policy(whole)).ok_or(ReadError::NotFound),
             ));
-        } else if let Some(call) = calls.get_mut(tag) {
-            call.what.query = Query::Policy { from: fetch.next() };
-            calls.set(tag, Stage::Answered);
-            calls.set(tag, Stage::Queued);
+        } else if let Some(fetch) = self.policies.remove(&tag)
+            && let queries = &mut self.reads.queries
+            && let Some(next) = queries.replace(&mut self.link, tag, Query::Policy { from: fetch.next() })
+        {
+            if fetch.earns_time() {
+                queries.calls.set_give_up(next, self.link.after(fetch.timeout));
+            }
+            self.policies.insert(next, fetch);
         }
         Ok(())
     }

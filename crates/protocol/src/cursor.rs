@@ -10,14 +10,33 @@ pub struct Cursor {
     /// The last entry read, or 0.
     pub seq: Seq,
     /// The root of entries 1 to `seq`. With it, a resumed read proves that it goes on with the same
-    /// history.
+    /// history. A place that [is ahead](Cursor::is_ahead) has a mark here.
     pub root: Option<Hash>,
+}
+
+/// Stands in for the root of entries that did not exist yet.
+const AHEAD: Hash = Hash([0xff; 32]);
+const AHEAD_TEXT: &str = "ahead";
+
+impl Cursor {
+    pub(crate) fn ahead(ns: NsId, seq: Seq) -> Self {
+        Self { ns, seq, root: Some(AHEAD) }
+    }
+
+    /// Whether its read was to start past the log's end. It then says nothing of what the log holds.
+    pub fn is_ahead(&self) -> bool {
+        self.root == Some(AHEAD)
+    }
 }
 
 impl fmt::Display for Cursor {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}:{}", self.ns, self.seq)?;
-        self.root.map_or(Ok(()), |root| write!(f, ":{root}"))
+        match self.root {
+            Some(AHEAD) => write!(f, ":{AHEAD_TEXT}"),
+            Some(root) => write!(f, ":{root}"),
+            None => Ok(()),
+        }
     }
 }
 
@@ -31,7 +50,8 @@ impl FromStr for Cursor {
         let mut parts = text.trim_start_matches('\u{feff}').trim().splitn(3, ':');
         let mut parse = || {
             let (ns, seq) = (parts.next()?.parse().ok()?, parts.next()?.parse().ok()?);
-            Some(Self { ns, seq, root: parts.next().map(str::parse).transpose().ok()? })
+            let root = |text: &str| if text == AHEAD_TEXT { Ok(AHEAD) } else { text.parse() };
+            Some(Self { ns, seq, root: parts.next().map(root).transpose().ok()? })
         };
         parse().ok_or(ParseCursorError)
     }

@@ -16,6 +16,7 @@ mod client;
 mod clock;
 mod cursor;
 mod drafted;
+mod groups;
 mod job;
 mod link;
 mod nodes;

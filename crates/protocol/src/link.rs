@@ -3,6 +3,7 @@
 //! A node is left when it closes the connection, misses a ping, is caught in a lie, or keeps a
 //! request waiting for too long. Each node in a row that is left for being slow doubles the time
 //! that the next one gets, so an overloaded network is not also hit by a storm of reconnections.
+//! A dial's time doubles only once several have gone unanswered, since a site that is down silences many.
 //! The limits also stretch to fit slow pings and dials, and do not run out while a long message is crossing.
 
 use crate::api::{Config, Conn, Event, Now, Output, Tuning};
@@ -22,6 +23,8 @@ const FIRST_BACKOFF: Duration = Duration::from_millis(10);
 const LONGEST_BACKOFF: Duration = Duration::from_secs(1);
 /// A dial may take this many times `answer_within`: it has up to four round trips.
 const DIAL_FACTOR: u32 = 2;
+/// It doubles after this many silent dials, or as many as there are nodes.
+const DIALS_PER_DOUBLING: u32 = 4;
 /// A request may wait this many times `patience` on a node that is answering others.
 const BUSY_NODE_FACTOR: u32 = 3;
 /// Time limits are at least this many times the slowest recent ping.
@@ -112,6 +115,8 @@ pub(crate) struct Link {
     /// Connections lost since the last proved answer, and how many of them for being slow.
     failures: u32,
     slow: u32,
+    /// Dials in a row that got no answer.
+    silent_dials: u32,
     /// The last reply, or the time at which answers came to be needed.
     quiet_since: Duration,
     progress_at: Duration,
@@ -145,6 +150,7 @@ impl Link {
             need: Need::Nothing,
             failures: 0,
             slow: 0,
+            silent_dials: 0,
             quiet_since: Duration::ZERO,
             progress_at: Duration::ZERO,
             pinged_at: None,
@@ -272,7 +278,7 @@ impl Link {
         if let State::Dialling { node: Some(node), .. } = self.state
             && self.trust.is_founded()
         {
-            self.state = State::Up { node };
+            (self.state, self.silent_dials) = (State::Up { node }, 0);
             self.tickets.clone().into_iter().for_each(|ticket| self.send(Request::Ticket(ticket.into())));
             self.emit(Event::Connected { url: self.nodes.current().into(), node });
             self.scout_within(if self.failures > 0 { SCOUT_AFTER_LOSS } else { SCOUT_EVERY });
@@ -286,7 +292,12 @@ impl Link {
         }
         keelway_marks::mark("protocol.fail-over");
         self.failures = self.failures.saturating_add(u32::from(why != Fault::Moved));
-        self.slow = DOUBLINGS.min(self.slow + u32::from(matches!(why, Fault::Silent | Fault::Stalled)));
+        let was_slow = u32::from(matches!(why, Fault::Silent | Fault::Stalled));
+        if self.node().is_some() {
+            self.slow = DOUBLINGS.min(self.slow + was_slow);
+        } else {
+            self.silent_dials = self.silent_dials.saturating_add(was_slow);
+        }
         let known = self.nodes.count() as u32;
         let (rounds, within) = (self.failures / known, self.failures % known);
         let until = if rounds > 0 && within == 0 { self.backoff(rounds - 1, 0) } else { self.now.elapsed };
@@ -378,7 +389,11 @@ impl Link {
     }
 
     fn stretch(&self, limit: Duration) -> Duration {
-        (limit * (1 << self.slow)).max(self.lag * LAG_FACTOR).min(limit * (1 << DOUBLINGS))
+        self.stretch_by(limit, self.slow)
+    }
+
+    fn stretch_by(&self, limit: Duration, doublings: u32) -> Duration {
+        (limit * (1 << doublings.min(DOUBLINGS))).max(self.lag * LAG_FACTOR).min(limit * (1 << DOUBLINGS))
     }
 
     /// When the ping that is under way is missed.
@@ -389,10 +404,12 @@ impl Link {
 
     pub fn deadline(&self) -> Duration {
         let Tuning { ping_after, idle_ping_after, answer_within, .. } = self.tuning;
-        let answer_within = self.stretch(answer_within);
         match self.state {
             State::Down { until } => until,
-            State::Dialling { since, .. } => since + answer_within * DIAL_FACTOR,
+            State::Dialling { since, .. } => {
+                let doublings = self.silent_dials / DIALS_PER_DOUBLING.min(self.nodes.count() as u32);
+                since + self.stretch_by(answer_within, doublings) * DIAL_FACTOR
+            }
             State::Up { .. } => {
                 let quiet = match self.need {
                     Need::Answers => ping_after,

@@ -2,18 +2,39 @@
 
 use crate::link::Fault;
 use keelway_format::{Entry, Hash, PolicyPage, Seq, next_policy_hash};
+use std::time::Duration;
 
 /// The most that is taken on trust before the proof: some 30 million granted keys.
 const UNPROVED_BYTES: usize = 1 << 30;
+const RESTARTS: u8 = 3;
 
 #[derive(Default)]
 pub(crate) struct PolicyFetch {
+    /// How long each page may take.
+    pub timeout: Duration,
+    /// Whether some of the pages came from an earlier connection, so that a mismatch blames no node.
+    pub is_mixed: bool,
+    /// How often it has begun again.
+    restarts: u8,
     entries: Vec<Entry>,
     hash: Hash,
     bytes: usize,
 }
 
 impl PolicyFetch {
+    pub fn new(timeout: Duration) -> Self {
+        Self { timeout, ..Self::default() }
+    }
+
+    pub fn start_over(&mut self) {
+        *self = Self { restarts: self.restarts.saturating_add(1), ..Self::new(self.timeout) };
+    }
+
+    /// Whether a page earns the next one its own time-out. Nodes that keep lying must not hold the caller for ever.
+    pub fn earns_time(&self) -> bool {
+        self.restarts <= RESTARTS
+    }
+
     /// The number to ask from.
     pub fn next(&self) -> Seq {
         self.entries.last().map_or(1, |entry| entry.seq + 1)
@@ -41,6 +62,9 @@ impl PolicyFetch {
                 entries: std::mem::take(&mut self.entries),
                 head: page.head.clone(),
             }))
+        } else if self.is_mixed {
+            self.start_over();
+            Ok(None)
         } else {
             Err(Fault::lie("its policy entries do not match their certified head"))
         }

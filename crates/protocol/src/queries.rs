@@ -10,6 +10,7 @@ use crate::view::View;
 use keelway_format::wire::{Query, Request, Tag};
 use keelway_format::{Certified, Decline, Head, NotYet, NsId, Page, Prefix, Seq, Time, Token};
 use keelway_marks::{mark, rule};
+use std::collections::{BTreeSet, VecDeque};
 use std::{ops::RangeInclusive, time::Duration};
 
 /// Asks for an empty page at the head.
@@ -22,6 +23,9 @@ const TOKEN_STEP_MS: u64 = 60_000;
 const TIME_WITHIN: Duration = Duration::from_secs(10);
 /// A head that is too low counts as the log's own once each known node has shown it, within these bounds.
 const LOW_HEADS: RangeInclusive<usize> = 2..=3;
+/// The most of the reads' queries that a node owes answers to. Their heads must fit its buffer for one
+/// connection, whatever the link's speed.
+const READS_ASKED: usize = 2048;
 
 /// Who wants the answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -52,11 +56,32 @@ pub(crate) struct Open {
     floor: Option<Seq>,
     /// How many answers in a row have shown less than that.
     low_heads: usize,
+    /// The follow whose place this one takes. It runs on at the node until this one has an answer.
+    replaces: Option<Tag>,
 }
 
 impl Open {
     pub fn new(asker: Asker, ns: NsId, query: Query, access: Access) -> Self {
-        Self { asker, ns, query, access, known_size: 0, is_overdue: false, floor: None, low_heads: 0 }
+        Self {
+            asker,
+            ns,
+            query,
+            access,
+            known_size: 0,
+            is_overdue: false,
+            floor: None,
+            low_heads: 0,
+            replaces: None,
+        }
+    }
+
+    /// Whether its answer may be large, and so be slow on a link that works.
+    pub fn is_paged(&self) -> bool {
+        matches!((self.asker, self.query), (Asker::Reader(_), _) | (Asker::Caller(_), Query::Policy { .. }))
+    }
+
+    fn end_replaced(&mut self, link: &mut Link) {
+        self.replaces.take().into_iter().for_each(|tag| link.send(Request::Cancel { tag }));
     }
 
     /// Asks for the head of a random neighbour of `ns`. It needs no token, and no earlier answer fits it, so
@@ -104,6 +129,9 @@ pub(crate) struct Queries {
     pub calls: Calls<Open>,
     /// The client's latest query for a certified time.
     time_query: Option<Tag>,
+    /// The reads' queries that were sent, some of which may have answers by now, and those that wait their turn.
+    asked: BTreeSet<Tag>,
+    waiting: VecDeque<Tag>,
 }
 
 impl Queries {
@@ -117,11 +145,24 @@ impl Queries {
     pub fn replace(&mut self, link: &mut Link, tag: Tag, query: Query) -> Option<Tag> {
         let call = self.calls.remove(tag)?;
         let give_up = call.give_up();
-        Some(self.ask(link, Open { query, ..call.what }, give_up))
+        Some(self.ask(link, Open { query, is_overdue: false, ..call.what }, give_up))
+    }
+
+    /// Asks for a running follow afresh, with a head of at least `known_size`. Its tag is new, because a gateway
+    /// renews grants by itself, and one that is already on its way may show less.
+    pub fn reopen(&mut self, link: &mut Link, tag: Tag, known_size: Seq) -> Option<Tag> {
+        let open = self.calls.remove(tag)?.what;
+        Some(self.ask(link, Open { known_size, replaces: Some(tag), ..open }, NEVER))
+    }
+
+    pub fn answered(&mut self, link: &mut Link, tag: Tag) {
+        self.calls.get_mut(tag).into_iter().for_each(|call| call.what.end_replaced(link));
+        self.calls.set(tag, Stage::Answered);
     }
 
     pub fn cancel(&mut self, link: &mut Link, tag: Tag) -> Option<Asker> {
-        let call = self.calls.remove(tag)?;
+        let mut call = self.calls.remove(tag)?;
+        call.what.end_replaced(link);
         if call.stage() == Stage::Sent || call.what.query == Query::Follow {
             link.send(Request::Cancel { tag });
         }
@@ -156,6 +197,7 @@ impl Queries {
             (Decline::Deleted { at }, _) => return Ok(Some(ReadError::Deleted { at })),
         };
         if let Some(call) = self.calls.get_mut(tag) {
+            call.what.end_replaced(link);
             if why == Decline::NotYet(NotYet::NoNamespace) && call.what.query == Query::Follow {
                 // Only a head can prove that the namespace does not exist.
                 call.what.query = HEAD;
@@ -169,9 +211,11 @@ impl Queries {
 
     /// The connection is gone, and with it every answer to an earlier sending.
     pub fn rewind(&mut self) {
+        self.asked.clear();
+        std::mem::take(&mut self.waiting).into_iter().for_each(|tag| self.calls.set(tag, Stage::Queued));
         for tag in self.calls.tags() {
             let Some(call) = self.calls.get_mut(tag) else { continue };
-            call.what.floor = None;
+            (call.what.floor, call.what.replaces) = (None, None);
             if call.what.is_overdue && call.give_up() != NEVER {
                 self.calls.set_give_up(tag, Duration::ZERO);
             }
@@ -193,9 +237,27 @@ impl Queries {
         }
     }
 
+    fn next_to_send(&mut self) -> Option<Tag> {
+        while let Some(tag) = self.calls.next_queued() {
+            if !matches!(self.calls.get(tag)?.what.asker, Asker::Reader(_)) {
+                return Some(tag);
+            }
+            self.calls.set(tag, Stage::Held);
+            self.waiting.push_back(tag);
+        }
+        if self.asked.len() >= READS_ASKED {
+            return None;
+        }
+        let tag =
+            std::iter::from_fn(|| self.waiting.pop_front()).find(|tag| self.calls.get(*tag).is_some())?;
+        self.asked.insert(tag);
+        Some(tag)
+    }
+
     pub fn send_queued(&mut self, link: &mut Link, view: &View) {
+        self.asked.retain(|tag| self.calls.get(*tag).is_some_and(|call| call.stage() == Stage::Sent));
         while link.node().is_some()
-            && let Some(tag) = self.calls.next_queued()
+            && let Some(tag) = self.next_to_send()
             && let Some(open) = self.calls.send(tag, link.now.elapsed)
         {
             open.floor.take_if(|_| !rule("floor-of-first-sending"));

@@ -51,13 +51,16 @@ pub struct Read {
     pub wait: bool,
     /// How long one page may take. A follow that has started never times out.
     pub timeout: Option<Duration>,
+    /// Reads with the same number have one consumer, which takes entries from whichever has some. Past the
+    /// client's budget they fetch one page between them, where other reads fetch one each.
+    pub group: Option<u32>,
 }
 
 impl Read {
     /// All entries that exist now, of a public namespace.
     pub fn new(ns: NsId) -> Self {
         let (access, from) = (Access::Public, Start::At(1));
-        Self { ns, access, from, to: None, follow: false, wait: false, timeout: None }
+        Self { ns, access, from, to: None, follow: false, wait: false, timeout: None, group: None }
     }
 
     #[must_use]

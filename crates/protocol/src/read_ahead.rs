@@ -1,7 +1,7 @@
 //! How much each read may fetch ahead of its consumer, within one budget for the client.
 //!
 //! A read may use whatever the others leave. Consumers that have stalled can use up the budget, so a read
-//! always gets an even part of it, in smaller pages if need be.
+//! always gets an even part of it, in smaller pages if need be. The reads of one group get no such part each.
 
 use crate::api::Tuning;
 
@@ -14,10 +14,14 @@ pub(crate) struct Budget {
 #[derive(Default)]
 pub(crate) struct Share {
     /// What it holds or has asked for, beyond the least that every read may.
-    used_bytes: usize,
+    pub used_bytes: usize,
 }
 
 impl Budget {
+    pub fn has_room(&self, tuning: &Tuning) -> bool {
+        self.used_bytes < tuning.all_read_ahead_bytes
+    }
+
     /// The most that this read may hold now, as one of `reads`.
     pub fn allowance(&self, share: &Share, reads: usize, tuning: &Tuning) -> usize {
         let free = tuning.all_read_ahead_bytes.saturating_sub(self.used_bytes - share.used_bytes);

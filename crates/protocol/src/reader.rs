@@ -23,6 +23,8 @@ pub(crate) const PAGE_WEIGHT: usize = weight_of(limits::PAGE_BYTES);
 /// A read with no room for a full page asks for at most this many times the entries of its last one, since
 /// the next entries may be far larger.
 const GROWTH: u64 = 4;
+/// How often a start that may move asks for a later head.
+const HEADS_SOUGHT: u8 = 3;
 
 pub(crate) struct Reader {
     pub read: Read,
@@ -32,10 +34,13 @@ pub(crate) struct Reader {
     pub share: Share,
     /// Whether a live page has come since the last audit.
     pub lively: bool,
+    /// Whether its committee was last said to be down, so that the pages asked for will not come soon.
+    pub is_stalled: bool,
     /// The last entry delivered. None until the first head has come.
     position: Option<Seq>,
     /// The first head, until the consumer has been told where the read starts.
     unannounced: Option<Box<Certified<Head>>>,
+    heads_sought: u8,
     /// An empty page that proves the tree at `position`.
     witness: Option<Arc<Page>>,
     /// The largest certified size.
@@ -56,8 +61,10 @@ impl Reader {
             asked: BTreeMap::new(),
             share: Share::default(),
             lively: true,
+            is_stalled: false,
             position: None,
             unannounced: None,
+            heads_sought: 0,
             witness: None,
             size: 0,
             early: BTreeMap::new(),
@@ -100,6 +107,17 @@ impl Reader {
             && self.early.first_key_value().is_none_or(|(first, _)| first - 1 > self.delivered())
     }
 
+    /// Whether a start that may move needs a later head first, since `floor` is past all that it knows of.
+    /// A node that only names ever higher floors gets a few tries.
+    pub fn wants_head_for(&mut self, floor: Seq) -> bool {
+        let wants = self.read.follow
+            && self.is_seeking()
+            && floor > self.size + 1
+            && self.heads_sought < HEADS_SOUGHT;
+        self.heads_sought += u8::from(wants);
+        wants
+    }
+
     /// Moves the start up to `floor`, if it may move, and returns whether it did.
     pub fn skip_to(&mut self, floor: Seq) -> bool {
         let moves = self.is_seeking() && floor > self.delivered() + 1;
@@ -113,8 +131,14 @@ impl Reader {
     pub fn announce(&mut self) -> Option<(Certified<Head>, Cursor)> {
         let is_settled = !self.is_seeking();
         let head = self.unannounced.take_if(|_| is_settled)?;
-        let root = if let Start::After(cursor) = self.read.from { cursor.root } else { None };
-        Some((*head, Cursor { ns: self.read.ns, seq: self.delivered(), root }))
+        let (ns, seq) = (self.read.ns, self.delivered());
+        let root = match self.read.from {
+            _ if seq > self.size => return Some((*head, Cursor::ahead(ns, seq))),
+            Start::After(Cursor { root: Some(root), .. }) => Some(root),
+            _ if seq == head.item.size => Some(head.item.root),
+            _ => self.early.get(&(seq + 1)).map(|next| next.page.left.root()),
+        };
+        Some((*head, Cursor { ns, seq, root }))
     }
 
     pub fn has_started(&self) -> bool {
@@ -151,6 +175,19 @@ impl Reader {
             None => PAGE_WEIGHT,
         };
         self.unconsumed_bytes + self.early_bytes + self.asked.values().map(expected).sum::<usize>()
+    }
+
+    /// As [`Reader::held_bytes`], for a read in a group whose pages weigh about this much.
+    pub fn held_bytes_among(&self, page_weight: usize) -> usize {
+        let pages = if self.is_stalled { 0 } else { self.asked.len() };
+        self.unconsumed_bytes + self.early_bytes + pages * page_weight
+    }
+
+    /// Lets go of the pages in hand if they are heavier than this. They are read again later.
+    pub fn shed(&mut self, most_bytes: usize) {
+        if self.early_bytes > most_bytes {
+            (self.early, self.early_bytes) = (BTreeMap::new(), 0);
+        }
     }
 
     /// Learns from a page that was asked for how many entries to ask for next.
@@ -222,7 +259,7 @@ impl Reader {
         }
     }
 
-    fn delivered(&self) -> Seq {
+    pub fn delivered(&self) -> Seq {
         self.position.unwrap_or(0)
     }
 

@@ -5,6 +5,7 @@
 
 use crate::api::{Answer, Event, Id};
 use crate::calls::{NEVER, Stage};
+use crate::groups::{Group, Groups};
 use crate::job::{Opened, Work};
 use crate::link::{Fault, Link};
 use crate::queries::{Asker, HEAD, Open, Queries};
@@ -44,7 +45,9 @@ pub(crate) struct Reads {
     pub queries: Queries,
     pub view: View,
     readers: BTreeMap<Id, Reader>,
+    ended: BTreeMap<Id, Reader>,
     budget: Budget,
+    groups: Groups,
     /// When a page of entries that was asked for last came.
     fetched_at: Option<Duration>,
     followers: BTreeSet<(NsId, Id)>,
@@ -58,26 +61,32 @@ pub(crate) struct Reads {
 }
 
 impl Reads {
-    pub fn open(&mut self, link: &mut Link, id: Id, read: Read) {
+    pub fn open(&mut self, link: &mut Link, id: Id, mut read: Read) {
         if let Start::After(cursor) = read.from
             && cursor.ns != read.ns
         {
             return link.emit(Event::Ended(id, Err(ReadError::Diverged { at: cursor.seq })));
         }
+        if let Start::After(cursor) = read.from
+            && cursor.is_ahead()
+        {
+            read.from = Start::At(cursor.seq.saturating_add(1));
+        }
         if read.follow {
             self.followers.insert((read.ns, id));
             self.audit_at.get_or_insert(link.after(link.tuning.audit_every));
         }
+        read.group.into_iter().for_each(|number| self.groups.join(number));
         let mut reader = Reader::new(read);
-        let Read { ns, ref access, to, follow, wait, timeout, .. } = reader.read;
+        let Read { ns, ref access, to, follow, wait, timeout, group, .. } = reader.read;
         let allowance = self.budget.allowance(&reader.share, self.readers.len() + 1, &link.tuning);
         let query = match reader.fixed_start() {
             _ if follow => Query::Follow,
-            Some(from) => {
+            Some(from) if group.is_none() => {
                 let wanted = to.map_or(u64::MAX, |to| to.saturating_sub(from - 1));
                 Query::Read { from, limit: wanted.min(reader.page_entries(allowance, link)) as u32 }
             }
-            None => HEAD,
+            _ => HEAD,
         };
         let give_up = timeout.filter(|_| !wait).map_or(NEVER, |timeout| link.after(timeout));
         let mut open = Open::new(Asker::Reader(id), ns, query, access.clone());
@@ -95,26 +104,47 @@ impl Reads {
         if let Some(reader) = self.readers.get_mut(&id) {
             reader.consumed(bytes);
             self.advance(link, id);
+        } else if let Some(mut reader) = self.ended.remove(&id) {
+            reader.consumed(bytes);
+            self.charge_ended(link, id, reader);
         }
     }
 
-    /// Returns whether the read was open.
-    pub fn close(&mut self, link: &mut Link, id: Id) -> bool {
-        let Some(mut reader) = self.readers.remove(&id) else { return false };
-        self.budget.charge(&mut reader.share, 0, &link.tuning);
+    /// The consumer is gone, with all that it was given.
+    pub fn close(&mut self, link: &mut Link, id: Id) {
+        if let Some(mut reader) = self.stop(link, id).or_else(|| self.ended.remove(&id)) {
+            reader.consumed(usize::MAX);
+            self.charge_ended(link, id, reader);
+        }
+    }
+
+    pub fn end(&mut self, link: &mut Link, id: Id, result: Result<(), ReadError>) {
+        if let Some(reader) = self.stop(link, id) {
+            self.charge_ended(link, id, reader);
+            link.emit(Event::Ended(id, result));
+        }
+    }
+
+    fn stop(&mut self, link: &mut Link, id: Id) -> Option<Reader> {
+        let mut reader = self.readers.remove(&id)?;
         self.followers.remove(&(reader.read.ns, id));
         if self.followers.is_empty() {
             self.audit_at = None;
         }
-        for tag in reader.opener.into_iter().chain(reader.asked.into_keys()) {
+        for tag in reader.opener.into_iter().chain(std::mem::take(&mut reader.asked).into_keys()) {
             self.queries.cancel(link, tag);
         }
-        true
+        reader.shed(0);
+        Some(reader)
     }
 
-    pub fn end(&mut self, link: &mut Link, id: Id, result: Result<(), ReadError>) {
-        if self.close(link, id) {
-            link.emit(Event::Ended(id, result));
+    /// A read that has ended stays in the budget until its consumer has taken what it delivered.
+    fn charge_ended(&mut self, link: &Link, id: Id, mut reader: Reader) {
+        charge(&mut self.budget, self.groups.get_mut(reader.read.group), id, &mut reader, link);
+        if reader.share.used_bytes > 0 {
+            self.ended.insert(id, reader);
+        } else if let Some(number) = reader.read.group {
+            self.groups.leave(number);
         }
     }
 
@@ -122,10 +152,19 @@ impl Reads {
     pub fn fail(&mut self, link: &mut Link, id: Id, error: ReadError) -> Result<(), Fault> {
         if let ReadError::Trimmed { floor } = error
             && let Some(reader) = self.readers.get_mut(&id)
-            && reader.skip_to(floor)
+            && let wants_head = reader.wants_head_for(floor)
+            && (wants_head || reader.skip_to(floor))
         {
             for tag in std::mem::take(&mut reader.asked).into_keys() {
                 self.queries.cancel(link, tag);
+            }
+            if wants_head {
+                // It stands in for the next entry, which is asked for again once the head has come.
+                let (Read { ns, access, timeout, .. }, next) = (&reader.read, reader.delivered() + 1);
+                let give_up = timeout.map_or(NEVER, |timeout| link.after(timeout));
+                let tag =
+                    self.queries.ask(link, Open::new(Asker::Reader(id), *ns, HEAD, access.clone()), give_up);
+                reader.asked.insert(tag, next..=next);
             }
             self.advance(link, id);
             return Ok(());
@@ -134,17 +173,38 @@ impl Reads {
         self.take_arrivals(link)
     }
 
-    /// Gives more time to a page that waits only for the link, and returns whether it did.
+    /// Gives more time to a page that waits only for the link, or a follow that waits for its turn, and returns whether it did.
     pub fn extend(&mut self, link: &Link, tag: Tag) -> bool {
         let is_busy =
             link.is_carrying() || self.fetched_at.is_some_and(|at| link.now.elapsed < at + FETCHING);
         let Some(call) = self.queries.calls.get_mut(tag) else { return false };
-        let waits = is_busy && call.stage() == Stage::Sent && matches!(call.what.asker, Asker::Reader(_));
+        let waits = match call.stage() {
+            Stage::Sent => is_busy && call.what.is_paged(),
+            Stage::Held => link.is_progressing() && !call.was_sent(),
+            _ => false,
+        };
         if waits {
-            call.what.is_overdue = true;
+            call.what.is_overdue = call.stage() == Stage::Sent;
             self.queries.calls.set_give_up(tag, link.after(FETCHING));
         }
         waits
+    }
+
+    /// A namespace that cannot answer must not keep the others of its group from asking.
+    pub fn stalled(&mut self, link: &mut Link, tag: Tag) {
+        if let Some(Asker::Reader(id)) = self.queries.calls.get(tag).map(|call| call.what.asker)
+            && let Some(reader) = self.readers.get_mut(&id).filter(|reader| reader.read.group.is_some())
+        {
+            reader.is_stalled = true;
+            self.advance(link, id);
+        }
+    }
+
+    /// Lets the reads ask that have waited for room in the budget.
+    pub fn take_turns(&mut self, link: &mut Link) {
+        while let Some(id) = self.groups.next_turn(self.budget.has_room(&link.tuning)) {
+            self.advance(link, id);
+        }
     }
 
     pub fn is_following(&self, ns: NsId) -> bool {
@@ -158,7 +218,7 @@ impl Reads {
         if !page.runs.is_empty() {
             self.fetched_at = Some(link.now.elapsed);
         }
-        self.queries.calls.set(tag, Stage::Answered);
+        self.queries.answered(link, tag);
         self.arrive(link, Recipient::Query(tag), page)
     }
 
@@ -213,10 +273,10 @@ impl Reads {
     }
 
     /// Now and then, opens one quiet follow afresh. A node cannot forge entries, but it could keep
-    /// them back and answer pings. Returns the tag that goes out again.
-    pub fn audit(&mut self, link: &mut Link) -> Option<Tag> {
+    /// them back and answer pings.
+    pub fn audit(&mut self, link: &mut Link) {
         if link.now.elapsed < self.deadline() {
-            return None;
+            return;
         }
         self.audit_at = Some(link.after(link.tuning.audit_every));
         let last = self.audited.map(|(id, _)| id);
@@ -231,11 +291,12 @@ impl Reads {
                 chosen = Some((*id, tag));
             }
         }
-        let (id, tag) = chosen?;
-        self.audited = Some((id, true));
-        self.queries.calls.set(tag, Stage::Queued);
-        self.queries.calls.get_mut(tag)?.what.known_size = self.readers[&id].size();
-        Some(tag)
+        if let Some((id, tag)) = chosen
+            && let Some(reader) = self.readers.get_mut(&id)
+        {
+            self.audited = Some((id, true));
+            reader.opener = self.queries.reopen(link, tag, reader.size());
+        }
     }
 
     pub fn deadline(&self) -> Duration {
@@ -247,7 +308,11 @@ impl Reads {
     }
 
     fn has_room(&self, link: &Link, id: Id) -> bool {
-        self.readers.get(&id).is_some_and(|reader| reader.has_room(self.allowance(link, reader)))
+        let may_ask = |group: &Group| group.may_ask(false, self.budget.has_room(&link.tuning));
+        self.readers.get(&id).is_some_and(|reader| {
+            reader.has_room(self.allowance(link, reader))
+                && self.groups.get(reader.read.group).is_none_or(may_ask)
+        })
     }
 
     fn followers_of(&self, ns: NsId) -> impl Iterator<Item = Id> {
@@ -356,7 +421,12 @@ impl Reads {
             self.queries.calls.remove(tag);
             reader.asked.remove(&tag);
             reader.measure(&opened);
+            if let Some(group) = self.groups.get_mut(reader.read.group).filter(|_| !opened.entries.is_empty())
+            {
+                group.measure(weight(&opened.page));
+            }
         }
+        reader.is_stalled = false;
         reader.hold(opened);
         self.advance(link, id);
         if withheld {
@@ -368,10 +438,12 @@ impl Reads {
 
     /// Delivers what can be delivered, and asks for what is missing.
     fn advance(&mut self, link: &mut Link, id: Id) {
-        let reads = self.readers.len();
         let Some(reader) = self.readers.get_mut(&id) else { return };
         if let Some((head, cursor)) = reader.announce() {
             link.emit(Event::Started(id, head, cursor));
+            if reader.read.group.is_some() && !self.budget.has_room(&link.tuning) {
+                reader.shed(link.tuning.least_read_ahead_bytes());
+            }
         }
         loop {
             match reader.next_batch() {
@@ -381,18 +453,44 @@ impl Reads {
                 Err(error) => return self.end(link, id, Err(error)),
             }
         }
+        self.ask_for_gaps(link, id);
+    }
+
+    fn ask_for_gaps(&mut self, link: &mut Link, id: Id) {
+        let reads = self.readers.len();
+        let Some(reader) = self.readers.get_mut(&id) else { return };
+        let mut group = self.groups.get_mut(reader.read.group);
         let allowance = self.budget.allowance(&reader.share, reads, &link.tuning);
-        while let Some(range) = reader.next_gap(allowance, link) {
+        loop {
+            let is_seeking = reader.is_seeking();
+            charge(&mut self.budget, group.as_deref_mut(), id, reader, link);
+            let Some(mut range) = reader.next_gap(allowance, link) else { return };
+            if let Some(group) = &mut group {
+                if !group.may_ask(is_seeking, self.budget.has_room(&link.tuning)) {
+                    return group.wait(id, is_seeking);
+                } else if is_seeking {
+                    range = *range.start()..=*range.start();
+                }
+            }
             let Read { ns, ref access, follow, timeout, .. } = reader.read;
             let query = Query::Read { from: *range.start(), limit: (range.end() - range.start() + 1) as u32 };
-            let give_up = timeout
-                .filter(|_| !follow || reader.is_seeking())
-                .map_or(NEVER, |timeout| link.after(timeout));
+            let give_up =
+                timeout.filter(|_| !follow || is_seeking).map_or(NEVER, |timeout| link.after(timeout));
             let tag =
                 self.queries.ask(link, Open::new(Asker::Reader(id), ns, query, access.clone()), give_up);
             reader.asked.insert(tag, range);
         }
-        let held_bytes = reader.held_bytes();
-        self.budget.charge(&mut reader.share, held_bytes, &link.tuning);
+    }
+}
+
+fn charge(budget: &mut Budget, group: Option<&mut Group>, id: Id, reader: &mut Reader, link: &Link) {
+    let before = reader.share.used_bytes;
+    let held_bytes = group
+        .as_ref()
+        .map_or_else(|| reader.held_bytes(), |group| reader.held_bytes_among(group.page_weight));
+    budget.charge(&mut reader.share, held_bytes, &link.tuning);
+    if let Some(group) = group {
+        group.used_bytes = group.used_bytes + reader.share.used_bytes - before;
+        group.set_seeking(id, reader.is_seeking() && !reader.asked.is_empty() && !reader.is_stalled);
     }
 }

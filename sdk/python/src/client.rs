@@ -7,14 +7,15 @@ use crate::reader::{Feed, Places, Source};
 use crate::session::Session;
 use crate::task::{Task, is_forked};
 use crate::writer::{Data, Lane};
-use futures::{StreamExt, TryFutureExt, channel::oneshot, stream};
+use futures::{TryFutureExt, channel::oneshot, future::join_all};
 use keelway_client::format::{Action, Change, FirstPolicy, Grants, NsId, Role};
 use keelway_client::{Access, Changes, Draft, Options, Read, Start, Written};
 use pyo3::{exceptions::PyValueError, prelude::*};
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::{sync::Arc, time::Duration};
 
-/// The most reads of one list that wait for their first head at a time.
-const READS_OPENING: usize = 256;
+/// Numbers the lists that are read, each of which has one consumer.
+static LISTS: AtomicU32 = AtomicU32::new(0);
 
 /// The ID of the namespace that `owner` creates under `name`. It needs no connection.
 #[pyfunction]
@@ -231,9 +232,11 @@ impl Connection {
     ) -> PyResult<Task> {
         let (Range(start, to, follow, wait), access) = (range, access(key, token)?);
         let start = start.try_into()?;
+        let group = matches!(subjects, Subjects::Many(_)).then(|| LISTS.fetch_add(1, Ordering::Relaxed));
         let open = |subject: Subject| {
             let from = places.and_then(|places| places.get(subject.ns)).map_or(start, Start::After);
-            let read = Read { access: access.clone(), from, to, follow, wait, ..Read::new(subject.ns) };
+            let read =
+                Read { access: access.clone(), from, to, follow, wait, group, ..Read::new(subject.ns) };
             Source::open(self.0.clone(), subject, read)
         };
         let (is_lone, opening) = match subjects {
@@ -241,7 +244,7 @@ impl Connection {
             Subjects::Many(subjects) => (false, subjects.into_iter().map(open).collect()),
         };
         self.0.ask(|_| async move {
-            let sources: Vec<_> = stream::iter(opening).buffered(READS_OPENING).collect().await;
+            let sources = join_all(opening).await;
             if is_lone {
                 sources[0].check()?;
             }

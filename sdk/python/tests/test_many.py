@@ -1,11 +1,13 @@
 """Readers of many namespaces."""
 
 import pickle
+import time
 from itertools import islice
 from pathlib import Path
 
 import keelway
 import pytest
+from conftest import Network
 from keelway import Client, ReadError
 
 
@@ -73,3 +75,11 @@ def test_a_namespace_that_is_named_twice_is_read_once(client: Client) -> None:
     assert len(reader.cursor.splitlines()) == 1
     with pytest.raises(ValueError, match="two of the readers"):
         keelway.merge(client.read("room"), client.read(ns))
+
+
+def test_a_long_list_waits_out_one_time_out(client: Client, network: Network) -> None:
+    errors: list[keelway.ReadError] = []
+    with keelway.connect(network.urls, network.id, key=client.key, timeout=2) as hasty, network.frozen():
+        began = time.monotonic()
+        assert not list(hasty.read([f"lot {n}" for n in range(5000)], on_error=errors.append))
+    assert (len(errors), time.monotonic() - began < 20) == (5000, True)

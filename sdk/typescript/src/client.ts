@@ -215,7 +215,7 @@ export class Client {
       const place = places.get(id);
       spans.set(id, {
         from: place ?? start,
-        floor: place?.seq ?? 0,
+        floor: place && !place.isAhead ? place.seq : 0,
         to,
         follow,
         wait,
@@ -243,20 +243,23 @@ export class Client {
   /** Every entry that bears on who may do what, without payloads, and proved to be all. */
   async policy(ns: string, options: AccessOptions = {}): Promise<Entry[]> {
     const { link, queries } = this.session;
-    const [id, giveUpAt] = [this.id(ns), performance.now() + this.timeout(options)];
+    const id = this.id(ns);
+    // Each page has its own time-out. Nodes that keep lying get one in all, from the first lie.
+    let giveUpAt = Infinity;
     while (performance.now() < giveUpAt) {
       let entries: Entry[] = [];
-      for (let bytes = 0; bytes < POLICY_BYTES && performance.now() < giveUpAt;) {
+      for (let bytes = 0; bytes < POLICY_BYTES;) {
         const query = { kind: "policy", from: (entries.at(-1)?.seq ?? 0) + 1 } as const;
-        const page = await queries.ask(id, query, this.access(options), giveUpAt - performance.now());
+        const page = await queries.ask(id, query, this.access(options), this.timeout(options));
         if (page.head.item.size === 0) throw new ReadError("no_namespace", id);
         entries = entries.concat(policyEntries(page));
         bytes = page.entries.reduce((sum, { write }) => sum + write.length, bytes);
-        if (page.more) continue;
+        if (page.more && page.entries.length > 0) continue;
         if (provesPolicy(entries, page.head.item)) return entries;
         break;
       }
       link.blame("its policy entries do not match the head");
+      giveUpAt = Math.min(giveUpAt, performance.now() + this.timeout(options));
     }
     throw new ReadError("timeout", id);
   }

@@ -41,7 +41,7 @@ export class Connection {
     private readonly listener: Listener,
   ) {
     try {
-      this.open(dial(socketUrl(target.url)!, LIMITS.messageBytes));
+      this.open(dial(socketUrl(target.url)!, LIMITS.messageBytes, target.turns++));
     } catch (error) {
       // A browser refuses some URLs at once, such as a `ws://` one on an HTTPS page.
       queueMicrotask(() => this.lose(describe(error)));

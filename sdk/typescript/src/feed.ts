@@ -29,6 +29,8 @@ const POLL_MS = 500;
 export interface Place {
   seq: number;
   root: string | undefined;
+  /** Whether the log had not reached it, so that it says nothing of what the log holds. */
+  isAhead?: boolean;
 }
 
 export interface Span {
@@ -53,6 +55,8 @@ export interface Owner {
   wake(feed: Feed): void;
   /** The feed needs a page, and the budget has no room for it. */
   starve(feed: Feed): void;
+  /** Runs a fetch that the budget does not count, among few others. */
+  inTurn(fetch: () => Promise<void>): Promise<void>;
 }
 
 interface Ask {
@@ -61,6 +65,9 @@ interface Ask {
   release: () => void;
   cancel?: () => void;
 }
+
+const rootIn = (page: OpenPage, seq: number): string | undefined =>
+  page.first - 1 <= seq && seq <= page.end.size ? toHex(page.rootAt(seq)) : undefined;
 
 export class Feed {
   /** Where the next batch starts. It is known once `start` has resolved. */
@@ -108,13 +115,32 @@ export class Feed {
     }
     const { size } = page.head;
     if (this.failure) throw this.failure;
-    this.place =
+    const { seq, root } =
       typeof from === "object"
         ? from
         : { seq: { earliest: 0, last: size - 1, next: size }[from], root: undefined };
     if (!follow) this.to = Math.min(this.to, size);
+    this.place = { seq, root: root ?? rootIn(page, seq), isAhead: seq > size };
+    if (this.mayMove) await this.owner.inTurn(() => this.seek(page));
     this.measure(page);
     this.hold(page);
+  }
+
+  /** Moves the start past what was trimmed, so that no cursor names a place that cannot be resumed. */
+  private async seek(head: OpenPage): Promise<void> {
+    while (this.place.seq < Math.min(head.head.size, this.to) && !this.failure) {
+      const { seq } = this.place;
+      const query = { kind: "read", from: seq + 1, limit: 1 } as const;
+      try {
+        const page = await this.queries.ask(this.ns, query, this.access, this.span.timeoutMs);
+        this.place = { seq, root: rootIn(page, seq) };
+        return;
+      } catch (error) {
+        if (!this.moveTo(error as Error)) throw error;
+      }
+    }
+    const { seq } = this.place;
+    this.place = { seq, root: rootIn(head, seq), isAhead: seq > head.head.size };
   }
 
   /** The entries that come next, if they are here. Otherwise it asks for them. */

@@ -34,6 +34,8 @@ export interface Party {
   reply(reply: Reply, bytes: number): void;
   /** Called often, to apply time limits and to list what the node owes. */
   tick(owed: Owed): void;
+  /** The program has not run since this time, by `performance.now()`. */
+  paused(from: number): void;
 }
 
 export class Link {
@@ -223,6 +225,7 @@ export class Link {
     if (wasLate) {
       const recent = this.pauses.filter(({ to }) => now - to < DIAL_WITHIN_MS);
       this.pauses = [...recent, { from: last.at, to: now }];
+      this.party.paused(last.at);
     }
     // What came during one pause gets a tick in which to be read. In a hidden tab every tick is late.
     if (wasLate && !last.wasLate) return;

@@ -25,6 +25,10 @@ const AUDIT_EVERY_MS = 60_000;
 /** A head below what was seen is one node's fault until this many have shown it, or all, and at least twice. */
 const SHORT_HEADS = 3;
 const PROBE_WITHIN_MS = 10_000;
+/** How many long pauses of the program a query is given its time again for. In a hidden tab they never end. */
+const PAUSES = 3;
+/** The most follows that a node owes grants for. They must fit its buffer for one connection. */
+const FOLLOWS_ASKED = 2048;
 /** Asks for a head and no entries, and needs no token. */
 const TIME = { kind: "policy", from: Number.MAX_SAFE_INTEGER } as const;
 
@@ -82,16 +86,21 @@ interface OpenQuery {
   heardAt: number;
   timer?: ReturnType<typeof setTimeout>;
   tries: number;
+  pauses: number;
   doubt: Doubt;
 }
 
 export class Queries {
   private readonly open = new Map<number, OpenQuery>();
   private readonly follows = new Map<string, Set<OpenQuery>>();
+  /** The follows that this node is being asked for, and those that wait their turn. */
+  private readonly granting = new Set<OpenQuery>();
+  private readonly waiting = new Set<OpenQuery>();
   /** The committees whose time is being asked for. */
   private readonly probes = new Map<string, Promise<void>>();
   /** The last page that came, and when it had been asked for. */
   private lastPage = { sentAt: Infinity, cameAt: 0 };
+  private grantedAt = -Infinity;
   private auditAt = performance.now() + AUDIT_EVERY_MS;
   private audited: { open: OpenQuery; size: number } | undefined;
   private isClosed = false;
@@ -113,6 +122,7 @@ export class Queries {
       heardAt: 0,
       shortHeads: 0,
       tries: 0,
+      pauses: 0,
       doubt: "timeout",
     };
     this.open.set(open.tag, open);
@@ -177,9 +187,20 @@ export class Queries {
 
   disconnected(): void {
     this.audited = undefined;
+    this.granting.clear();
+    this.waiting.clear();
     for (const open of this.open.values()) {
       clearTimeout(open.timer);
       [open.sentAt, open.declinedAt, open.floor, open.isGranted] = [undefined, undefined, undefined, false];
+    }
+  }
+
+  /** A node is not to blame for time in which its answer could not have been asked for, or heard. */
+  paused(from: number): void {
+    const now = performance.now();
+    for (const open of this.open.values()) {
+      const { timeoutMs } = open.question;
+      if (now - from > timeoutMs / 4 && open.pauses++ < PAUSES) open.giveUpAt = now + timeoutMs;
     }
   }
 
@@ -193,6 +214,9 @@ export class Queries {
       // Time that is spent behind pages that were asked for earlier does not count.
       if (sentAt !== undefined && sentAt >= this.lastPage.sentAt) {
         open.giveUpAt = Math.max(open.giveUpAt, this.lastPage.cameAt + question.timeoutMs);
+      }
+      if (open.tries === 0 && this.waiting.has(open)) {
+        open.giveUpAt = Math.max(open.giveUpAt, this.grantedAt + question.timeoutMs);
       }
       if (open.giveUpAt <= now) this.end(open, new ReadError(open.doubt, question.ns));
       else if (sentAt !== undefined && !question.isBackground) owed.query(sentAt, isPage(question.query));
@@ -208,6 +232,7 @@ export class Queries {
 
   close(): void {
     this.isClosed = true;
+    this.waiting.clear();
     for (const open of this.open.values()) this.end(open, new ReadError("stopped", open.question.ns));
   }
 
@@ -338,6 +363,10 @@ export class Queries {
     const { tag, question } = open;
     const { ns, query } = question;
     const { epoch } = this.link;
+    if (query.kind === "follow" && !this.granting.has(open)) {
+      if (this.granting.size >= FOLLOWS_ASKED) return void this.waiting.add(open);
+      this.granting.add(open);
+    }
     open.floor ??= Math.max(this.view.size(ns), question.floor ?? 0);
     const sendWith = (token: Token | null) => {
       if (epoch !== this.link.epoch || !this.open.has(tag)) return;
@@ -353,7 +382,18 @@ export class Queries {
     return parseToken(await token(access.key, ns, expires - (expires % TOKEN_STEP_MS)));
   }
 
+  /** Gives a follow's turn to the next. */
+  private passTurn(open: OpenQuery): void {
+    this.waiting.delete(open);
+    if (!this.granting.delete(open)) return;
+    const [next] = this.waiting;
+    if (!next) return;
+    this.waiting.delete(next);
+    this.send(next);
+  }
+
   private retry(open: OpenQuery, doubt: Doubt, hintMs = 0): void {
+    this.passTurn(open);
     [open.sentAt, open.isGranted, open.doubt] = [undefined, false, doubt];
     open.timer = setTimeout(() => this.send(open), backoffMs(open.tries++, hintMs));
   }
@@ -361,6 +401,8 @@ export class Queries {
   private settle(open: OpenQuery, answer: Answers[keyof Answers]): void {
     open.sentAt = open.declinedAt = undefined;
     if (open.question.query.kind === "follow") {
+      this.grantedAt = performance.now();
+      this.passTurn(open);
       Object.assign(open, {
         isGranted: true,
         heardAt: performance.now(),
@@ -378,6 +420,7 @@ export class Queries {
     if (!this.open.delete(open.tag)) return;
     const { ns } = open.question;
     clearTimeout(open.timer);
+    this.passTurn(open);
     if (open.sentAt !== undefined || open.isGranted) this.link.send({ kind: "cancel", tag: open.tag });
     const follows = this.follows.get(ns);
     if (follows?.delete(open) && follows.size === 0) this.follows.delete(ns);

@@ -1,5 +1,6 @@
 /** The entries of one or more namespaces, each in its own order, and the cursor that resumes them. */
 
+import pLimit from "p-limit";
 import { type Budget, Share } from "./budget.js";
 import { Feed, type Owner, type Place, type Span } from "./feed.js";
 import { toBytes } from "./format/codec.js";
@@ -8,14 +9,17 @@ import type { Entry, OpenPage } from "./format/page.js";
 import type { Access, Queries } from "./queries.js";
 import type { Store } from "./store.js";
 
-/** A cursor has a line for each namespace: `ID:NUMBER` or `ID:NUMBER:ROOT`. */
+/** How many namespaces look for their first entry at once. Each may get 1 MiB. */
+const SEEKING = 16;
+
+/** A cursor has a line for each namespace: `ID:NUMBER`, `ID:NUMBER:ROOT` or `ID:NUMBER:ahead`. */
 export function parseCursor(text: string, where: string): Map<string, Place> {
   const places = new Map<string, Place>();
   text.split("\n").forEach((line, at) => {
     if (line.trim() === "") return;
-    const parts = /^([0-9a-f]{64}):(\d{1,15})(?::([0-9a-f]{64}))?$/.exec(line.trim().toLowerCase());
+    const parts = /^([0-9a-f]{64}):(\d{1,16})(?::([0-9a-f]{64})|:(ahead))?$/.exec(line.trim().toLowerCase());
     if (!parts) throw new TypeError(`${where}, line ${at + 1}: give a reader's cursor as it was saved`);
-    places.set(parts[1]!, { seq: Number(parts[2]), root: parts[3] });
+    places.set(parts[1]!, { seq: Number(parts[2]), root: parts[3], isAhead: parts[4] !== undefined });
   });
   return places;
 }
@@ -54,6 +58,7 @@ export class Reader implements AsyncIterable<Entry> {
       share: reader.share,
       wake: (feed) => reader.stir(feed),
       starve: (feed) => reader.starved.add(feed),
+      inTurn: pLimit(SEEKING),
     };
     for (const [ns, span] of spans) reader.running.add(new Feed(queries, ns, access, span, owner));
     try {
@@ -88,6 +93,7 @@ export class Reader implements AsyncIterable<Entry> {
   /** Text for `resume`, which goes on after the last entry that this reader has given, on any node. */
   cursor(): string {
     const line = ([{ ns, place }, progress]: [Feed, Progress | undefined]) => {
+      if (!progress && place.isAhead) return `${ns}:${place.seq}:ahead`;
       const { seq, root } = progress
         ? { ...progress, root: toHex(progress.page.rootAt(progress.seq)) }
         : place;

@@ -89,6 +89,10 @@ export class Session implements Party {
     }
   }
 
+  paused(from: number): void {
+    this.queries.paused(from);
+  }
+
   reading(reading: Reading): void {
     this.clock.hear(reading);
     if (reading.heardAt >= this.probeAt && this.clock.doubts(this.link.network)) {

@@ -22,6 +22,8 @@ export class Target {
   restsUntil = 0;
   /** The connections to it that were lost since one last worked. */
   failures = 0;
+  /** How often it has been dialled. */
+  turns = 0;
 
   constructor(readonly url: string) {}
 

@@ -175,7 +175,7 @@ test("a revocation that is passed off as data is caught", async (t) => {
   assert.match(left[0]!, /something false/);
 });
 
-test("an ID or a name that is no text is a bad argument", async (t) => {
+test("an ID, a name or a flag of another type is a bad argument", async (t) => {
   const bus = await client(t);
   const ns = await bus.create(t.name);
   for (const id of [17, 17n, null, {}, "", "\ud800"] as string[]) {
@@ -184,6 +184,10 @@ test("an ID or a name that is no text is a bad argument", async (t) => {
     await assert.rejects(bus.grant(ns, owner.public, { id }), TypeError);
   }
   assert.throws(() => bus.namespace(17 as unknown as string), TypeError);
+  await assert.rejects(
+    bus.change(ns, { kind: "set_public", public: "false" as unknown as boolean }),
+    TypeError,
+  );
 });
 
 test("a time-out may be longer than a timer holds", async (t) => {

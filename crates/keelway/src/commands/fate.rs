@@ -3,12 +3,17 @@
 //! A committee looks for a write's ID before anything else. So the question is put as a write under
 //! that ID which can never land, because it expects a number that no log reaches. A conflict gives
 //! the real write's number, and a final refusal shows that the real one cannot land either.
+//!
+//! The owners, acting together, have IDs of their own. One owner of several cannot ask in their name,
+//! so its share in a write is looked for in the log.
 
 use crate::{context::Context, exit::Exit, print::Out};
 use anyhow::Result;
 use futures::TryStreamExt;
-use keelway_client::{Draft, Outcome, Read, ReadError};
-use keelway_format::{Action, Author, Change, NotYet, NsId, Refusal, Seq, Time, WriteId};
+use keelway_client::{Draft, Outcome, Read, ReadError, Start};
+use keelway_format::{
+    Action, Body, Change, Entry, NotYet, NsId, Owners, PublicKey, Refusal, Seq, Time, WriteId, limits,
+};
 use serde_json::json;
 
 #[derive(clap::Args)]
@@ -35,10 +40,11 @@ impl Args {
         let (ns, id) = (context.ns(&self.ns)?, WriteId::from_text(&self.id, Time(0)));
         let deadline = matches!(id, WriteId::Auto { .. }).then(|| id.deadline());
         let fate = match &self.signer {
-            Some(key) => {
-                search(context, ns, id, Author::Key(context.home.public_key(key)?), deadline).await?
-            }
-            None => ask(context, ns, &self.id, deadline).await?,
+            Some(key) => search(context, ns, id, context.home.public_key(key)?).await?,
+            None => match ask(context, ns, &self.id, deadline).await? {
+                Fate::Saved(seq) => Fate::Saved(seq),
+                own => as_owner(context, ns, id).await?.map_or(own, Fate::Saved),
+            },
         };
         let (exit, outcome, seq, message) = match (fate, deadline) {
             (Fate::Saved(seq), _) => (Exit::Done, "saved", Some(seq), format!("saved at {seq}")),
@@ -85,20 +91,74 @@ async fn ask(context: &Context, ns: NsId, id: &str, deadline: Option<Time>) -> R
     })
 }
 
-async fn search(
-    context: &Context,
-    ns: NsId,
-    id: WriteId,
-    author: Author,
-    deadline: Option<Time>,
-) -> Result<Fate> {
-    let mut reader = context.client()?.read(Read { access: context.access()?, ..Read::new(ns) }).await?;
-    let (now, wanted) = (reader.head().item.time, id.key(author));
-    while let Some(entry) = reader.try_next().await? {
-        if entry.write.author() == author && entry.write.body.id.key(author) == wanted {
-            return Ok(Fate::Saved(entry.seq));
-        }
+/// The number of a write under this ID that the signing key made as one of the owners.
+async fn as_owner(context: &Context, ns: NsId, id: WriteId) -> Result<Option<Seq>> {
+    let (client, key) = (context.client()?, &context.signer()?.key);
+    let body = Body { expect_seq: Some(Seq::MAX), ..Body::new(ns, id, Action::data("")) };
+    let share = body.share(key);
+    match client.submit(body.with_shares(vec![share])).await.outcome {
+        Outcome::Saved(at) | Outcome::Refused(Refusal::Conflict { at }) => return Ok(Some(at)),
+        Outcome::Unknown(why) => return Err(ReadError::Timeout(why).into()),
+        Outcome::Refused(_) | Outcome::NotYet(_) => {}
     }
-    let expired = deadline.is_some_and(|deadline| deadline < now);
-    Ok(if expired { Fate::Never(Refusal::Expired { now }.to_string()) } else { Fate::NotSoFar })
+    let policy = match client.policy(ns, context.access()?).await {
+        Err(ReadError::NotReader) => return Ok(None),
+        page => page?.entries,
+    };
+    let needs_others = |owners: &Owners| owners.threshold > 1 && owners.keys.contains(&key.public());
+    if !policy.iter().filter_map(owners_set_by).any(needs_others) {
+        return Ok(None);
+    }
+    Ok(if let Fate::Saved(seq) = search(context, ns, id, key.public()).await? { Some(seq) } else { None })
+}
+
+fn owners_set_by(entry: &Entry) -> Option<&Owners> {
+    match &entry.write.body.action {
+        Action::Create(first) => Some(&first.owners),
+        Action::Change(change) => match &**change {
+            Change::SetOwners(owners) | Change::Recover(owners) => Some(owners),
+            _ => None,
+        },
+        Action::Data { .. } => None,
+    }
+}
+
+/// Looks through what is left of the log. If the write may be among what is gone, that is an error.
+async fn search(context: &Context, ns: NsId, id: WriteId, signer: PublicKey) -> Result<Fate> {
+    let (client, access) = (context.client()?, context.access()?);
+    let is_it = |Entry { write, .. }: &Entry| {
+        write.signatures().any(|(key, _)| key == signer)
+            && write.body.id.key(write.author()) == id.key(write.author())
+    };
+    let cannot_tell = |why: String| {
+        Exit::Unknown.because(format!("cannot tell, since {why}: ask with the keys that signed the write"))
+    };
+    let deadline = matches!(id, WriteId::Auto { .. }).then(|| id.deadline());
+    let gone = match client
+        .read(Read { access: access.clone(), from: Start::Earliest, ..Read::new(ns) })
+        .await
+    {
+        Ok(mut reader) => {
+            let (now, trimmed) = (reader.head().item.time, reader.cursor().seq);
+            let mut may_be_gone = trimmed > 0;
+            while let Some(entry) = reader.try_next().await? {
+                if is_it(&entry) {
+                    return Ok(Fate::Saved(entry.seq));
+                }
+                // An automatic ID is not accepted until shortly before its deadline.
+                may_be_gone &= deadline.is_none_or(|at| at <= entry.time.plus_ms(limits::DEADLINE_AHEAD_MS));
+            }
+            match deadline {
+                _ if may_be_gone => format!("entries 1 to {trimmed} were trimmed"),
+                Some(at) if at < now => return Ok(Fate::Never(Refusal::Expired { now }.to_string())),
+                _ => return Ok(Fate::NotSoFar),
+            }
+        }
+        Err(deleted @ ReadError::Deleted { .. }) => deleted.to_string(),
+        Err(ReadError::NotReader) => return Err(cannot_tell("this key may not read the namespace".into())),
+        Err(error) => return Err(error.into()),
+    };
+    // Changes of policy outlast both.
+    let policy = client.policy(ns, access).await?.entries;
+    policy.into_iter().find(is_it).map(|entry| Fate::Saved(entry.seq)).ok_or_else(|| cannot_tell(gone))
 }

@@ -66,7 +66,7 @@ pub async fn get(
     {
         // A browser gives up for good on any other status, and shows the page no body.
         return events(&api, account, read.follow()).await.or_else(|error| match from {
-            Start::After(place) => Ok(event_stream(Body::from(as_problem_event(error, place.seq)))),
+            Start::After(place) => Ok(event_stream(Body::from(as_problem_event(error, Some(place.seq))))),
             _ => Err(error.into()),
         });
     }
@@ -145,7 +145,7 @@ async fn events(api: &Api, account: Arc<Account>, read: Read) -> Result<Response
         return Ok(StatusCode::NO_CONTENT.into_response());
     }
     // A stream says where it starts, so that it can resume before its first entry.
-    let opening = format!("id: {}\n\n", feed.next - 1);
+    let opening = format!("{}\n", id_line(feed.place()));
     let chunks = stream::unfold(Some(feed), async |feed| {
         let mut feed = feed?;
         match feed.more().await {
@@ -153,7 +153,7 @@ async fn events(api: &Api, account: Arc<Account>, read: Read) -> Result<Response
                 Some((compute(bytes <= SMALL_BYTES, move || as_events(&entries)).await, Some(feed)))
             }
             Ok(None) => None,
-            Err(error) => Some((as_problem_event(error, feed.next - 1), None)),
+            Err(error) => Some((as_problem_event(error, feed.place()), None)),
         }
     });
     let kept_alive = stream::unfold(Box::pin(chunks), async |mut chunks| {
@@ -175,10 +175,14 @@ fn event_stream(body: Body) -> Response {
 
 /// A page that leaves its stream open after a problem has it reopened by the browser, which is told how soon.
 /// The event repeats the reader's place, which a connection's first event would otherwise erase.
-fn as_problem_event(error: ReadError, place: Seq) -> Vec<u8> {
+fn as_problem_event(error: ReadError, place: Option<Seq>) -> Vec<u8> {
     let Problem { status, body } = error.into();
     let retry = if status == StatusCode::SERVICE_UNAVAILABLE { RETRY_OUTAGE } else { RETRY_REFUSAL };
-    format!("retry: {}\nid: {place}\nevent: problem\ndata: {body}\n\n", retry.as_millis()).into()
+    format!("retry: {}\n{}event: problem\ndata: {body}\n\n", retry.as_millis(), id_line(place)).into()
+}
+
+fn id_line(place: Option<Seq>) -> String {
+    place.map_or(":\n".into(), |place| format!("id: {place}\n"))
 }
 
 /// JSON holds no raw line break, so no payload can end its event or forge another.
@@ -204,6 +208,12 @@ pub struct Feed {
 }
 
 impl Feed {
+    /// Where a browser is to resume. A place past the log's end would later pass for an entry
+    /// that was seen, so the browser is left to come back with its `from`.
+    fn place(&self) -> Option<Seq> {
+        Some(self.next - 1).filter(|place| *place <= self.last_seq)
+    }
+
     pub async fn open(api: &Api, account: Arc<Account>, read: Read) -> Result<Self, ReadError> {
         let timeout = read.timeout.unwrap_or(Duration::MAX);
         let mut local = Local::start(api, Command::Read(read));

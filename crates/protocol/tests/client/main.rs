@@ -1,11 +1,14 @@
 //! The client against scripted nodes, honest and not, in front of a committee with real keys.
 
+mod blame;
 mod committee;
 mod connection;
 mod floors;
+mod groups;
 mod interruptions;
 mod links;
 mod outcomes;
+mod places;
 mod reading;
 mod time;
 mod world;

@@ -159,7 +159,14 @@ export const exactU64: Codec<bigint> = {
   read: (i) => BigInt(i.u32()) + (BigInt(i.u32()) << 32n),
   write: (o, v) => o.u32(Number(v & 0xffffffffn)).u32(Number((v >> 32n) & 0xffffffffn)),
 };
-export const bool: Codec<boolean> = { read: (i) => i.choice(2) === 1, write: (o, v) => o.u8(v ? 1 : 0) };
+export const bool: Codec<boolean> = {
+  read: (i) => i.choice(2) === 1,
+  write(output, value) {
+    if (typeof value !== "boolean")
+      throw new TypeError(`a flag is true or false, not of type ${typeof value}`);
+    output.u8(value ? 1 : 0);
+  },
+};
 export const bytes: Codec<Uint8Array> = {
   read: (i) => i.take(i.u32()),
   write: (o, v) => o.u32(v.length).raw(v),

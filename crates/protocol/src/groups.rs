@@ -1,0 +1,89 @@
+//! Reads that have one consumer, and so take turns at what is left of the budget.
+//!
+//! A read cannot know how large its next entries are, so each page that it asks for is reckoned as large as
+//! the group's recent ones. A group that holds nothing may always ask for one, so others cannot stop it.
+
+use crate::api::Id;
+use crate::reader::PAGE_WEIGHT;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+/// What a page is reckoned to weigh at least. It bounds how many are under way when the entries grow.
+const LEAST_PAGE_WEIGHT: usize = 256 << 10;
+/// How many of a group's reads look for their first entry at once. They cannot wait for the consumer,
+/// which starts only when all have found theirs.
+const SEEKING: usize = 64;
+
+pub(crate) struct Group {
+    members: usize,
+    /// Its members' part of the budget.
+    pub used_bytes: usize,
+    pub page_weight: usize,
+    seeking: BTreeSet<Id>,
+    /// The members that wait to ask, in order: those that are seeking, and the others.
+    waiting: [VecDeque<Id>; 2],
+    is_waiting: BTreeSet<Id>,
+}
+
+#[derive(Default)]
+pub(crate) struct Groups(BTreeMap<u32, Group>);
+
+impl Groups {
+    pub fn join(&mut self, number: u32) {
+        let new = || {
+            let (seeking, waiting, is_waiting) = Default::default();
+            Group { members: 0, used_bytes: 0, page_weight: PAGE_WEIGHT, seeking, waiting, is_waiting }
+        };
+        self.0.entry(number).or_insert_with(new).members += 1;
+    }
+
+    pub fn leave(&mut self, number: u32) {
+        let Some(group) = self.0.get_mut(&number) else { return };
+        group.members -= 1;
+        if group.members == 0 {
+            self.0.remove(&number);
+        }
+    }
+
+    pub fn get(&self, number: Option<u32>) -> Option<&Group> {
+        self.0.get(&number?)
+    }
+
+    pub fn get_mut(&mut self, number: Option<u32>) -> Option<&mut Group> {
+        self.0.get_mut(&number?)
+    }
+
+    /// A read that has waited, and may ask now.
+    pub fn next_turn(&mut self, budget_has_room: bool) -> Option<Id> {
+        self.0.values_mut().find_map(|group| {
+            let has_turn = |is_seeking: &bool| {
+                group.may_ask(*is_seeking, budget_has_room)
+                    && !group.waiting[usize::from(*is_seeking)].is_empty()
+            };
+            let is_seeking = [true, false].into_iter().find(has_turn)?;
+            let id = group.waiting[usize::from(is_seeking)].pop_front()?;
+            group.is_waiting.remove(&id);
+            Some(id)
+        })
+    }
+}
+
+impl Group {
+    pub fn may_ask(&self, is_seeking: bool, budget_has_room: bool) -> bool {
+        if is_seeking { self.seeking.len() < SEEKING } else { budget_has_room || self.used_bytes == 0 }
+    }
+
+    pub fn wait(&mut self, id: Id, is_seeking: bool) {
+        if self.is_waiting.insert(id) {
+            self.waiting[usize::from(is_seeking)].push_back(id);
+        }
+    }
+
+    pub fn set_seeking(&mut self, id: Id, is_seeking: bool) {
+        _ = if is_seeking { self.seeking.insert(id) } else { self.seeking.remove(&id) };
+    }
+
+    /// One heavy page counts at once, and is forgotten slowly.
+    pub fn measure(&mut self, page_weight: usize) {
+        self.page_weight = (self.page_weight / 16 * 15).max(page_weight).max(LEAST_PAGE_WEIGHT);
+    }
+}

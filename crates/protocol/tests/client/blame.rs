@@ -1,0 +1,120 @@
+//! An honest node is not taken for a liar, and a client settles on the nodes that work.
+
+use crate::committee::key;
+use crate::world::World;
+use keelway_format::wire::{Query, Reply, Request};
+use keelway_format::*;
+use keelway_protocol::*;
+use std::{cell::Cell, rc::Rc, time::Duration};
+
+fn with_long_policy(urls: &[&str]) -> World {
+    let mut world = World::new(urls);
+    for seed in 10..21 {
+        world.others_do(Action::change(Change::Grant { role: Role::Writer, keys: vec![key(seed).public()] }));
+    }
+    world
+}
+
+fn policy_entries(world: &mut World) -> Result<usize, ReadError> {
+    let (access, question) = ((&world.owner).into(), Question::Policy);
+    let id = world.command(Command::Ask { ns: world.ns, access, question, timeout: Duration::from_secs(2) });
+    world.run();
+    let answer = world.events.iter().find_map(|event| match event {
+        Event::Answered(of, answer) if *of == id => Some(answer.clone()),
+        _ => None,
+    });
+    answer.unwrap().map(|answer| if let Answer::Policy(page) = answer { page.entries.len() } else { 0 })
+}
+
+#[test]
+fn a_second_answer_to_one_page_of_a_policy_is_no_lie() {
+    let (mut world, mut last) = (with_long_policy(&["bad"]), None);
+    world.tamper = Box::new(move |reply| match reply {
+        Reply::Policy { .. } => last.replace(reply.clone()).into_iter().chain([reply]).collect(),
+        other => vec![other],
+    });
+    assert_eq!((policy_entries(&mut world), world.faults()), (Ok(12), vec![]));
+}
+
+#[test]
+fn each_page_of_a_policy_has_its_own_time_out() {
+    let mut world = with_long_policy(&["good"]);
+    world.round_trip = Duration::from_millis(600);
+    assert_eq!(policy_entries(&mut world), Ok(12));
+}
+
+#[test]
+fn a_policy_is_fetched_on_from_where_its_connection_was_lost() {
+    let (mut world, mut pages) = (with_long_policy(&["bad", "good"]), 0);
+    world.intercept = Box::new(move |request| {
+        pages += usize::from(matches!(request, Request::Query { .. }));
+        (pages > 2).then(Vec::new)
+    });
+    assert!(world.ask(Question::Policy).is_ok());
+    let is_first = |sent: &&Request| matches!(sent, Request::Query { query: Query::Policy { from: 1 }, .. });
+    assert_eq!(world.requests.iter().filter(is_first).count(), 1);
+}
+
+/// A gateway renews a follow's grant by itself, as after a change of leader.
+#[test]
+fn an_old_grant_that_crosses_an_audit_is_no_lie() {
+    let mut world = World::new(&["bad"]);
+    let old = world.committee.page(world.ns, 1, 0);
+    let id = world.read(world.all().follow());
+    let mut running = world.requests.iter().find_map(|sent| match sent {
+        Request::Query { tag, query: Query::Follow, .. } => Some(*tag),
+        _ => None,
+    });
+    world.others_write(3);
+    let crossed = Rc::new(Cell::new(false));
+    let noted = crossed.clone();
+    world.tamper = Box::new(move |reply| match running.take_if(|_| matches!(reply, Reply::Page { .. })) {
+        Some(tag) => {
+            noted.set(true);
+            vec![Reply::Page { tag, page: old.clone() }, reply]
+        }
+        None => vec![reply],
+    });
+    world.run_for(Duration::from_secs(200));
+    assert_eq!((crossed.get(), world.faults(), &world.entries(id)[..]), (true, vec![], world.log()));
+    let count = |is: fn(&&Request) -> bool| world.requests.iter().filter(is).count();
+    let follows = count(|sent| matches!(sent, Request::Query { query: Query::Follow, .. }));
+    assert_eq!(follows - count(|sent| matches!(sent, Request::Cancel { .. })), 1);
+}
+
+#[test]
+fn a_leader_that_cannot_be_reached_is_not_dialled_again_and_again() {
+    let mut world = World::new(&["one", "other"]);
+    world.is_hidden = |url| url == "member0";
+    world.command(Command::DialLeader(world.ns));
+    let id = world.read(world.all().follow());
+    world.others_write(3);
+    world.run();
+    assert_eq!(world.dialled.iter().filter(|url| *url == "member0").count(), 1);
+    assert_eq!(world.entries(id), world.log());
+}
+
+#[test]
+fn the_nodes_of_a_dark_site_are_passed_in_a_few_seconds() {
+    let mut world = World::new(&["dark 1", "dark 2", "dark 3", "lit"]);
+    world.is_hidden = |url| url.starts_with("dark");
+    let bid = world.command(Command::Write { draft: world.draft("bid"), timeout: Duration::from_secs(6) });
+    world.run();
+    assert_eq!(world.written(bid).outcome, Outcome::Saved(2));
+}
+
+#[test]
+fn very_many_follows_are_asked_for_a_part_at_a_time() {
+    const FOLLOWS: usize = 2500;
+    let mut world = World::new(&["bad"]);
+    world.others_do(Action::change(Change::SetPublic(true)));
+    world.intercept = Box::new(|request| matches!(request, Request::Query { .. }).then(Vec::new));
+    let follow = Read::new(world.ns).start(Start::Next).follow();
+    let ids: Vec<Id> = (0..FOLLOWS).map(|_| world.command(Command::Read(follow.clone()))).collect();
+    world.run_for(Duration::from_millis(100));
+    assert!(world.requests.len() < FOLLOWS);
+    world.intercept = Box::new(|_| None);
+    world.cut_connection();
+    world.run();
+    assert!(ids.iter().all(|id| world.started(*id).seq == 2));
+}
