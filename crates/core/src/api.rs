@@ -31,6 +31,8 @@ pub enum Input {
     Receiving(PublicKey),
     /// Messages to or from this peer may have been lost.
     PeerDown(PublicKey),
+    /// Part of a long bulk message has come from this peer. A driver says so a few times a second while that lasts.
+    ReceivingBulk(PublicKey),
     /// From a node that has proved its key and may be no peer. See [`crate::Node::introduction`].
     Stranger(PublicKey, Box<crate::Introduction>),
     Done(Done),

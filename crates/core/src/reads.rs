@@ -7,9 +7,11 @@ use crate::batch::{Batch, Header, Op, Section, Writes};
 use crate::host::{Outbox, Recipient};
 use crate::job::Work;
 use crate::message::{Envelope, Got, Span};
-use keelway_format::wire::Reply;
+use keelway_format::wire::{Query, Reply};
 use keelway_format::{Certified, Decline, Frontier, Head, NsId, Page, PolicyPage, Seq, Time};
+use keelway_log::Policy;
 use keelway_marks::rule;
+use keelway_peer::Question;
 use keelway_store::{self as store, Disk, RemainsCursor, StoreError};
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
@@ -20,6 +22,8 @@ const RUNNING: usize = 4;
 const WAITING: usize = 4096;
 /// How many steps of catch-up may follow each other at once after a pause.
 const BURST_STEPS: u32 = 4;
+/// A gateway changes members in seconds. With no bound, a node and a revoked key could read all that came before.
+const ARREARS_MS: u64 = 60_000;
 
 /// What a reader may have: some entries under a head, whose tree this is.
 pub(crate) struct Range {
@@ -27,11 +31,23 @@ pub(crate) struct Range {
     pub tree: Frontier,
     pub from: Seq,
     pub limit: u32,
+    /// Whether it is [`arrears`], which hold no old entry.
+    pub is_arrears: bool,
+}
+
+/// What a gateway may read for a revoked reader whose follow it carried: the part of a range that is before the revocation.
+pub(crate) fn arrears(question: &Question, policy: Option<&Policy>) -> Option<Query> {
+    let (Query::Read { from, limit: limit @ 1.. }, Some(token)) = (question.query, question.token) else {
+        return None;
+    };
+    let policy = policy.filter(|policy| policy.deleted_at().is_none() && from >= policy.floor().max(1))?;
+    let left = policy.read_until(&token.key)?.checked_sub(from).filter(|left| *left > 0)?;
+    Some(Query::Read { from, limit: left.min(limit.into()) as u32 })
 }
 
 impl Range {
     fn read(self, disk: &Disk) -> Result<Arc<Page>, StoreError> {
-        let Self { head, tree, from, limit } = self;
+        let Self { head, tree, from, limit, .. } = self;
         let store::Slice { left, runs, right } = store::read(disk, head.item.ns, from, limit, &tree)?;
         Ok(Arc::new(Page { left, runs: runs.iter().map(keelway_feed::detached).collect(), right, head }))
     }
@@ -176,7 +192,14 @@ impl Reading {
                 Served::Member(fetch, Got::Remains(Box::new(remains)))
             }
             Self::Page { to, range } => {
-                Served::Reader(to, Reply::Page { tag: to.tag, page: range.read(disk)? })
+                let (is_arrears, page) = (range.is_arrears, range.read(disk)?);
+                let is_old =
+                    page.runs.first().is_some_and(|run| run.time.plus_ms(ARREARS_MS) < page.head.item.time);
+                if is_arrears && is_old && rule("core.arrears_are_recent") {
+                    Served::Reader(to, Reply::Declined { tag: to.tag, why: Decline::NotReader })
+                } else {
+                    Served::Reader(to, Reply::Page { tag: to.tag, page })
+                }
             }
             Self::Policy { to, head, from } => {
                 let (entries, more) = store::read_policy(disk, head.item.ns, from, head.item.size)?;

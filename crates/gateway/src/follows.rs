@@ -12,7 +12,7 @@ use crate::sessions::{Call, Open};
 use crate::{Context, Way};
 use foldhash::HashMap;
 use keelway_format::wire::{Reply, Tag};
-use keelway_format::{NsId, Page, PublicKey, Time};
+use keelway_format::{NsId, Page, PublicKey, Seq, Time};
 use keelway_marks::rule;
 use keelway_peer::Session;
 use std::collections::{BTreeMap, BTreeSet};
@@ -48,6 +48,10 @@ pub(crate) struct Follows {
     granted: BTreeSet<(NsId, Call)>,
     /// The granted follows that have tokens, by when those expire.
     expiries: BTreeSet<(NsId, Time, Call)>,
+    /// The follows that have been refused, and whose arrears are being read.
+    pub refused: BTreeSet<(NsId, Call)>,
+    /// The largest head that each namespace's granted follows have been sent.
+    sizes: HashMap<NsId, Seq>,
     /// The follows that went to a member, by the tags that they went under. A client chooses its tags and may use one
     /// twice, so the page that answers one query could otherwise pass for the grant of another.
     pub sent: HashMap<Tag, Call>,
@@ -80,11 +84,23 @@ impl Follows {
         let ns = open.ask.ns();
         self.set(open, false);
         self.all.remove(&(ns, open.call()));
+        self.refused.remove(&(ns, open.call()));
         let was_last = !self.has(ns);
         if was_last {
             self.disband(ns, out);
+            self.sizes.remove(&ns);
         }
         was_last
+    }
+
+    pub fn size(&self, ns: NsId) -> Option<Seq> {
+        self.sizes.get(&ns).copied()
+    }
+
+    /// Notes a head that goes to a followed namespace's readers.
+    pub fn tell(&mut self, page: &Page) {
+        let size = self.sizes.entry(page.head.item.ns).or_default();
+        *size = page.head.item.size.max(*size);
     }
 
     pub fn has(&self, ns: NsId) -> bool {
@@ -156,7 +172,8 @@ impl Follows {
         held.map_or(0, |page| self.send(&page, out))
     }
 
-    fn send(&self, page: &Arc<Page>, out: &mut Outbox) -> usize {
+    fn send(&mut self, page: &Arc<Page>, out: &mut Outbox) -> usize {
+        self.tell(page);
         self.audience(page.head.item.ns)
             .inspect(|session| out.reply(*session, Reply::Live(page.clone())))
             .count()

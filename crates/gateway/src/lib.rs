@@ -9,8 +9,10 @@
 //! - `scrutiny` and `witnesses` find a member that keeps answers or pages back, or forges them.
 //! - `credit` keeps a crowd of writes from swamping a leader, and `barred` slows keys that have no right to write.
 //! - `follows`, `pages` and `relay` hand live pages to readers, and `digest` joins those for a crowd.
+//! - `arrears` completes the stream of a reader that was revoked during a change of members.
 
 mod api;
+mod arrears;
 mod barred;
 mod credit;
 mod digest;
@@ -28,13 +30,14 @@ mod witnesses;
 pub use api::{Context, Counters, Limits, Output};
 pub use credit::Stock;
 
+use arrears::Arrears;
 use barred::Barred;
 use follows::{Follows, SCOUT};
 use keelway_flow::Budget;
 use keelway_format::wire::{Reply, Tag, Verdicts};
 use keelway_format::{Decline, NsId, Prefix, PublicKey, Refusal, Verdict, Write};
 use keelway_marks::{mark, rule};
-use keelway_peer::{Ask, Asker, NAMESPACES_PER_SEEK, Session, ToGateway, ToMember, What};
+use keelway_peer::{Ask, Asker, NAMESPACES_PER_SEEK, Question, Session, ToGateway, ToMember, What};
 use outbox::Outbox;
 use rand::rngs::ChaCha8Rng;
 use rand::seq::IteratorRandom;
@@ -42,6 +45,7 @@ use route::Kind;
 use routes::Routes;
 use sessions::{Call, Open, Sessions};
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 use witnesses::Witnesses;
 
@@ -78,6 +82,8 @@ pub struct Gateway {
     /// For checking members' pages.
     checks: Budget,
     barred: Barred,
+    /// The nodes from which long messages are coming, and when a part last came.
+    senders: BTreeMap<PublicKey, Duration>,
     out: Outbox,
     /// The last place in the order of arrival.
     order: u64,
@@ -95,6 +101,7 @@ impl Gateway {
             witnesses,
             checks,
             barred,
+            senders: BTreeMap::new(),
             out: Outbox::new(me, random),
             order: 0,
         }
@@ -212,6 +219,11 @@ impl Gateway {
         self.routes.change_using(node, |route| route.forsake(node, &mut self.out, cx));
     }
 
+    /// Part of a long message has come from `node`, behind which its ranges may be waiting.
+    pub fn sending(&mut self, node: PublicKey, cx: Context<'_>) {
+        self.senders.insert(node, cx.now);
+    }
+
     /// A node that is watched has not answered a ping.
     pub fn silent(&mut self, node: PublicKey, cx: Context<'_>) {
         self.relay_down(node, cx.now);
@@ -232,7 +244,8 @@ impl Gateway {
         self.witnesses.dismiss(is_gone, cx.now);
         let moved =
             self.sessions.select(|open| cx.directory.owner(open.ask.ns()).committee != open.committee);
-        self.resend(moved, cx);
+        self.move_on(moved, cx);
+        self.check_unproved(committees, cx);
     }
 
     /// Does the work that the inputs and the time call for.
@@ -243,7 +256,8 @@ impl Gateway {
         self.judge_stalls(overdue.doubtful, cx);
         self.seek_children(overdue.stalled);
         if !overdue.hopeless.is_empty() {
-            let is_hopeless = |open: &Open| !open.is_granted && overdue.hopeless.contains(&open.committee);
+            let is_hopeless =
+                |open: &Open| self.is_owed(open, cx.now) && overdue.hopeless.contains(&open.committee);
             for (session, tag) in self.sessions.select(is_hopeless) {
                 self.cancel(session, tag);
                 self.out.decline(session, tag, Decline::Unavailable);
@@ -276,6 +290,14 @@ impl Gateway {
         deadlines.into_iter().flatten().min()
     }
 
+    /// Whether silence about this request shows a fault. A range may only be waiting for a slow link.
+    fn is_owed(&self, open: &Open, now: Duration) -> bool {
+        let part_at = open.sent_to.and_then(|node| self.senders.get(&node));
+        let is_coming = part_at.is_some_and(|at| now < *at + self.limits.give_up / 2)
+            && rule("gateway.slow_links_are_no_stalls");
+        !(open.is_granted || (is_coming && open.brings_entries()))
+    }
+
     fn next_order(&mut self) -> u64 {
         self.order += 1;
         self.order
@@ -296,17 +318,22 @@ impl Gateway {
         }
         open.sent_to = route.assign(kind, &mut self.out);
         let Some(member) = open.sent_to else { return };
+        let instead = open.arrears.as_ref().and_then(|arrears| arrears.query());
         open.way = match open.ask.what {
             What::Write(_) if !open.has_pass => route.credit.enter(open, &self.limits),
-            What::Query(_) if open.follower().is_some() => self.follows.join_crowd(open),
+            What::Query(_) if open.follower().is_some() && instead.is_none() => self.follows.join_crowd(open),
             _ => Way::Direct,
         };
         let (to, pace) = ((open.committee, member), route.pace.unwrap_or_default());
         match open.way {
             Way::Direct if open.has_own_tag() => {
                 self.follows.sent.insert(open.order, call);
-                let ask =
+                let mut ask =
                     Ask { asker: Asker::direct(self.out.me, SCOUT), tag: open.order, ..open.ask.clone() };
+                if let Some(query) = instead {
+                    ask.what =
+                        What::Query(Arc::new(Question { ns: ask.ns(), token: open.token().copied(), query }));
+                }
                 self.out.forward(to, &ask, pace, cx.now);
             }
             Way::Direct | Way::OnCredit | Way::Overdrawn => self.out.forward(to, &open.ask, pace, cx.now),
@@ -399,7 +426,10 @@ impl Gateway {
         route.answered(from, cx.now);
         if matches!(answer, Answer::Page) && open.follower().is_some() {
             route.waiting -= usize::from(!std::mem::replace(&mut open.is_granted, true));
+            open.arrears = None;
             self.follows.set(open, true);
+            let ns = open.ask.ns();
+            self.cut_arrears_short(ns, call.0);
             return true;
         }
         if let What::Write(write) = &open.ask.what {
@@ -440,6 +470,18 @@ impl Gateway {
         let calls = self.sessions.select(|open| is_lost(open) || moves(open));
         for (node, committee, ns) in left {
             self.out.tell_member(node, ToMember::Unfollow { committee, ns });
+        }
+        self.move_on(calls, cx);
+    }
+
+    /// Sends requests again because their member has changed, which may cut a follow's stream short.
+    fn move_on(&mut self, calls: Vec<Call>, cx: Context<'_>) {
+        for call in &calls {
+            if let Some(open) =
+                self.sessions.get_mut(*call).filter(|open| open.is_granted && open.token().is_some())
+            {
+                open.arrears = self.follows.size(open.ask.ns()).map(|had| Box::new(Arrears::after(had)));
+            }
         }
         self.resend(calls, cx);
     }

@@ -6,7 +6,7 @@ use crate::scrutiny::check_page;
 use crate::sessions::Open;
 use crate::{Answer, Context, Gateway, Output, Way};
 use keelway_format::wire::{Query, Reply};
-use keelway_format::{Head, NsId, Page, Prefix, PublicKey};
+use keelway_format::{Head, NsId, Page, Prefix, ProofError, PublicKey};
 use keelway_marks::{mark, rule};
 use keelway_peer::{Ask, Asker, OVERHEAD_BYTES, Outlook, Question, Reader, ToGateway, ToMember, What};
 use std::collections::BTreeSet;
@@ -37,12 +37,22 @@ impl Gateway {
 
     /// Takes the answer to a follow or a scout.
     pub(crate) fn on_grant(&mut self, from: (Prefix, PublicKey), mut reply: Reply, cx: Context<'_>) {
+        if let Reply::Page { tag, .. } | Reply::Declined { tag, .. } = &reply
+            && let Some(&call) = self.follows.sent.get(tag)
+            && self.takes_arrears(from, call, &reply, cx)
+        {
+            return;
+        }
         if let Reply::Page { page, .. } = &reply
+            && page.runs.is_empty()
             && self.routes.source_of(page.head.item.ns, cx) == Some(from.1)
         {
             let Head { ns, size, .. } = page.head.item;
             if let Some(crowd) = self.follows.crowds.get_mut(&ns) {
                 crowd.relay.grant_at(size);
+            }
+            if self.follows.has(ns) {
+                self.follows.tell(page);
             }
             if self.follows.has(ns) && self.follows.audience(ns).next().is_none() {
                 self.witnesses.start(ns, from, size, &mut self.out, cx.now);
@@ -198,14 +208,35 @@ impl Gateway {
         if size <= crowd.relay.size {
             return;
         }
-        if rule("core.relays_are_checked") && check_page(page, cx).is_err() {
-            mark("core.relay_lied");
-            return self.replace_relay(ns);
+        match check_page(page, cx) {
+            // A move is no forgery. If the member knows of no such charter either, its next pulse ends the wait.
+            Err(ProofError::UnknownCharter { .. }) if rule("gateway.relayed_pages_wait_for_charters") => {
+                mark("gateway.relayed_page_waits");
+                let is_first = crowd.relay.unproved.replace(page.clone()).is_none();
+                if let Some(member) = self.routes.source_of(ns, cx).filter(|_| is_first) {
+                    self.out.tell_member(member, ToMember::Who(cx.directory.owner(ns).committee));
+                }
+                return;
+            }
+            Err(_) if rule("core.relays_are_checked") => {
+                mark("core.relay_lied");
+                return self.replace_relay(ns);
+            }
+            _ => {}
         }
         self.witnesses.brought(ns, size, cx.now);
         self.out.counters.relayed_pages += 1;
         crowd.relay.pass_on(page, &mut self.out);
         self.follows.publish(page, &mut self.out, cx.now);
+    }
+
+    /// Takes up the relayed pages that waited for these committees' charters.
+    pub(crate) fn check_unproved(&mut self, committees: &BTreeSet<Prefix>, cx: Context<'_>) {
+        let is_due = |page: &mut Arc<Page>| committees.contains(&page.head.certificate.statement.committee);
+        let relays = self.follows.crowds.values_mut().map(|crowd| &mut crowd.relay);
+        let due: Vec<_> =
+            relays.filter_map(|relay| relay.source.zip(relay.unproved.take_if(is_due))).collect();
+        due.into_iter().for_each(|(source, page)| self.on_relayed(source, &page, cx));
     }
 
     fn replace_relay(&mut self, ns: NsId) {

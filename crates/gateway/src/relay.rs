@@ -29,6 +29,8 @@ pub(crate) struct Relay {
     tries: u8,
     /// The largest head that has gone to all of this node's readers.
     pub size: Seq,
+    /// The source's latest page, if it is certified under a charter that this node has yet to learn.
+    pub unproved: Option<Arc<Page>>,
     children: Vec<PublicKey>,
 }
 
@@ -57,6 +59,7 @@ impl Relay {
     }
 
     pub fn leave(&mut self, ns: NsId, out: &mut Outbox) {
+        self.unproved = None;
         if let Some(source) = self.source.take() {
             out.tell_gateway(source, ToGateway::Leave(ns));
         }
@@ -81,7 +84,7 @@ impl Relay {
                 && !self.children.contains(node)
                 && cx.nodes.contains_key(node)
         };
-        (self.source, self.is_new) = (relays.into_iter().find(is_fit), true);
+        (self.source, self.is_new, self.unproved) = (relays.into_iter().find(is_fit), true, None);
         let Some(source) = self.source else { return true };
         out.tell_gateway(source, ToGateway::Join(ns));
         false

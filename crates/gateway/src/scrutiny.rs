@@ -102,7 +102,7 @@ impl Gateway {
         if oldest.is_empty() {
             return;
         }
-        for open in self.sessions.iter().filter(|open| !open.is_granted) {
+        for open in self.sessions.iter().filter(|open| self.is_owed(open, cx.now)) {
             if let Some((known, node)) = oldest.get_mut(&open.committee).zip(open.sent_to) {
                 let this = (open.order, node, open.ask.ns());
                 *known = Some(known.map_or(this, |known| this.min(known)));

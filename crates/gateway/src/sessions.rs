@@ -1,5 +1,6 @@
 //! The clients' connections, their open requests, and the room that those may take.
 
+use crate::arrears::Arrears;
 use crate::passes::Passes;
 use crate::{Limits, Way};
 use foldhash::HashMap;
@@ -34,11 +35,22 @@ pub(crate) struct Open {
     /// Whether it is a follow that has been granted.
     pub is_granted: bool,
     pub has_pass: bool,
+    /// Some while a follow with a token has lost its grant to a change of members.
+    pub arrears: Option<Box<Arrears>>,
 }
 
 impl Open {
     pub fn new(ask: Ask, order: u64, committee: Prefix) -> Self {
-        Self { ask, order, committee, sent_to: None, way: Way::Direct, is_granted: false, has_pass: false }
+        Self {
+            ask,
+            order,
+            committee,
+            sent_to: None,
+            way: Way::Direct,
+            is_granted: false,
+            has_pass: false,
+            arrears: None,
+        }
     }
 
     pub fn call(&self) -> Call {
@@ -70,14 +82,14 @@ impl Open {
         if self.follower().is_some() { 0 } else { self.ask.bytes }
     }
 
+    pub fn brings_entries(&self) -> bool {
+        matches!(&self.ask.what, What::Query(asked) if matches!(asked.query, Query::Read { limit: 1.., .. } | Query::Policy { .. }))
+    }
+
     /// A read counts for the page that it will bring, and a look-up for its chain of handovers.
     fn session_bytes(&self) -> usize {
         match &self.ask.what {
-            What::Query(asked)
-                if matches!(asked.query, Query::Read { limit: 1.., .. } | Query::Policy { .. }) =>
-            {
-                limits::PAGE_BYTES / 4
-            }
+            _ if self.brings_entries() => limits::PAGE_BYTES / 4,
             What::Query(asked) if asked.query.locates() => LOCATION_BYTES,
             _ => self.bytes(),
         }

@@ -123,6 +123,12 @@ impl Policy {
         self.public || key.is_some_and(|key| self.is_owner(key) || self.unrevoked(key).is_some_and(reads))
     }
 
+    /// The revocation that took the right to read from this key, if its grant still stands.
+    pub fn read_until(&self, key: &PublicKey) -> Option<Seq> {
+        let record = self.keys.table.get(key)?;
+        record.revoked_at().filter(|_| self.keys.holds(record, |role| role != Role::Writer))
+    }
+
     /// Whether the key may write data stamped `time`, with no invitation.
     pub fn may_write(&self, key: &PublicKey, time: Time) -> bool {
         let record = self.keys.table.get(key);

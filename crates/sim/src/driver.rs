@@ -275,6 +275,11 @@ impl World {
         self.feed(node, Input::PeerDown(self.key_of(peer)));
     }
 
+    /// Tells `node` that part of a long message has come from `peer`. Simulated links deliver messages only whole.
+    pub fn report_sending(&mut self, node: usize, peer: usize) {
+        self.feed(node, Input::ReceivingBulk(self.key_of(peer)));
+    }
+
     pub(crate) fn node_loses(&mut self, node: usize, remote: Party, socket: Socket) {
         let Party::Node(peer) = remote else {
             return self.feed(node, Input::Closed(Session(socket.connection)));

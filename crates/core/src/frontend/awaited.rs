@@ -114,7 +114,7 @@ impl Awaited {
             match answer {
                 Answer::Verdict { .. } => {}
                 Answer::Declined(why) => host.out.answer(to, Reply::Declined { tag, why }),
-                Answer::Query { section, query, .. } => {
+                Answer::Query { section, query, reader } => {
                     let Some((head, stated)) = heads.get(&section).zip(self.heads.get(&section)) else {
                         continue;
                     };
@@ -123,7 +123,7 @@ impl Awaited {
                             feed.directions(gateway, head.item.ns, host.out.me, &mut host.random);
                         host.out.send(gateway, Message::Gateway(directions));
                     }
-                    answer_query(to, query, head.clone(), &stated.tree, locator, host);
+                    answer_query(to, (query, *reader), head.clone(), &stated.tree, locator, host);
                 }
             }
         }
@@ -190,7 +190,7 @@ impl Awaited {
 
 fn answer_query(
     to: Recipient,
-    query: Query,
+    (query, reader): (Query, Reader),
     head: Certified<Head>,
     tree: &Frontier,
     locator: &mut Locator,
@@ -199,7 +199,12 @@ fn answer_query(
     let stated = head.item;
     let reading = match query {
         Query::Read { from, limit: limit @ 1.. } if from.max(1) <= stated.size => {
-            Reading::Page { to, range: Range { head, tree: tree.clone(), from: from.max(1), limit } }
+            // A node shows a token in its own name for nothing else.
+            let is_arrears = to.session.is_own() && reader.is_some();
+            Reading::Page {
+                to,
+                range: Range { head, tree: tree.clone(), from: from.max(1), limit, is_arrears },
+            }
         }
         Query::Policy { from } => Reading::Policy { to, head, from },
         Query::Read { .. } | Query::Follow => {

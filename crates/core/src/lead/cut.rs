@@ -9,6 +9,7 @@ use crate::admission::Apps;
 use crate::batch::{Batch, Header, Op, Section, Writes};
 use crate::frontend::{Answer, ShortKey};
 use crate::host::{BUSY_RETRY_MS, Host};
+use crate::reads::arrears;
 use crate::replica::Replica;
 use crate::spaces::{Tip, WARM_WRITES};
 use keelway_format::wire::Query;
@@ -266,9 +267,17 @@ impl Lead {
 
         for ask in queue.take_queries() {
             let What::Query(question) = &ask.what else { unreachable!("writes have their own list") };
-            let (query, reader) = (question.query, Box::new(question.token.map(|token| token.key)));
+            let is_nodes_own = ask.asker.session.is_own();
+            let (query, permit) = match permit(question, is_nodes_own, tip, floor, draft.stamp) {
+                Err(Decline::NotReader)
+                    if is_nodes_own && let Some(rest) = arrears(question, tip.log.policy()) =>
+                {
+                    (rest, Ok(()))
+                }
+                permit => (question.query, permit),
+            };
+            let reader = Box::new(question.token.map(|token| token.key));
             let allowed = Answer::Query { section: draft.header.sections.len() as u32, query, reader };
-            let permit = permit(question, ask.asker.session.is_own(), tip, floor, draft.stamp);
             if let (Ok(()), Query::Follow, Some(follower)) = (permit, query, ask.asker.via) {
                 self.followed.insert((ns, follower), draft.index);
             }

@@ -58,6 +58,7 @@ impl Node {
                 self.on_message(from, message.0);
             }
             Input::Receiving(from) => self.host.liveness.receiving(from, now.elapsed, &mut self.host.out),
+            Input::ReceivingBulk(node) => self.gateway.sending(node, self.host.context()),
             Input::PeerDown(node) => {
                 self.host.windows.link_broke(node);
                 self.broken.extend(self.host.is_peer(&node).then_some(node));

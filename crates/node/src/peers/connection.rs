@@ -30,6 +30,7 @@ const HANDSHAKES_PER_ADDRESS: usize = 256;
 const READ_BYTES: usize = 4 << 10;
 const KEPT_BYTES: usize = 256 << 10;
 const LENGTH_BYTES: usize = 4;
+const REPORT_PARTS_EVERY: Duration = Duration::from_millis(250);
 const MISMATCH_LOGGED_EVERY: Duration = Duration::from_secs(60);
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -211,6 +212,7 @@ impl Connection<'_> {
         let (mut buffer, mut unpacker) = (Vec::new(), Unpacker::default());
         // When the core last heard of the frame that is coming in, or else when that began.
         let mut told_at = Instant::now();
+        let mut reported_at = Instant::now();
         loop {
             let was_empty = buffer.is_empty();
             buffer.reserve(READ_BYTES);
@@ -228,6 +230,11 @@ impl Connection<'_> {
             let used = buffer.len() - rest.len();
             if used < buffer.len() && (used > 0 || was_empty) {
                 told_at = Instant::now();
+            }
+            if matches!(self.channel, Channel::Bulk) && reported_at.elapsed() >= REPORT_PARTS_EVERY {
+                reported_at = Instant::now();
+                driver.inbox.push(Input::ReceivingBulk(link.peer));
+                driver.drive();
             }
             if used == 0 {
                 if matches!(self.channel, Channel::Main) && told_at.elapsed() >= RECEIVING_EVERY {

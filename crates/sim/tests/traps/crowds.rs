@@ -109,6 +109,22 @@ fn a_relay_that_forges_pages_is_replaced_before_a_reader_sees_one() {
 }
 
 #[test]
+fn a_relay_is_not_taken_for_a_forger_after_a_move() {
+    needs("gateway.relayed_pages_wait_for_charters", "no relay is replaced", || {
+        let (mut stage, readers) = tree(A, 2)?;
+        stage.tell("the committee gets a new member, and the gateways keep theirs");
+        stage.move_to(root(), &[A, B, D])?;
+        expect(is_live(&mut stage, &readers)?, "no relay is replaced, so every reader is live")?;
+        keep_bidding(&mut stage)?;
+        expect(
+            GATEWAYS.map(|node| counters(&stage, node).relays_replaced).sum::<u64>() == 0,
+            "no relay is replaced",
+        )?;
+        stage.end()
+    });
+}
+
+#[test]
 fn a_gateway_grants_a_crowd_with_few_queries() {
     holds_at_each_member(|member| {
         let mut stage = public(member, 32)?;

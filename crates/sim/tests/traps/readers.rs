@@ -1,10 +1,13 @@
 //! What one connection's reads cost a node, and where each of them ends.
 
 use crate::audience::*;
+use crate::bare::{LEAKED, bare_reader, followed_at_d};
+use crate::overload::counters;
 use crate::stage::*;
+use keelway_core::Lane;
 use keelway_format::wire::{Query, Request};
 use keelway_format::{Change, Role, Token};
-use keelway_protocol::{Access, Command, Read, ReadError};
+use keelway_protocol::{Access, Command, Read, ReadError, Start};
 use keelway_sim::{Failure, ms};
 use std::sync::Arc;
 use std::time::Instant;
@@ -85,6 +88,100 @@ fn a_follow_ends_with_its_token_though_its_client_follows_with_a_longer_one_too(
         expect(stage.reading(short).at == granted, "nothing comes on the expired token")?;
         expect(stage.reading(short).end == Some(Err(ReadError::TokenExpired)), "its reader is told")?;
         expect(stage.reading(long).at == seq, "the other reads on")?;
+        stage.end()
+    });
+}
+
+#[test]
+fn a_reader_that_is_revoked_during_a_change_of_members_gets_every_entry_before() {
+    needs("gateway.revoked_readers_get_arrears", "every entry before", || {
+        let (mut stage, _) = audience(three_sites(), [])?;
+        let (key, reader) = new_reader(&mut stage, E)?;
+        stage.tell("E's member freezes, and bids and a revocation land before E has left it");
+        stage.freeze(B);
+        large_bids(&mut stage, 5)?;
+        let revoked = revoke(&mut stage, &key)?;
+        stage.hosts[E].listens_for = Some((b"a secret", false));
+        stage.bid(A, "a secret")?;
+        stage.run_for(ms(3_000))?;
+        expect(stage.reading(reader).end == Some(Err(ReadError::NotReader)), "the reader is told")?;
+        expect(stage.reading(reader).at == revoked - 1, "it has every entry before its revocation")?;
+        expect(
+            stage.hosts[E].listens_for.is_some_and(|(_, has_come)| !has_come),
+            "its node gets nothing later",
+        )?;
+        stage.end()
+    });
+}
+
+#[test]
+fn a_node_gets_no_old_entries_on_a_revoked_readers_token() {
+    needs("core.arrears_are_recent", LEAKED, || {
+        let (mut stage, _) = followed_at_d(B)?;
+        let reader = bare_reader(&mut stage, 600_000)?;
+        stage.tell("D sleeps through a bid, the revocation and a minute more");
+        stage.cut(&[D], &[A, B, C]);
+        stage.freeze(D);
+        stage.bid(A, "long ago")?;
+        revoke(&mut stage, &reader)?;
+        stage.run_for(ms(61_000))?;
+        stage.lose_waiting();
+        stage.mend();
+        stage.thaw(D);
+        stage.report_break(D, B);
+        stage.run_for(ms(3_000))?;
+        expect(stage.live_pages_on_bare_connection() == 1, LEAKED)?;
+        stage.end()
+    });
+}
+
+#[test]
+fn a_range_that_is_crossing_a_slow_link_is_not_asked_for_again() {
+    needs("gateway.slow_links_are_no_stalls", "the gateway waits", || {
+        let mut stage = Stage::served_by(B)?;
+        let (ns, token) =
+            (stage.app.ns, Token::sign(&stage.app.owner, stage.app.ns, stage.time().plus_ms(60_000)));
+        stage.tell("B's answer takes five seconds, and parts of it keep coming");
+        stage.hosts[B].withholds = vec!["Answer"];
+        stage.request(
+            D,
+            Request::Query { tag: 1, ns, token: Some(token), query: Query::Read { from: 1, limit: 9 } },
+        );
+        for _ in 0..20 {
+            stage.report_sending(D, B);
+            stage.run_for(ms(250))?;
+        }
+        expect(
+            counters(&stage, D).requests_resent == 0 && stage.answers_on_bare_connection() == 0,
+            "the gateway waits",
+        )?;
+        stage.run_for(ms(3_000))?;
+        expect(stage.answers_on_bare_connection() == 1, "it stops waiting once nothing comes")?;
+        stage.end()
+    });
+}
+
+#[test]
+fn a_follow_whose_arrears_are_being_read_gets_nothing_on_anothers_grant() {
+    needs("gateway.arrears_end_before_a_grant", "nothing later", || {
+        let (mut stage, _) = audience(three_sites(), [])?;
+        let (key, owner, ns, user) = (stage.new_key(), stage.app.owner.clone(), stage.app.ns, stage.via(E));
+        stage.change(Change::Grant { role: Role::Reader, keys: vec![key.public()] })?;
+        let reader = stage.call(user, Command::Read(Read::new(ns).key(&key).follow()));
+        keep_bidding(&mut stage, ms(200))?;
+        stage.tell("E leaves B, and the owner then starts to follow on the same connection");
+        stage.freeze(B);
+        stage.bid(A, "the last")?;
+        let revoked = revoke(&mut stage, &key)?;
+        [A, C].into_iter().for_each(|member| stage.hold(member, Lane::Read));
+        stage.run_for(ms(1_200))?;
+        expect(stage.reading(reader).end.is_none(), "its arrears wait for a disk")?;
+        stage.call(user, Command::Read(Read { from: Start::Next, ..Read::new(ns).key(&owner).follow() }));
+        stage.run_for(ms(50))?;
+        expect(
+            stage.reading(reader).end.is_some() && stage.reading(reader).at < revoked,
+            "it gets nothing later",
+        )?;
         stage.end()
     });
 }

@@ -116,8 +116,6 @@ fn a_revocation_does_not_overtake_the_page_just_before_it() {
         holds(|| {
             let mut plan = three_sites();
             (plan.flush, plan.tuning.pace) = (ms(20), ms(1));
-            // The order within B's stream is the subject, so E must not leave B however the delays fall.
-            plan.tuning.member_lag = ms(60_000);
             let (mut stage, _) = audience(plan, [F])?;
             let (key, reader) = new_reader(&mut stage, E)?;
             stage.slow_down(slow_link.0, slow_link.1, ms(100));
