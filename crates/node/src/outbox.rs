@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use std::collections::VecDeque;
 use std::pin::Pin;
 use std::sync::Arc;
-use std::task::{Context, Poll, Waker};
+use std::task::{Context, Poll, Waker, ready};
 
 /// Past this, live pages that a later one supersedes are dropped.
 const LIVE_BYTES: usize = 4 << 20;
@@ -76,9 +76,13 @@ pub struct Pumping(Arc<Pump>);
 impl Future for Pumping {
     type Output = anyhow::Error;
     fn poll(self: Pin<&mut Self>, context: &mut Context) -> Poll<anyhow::Error> {
-        let mut sending = self.0.lock();
-        let mut sending = Pin::new(sending.as_mut().expect("it is taken only on drop"));
-        sending.as_mut().poll(context).map(|()| sending.take_output().expect("it is done"))
+        let mut slot = self.0.lock();
+        let mut sending = Pin::new(slot.as_mut().expect("it is not polled after its end"));
+        ready!(sending.as_mut().poll(context));
+        let error = sending.take_output().expect("it is done");
+        // Under the same lock, or a thread that stands in for the writer could poll what has ended.
+        *slot = None;
+        Poll::Ready(error)
     }
 }
 
@@ -273,6 +277,18 @@ mod tests {
         (0..1000).for_each(|number| push(&outbox, number, Some(1)));
         let left = drain(&outbox);
         assert!(left[0] == 5000 && left.len() < 50);
+    }
+
+    #[test]
+    fn a_thread_that_stands_in_just_as_the_connection_fails_leaves_it_to_its_task() {
+        let outbox = Arc::<Outbox<Numbered>>::default();
+        let taken = outbox.clone();
+        let mut pumping =
+            outbox.pump(async move { anyhow::anyhow!("{} were not sent", taken.take().await.len()) });
+        assert!((&mut pumping).now_or_never().is_none());
+        let writer = outbox.push(Numbered(0, None, Vec::new())).unwrap();
+        assert!((&mut pumping).now_or_never().is_some());
+        writer.run_here();
     }
 
     #[test]

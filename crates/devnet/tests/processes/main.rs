@@ -7,6 +7,7 @@ mod faults;
 mod headers;
 mod http;
 mod interruptions;
+mod links;
 mod newcomers;
 mod parameters;
 mod ports;

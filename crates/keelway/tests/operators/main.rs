@@ -15,3 +15,4 @@ mod restores;
 #[path = "../cli/shell.rs"]
 mod shell;
 mod tls;
+mod twins;

@@ -1,20 +1,22 @@
 //! One connection between two nodes. After the TLS handshake the dialler sends a [`Greeting`] and
 //! the acceptor answers with its own. Then each message is a little-endian `u32` length and its bytes.
+//! The first is the address at which the sender's roster has the receiver. After it, a length of zero asks the other end to dial the bulk channel.
 
 use super::tls::{self, Stream};
 use super::{Channel, Link, LinkId, strangers, twin};
 use crate::driver::Driver;
 use crate::inbox::Source;
-use crate::outbox::Outbox;
 use crate::sockets::{Admission, Share};
 use crate::tcp::{self, Patience};
 use anyhow::{Context, Result, anyhow, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use futures::{FutureExt, TryFutureExt};
 use keelway_core::{Input, Packer, PeerMessage, RECEIVING_EVERY, Unpacker};
 use keelway_format::limits::MESSAGE_BYTES;
 use keelway_format::{PublicKey, decode, encode, encode_into};
 use std::convert::Infallible;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
@@ -30,6 +32,8 @@ const HANDSHAKES_PER_ADDRESS: usize = 256;
 const READ_BYTES: usize = 4 << 10;
 const KEPT_BYTES: usize = 256 << 10;
 const LENGTH_BYTES: usize = 4;
+/// How long a dial of the bulk channel may take before a peer that has dialled this node is asked to do it.
+const ASK_FOR_BULK_AFTER: Duration = Duration::from_millis(500);
 const REPORT_PARTS_EVERY: Duration = Duration::from_millis(250);
 const MISMATCH_LOGGED_EVERY: Duration = Duration::from_secs(60);
 
@@ -112,7 +116,17 @@ pub(super) async fn dial(
         (Connection { driver: &driver, link: &link, channel }, &link.way(channel).claimed);
     let connect = async {
         let node = driver.peers.node(link.peer).with_context(|| stranger(link.peer))?;
-        driver.peers.connect(&node).await
+        if matches!(channel, Channel::Main) || !link.way(Channel::Main).accepted.load(Relaxed) {
+            return driver.peers.connect(&node).await;
+        }
+        // The peer may have an address that this node has yet to learn, and bulk is how a roster gets around.
+        let mut connecting = pin!(driver.peers.connect(&node).fuse());
+        if let Ok(Ok(stream)) = timeout(ASK_FOR_BULK_AFTER, &mut connecting).await {
+            return Ok(stream);
+        }
+        link.wants_bulk.notify_one();
+        // If this dial has failed, the peer's has until the time-out.
+        connecting.or_else(|_| std::future::pending()).await
     };
     let run = async {
         twin::first_look(&driver).await;
@@ -157,7 +171,7 @@ fn stranger(key: PublicKey) -> String {
 
 struct Connection<'a> {
     driver: &'a Arc<Driver>,
-    link: &'a Link,
+    link: &'a Arc<Link>,
     channel: Channel,
 }
 
@@ -181,10 +195,14 @@ impl Connection<'_> {
 
     /// Returns only with an error.
     async fn carry(&self, mut stream: Stream, sends: bool, dialled: bool) -> Result<()> {
-        Greeting { link: self.link.id, channel: self.channel }.write(&mut stream).await?;
+        let address =
+            self.driver.peers.node(self.link.peer).map(|node| node.address.clone()).unwrap_or_default();
+        // A string's encoding is a frame.
+        stream.write_all(&encode(&(Greeting { link: self.link.id, channel: self.channel }, address))).await?;
+        stream.flush().await?;
         let (mut reader, writer) = tokio::io::split(stream);
         let outbox = &self.link.way(self.channel).outbox;
-        let sending = send(self.driver.clone(), outbox.clone(), writer);
+        let sending = send(self.driver.clone(), self.link.clone(), self.channel, writer);
         let sending = async {
             outbox
                 .pump(async {
@@ -212,7 +230,7 @@ impl Connection<'_> {
         let (mut buffer, mut unpacker) = (Vec::new(), Unpacker::default());
         // When the core last heard of the frame that is coming in, or else when that began.
         let mut told_at = Instant::now();
-        let mut reported_at = Instant::now();
+        let (mut reported_at, mut is_first) = (Instant::now(), true);
         loop {
             let was_empty = buffer.is_empty();
             buffer.reserve(READ_BYTES);
@@ -223,6 +241,13 @@ impl Connection<'_> {
             }
             let (mut rest, mut inputs) = (&buffer[..], Vec::new());
             while let Some(frame) = next_frame(&mut rest)? {
+                if std::mem::take(&mut is_first) {
+                    twin::hear_address(&driver.peers, frame);
+                    continue;
+                } else if frame.is_empty() {
+                    driver.peers.open(driver, Arc::clone(link), Channel::Bulk);
+                    continue;
+                }
                 let mut message: PeerMessage = decode(frame)?;
                 message.unpack(&mut unpacker)?;
                 inputs.push(Input::Peer(link.peer, message));
@@ -261,12 +286,20 @@ impl Connection<'_> {
 
 async fn send(
     driver: Arc<Driver>,
-    outbox: Arc<Outbox<PeerMessage>>,
+    link: Arc<Link>,
+    channel: Channel,
     mut writer: impl AsyncWrite + Unpin,
 ) -> Result<Infallible> {
     let mut packer = Packer::default();
     loop {
-        let messages = outbox.take().await;
+        let messages = tokio::select! {
+            biased;
+            () = link.wants_bulk.notified(), if matches!(channel, Channel::Main) => {
+                writer.write_all(&[0; LENGTH_BYTES]).await?;
+                Vec::new()
+            }
+            messages = link.way(channel).outbox.take() => messages,
+        };
         let mut frames = Vec::with_capacity(messages.iter().map(|(_, len)| LENGTH_BYTES + len).sum());
         driver.metrics.peer_sent_messages.inc_by(messages.len() as u64);
         for (mut message, _) in messages {

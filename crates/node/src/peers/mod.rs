@@ -34,6 +34,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use std::time::{Duration, Instant};
+use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 
 /// The wait before a dial doubles, between these, with each link in a row that ends early.
@@ -60,6 +61,10 @@ pub struct Peers {
     process: u64,
     /// Set once it has looked for such a process and found none.
     seems_alone: tokio::sync::SetOnce<()>,
+    /// Tells it to look again, since there is a sign of such a process.
+    suspects_twin: Notify,
+    /// Where a peer last said that its roster has this node, if this node's own does not agree.
+    rumoured_address: Mutex<Option<String>>,
     tls: tls::Tls,
     dial_from: Option<IpAddr>,
     /// This node's address by its own settings, which the roster may not have yet.
@@ -87,6 +92,8 @@ struct Link {
     began: Instant,
     /// By [`Channel`].
     ways: [Way; 2],
+    /// Has the main channel ask the peer to dial the bulk one.
+    wants_bulk: Notify,
     /// Held to hand the core this link's messages, and to end the link.
     delivering: Mutex<()>,
     ended: CancellationToken,
@@ -119,6 +126,8 @@ impl Peers {
             me: key.public(),
             process: rand::random(),
             seems_alone: Default::default(),
+            suspects_twin: Notify::new(),
+            rumoured_address: Mutex::default(),
             tls: tls::Tls::new(key, network)?,
             dial_from: config.peers.dial_from,
             advertised: config.address().ok(),
@@ -137,13 +146,18 @@ impl Peers {
         let busy = message.busy_instead().filter(|_| link.way(channel(&message)).outbox.is_crowded());
         let message = busy.unwrap_or(message);
         let channel = channel(&message);
+        let writer = link.way(channel).outbox.push(message);
+        self.open(driver, link, channel);
+        writer
+    }
+
+    /// Dials a channel, unless it has a connection or is being dialled.
+    fn open(&self, driver: &Arc<Driver>, link: Arc<Link>, channel: Channel) {
         let way = link.way(channel);
-        let writer = way.outbox.push(message);
         if !way.claimed.load(Relaxed) && !way.dialled.swap(true, Relaxed) {
-            let not_before = self.table.lock().backoffs.get(&peer).map(|backoff| backoff.1);
+            let not_before = self.table.lock().backoffs.get(&link.peer).map(|backoff| backoff.1);
             driver.runtime.spawn(connection::dial(driver.clone(), link, channel, not_before));
         }
-        writer
     }
 
     /// Replaces the address book, and ends the links of those who have left it.
@@ -210,6 +224,7 @@ impl Table {
             peers_id: OnceLock::new(),
             began: Instant::now(),
             ways: Default::default(),
+            wants_bulk: Notify::new(),
             delivering: Mutex::new(()),
             ended: CancellationToken::new(),
         };
