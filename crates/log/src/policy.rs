@@ -24,6 +24,8 @@ pub struct Policy {
     deleted_at: Option<Seq>,
     floor: Seq,
     retention: Retention,
+    /// The number of the last entry that ended or replaced a retention.
+    retained_until: Seq,
     placement: Placement,
 }
 
@@ -82,6 +84,13 @@ impl Policy {
     /// The lowest number that can be read: 1 if nothing was ever trimmed.
     pub fn floor(&self) -> Seq {
         self.floor
+    }
+
+    /// Whether a trim, a retention or a deletion may have dropped all the data below `first`.
+    pub fn may_start_at(&self, first: Seq) -> bool {
+        first <= self.floor.max(self.retained_until)
+            || self.deleted_at.is_some()
+            || self.retention != Retention::default()
     }
 
     pub fn retention(&self) -> Retention {
@@ -213,6 +222,7 @@ impl Policy {
             deleted_at: None,
             floor: 1,
             retention: Retention::default(),
+            retained_until: 1,
             placement: Placement::default(),
         }
     }
@@ -242,7 +252,11 @@ impl Policy {
             Change::CloseAt(time) => self.closing_time = *time,
             Change::Trim { floor } => self.floor = self.floor.max(seq.min(*floor)),
             Change::Delete => (self.deleted_at, self.floor) = (Some(seq), seq),
-            Change::SetRetention(retention) => self.retention = *retention,
+            Change::SetRetention(retention) => {
+                if std::mem::replace(&mut self.retention, *retention) != Retention::default() {
+                    self.retained_until = seq;
+                }
+            }
             Change::SetPlacement(placement) => self.placement = placement.clone(),
         }
     }

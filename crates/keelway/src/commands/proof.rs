@@ -2,8 +2,8 @@
 
 use crate::{context::Context, exit::Exit, files::Output, print, print::Escaped, print::Out};
 use anyhow::{Context as _, Result};
-use keelway_client::{Read, ReadError, Written};
-use keelway_format::{Receipt, Seq, Verdict, Write, json::EntryJson};
+use keelway_client::{Access, Client, Read, ReadError, Reader, Written};
+use keelway_format::{NsId, PolicyPage, Receipt, Seq, Verdict, Write, json::EntryJson};
 use keelway_log::audit::{self, AuditError, Chunk, ExportWriter, Report, Summary};
 use rayon::prelude::*;
 use serde_json::json;
@@ -62,20 +62,8 @@ impl Export {
         let (ns, client, access) = (context.ns(&self.ns)?, context.client()?, context.access()?);
         let output = Output::open(&self.out, self.replace)?;
         let file = BufWriter::new(output.file.as_file());
-        let fetched = client.policy(ns, access.clone()).await?;
+        let (fetched, first, mut reader) = begin(client, ns, access).await?;
         let (head, last) = (&fetched.head, fetched.head.item.size);
-        let log =
-            keelway_log::Log::restore(client.network(), ns, Default::default(), fetched.entries.clone());
-        let policy = log.policy().ok_or(ReadError::NotFound)?;
-        let mut first = if policy.deleted_at().is_some() { last + 1 } else { policy.floor() };
-        // Retention raises the floor with no entry to show for it.
-        let mut reader = None;
-        while reader.is_none() && first <= last {
-            match client.read(Read { access: access.clone(), ..Read::new(ns).from(first).to(last) }).await {
-                Err(ReadError::Trimmed { floor }) if floor > first => first = floor.min(last + 1),
-                started => reader = Some(started?),
-            }
-        }
         let mut directory = context.directory()?;
         let mut export = ExportWriter::new(file, &directory, head, first, &fetched.entries)?;
         let bar = print::progress(last + 1 - first, BAR)?;
@@ -99,6 +87,33 @@ impl Export {
         )?;
         Ok(Exit::Done)
     }
+}
+
+/// A head with its policy entries, the first entry that is kept, and a reader from there to the head, if that is any.
+async fn begin(client: &Client, ns: NsId, access: Access) -> Result<(PolicyPage, Seq, Option<Reader>)> {
+    /// A trim can land between the two requests, and the next head then has it.
+    const TRIES: usize = 8;
+    for _ in 0..TRIES {
+        let fetched = client.policy(ns, access.clone()).await?;
+        let last = fetched.head.item.size;
+        let log =
+            keelway_log::Log::restore(client.network(), ns, Default::default(), fetched.entries.clone());
+        let policy = log.policy().ok_or(ReadError::NotFound)?;
+        let mut first = if policy.deleted_at().is_some() { last + 1 } else { policy.floor() };
+        // Retention raises the floor with no entry to show for it.
+        while policy.may_start_at(first) {
+            if first > last {
+                return Ok((fetched, first, None));
+            }
+            match client.read(Read { access: access.clone(), ..Read::new(ns).from(first).to(last) }).await {
+                Err(ReadError::Trimmed { floor }) if floor > first => first = floor.min(last + 1),
+                started => return Ok((fetched, first, Some(started?))),
+            }
+        }
+    }
+    Err(Exit::Unknown.because(
+        "the node keeps naming a floor that the policy does not show: pause the trims, or use another node",
+    ))
 }
 
 fn span(first: Seq, last: Seq) -> String {

@@ -38,6 +38,10 @@ pub enum AuditError {
     /// Each entry is sound by itself, so the fault is in their order, their times or their proof.
     #[error("entries {first} to {last} are not proved: {why}")]
     Entries { first: Seq, last: Seq, why: ProofError },
+    #[error(
+        "the file starts at entry {first}, and no trim or retention allows it to leave out those from {floor}"
+    )]
+    LeftOut { floor: Seq, first: Seq },
     #[error("both pieces of evidence are genuine, but they do not conflict")]
     NoConflict,
 }
@@ -47,6 +51,7 @@ impl AuditError {
     pub fn first_bad_entry(&self) -> Option<Seq> {
         match self {
             Self::Damaged { next } => *next,
+            Self::LeftOut { floor, .. } => Some(*floor),
             Self::Entry(BadEntry { seq, .. }) | Self::Entries { first: seq, .. } => Some(*seq),
             _ => None,
         }
@@ -307,6 +312,9 @@ impl Export {
             return Err(AuditError::Entries { first: 1, last: head.size, why: ProofError::BadEntries });
         }
         let Replay { policy, unseen_predecessors, .. } = replay;
+        if let Some(policy) = policy.as_ref().filter(|policy| !policy.may_start_at(first)) {
+            return Err(AuditError::LeftOut { floor: policy.floor(), first });
+        }
         Ok(Report::Export(Summary { head, first, policy, unseen_predecessors }))
     }
 }

@@ -84,6 +84,20 @@ fn writers_can_be_checked_after_a_trim_and_after_a_delete() {
 }
 
 #[test]
+fn an_export_leaves_out_only_what_its_policy_allowed_to_go() {
+    let mut room = auction();
+    let starts_at = |room: &Room, first| verify(room.network(), &room.export(first, 5)).is_ok();
+    assert_eq!([1, 2, 5, 31].map(|first| starts_at(&room, first)), [true, false, false, false]);
+    room.must(&[OWNER], Action::change(Change::Trim { floor: 20 }));
+    assert_eq!(first_bad(&room, &room.export(21, 5)), Some(20));
+    room.must(&[OWNER], keep_for_a_day());
+    assert!(starts_at(&room, 33));
+    let lifted = room.must(&[OWNER], Action::change(Change::SetRetention(Retention::default())));
+    room.must(&[6], bid());
+    assert_eq!([lifted, lifted + 2].map(|first| starts_at(&room, first)), [true, false]);
+}
+
+#[test]
 fn an_altered_payload_is_named_exactly() {
     let room = auction();
     let mut file = room.export(1, 8);
@@ -118,7 +132,7 @@ fn dropped_reordered_and_restamped_entries_are_found() {
 fn no_cut_and_no_flipped_bit_changes_what_a_file_proves() {
     let mut room = Room::new();
     room.must(&[7], room.invited(OWNER, 7, false));
-    room.must(&[7], bid());
+    room.must(&[OWNER], Action::change(Change::Trim { floor: 3 }));
     let file = room.export(3, 1);
     for at in 0..file.len() {
         assert!(verify(room.network(), &file[..at]).is_err(), "cut at {at}");
@@ -176,6 +190,7 @@ fn a_predecessor_that_is_out_of_sight_is_counted() {
         let write = sign(Body { after, ..room.body(bid()) }, &[6]);
         assert_eq!(room.offer(&write), Decision::Accept);
     }
+    room.must(&[OWNER], keep_for_a_day());
     assert_eq!([1, 31].map(|first| summary(&room, &room.export(first, 9)).unseen_predecessors), [1, 2]);
 }
 

@@ -3,7 +3,7 @@
 
 use crate::room::*;
 use keelway_format::*;
-use keelway_log::audit::Report;
+use keelway_log::audit::{AuditError, Report};
 use keelway_log::{Decision, Log, MayWrite, PolicyTrail};
 use proptest::prelude::*;
 use rand::seq::IndexedRandom;
@@ -274,9 +274,12 @@ impl Story {
             };
             assert_eq!(may, could, "{key:?} at {seq}");
         }
-        for first in [1, self.rng.random_range(1..=room.log.size() + 1)] {
-            let report = verify(room.network(), &room.export(first, 20)).unwrap();
-            assert!(matches!(report, Report::Export(summary) if summary.head == room.head().item));
+        let is_allowed = |first| first <= self.naive.floor() || self.naive.deleted_at().is_some();
+        for first in [1, self.naive.floor(), self.rng.random_range(1..=room.log.size() + 1)] {
+            match verify(room.network(), &room.export(first, 20)) {
+                Ok(Report::Export(summary)) => assert!(summary.head == room.head().item && is_allowed(first)),
+                other => assert!(matches!(other, Err(AuditError::LeftOut { .. })) && !is_allowed(first)),
+            }
         }
     }
 

@@ -63,7 +63,8 @@ fn a_log_with_both_versions_verifies_from_any_number() {
     assert_eq!(room.offer(&follows), keelway_log::Decision::Accept);
     room.must(&[OWNER], revoke(&[GUEST], Grants::Stand));
     assert_eq!(Vec::from_iter(room.policy_entries().iter().map(|entry| entry.seq)), [1, 2, 3, 4, 7]);
-    for first in 1..=8 {
+    room.must(&[OWNER], keep_for_a_day());
+    for first in 1..=9 {
         let report = verify(room.network(), &room.export(first, 2));
         assert!(matches!(report, Ok(Report::Export(_))), "from {first}: {report:?}");
     }
