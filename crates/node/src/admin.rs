@@ -16,7 +16,7 @@ use keelway_format::{Prefix, PublicKey};
 use keelway_protocol::Trust;
 use serde::Deserialize;
 use serde_json::{Value, json};
-use std::{net::IpAddr, path::Path, sync::Arc};
+use std::{net::IpAddr, path::Path, sync::Arc, time::Duration};
 use subtle::ConstantTimeEq;
 
 type Node = State<Arc<Driver>>;
@@ -88,12 +88,7 @@ pub fn server(
                 obey(node, Command::Transfer { committee, to })
             }),
         )
-        .route(
-            "/block",
-            post(async |node: Node, Json(Block { app, blocked })| {
-                obey(node, Command::Block { app, blocked })
-            }),
-        )
+        .route("/block", post(block))
         .route("/may-write", may_write(driver.clone(), trust, node))
         .route("/apps", get(async |State(driver): Node| Json(driver.apps())))
         .route_layer(middleware::from_fn_with_state(token, require_token))
@@ -112,6 +107,21 @@ fn obey(State(driver): Node, command: Command) -> Result<Json<Value>, Problem> {
         .command(command)
         .map_err(|why| Problem::new(StatusCode::CONFLICT, "command_refused", why, hint))?;
     Ok(Json(json!({ "started": true })))
+}
+
+/// Answers once the block would outlast a kill.
+async fn block(node: Node, Json(Block { app, blocked }): Json<Block>) -> Result<Json<Value>, Problem> {
+    const PATIENCE: Duration = Duration::from_secs(5);
+    const CHECK_EVERY: Duration = Duration::from_millis(5);
+    let answer = obey(node.clone(), Command::Block { app, blocked })?;
+    let saved = async {
+        while node.status().syncing {
+            tokio::time::sleep(CHECK_EVERY).await;
+        }
+    };
+    let (why, hint) = ("the change is in force, but is not on disk yet", "check the disk, and call again");
+    (tokio::time::timeout(PATIENCE, saved).await.map(|()| answer))
+        .map_err(|_| Problem::new(StatusCode::SERVICE_UNAVAILABLE, "not_saved", why, hint))
 }
 
 async fn require_token(State(Token(token)): State<Token>, request: Request, next: Next) -> Response {

@@ -58,3 +58,9 @@ async fn publish(client: &Client, key: &SecretKey, record: &Record) -> Result<()
     client.send(Draft::new(client.network(), key, record.action())).await.saved()?;
     Ok(())
 }
+
+/// The roster, for a check that a command can do without. None if it cannot be read in a third of `timeout`,
+/// since only changes to the roster may wait for its committee.
+pub async fn glance(client: &Client, timeout: std::time::Duration) -> Option<Roster> {
+    client.with_timeout(timeout / 3).roster().await.ok()
+}

@@ -151,7 +151,13 @@ impl Settings {
         if members.is_none() && sites.is_empty() {
             return Ok(());
         }
-        let roster = keelway_ops::roster::read(context.client()?).await?;
+        let Some(roster) = keelway_ops::roster::glance(context.client()?, context.global.timeout).await
+        else {
+            crate::print::note(
+                "The roster cannot be read now, so the members and sites are not checked against it.",
+            );
+            return Ok(());
+        };
         let nodes =
             roster.nodes.values().filter(|node| matches!(node.standing, Standing::Serving | Standing::Spare));
         let wrong = |why: String| Exit::Usage.because(format!("{why}: see `keelway status --nodes`"));

@@ -1,7 +1,7 @@
 //! `keelway ticket`. Tickets are kept in the home, one for each network and app, and shown to every node.
 
 use crate::values::{self, Size, When};
-use crate::{context::Context, exit::Exit, files, home::Home, print::Out};
+use crate::{context::Context, exit::Exit, files, home::Home, print, print::Out};
 use anyhow::{Context as _, Result, ensure};
 use keelway_format::{NsId, Ticket};
 use serde_json::{Value, json};
@@ -75,10 +75,15 @@ pub async fn keep(context: &Context, text: &str) -> Result<Ticket> {
         wrong("the ticket has expired: ask its operator for another")
     );
     let client = context.client()?;
-    ensure!(
-        keelway_ops::roster::read(client).await?.operators.contains_key(&ticket.operator),
-        wrong("the ticket's issuer is not in `keelway operator list`: ask an operator for one")
-    );
+    match keelway_ops::roster::glance(client, context.global.timeout).await {
+        Some(roster) => ensure!(
+            roster.operators.contains_key(&ticket.operator),
+            wrong("the ticket's issuer is not in `keelway operator list`: ask an operator for one")
+        ),
+        None => {
+            print::note("The roster cannot be read now, so only the nodes will check the ticket's issuer.")
+        }
+    }
     client.use_ticket(ticket);
     files::replace(
         &folder(&context.home, network)?.join(format!("{}.ticket", ticket.app)),

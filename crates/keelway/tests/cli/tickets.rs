@@ -75,3 +75,28 @@ fn every_node_says_who_may_write_to_a_private_namespace_and_shows_no_data() {
         assert!(data.contains("not_reader"), "{data}");
     }
 }
+
+#[test]
+fn a_block_is_on_disk_when_it_is_confirmed() {
+    let shell = Shell::with_network(1);
+    for round in 1..=5 {
+        let node = &shell.nodes()[0];
+        let (admin, data, pid) = (text(&node["admin"]), text(&node["data"]), &node["pid"]);
+        shell.ok(&format!(
+            r#"keelway key new app{round}; body='{{"app":"'$(keelway key show app{round})'","blocked":true}}'
+            curl -sf -H @- -H 'Content-Type: application/json' -d "$body" {admin}/block <<<"Authorization: Bearer $(<'{data}/admin.token')"
+            kill -KILL {pid}; keelway dev stop; keelway dev --detach"#
+        ));
+        assert_eq!(shell.json_lines(0, "keelway node apps --config home/dev/node1/node.toml").len(), round);
+    }
+}
+
+#[test]
+fn a_ticket_is_kept_while_the_roster_cannot_be_read() {
+    let shell = Shell::offline();
+    shell.ok(&format!("keelway dev --detach --nodes 3 --tickets; {ISSUE} > ticket"));
+    for node in &shell.nodes()[1..] {
+        shell.ok(&format!("kill -KILL {}", node["pid"]));
+    }
+    assert!(shell.exits(0, "keelway ticket use ticket --timeout 1s").stderr.contains("cannot be read"));
+}
