@@ -81,7 +81,7 @@ impl Host {
         if self.apps.has_tickets()
             && let Some(policy) = self.spaces.tip(growth.ns).and_then(|tip| tip.log.policy())
         {
-            self.apps.charge(policy.creator(), growth.extent.first == 1, growth.extent.len);
+            self.apps.charge(policy.creator(), &growth);
         }
         self.upkeep.heed(growth.ns, &growth.policy, &mut self.storage);
         self.storage.grow(growth, batch, at);

@@ -93,6 +93,8 @@ fn segments(disk: &Disk, view: &dyn View) -> Result<Vec<SegmentUsage>> {
 pub struct Cleaner {
     /// With less free space than this, it also empties segments that are mostly in use.
     pub wanted_bytes: u64,
+    /// Whether trims leave [`crate::refunds`].
+    pub notes_refunds: bool,
     /// Whether to look for empty segments before the walk goes on.
     is_survey_due: bool,
     sweeps: u32,
@@ -134,7 +136,7 @@ impl Cleaner {
         let (mut step, mut budget) = (Step::next(disk)?, Budget::new(disk));
         let is_sweep_left_out = self.sweeps >= SWEEPS_IN_A_ROW && rule("store.sweeps_take_turns");
         if !is_sweep_left_out {
-            removal::sweep(&mut step, &mut budget)?;
+            removal::sweep(&mut step, &mut budget, self.notes_refunds)?;
         }
         if !step.changes.is_empty() {
             self.sweeps += 1;

@@ -24,10 +24,13 @@ pub enum Removal {
     /// The entries below `floor` may go. Their policy entries and IDs stay, and so do the hashes
     /// that prove later entries. They can be read until the cleaner gets to them.
     Trim { ns: NsId, floor: Seq },
+    /// The caller has counted this much of what [`crate::refunds`] gave.
+    Refund { app: keelway_format::PublicKey, bytes: i64 },
 }
 
 pub(crate) fn apply(step: &mut Step, removal: Removal) -> Result<()> {
     match removal {
+        Removal::Refund { app, bytes } => crate::refunds::add(step, app, bytes.saturating_neg())?,
         Removal::Forget(ns) => {
             let summary = step.get(Key::summary(ns))?;
             forget(step, ns, &summary.unwrap_or_default())?;
@@ -109,7 +112,7 @@ pub fn retention_floor(disk: &Disk, ns: NsId, retention: Retention, now: Time) -
 }
 
 /// Carries out recorded removals, as far as the budget goes.
-pub(crate) fn sweep(step: &mut Step, budget: &mut Budget) -> Result<()> {
+pub(crate) fn sweep(step: &mut Step, budget: &mut Budget, refunds: bool) -> Result<()> {
     let view = step.view.clone();
     rows::scan(&*view, Key::junk(Shelf(0)), Key::junk(Shelf(u64::MAX)), |key, _| {
         empty_shelf(step, Shelf(Key::number_in(key)?), budget)?;
@@ -118,7 +121,7 @@ pub(crate) fn sweep(step: &mut Step, budget: &mut Budget) -> Result<()> {
     if budget.is_left() {
         let ids = Prefix::default().ids();
         rows::scan(&*view, Key::trim(*ids.start()), Key::trim(*ids.end()), |key, floor| {
-            trim(step, Key::ns_in(key)?, decode(floor)?, budget)?;
+            trim(step, Key::ns_in(key)?, decode(floor)?, budget, refunds)?;
             Ok(budget.spend(0))
         })?;
     }
@@ -140,7 +143,7 @@ fn empty_shelf(step: &mut Step, shelf: Shelf, budget: &mut Budget) -> Result<()>
     Ok(())
 }
 
-fn trim(step: &mut Step, ns: NsId, floor: Seq, budget: &mut Budget) -> Result<()> {
+fn trim(step: &mut Step, ns: NsId, floor: Seq, budget: &mut Budget, refunds: bool) -> Result<()> {
     let view = step.view.clone();
     let Some(mut summary) = rows::get::<Summary>(&*view, Key::summary(ns))? else {
         step.delete(Key::trim(ns));
@@ -148,6 +151,7 @@ fn trim(step: &mut Step, ns: NsId, floor: Seq, budget: &mut Budget) -> Result<()
     };
     let shelf = summary.shelve(step)?;
     let size = floor.saturating_sub(1).clamp(summary.trimmed.size(), summary.tree.size());
+    let (bytes, entries) = (summary.bytes, size - summary.trimmed.size());
     summary.trimmed = Reader::new(step.disk, &*view, ns, &summary).tree(size)?;
     summary.bytes -= trim_list(step, &mut summary.extents, size)?;
     let key = Key::shelf(shelf, Kind::Extents);
@@ -169,6 +173,9 @@ fn trim(step: &mut Step, ns: NsId, floor: Seq, budget: &mut Budget) -> Result<()
         Ok(budget.spend(row.len()))
     })?;
     step.put(Key::summary(ns), &summary);
+    if refunds {
+        crate::refunds::note(step, shelf, bytes - summary.bytes, entries)?;
+    }
     if budget.is_left() {
         step.delete(Key::trim(ns));
     }

@@ -82,6 +82,11 @@ impl Key {
         Self::table(b'e').number(shelf.0)
     }
 
+    /// The bytes that trims have freed of this key's namespaces, and that the caller has not taken.
+    pub fn refund(app: keelway_format::PublicKey) -> Self {
+        Self::table(b'g').bytes(&app.0)
+    }
+
     pub fn meta(key: &[u8]) -> Self {
         Self::table(b'm').bytes(key)
     }

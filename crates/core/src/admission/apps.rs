@@ -16,6 +16,7 @@ use keelway_format::{Action, Change, NotYet, NsId, PublicKey, Ticket, Time, Writ
 use keelway_log::{Log, Policy, guard};
 use keelway_marks::{mark, rule};
 use keelway_roster::Roster;
+use keelway_store::{Growth, Removal};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -51,8 +52,9 @@ struct App {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AppStatus {
     pub app: PublicKey,
-    /// Created on this node, or copied to it. Neither count ever falls.
+    /// Created on this node, or copied to it. This count never falls.
     pub namespaces: u64,
+    /// Less what trims, retention and deletions have freed.
     pub bytes: u64,
     /// From the ticket that allows the most bytes.
     pub max_namespaces: Option<u64>,
@@ -73,6 +75,9 @@ pub(crate) struct Apps {
     /// The place that was looked up last. Writes come in runs, so most need no look-up.
     last: usize,
     unsaved: Vec<usize>,
+    /// Whether the cleaner may have left refunds, and the epoch from which the index lacks those that are counted.
+    has_refunds: bool,
+    refunded_at: u64,
     process: [u8; 16],
     /// The places of the apps that have tickets, in the order of their last changes.
     versions: BTreeMap<u64, usize>,
@@ -244,11 +249,33 @@ impl Apps {
         Ok(())
     }
 
-    /// Counts committed entries.
-    pub fn charge(&mut self, app: PublicKey, creates: bool, bytes: u32) {
+    /// Counts committed entries. A policy entry counts twice, since its second copy outlasts a trim.
+    pub fn charge(&mut self, app: PublicKey, growth: &Growth) {
+        let kept: usize = growth.policy.iter().map(|entry| entry.write.encoded_len()).sum();
         let used = &mut self.change(app).used;
-        used.namespaces += u64::from(creates);
-        used.bytes += u64::from(bytes);
+        used.namespaces += u64::from(growth.extent.first == 1);
+        used.bytes += u64::from(growth.extent.len) + kept as u64;
+    }
+
+    pub fn expect_refunds(&mut self) {
+        self.has_refunds = self.has_tickets;
+    }
+
+    /// Whether to read the index's refunds now.
+    pub fn take_refunds_due(&mut self, indexed: u64) -> bool {
+        self.refunded_at <= indexed && std::mem::take(&mut self.has_refunds)
+    }
+
+    /// Counts space that trims have freed.
+    pub fn refund(&mut self, refunds: Vec<(PublicKey, i64)>, storage: &mut Storage) {
+        for (app, bytes) in refunds {
+            self.change(app);
+            let App { standing, promised, .. } = &mut self.apps[self.last];
+            for count in [&mut standing.used.bytes, &mut promised.0.bytes] {
+                *count = count.saturating_sub_signed(bytes);
+            }
+            (self.refunded_at, self.has_refunds) = (storage.remove(Removal::Refund { app, bytes }), true);
+        }
     }
 
     /// Adds what has changed to the next index update.

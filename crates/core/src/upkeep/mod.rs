@@ -42,6 +42,7 @@ pub(crate) enum Chore {
     Retain(Vec<(NsId, Retention, Time)>, u64),
     /// With whether to begin a checkpoint, so that a restart does not undo the work.
     Clean(Cleaner, Pos, bool),
+    Refunds,
     Scrub(Scrubber),
     Measure,
     Seek(Vec<Prefix>),
@@ -52,6 +53,7 @@ pub(crate) enum Finished {
     Forgot { committee: Prefix, gone: Vec<NsId>, next: Option<NsId> },
     Floors(Vec<(NsId, Retention, Expiry)>, u64),
     Cleaned { cleaner: Cleaner, more: bool, free_bytes: u64, needs_tending: bool },
+    Refunds(Vec<(keelway_format::PublicKey, i64)>),
     Scrubbed(Scrubber, bool),
     FreeBytes(u64),
     Strays(Vec<Prefix>),
@@ -88,6 +90,7 @@ impl Chore {
                 scrubber.step(disk).map(|more| Finished::Scrubbed(scrubber, more))?
             }
             Self::Seek(children) => Finished::Strays(strays::held(disk, children)?),
+            Self::Refunds => Finished::Refunds(store::refunds(disk)?),
             Self::Measure => Finished::FreeBytes(disk.files.free_bytes()?),
             Self::Note(note) => note.leave(disk).map(|()| Finished::Noted(note, disk.files.uptime()))?,
         })
@@ -233,6 +236,7 @@ pub(crate) fn dispatch(committees: &mut Committees, host: &mut Host) {
     let Some(chore) = (host.clocks.note().map(Chore::Note))
         .or_else(|| measure(host))
         .or_else(|| strays::seek(committees, host))
+        .or_else(|| host.apps.take_refunds_due(host.storage.indexed).then_some(Chore::Refunds))
         .or_else(|| forget(committees, host))
         .or_else(|| host.upkeep.has_retained.then(|| clean(host)).flatten())
         .or_else(|| retain(committees, host))
@@ -242,7 +246,9 @@ pub(crate) fn dispatch(committees: &mut Committees, host: &mut Host) {
         return;
     };
     host.upkeep.busy = true;
-    host.upkeep.has_retained = matches!(chore, Chore::Retain(..));
+    if !matches!(chore, Chore::Refunds) {
+        host.upkeep.has_retained = matches!(chore, Chore::Retain(..));
+    }
     host.storage.lent = chore.writes();
     host.out.job(Work::Chore(chore));
 }
@@ -309,13 +315,14 @@ fn clean(host: &mut Host) -> Option<Chore> {
         || storage.pinned.0 >= upkeep.cleaned_at.0 + every_bytes;
     let mut cleaner = (due && storage.is_index_free()).then(|| upkeep.cleaner.clone())?;
     cleaner.wanted_bytes = host.tuning.reserve_bytes.saturating_mul(2);
+    cleaner.notes_refunds = host.apps.has_tickets() && rule("core.trims_are_refunded");
     let is_saved = upkeep.unsaved_since.take_if(|since| *since + CHECKPOINT_AFTER <= host.now.elapsed);
     Some(Chore::Clean(cleaner, storage.pinned, is_saved.is_some()))
 }
 
 pub(crate) fn finished(finished: Finished, committees: &mut Committees, host: &mut Host) {
     let is_nearly_full = host.is_nearly_full();
-    let Host { upkeep, storage, tuning, now, clocks, .. } = host;
+    let Host { upkeep, storage, tuning, now, clocks, apps, .. } = host;
     (upkeep.busy, upkeep.forgetting, storage.lent) = (false, None, false);
     upkeep.resume_at = Some(now.elapsed + tuning.chore_gap);
     match finished {
@@ -345,6 +352,7 @@ pub(crate) fn finished(finished: Finished, committees: &mut Committees, host: &m
         Finished::Cleaned { cleaner, more, free_bytes, needs_tending } => {
             (upkeep.cleaner, upkeep.cleaned_at) = (cleaner, storage.pinned);
             upkeep.free_bytes = Some(free_bytes);
+            apps.expect_refunds();
             upkeep.clean_after.retain(|epoch| *epoch > storage.indexed);
             upkeep.clean_after.extend(more.then_some(0));
             upkeep.unsaved_since = more.then(|| upkeep.unsaved_since.unwrap_or(now.elapsed));
@@ -362,6 +370,10 @@ pub(crate) fn finished(finished: Finished, committees: &mut Committees, host: &m
             }
         }
         Finished::Strays(held) => strays::forget(held, committees, host),
+        Finished::Refunds(refunds) => {
+            apps.refund(refunds, storage);
+            upkeep.resume_at = None;
+        }
         Finished::Scrubbed(scrubber, more) => {
             upkeep.scrubber = scrubber;
             upkeep.scrub_at = now.elapsed + if more { 20 * tuning.chore_gap } else { SCRUB_ROUND_GAP };

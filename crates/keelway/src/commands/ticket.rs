@@ -20,7 +20,7 @@ pub enum Command {
         /// On any one node
         #[arg(long, value_name = "N", default_value_t = 100_000)]
         max_namespaces: u64,
-        /// All that its namespaces may write to any one node
+        /// All that its namespaces may hold on any one node
         #[arg(long, value_name = "SIZE", default_value = "10GiB")]
         max_size: Size,
     },

@@ -2,7 +2,7 @@
 
 use crate::admissions::{govern, opened};
 use crate::stage::*;
-use keelway_format::{NotYet, Ticket, wire::Request};
+use keelway_format::{Action, Change, NotYet, Ticket, wire::Request};
 use keelway_protocol::{Command, Draft, Outcome};
 use keelway_sim::{App, Detail, Failure, Plan, World, ms};
 
@@ -131,5 +131,24 @@ fn a_leader_with_a_slow_clock_takes_a_fresh_ticket() {
         let app = world.app_under(root());
         show(&mut world, A, B, &app, 5_000)?;
         expect(create(&mut world, &app)? == Outcome::Saved(1), "the ticket counts")
+    });
+}
+
+#[test]
+fn what_a_trim_frees_counts_for_the_app_again_and_only_once() {
+    needs("core.trims_are_refunded", "there is room again", || {
+        let (mut world, app) = small_app()?;
+        let (user, trim) = (world.user(&[A], false), Action::change(Change::Trim { floor: u64::MAX }));
+        for (leader, seq) in [(A, 4), (B, 6)] {
+            expect(write_3000(&mut world, &app)? == OVER_QUOTA, "the quota holds")?;
+            world.save(user, app.ns, &app.owner, trim.clone())?;
+            world.run_for(ms(2_000))?;
+            world.kill(leader);
+            world.start(leader);
+            world.make_leader(root(), leader)?;
+            world.run_for(ms(2_000))?;
+            expect(write_3000(&mut world, &app)? == Outcome::Saved(seq), "there is room again")?;
+        }
+        expect(write_3000(&mut world, &app)? == OVER_QUOTA, "the quota holds")
     });
 }
