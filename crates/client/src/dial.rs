@@ -9,7 +9,6 @@ use crate::metered::Metered;
 use crate::{Client, ConnectError, Options, Trust};
 use http::Uri;
 use keelway_format::{NodeInfo, PublicKey, wire};
-use keelway_roster::Standing;
 use std::collections::HashMap;
 use std::error::Error;
 use std::sync::{Arc, Mutex};
@@ -132,9 +131,8 @@ async fn connect(url: &NodeUrl, connector: Connector, turn: usize) -> Result<Str
 
 /// Whether the roster has `key` at the host and port of `url`, which is asked for the proof.
 async fn is_listed(url: &NodeUrl, key: PublicKey, trust: &Trust) -> Result<bool, DialError> {
-    let is_it = |node: &NodeInfo| {
-        node.key == key && NodeUrl::parse(&node.url).is_ok_and(|listed| listed.place() == url.place())
-    };
+    let is_there = |listed: &str| NodeUrl::parse(listed).is_ok_and(|listed| listed.place() == url.place());
+    let is_it = |node: &NodeInfo| node.key == key && is_there(&node.url);
     // The founders are reached before the roster has an entry, and while its committee is down.
     let is_founder = || trust.directory().is_some_and(|known| known.genesis().nodes.iter().any(is_it));
     if is_founder() {
@@ -147,10 +145,7 @@ async fn is_listed(url: &NodeUrl, key: PublicKey, trust: &Trust) -> Result<bool,
     }
     let roster =
         client.roster().await.map_err(|error| format!("cannot look its key up in the roster: {error}"))?;
-    Ok(roster
-        .nodes
-        .get(&key)
-        .is_some_and(|listing| listing.standing != Standing::Retired && is_it(&listing.info)))
+    Ok(roster.vouches_for(&key, is_there))
 }
 
 #[cfg(test)]

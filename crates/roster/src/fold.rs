@@ -28,6 +28,8 @@ pub struct Roster {
     pub operators: BTreeMap<PublicKey, String>,
     pub nodes: BTreeMap<PublicKey, Listing>,
     pub admissions: Admissions,
+    /// The entry that gave each node its present URL, unless the founding did. Nodes do not store this.
+    pub url_since: BTreeMap<PublicKey, Seq>,
 }
 
 /// What one entry brought.
@@ -73,6 +75,7 @@ impl Roster {
             operators: genesis.operators.iter().map(|one| (one.key, one.name.clone())).collect(),
             nodes: (0..).zip(&genesis.nodes).map(listing).collect(),
             admissions: Admissions::default(),
+            url_since: BTreeMap::new(),
         }
     }
 
@@ -138,6 +141,17 @@ impl Roster {
         }
     }
 
+    /// Whether `node` is listed at a place, which belongs to the operator who has listed a node there the longest.
+    /// `is_there` says whether a URL leads to it. Retired nodes do not count.
+    pub fn vouches_for(&self, node: &PublicKey, is_there: impl Fn(&str) -> bool) -> bool {
+        let live = self.nodes.values().filter(|one| one.standing != Standing::Retired);
+        let there: Vec<&NodeInfo> = live.map(|one| &one.info).filter(|info| is_there(&info.url)).collect();
+        let first = there.iter().min_by_key(|info| self.url_since.get(&info.key));
+        first.is_some_and(|first| {
+            there.iter().any(|info| info.key == *node && info.operator == first.operator)
+        })
+    }
+
     /// The node of this name, in any letter case, that is not retired.
     pub fn named(&self, name: &str) -> Option<&Listing> {
         let is_it = |one: &&Listing| one.info.name.eq_ignore_ascii_case(name);
@@ -152,6 +166,9 @@ impl Roster {
                 // Only the node knows its disk: the operator's copy of its card may be old.
                 let known = self.nodes.get(&info.key).map(|old| (old.info.disk, old.standing));
                 let (disk, standing) = known.unwrap_or((info.disk, Standing::Serving));
+                if self.nodes.get(&info.key).is_none_or(|old| old.info.url != info.url) {
+                    self.url_since.insert(info.key, self.size);
+                }
                 folded.nodes.push(info.key);
                 self.nodes.insert(info.key, Listing { info: NodeInfo { disk, ..*info }, standing });
             }

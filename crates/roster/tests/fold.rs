@@ -164,3 +164,24 @@ fn a_new_admission_brings_back_the_nodes_that_are_not_revoked_or_replaced() {
     assert_eq!(append(&mut roster, HEIR, Action::change(admission(key(BOLT).public()))), [key(20).public()]);
     assert_eq!(standings(&roster, [20, 21, 22]), [Standing::Spare, Standing::Retired, Standing::Retired]);
 }
+
+#[test]
+fn a_place_belongs_to_the_operator_who_listed_it_first_until_that_node_retires() {
+    let mut roster = founded();
+    append(&mut roster, STEWARD, Action::change(admission(key(BOLT).public())));
+    let at =
+        |url: &str, seed, operator| listing(NodeInfo { url: url.into(), ..node(seed, operator) }).action();
+    let vouched = |roster: &Roster| {
+        [12, 13, 20].map(|seed| roster.vouches_for(&key(seed).public(), |url| url == "there"))
+    };
+    append(&mut roster, BOLT, at("elsewhere", 20, BOLT));
+    append(&mut roster, ACME, at("there", 12, ACME));
+    append(&mut roster, BOLT, at("there", 20, BOLT));
+    append(&mut roster, ACME, at("there", 12, ACME));
+    append(&mut roster, ACME, at("there", 13, ACME));
+    assert_eq!(vouched(&roster), [true, true, false]);
+    for seed in [12, 13] {
+        append(&mut roster, ACME, Record::Standing(key(seed).public(), Standing::Retired).action());
+    }
+    assert_eq!(vouched(&roster), [false, false, true]);
+}
