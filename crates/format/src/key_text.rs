@@ -10,8 +10,9 @@ use crate::{PublicKey, SecretKey};
 use curve25519_dalek::edwards::{CompressedEdwardsY, EdwardsPoint};
 
 /// The test for the subgroup costs as much as a signature, and the test for a point a tenth of that.
-/// A longer list than this was made by a program, and gets only the second.
+/// A longer list than this gets the first only for the sum of each few keys. One wrong key always spoils its sum.
 const SHORT_LIST_KEYS: usize = 256;
+const KEYS_PER_SUM: usize = 32;
 
 /// The message does not quote the key, which may be a secret.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -40,9 +41,17 @@ impl SecretKey {
 impl PublicKey {
     /// Finds the first key of a list that nobody can hold.
     pub fn check_real(keys: &[Self]) -> Result<(), NotPublic> {
-        let is_long = keys.len() > SHORT_LIST_KEYS;
-        let is_real = |key: &Self| point(key.0).is_some_and(|point| is_long || point.is_torsion_free());
-        keys.iter().position(|key| !is_real(key)).map_or(Ok(()), |index| Err(NotPublic { index }))
+        let step = if keys.len() > SHORT_LIST_KEYS { KEYS_PER_SUM } else { 1 };
+        let are_real = |keys: &[Self]| {
+            let sum: Option<EdwardsPoint> = keys.iter().map(|key| point(key.0)).sum();
+            sum.is_some_and(|sum| sum.is_torsion_free())
+        };
+        let first_wrong = keys
+            .chunks(step)
+            .enumerate()
+            .find(|(_, some)| !are_real(some))
+            .and_then(|(nth, some)| Some(nth * step + some.chunks(1).position(|one| !are_real(one))?));
+        first_wrong.map_or(Ok(()), |index| Err(NotPublic { index }))
     }
 }
 
@@ -64,6 +73,18 @@ mod tests {
                 PublicKey::check_real(&[&[secret], &public[..]].concat()),
                 Err(NotPublic { index: 0 })
             );
+        }
+    }
+
+    #[test]
+    fn a_wrong_key_fares_no_better_in_a_long_list_than_alone() {
+        let mut rng = ChaCha20Rng::seed_from_u64(3);
+        let real: Vec<_> = (0..300).map(|_| SecretKey::from_seed(rng.random()).public()).collect();
+        for index in (0..300).step_by(13) {
+            let mut list = real.clone();
+            list[index] = PublicKey(rng.random());
+            let alone = PublicKey::check_real(&list[index..=index]);
+            assert_eq!(PublicKey::check_real(&list), alone.map_err(|_| NotPublic { index }));
         }
     }
 

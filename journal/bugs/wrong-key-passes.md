@@ -1,0 +1,13 @@
+# An old secret key or a mistyped key can pass for a public one
+
+Scripts: none
+State: open after a failed attempt
+
+A model noted this when it built [the test for a real key](../secret-or-public.md). One secret in sixteen from before 0.3.0 passes that test, and so does one mistyped key in sixteen. In a list of over 256 keys half of them passed, since the full test was too slow there.
+
+Long lists now get the full test for the sum of each 32 keys, in Rust, in Python and on the command line. One wrong key among the 32 fares as it would alone. Two can cancel each other, about once in seven.
+
+The rest is not cured. One string in sixteen *is* a valid public key, and no test of its bytes can tell that it was meant as something else. That takes a checksum in the text of a key, and refusing bare digits, which breaks every stored list.
+TypeScript still gives lists of over 16 keys only the test for a point, because even decoding a point is slow there.
+
+The test is `a_wrong_key_fares_no_better_in_a_long_list_than_alone`.
