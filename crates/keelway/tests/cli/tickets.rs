@@ -78,16 +78,24 @@ fn every_node_says_who_may_write_to_a_private_namespace_and_shows_no_data() {
 
 #[test]
 fn a_block_is_on_disk_when_it_is_confirmed() {
-    let shell = Shell::with_network(1);
-    for round in 1..=5 {
-        let node = &shell.nodes()[0];
-        let (admin, data, pid) = (text(&node["admin"]), text(&node["data"]), &node["pid"]);
-        shell.ok(&format!(
-            r#"keelway key new app{round}; body='{{"app":"'$(keelway key show app{round})'","blocked":true}}'
-            curl -sf -H @- -H 'Content-Type: application/json' -d "$body" {admin}/block <<<"Authorization: Bearer $(<'{data}/admin.token')"
-            kill -KILL {pid}; keelway dev stop; keelway dev --detach"#
+    let shell = Shell::offline();
+    shell.ok("keelway dev --detach --nodes 1; keelway dev stop");
+    // An address that nothing else here uses, so the port stays free.
+    let admin = std::net::TcpListener::bind("127.0.1.2:0").unwrap().local_addr().unwrap();
+    let call = r#"curl -sf -H @- <<<"Authorization: Bearer $(<home/dev/node1/data/admin.token)""#;
+    for blocks in 0..5 {
+        let _node = shell.start(&format!(
+            "bash -c 'echo $$ >pid; exec keelway node run --config home/dev/node1/node.toml --notes notes 2>log \
+             --clients-listen 127.0.0.1:0 --peers-listen 127.0.0.1:0 --admin-listen {admin}'"
         ));
-        assert_eq!(shell.json_lines(0, "keelway node apps --config home/dev/node1/node.toml").len(), round);
+        shell.ok(&format!("curl -sf --retry 60 --retry-delay 1 --retry-all-errors http://{admin}/readyz"));
+        let apps: Vec<Value> =
+            serde_json::from_str(&shell.ok(&format!("{call} http://{admin}/apps"))).unwrap();
+        assert_eq!(apps.len(), blocks);
+        let body = serde_json::json!({"app": shell.ok(&format!("keelway key new app{blocks} >&2; keelway key show app{blocks}")), "blocked": true});
+        shell.ok(&format!(
+            "{call} -H 'Content-Type: application/json' -d '{body}' http://{admin}/block; kill -KILL $(<pid)"
+        ));
     }
 }
 
