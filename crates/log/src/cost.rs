@@ -33,6 +33,8 @@ enum Payer {
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Size {
     items: u64,
+    /// The same with those that count for nothing.
+    all_items: u64,
     owners_items: u64,
     admins_settings: u64,
     /// Each other payer's items.
@@ -97,6 +99,7 @@ impl Policy {
     pub(crate) fn count(&mut self, write: &Write, seq: Seq) {
         let (action, payer) = (&write.body.action, self.payer(write));
         let (is_essential, size) = (is_essential(self, action, seq), &mut self.size);
+        size.all_items += items(write);
         let items = if is_essential { 0 } else { items(write) };
         size.items += items;
         match payer {
@@ -169,6 +172,11 @@ impl Policy {
     /// How many items it holds.
     pub fn items(&self) -> u64 {
         self.size.items
+    }
+
+    /// The same with those that count for nothing, which tells how much a load must read and fold.
+    pub fn weight(&self) -> u64 {
+        self.size.all_items
     }
 
     /// Whether this is a revocation that takes something from at least half of the keys that it lists.

@@ -17,20 +17,16 @@ pub(crate) struct Tip {
     pub applied: Seq,
     /// The committee whose batches account for the entries past `applied`.
     pub(super) writer: Prefix,
-    /// The policy entries that a load must read, whether or not they name keys.
-    policy_entries: usize,
 }
 
 impl Tip {
     pub(super) fn restore(network: NsId, ns: NsId, stored: Stored) -> Self {
-        let policy_entries = stored.policy.len();
         let log = Log::restore(network, ns, stored.tree, stored.policy);
         Self {
             applied: log.size(),
             log,
             ids: Ids::new(stored.horizon, stored.recent),
             writer: Prefix::default(),
-            policy_entries,
         }
     }
 
@@ -91,7 +87,8 @@ impl Tip {
     }
 
     pub(super) fn weight(&self) -> usize {
-        self.log.policy().map_or(0, |policy| policy.key_count()).max(self.policy_entries) + self.ids.len()
+        self.log.policy().map_or(0, |policy| policy.key_count().max(policy.weight() as usize))
+            + self.ids.len()
     }
 }
 
@@ -120,7 +117,25 @@ impl Growing<'_> {
     /// `at` and `len` place the appended writes in their batch. None if there were none.
     pub fn finish(mut self, at: usize, len: usize) -> Option<Growth> {
         (self.growth.extent.at, self.growth.extent.len) = (Pos(at as u64), len as u32);
-        self.tip.policy_entries += self.growth.policy.len();
         (self.growth.extent.count > 0).then(|| Growth { tree: self.tip.log.tree().clone(), ..self.growth })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use keelway_format::{Action, Body, Change, Entry, FirstPolicy, Role, SecretKey, WriteId};
+
+    #[test]
+    fn a_key_weighs_as_often_as_a_load_must_read_it() {
+        let (ns, owner) = (NsId::default(), SecretKey::from_seed([1; 32]));
+        let creation = Action::Create(Box::new(FirstPolicy::plain(ns, owner.public(), "heavy")));
+        let grant = Action::change(Change::Grant { role: Role::Writer, keys: vec![owner.public(); 10_000] });
+        let entry = |(seq, action)| {
+            let write = Body::new(ns, WriteId::Auto { deadline: Time(0), nonce: seq }, action).sign(&owner);
+            Entry { seq, time: Time(0), write }
+        };
+        let policy = (1..).zip([creation, grant]).map(entry).collect();
+        assert_eq!(Tip::restore(ns, ns, Stored { policy, ..Stored::default() }).weight(), 10_001);
     }
 }
