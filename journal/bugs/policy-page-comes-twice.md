@@ -12,3 +12,6 @@ A model that ran the command line over a slow link found that the whole fetch of
 Each page now has its own, in TypeScript too, and the Rust client goes on from where a connection was lost. If pages from two connections do not add up, it starts again and blames nobody.
 
 The tests are in `crates/protocol/tests/client/blame.rs`, where `an_old_grant_that_crosses_an_audit_is_no_lie` is the seed's fault as a script, and in `sdk/typescript/test/patience.test.ts`.
+
+With a new tag, an audit can no longer hide a request that has waited longer, so the simulator's script for that passes even without the rule `longest-wait-counts`. It still runs as it was.
+A follow that lapses keeps its tag, and `blame.rs` has a script of that which fails without the rule.

@@ -175,7 +175,7 @@ impl<T> Calls<T> {
         self.owed > 0
     }
 
-    /// The call that has waited longest on the present node. A follow that is opened afresh keeps its low tag.
+    /// The call that has waited longest on the present node. A follow that is asked for again keeps its low tag.
     pub fn oldest(&self) -> Option<Owed> {
         let mut owed =
             self.open.iter().filter_map(|(tag, call)| Some(Owed { since: call.since?, tag: *tag }));

@@ -118,3 +118,23 @@ fn very_many_follows_are_asked_for_a_part_at_a_time() {
     world.run();
     assert!(ids.iter().all(|id| world.started(*id).seq == 2));
 }
+
+#[test]
+fn an_old_follow_that_keeps_lapsing_does_not_hide_a_request_that_a_node_keeps_waiting() {
+    let is_answered = || {
+        let mut world = World::new(&["bad", "good"]);
+        world.read(world.all().follow());
+        world.round_trip = Duration::from_millis(200);
+        world.intercept = Box::new(|request| {
+            matches!(request, Request::Query { query: Query::Policy { .. }, .. }).then(Vec::new)
+        });
+        world.tamper = Box::new(|reply| match reply {
+            Reply::Page { tag, .. } => vec![reply, Reply::Declined { tag, why: Decline::Unavailable }],
+            other => vec![other],
+        });
+        world.end_follows(Decline::Unavailable);
+        world.ask(Question::Policy).is_ok()
+    };
+    assert!(is_answered());
+    assert!(!keelway_marks::without_rule("longest-wait-counts", is_answered));
+}

@@ -314,7 +314,7 @@ fn a_member_whose_new_build_rejects_what_it_acknowledged_makes_no_majority() {
 
 #[test]
 fn audits_of_an_old_follow_do_not_hide_a_request_that_a_node_keeps_waiting() {
-    needs("longest-wait-counts", STUCK, || {
+    holds(|| {
         let mut plan = keelway_sim::Plan::calm(8, &[&[A, B, C], &[D, E, F]]);
         (plan.client.audit_every, plan.link_delay) = (ms(50), ms(10));
         let mut stage = Stage::with(plan)?;
