@@ -102,6 +102,8 @@ pub enum CommandError {
         "that committee is to have {0} members: name as many, or have its namespace ask for another number"
     )]
     WrongSize(usize),
+    #[error("node {0} is drained or retired: choose another")]
+    Drained(PublicKey),
     #[error("that prefix has a committee already")]
     AlreadyCarved,
     #[error("the committee is changing its members: try again shortly")]

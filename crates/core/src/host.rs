@@ -7,7 +7,7 @@ use crate::job::Work;
 use crate::liveness::Liveness;
 use crate::message::{Envelope, MemberMessage, Message};
 use crate::reads::Reads;
-use crate::repair::{Meter, Reports};
+use crate::repair::{Meter, Reports, Wishes};
 use crate::replica::Lookahead;
 use crate::roster::{self, Folded};
 use crate::spaces::Spaces;
@@ -45,6 +45,7 @@ pub(crate) struct Host {
     pub folded: Folded,
     pub reports: Reports,
     pub meter: Meter,
+    pub wishes: Wishes,
     pub draining: bool,
     pub vouched: bool,
     pub is_restore_confirmed: bool,
@@ -83,6 +84,7 @@ impl Host {
         {
             self.apps.charge(policy.creator(), &growth);
         }
+        self.note_wishes(growth.ns, &growth.policy);
         self.upkeep.heed(growth.ns, &growth.policy, &mut self.storage);
         self.storage.grow(growth, batch, at);
     }

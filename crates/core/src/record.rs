@@ -97,6 +97,8 @@ pub(crate) enum Row {
     Admission([u8; 8]),
     /// The operators whose admissions have fallen. A fold that has no such row is of 0.3.0 or earlier.
     Fallen,
+    /// A namespace that has asked for a committee of its own, and may not have one yet.
+    Wish(NsId),
 }
 
 impl Row {

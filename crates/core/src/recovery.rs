@@ -21,6 +21,7 @@ pub(crate) struct Recovered {
     pub replicas: BTreeMap<Prefix, Saved>,
     pub tombstones: BTreeMap<Prefix, u32>,
     pub retention: Retentions,
+    pub wishes: crate::repair::Wishes,
     pub apps: Vec<(PublicKey, Standing)>,
     /// The pieces so far of a long record.
     pieces: Vec<u8>,
@@ -66,6 +67,7 @@ pub(crate) fn recover(
                 folded.restore(row, value, directory.genesis()).map_err(damaged)?
             }
             Row::App(app) => recovered.apps.push((app, decode(value).map_err(damaged)?)),
+            Row::Wish(ns) => _ = recovered.wishes.open.insert(ns),
             Row::Handover(..) => directory.restore(decode(value).map_err(damaged)?),
         }
     }

@@ -133,7 +133,7 @@ pub struct Hot {
     pub p99_us: u32,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ReplicaStatus {
     /// The prefix, as it is printed.
     pub committee: String,
@@ -155,6 +155,9 @@ pub struct ReplicaStatus {
     /// The former members, while they are being changed.
     pub outgoing: Vec<PublicKey>,
     pub learners: Vec<PublicKey>,
+    /// The members that it has, or is on its way to.
+    #[serde(default)]
+    pub aim: Vec<PublicKey>,
     /// The members whose answers it lacks for a quorum.
     pub waits_for: Vec<PublicKey>,
     /// While it leads, the last index that it knows each voter to have checked and flushed.

@@ -107,17 +107,28 @@ impl Metrics {
     }
 }
 
+/// A newcomer has no leader at first, and is gated for as long as it copies, so it is left out.
+fn count_voters(
+    me: keelway_format::PublicKey,
+    replicas: &[ReplicaStatus],
+    holds: fn(&ReplicaStatus) -> bool,
+) -> u64 {
+    let votes = |one: &&ReplicaStatus| one.members.contains(&me) || one.outgoing.contains(&me);
+    replicas.iter().filter(votes).filter(|one| holds(one)).count() as u64
+}
+
 fn register_status(status: &Status, links: usize, registry: &mut Registry) {
     let count =
         |holds: fn(&ReplicaStatus) -> bool| status.replicas.iter().filter(|one| holds(one)).count() as u64;
+    let voters = |holds| count_voters(status.node, &status.replicas, holds);
     let gauges = [
         ("ready", "Whether /readyz answers 200", status.ready.into()),
         ("draining", "Whether it has been told to hand over all leadership", status.draining.into()),
         ("listed", "Whether its copy of the roster has it as a peer", status.listed.into()),
         ("roster_size", "Entries in its copy of the roster", status.roster_size),
         ("replicas", "Committees that this node holds a replica of", count(|_| true)),
-        ("replicas_leaderless", "Replicas that know no leader", count(|one| one.leader.is_none())),
-        ("replicas_gated", "Replicas behind the restart gate", count(|one| one.gated)),
+        ("replicas_leaderless", "Voting replicas that know no leader", voters(|one| one.leader.is_none())),
+        ("replicas_gated", "Voting replicas behind the restart gate", voters(|one| one.gated)),
         ("replicas_leading", "Committees that this node leads", count(|one| one.leads)),
         ("replicas_catching_up", "Replicas that are copying data", count(|one| one.catching_up)),
         ("namespaces_awake", "Namespaces in memory", status.namespaces_awake as u64),
@@ -136,5 +147,22 @@ fn register_status(status: &Status, links: usize, registry: &mut Registry) {
         if let Some(value) = value.as_u64() {
             registry.register(name, "The counter of this name in /status", ConstCounter::new(value));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_learner_does_not_count_as_gated() {
+        let me = keelway_format::PublicKey([1; 32]);
+        let gated = || ReplicaStatus { gated: true, ..ReplicaStatus::default() };
+        let replicas = [
+            gated(),
+            ReplicaStatus { learners: vec![me], ..gated() },
+            ReplicaStatus { members: vec![me], ..gated() },
+        ];
+        assert_eq!(count_voters(me, &replicas, |one| one.gated), 1);
     }
 }

@@ -23,22 +23,17 @@ struct Status {
 struct Replica {
     committee: Prefix,
     pinned: bool,
-    members: BTreeSet<PublicKey>,
+    aim: BTreeSet<PublicKey>,
+    applied: u64,
 }
 
-/// Whether any of these nodes says that an operator chose just these members.
-async fn is_pinned(
-    admins: impl Iterator<Item = &AdminPort>,
-    committee: Prefix,
-    members: &BTreeSet<PublicKey>,
-) -> bool {
-    let says_so = |one: &Replica| one.committee == committee && one.pinned && one.members == *members;
+/// The committee, as the furthest of these nodes has it.
+async fn look(admins: impl Iterator<Item = &AdminPort>, committee: Prefix) -> Option<Replica> {
+    let mut replicas = Vec::new();
     for admin in admins {
-        if admin.get::<Status>("/status").await.is_ok_and(|status| status.replicas.iter().any(says_so)) {
-            return true;
-        }
+        replicas.extend(admin.get::<Status>("/status").await.into_iter().flat_map(|status| status.replicas));
     }
-    false
+    replicas.into_iter().filter(|one| one.committee == committee).max_by_key(|one| one.applied)
 }
 
 /// Gives `ns` a committee of its own if it has none, and returns once that has exactly `nodes` as members, to stay.
@@ -50,7 +45,7 @@ pub async fn to(client: &Client, admins: &[AdminPort], ns: NsId, nodes: &[Public
     }
     let (committee, wanted) = (Prefix::whole(ns), BTreeSet::from_iter(nodes.iter().copied()));
     let (mut begun, mut refusals) = (None, 0);
-    let (mut has_moved, mut unpinned) = (false, 0);
+    let (mut has_moved, mut in_vain) = (false, 0);
     loop {
         let location = client.locate(ns).await?;
         anyhow::ensure!(location.size > 0, ReadError::NotFound);
@@ -59,17 +54,20 @@ pub async fn to(client: &Client, admins: &[AdminPort], ns: NsId, nodes: &[Public
         let is_own = charter.committee == committee;
         let is_in_place = is_own && charter.outgoing.is_empty() && members == wanted;
         let is_asked = begun.is_some_and(|(path, _)| path == "/move");
-        if is_in_place {
-            // A leader pins its aim before it changes any member, and a node that has left cannot show that.
-            let witnesses = ports.iter().filter(|(node, _)| wanted.contains(node)).map(|(_, admin)| *admin);
-            if has_moved || is_pinned(witnesses, committee, &wanted).await {
-                return Ok(());
-            }
-            unpinned += usize::from(is_asked);
-            anyhow::ensure!(
-                unpinned <= REFUSALS,
+        let seated = ports.iter().filter(|(node, _)| charter.everyone().any(|member| member.node == **node));
+        let seen = look(seated.map(|(_, admin)| *admin), committee).await;
+        let is_elsewhere = seen.as_ref().is_some_and(|seen| seen.aim != wanted);
+        // A leader pins its aim before it changes any member, and a node that has left cannot show that.
+        if is_in_place && !is_elsewhere && (has_moved || seen.is_some_and(|seen| seen.pinned)) {
+            return Ok(());
+        }
+        in_vain = if is_asked && (is_in_place || is_elsewhere) { in_vain + 1 } else { 0 };
+        if in_vain > REFUSALS {
+            bail!(if is_elsewhere {
+                "the committee has turned to other nodes, for a repair or for another move: see `keelway status`"
+            } else {
                 "the namespace is on those nodes, but may not stay there: is one of them held at `version = 1`?"
-            );
+            });
         }
         let step = match is_own {
             true => ("/move", json!({ "committee": committee, "nodes": nodes })),

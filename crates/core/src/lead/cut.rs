@@ -137,8 +137,8 @@ impl Lead {
                 draft.answers.bulk_bytes += if is_bulk { draft.writes.len() - before } else { 0 };
                 let placement = tip.log.policy().map(|policy| policy.placement());
                 let everyone = host.directory.genesis().settings.own_committees;
+                placement.inspect(|asked| self.care.saw(committee, asked));
                 if placement.is_some_and(|asked| everyone || *asked != Placement::default()) {
-                    placement.inspect(|asked| self.care.saw(committee, asked));
                     self.carve_in_turn(ns, replica);
                 }
                 shed(committee, &mut queue, host);

@@ -115,9 +115,7 @@ impl Lead {
     }
 
     pub fn woken(&mut self, woken: &Woken, replica: &Replica, host: &mut Host) {
-        if let Some(policy) = host.spaces.tip(woken.ns).and_then(|tip| tip.log.policy()) {
-            self.care.saw(replica.committee, policy.placement());
-        }
+        self.care.look_up_placement(replica, host);
         self.queues.rejudge(woken.ns, &host.spaces, host.now);
         if !woken.large {
             return self.queues.unblock(woken.ns);

@@ -16,7 +16,7 @@ use std::time::Duration;
 
 /// A parent does work for each unfinished birth whenever it runs, so it starts only this many at once.
 const BIRTHS_AT_ONCE: usize = 128;
-/// Past this, a namespace is carved out after its next request.
+/// Past this, a namespace waits for a later review.
 const MAX_EXPECTANT: usize = 1 << 17;
 /// How soon a pin that waits for a member's version is looked at again.
 const PIN_WAIT: Duration = Duration::from_millis(20);
@@ -30,7 +30,7 @@ impl Lead {
     }
 
     /// Gives `ns` a committee of its own, now or in its turn. Until then this one orders it.
-    pub(super) fn carve_in_turn(&mut self, ns: NsId, replica: &Replica) {
+    pub fn carve_in_turn(&mut self, ns: NsId, replica: &Replica) {
         if replica.committee != Prefix::whole(ns) && self.expectant.len() < MAX_EXPECTANT {
             self.expectant.insert(ns);
             self.start_births(replica);
@@ -104,10 +104,21 @@ impl Lead {
         if let Some(size) = wrong.filter(|_| rule("core.moves_keep_the_size")) {
             return Err(CommandError::WrongSize(size));
         }
+        let is_leaving = |node: &&PublicKey| {
+            host.folded.roster.nodes.get(*node).is_some_and(|one| !one.standing.may_sit())
+        };
+        if let Some(node) = nodes.iter().find(is_leaving).filter(|_| rule("core.moves_shun_drained_nodes")) {
+            return Err(CommandError::Drained(*node));
+        }
         self.aim(nodes, replica, host)?;
+        self.keep_aim(replica, host);
+        Ok(())
+    }
+
+    /// Has the latest aim pinned.
+    pub fn keep_aim(&mut self, replica: &Replica, host: &mut Host) {
         self.owes_pin = true;
         self.pin(replica, host);
-        Ok(())
     }
 
     /// Pins the aim, unless a member is held at a version that lacks that kind of entry. A member whose version is

@@ -55,6 +55,7 @@ impl Node {
             folded,
             reports: Default::default(),
             meter: Default::default(),
+            wishes: recovered.wishes,
             learned: recovered.replicas.keys().copied().collect(),
             directory,
             viable: Default::default(),

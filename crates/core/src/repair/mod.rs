@@ -13,11 +13,13 @@ mod leaders;
 mod meter;
 mod reports;
 mod seats;
+mod wishes;
 
 pub(crate) use handover::Handovers;
 pub(crate) use leaders::is_fit_to_lead;
 pub(crate) use meter::{Care, Meter};
 pub(crate) use reports::{Report, Reports, announce, answer};
+pub(crate) use wishes::Wishes;
 
 use crate::committees::Committees;
 use crate::host::Host;
@@ -166,6 +168,7 @@ impl Reviewer {
         host.meter.roll(now, host.counters.entries_applied, &repair);
         host.reports.forget(now, &repair);
         Report::own(committees, host);
+        self.sweep_had_work |= wishes::review(committees, host);
 
         let leads = || committees.iter().filter(|replica| replica.lead.is_some());
         let mut led: Vec<Prefix> =

@@ -37,6 +37,11 @@ impl Review<'_> {
         if replica.raft.config().is_joint() {
             return true;
         }
+        // The namespace is being woken. Until then, any plan might copy it to sites that it did not ask for.
+        if !is_shared(committee) && lead.care.placement.is_none() && rule("core.plans_wait_for_the_placement")
+        {
+            return true;
+        }
         let is_calm = is_calm(lead, replica, host);
         let split = placement::next_split(committee, self.prefix_bits, |half| replica.carved.has(half));
         let crowder = host.meter.crowder(repair.lasting).filter(|ns| repair.balance && replica.owns(*ns));
@@ -128,8 +133,13 @@ impl Review<'_> {
         let on_new_disk =
             members.iter().filter(|member| must_go(member).is_some()).map(|member| &member.node);
         let nodes = self.shortlist.iter().chain(by_site.take(super::SHORTLIST)).chain(on_new_disk);
-        let candidates: Vec<Seat> =
+        let mut candidates: Vec<Seat> =
             nodes.filter_map(|node| self.candidate(node, scale, replica, host)).collect();
+        // A chosen node that has a new disk takes its own seat again, however the members are spread.
+        let is_chosen = |one: &Seat| members.iter().any(|member| member.node == one.node.key);
+        if replica.ledger.pinned && candidates.iter().any(is_chosen) && rule("core.repairs_keep_the_pin") {
+            candidates.retain(is_chosen);
+        }
 
         let usual = usize::from(host.directory.genesis().settings.members);
         let kept = if replica.ledger.pinned { members.len() } else { members.len().max(usual) };
@@ -216,6 +226,9 @@ impl Review<'_> {
         self.awaited.extend(&plan.newcomers);
         if !plan.newcomers.iter().all(is_free) || lead.aim(&plan.members, replica, host).is_err() {
             return;
+        }
+        if replica.ledger.pinned && rule("core.repairs_keep_the_pin") {
+            lead.keep_aim(replica, host);
         }
         mark("core.repair_aimed");
         host.out.event(Event::Moving { committee: replica.committee, why });

@@ -557,6 +557,7 @@ impl Replica {
             members: nodes(&config.voters),
             outgoing: nodes(&config.outgoing),
             learners: nodes(&config.learners),
+            aim: nodes(self.aimed_at()),
             waits_for: nodes(&self.raft.waits_for()),
             stored: config.all_voters().filter_map(stored).collect(),
             last_index: self.raft.last_index(),

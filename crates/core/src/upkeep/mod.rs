@@ -214,7 +214,7 @@ impl Upkeep {
     }
 }
 
-fn changes(entry: &Entry) -> &[Change] {
+pub(crate) fn changes(entry: &Entry) -> &[Change] {
     match &entry.write.body.action {
         Action::Create(first) => &first.changes,
         Action::Change(change) => std::slice::from_ref(&**change),

@@ -34,3 +34,39 @@ fn a_move_to_the_present_members_pins_them() {
     };
     assert!(shell.nodes().iter().map(status).any(|status| status.contains(r#""pinned":true"#)));
 }
+
+#[test]
+fn a_move_back_calls_off_the_one_under_way() {
+    let shell = Shell::with_network(3);
+    shell.ok("keelway ns create room; keelway ns move room --to node1,node2,node3; keelway dev add 2");
+    let nodes = shell.nodes();
+    let [admin, key] = ["admin", "key"]
+        .map(|field| Vec::from_iter(nodes.iter().map(|node| crate::shell::text(&node[field]))));
+    let ns = crate::shell::text(&shell.json(0, "keelway ns show room")["ns"]);
+    // The second newcomer is paused, so the move cannot end.
+    shell.ok("kill -STOP $(cat home/dev/node5/node.pid)");
+    let body = serde_json::json!({"committee": format!("{ns}/256"), "nodes": [key[0], key[3], key[4]]});
+    let post = |at: usize| {
+        let token = format!("-H \"Authorization: Bearer $(cat home/dev/node{}/data/admin.token)\"", at + 1);
+        format!("curl -sf {token} -H 'Content-Type: application/json' -d '{body}' {}/move", admin[at])
+    };
+    shell.ok(&format!(
+        "for try in $(seq 100); do {} || {} || {} && exit; sleep 0.1; done; false",
+        post(0),
+        post(1),
+        post(2)
+    ));
+    shell.ok("keelway ns show room");
+    shell.ok("keelway ns move room --to node1,node2,node3 --config home/dev/node1/node.toml,home/dev/node2/node.toml,home/dev/node3/node.toml");
+    let aims_back = |admin: &String| {
+        let status =
+            serde_json::from_str::<serde_json::Value>(&shell.ok(&format!("curl -s {admin}/status"))).unwrap();
+        let is_back = |seat: &serde_json::Value| {
+            seat["committee"] == body["committee"] && seat["aim"] == serde_json::json!(key[..3])
+        };
+        status["replicas"].as_array().unwrap().iter().any(is_back)
+    };
+    let is_called_off = admin[..3].iter().any(aims_back);
+    shell.ok("kill -CONT $(cat home/dev/node5/node.pid)");
+    assert!(is_called_off);
+}

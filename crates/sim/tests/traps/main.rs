@@ -29,6 +29,7 @@ mod newcomers;
 mod old_entries;
 mod outcomes;
 mod overload;
+mod placements;
 mod promises;
 mod readers;
 mod repair;
