@@ -8,7 +8,7 @@ use super::{closing, ns::Settings};
 use crate::{context::Context, print};
 use anyhow::{Context as _, Result};
 use keelway_client::{Changes, Outcome, Written};
-use keelway_format::{Action, Change, Entry, NsId, Refusal, SecretKey, Seq};
+use keelway_format::{Action, Change, Entry, NsId, Placement, Refusal, Retention, SecretKey, Seq};
 use keelway_log::Policy;
 use std::mem::discriminant;
 use std::sync::Arc;
@@ -46,32 +46,41 @@ impl Setter<'_> {
 
     /// `change`, with the parts that were not given taken from `policy`.
     fn over(&self, policy: &Policy, change: &Change) -> Change {
+        self.applied_to(&in_force(policy, change))
+    }
+
+    fn applied_to(&self, change: &Change) -> Change {
         match change {
-            Change::SetRetention(_) => Change::SetRetention(self.settings.retention(policy.retention())),
-            Change::SetPlacement(_) => {
-                Change::SetPlacement(self.settings.placement(policy.placement().clone()))
-            }
+            Change::SetRetention(old) => Change::SetRetention(self.settings.retention(*old)),
+            Change::SetPlacement(old) => Change::SetPlacement(self.settings.placement(old.clone())),
             other => other.clone(),
         }
     }
 
-    /// If one of this command's entries, which lie after `copied_at` and up to `last`, has undone a change that
-    /// came just before it, makes that change again.
+    /// If what was `sent` has undone a change that came after `copied_at`, makes that change again. Other commands'
+    /// stale copies, before or after this one's, hold the same old value, and so hide nothing.
     async fn mend(&self, sent: &[Change], copied_at: Seq, last: Seq) -> Result<()> {
         let trail = self.context.trail(self.ns).await?;
-        let mut later = Vec::new();
-        for entry in trail.entries().iter().rev().take_while(|entry| entry.seq > copied_at) {
-            let Some(change) = change_of(entry).filter(|change| self.settings.copies_into(change)) else {
+        let policy = trail.policy().context("the namespace has no policy")?;
+        let meanwhile = trail.entries().iter().filter(|entry| copied_at < entry.seq && entry.seq <= last);
+        let meanwhile = Vec::from_iter(meanwhile.filter_map(change_of));
+        for stale in sent.iter().filter(|change| self.settings.copies_into(change)) {
+            let before = &meanwhile[..meanwhile.iter().rposition(|change| *change == stale).unwrap_or(0)];
+            let rivals = before.iter().filter(|change| discriminant(**change) == discriminant(stale));
+            let Some(meant) = rivals.map(|change| self.applied_to(change)).rfind(|meant| meant != stale)
+            else {
                 continue;
             };
-            let is_in_force = !later.contains(&discriminant(change));
-            later.push(discriminant(change));
-            let is_own = entry.seq <= last && sent.contains(change);
-            let before = trail.policy_at(entry.seq).filter(|_| is_own && is_in_force);
-            if let Some(meant) =
-                before.map(|policy| self.over(&policy, change)).filter(|meant| meant != change)
-            {
-                self.context.client()?.change(self.ns, self.key, meant).await.saved()?;
+            let now = in_force(policy, stale);
+            let mended = restored(&now, stale, &meant);
+            let safe = keeping_no_less(&mended, &now);
+            if safe != mended {
+                print::note(
+                    "Another command set a tighter limit at the same moment, and it is not in force: see `keelway ns policy`.",
+                );
+            }
+            if safe != now {
+                self.context.client()?.change(self.ns, self.key, safe).await.saved()?;
             }
         }
         Ok(())
@@ -116,4 +125,45 @@ impl Setter<'_> {
 
 fn change_of(entry: &Entry) -> Option<&Change> {
     if let Action::Change(change) = &entry.write.body.action { Some(change) } else { None }
+}
+
+/// What `policy` has for the setting that `change` makes.
+fn in_force(policy: &Policy, change: &Change) -> Change {
+    match change {
+        Change::SetRetention(_) => Change::SetRetention(policy.retention()),
+        Change::SetPlacement(_) => Change::SetPlacement(policy.placement().clone()),
+        other => other.clone(),
+    }
+}
+
+/// `now`, with each part that is still as in `stale` taken from `meant`.
+fn restored(now: &Change, stale: &Change, meant: &Change) -> Change {
+    fn part<T: Clone + PartialEq>(now: &T, stale: &T, meant: &T) -> T {
+        if now == stale { meant } else { now }.clone()
+    }
+    use Change::{SetPlacement, SetRetention};
+    match (now, stale, meant) {
+        (SetRetention(now), SetRetention(stale), SetRetention(meant)) => SetRetention(Retention {
+            max_age_ms: part(&now.max_age_ms, &stale.max_age_ms, &meant.max_age_ms),
+            max_bytes: part(&now.max_bytes, &stale.max_bytes, &meant.max_bytes),
+        }),
+        (SetPlacement(now), SetPlacement(stale), SetPlacement(meant)) => SetPlacement(Placement {
+            own_committee: part(&now.own_committee, &stale.own_committee, &meant.own_committee),
+            members: part(&now.members, &stale.members, &meant.members),
+            sites: part(&now.sites, &stale.sites, &meant.sites),
+        }),
+        _ => now.clone(),
+    }
+}
+
+/// A tighter limit that seems to have been undone may be another command's stale copy, and it would drop data.
+fn keeping_no_less(mended: &Change, now: &Change) -> Change {
+    let (Change::SetRetention(mended), Change::SetRetention(now)) = (mended, now) else {
+        return mended.clone();
+    };
+    let looser = |one: Option<u64>, other: Option<u64>| Some(one?.max(other?));
+    Change::SetRetention(Retention {
+        max_age_ms: looser(mended.max_age_ms, now.max_age_ms),
+        max_bytes: looser(mended.max_bytes, now.max_bytes),
+    })
 }

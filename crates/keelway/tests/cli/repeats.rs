@@ -82,10 +82,13 @@ fn a_trimmed_catalog_serves_for_what_it_still_lists_and_can_be_refilled() {
 fn a_setting_puts_back_nothing_that_another_command_has_just_changed() {
     let shell = Shell::with_network(3);
     // One setting takes the next number or tries again. Several are mended afterward.
-    for (lot, more) in (0..20).zip(["", "--public"].into_iter().cycle()) {
+    for (lot, more) in (0..30).zip([&[""][..], &["--public"], &["--public", "--open"]].into_iter().cycle()) {
+        let sizes =
+            more.iter().map(|more| format!("keelway ns set lot{lot} --max-size 1GB {more} & pids+=($!); "));
+        let sizes = String::from_iter(sizes);
         shell.ok(&format!(
             "keelway ns create lot{lot} --max-age 30d
-             keelway ns set lot{lot} --max-age none & keelway ns set lot{lot} --max-size 1GB {more}; wait $!"
+             {sizes} keelway ns set lot{lot} --max-age none; for pid in ${{pids[@]}}; do wait $pid; done"
         ));
         let policy = shell.json(0, &format!("keelway ns policy lot{lot}"));
         assert_eq!(
