@@ -44,7 +44,9 @@ def test_a_long_change_is_saved_once_by_all_clients(network: Network, connect: C
 
     assert fate(client.write(ns, b"bid", id="taken")) == 4
     assert fate(client.call("grant", ns, keys=keys, id="taken")) == "refused: conflict"
-    assert len(network.log(ns)) == 4
+    assert fate(client.call("grant", ns, keys=keys[-1:], id="short")) == 5
+    assert fate(client.call("grant", ns, keys=keys, id="short")) == "refused: conflict"
+    assert len(network.log(ns)) == 5
 
 
 def test_a_closing_time_that_is_long_past_is_saved_only_if_it_was(network: Network, connect: Connect) -> None:

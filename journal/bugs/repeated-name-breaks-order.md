@@ -1,6 +1,6 @@
 # A repeated name let an ordered write pass an earlier one
 
-Scripts: `repeated-name-breaks-order`
+Scripts: `repeated-name-breaks-order`, `named-list-repeat-times-out`
 State: fixed
 
 A model that tested the clients found it. A TypeScript writer was given orders 17, 18, 17 again and 19. Order 18 expired, and 19 was saved.
@@ -9,6 +9,9 @@ Each write waits for the ID before it. The name "order 17" was long saved, so no
 
 A write behind a name now goes ahead of its turn only if that name is unused. The writer knows the names that it has open, and asks the committee about the rest, with an empty write that cannot land.
 Any other write waits until it is the first open one. The outbox notes each write's writer, so that recovered writes keep the same rule. A conflict no longer lets later writes land either.
+
+A model that tested the fixes found that a list of saved names then went one write to a round trip, and timed out. A write whose own name is taken cannot land, so it now goes ahead too.
+Recovered writes are asked about only if the client's own key signed them. Others go one at a time.
 
 The tests are in `sdk/typescript/test/order.test.ts`.
 

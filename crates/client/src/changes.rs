@@ -4,7 +4,9 @@
 //! name in the log, by a retry, a receipt or `keelway fate`, knows that the whole change is there.
 
 use crate::client::{Client, Pending};
-use keelway_format::{Action, Change, Hash, NsId, PublicKey, SecretKey, Seq, Time, Write, WriteId, limits};
+use keelway_format::{
+    Action, Change, Hash, NotYet, NsId, PublicKey, Refusal, SecretKey, Seq, Time, Write, WriteId, limits,
+};
 use keelway_protocol::{Draft, Outcome, Written};
 use std::sync::Arc;
 
@@ -88,16 +90,31 @@ impl Sending {
         }
     }
 
-    /// Finds out first whether the ID is taken, so that a conflict adds nothing to the log. A repeat goes on,
-    /// since its earlier changes may differ from those that were saved.
+    /// Finds out first whether the ID is taken, so that a conflict adds nothing to the log.
     fn ask(mut self) {
         let question = self.draft(self.last()).expect_seq(Seq::MAX);
         self.client.clone().send_with(question, move |written| match written.outcome {
-            Outcome::NotYet(_) | Outcome::Saved(_) => {
+            Outcome::Saved(at) => self.compare(0, at, written),
+            Outcome::NotYet(_) => {
                 self.question = written.write;
                 self.send(0);
             }
             _ => (self.done)(written),
+        });
+    }
+
+    /// The last change is saved, at `at`. The earlier ones must be there too, and none may land after it.
+    fn compare(self, part: usize, at: Seq, whole: Written) {
+        if part == self.last() {
+            return (self.done)(whole);
+        }
+        self.client.clone().send_with(self.draft(part).expect_seq(Seq::MAX), move |written| {
+            let outcome = match written.outcome {
+                Outcome::Saved(_) => return self.compare(part + 1, at, whole),
+                Outcome::NotYet(NotYet::SeqAhead { .. }) => Outcome::Refused(Refusal::Conflict { at }),
+                other => other,
+            };
+            (self.done)(Written { outcome, write: whole.write, receipt: None });
         });
     }
 

@@ -6,6 +6,7 @@
 use crate::dial::Dialler;
 use crate::options::{ConnectError, Options};
 use crate::socket::Socket;
+use crate::stopwatch::Stopwatch;
 use crate::tally::Tally;
 use keelway_format::{Certified, Head, NsId, Time};
 use keelway_protocol::{
@@ -75,6 +76,7 @@ pub(crate) enum Status {
 pub(crate) struct Driver {
     machine: keelway_protocol::Client,
     origin: Instant,
+    stopwatch: Stopwatch,
     dialler: Dialler,
     lies: Option<std::sync::mpsc::Sender<ConnectError>>,
     socket: Option<(Conn, Socket)>,
@@ -108,6 +110,7 @@ impl Driver {
                 crate::entropy(),
             ),
             origin: Instant::now(),
+            stopwatch: Stopwatch::start(),
             lies,
             socket: None,
             messages: Some(messages),
@@ -300,6 +303,8 @@ impl Future for Driver {
     fn poll(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<()> {
         // Input comes before timers: a task that was held up must not blame the node for it.
         let now = self.now();
+        let slept = self.stopwatch.elapsed().saturating_sub(now.elapsed);
+        self.machine.set_slept(slept);
         let more = self.take_input(cx, now);
         if self.is_closed {
             return Poll::Ready(());

@@ -34,6 +34,7 @@ mod options;
 mod reader;
 mod roster;
 mod socket;
+mod stopwatch;
 mod tally;
 #[doc(hidden)]
 pub mod tcp;

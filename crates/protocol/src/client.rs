@@ -67,6 +67,11 @@ impl Client {
         self.link.clock.undisputed(now, ns)
     }
 
+    /// How long the machine has slept in all, which [`Now::elapsed`] leaves out. Lifetimes run on through that.
+    pub fn set_slept(&mut self, slept: Duration) {
+        self.link.slept = slept;
+    }
+
     pub fn handle(&mut self, now: Now, input: Input) {
         self.link.now = now;
         let result = match input {

@@ -1,6 +1,6 @@
 //! A draft on its way to being signed: which ID and deadline it gets, and whether it may get others.
 
-use crate::api::{Draft, Now};
+use crate::api::Draft;
 use crate::link::Link;
 use keelway_format::{Action, Body, Refusal, Seq, Time, WriteId};
 use std::time::Duration;
@@ -10,7 +10,8 @@ const RESIGNINGS: u8 = 3;
 
 pub(crate) struct Drafted {
     pub draft: Draft,
-    called_at: Now,
+    /// By [`Link::lived`].
+    called_at: Duration,
     /// Whether it must not land, and goes out only to learn whether its ID was saved before.
     pub only_asks: bool,
     /// The ID that it was last given, and up to what age the client expects that to be good.
@@ -19,7 +20,7 @@ pub(crate) struct Drafted {
 }
 
 impl Drafted {
-    pub fn new(draft: Draft, called_at: Now) -> Self {
+    pub fn new(draft: Draft, called_at: Duration) -> Self {
         Self { draft, called_at, only_asks: false, given: None, resignings: 0 }
     }
 
@@ -38,7 +39,7 @@ impl Drafted {
         }
         let expect_seq = if self.only_asks { Some(Seq::MAX) } else { expect_seq };
         let ms = |span: Duration| u64::try_from(span.as_millis()).unwrap_or(u64::MAX);
-        let called = Time(now.0.saturating_sub(ms(self.age(link.now))));
+        let called = Time(now.0.saturating_sub(ms(self.age(link.lived()))));
         let deadline = called.plus_ms(ms(lifetime));
         let id = match id {
             Some(text) => WriteId::from_text(text, deadline),
@@ -52,14 +53,12 @@ impl Drafted {
 
     /// Takes note that the committee has certified the deadline as past, and returns whether that came
     /// before the lifetime was over, so that a wrong clock is to blame.
-    pub fn may_sign_again(&mut self, now: Now) -> bool {
+    pub fn may_sign_again(&mut self, now: Duration) -> bool {
         self.resignings += 1;
         self.resignings <= RESIGNINGS && self.given.is_some_and(|(_, good_for)| self.age(now) < good_for)
     }
 
-    /// By whichever clock has run further, since the monotonic one may stop while the machine sleeps.
-    fn age(&self, now: Now) -> Duration {
-        let by_wall = Duration::from_millis(now.wall.0.saturating_sub(self.called_at.wall.0));
-        now.elapsed.saturating_sub(self.called_at.elapsed).max(by_wall)
+    fn age(&self, lived: Duration) -> Duration {
+        lived.saturating_sub(self.called_at)
     }
 }

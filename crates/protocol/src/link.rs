@@ -98,6 +98,7 @@ enum State {
 
 pub(crate) struct Link {
     pub now: Now,
+    pub slept: Duration,
     pub trust: Trust,
     pub clock: Clock,
     pub tuning: Tuning,
@@ -135,6 +136,7 @@ impl Link {
     pub fn new(config: Config, trust: Trust, entropy: [u8; 32]) -> Self {
         Self {
             now: Now { elapsed: Duration::ZERO, wall: Default::default() },
+            slept: Duration::ZERO,
             trust,
             clock: Clock::default(),
             tuning: config.tuning,
@@ -178,6 +180,11 @@ impl Link {
 
     pub fn random(&mut self) -> u64 {
         self.rng.next_u64()
+    }
+
+    /// The time that has passed, awake or asleep.
+    pub fn lived(&self) -> Duration {
+        self.now.elapsed + self.slept
     }
 
     pub fn after(&self, wait: Duration) -> Duration {

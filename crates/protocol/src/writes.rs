@@ -64,7 +64,7 @@ impl Writes {
 
     pub fn draft(&mut self, link: &mut Link, id: Id, draft: Draft, writer: Option<Id>, timeout: Duration) {
         let bytes = borsh::object_length(&draft.action).unwrap_or_default() + OVERHEAD_BYTES;
-        let draft = Some(Box::new(Drafted::new(draft, link.now)));
+        let draft = Some(Box::new(Drafted::new(draft, link.lived())));
         let give_up = link.after(timeout);
         self.bytes += bytes;
         let tag = self.enlist(link, Open { id, writer, bytes, draft, signed: None }, give_up);
@@ -281,7 +281,7 @@ impl Writes {
     /// Starts afresh with a draft that expired before its time, and with all that waited for it.
     fn sign_again(&mut self, link: &mut Link, tag: Tag) -> bool {
         let Some(open) = self.calls.get_mut(tag).map(|call| &mut call.what) else { return false };
-        if !open.draft.as_mut().is_some_and(|drafted| drafted.may_sign_again(link.now)) {
+        if !open.draft.as_mut().is_some_and(|drafted| drafted.may_sign_again(link.lived())) {
             return false;
         }
         mark("protocol.signed-again");

@@ -9,15 +9,25 @@ use keelway_client::format::{Action, NsId, SecretKey};
 use keelway_client::{Writer, Written};
 use pyo3::prelude::*;
 use pyo3::pybacked::{PyBackedBytes, PyBackedStr};
+use pyo3::{exceptions::PyTypeError, types::PyString};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-#[derive(FromPyObject)]
 pub enum Data {
-    #[pyo3(annotation = "bytes")]
     Bytes(PyBackedBytes),
-    #[pyo3(annotation = "str")]
     Text(PyBackedStr),
+}
+
+/// It looks before it converts. A destructor may write as the interpreter ends, when making an error panics.
+impl FromPyObject<'_, '_> for Data {
+    type Error = PyErr;
+
+    fn extract(data: Borrowed<PyAny>) -> PyResult<Self> {
+        if data.is_instance_of::<PyString>() {
+            return Ok(Self::Text(data.extract()?));
+        }
+        data.extract().map(Self::Bytes).map_err(|_| PyTypeError::new_err("a payload is bytes or a str"))
+    }
 }
 
 impl Data {

@@ -48,8 +48,25 @@ def run(client: Client, network: Network, folder: Path, body: str) -> subprocess
         "def work(): threading.Thread(target=late, args=[connect()]).start()\n"
         "worker = multiprocessing.get_context('fork').Process(target=work)\n"
         "worker.start(); worker.join()",
+        "import threading\n"
+        "def late(): threading.main_thread().join(); produce(connect())\n"
+        "worker = multiprocessing.get_context('fork').Process(target=threading.Thread(target=late).start)\n"
+        "worker.start(); worker.join()",
+        "class Batch:\n"
+        "    def __init__(self): self.writer = connect().writer('room')\n"
+        "    def __del__(self):\n"
+        "        for n in range(20_000): self.writer.write(f'{n}')\n"
+        "batch = Batch()",
     ],
-    ids=["closed", "left open", "in a worker", "tasks left behind", "in a worker's thread"],
+    ids=[
+        "closed",
+        "left open",
+        "in a worker",
+        "tasks left behind",
+        "in a worker's thread",
+        "connected late",
+        "in a destructor",
+    ],
 )
 def test_a_program_that_ends_saves_its_writes(
     body: str, client: Client, network: Network, tmp_path: Path

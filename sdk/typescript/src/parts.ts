@@ -5,6 +5,7 @@
  * the log knows that the whole change is there. All entries are signed at the call and laid end to end, and
  * those bytes stand for the change in the outbox and in its outcome. They start with a copy of the last entry
  * that cannot land, which finds out whether the ID is taken before anything is added to the log.
+ * Each earlier entry comes after a small question about its own ID, which is asked only if the last is saved.
  */
 
 import { bytesToHex, concatBytes } from "@noble/hashes/utils.js";
@@ -16,7 +17,7 @@ import { type Draft, NEVER_REACHED } from "./lane.js";
 import type { Link } from "./link.js";
 import type { Written } from "./outcome.js";
 import type { Kept, Outbox } from "./store.js";
-import { closedError, RESIGNINGS, type Writes } from "./writes.js";
+import { closedError, isTaken, isUnused, RESIGNINGS, type Writes } from "./writes.js";
 
 type Terms = Omit<Draft, "action" | "expectSeq">;
 
@@ -64,27 +65,45 @@ export class Parts {
 
   private async sign(ns: string, changes: Change[], id: string, terms: Terms): Promise<Uint8Array> {
     const last = changes.length - 1;
-    const signPart = (part: number, expectSeq: number | null) => {
+    const signPart = (part: number, expectSeq: number | null, change = changes[part]!) => {
       const deadline = this.writes.deadline(ns, { ...terms, lifetimeMs: terms.lifetimeMs * (part + 1) });
       const own = parseId(part === last ? id : `${id}/${part + 1}`, deadline);
-      const action = { kind: "change", change: changes[part]! } as const;
-      return sign({ ns, id: own, after: null, expectSeq, action }, terms.key);
+      return sign({ ns, id: own, after: null, expectSeq, action: { kind: "change", change } }, terms.key);
     };
-    const parts = [signPart(last, NEVER_REACHED), ...changes.map((_, part) => signPart(part, null))];
+    const earlier = changes
+      .slice(0, last)
+      .flatMap((_, part) => [
+        signPart(part, NEVER_REACHED, { kind: "trim", floor: 0 }),
+        signPart(part, null),
+      ]);
+    const parts = [signPart(last, NEVER_REACHED), ...earlier, signPart(last, null)];
     return concatBytes(...(await Promise.all(parts)).map(({ bytes }) => bytes));
   }
 
   private async send(whole: Uint8Array, timeoutMs: number): Promise<Written> {
     const parts = split(whole);
     const id = printId(decode(Write, parts.at(-1)!).id);
-    let written: Written = UNKNOWN;
-    for (const [at, part] of parts.entries()) {
-      written = this.writes.isClosed ? UNKNOWN : await this.writes.submitPart(part, timeoutMs);
-      // A repeat goes on too, since its earlier entries may differ from those that were saved.
-      if (written.outcome !== "saved" && !(at === 0 && written.outcome === "not_yet")) break;
-    }
+    const written = await this.sendInOrder(parts, timeoutMs);
     // An earlier entry's receipt says nothing of the whole.
     return { ...written, id, write: whole, receipt: written.id === id ? written.receipt : undefined };
+  }
+
+  private async sendInOrder(parts: Uint8Array[], timeoutMs: number): Promise<Written> {
+    const send = async (at: number): Promise<Written> =>
+      this.writes.isClosed ? UNKNOWN : this.writes.submitPart(parts[at]!, timeoutMs);
+    const last = await send(0);
+    if (last.outcome !== "saved" && last.outcome !== "not_yet") return last;
+    for (let at = 1; at < parts.length - 1; at += 2) {
+      if (last.outcome === "saved") {
+        // Nothing may land after the last entry, so an earlier one is sent only if its ID is taken.
+        const asked = await send(at);
+        if (isUnused(asked)) return { outcome: "refused", reason: "conflict", at: last.seq };
+        if (!isTaken(asked)) return asked;
+      }
+      const written = await send(at + 1);
+      if (written.outcome !== "saved") return written;
+    }
+    return send(parts.length - 1);
   }
 
   private settle(written: Written, kept: Kept | undefined): Written {

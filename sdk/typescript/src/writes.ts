@@ -53,8 +53,11 @@ export interface Recovery {
 export const closedError = (): Error => new Error("the client is closed: connect again");
 
 /** Whether the answer to a write that cannot land says that nothing is saved under its ID. */
-const isUnused = (written: Written): boolean =>
+export const isUnused = (written: Written): boolean =>
   written.outcome === "not_yet" && ["seq_ahead", "not_writer", "not_entitled"].includes(written.reason);
+
+export const isTaken = (written: Written): boolean =>
+  written.outcome === "saved" || (written.outcome === "refused" && written.reason === "conflict");
 
 /** A write with a new ID lands only after those before it. */
 const isProvedSaved = (write: OpenWrite): boolean =>
@@ -258,8 +261,10 @@ export class Writes {
       calledAt: new Moment(),
     };
     const heed = (written: Written) => {
-      if (!this.open.has(tag) || !isUnused(written)) return;
-      write.isChained = true;
+      if (!this.open.has(tag)) return;
+      // A write whose ID is taken cannot land at all, so it need not wait either.
+      if (isTaken(written)) before.isChained = true;
+      else if (isUnused(written)) write.isChained = true;
       write.lane.flush();
     };
     // With no answer, the write only waits for its turn.

@@ -44,6 +44,22 @@ test("a repeated name does not let a recovered write pass one that expired", asy
   assert.deepEqual(await texts(next.read(ns)), ["17"]);
 });
 
+test("names that are saved already go out together too", async (t) => {
+  const near = await client(t);
+  const ns = await near.create(t.name);
+  for (const id of numbers(5)) saved(await near.write(ns, id, { id }));
+  const waiting: Request[] = [];
+  const request = (request: Request) => {
+    if (!numbers(5).some((text) => carries(request, text))) return [request];
+    return waiting.push(request) < 5 ? [] : waiting.length === 5 ? waiting : [request];
+  };
+  const bus = await client(t, { urls: await gateway(t, { request }), discover: false });
+  const writer = bus.writer(ns);
+  const told = await Promise.all(numbers(6).map((id) => writer.write(id, { id }).then(saved)));
+  assert.deepEqual(told, [2, 3, 4, 5, 6, 7]);
+  assert.equal(new Set(waiting.slice(0, 5).map((sent) => sent.kind === "write" && sent.tag)).size, 5);
+});
+
 test("new names go out together, without waiting for each other's outcomes", async (t) => {
   const waiting: Request[] = [];
   const request = (request: Request) => {

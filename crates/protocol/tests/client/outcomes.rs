@@ -8,13 +8,17 @@ use std::{sync::Arc, time::Duration};
 
 const MOMENT: Duration = Duration::from_millis(100);
 
-impl World {
-    /// Time passes for every clock but the client's monotonic one.
-    fn sleep(&mut self, ms: u64) {
-        for clock in [&mut self.wall, &mut self.node_time, &mut self.log_time] {
-            *clock = clock.plus_ms(ms);
-        }
-    }
+#[test]
+fn a_slow_clock_that_is_put_right_does_not_count_against_a_lifetime() {
+    let mut world = World::new(&["good"]);
+    world.is_hidden = |_| true;
+    world.wall.0 -= 3_600_000;
+    let bid = world.command(Command::Write { draft: world.draft("bid"), timeout: TIMEOUT });
+    world.run_for(MOMENT);
+    world.wall.0 += 3_600_000;
+    world.is_hidden = |_| false;
+    world.run();
+    assert_eq!(world.written(bid).outcome, Outcome::Saved(2));
 }
 
 #[test]

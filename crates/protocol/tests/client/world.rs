@@ -129,6 +129,14 @@ impl World {
         self.inputs.push(Input::Command(id, command));
     }
 
+    /// Time passes for every clock but the client's monotonic one. A world sleeps once.
+    pub fn sleep(&mut self, ms: u64) {
+        for clock in [&mut self.wall, &mut self.node_time, &mut self.log_time] {
+            *clock = clock.plus_ms(ms);
+        }
+        self.client.set_slept(Duration::from_millis(ms));
+    }
+
     pub fn cut_connection(&mut self) {
         self.inputs.extend(self.conn.take().map(|conn| Input::Closed(conn, "reset".into())));
     }

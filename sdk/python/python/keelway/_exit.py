@@ -23,21 +23,33 @@ def settle_when_worker_ends() -> None:
 
         add_handler(None)
         workers.register_after_fork(settle_when_worker_ends, add_handler)
+        if workers.is_exiting() and _is_worker():
+            _Settler().start()
+
+
+class _Settler(threading.Thread):
+    def run(self) -> None:
+        threading.main_thread().join()
+        _settle_worker()
+
+
+def _is_worker() -> bool:
+    return sys.modules["multiprocessing"].parent_process() is not None
 
 
 def _end_worker() -> None:
     """A worker's threads are joined only after its handlers have run, and may write until then."""
-    if not sys.modules["multiprocessing"].parent_process():
+    if not _is_worker():
         return
     if _other_threads():
-        threading.Thread(target=_settle_worker).start()
+        _Settler().start()
     else:
         _settle_worker()
 
 
 def _other_threads() -> list[threading.Thread]:
-    own = (threading.main_thread(), threading.current_thread())
-    return [thread for thread in threading.enumerate() if not thread.daemon and thread not in own]
+    others = (thread for thread in threading.enumerate() if thread is not threading.main_thread())
+    return [thread for thread in others if not thread.daemon and not isinstance(thread, _Settler)]
 
 
 def _settle_worker() -> None:
