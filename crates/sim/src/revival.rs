@@ -25,7 +25,9 @@ impl World {
         let user = self.user(&Vec::from_iter(self.nodes()), true);
         apps.iter().try_for_each(|app| self.prove_progress(user, app))?;
         let replicas = self.nodes().filter_map(|node| self.status(node)).flat_map(|status| status.replicas);
-        let present: Vec<Vec<PublicKey>> = replicas.flat_map(|one| [one.members, one.outgoing]).collect();
+        // The members that a committee aims at may have answered its call already, and be voters the next moment.
+        let present: Vec<Vec<PublicKey>> =
+            replicas.flat_map(|one| [one.members, one.outgoing, one.aim]).collect();
         let mut restored = Vec::new();
         for node in dice.shuffled(self.nodes()) {
             let is_lost = |key: &&PublicKey| {
