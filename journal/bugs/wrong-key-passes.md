@@ -10,4 +10,4 @@ Long lists now get the full test for the sum of each 32 keys, in Rust, in Python
 The rest is not cured. One string in sixteen *is* a valid public key, and no test of its bytes can tell that it was meant as something else. That takes a checksum in the text of a key, and refusing bare digits, which breaks every stored list.
 TypeScript still gives lists of over 16 keys only the test for a point, because even decoding a point is slow there.
 
-The test is `a_wrong_key_fares_no_better_in_a_long_list_than_alone`.
+The test is `a_wrong_key_fares_no_better_in_a_long_list_than_alone`. `no_mistyped_key_passes` is ignored, and shows what is left.

@@ -89,6 +89,17 @@ mod tests {
     }
 
     #[test]
+    #[ignore = "fails: the text of a key has no checksum"]
+    fn no_mistyped_key_passes() {
+        let real = SecretKey::from_seed([1; 32]).public();
+        for bit in 0..256 {
+            let mut mistyped = real;
+            mistyped.0[bit / 8] ^= 1 << (bit % 8);
+            assert!(PublicKey::check_real(&[mistyped]).is_err(), "bit {bit}");
+        }
+    }
+
+    #[test]
     fn about_one_other_string_in_sixteen_passes() {
         let mut rng = ChaCha20Rng::seed_from_u64(2);
         let passed = (0..1600).filter(|_| PublicKey::check_real(&[PublicKey(rng.random())]).is_ok()).count();

@@ -6,8 +6,8 @@ use keelway_client::{Outcome, ReadError};
 use keelway_format::{Action, Body, Change, Entry, Refusal, Time, limits};
 use std::time::Duration;
 
-/// How far apart a command may have read the time and signed its change.
-const SIGNED_WITHIN_MS: u64 = 10_000;
+/// How far apart a command may have read the time and signed its change: a tenth of the wait, within these bounds.
+const SIGNED_WITHIN_MS: (u64, u64) = (1_000, 10_000);
 
 /// The client makes this check only on the changes that it signs itself.
 pub fn refuse_past<'a>(actions: impl IntoIterator<Item = &'a Action>) -> Result<()> {
@@ -49,5 +49,6 @@ pub fn closing_after(entry: &Entry, wait: Duration) -> Option<Time> {
     let Action::Change(change) = &entry.write.body.action else { return None };
     let Change::CloseAt(Some(time)) = **change else { return None };
     let signed = entry.write.body.id.deadline().0.saturating_sub(limits::DEFAULT_DEADLINE_MS);
-    (time.0.abs_diff(signed.saturating_add(values::millis(wait))) <= SIGNED_WITHIN_MS).then_some(time)
+    let within = (values::millis(wait) / 10).clamp(SIGNED_WITHIN_MS.0, SIGNED_WITHIN_MS.1);
+    (time.0.abs_diff(signed.saturating_add(values::millis(wait))) <= within).then_some(time)
 }

@@ -131,7 +131,11 @@ impl Args {
         if report.exit != Exit::Done {
             return report.show(out);
         }
-        out.result(&report, ns)?;
+        if let Err(error) = out.result(&report, ns).and_then(|()| out.flush())
+            && Exit::of(&error) != Exit::Done
+        {
+            return unknown_if_unheard(Err(error));
+        }
         adopt_name(context, &self.name, ns).await?;
         if self.settings.own_committee == Some(true) && !signals::is_deferred() {
             await_own_committee(context, ns).await;

@@ -205,7 +205,7 @@ impl Settings {
     }
 
     /// A change replaces a whole retention or placement, so the parts not given come from `old`.
-    /// Those that let strangers in come last, so that they are not saved if another is refused.
+    /// Those that shut strangers out come first and those that let them in last, in case another is refused.
     pub fn changes(&self, home: &Home, now: Time, old: (Retention, Placement)) -> Result<Vec<Change>> {
         let (retention, placement) = (self.retention(old.0), self.placement(old.1));
         let recovery = match self.recovery.as_deref() {
@@ -223,7 +223,9 @@ impl Settings {
             self.public.map(Change::SetPublic),
             self.open.map(Change::SetOpen),
         ];
-        Ok(changes.into_iter().flatten().collect())
+        let mut changes = Vec::from_iter(changes.into_iter().flatten());
+        changes.sort_by_key(|change| !matches!(change, Change::SetPublic(false) | Change::SetOpen(false)));
+        Ok(changes)
     }
 }
 

@@ -38,8 +38,12 @@ impl Setter<'_> {
             (changes, copied_at) = (changes.map(|change| self.over(policy, change)), head.size);
         }
         let written = self.repeat(changes.clone()).await?;
-        if let Ok(last) = written.saved() {
-            self.mend(changes.list(), copied_at, last).await?;
+        if let Ok(last) = written.saved()
+            && let Err(error) = self.mend(changes.list(), copied_at, last).await
+        {
+            print::note(format_args!(
+                "It may have undone another command's change ({error:#}): see `keelway ns policy`."
+            ));
         }
         Ok(written)
     }

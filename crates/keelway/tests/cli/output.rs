@@ -14,6 +14,7 @@ fn results_that_cannot_be_printed_are_no_local_failure() {
     shell.fails(4, "keelway write log bid >/dev/full", "saved at 2, under the ID auto-");
     shell.fails(3, "keelway write log bid --expect-seq 2 --json >/dev/full", "refused");
     shell.fails(4, "keelway app grant house clerk >/dev/full", "cannot print");
+    shell.fails(4, "keelway ns create one >/dev/full", "cannot print");
     shell.fails(4, "echo lot | keelway ns create - >/dev/full", "cannot print");
 
     let said = shell.exits(4, "seq 100000 >lines; keelway write lot --lines <lines >/dev/full").stderr;

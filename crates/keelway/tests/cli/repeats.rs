@@ -19,6 +19,8 @@ fn a_closing_time_given_as_a_wait_is_safe_to_repeat() {
     let set = "keelway ns set lot --public --close-at 3h --max-size 1GB --id extend";
     assert_eq!(shell.json(0, set), shell.json(0, set));
     shell.exits(3, &set.replace("3h", "4h"));
+    shell.ok("keelway ns create brief; keelway ns set brief --close-at 10s --id soon");
+    shell.exits(3, "keelway ns set brief --close-at 1s --id soon");
     let saved = shell.json(0, "keelway ns set lot --close-at 5h");
     assert_eq!(shell.json(0, &format!("keelway ns set lot --close-at 5h --id {}", saved["id"])), saved);
 }
@@ -112,6 +114,9 @@ fn a_refused_setting_lets_no_stranger_in() {
     shell.fails(3, "keelway ns set lot --public --open --close-at 1h", "several entries");
     let policy = shell.json(0, "keelway ns policy lot");
     assert_eq!((policy["public"].as_bool(), policy["open"].as_bool()), (Some(false), Some(false)));
+    shell.ok("keelway ns set lot --public");
+    shell.exits(3, "keelway ns set lot --public=false --close-at 1h");
+    assert_eq!(shell.json(0, "keelway ns policy lot")["public"], false);
 }
 
 #[test]

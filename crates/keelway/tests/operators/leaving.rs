@@ -119,3 +119,11 @@ fn a_dev_network_reopens_after_a_retirement() {
     eventually(&shell, "keelway status | grep '^3 of 3 nodes'");
     shell.ok("keelway dev stop; keelway dev --detach; keelway ns create room");
 }
+
+#[test]
+#[ignore = "fails: a question reserves nothing"]
+fn two_operators_who_ask_at_once_are_not_both_told_yes() {
+    let shell = Shell::with_network(3);
+    let asked = shell.run("keelway node ok-to-stop node1 & keelway node ok-to-stop node2; wait $!");
+    assert_ne!(asked.code, 0, "{}", asked.stdout);
+}

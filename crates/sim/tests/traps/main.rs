@@ -27,6 +27,7 @@ mod members;
 mod moves;
 mod newcomers;
 mod old_entries;
+mod open;
 mod outcomes;
 mod overload;
 mod placements;
