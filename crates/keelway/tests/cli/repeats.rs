@@ -115,7 +115,7 @@ fn a_refused_setting_lets_no_stranger_in() {
     let policy = shell.json(0, "keelway ns policy lot");
     assert_eq!((policy["public"].as_bool(), policy["open"].as_bool()), (Some(false), Some(false)));
     shell.ok("keelway ns set lot --public");
-    shell.exits(3, "keelway ns set lot --public=false --close-at 1h");
+    shell.exits(3, "keelway ns set lot --public=false --close-at 1h --max-age 1d");
     assert_eq!(shell.json(0, "keelway ns policy lot")["public"], false);
 }
 
