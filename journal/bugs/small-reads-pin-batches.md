@@ -8,10 +8,10 @@ A model that tested the connectors found all three. One keyless connection made 
 
 A page's entries were a slice of a whole batch or extent, which stayed alive while only the slice was counted. And the budget for unread replies saw only sessions' outboxes, and nothing that the HTTP server held.
 
-A page now gets its own copy of its entries where it is made, which also covers the links between nodes. Each HTTP connection has an account in the budget. It is charged for both bodies until their last byte is freed, and for the pages that a read has fetched ahead.
+A page now gets its own copy of its entries where it is made, which also covers the links between nodes. Each HTTP connection has an account in the budget. It is charged for an answer until its last byte is freed, and for the pages that a read has fetched ahead, and it counts [while its caller has stalled](steady-http-readers-dropped.md).
 A WebSocket's own copy of a live page is charged once it has waited for 2 s.
 
 The first attempt dropped those who held the most, as before. That dropped a new caller in the middle of its answer, ahead of a hundred that had stalled with slightly less. The order is now by bytes held times how long the client has taken nothing.
 
 `a_page_keeps_nothing_alive_but_its_own_entries` and `http_callers_who_take_no_answer_are_dropped_once_they_hold_too_much` show them. It costs one copy of each page at its member.
-A WebSocket message that a client has sent only in part is still outside the budget.
+A message or a body that a client has sent only in part is still outside the budget.

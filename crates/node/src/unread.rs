@@ -1,4 +1,4 @@
-//! One budget for the memory that a node's clients hold by being slow: replies, answers and bodies on their way.
+//! One budget for the memory that a node's clients hold by being slow: the replies and answers on their way.
 //!
 //! Live pages that wait in an outbox are left out: their readers share them, and each outbox drops its own stale ones.
 
@@ -35,6 +35,14 @@ struct Held {
     bytes: usize,
     /// [`Budget::charged`] when the client last gave some back, or held nothing.
     since: u64,
+    /// Whether the bytes are left out of the budget for now.
+    is_waived: bool,
+}
+
+impl Held {
+    fn counted(self) -> usize {
+        if self.is_waived { 0 } else { self.bytes }
+    }
 }
 
 /// A charge that lasts as long as this value.
@@ -59,7 +67,8 @@ impl Budget {
     fn shed(&self) {
         let mut accounts = Vec::from_iter(self.accounts.lock().values().filter_map(Weak::upgrade));
         let now = self.charged.load(Relaxed);
-        let burden = |held: Held| held.bytes as u128 * u128::from(now.saturating_sub(held.since));
+        let burden = |held: Held| held.counted() as u128 * u128::from(now.saturating_sub(held.since));
+        accounts.retain(|account| account.held.lock().is_some_and(|held| held.counted() > 0));
         accounts.sort_by_cached_key(|account| account.held.lock().map(burden));
         while let Some(account) = accounts.pop_if(|_| self.bytes.load(Relaxed) > SHED_TO_BYTES) {
             if account.close() {
@@ -71,21 +80,36 @@ impl Budget {
 
 impl Account {
     pub fn charge(&self, bytes: usize) {
-        let total = self.held.lock().as_mut().map(|held| {
+        self.change(|held| {
             let now = self.budget.charged.fetch_add(bytes as u64, Relaxed);
-            *held = Held { bytes: held.bytes + bytes, since: if held.bytes == 0 { now } else { held.since } };
-            self.budget.bytes.fetch_add(bytes, Relaxed) + bytes
+            (held.bytes, held.since) = (held.bytes + bytes, if held.bytes == 0 { now } else { held.since });
         });
-        if total > Some(SHED_ABOVE_BYTES) {
-            self.budget.shed();
-        }
     }
 
     /// Gives back what was charged.
     pub fn release(&self, bytes: usize) {
-        if let Some(held) = self.held.lock().as_mut().filter(|_| bytes > 0) {
-            *held = Held { bytes: held.bytes - bytes, since: self.budget.charged.load(Relaxed) };
-            self.budget.bytes.fetch_sub(bytes, Relaxed);
+        if bytes > 0 {
+            self.change(|held| {
+                (held.bytes, held.since) = (held.bytes - bytes, self.budget.charged.load(Relaxed))
+            });
+        }
+    }
+
+    /// Leaves what the client holds out of the budget, or counts it again.
+    pub fn waive(&self, is_waived: bool) {
+        self.change(|held| held.is_waived = is_waived);
+    }
+
+    fn change(&self, change: impl FnOnce(&mut Held)) {
+        let is_exceeded = self.held.lock().as_mut().is_some_and(|held| {
+            let before = held.counted();
+            change(held);
+            self.budget.bytes.fetch_sub(before.saturating_sub(held.counted()), Relaxed);
+            let more = held.counted().saturating_sub(before);
+            more > 0 && self.budget.bytes.fetch_add(more, Relaxed) + more > SHED_ABOVE_BYTES
+        });
+        if is_exceeded {
+            self.budget.shed();
         }
     }
 
@@ -110,7 +134,7 @@ impl Account {
 
     /// Returns whether it was open.
     fn close(&self) -> bool {
-        self.held.lock().take().map(|held| self.budget.bytes.fetch_sub(held.bytes, Relaxed)).is_some()
+        self.held.lock().take().map(|held| self.budget.bytes.fetch_sub(held.counted(), Relaxed)).is_some()
     }
 }
 
@@ -152,6 +176,19 @@ mod tests {
         let budget = Arc::<Budget>::default();
         let _stalled = Vec::from_iter((0..500).map(|_| budget.open_account(|| ()).hold(1 << 20)));
         let _served = budget.open_account(|| panic!("the newcomer is dropped")).hold(13 << 20);
+    }
+
+    #[test]
+    fn a_client_that_is_taking_its_answer_neither_counts_nor_is_dropped() {
+        let budget = Arc::<Budget>::default();
+        let reader = budget.open_account(|| panic!("the reader is dropped"));
+        reader.waive(true);
+        let held = reader.hold(600 << 20);
+        budget.open_account(|| ()).charge(600 << 20);
+        drop(held);
+        reader.charge(100);
+        reader.waive(false);
+        assert_eq!(budget.bytes.load(Relaxed), 100);
     }
 
     #[test]

@@ -1,6 +1,6 @@
 //! Accepts HTTP connections, within limits.
 
-use super::connection::{PATIENCE, converse};
+use super::connection::{Caller, PATIENCE, Progress, converse};
 use super::{Certificate, Problem, certificate, health};
 use crate::driver::Driver;
 use crate::sockets::{Admission, Pass, Share};
@@ -82,12 +82,17 @@ impl Server {
                 continue;
             };
             let clear_text = insecure.unwrap_or(&server.router).clone();
-            tokio::spawn(contain(server.clone().open(Admitted { stream, _pass: pass }, clear_text)));
+            let (caller, progress) = Caller::new(&server.driver);
+            tokio::spawn(contain(server.clone().open(
+                caller,
+                Admitted { stream, progress, _pass: pass },
+                clear_text,
+            )));
         }
     }
 
     /// Returns `None` if the caller says nothing in time, or fails its handshake.
-    async fn open(self: Arc<Self>, admitted: Admitted, clear_text: Router) -> Option<()> {
+    async fn open(self: Arc<Self>, caller: Caller, admitted: Admitted, clear_text: Router) -> Option<()> {
         let (mut first, deadline) = ([0], Instant::now() + PATIENCE);
         timeout_at(deadline, admitted.stream.peek(&mut first)).await.ok()?.ok()?;
         match self.tls.as_ref().filter(|_| first == [TLS_HANDSHAKE]) {
@@ -95,12 +100,12 @@ impl Server {
             Some(tls) => {
                 let secured = async {
                     let stream = timeout_at(deadline, tls.accept(admitted)).await.ok()?.ok()?;
-                    converse(&self.driver, stream, self.router.clone()).await;
+                    converse(&self.driver, caller, stream, self.router.clone()).await;
                     Some(())
                 };
                 Box::pin(secured).await?
             }
-            None => converse(&self.driver, admitted, clear_text).await,
+            None => converse(&self.driver, caller, admitted, clear_text).await,
         }
         Some(())
     }
@@ -119,6 +124,7 @@ fn turn_away(stream: &TcpStream) {
 /// A connection that keeps its place in the count for as long as it is open, upgraded or not.
 struct Admitted {
     stream: TcpStream,
+    progress: Progress,
     _pass: Pass,
 }
 
@@ -130,7 +136,8 @@ impl AsyncRead for Admitted {
 
 impl AsyncWrite for Admitted {
     fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.stream).poll_write(cx, bytes)
+        let written = Pin::new(&mut self.stream).poll_write(cx, bytes);
+        self.progress.note(written, cx)
     }
 
     fn poll_write_vectored(
@@ -138,7 +145,8 @@ impl AsyncWrite for Admitted {
         cx: &mut Context,
         parts: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.stream).poll_write_vectored(cx, parts)
+        let written = Pin::new(&mut self.stream).poll_write_vectored(cx, parts);
+        self.progress.note(written, cx)
     }
 
     fn is_write_vectored(&self) -> bool {
