@@ -1,6 +1,6 @@
 # The roster's list of operators disagreed with its policy
 
-Scripts: `fallen-operator-stays`, `former-steward-retires-all-founders`, `fallen-founders-lose-seats`
+Scripts: `fallen-operator-stays`, `former-steward-retires-all-founders`, `fallen-founders-lose-seats`, `operator-bars-fallen-founder`, `trimmed-roster-freezes-fold`
 State: fixed
 
 A model that tested rights found both. A leaked steward key admitted an operator, and the stewards revoked that key with its grants. The operator had no rights in the policy, yet it stayed in the list, issued tickets, and its node got a seat and private data.
@@ -14,5 +14,8 @@ A fold that an older release stored lacks those entries. The node goes on using 
 
 The second bug came from the founding policy, which grants all founding nodes in the steward's name, so they count as that key's guests. A leader now turns away an operator's revocation of another's node as `not_entitled`.
 The fold is unchanged there, because a revocation that is already in the log cannot be undone.
+
+A model that tested this fix found two more faults. An operator could grant and then revoke a founder whose grant had fallen, so the leader's rule now covers operators' keys too.
+And a roster that was trimmed under 0.2.0 cannot be read from entry 1, which froze the fold. A node now keeps its older fold there, in which no admission falls.
 
 The tests are `an_operator_goes_with_its_admission_and_a_founder_stays`, `a_new_admission_brings_back_the_nodes_that_are_not_revoked_or_replaced`, and those in `crates/sim/tests/traps/admissions.rs`.

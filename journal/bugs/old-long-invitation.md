@@ -1,6 +1,6 @@
 # A very long invitation of 0.2.0 was read as one of 0.3.0
 
-Scripts: `old-long-invitation`
+Scripts: `old-long-invitation`, `old-use-lost-at-upgrade`, `old-use-splits-members`, `old-use-via-0.3.0-stalls`
 State: fixed
 
 A model that tested the operator's tools found it. A guest had used an invitation made with `--expires 9999y` under 0.2.0. After the upgrade honest exports failed, the guest of a small namespace lost its rights,
@@ -16,8 +16,12 @@ No rule on the value can cure this, since `9999y` of 0.2.0 and `1080y` of 0.3.0 
 
 The cost is that read in the migration, and one more look-up for each namespace in a step of catch-up.
 
-Two cases are not cured. A tiny namespace that 0.3.0 has already migrated has lost the entry from its policy on every member, and has had heads certified without it.
-And a use that a member had not yet put in its index when 0.2.0 stopped is replayed as a new one, so stop the writers a few seconds before the nodes.
+The first fix left out a use that was only in the journal when 0.2.0 stopped. A model that tested it showed that members then disagree, or reject a committed bid and give its number again.
+A leader now marks each section that has an invitation, and the migration notes that a folder came straight from 0.2.0. On such a node an unmarked batch is old.
+
+A tiny namespace that 0.3.0 migrated lost the entry from its policy. It gets it back, because a first use that is found in a tiny namespace must be old. That changes its policy hash back to what 0.2.0 certified.
+
+One case is not cured: a namespace that lost the entry under 0.3.0 and then grew past four entries there, or whose use 0.3.0 replayed from the journal of 0.2.0.
 
 The tests are `what_an_older_release_numbered_with_a_very_long_invitation_still_verifies`, `a_new_member_copies_an_old_use_of_an_invitation_as_it_was_hashed`,
-and `a_very_long_invitation_of_0_2_0_outlasts_the_upgrade`, which opens a folder that 0.2.0 wrote.
+and `a_very_long_invitation_of_0_2_0_outlasts_the_upgrade`, which opens a folder that 0.2.0 wrote. Another test opens it after 0.3.0 has migrated it.

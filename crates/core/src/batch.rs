@@ -107,7 +107,8 @@ pub(crate) enum Op {
     Pin,
     /// The namespace's entries below `floor` are past this retention, which is in force at the end of the batch.
     Trim { ns: NsId, floor: Seq, retention: Retention },
-    /// Only in catch-up: the number of the last [old use](keelway_format::Expiry) of an invitation among the entries.
+    /// The number of the last [old use](keelway_format::Expiry) of an invitation among the entries. A leader says 0
+    /// for each section that has an invitation, which tells its batches from those of earlier releases.
     OldThrough { ns: NsId, seq: Seq },
     /// Gives every member this ticket to keep, for when it leads.
     Ticket(Box<keelway_format::Ticket>),

@@ -32,6 +32,8 @@ pub(crate) fn verify(batch: &Batch, part: Part) -> Option<Vec<Hashed>> {
 pub(crate) struct Candidate {
     pub batch: Batch,
     stage: Stage,
+    /// Whether catch-up brought it, whose source names every old use of an invitation.
+    is_copy: bool,
 }
 
 enum Stage {
@@ -63,9 +65,15 @@ pub(crate) enum Check {
 impl Candidate {
     pub fn new(data: bytes::Bytes) -> Self {
         match Batch::parse(data) {
-            Ok(batch) => Self { batch, stage: Stage::Fresh },
-            Err(_) => Self { batch: Batch::default(), stage: Stage::Invalid("it is malformed") },
+            Ok(batch) => Self { batch, stage: Stage::Fresh, is_copy: false },
+            Err(_) => {
+                Self { batch: Batch::default(), stage: Stage::Invalid("it is malformed"), is_copy: false }
+            }
         }
+    }
+
+    pub fn copied(data: bytes::Bytes) -> Self {
+        Self { is_copy: true, ..Self::new(data) }
     }
 
     /// Starts the signature checks and the loads, unless they have started. Returns the jobs that are out.
@@ -141,6 +149,7 @@ impl Candidate {
         if !ready {
             return Check::Waiting;
         }
+        let is_old = host.spaces.skipped_0_3 && !self.is_copy;
         let mut effects = Effects { growths: Vec::new(), leaves: Some(Vec::with_capacity(writes.len() + 1)) };
         for (section, at, writes) in sections() {
             let tip = host.spaces.tip(section.ns).expect("it was awake a moment ago");
@@ -148,7 +157,7 @@ impl Candidate {
                 Op::OldThrough { ns, seq } if *ns == section.ns => Some(*seq),
                 _ => None,
             });
-            tip.log.set_old_through(old_through.max().unwrap_or(0));
+            tip.log.set_old_through(old_through.max().unwrap_or(if is_old { u64::MAX } else { 0 }));
             let repeated = repeat(section, at, writes, committee, tip, &mut effects);
             tip.log.set_old_through(0);
             if let Err(why) = repeated {

@@ -92,7 +92,7 @@ impl Host {
     /// Keeps a ticket if it is news, and an operator's. Returns false if checking it was work wasted.
     pub fn show_ticket(&mut self, ticket: Ticket) -> bool {
         let is_wanted = self.apps.is_news(&ticket) && self.is_operator(&ticket.operator);
-        !is_wanted || self.is_far_ahead(ticket.issued) || self.apps.keep(ticket, &mut self.storage)
+        !is_wanted || self.is_far_ahead(ticket.issued) || self.apps.offer(ticket, &mut self.storage)
     }
 
     /// A ticket from far ahead could not be replaced by the next one. This node's clock may be the wrong one, so

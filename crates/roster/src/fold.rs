@@ -97,11 +97,14 @@ impl Roster {
         Folded { is_kept, ..folded }
     }
 
-    /// Whether a revocation of `keys` names a node that is not `signer`'s.
-    pub fn names_anothers_node(&self, keys: &[PublicKey], signer: Author) -> bool {
-        keys.iter()
-            .filter_map(|key| self.nodes.get(key))
-            .any(|node| Author::Key(node.info.operator) != signer)
+    /// Whether a revocation of `keys` names an operator, be it one whose admission has fallen, or a node that is not
+    /// `signer`'s.
+    pub fn names_another(&self, keys: &[PublicKey], signer: Author) -> bool {
+        keys.iter().any(|key| {
+            self.operators.contains_key(key)
+                || self.admissions.fallen.contains_key(key)
+                || self.nodes.get(key).is_some_and(|node| Author::Key(node.info.operator) != signer)
+        })
     }
 
     /// Whether `record` would count as the next entry.

@@ -185,3 +185,12 @@ fn a_place_belongs_to_the_operator_who_listed_it_first_until_that_node_retires()
     }
     assert_eq!(vouched(&roster), [false, false, true]);
 }
+
+#[test]
+#[ignore = "nothing shows who holds a name that no other operator has listed, such as a load balancer's"]
+fn an_operator_is_not_believed_at_anothers_unlisted_name() {
+    let mut roster = founded();
+    append(&mut roster, STEWARD, Action::change(admission(key(BOLT).public())));
+    append(&mut roster, BOLT, listing(NodeInfo { url: "acme's balancer".into(), ..node(20, BOLT) }).action());
+    assert!(!roster.vouches_for(&key(20).public(), |url| url == "acme's balancer"));
+}

@@ -46,7 +46,7 @@ pub use error::StoreError;
 pub use extent::Extent;
 pub use ids::find_ids;
 pub use journal::{Flush, Journal, RECORD_BYTES, read_record};
-pub use migration::migrate;
+pub use migration::{migrate, skipped_0_3};
 pub use namespace::{Stored, last_old_use, list, load, read_policy, size};
 pub use note::{ClockNote, renounce_start};
 pub use page::{Slice, TILE_LEVEL, read, read_runs};

@@ -68,7 +68,13 @@ pub fn migrate(old: &dyn View, disk: &Disk) -> Result<()> {
         return Err(lost());
     }
     migration.step.put(Key::state(), &migration.step.state.clone());
+    migration.step.put(Key::migrated(), &true);
     migration.write(true)
+}
+
+/// Whether the folder came straight from 0.1.0 or 0.2.0, so that none of its batches is of 0.3.0.
+pub fn skipped_0_3(disk: &Disk) -> Result<bool> {
+    Ok(disk.index.view()?.get(&Key::migrated().0)?.is_some())
 }
 
 impl Migration<'_> {

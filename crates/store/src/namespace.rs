@@ -35,15 +35,15 @@ pub fn read_policy(disk: &Disk, ns: NsId, from: Seq, size: Seq) -> Result<(Vec<E
     extent::with_view(disk, |view| policy(disk, view, &Summary::read(view, ns)?, from..=size, PAGE_BYTES))
 }
 
-/// The last of these entries that is an [old use](keelway_format::Expiry) of an invitation. A tiny namespace has none.
+/// The last of these entries that is an [old use](keelway_format::Expiry) of an invitation.
 pub fn last_old_use(disk: &Disk, ns: NsId, seqs: RangeInclusive<Seq>) -> Result<Option<Seq>> {
-    let view = disk.index.view()?;
-    let summary = Summary::read(&*view, ns)?;
-    if summary.shelf.is_none() || seqs.is_empty() {
+    if seqs.is_empty() || *seqs.end() == 1 {
         return Ok(None);
     }
-    let (entries, _) = policy(disk, &*view, &summary, seqs, usize::MAX)?;
-    Ok(entries.iter().rfind(|entry| entry.write.is_old_use()).map(|entry| entry.seq))
+    extent::with_view(disk, |view| {
+        let (entries, _) = policy(disk, view, &Summary::read(view, ns)?, seqs.clone(), usize::MAX)?;
+        Ok(entries.iter().rfind(|entry| entry.write.is_old_use()).map(|entry| entry.seq))
+    })
 }
 
 fn policy(

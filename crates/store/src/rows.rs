@@ -87,6 +87,11 @@ impl Key {
         Self::table(b'g').bytes(&app.0)
     }
 
+    /// It is there if a release after 0.3.0 has migrated the index.
+    pub fn migrated() -> Self {
+        Self::table(b'h')
+    }
+
     pub fn meta(key: &[u8]) -> Self {
         Self::table(b'm').bytes(key)
     }

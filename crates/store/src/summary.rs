@@ -8,7 +8,7 @@ use crate::varint::Varint;
 use crate::{Disk, Extent, Growth, Result, StoreError, View, extent};
 use borsh::io::{self, Read, Write};
 use borsh::{BorshDeserialize, BorshSerialize};
-use keelway_format::{Bucket, Entry, Frontier, Hash, IdKey, NsId, Seen, Seq, Time};
+use keelway_format::{Action, Bucket, Change, Entry, Frontier, Hash, IdKey, NsId, Seen, Seq, Time};
 
 const TINY_BYTES: u64 = 1024;
 const TINY_ENTRIES: u64 = 4;
@@ -67,10 +67,24 @@ impl Summary {
         (self.policy.len() <= LISTED_POLICY).then_some(&self.policy)
     }
 
-    /// The policy entries of a tiny namespace. A write that could have made a redemption has made none there.
+    /// The policy entries of a tiny namespace. A redemption would have ended its being tiny. So a use of an invitation
+    /// has changed nothing if a grant names its guest, and is otherwise an old use that 0.3.0 migrated.
     pub fn tiny_policy(&self, disk: &Disk) -> Result<Vec<Entry>> {
         let mut policy = self.old_tiny_policy(disk)?;
-        policy.retain(|entry| entry.write.redemption().is_none());
+        let mut granted = Vec::new();
+        policy.retain(|Entry { write, .. }| {
+            let changes = match &write.body.action {
+                Action::Create(first) => &first.changes[..],
+                Action::Change(change) => std::slice::from_ref(&**change),
+                Action::Data { .. } => &[],
+            };
+            for change in changes {
+                if let Change::Grant { keys, .. } = change {
+                    granted.extend_from_slice(keys);
+                }
+            }
+            write.redemption().is_none() || write.signatures().all(|(guest, _)| !granted.contains(&guest))
+        });
         Ok(policy)
     }
 

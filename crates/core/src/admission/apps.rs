@@ -81,6 +81,9 @@ pub(crate) struct Apps {
     process: [u8; 16],
     /// The places of the apps that have tickets, in the order of their last changes.
     versions: BTreeMap<u64, usize>,
+    /// The tickets shown for apps that have none here. Anybody can show one, so they limit nothing until the app
+    /// itself signs a creation.
+    offered: HashMap<PublicKey, Standing>,
     /// How far this node has copied each other node's tickets.
     pub copied: HashMap<PublicKey, TicketCursor>,
 }
@@ -91,11 +94,11 @@ fn creator(write: &Write) -> Option<PublicKey> {
 }
 
 /// The roster's policy takes the founding nodes for guests of the steward who signed its first entry, also once
-/// that key is a mere operator's.
-fn revokes_anothers_node(log: &Log, write: &Write, roster: &Roster) -> bool {
+/// that key is a mere operator's. And any inviter can make a guest of a key whose grant has fallen.
+fn revokes_another(log: &Log, write: &Write, roster: &Roster) -> bool {
     let Some(Change::Revoke { keys, .. }) = guard(&write.body.action) else { return false };
     !log.policy().is_some_and(|policy| policy.is_governed_by(write))
-        && roster.names_anothers_node(keys, write.author())
+        && roster.names_another(keys, write.author())
         && rule("core.operators_revoke_their_own")
 }
 
@@ -147,8 +150,43 @@ impl Apps {
     }
 
     /// The tickets that a leader needs to see before this write.
-    pub fn tickets_for(&mut self, write: &Write) -> &[Ticket] {
-        creator(write).and_then(|app| self.find(app)).map_or(&[], |app| &app.standing.tickets)
+    pub fn tickets_for(&mut self, write: &Write) -> Vec<Ticket> {
+        let Some(key) = creator(write) else { return Vec::new() };
+        let mut tickets = self.find(key).map_or(Vec::new(), |app| app.standing.tickets.clone());
+        tickets.extend(self.offered.get(&key).into_iter().flat_map(|offered| &offered.tickets));
+        tickets
+    }
+
+    /// If this is a creation, takes up the tickets that were shown for its signer. The largest becomes its first.
+    pub fn adopt_tickets(&mut self, write: &Write) {
+        let Some(mut offered) = creator(write).and_then(|key| self.offered.remove(&key)) else { return };
+        offered.tickets.sort_by_key(|ticket| std::cmp::Reverse(ticket.max_bytes));
+        for ticket in offered.tickets {
+            if self.is_news(&ticket) {
+                self.hold(ticket);
+            }
+        }
+    }
+
+    /// As [`Apps::keep`], for a ticket that a client has shown.
+    pub fn offer(&mut self, ticket: Ticket, storage: &mut Storage) -> bool {
+        if self.find(ticket.app).is_some_and(|app| app.version > 0) || !rule("core.apps_adopt_their_tickets")
+        {
+            return self.keep(ticket, storage);
+        }
+        if self.offered.get(&ticket.app).is_some_and(|offered| !offered.is_news(&ticket)) {
+            return true;
+        }
+        let holds = ticket.claim(self.network).holds();
+        if holds {
+            self.offered.entry(ticket.app).or_default().keep(ticket);
+        }
+        holds
+    }
+
+    fn hold(&mut self, ticket: Ticket) {
+        self.change(ticket.app).keep(ticket);
+        self.note_tickets(self.last);
     }
 
     /// The app's tickets, unless `told` has them as they are.
@@ -184,8 +222,7 @@ impl Apps {
         }
         let holds = ticket.claim(self.network).holds();
         if holds {
-            self.change(ticket.app).keep(ticket);
-            self.note_tickets(self.last);
+            self.hold(ticket);
             storage.touch();
         }
         holds
@@ -210,7 +247,7 @@ impl Apps {
         time: Time,
         now: Duration,
     ) -> Result<(), NotYet> {
-        if write.body.ns == self.network && revokes_anothers_node(log, write, roster) {
+        if write.body.ns == self.network && revokes_another(log, write, roster) {
             return Err(NotYet::NotEntitled);
         }
         if !log.has_room_for(write, self.policy_items) {

@@ -207,6 +207,7 @@ impl Lead {
         let mut section = Section::new(ns, tip.log.size() + 1, time);
         let (mut judged, mut has_other): (Vec<(Ask, Arc<Hashed>)>, _) = (Vec::new(), false);
         let (mut growing, mut taken) = (tip.grow(committee, ns, time), 0);
+        let mut has_invitation = false;
         // A revocation opens a section, so a reader that it cuts off has had every entry before it.
         let may_go = |write: &Hashed, tip: &Tip, has_other: bool| {
             let lands =
@@ -225,6 +226,7 @@ impl Lead {
             draft.bytes += ask.bytes;
             draft.waited_byte_us += ask.bytes as u64 * now.saturating_sub(ask.came_at).as_micros() as u64;
             self.pool.took(ShortKey::of(ask.asker.gateway), ask.bytes, now);
+            apps.adopt_tickets(write);
             match growing.tip.judge(write, time) {
                 Decision::Accept if draft.nearly_full && !growing.tip.log.is_free(&write.body.action) => {
                     mark("core.data_turned_away");
@@ -241,6 +243,7 @@ impl Lead {
                     }
                     draft.writes.push(write, &mut section.accepted);
                     has_other |= !is_revocation(write);
+                    has_invitation |= write.body.action.invitation().is_some();
                     let seq = growing.append(write);
                     draft.settle(&ask, write, Verdict::Saved(seq));
                 }
@@ -290,6 +293,7 @@ impl Lead {
             let tickets = apps.tell(policy.creator(), &mut self.told);
             draft.header.ops.extend(tickets.iter().map(|ticket| Op::Ticket(Box::new(*ticket))));
         }
+        draft.header.ops.extend(has_invitation.then_some(Op::OldThrough { ns, seq: 0 }));
         draft.state(&tip.log.head(time));
         draft.header.sections.push(section);
     }

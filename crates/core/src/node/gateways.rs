@@ -19,7 +19,7 @@ fn with_tickets(requests: Vec<Forwarded>, apps: &mut Apps) -> Vec<Forwarded> {
     let mut all = Vec::with_capacity(requests.len());
     for one in requests {
         if let Request::Write { write, .. } = &one.request {
-            let shown = apps.tickets_for(write).iter().map(|ticket| Request::Ticket(Box::new(*ticket)));
+            let shown = apps.tickets_for(write).into_iter().map(|ticket| Request::Ticket(Box::new(ticket)));
             all.extend(shown.map(|request| Forwarded { session: one.session, request }));
         }
         all.push(one);

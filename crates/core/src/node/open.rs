@@ -79,6 +79,7 @@ impl Node {
             hottest: Default::default(),
         };
         host.upkeep.retention.seek_floors(disk, &mut host.storage)?;
+        host.spaces.skipped_0_3 = keelway_store::skipped_0_3(disk)?;
         host.announce_book();
         let committees = Committees::new(opened.disk_id, recovered.replicas, recovered.tombstones, &mut host);
         let gateway =

@@ -415,7 +415,7 @@ impl Import {
     fn queue(&mut self, got: Got, host: &mut Host) -> bool {
         match got {
             Got::Entries(data) => {
-                let candidate = Candidate::new(data);
+                let candidate = Candidate::copied(data);
                 let fits = self.fetches.tick_off(&candidate.batch, &mut host.lookahead, &host.tuning);
                 self.batches.push_back(candidate);
                 fits

@@ -180,7 +180,7 @@ impl Replica {
                 Ok(Some(stated.leaf()))
             }
             Op::Trim { ns, .. } if self.owns(*ns) => Ok(None),
-            Op::Record(_) | Op::Pin | Op::Ticket(_) => Ok(None),
+            Op::Record(_) | Op::Pin | Op::Ticket(_) | Op::OldThrough { seq: 0, .. } => Ok(None),
             _ => Err("it makes a change that the committee cannot make"),
         }
     }

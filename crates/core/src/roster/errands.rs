@@ -152,6 +152,13 @@ impl Errand {
                         let consumed = Command::Consumed { bytes: batch.weight() };
                         self.client.handle(now, client::Input::Command(ERRAND, consumed));
                     }
+                    client::Output::Event(client::Event::Ended(
+                        _,
+                        Err(client::ReadError::Trimmed { .. }),
+                    )) => {
+                        host.folded.give_up_refold();
+                        return Some(false);
+                    }
                     client::Output::Event(client::Event::Ended(_, result)) => return Some(result.is_ok()),
                     client::Output::Event(client::Event::Written(_, written)) => {
                         match written.saved() {

@@ -81,6 +81,13 @@ impl Folded {
         self.rumoured_size.max(self.held_size).max(self.roster.size)
     }
 
+    /// The roster cannot be read from entry 1, as 0.2.0 allowed. So the older fold goes on, and no admission falls.
+    fn give_up_refold(&mut self) {
+        if rule("core.trimmed_rosters_keep_their_fold") && self.refold.take().is_some() {
+            self.roster.admissions = Default::default();
+        }
+    }
+
     pub fn hear_of(&mut self, size: Seq) {
         self.rumoured_size = self.rumoured_size.max(size);
     }

@@ -103,6 +103,8 @@ pub(crate) struct Spaces {
     /// The automatic IDs in memory, as each namespace was last counted.
     recent_ids: usize,
     pub woken: Vec<Woken>,
+    /// Whether a leader's batch that says nothing of its invitations is of 0.2.0 or earlier.
+    pub skipped_0_3: bool,
 }
 
 impl Spaces {

@@ -20,10 +20,19 @@ fn the_data_of_0_3_0_opens_whole() {
 
 #[test]
 fn a_very_long_invitation_of_0_2_0_outlasts_the_upgrade() {
+    keeps_long_invitations("0.2.0-long-invitation", &["small", "big", "late"]);
+}
+
+#[test]
+fn a_very_long_invitation_of_0_2_0_outlasts_an_upgrade_by_way_of_0_3_0() {
+    keeps_long_invitations("0.3.0-long-invitation", &["small", "big"]);
+}
+
+fn keeps_long_invitations(archive: &str, lots: &[&str]) {
     let shell = Shell::offline();
-    let _node = open(&shell, "0.2.0-long-invitation");
+    let _node = open(&shell, archive);
     shell.ok("keelway verify export");
-    for lot in ["small", "big"] {
+    for lot in lots {
         shell.ok(&format!("keelway write {lot} again --key guest; keelway ns policy {lot}"));
         shell.ok(&format!("keelway export {lot} --out {lot}; keelway verify {lot}"));
     }

@@ -72,3 +72,37 @@ fn a_former_steward_revokes_only_its_own_nodes() {
         expect(matches!(govern(&mut world, &heir, revoke)?, Outcome::Saved(_)), "the stewards may revoke it")
     });
 }
+
+#[test]
+fn an_operator_cannot_bar_a_founder_whose_grant_has_fallen() {
+    needs("core.operators_revoke_their_own", "the founder is safe", || {
+        let mut world = opened()?;
+        let (steward, heir, rogue) = (world.roster.owner.clone(), world.new_key(), world.new_key());
+        govern(&mut world, &steward, Change::SetOwners(Owners::one(heir.public())))?;
+        govern(&mut world, &heir, Change::Revoke { keys: vec![steward.public()], grants: Grants::Fall })?;
+        govern(&mut world, &heir, admission(rogue.public()))?;
+        let keys = vec![world.operator_keys[G].public()];
+        govern(&mut world, &rogue, Change::Grant { role: keelway_format::Role::Writer, keys: keys.clone() })?;
+        let outcome = govern(&mut world, &rogue, Change::Revoke { keys, grants: Grants::Stand })?;
+        expect(outcome == Outcome::NotYet(NotYet::NotEntitled), "the founder is safe")
+    });
+}
+
+#[test]
+fn an_older_fold_goes_on_if_the_roster_was_trimmed() {
+    needs("core.trimmed_rosters_keep_their_fold", "the new operator counts", || {
+        let mut world = without_rule("core.admissions_are_stored", || {
+            let mut world = opened()?;
+            let (steward, trim) = (world.roster.owner.clone(), Change::Trim { floor: 2 });
+            world.run_for(ms(3_000))?;
+            without_rule("roster-is-guarded", || govern(&mut world, &steward, trim))?;
+            world.run_for(ms(10_000)).map(|()| world)
+        })?;
+        world.kill(A);
+        world.start(A);
+        world.make_leader(root(), A)?;
+        let (steward, newcomer) = (world.roster.owner.clone(), world.new_key());
+        govern(&mut world, &steward, admission(newcomer.public()))?;
+        expect(create_by(&mut world, &newcomer)? == Outcome::Saved(1), "the new operator counts")
+    });
+}

@@ -152,3 +152,20 @@ fn what_a_trim_frees_counts_for_the_app_again_and_only_once() {
         expect(write_3000(&mut world, &app)? == OVER_QUOTA, "the quota holds")
     });
 }
+
+#[test]
+fn a_ticket_that_a_rival_shows_to_a_later_member_does_not_become_the_apps_first() {
+    needs("core.apps_adopt_their_tickets", "its own ticket counts", || {
+        let (mut world, app) = small_app()?;
+        show(&mut world, D, G, &app, 1)?;
+        world.move_to(root(), &[B, C, D])?;
+        world.make_leader(root(), D)?;
+        let (steward, operator) = (world.roster.owner.clone(), world.operator_keys[A].public());
+        let (user, removal) = (world.user(&[D], false), Action::change(keelway_roster::dismissal(operator)));
+        world.save(user, world.network(), &steward, removal)?;
+        world.run_for(ms(3_000))?;
+        world.make_leader(root(), D)?;
+        let bid = world.send(user, Draft::data(app.ns, &app.owner, "a bid"), ms(3_000));
+        expect(world.await_outcome(bid)? == Outcome::Saved(3), "its own ticket counts")
+    });
+}
