@@ -1,6 +1,6 @@
 # A repeated name let an ordered write pass an earlier one
 
-Scripts: `repeated-name-breaks-order`, `named-list-repeat-times-out`
+Scripts: `repeated-name-breaks-order`, `named-list-repeat-times-out`, `recovered-named-writes-expire`
 State: fixed
 
 A model that tested the clients found it. A TypeScript writer was given orders 17, 18, 17 again and 19. Order 18 expired, and 19 was saved.
@@ -11,7 +11,7 @@ A write behind a name now goes ahead of its turn only if that name is unused. Th
 Any other write waits until it is the first open one. The outbox notes each write's writer, so that recovered writes keep the same rule. A conflict no longer lets later writes land either.
 
 A model that tested the fixes found that a list of saved names then went one write to a round trip, and timed out. A write whose own name is taken cannot land, so it now goes ahead too.
-Recovered writes are asked about only if the client's own key signed them. Others go one at a time.
+Recovered writes did the same if the new client lacked their key, so each write's question is now stored in front of it.
 
 The tests are in `sdk/typescript/test/order.test.ts`.
 

@@ -115,7 +115,7 @@ export class Client {
         throw new Error(`cannot connect: ${trouble}`);
       // If the local clock and the node disagree, `time()` is right only once a committee has settled it.
       await client.session.probing;
-      if (outbox) client.recovered = recover(client.session, outbox, left, { key: options.key, timeoutMs });
+      if (outbox) client.recovered = recover(client.session, outbox, left, timeoutMs);
     } catch (error) {
       client.close();
       throw error;

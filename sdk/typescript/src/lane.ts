@@ -48,6 +48,8 @@ export interface OpenWrite {
   isRepeat?: boolean;
   /** Whether it can land only after all the open writes before it. */
   isChained: boolean;
+  /** A signed question about the ID that it follows, which is stored in front of it. */
+  question?: Uint8Array | undefined;
   /** Its outcome, if it was saved and waits to be reported after the writes before it. */
   held?: { outcome: Outcome; receipt: (() => Uint8Array) | undefined };
   /** Resolves once it is signed and, if there is an outbox, stored. */

@@ -3,7 +3,7 @@
 import { bytesToHex } from "@noble/hashes/utils.js";
 import { decode } from "./format/codec.js";
 import { Write } from "./format/types.js";
-import { payloadOf, type Signer, split } from "./format/write.js";
+import { payloadOf, split } from "./format/write.js";
 import { Lane } from "./lane.js";
 import type { Written } from "./outcome.js";
 import type { Session } from "./session.js";
@@ -28,11 +28,11 @@ export function recover(
   { link, writes, parts }: Session,
   outbox: Outbox,
   all: Left[],
-  { key, timeoutMs }: { key: Signer | undefined; timeoutMs: number },
+  timeoutMs: number,
 ): Recovered[] {
   const opened = all.map((left) => ({ ...left, entries: open(left.write) }));
   // Automatic IDs keep a writer's order by themselves. Names need its lane.
-  const named = opened.filter(({ entries }) => entries[0]?.after?.kind === "named");
+  const named = opened.filter(({ entries }) => entries.at(-1)?.after?.kind === "named");
   const lanes = new Map(named.map(({ lane }) => [lane, new Lane(link)]));
   return opened.map(({ name, lane, write, entries }) => {
     const kept = { name, stored: Promise.resolve() };
@@ -42,12 +42,13 @@ export function recover(
       const written = Promise.resolve({ outcome: "unknown", reason: "timeout" } as const);
       return { ns: bytesToHex(write.subarray(0, 32)), data: undefined, written };
     }
-    const { ns, action, signers } = entries[0];
-    const signer = signers.kind === "key" && signers.key === key?.public ? key : undefined;
+    // A change of several entries has at least four, with its questions. A write has one question at most.
+    const { ns, action } = entries.at(-1)!;
+    const [own, question] = split(write).reverse();
     const written =
-      entries.length > 1
+      entries.length > 2
         ? parts.submit(write, timeoutMs, kept)
-        : writes.submit(write, timeoutMs, { kept, lane: lanes.get(lane), key: signer });
+        : writes.submit(own!, timeoutMs, { kept, lane: lanes.get(lane), question });
     return { ns, data: payloadOf(action), written };
   });
 }

@@ -6,7 +6,8 @@
  * certificate, or from this client's own check of the bytes, and never from a node's word.
  */
 
-import { type Clock, Moment, settledBy } from "./clock.js";
+import { concatBytes } from "@noble/hashes/utils.js";
+import { type Clock, settledBy } from "./clock.js";
 import { decode, Input } from "./format/codec.js";
 import { checkCovers, receiptLeaf } from "./format/directory.js";
 import { climb, ProofError } from "./format/tree.js";
@@ -20,7 +21,6 @@ import {
   scan,
   sign,
   type Signed,
-  type Signer,
   writeHash,
 } from "./format/write.js";
 import { type Draft, hasGivenId, Lane, NEVER_REACHED, type OpenWrite, successorsOutcome } from "./lane.js";
@@ -40,14 +40,11 @@ export const RESIGNINGS = 3;
 /** A closing time that is older than this is taken for a slip, such as seconds for milliseconds. */
 const LONG_PAST_MS = 86_400_000;
 
-/** The lifetime of a question about a recovered write's ID. */
-const ASKING_MS = 30_000;
-
-/** How a write from an earlier run is sent. `key` is its signer, if the client has that. */
+/** How a write from an earlier run is sent. `question` asks about the ID that it follows. */
 export interface Recovery {
   kept: Kept;
   lane?: Lane | undefined;
-  key?: Signer | undefined;
+  question?: Uint8Array | undefined;
 }
 
 export const closedError = (): Error => new Error("the client is closed: connect again");
@@ -235,31 +232,30 @@ export class Writes {
       if (!this.hasRoomFor(write)) return;
       const before = lane.last;
       lane.append(write);
-      if (before && after && printId(after) === printId(before.id!)) this.chain(write, before, left?.key);
+      if (before && after && printId(after) === printId(before.id!))
+        this.chain(write, before, left?.question);
       this.launch(write, Promise.resolve(signed), action);
     });
   }
 
-  /** Lets a write go ahead of its turn, if the ID that it follows can only be saved by `before`. */
-  private chain(write: OpenWrite, before: OpenWrite, key: Draft["key"] | undefined): void {
-    write.isChained = !hasGivenId(before);
-    if (write.isChained || before.isRepeat || !key) return;
-    const { tag } = write;
-    const timeoutMs = write.giveUpAt - performance.now();
+  /** Signs a write under `before`'s ID that cannot land, if `write` needs to know whether that ID is taken. */
+  private question(write: OpenWrite, before: OpenWrite | undefined): Promise<Uint8Array | undefined> {
+    if (!before || !hasGivenId(before) || before.isRepeat) return Promise.resolve(undefined);
+    const id = parseId(printId(before.id!), write.id!.deadline);
     const action = {
       kind: "data",
       payload: { kind: "bytes", bytes: new Uint8Array() },
       invitation: null,
     } as const;
-    const lifetimeMs = write.draft?.lifetimeMs ?? ASKING_MS;
-    const question = {
-      key,
-      action,
-      id: printId(before.id!),
-      expectSeq: null,
-      lifetimeMs,
-      calledAt: new Moment(),
-    };
+    const body = { ns: write.ns, id, after: null, expectSeq: NEVER_REACHED, action };
+    return sign(body, write.draft!.key).then(({ bytes }) => bytes);
+  }
+
+  /** Lets a write go ahead of its turn, if the ID that it follows can only be saved by `before`. */
+  private chain(write: OpenWrite, before: OpenWrite, question: Uint8Array | undefined): void {
+    write.isChained ||= !hasGivenId(before);
+    if (!question || before.isRepeat) return;
+    const { tag } = write;
     const heed = (written: Written) => {
       if (!this.open.has(tag)) return;
       // A write whose ID is taken cannot land at all, so it need not wait either.
@@ -268,7 +264,7 @@ export class Writes {
       write.lane.flush();
     };
     // With no answer, the write only waits for its turn.
-    this.ask(write.ns, question, timeoutMs).then(heed, () => undefined);
+    this.submitPart(question, write.giveUpAt - performance.now()).then(heed, () => undefined);
   }
 
   private admit(
@@ -346,8 +342,18 @@ export class Writes {
       const before = lane.last;
       const after = before?.id ?? null;
       lane.append(write);
-      if (before) this.chain(write, before, key);
-      this.launch(write, sign({ ns, id: write.id, after, expectSeq, action }, key), action);
+      const { tag } = write;
+      const signing = Promise.all([
+        sign({ ns, id: write.id, after, expectSeq, action }, key),
+        this.question(write, before),
+      ]);
+      const chained = signing.then(([signed, question]) => {
+        if (write.tag !== tag) return signed;
+        write.question = question;
+        if (before && this.isOpen(write)) this.chain(write, before, question);
+        return signed;
+      });
+      this.launch(write, chained, action);
     } catch (error) {
       this.fail(write, error);
     }
@@ -364,10 +370,9 @@ export class Writes {
       write.signed = signed;
       if (outbox) {
         write.hasLeft = true;
-        if (!isStored)
-          write.kept = kept
-            ? outbox.replace(kept, signed.bytes)
-            : outbox.keep(tag, lane.number, signed.bytes);
+        // The run that recovers it may not have the key.
+        const value = write.question ? concatBytes(write.question, signed.bytes) : signed.bytes;
+        if (!isStored) write.kept = kept ? outbox.replace(kept, value) : outbox.keep(tag, lane.number, value);
         await write.kept!.stored;
       }
       if (!this.open.has(tag)) return;

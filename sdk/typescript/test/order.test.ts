@@ -44,6 +44,32 @@ test("a repeated name does not let a recovered write pass one that expired", asy
   assert.deepEqual(await texts(next.read(ns)), ["17"]);
 });
 
+test("recovered names go out together, also without their key", async (t) => {
+  const store = memoryStore();
+  const ns = await (await client(t)).create(t.name);
+  const first = await client(t, { store });
+  const writer = first.writer(ns);
+  for (const id of numbers(5)) void writer.write(id, { id });
+  first.close();
+  await writer.flush();
+  const waiting: Request[] = [];
+  const request = (request: Request) => {
+    if (!numbers(5).some((text) => carries(request, text))) return [request];
+    return waiting.push(request) < 5 ? [] : waiting.length === 5 ? waiting : [request];
+  };
+  const next = await client(t, {
+    urls: await gateway(t, { request }),
+    discover: false,
+    store,
+    key: undefined,
+  });
+  assert.deepEqual(
+    await Promise.all(next.recovered.map(({ written }) => written.then(saved))),
+    [2, 3, 4, 5, 6],
+  );
+  assert.equal(new Set(waiting.slice(0, 5).map((sent) => sent.kind === "write" && sent.tag)).size, 5);
+});
+
 test("names that are saved already go out together too", async (t) => {
   const near = await client(t);
   const ns = await near.create(t.name);
