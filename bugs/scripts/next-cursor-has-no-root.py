@@ -2,7 +2,6 @@
 
 All three nodes are restored from a backup, without their notes, and the log grows again with other bids. --control begins at "last" and takes that entry.
 """
-
 from fieldkit import *
 
 control = "--control" in sys.argv
@@ -31,6 +30,8 @@ with Network() as net:
             next(reader)
         cursor = reader.cursor
     restart(restore)
+    for node in net.nodes:
+        net.text("node", "confirm-restore", "--config", node.config)  # Releases before 0.4.0 need no such word.
     with keelway.connect(urls, net.id, key=key) as client:
         if [client.write(ns, f"second history {number}").seq for number in range(5)][0] != 2:
             print("setup failed: the network did not go back")
@@ -39,7 +40,4 @@ with Network() as net:
             got = [entry.data.decode() for entry in client.read(ns, resume=cursor)]
         except keelway.ProofFailed:
             finish(False, "the resumed read saw that the history differs")
-    finish(
-        True,
-        f"the cursor ID{cursor[64:]} resumed on another history with no error, and gave {got}: the first 3 bids of that history are skipped",
-    )
+    finish(True, f"the cursor ID{cursor[64:]} resumed on another history with no error, and gave {got}: the first 3 bids of that history are skipped")

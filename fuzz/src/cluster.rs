@@ -50,8 +50,12 @@ pub fn new_disk(number: usize) -> Disk {
 
 impl Host {
     pub fn open(number: usize, disk: Disk) -> Result<Self, StoreError> {
-        let config =
-            Config { key: node_key(number as u32), founding: FOUNDING.clone(), tuning: Tuning::default() };
+        let config = Config {
+            key: node_key(number as u32),
+            founding: FOUNDING.clone(),
+            tuning: Tuning::default(),
+            is_copy: false,
+        };
         let now = Now { elapsed: Duration::ZERO, wall: START };
         let node = Node::open(config, &disk, [number as u8; 32], now)?;
         Ok(Self { disk, script: Vec::new(), node, now, session: Session(0), verdicts: 0 })

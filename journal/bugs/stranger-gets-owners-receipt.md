@@ -16,3 +16,5 @@ A batch that 0.3.0 left in a journal may settle such a write. A follower takes t
 The cost is that a check looks at no more than 67 sets of owners. A set that ruled only between the entry and the last 64 rotations is treated as a stranger.
 
 The tests are `an_id_that_the_owners_used_shows_nothing_to_others_who_sign_as_owners`, `a_repeated_creation_is_saved_only_for_those_who_could_have_made_it` and `a_member_takes_a_batch_that_told_a_stranger_its_creation_was_saved`.
+
+A model that ran the record check on the fix saw a revoked key's creation of an existing namespace refused as `expired`, where the order of checks says `revoked`. Such a creation was judged by its first policy alone. The revocations now count too, which `a_namespace_is_created_once_by_its_owner_on_its_network` checks.

@@ -79,7 +79,10 @@ impl Before<'_> {
                 match rights::create(self.network, first, write) {
                     Ok(Ok(())) => return Decision::Final(Verdict::Saved(1)),
                     _ if !rule("creations-are-signed") => return Decision::Final(Verdict::Saved(1)),
-                    ruling => ruling,
+                    ruling => match policy.rule_on(write, time) {
+                        revoked @ Err(Refusal::Revoked { .. }) => ruling.and(revoked),
+                        _ => ruling,
+                    },
                 }
             }
             (_, Some(policy)) => policy.rule_on(write, time),

@@ -127,6 +127,8 @@ fn a_namespace_is_created_once_by_its_owner_on_its_network() {
     assert_eq!(abroad.attempt(&[OWNER], room.create()), refused(Refusal::WrongNetwork));
     assert_eq!(room.must(&[OWNER], room.create()), 1);
     assert_eq!(room.attempt(&[OWNER], room.create()), saved(1));
+    let at = room.must(&[OWNER], revoke(&[2], Grants::Fall));
+    assert_eq!(room.attempt(&[2], room.create()), refused(Refusal::Revoked { at }));
 
     let mut stillborn = Room::unborn(Owners::one(public(OWNER)), vec![Change::Delete]);
     assert_eq!(stillborn.attempt(&[OWNER], stillborn.create()), refused(Refusal::Malformed));

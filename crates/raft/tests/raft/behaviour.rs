@@ -289,6 +289,19 @@ fn an_entry_can_be_disputed_until_it_is_committed() {
     raft.step(world.now, A, append(prev_index));
     assert!(raft.dispute(prev_index + 1), "the leader has it too, but may be deposed");
 
+    let mut later = raft.clone();
+    later.step(world.now, B, Message::Stale { term: term + 1 });
+    assert!(later.dispute(prev_index + 1), "nobody leads the new term yet");
+    for (commit, is_disputed) in [(prev_index, true), (prev_index + 1, false)] {
+        let (term, prev_index, prev_term) = (term + 1, prev_index + 1, term);
+        later.step(
+            world.now,
+            B,
+            Message::Append { term, prev_index, prev_term, entries: vec![], commit, held_by_all: 0 },
+        );
+        assert_eq!(later.is_disputed(), is_disputed);
+    }
+
     raft.step(world.now, A, append(prev_index + 1));
     assert!(!raft.is_disputed() && !raft.dispute(prev_index + 1));
 }
