@@ -2,6 +2,7 @@
 
 All three nodes are restored from a backup, without their notes, and the log grows again with other bids. --control begins at "last" and takes that entry.
 """
+
 from fieldkit import *
 
 control = "--control" in sys.argv
@@ -40,4 +41,7 @@ with Network() as net:
             got = [entry.data.decode() for entry in client.read(ns, resume=cursor)]
         except keelway.ProofFailed:
             finish(False, "the resumed read saw that the history differs")
-    finish(True, f"the cursor ID{cursor[64:]} resumed on another history with no error, and gave {got}: the first 3 bids of that history are skipped")
+    finish(
+        True,
+        f"the cursor ID{cursor[64:]} resumed on another history with no error, and gave {got}: the first 3 bids of that history are skipped",
+    )

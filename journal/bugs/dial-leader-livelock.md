@@ -1,6 +1,6 @@
 # A client never settled on the nodes that worked
 
-Scripts: `dial-leader-livelock`, `one-name-first-address`, `silent-nodes-double-dials`
+Scripts: `dial-leader-livelock`, `one-name-first-address`
 State: fixed
 
 Models that tested the clients, and one that ran them in the field, found three ways.

@@ -1,7 +1,7 @@
 # Followers take a retention's floor on their leader's word
 
 Scripts: none
-State: open; no fix was built
+State: open for lack of time
 
 The design of the agreed floor left it open. In a namespace that has ever had a retention, a leader with a fault could name too high a floor, and every member would drop those entries.
 A member that is left behind for want of room, or that catches up, likewise believes what its source says has been dropped. A member that reports a floor from 0.2.0 is believed in the same way. No run has shown a sound node doing so.

@@ -1,7 +1,7 @@
 //! Reads that have one consumer, and so take turns at what is left of the budget.
 //!
 //! A read cannot know how large its next entries are, so each page that it asks for is reckoned as large as
-//! the group's recent ones. A group that holds nothing may always ask for one, so others cannot stop it.
+//! the group's recent ones. A group that has nothing to hand on or to wait for may always ask for one, so others cannot stop it.
 
 use crate::api::Id;
 use crate::reader::PAGE_WEIGHT;
@@ -17,6 +17,8 @@ pub(crate) struct Group {
     members: usize,
     /// Its members' part of the budget.
     pub used_bytes: usize,
+    /// The part of that which waits behind gaps. No consumer can free it until more is asked for.
+    pub early_bytes: usize,
     pub page_weight: usize,
     seeking: BTreeSet<Id>,
     /// The members that wait to ask, in order: those that are seeking, and the others.
@@ -31,7 +33,15 @@ impl Groups {
     pub fn join(&mut self, number: u32) {
         let new = || {
             let (seeking, waiting, is_waiting) = Default::default();
-            Group { members: 0, used_bytes: 0, page_weight: PAGE_WEIGHT, seeking, waiting, is_waiting }
+            Group {
+                members: 0,
+                used_bytes: 0,
+                early_bytes: 0,
+                page_weight: PAGE_WEIGHT,
+                seeking,
+                waiting,
+                is_waiting,
+            }
         };
         self.0.entry(number).or_insert_with(new).members += 1;
     }
@@ -69,7 +79,11 @@ impl Groups {
 
 impl Group {
     pub fn may_ask(&self, is_seeking: bool, budget_has_room: bool) -> bool {
-        if is_seeking { self.seeking.len() < SEEKING } else { budget_has_room || self.used_bytes == 0 }
+        if is_seeking {
+            self.seeking.len() < SEEKING
+        } else {
+            budget_has_room || self.used_bytes == self.early_bytes
+        }
     }
 
     pub fn wait(&mut self, id: Id, is_seeking: bool) {

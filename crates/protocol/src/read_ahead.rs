@@ -15,6 +15,8 @@ pub(crate) struct Budget {
 pub(crate) struct Share {
     /// What it holds or has asked for, beyond the least that every read may.
     pub used_bytes: usize,
+    /// How much of that is in pages behind a gap, if the read is in a group.
+    pub early_bytes: usize,
 }
 
 impl Budget {

@@ -183,6 +183,10 @@ impl Reader {
         self.unconsumed_bytes + self.early_bytes + pages * page_weight
     }
 
+    pub fn early_bytes(&self) -> usize {
+        self.early_bytes
+    }
+
     /// Lets go of the pages in hand if they are heavier than this. They are read again later.
     pub fn shed(&mut self, most_bytes: usize) {
         if self.early_bytes > most_bytes {

@@ -308,10 +308,10 @@ impl Reads {
     }
 
     fn has_room(&self, link: &Link, id: Id) -> bool {
-        let may_ask = |group: &Group| group.may_ask(false, self.budget.has_room(&link.tuning));
+        let may_hold = |group: &Group| group.used_bytes == 0 || self.budget.has_room(&link.tuning);
         self.readers.get(&id).is_some_and(|reader| {
             reader.has_room(self.allowance(link, reader))
-                && self.groups.get(reader.read.group).is_none_or(may_ask)
+                && self.groups.get(reader.read.group).is_none_or(may_hold)
         })
     }
 
@@ -491,6 +491,9 @@ fn charge(budget: &mut Budget, group: Option<&mut Group>, id: Id, reader: &mut R
     budget.charge(&mut reader.share, held_bytes, &link.tuning);
     if let Some(group) = group {
         group.used_bytes = group.used_bytes + reader.share.used_bytes - before;
+        let early_bytes = reader.early_bytes().min(reader.share.used_bytes);
+        group.early_bytes = group.early_bytes + early_bytes - reader.share.early_bytes;
+        reader.share.early_bytes = early_bytes;
         group.set_seeking(id, reader.is_seeking() && !reader.asked.is_empty() && !reader.is_stalled);
     }
 }

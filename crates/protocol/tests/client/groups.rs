@@ -68,3 +68,22 @@ fn reads_whose_committee_is_down_do_not_hold_up_their_group() {
     world.run();
     assert!(world.entries(healthy) == world.log()[5..]);
 }
+
+#[test]
+fn a_group_fills_a_gap_while_idle_reads_hold_the_budget() {
+    let mut world = photos(&["bad"]);
+    world.consuming = false;
+    for _ in 0..30 {
+        world.command(Command::Read(world.all().from(2)));
+    }
+    let read = world.all().start(Start::Next).follow();
+    let (id, before) = (open(&mut world, &read, 1)[0], world.log().len());
+    world.run();
+    world.tamper = Box::new(|reply| if let Reply::Live(_) = reply { vec![] } else { vec![reply] });
+    world.others_do(Action::data("its page is skipped"));
+    world.run();
+    world.tamper = Box::new(|reply| vec![reply]);
+    world.others_do(Action::data(vec![0; 100_000]));
+    world.run();
+    assert!(world.entries(id) == world.log()[before..]);
+}

@@ -1,0 +1,137 @@
+# Bugs
+
+Each file says who found a bug, how it showed, its cause, the fix, the test and the cost. The scripts are in [`bugs/`](../../bugs/README.md). A file whose bug is fixed also names any limit that is left.
+
+## Open for lack of time
+
+| Bug | Scripts |
+|---|---|
+| [Deleted namespaces keep their own committees](deleted-keep-seats.md) | `deleted-keep-seats` |
+| [`export` gives up while a large lot is trimmed steadily](export-fails-under-steady-trims.md) | `export-fails-under-steady-trims` |
+| [Followers take a retention's floor on their leader's word](floors-on-one-members-word.md) |  |
+| [Folders that are left on old hosts can form a second committee](left-behind-folders-fork.md) | `left-behind-folders-fork` |
+| [Many reads of large entries through one client overflow its node](proxy-reads-overflow-node.md) | `proxy-reads-overflow-node` |
+| [Seeds that still fail](seeds-that-still-fail.md) |  |
+
+## Open after a failed attempt
+
+| Bug | Scripts |
+|---|---|
+| [A client of a dark site may know no other node](silent-nodes-double-dials.md) | `silent-nodes-double-dials` |
+| [An old secret key or a mistyped key can pass for a public one](wrong-key-passes.md) |  |
+
+## Fixed
+
+| Bug | Scripts |
+|---|---|
+| [A member that missed a move kept the payloads for ever](absent-member-keeps-data.md) | `absent-member-keeps-data` |
+| [`app grant` said "saved" of a grant that had fallen](app-grant-says-saved-after-fall.md) | `app-grant-says-saved-after-fall` |
+| [A returning member's backlog overflowed its link](backlog-breaks-link.md) | `backlog-breaks-link` |
+| [Lines that ended in a carriage return alone were saved as one entry](bare-returns-saved-as-one.md) | `bare-returns-saved-as-one` |
+| [One bidder used up an app's ticket for good](bidder-burns-quota.md) | `bidder-burns-quota` |
+| [A block was confirmed before it was on disk](block-is-confirmed-before-it-is-saved.md) | `block-is-confirmed-before-it-is-saved` |
+| [The cleaner filled the disk, or did not empty it](cleaner-fills-disk.md) | `cleaner-fills-disk`, `reserve-eaten-by-garbage`, `trims-starve-cleaner` |
+| [A majority that restarted with fast clocks took log time ahead for good](clock-jump.md) | `clock-jump` |
+| [TypeScript's outbox and store lost writes and cursors](close-skips-outbox.md) | `close-skips-outbox`, `resigning-empties-outbox`, `full-disk-truncates-store` |
+| [After a retention, `first_seq` was wrong and the console's page was blank](console-blank-after-retention.md) | `console-blank-after-retention` |
+| [A ticket could not be used while the roster's committee was down](create-needs-the-roster.md) | `create-needs-the-roster` |
+| [A test of Ctrl-C waited for ever in a background job](ctrl-c-test-hangs.md) |  |
+| [A reader's cursor outlasted the entries that it had passed](cursor-outlasts-output.md) | `cursor-outlasts-output` |
+| [The test of a damaged disk failed now and then](damaged-disk-test.md) |  |
+| [A dead member stayed while the lead kept moving](dead-member-stays.md) | `dead-member-stays` |
+| [`keelway dev` could not reopen a network with a retired node](dev-after-retire.md) | `dev-after-retire` |
+| [A test's ports were taken while its nodes were down](dev-ports-taken.md) |  |
+| [A client never settled on the nodes that worked](dial-leader-livelock.md) | `dial-leader-livelock`, `one-name-first-address` |
+| [A move hung on a dismissed learner](dismissed-learner-hangs-move.md) | `dismissed-learner-hangs-move` |
+| [TypeScript's connect failed at once with a very long time-out](endless-timeout-fails-at-once.md) | `endless-timeout-fails-at-once` |
+| [A follow got private entries after its token had expired](expired-follow-gets-entries.md) | `expired-follow-gets-entries` |
+| [An export with its first bids cut out verified](export-without-its-first-bids-verifies.md) | `export-without-its-first-bids-verifies` |
+| [The roster's list of operators disagreed with its policy](fallen-operator-stays.md) | `fallen-operator-stays`, `former-steward-retires-all-founders`, `fallen-founders-lose-seats`, `operator-bars-fallen-founder`, `trimmed-roster-freezes-fold` |
+| [An interrupted `fallocate` was taken for a failed disk](fallocate-interrupted.md) | `fallocate-interrupted` |
+| [Two distant members never elected a leader](far-members-never-elect.md) | `far-members-never-elect` |
+| [`fate` denied saved writes](fate-signer-after-trim.md) | `fate-signer-after-trim`, `fate-never-of-owners-write` |
+| [After an upgrade from 0.2.0 the floor went backward](floors-fall-after-upgrade.md) |  |
+| [Sixteen connections took all the room for follows](follow-room-taken.md) | `follow-room-taken` |
+| [Python dropped writes that a call had taken, or exited 0 after they failed](forkserver-drops-writes.md) | `forkserver-drops-writes`, `async-write-not-taken` |
+| [A node that stopped over damage started again, and passed for healthy](found-damage-forgotten.md) | `found-damage-forgotten` |
+| [Two founders could have names that differ only in case](founders-differ-in-case.md) | `founders-differ-in-case` |
+| [A birth was never certified](full-leader-hides-child.md) | `full-leader-hides-child`, `catch-up-refused-for-ever` |
+| [A newcomer whose disk filled held a repair for good](full-newcomer-holds-repair.md) | `full-newcomer-holds-repair` |
+| [Full disks kept operators from adding a node](full-roster-bars-new-disk.md) | `full-roster-bars-new-disk` |
+| [Each look-up of a long policy with few keys stalled its committee](heavy-policy-stalls-neighbours.md) | `heavy-policy-stalls-neighbours` |
+| [An HTTP reader of large entries got nothing through a slow gateway](http-large-entries-starve.md) | `http-large-entries-starve` |
+| [HTTP never answered `predecessor_missing`](http-predecessor-missing.md) | `http-predecessor-missing` |
+| [Tickets were in no log, and any operator's replaced any other's](kill-forgets-ticket.md) | `kill-forgets-ticket`, `old-ticket-stops-bids-after-failover`, `any-operator-stops-any-app`, `removed-operators-tickets-live`, `slow-leader-drops-tickets`, `rivals-ticket-comes-first`, `rival-stops-app-after-upgrade` |
+| [One large write set off a storm of elections](large-write-deposes.md) | `large-write-deposes` |
+| [A full link was taken for distance](lead-circles-under-load.md) | `lead-circles-under-load` |
+| [A reader of a list stopped for ever beside idle readers](list-reader-hangs-beside-idle-readers.md) | `list-reader-hangs-beside-idle-readers` |
+| [Nodes that never ran split the network's committees](listed-nodes-split-committees-for-ever.md) | `listed-nodes-split-committees-for-ever` |
+| [Keyless look-ups broke links between nodes](locate-breaks-links.md) | `locate-breaks-links` |
+| [A stalled reader of the log froze the node](log-reader-stalls.md) | `log-reader-stalls` |
+| [Each read of a namespace with a long policy stalled its committee](long-policy-wakes.md) | `long-policy-wakes` |
+| [A change of several entries had no true outcome or ID](long-revocation-half-done.md) | `long-revocation-half-done`, `fate-of-half-a-change`, `long-grant-ids-differ`, `old-set-repeat-lands-again` |
+| [One connection's follows froze a node](many-follows-freeze-node.md) | `many-follows-freeze-node` |
+| [A client with very many follows never resumed](many-follows-never-resume.md) | `many-follows-never-resume`, `dead-committee-holds-up-list` |
+| [A reader of many namespaces passed the memory budget](many-lots-pass-budget.md) | `many-lots-pass-budget` |
+| [Many retentions made every retention late](many-retentions-run-late.md) | `many-retentions-run-late` |
+| [`ns move` did not look at where the committee was going](move-back-is-ignored.md) | `move-back-is-ignored`, `move-to-drained-waits-for-ever` |
+| [`ns move` did not pin its members](move-is-undone.md) | `move-is-undone`, `move-in-place-not-kept` |
+| [A member at a new address never caught up](new-address-deadlocks-committee.md) | `new-address-deadlocks-committee` |
+| [A gateway that started first never learned the others' new addresses](new-addresses-strand-gateway.md) | `new-addresses-strand-gateway` |
+| [A joined node with a new disk never got its seats back](new-disk-never-replaced.md) | `new-disk-never-replaced` |
+| [A new disk scattered a moved namespace](new-disk-scatters-moved-namespace.md) | `new-disk-scatters-moved-namespace` |
+| [Cursors from before the first entry were wrong](next-cursor-has-no-root.md) | `next-cursor-has-no-root`, `future-start-false-alarm`, `earliest-cursor-trimmed`, `earliest-follow-fails-on-trim` |
+| [`ns set --max-size` put back an age that had just been lifted](ns-set-restores-lifted-retention.md) | `ns-set-restores-lifted-retention`, `three-sets-restore-retention` |
+| [Three commands reported a sent change as never sent, or not at all](null-id-lands.md) | `null-id-lands`, `submit-ignores-first-signal` |
+| [Every numeric ID was the same ID in TypeScript](numeric-ids-collide.md) | `numeric-ids-collide` |
+| [`ok-to-stop` approved an outage in four ways](ok-to-stop-namesake.md) | `ok-to-stop-namesake`, `ok-to-stop-many-seats`, `ok-to-stop-only-bridge`, `ok-to-stop-mixed-releases`, `ok-to-stop-silent-leader` |
+| [The folder on a moved node's old host ran as a duplicate for ever](old-host-twin-never-exits.md) | `old-host-twin-never-exits` |
+| [A very long invitation of 0.2.0 was read as one of 0.3.0](old-long-invitation.md) | `old-long-invitation`, `old-use-lost-at-upgrade`, `old-use-splits-members`, `old-use-via-0.3.0-stalls` |
+| [An old proposal closed a lot at once](old-proposal-closes-lot-at-once.md) | `old-proposal-closes-lot-at-once` |
+| [A setting that 0.2.0 accepted barred every new member of the roster's committee](old-roster-setting-bars-members.md) | `old-roster-setting-bars-members` |
+| [One anonymous GET aborted any node](one-get-aborts-node.md) | `one-get-aborts-node` |
+| [One inviter, or plain trims, used up a policy for everybody](operator-freezes-roster.md) | `operator-freezes-roster`, `inviter-locks-out-owner`, `trims-run-out` |
+| [An operator could list another's address and pose as its node](operator-poses-as-another.md) |  |
+| [An ordered write was unknown, and the next one saved](ordered-saved-after-unknown.md) | `ordered-saved-after-unknown` |
+| [A change of leader forgot the namespaces that waited for a committee](own-committee-forgotten.md) | `own-committee-forgotten`, `placement-forgotten-at-handover` |
+| [A member of a parent could list the namespaces of a child that had moved away from it](parent-lists-childs-namespaces.md) |  |
+| [A long move set off the alert for gated replicas](plain-move-pages-gated.md) | `plain-move-pages-gated` |
+| [A tag that was used again made an honest node a liar](policy-page-comes-twice.md) | `policy-page-comes-twice`, `policy-fetch-one-timeout` |
+| [A `problem` event erased the reader's place](problem-event-forgets-place.md) | `problem-event-forgets-place` |
+| [Closing a Python reader while it raised froze the interpreter](python-close-deadlock.md) | `python-close-deadlock` |
+| [Ctrl-C in a Python reader lost an entry](python-ctrl-c-skips-entry.md) | `python-ctrl-c-skips-entry` |
+| [Writes made by exit handlers were dropped in Python](python-exit-handlers-drop-writes.md) | `python-exit-handlers-drop-writes`, `worker-thread-drops-writes`, `destructor-write-panics` |
+| [A round of catch-up took as long as the committee was large or old](quiet-namespaces-stall-catch-up.md) | `quiet-namespaces-stall-catch-up`, `old-ids-stall-catch-up` |
+| [A new leader copied a quiet namespace to sites that it did not ask for](quiet-placement-ignored.md) | `quiet-placement-ignored` |
+| [An idle leader with no majority stayed ready](ready-without-majority.md) | `ready-without-majority` |
+| [A refused `ns set` made a private lot public](refused-set-makes-public.md) | `refused-set-makes-public` |
+| [Honest relays were taken for forgers after a move](relays-shunned-after-a-move.md) |  |
+| [A node that led many committees never repaired some](repair-skips-committees.md) | `repair-skips-committees` |
+| [A command with `--close-at 1h` was refused when it was repeated](repeat-with-close-at-is-refused.md) | `repeat-with-close-at-is-refused` |
+| [A repeated name let an ordered write pass an earlier one](repeated-name-breaks-order.md) | `repeated-name-breaks-order`, `named-list-repeat-times-out`, `recovered-named-writes-expire` |
+| [A reset on a link could abort a node](reset-link-aborts-node.md) | `reset-link-aborts-node` |
+| [The lead went round without a fault to cause it](restless-leads.md) |  |
+| [Restored former members revived their committee](restored-ex-members-fork.md) | `restored-ex-members-fork`, `two-restores-fork`, `restored-founder-forks` |
+| [`write` exited 1 with writes saved and not reported](results-lost-exit-1.md) | `results-lost-exit-1` |
+| [`retire --wait` returned while the node still voted](retire-wait-returns-early.md) | `retire-wait-returns-early` |
+| [A revoked reader missed entries from before its revocation](revoked-reader-misses.md) | `revoked-reader-misses` |
+| [A Python reader gave each entry twice](same-namespace-read-twice.md) | `same-namespace-read-twice` |
+| [A saved closing time was told refused a day later](saved-close-at-refused.md) | `saved-close-at-refused` |
+| [A committee shrank onto its dead members](shrink-onto-dead.md) | `shrink-onto-dead` |
+| [Committees kept a majority at one site](site-keeps-majority.md) | `site-keeps-majority` |
+| [A bid was signed afresh after a sleep](sleep-revives-old-bid.md) | `sleep-revives-old-bid`, `clock-step-expires-write` |
+| [A TypeScript read timed out because its consumer blocked](slow-consumer-times-out.md) | `slow-consumer-times-out` |
+| [One slow clock let a bid land after the close](slow-minority-late-bid.md) | `slow-minority-late-bid`, `rewind-turns-clock-back` |
+| [Clients that read nothing held far more memory than was counted](small-reads-pin-batches.md) | `small-reads-pin-batches`, `live-pages-pin-batches`, `http-unread-answers` |
+| [A child stalled because its parent had no quorum](stale-parent-blocks-child.md) | `stale-parent-blocks-child` |
+| [HTTP readers that never stalled were disconnected](steady-http-readers-dropped.md) | `steady-http-readers-dropped` |
+| [A stranger's refused revocations choked a hot namespace](stranger-chokes-hot-namespace.md) | `stranger-chokes-hot-namespace` |
+| [Anybody could sign as "the owners" and be told what their IDs held](stranger-gets-owners-receipt.md) | `stranger-gets-owners-receipt`, `stranger-confirms-owners-data` |
+| [A quiet node aborted when it could not start a thread](thread-shortage-aborts.md) | `thread-shortage-aborts` |
+| [A TLS URL with a space or capitals let a client move to clear text](tls-url-spelling-falls-back.md) | `tls-url-spelling-falls-back` |
+| [A trickle widened a TypeScript writer's window](trickle-widens-window.md) | `trickle-widens-window` |
+| [After a trim of the catalog, `app revoke` never worked again](trimmed-catalog-stops-revoke.md) | `trimmed-catalog-stops-revoke` |
+| [A voter that had no witness kept its leader's loss for ever](voter-copies-a-loss.md) |  |
+| [A true vouch turned the restart gate off for good](vouch-outlives-rejoin.md) | `vouch-outlives-rejoin` |
+| [A member rejected an honest batch after a catch-up](witness-makes-honest-batch-bad.md) | `witness-makes-honest-batch-bad`, `witness-stops-lagging-member` |
+| [A node that started with a wrong clock raised no alert of its own](wrong-clock-pages-others.md) | `wrong-clock-pages-others` |

@@ -1,0 +1,10 @@
+# `export` gives up while a large lot is trimmed steadily
+
+Scripts: `export-fails-under-steady-trims`
+State: open for lack of time
+
+A model that tested the fix for `export-without-its-first-bids-verifies` found it. With 200,000 bidders and ten trims a second, `export` exits 4. It writes no wrong file.
+
+An export may now start only where its own policy allows. The command fetches the policy first, and by the time that it has a long one, a later trim has raised the floor. It tries eight times.
+
+Left to try: fetch only the policy entries that are new at each try, or open the read before the policy.
