@@ -10,7 +10,7 @@ import time
 import keelway
 from recordkit import CONTROL, main
 
-BIDDERS, EVERY = int(os.environ.get("BIDDERS", 200_000)), float(os.environ.get("TRIM_EVERY", 0.1))
+BIDDERS, EVERY = int(os.environ.get("BIDDERS", 200_000)), float(os.environ.get("TRIM_EVERY", 0.01))
 
 
 def scene(net):

@@ -3,7 +3,7 @@
 Scripts: `export-fails-under-steady-trims`
 State: open for lack of time
 
-A model that tested the fix for `export-without-its-first-bids-verifies` found it. With 200,000 bidders and ten trims a second, `export` exits 4. It writes no wrong file.
+A model that tested the fix for `export-without-its-first-bids-verifies` suspected it. With 200,000 bidders and a trim every 10 ms, 30 of 30 exports exited 4. With one every 100 ms none did. No wrong file is written.
 
 An export may now start only where its own policy allows. The command fetches the policy first, and by the time that it has a long one, a later trim has raised the floor. It tries eight times.
 
