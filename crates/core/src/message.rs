@@ -11,8 +11,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use keelway_format::wire::{Reply, Tag};
 use keelway_format::{
-    Certificate, Decline, DecodeError, Handover, Member, NsId, Prefix, PublicKey, Reach, Seq, Signature,
-    Ticket, Time,
+    Certificate, Decline, DecodeError, Handover, Member, NsId, Prefix, PublicKey, Reach, Retention, Seq,
+    Signature, Ticket, Time,
 };
 use keelway_peer::{Packer, Session, ToGateway, ToMember, Unpacker};
 use keelway_raft::{Base, Index, Standing, Term};
@@ -250,6 +250,14 @@ pub(crate) struct Offer {
     pub chain: Vec<Handover>,
 }
 
+impl Offer {
+    /// Whether `base` covers every trim that the source knows of. An earlier source may have applied one that a new
+    /// leader holds, but cannot commit alone.
+    pub fn is_current(&self) -> bool {
+        self.base.term == self.term || !keelway_marks::rule("core.new_leaders_owe_no_trim")
+    }
+}
+
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Want {
     /// The births of the committees carved out, from this prefix on.
@@ -271,6 +279,14 @@ pub(crate) enum Want {
     Floors(NsId),
     /// The floors to which namespaces are trimmed on disk, from this one on. It needs no stamp.
     Dropped(NsId),
+    /// From the leader: the floors that these retentions allow, by the receiver's own disk and clock. It needs no stamp.
+    Expired(Vec<(NsId, Retention)>),
+    /// The floor on the disk of a voter that has applied this index, and has had this entry. It needs no stamp.
+    Gap {
+        ns: NsId,
+        last: Seq,
+        applied: Index,
+    },
 }
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
@@ -316,5 +332,10 @@ pub(crate) enum Got {
         sizes: Vec<(NsId, Seq)>,
         next: Option<NsId>,
         withheld: Vec<Prefix>,
+    },
+    Expired(Vec<(NsId, Retention, Seq)>),
+    Gap {
+        ns: NsId,
+        floor: Seq,
     },
 }

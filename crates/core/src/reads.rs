@@ -8,7 +8,7 @@ use crate::host::{Outbox, Recipient};
 use crate::job::Work;
 use crate::message::{Envelope, Got, Span};
 use keelway_format::wire::{Query, Reply};
-use keelway_format::{Certified, Decline, Frontier, Head, NsId, Page, PolicyPage, Seq, Time};
+use keelway_format::{Certified, Decline, Frontier, Head, NsId, Page, PolicyPage, Retention, Seq, Time};
 use keelway_log::Policy;
 use keelway_marks::rule;
 use keelway_peer::Question;
@@ -73,6 +73,16 @@ pub(crate) enum Reading {
         fetch: Fetcher,
         ids: RangeInclusive<NsId>,
         limit: usize,
+    },
+    Expired {
+        fetch: Fetcher,
+        retentions: Vec<(NsId, Retention)>,
+        now: Time,
+    },
+    Gap {
+        fetch: Fetcher,
+        ns: NsId,
+        last: Seq,
     },
     Entries {
         fetch: Fetcher,
@@ -170,6 +180,8 @@ impl Reading {
             Self::Page { to, .. } | Self::Policy { to, .. } => Ok(*to),
             Self::List { fetch, .. }
             | Self::Dropped { fetch, .. }
+            | Self::Expired { fetch, .. }
+            | Self::Gap { fetch, .. }
             | Self::Entries { fetch, .. }
             | Self::Remains { fetch, .. } => Err(Served::Member(*fetch, Got::Withdrawn)),
             Self::Witness(_) => return self.read(disk),
@@ -221,6 +233,22 @@ impl Reading {
                 };
                 let floors = sizes.into_iter().filter_map(floor).collect::<Result<_, _>>()?;
                 Served::Member(fetch, Got::Floors { floors, next })
+            }
+            Self::Expired { fetch, retentions, now } => {
+                let floor = |(ns, retention)| {
+                    store::retention_floor(disk, ns, retention, now)
+                        .map(|expiry| (ns, retention, expiry.floor))
+                };
+                Served::Member(
+                    fetch,
+                    Got::Expired(retentions.into_iter().map(floor).collect::<Result<_, _>>()?),
+                )
+            }
+            Self::Gap { fetch, ns, last } if store::size(disk, ns)? < last => {
+                Served::Member(fetch, Got::Withdrawn)
+            }
+            Self::Gap { fetch, ns, .. } => {
+                Served::Member(fetch, Got::Gap { ns, floor: store::trim_floor(disk, ns)? })
             }
             Self::Entries { fetch, spans, max_bytes } => {
                 Served::Member(fetch, entries(disk, spans, max_bytes)?)

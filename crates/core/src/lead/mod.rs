@@ -9,6 +9,7 @@ mod bulk;
 mod cut;
 mod distances;
 mod flight;
+mod floors;
 mod pacing;
 mod queue;
 mod steer;
@@ -50,6 +51,7 @@ pub(crate) struct Lead {
     told: crate::admission::Told,
     /// For the next batch.
     ops: Vec<Op>,
+    polls: floors::Polls,
     flights: VecDeque<Flight>,
     pacing: Pacing,
     /// The credit that it grants to gateways.
@@ -87,6 +89,7 @@ impl Lead {
             company: bulk::Company::default(),
             told: Default::default(),
             ops: Vec::new(),
+            polls: Default::default(),
             flights: VecDeque::new(),
             pacing: Pacing::default(),
             pool: Pool::default(),
@@ -195,6 +198,7 @@ impl Lead {
 
         self.seek_shortest_path(replica, host);
         self.resume_bulk(&host.tuning);
+        self.ask_for_floors(replica, host);
         self.propose_all(replica, host);
         if self.flights.is_empty() || !self.pacing.is_busy(now) {
             self.send_certificates(host);

@@ -98,7 +98,8 @@ impl Replica {
         let fetch = Fetcher { envelope: self.envelope(from), stamp: self.stamp, token };
         let may_copy = |ns| self.may_copy(from, ns, &host.directory);
         let mut answer = |got| host.out.post(fetch.envelope, MemberMessage::Fetched { token, got });
-        let stands = stamp == self.stamp || matches!(want, Want::Witness(_) | Want::Dropped(_));
+        let stands = stamp == self.stamp
+            || matches!(want, Want::Witness(_) | Want::Dropped(_) | Want::Expired(_) | Want::Gap { .. });
         if !stands || !self.raft.config().is_member(from) || !host.reads.has_room() {
             return answer(Got::Withdrawn);
         }
@@ -132,6 +133,13 @@ impl Replica {
                 let (ids, limit) = (from..=*self.committee.ids().end(), host.tuning.catch_up_namespaces);
                 Reading::Dropped { fetch, ids, limit }
             }
+            Want::Expired(mut retentions) if self.raft.leader() == Some(from) => {
+                retentions.retain(|(ns, one)| self.owns(*ns) && host.upkeep.retention.of(*ns) == Some(*one));
+                Reading::Expired { fetch, retentions, now: host.clocks.own(host.now) }
+            }
+            Want::Gap { ns, last, applied } if applied <= self.applied && may_copy(ns) => {
+                Reading::Gap { fetch, ns, last }
+            }
             Want::List { from, changed_since } if self.committee.covers(from) => {
                 let (ids, limit) = (from..=*self.committee.ids().end(), host.tuning.catch_up_namespaces);
                 Reading::List { fetch, ids, changed_since, limit }
@@ -143,7 +151,10 @@ impl Replica {
             _ => return answer(Got::Withdrawn),
         };
         // What is listed is in the index already, and the list must hold all that the offer covers.
-        let is_list = matches!(reading, Reading::List { .. } | Reading::Witness(_));
+        let is_list = matches!(
+            reading,
+            Reading::List { .. } | Reading::Witness(_) | Reading::Expired { .. } | Reading::Gap { .. }
+        );
         let epoch = if is_list && rule("core.list_after_index") { host.storage.hurry() } else { 0 };
         host.reads.push(epoch, reading);
     }

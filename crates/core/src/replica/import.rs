@@ -6,10 +6,12 @@
 //! jump to the offer's position. Before that, a second member confirms that nothing is missing (`witness`).
 //!
 //! Trimmed entries cannot be checked, but the right to trim them can. It shows in an owner's entry that
-//! may come much later, so the gap is noted, and no catch-up ends while one is unexplained.
+//! may come much later, so the gap is noted, and no catch-up ends while one is unexplained. How far a retention
+//! has gone, a second voter must confirm (`gaps`).
 
 use super::Replica;
 use super::fetches::Fetches;
+use super::gaps::{Gap, Gaps};
 use super::ledger::Carved;
 use super::survey::Survey;
 use super::tally::Tally;
@@ -38,6 +40,7 @@ pub(super) struct Import {
     /// The leader, and later a witness.
     source: Member,
     witnesses: Witnesses,
+    gaps: Gaps,
     /// The log time from which it checks an earlier copy, if that is all that it does.
     pub late_since: Option<Time>,
     survey: Survey,
@@ -110,6 +113,7 @@ impl Replica {
             leader: from,
             source: from,
             witnesses,
+            gaps: Gaps::default(),
             late_since,
             survey,
             asked: None,
@@ -134,7 +138,8 @@ impl Replica {
             (self.raft.term(), self.raft.base_at(self.applied), self.carved.committed());
         let mut ledger = self.ledger.clone();
         ledger.births.retain(|child, _| host.directory.latest(child).is_none());
-        let offer = Offer { term, stamp, base, voters: Vec::new(), ledger, carved, chain: Vec::new() };
+        let voters = self.raft.config().all_voters().collect();
+        let offer = Offer { term, stamp, base, voters, ledger, carved, chain: Vec::new() };
         self.begin_import(
             witness,
             Witnesses::default(),
@@ -150,7 +155,17 @@ impl Replica {
         {
             return self.hear_late_witness(from, stamp, host);
         }
+        if let (Got::Expired(floors), Some(lead)) = (&got, &mut self.lead) {
+            return floors.iter().for_each(|floor| lead.count_floor(from, *floor, self.raft.config(), host));
+        }
         let Some(import) = self.import.as_mut() else { return };
+        if let Got::Gap { ns, floor } = got {
+            let is_second = from != import.source && import.survey.offer.voters.contains(&from);
+            if is_second {
+                import.gaps.hear(ns, floor);
+            }
+            return;
+        }
         if let Got::Witness(stamp) = got
             && import.witnesses.take(from)
         {
@@ -228,8 +243,10 @@ impl Replica {
             if let Err(why) = self.take_batches(&mut import, host) {
                 return host.out.event(Event::Rejected { committee: self.committee, why });
             }
-            if import.batches.is_empty() && !import.file_remains(self.committee, host) {
-                self.wake_by(now + CONTENTION_WAIT);
+            match import.batches.is_empty().then(|| import.file_remains(self, host)) {
+                Some(Gap::Waits) => self.wake_by(now + CONTENTION_WAIT),
+                Some(Gap::Unconfirmed) => return mark("core.gap_unconfirmed"),
+                Some(Gap::MayPass) | None => {}
             }
             let Some(got) = import.has_room().then(|| import.fetches.take(&mut host.lookahead)).flatten()
             else {
@@ -253,16 +270,8 @@ impl Replica {
             let survey = &mut import.survey;
             let gap =
                 host.upkeep.retention.unexplained(self.committee).find(|(ns, _)| !survey.is_settled(*ns));
-            // An earlier source may have applied a trim that a new leader holds, but cannot commit alone.
-            let is_current =
-                survey.offer.base.term == survey.offer.term || !rule("core.new_leaders_owe_no_trim");
-            match gap.filter(|_| is_current && rule("core.trims_need_a_policy")) {
-                None => {
-                    for (ns, floor) in std::mem::take(&mut survey.floors) {
-                        host.upkeep.trim_to_agreed(ns, floor, &mut host.storage);
-                    }
-                    self.seek_witness(&mut import, host);
-                }
+            match gap.filter(|_| survey.offer.is_current() && rule("core.trims_need_a_policy")) {
+                None => self.seek_witness(&mut import, host),
                 Some(gap) if survey.relisted.replace(gap) == Some(gap) => {
                     return host.out.event(Event::Unexplained { ns: gap.0, last: gap.1 });
                 }
@@ -296,6 +305,9 @@ impl Replica {
             Search::Over => {
                 if import.witnesses.is_missed {
                     self.owe_a_witness(import.leader, host);
+                }
+                for (ns, floor) in std::mem::take(&mut import.survey.floors) {
+                    host.upkeep.trim_to_agreed(ns, floor, &mut host.storage);
                 }
                 import.sync = Some(host.storage.sync());
             }
@@ -436,20 +448,29 @@ impl Import {
         part.is_none_or(|(remains, span)| self.tally.add(span.from, remains))
     }
 
-    /// What the trimmed entries were, the source is believed. False if it has to wait.
-    fn file_remains(&mut self, committee: Prefix, host: &mut Host) -> bool {
-        let Some(remains) = self.remains.take() else { return true };
-        let (ns, size) = (remains.ns, remains.tree.size());
+    /// What the trimmed entries were, the source is believed.
+    fn file_remains(&mut self, replica: &Replica, host: &mut Host) -> Gap {
+        let Some(remains) = self.remains.take() else { return Gap::MayPass };
+        let (ns, size, committee) = (remains.ns, remains.tree.size(), replica.committee);
         // The list was compared with the index, which the tip may be well ahead of.
         let tip = host.spaces.want(ns, committee, remains.time, host.now.elapsed, &mut host.storage);
         let is_news = tip.map(|tip| tip.applied < size);
         let ends_a_gap = is_news == Some(true) && remains.next.is_none();
+        let source = (self.source, &self.survey.offer);
+        let gap = if ends_a_gap { self.gaps.judge((ns, size), source, replica, host) } else { Gap::MayPass };
+        if gap == Gap::Unconfirmed {
+            if self.gaps.is_denied() {
+                host.out.event(Event::Unexplained { ns, last: size });
+            }
+            return gap;
+        }
         if is_news.is_none()
+            || gap == Gap::Waits
             || host.storage.is_backlogged(&host.tuning)
             || (ends_a_gap && !host.spaces.skip_to(ns, size, host.now.elapsed))
         {
             self.remains = Some(remains);
-            return false;
+            return Gap::Waits;
         }
         mark("core.import_of_trimmed");
         self.fetches.skip(ns, size, remains.next.clone(), &mut host.lookahead);
@@ -463,6 +484,6 @@ impl Import {
         if is_news == Some(true) {
             host.storage.file(*remains);
         }
-        true
+        Gap::MayPass
     }
 }

@@ -7,6 +7,7 @@ mod carry;
 mod catch_up;
 mod certifier;
 mod fetches;
+mod gaps;
 mod import;
 mod inheritance;
 mod ledger;

@@ -2,16 +2,17 @@
 //!
 //! It takes no data that the committee can commit without it, but it takes every batch that has none. So a
 //! committee whose members are all full still answers reads, revocations and trims. Once it has been left
-//! behind, no trim reaches it through the log, so it asks the leader what has been dropped and drops that too.
+//! behind, no trim reaches it through the log, so it asks the others what they have dropped, and drops what two have.
 
 use super::Replica;
 use crate::Event;
 use crate::batch::Batch;
 use crate::host::Host;
 use crate::message::{Got, MemberMessage, Want};
-use keelway_format::{Action, Member, NsId};
+use keelway_format::{Action, Member, NsId, PublicKey, Seq};
 use keelway_marks::{mark, rule};
 use keelway_raft::{Entry, Index, Message};
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 /// Data that is still uncommitted after this long cannot be committed without this member.
@@ -23,8 +24,12 @@ pub(super) struct Room {
     refused: Option<(Index, Duration)>,
     /// Whether the committee has committed entries that this member had no room for.
     is_left_behind: bool,
-    /// The question about dropped entries that is out: whom it went to, and its token.
-    asked: Option<(Member, u64)>,
+    /// The token of the question about dropped entries that each member has.
+    asked: BTreeMap<Member, u64>,
+    /// The highest floor that has been named for each namespace, and by whom.
+    highest: BTreeMap<NsId, (Seq, PublicKey)>,
+    /// Whether the committee has no second member to ask.
+    has_one_source: bool,
     /// When the next round of those questions may begin.
     ask_at: Duration,
 }
@@ -45,6 +50,7 @@ impl Replica {
         let now = host.now.elapsed;
         if !host.is_full() {
             (self.room.refused, self.room.is_left_behind) = (None, false);
+            self.room.highest.clear();
             return true;
         }
         match *message {
@@ -85,35 +91,49 @@ impl Replica {
         }
     }
 
-    /// `ahead` has committed entries that this member has no room for. Asks it now and then what it has dropped.
+    /// `ahead` has committed entries that this member has no room for. Asks now and then what the voters have dropped.
     pub(super) fn fall_behind(&mut self, ahead: Member, host: &mut Host) {
         if !std::mem::replace(&mut self.room.is_left_behind, true) {
             host.out.event(Event::LeftBehind(self.committee));
         }
         if self.room.ask_at <= host.now.elapsed && rule("core.members_left_behind_trim") {
-            self.ask_what_is_dropped(ahead, *self.committee.ids().start(), host);
+            // Its own log may be too old to show who the voters are.
+            let charter = host.directory.latest(&self.committee);
+            let listed = charter.into_iter().flat_map(|charter| charter.everyone().copied());
+            let mut others = BTreeSet::from_iter(listed.chain([ahead]));
+            others.retain(|member| member.node != self.seat.member.node);
+            self.room.has_one_source = others.len() == 1 || !rule("core.drops_have_a_witness");
+            for member in others {
+                self.ask_what_is_dropped(member, *self.committee.ids().start(), host);
+            }
         }
     }
 
     fn ask_what_is_dropped(&mut self, member: Member, from: NsId, host: &mut Host) {
         let token = host.out.token();
-        (self.room.asked, self.room.ask_at) =
-            (Some((member, token)), host.now.elapsed + host.tuning.retain_every);
+        self.room.asked.insert(member, token);
+        self.room.ask_at = host.now.elapsed + host.tuning.retain_every;
         host.out
             .post(self.envelope(member), MemberMessage::Fetch { stamp: 0, token, want: Want::Dropped(from) });
     }
 
     pub(super) fn awaits_dropped(&self, from: Member, token: u64) -> bool {
-        self.room.asked == Some((from, token))
+        self.room.asked.get(&from) == Some(&token)
     }
 
-    /// The member is believed, as the source of a catch-up is about trimmed entries.
+    /// Drops what two other nodes have dropped.
     pub(super) fn on_dropped(&mut self, member: Member, got: Got, host: &mut Host) {
-        self.room.asked = None;
-        let Got::Floors { floors, next } = got else { return };
-        for (ns, floor) in floors.into_iter().filter(|(ns, _)| self.owns(*ns)) {
-            mark("core.trimmed_while_left_behind");
-            host.upkeep.trim(ns, floor, &mut host.storage);
+        self.room.asked.remove(&member);
+        let Got::Floors { mut floors, next } = got else { return };
+        floors.retain(|(ns, _)| self.owns(*ns));
+        for (ns, floor) in floors {
+            let highest = self.room.highest.entry(ns).or_insert((floor, member.node));
+            let seconded = (highest.1 != member.node).then_some(floor.min(highest.0));
+            *highest = (floor, member.node).max(*highest);
+            if let Some(floor) = self.room.has_one_source.then_some(floor).or(seconded) {
+                mark("core.trimmed_while_left_behind");
+                host.upkeep.trim(ns, floor, &mut host.storage);
+            }
         }
         if let Some(next) = next.filter(|_| host.is_full()) {
             self.ask_what_is_dropped(member, next, host);

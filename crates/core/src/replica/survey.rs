@@ -4,6 +4,7 @@
 use crate::message::{Offer, Want};
 use keelway_format::{NsId, Prefix, PrefixMap, Seq, Time};
 use keelway_marks::rule;
+use std::collections::BTreeMap;
 
 pub(super) struct Survey {
     committee: Prefix,
@@ -17,8 +18,8 @@ pub(super) struct Survey {
     pub next_tickets: Option<crate::admission::TicketCursor>,
     next_floor: Option<NsId>,
     next_listed: Option<NsId>,
-    /// A floor rises with no new entry, so the list does not show it.
-    pub floors: Vec<(NsId, Seq)>,
+    /// A floor rises with no new entry, so the list does not show it. Each is the lowest that any source has named.
+    pub floors: BTreeMap<NsId, Seq>,
     /// The unexplained gap for which its namespace was last listed anew, in case the trim was newer than the list.
     pub relisted: Option<(NsId, Seq)>,
 }
@@ -35,7 +36,7 @@ impl Survey {
             next_birth: None,
             next_tickets: None,
             next_floor: rule("core.catch_up_carries_floors").then(|| *committee.ids().start()),
-            floors: Vec::new(),
+            floors: BTreeMap::new(),
             next_listed: Some(*committee.ids().start()),
             relisted: None,
         };
@@ -43,10 +44,11 @@ impl Survey {
         survey
     }
 
-    /// Begins the list again, for the source that has given this stamp.
+    /// Begins the floors and the list again, for the source that has given this stamp.
     pub fn list_again(&mut self, stamp: u64) {
         (self.offer.stamp, self.relisted) = (stamp, None);
         self.next_listed = Some(*self.committee.ids().start());
+        self.next_floor = self.next_listed.filter(|_| !self.floors.is_empty());
     }
 
     pub fn next_want(&self, changed_since: Time) -> Option<Want> {
@@ -61,7 +63,12 @@ impl Survey {
 
     pub fn add_floors(&mut self, mut floors: Vec<(NsId, Seq)>, next: Option<NsId>) {
         floors.retain(|(ns, _)| self.must_copy(*ns));
-        self.floors.append(&mut floors);
+        for (ns, floor) in floors {
+            let lowest = self.floors.entry(ns).or_insert(floor);
+            if rule("core.floors_have_a_witness") {
+                *lowest = floor.min(*lowest);
+            }
+        }
         self.next_floor = next.and_then(|next| self.skip_settled(next));
     }
 

@@ -16,8 +16,8 @@ use keelway_format::Member;
 use keelway_marks::{mark, rule};
 use std::time::Duration;
 
-const ASK_EVERY: Duration = Duration::from_millis(100);
-const VOTER_WAITS: Duration = Duration::from_millis(500);
+pub(super) const ASK_EVERY: Duration = Duration::from_millis(100);
+pub(super) const VOTER_WAITS: Duration = Duration::from_millis(500);
 const ASK_LATER_EVERY: Duration = Duration::from_secs(10);
 
 #[derive(Default)]

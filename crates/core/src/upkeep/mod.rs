@@ -171,10 +171,8 @@ impl Upkeep {
                     }
                     Change::SetRetention(retention) => {
                         self.retention.set(ns, retention, storage);
-                        if retention == Retention::default() {
-                            // A member that catches up may yet hear of a floor from before this entry.
-                            self.retention.raise(ns, 1, storage);
-                        }
+                        // A member that catches up takes floors only for these, and holds them against a witness's.
+                        self.retention.raise(ns, 1, storage);
                         continue;
                     }
                     _ => continue,
@@ -344,7 +342,7 @@ pub(crate) fn finished(finished: Finished, committees: &mut Committees, host: &m
                 if upkeep.retention.floor(ns).is_none_or(|agreed| floor <= agreed) {
                     upkeep.retention.rest(ns, holds_until, epoch);
                 } else if let Some(lead) = committees.owner(ns).and_then(|replica| replica.lead.as_mut()) {
-                    lead.trim(ns, floor, retention);
+                    lead.poll_floor(ns, floor, retention);
                     upkeep.resume_at = upkeep.resume_at.or(pause);
                 }
             }

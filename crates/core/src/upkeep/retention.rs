@@ -1,7 +1,7 @@
 //! Each namespace's retention, and the floor that the log has agreed for it.
 //!
-//! Only the leader works out what is past a retention. It proposes a floor, and every member drops
-//! entries when that is committed. `journal/agreed-floor.md` has the reasons.
+//! The leader looks for what is past a retention. It proposes a floor that a majority has worked out too, and every
+//! member drops entries when that is committed. `journal/agreed-floor.md` has the reasons.
 //!
 //! Only a namespace's entries say what its retention is, and catch-up does not fetch again those that
 //! the disk holds. So a retention is kept for as long as its namespace is, whoever orders that.

@@ -9,7 +9,7 @@ use keelway_sim::{Failure, Plan, ms, us};
 use keelway_store::StoreError;
 
 /// Puts a row in a node's index behind its back.
-fn plant(stage: &mut Stage, node: usize, key: Vec<u8>, row: Vec<u8>) {
+pub fn plant(stage: &mut Stage, node: usize, key: Vec<u8>, row: Vec<u8>) {
     stage.checkpoint(node);
     stage.kill(node);
     stage.hosts[node].memory.disk().index.write([(key, Some(row))].into(), true).expect("the disk works");
@@ -28,7 +28,7 @@ fn children(stage: &Stage, node: usize) -> Vec<Prefix> {
 }
 
 /// The lowest of the auction's entries on the node's disk.
-fn floor(stage: &Stage, node: usize) -> Seq {
+pub fn floor(stage: &Stage, node: usize) -> Seq {
     match keelway_store::read_runs(&stage.hosts[node].memory.disk(), stage.app.ns, 1, 1, 1) {
         Err(StoreError::Trimmed { floor }) => floor,
         _ => 1,
@@ -118,6 +118,11 @@ fn a_member_that_returns_before_it_has_forgotten_a_namespace_still_enforces_its_
             floor(&stage, A) > 50 && floor(&stage, C) == floor(&stage, A),
             "C drops what the others drop",
         )?;
+        stage.tell("no majority lets more go without C");
+        stage.kill(B);
+        bids(&mut stage, 100)?;
+        stage.run_for(ms(2_000))?;
+        expect(floor(&stage, C) > 150, "C drops what the others drop")?;
         stage.end()
     });
 }

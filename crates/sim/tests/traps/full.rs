@@ -10,7 +10,7 @@ pub const RESERVE: u64 = 1 << 20;
 const DISK_FULL: Outcome = Outcome::NotYet(NotYet::DiskFull);
 
 /// These nodes have room for about a hundred large bids above their reserve.
-fn with_small_disks(nodes: &[usize]) -> Result<Stage, Failure> {
+pub fn with_small_disks(nodes: &[usize]) -> Result<Stage, Failure> {
     let mut plan = plan();
     (plan.tuning.reserve_bytes, plan.tuning.log_window_bytes) = (RESERVE, 64 << 10);
     let mut stage = Stage::with(plan)?;
@@ -24,7 +24,7 @@ pub fn leave_free(stage: &mut Stage, node: usize, bytes: u64) {
 }
 
 /// Bids 10 kB at a time until one is not saved. Returns the last number and the last outcome.
-fn fill(stage: &mut Stage, most: usize) -> Result<(Seq, Outcome), Failure> {
+pub fn fill(stage: &mut Stage, most: usize) -> Result<(Seq, Outcome), Failure> {
     let (user, mut last) = (stage.via(D), 0);
     for _ in 0..most {
         let draft = Draft::data(stage.app.ns, &stage.bidder, vec![7; 10_000]);

@@ -18,6 +18,7 @@ mod credit;
 mod crowds;
 mod damage;
 mod elections;
+mod false_floors;
 mod floors;
 mod found;
 mod full;

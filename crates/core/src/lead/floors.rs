@@ -1,0 +1,84 @@
+//! Has a majority work out a retention's floor before it enters the log.
+//!
+//! A committed floor drops entries on every member for good, and no follower can judge it as it does a write: that
+//! takes the disk and the clock. So the leader asks first. Each voter answers from its own copy of the namespace, its
+//! own retention and its own clock, and the leader proposes no more than a majority lets go.
+
+use super::Lead;
+use crate::host::Host;
+use crate::message::{MemberMessage, Want};
+use crate::replica::Replica;
+use keelway_format::{Member, NsId, Retention, Seq};
+use keelway_marks::{mark, rule};
+use keelway_raft::Config;
+use std::collections::BTreeMap;
+
+#[derive(Default)]
+pub(super) struct Polls {
+    open: BTreeMap<NsId, Poll>,
+    unasked: Vec<(NsId, Retention)>,
+}
+
+#[derive(Default)]
+struct Poll {
+    retention: Retention,
+    /// The leader's own floor.
+    most: Seq,
+    /// What one retention has let go, it lets go for ever. So an answer counts in later rounds too.
+    answers: BTreeMap<Member, Seq>,
+    proposed: Seq,
+}
+
+impl Lead {
+    /// By this node's disk, `retention` lets the entries below `floor` go.
+    pub fn poll_floor(&mut self, ns: NsId, floor: Seq, retention: Retention) {
+        if !rule("core.floors_need_a_majority") {
+            return self.trim(ns, floor, retention);
+        }
+        let poll = self.polls.open.entry(ns).or_default();
+        if poll.retention != retention {
+            *poll = Poll { retention, ..Poll::default() };
+        }
+        poll.most = floor;
+        self.polls.unasked.push((ns, retention));
+    }
+
+    pub(super) fn ask_for_floors(&mut self, replica: &Replica, host: &mut Host) {
+        let (asked, me) = (std::mem::take(&mut self.polls.unasked), replica.seat.member);
+        if asked.is_empty() {
+            return;
+        }
+        for voter in replica.raft.config().all_voters().filter(|voter| *voter != me) {
+            let want = Want::Expired(asked.clone());
+            host.out.post(replica.envelope(voter), MemberMessage::Fetch { stamp: 0, token: 0, want });
+        }
+        for (ns, retention) in asked {
+            let own = self.polls.open.get(&ns).map_or(0, |poll| poll.most);
+            self.count_floor(me, (ns, retention, own), replica.raft.config(), host);
+        }
+    }
+
+    /// Takes a voter's answer, and proposes the floor that a majority has now reached, if that is news.
+    pub fn count_floor(
+        &mut self,
+        voter: Member,
+        (ns, retention, floor): (NsId, Retention, Seq),
+        config: &Config<Member>,
+        host: &Host,
+    ) {
+        let Some(poll) = self.polls.open.get_mut(&ns).filter(|poll| poll.retention == retention) else {
+            return;
+        };
+        poll.answers.insert(voter, floor);
+        let reached = config.quorum_index(|voter| (poll.answers.get(&voter).copied().unwrap_or(0), true));
+        let (floor, most) = (reached.min(poll.most), poll.most);
+        if floor > poll.proposed.max(host.upkeep.retention.floor(ns).unwrap_or(1)) {
+            mark("core.floor_has_a_majority");
+            poll.proposed = floor;
+            self.trim(ns, floor, retention);
+        }
+        if floor == most {
+            self.polls.open.remove(&ns);
+        }
+    }
+}

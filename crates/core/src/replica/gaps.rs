@@ -1,0 +1,87 @@
+//! Asks the other voters before catch-up passes over entries that its source has dropped.
+//!
+//! Passing over a gap also drops the member's own entries below it. So it waits until a second voter has dropped as
+//! much. One that has reached the offer's position and still holds those entries shows that the source is at fault.
+//! As with a [witness](super::witness), a voter that hears from nobody goes on alone.
+
+use super::Replica;
+use super::witness::{ASK_EVERY, VOTER_WAITS};
+use crate::host::Host;
+use crate::message::{MemberMessage, Offer, Want};
+use keelway_format::{Member, NsId, Seq};
+use keelway_marks::{mark, rule};
+use std::time::Duration;
+
+/// A sound voter drops what its leader has within this time. After it, the next offer starts afresh.
+const DOUBT_LASTS: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+pub(super) struct Gaps {
+    open: Option<Inquiry>,
+    /// Whether it has waited for an answer in vain, which it does only once.
+    is_alone: bool,
+}
+
+struct Inquiry {
+    ns: NsId,
+    last: Seq,
+    since: Duration,
+    ask_at: Duration,
+    /// The highest floor that another voter has named.
+    heard: Option<Seq>,
+}
+
+#[derive(PartialEq)]
+pub(super) enum Gap {
+    MayPass,
+    Waits,
+    Unconfirmed,
+}
+
+impl Gaps {
+    pub fn hear(&mut self, ns: NsId, floor: Seq) {
+        if let Some(inquiry) = self.open.as_mut().filter(|inquiry| inquiry.ns == ns) {
+            inquiry.heard = inquiry.heard.max(Some(floor));
+        }
+    }
+
+    /// Whether the entries up to `last`, which `source` has dropped, may be passed over.
+    pub fn judge(
+        &mut self,
+        (ns, last): (NsId, Seq),
+        (source, offer): (Member, &Offer),
+        replica: &Replica,
+        host: &mut Host,
+    ) -> Gap {
+        let (now, me) = (host.now.elapsed, replica.seat.member);
+        let others =
+            || offer.voters.iter().filter(|voter| voter.node != source.node && voter.node != me.node);
+        let is_checked = rule("core.trims_need_a_policy") && rule("core.gaps_have_a_witness");
+        if self.is_alone || others().next().is_none() || !offer.is_current() || !is_checked {
+            return Gap::MayPass;
+        }
+        self.open.take_if(|inquiry| (inquiry.ns, inquiry.last) != (ns, last));
+        let inquiry = self.open.get_or_insert(Inquiry { ns, last, since: now, ask_at: now, heard: None });
+        match inquiry.heard {
+            Some(floor) if last < floor => return Gap::MayPass,
+            None if inquiry.since + VOTER_WAITS <= now && offer.voters.contains(&me) => {
+                mark("core.gap_has_no_witness");
+                self.is_alone = true;
+                return Gap::MayPass;
+            }
+            _ if inquiry.since + DOUBT_LASTS <= now => return Gap::Unconfirmed,
+            _ if now < inquiry.ask_at => return Gap::Waits,
+            _ => inquiry.ask_at = now + ASK_EVERY,
+        }
+        for voter in others() {
+            let want = Want::Gap { ns, last, applied: offer.base.index };
+            host.out.post(replica.envelope(*voter), MemberMessage::Fetch { stamp: 0, token: 0, want });
+        }
+        Gap::Waits
+    }
+
+    /// Whether another voter has said that it still holds some of the last gap.
+    pub fn is_denied(&self) -> bool {
+        self.open.as_ref().is_some_and(|inquiry| inquiry.heard.is_some())
+    }
+}

@@ -1,0 +1,142 @@
+//! One member's fault about what may be dropped costs the others no entry.
+
+use crate::catching_up::{floor, plant};
+use crate::full::{fill, with_small_disks};
+use crate::stage::*;
+use keelway_format::{Change, Retention, encode};
+use keelway_sim::{Failure, ms};
+
+const KEPT: &str = "the others keep every entry";
+const A_DAY: Retention = Retention { max_age_ms: Some(86_400_000), max_bytes: None };
+
+/// An auction that keeps its entries for a day, and has thirty bids. C has been away for all but `seen` of them.
+fn auction(seen: usize) -> Result<Stage, Failure> {
+    let mut plan = plan();
+    plan.tuning.log_window_bytes = 0;
+    let mut stage = Stage::with(plan)?;
+    stage.change(Change::SetRetention(A_DAY))?;
+    for bid in 0..30 {
+        if bid == seen {
+            stage.run_for(ms(1_000))?;
+            stage.checkpoint(C);
+            stage.kill(C);
+        }
+        stage.bid(A, "a bid")?;
+    }
+    stage.run_for(ms(1_000))?;
+    Ok(stage)
+}
+
+/// A goes on leading, with a row in its index that no entry put there.
+fn mislead(stage: &mut Stage, key: Vec<u8>, row: Vec<u8>) -> Verdict {
+    plant(stage, A, key, row);
+    stage.make_leader(root(), A)
+}
+
+/// A alone drops the entries below 20.
+fn drop_alone(stage: &mut Stage) -> Verdict {
+    mislead(stage, encode(&(b'd', stage.app.ns)), encode(&20u64))?;
+    stage.run_for(ms(1_000))?;
+    expect(floor(stage, A) == 20, "A has dropped them")
+}
+
+/// With A gone for good, C serves the whole log.
+fn ends_whole(mut stage: Stage) -> Verdict {
+    expect(floor(&stage, B) == 1 && floor(&stage, C) == 1, KEPT)?;
+    stage.kill(A);
+    stage.bid(B, "on B and C")?;
+    stage.make_leader(root(), C)?;
+    let (user, app) = (stage.via(C), stage.app.clone());
+    expect(stage.floor(user, &app)? == 1, KEPT)
+}
+
+#[test]
+fn a_leader_that_goes_by_a_wrong_retention_drops_nothing() {
+    needs("core.floors_need_a_majority", KEPT, || {
+        let mut stage = auction(30)?;
+        let retained = encode(&(b'm', 7u8, stage.app.ns));
+        mislead(&mut stage, retained, encode(&Retention { max_age_ms: Some(1), max_bytes: None }))?;
+        stage.run_for(ms(20_000))?;
+        expect(floor(&stage, A) == 1, KEPT)?;
+        ends_whole(stage)
+    });
+}
+
+#[test]
+fn a_leader_that_miscounts_drops_only_what_a_majority_lets_go() {
+    needs("core.floors_need_a_majority", KEPT, || {
+        let mut stage = auction(30)?;
+        stage.tell("A's index says that the auction holds 4 kB more than it does");
+        let (key, disk) = (encode(&(b'n', stage.app.ns)), stage.hosts[A].memory.disk());
+        let mut row =
+            disk.index.view().and_then(|view| view.get(&key)).expect("it works").expect("a row").to_vec();
+        // Its bytes are its fourth number, and each number ends with a byte below 128.
+        let end = (0..row.len()).filter(|at| row[*at] < 128).nth(3).expect("a summary");
+        row[end] += 32;
+        mislead(&mut stage, key, row)?;
+        let last =
+            stage.change(Change::SetRetention(Retention { max_age_ms: None, max_bytes: Some(3_000) }))?;
+        stage.run_for(ms(20_000))?;
+        let (floor, disk) = (floor(&stage, B), stage.hosts[B].memory.disk());
+        let runs = keelway_store::read_runs(&disk, stage.app.ns, floor, last, usize::MAX).unwrap_or_default();
+        expect(runs.iter().map(|run| run.writes.len()).sum::<usize>() >= 3_000, KEPT)?;
+        expect(floor > 10, "the retention is enforced")
+    });
+}
+
+/// C catches up from a leader whose floor is false, while B is heard or not.
+fn copies_a_false_floor(is_heard: bool) -> Verdict {
+    let mut stage = auction(25)?;
+    let floor_key = encode(&(b'm', 10u8, stage.app.ns));
+    mislead(&mut stage, floor_key, encode(&20u64))?;
+    returns(stage, is_heard)
+}
+
+/// The same, where the leader has dropped entries that C lacks, and those that it has.
+fn meets_a_false_gap(is_heard: bool) -> Verdict {
+    let mut stage = auction(10)?;
+    drop_alone(&mut stage)?;
+    returns(stage, is_heard)
+}
+
+fn returns(mut stage: Stage, is_heard: bool) -> Verdict {
+    if !is_heard {
+        stage.kill(B);
+    }
+    stage.start(C);
+    stage.run_for(ms(20_000))?;
+    if !is_heard {
+        stage.start(B);
+    }
+    ends_whole(stage)
+}
+
+#[test]
+fn a_member_that_catches_up_takes_no_floor_that_its_witness_lacks() {
+    needs("core.floors_have_a_witness", KEPT, || copies_a_false_floor(true));
+}
+
+#[test]
+fn a_member_that_catches_up_passes_over_no_entries_that_another_still_holds() {
+    needs("core.gaps_have_a_witness", KEPT, || meets_a_false_gap(true));
+}
+
+#[test]
+#[ignore = "fails: a voter that the majority needs, and that hears only its leader, drops what that leader has"]
+fn a_member_that_hears_only_a_faulty_leader_keeps_its_entries() {
+    holds(|| copies_a_false_floor(false));
+    holds(|| meets_a_false_gap(false));
+}
+
+#[test]
+fn a_full_member_drops_nothing_that_only_its_leader_has_dropped() {
+    needs("core.drops_have_a_witness", KEPT, || {
+        let mut stage = with_small_disks(&[C])?;
+        fill(&mut stage, 300)?;
+        stage.run_for(ms(1_000))?;
+        expect(stage.replica(C, root()).is_some_and(|c| c.too_full), "C is left behind")?;
+        drop_alone(&mut stage)?;
+        let (disk, ns) = (stage.hosts[C].memory.disk(), stage.app.ns);
+        expect(!stage.run_until(ms(20_000), |_| keelway_store::trim_floor(&disk, ns) != Ok(1))?, KEPT)
+    });
+}
