@@ -19,7 +19,7 @@ After a retention was lifted, entries that were already marked could still be re
 - Only the leader looks for entries past a retention. It drops its proposal if the retention at the end of that batch is not the one that it went by. So nothing goes after a lift.
 - A read is judged by the floor at the tip, which includes batches that are checked and not yet applied. The last leader may have applied and reported them.
 - A floor outlasts its retention, and catch-up fetches floors apart from entries, since one rises with no new entry.
-- A member takes a floor only for a namespace that it has seen to have a retention. It does not repeat the leader's arithmetic, which needs the disk.
+- A member takes a floor only for a namespace that it has seen to have a retention. It cannot repeat the leader's arithmetic while it checks a batch, so [a majority does that beforehand](bugs/floors-on-one-members-word.md).
 - Age goes by the majority's clocks, and not by committed log time. So an idle namespace with a retention no longer costs a batch every 5 s, and the simulator no longer excuses a network that keeps flushing.
 
 Of seeds 2,010,000 to 2,011,000, 44 fail if reads go by the disk and not by the agreed floor, and 2 if catch-up leaves floors out.

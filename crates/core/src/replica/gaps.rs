@@ -57,14 +57,16 @@ impl Gaps {
         let others =
             || offer.voters.iter().filter(|voter| voter.node != source.node && voter.node != me.node);
         let is_checked = rule("core.trims_need_a_policy") && rule("core.gaps_have_a_witness");
-        if self.is_alone || others().next().is_none() || !offer.is_current() || !is_checked {
+        let may_go_alone = rule("core.voters_pass_gaps_alone");
+        let is_needed = (self.is_alone || !offer.is_current()) && may_go_alone;
+        if is_needed || others().next().is_none() || !is_checked {
             return Gap::MayPass;
         }
         self.open.take_if(|inquiry| (inquiry.ns, inquiry.last) != (ns, last));
         let inquiry = self.open.get_or_insert(Inquiry { ns, last, since: now, ask_at: now, heard: None });
         match inquiry.heard {
             Some(floor) if last < floor => return Gap::MayPass,
-            None if inquiry.since + VOTER_WAITS <= now && offer.voters.contains(&me) => {
+            None if inquiry.since + VOTER_WAITS <= now && offer.voters.contains(&me) && may_go_alone => {
                 mark("core.gap_has_no_witness");
                 self.is_alone = true;
                 return Gap::MayPass;

@@ -140,3 +140,17 @@ fn a_full_member_drops_nothing_that_only_its_leader_has_dropped() {
         expect(!stage.run_until(ms(20_000), |_| keelway_store::trim_floor(&disk, ns) != Ok(1))?, KEPT)
     });
 }
+
+#[test]
+fn a_member_that_hears_only_a_sound_leader_passes_over_what_a_retention_has_dropped() {
+    needs("core.voters_pass_gaps_alone", STUCK, || {
+        let mut stage = auction(10)?;
+        stage.change(Change::SetRetention(Retention { max_age_ms: Some(1), max_bytes: None }))?;
+        stage.run_for(ms(7_000))?;
+        expect(floor(&stage, A) > 30, "the entries are dropped")?;
+        stage.freeze(B);
+        stage.start(C);
+        stage.bid(A, "on A and C")?;
+        stage.end()
+    });
+}
