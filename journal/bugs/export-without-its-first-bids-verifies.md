@@ -6,7 +6,7 @@ State: fixed
 A model that tested rights found it. It dropped an export's first page, kept that page's policy entries and raised `first`. `verify` passed the file, as it would after a real trim.
 
 The verifier took any `first`. It now holds it against the policy that it has just proved: a trim must reach it, or the namespace is deleted, or a retention was in force after those entries.
-`export` applies the same rule to a floor that a node names, and takes a new head if a trim has landed in between.
+`export` applies the same rule to a floor that a node names.
 
 What remains is that a file cannot show whether a retention really had reached an entry. And an export that 0.3.0 made just as a trim landed starts past its own head's floor, and no longer verifies.
 

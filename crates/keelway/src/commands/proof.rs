@@ -1,9 +1,11 @@
 //! Receipts, `keelway export`, `verify` and `may-write`.
 
 use crate::{context::Context, exit::Exit, files::Output, print, print::Escaped, print::Out};
-use anyhow::{Context as _, Result};
+use anyhow::{Context as _, Result, ensure};
 use keelway_client::{Access, Client, Read, ReadError, Reader, Written};
-use keelway_format::{NsId, PolicyPage, Receipt, Seq, Verdict, Write, json::EntryJson};
+use keelway_format::{
+    Hash, NsId, PolicyPage, Receipt, Seq, Verdict, Write, json::EntryJson, next_policy_hash,
+};
 use keelway_log::audit::{self, AuditError, Chunk, ExportWriter, Report, Summary};
 use rayon::prelude::*;
 use serde_json::json;
@@ -90,30 +92,43 @@ impl Export {
 }
 
 /// A head with its policy entries, the first entry that is kept, and a reader from there to the head, if that is any.
+///
+/// The read is opened first. Its head then has every trim that moved its start, however long the policy takes.
 async fn begin(client: &Client, ns: NsId, access: Access) -> Result<(PolicyPage, Seq, Option<Reader>)> {
-    /// A trim can land between the two requests, and the next head then has it.
-    const TRIES: usize = 8;
+    let mut reader = open_at_floor(client, ns, &access).await?;
+    let mut fetched = client.policy(ns, access).await?;
+    if let Some(reader) = &reader {
+        fetched.head = reader.head().clone();
+        fetched.entries.retain(|entry| entry.seq <= fetched.head.item.size);
+    }
+    let head = &fetched.head.item;
+    let first = reader.as_mut().map_or(head.size, |reader| reader.cursor().seq.min(head.size)) + 1;
+    let hash =
+        fetched.entries.iter().fold(Hash::default(), |hash, entry| next_policy_hash(&hash, &entry.leaf()));
+    ensure!(hash == head.policy_hash, Exit::Broken.because("the committee certified two different policies"));
+    let log = keelway_log::Log::restore(client.network(), ns, Default::default(), fetched.entries.clone());
+    ensure!(
+        log.policy().ok_or(ReadError::NotFound)?.may_start_at(first),
+        Exit::Unknown.because("the node names a floor that the policy does not show: use another node")
+    );
+    Ok((fetched, first, reader))
+}
+
+/// A read of all that is kept, or none if the namespace is deleted. `Start::Earliest` would keep the head from
+/// before it had found the floor.
+async fn open_at_floor(client: &Client, ns: NsId, access: &Access) -> Result<Option<Reader>> {
+    /// Each is lost only to a trim that lands within its one round trip.
+    const TRIES: usize = 64;
+    let mut first = 1;
     for _ in 0..TRIES {
-        let fetched = client.policy(ns, access.clone()).await?;
-        let last = fetched.head.item.size;
-        let log =
-            keelway_log::Log::restore(client.network(), ns, Default::default(), fetched.entries.clone());
-        let policy = log.policy().ok_or(ReadError::NotFound)?;
-        let mut first = if policy.deleted_at().is_some() { last + 1 } else { policy.floor() };
-        // Retention raises the floor with no entry to show for it.
-        while policy.may_start_at(first) {
-            if first > last {
-                return Ok((fetched, first, None));
-            }
-            match client.read(Read { access: access.clone(), ..Read::new(ns).from(first).to(last) }).await {
-                Err(ReadError::Trimmed { floor }) if floor > first => first = floor.min(last + 1),
-                started => return Ok((fetched, first, Some(started?))),
-            }
+        match client.read(Read { access: access.clone(), ..Read::new(ns).from(first) }).await {
+            Err(ReadError::Trimmed { floor }) if floor > first => first = floor,
+            Err(ReadError::Deleted { .. }) => return Ok(None),
+            opened => return Ok(Some(opened?)),
         }
     }
-    Err(Exit::Unknown.because(
-        "the node keeps naming a floor that the policy does not show: pause the trims, or use another node",
-    ))
+    Err(Exit::Unknown
+        .because("the node names a higher floor at each try: pause the trims, or use a nearer node"))
 }
 
 fn span(first: Seq, last: Seq) -> String {
