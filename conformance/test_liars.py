@@ -6,12 +6,13 @@ import time
 import pytest
 
 from gateways import Liar
-from rig import ALICE, Connect, Network, fate
+from rig import ALICE, BOB, Connect, Network, fate
 
 YEAR_MS = 365 * 86_400_000
 # The first bytes of messages, as docs/formats.md numbers them.
 WRITE, QUERY = b"\0", b"\1"
 HELLO, DECLINED = b"\0", b"\3"
+SEQ_AHEAD = b"\1\3"
 UNAVAILABLE, TOKEN_TIME = b"\3", b"\5"
 
 
@@ -72,3 +73,25 @@ def test_a_gateway_that_only_declines_is_left(network: Network, connect: Connect
 
     client = connect([Liar(network.urls[0], answer=answer).url, network.urls[1]])
     assert fate(client.write(client.create(), b"bid")) == 2
+
+
+def test_nothing_is_refused_because_a_gateway_calls_its_id_unused(network: Network, connect: Connect) -> None:
+    client = connect()
+    ns = client.create()
+    keys = [ALICE.public] * 16_384 + [BOB.public]
+    assert fate(client.call("grant", ns, keys=keys, id="bidders")) == 3
+    honest_answers = 1
+
+    def answer(message: bytes) -> bytes | None:
+        nonlocal honest_answers
+        if not message.startswith(WRITE):
+            return None
+        honest_answers -= 1
+        return DECLINED + message[1:9] + SEQ_AHEAD + u64(3) if honest_answers < 0 else None
+
+    misled = connect([Liar(network.urls[0], answer=answer).url])
+    assert fate(misled.call("grant", ns, keys=keys, id="bidders")) in (3, "not_yet: seq_ahead")
+    assert fate(misled.call("close_at", ns, time=1000, id="bidders")) in (
+        "refused: conflict",
+        "not_yet: seq_ahead",
+    )

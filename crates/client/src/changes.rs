@@ -5,7 +5,7 @@
 
 use crate::client::{Client, Pending};
 use keelway_format::{
-    Action, Change, Hash, NotYet, NsId, PublicKey, Refusal, SecretKey, Seq, Time, Write, WriteId, limits,
+    Action, Change, Hash, NsId, PublicKey, Refusal, SecretKey, Seq, Time, Write, WriteId, limits,
 };
 use keelway_protocol::{Draft, Outcome, Written};
 use std::sync::Arc;
@@ -15,7 +15,8 @@ use std::sync::Arc;
 pub struct Changes {
     list: Vec<Change>,
     id: Option<String>,
-    expect_seq: Option<Seq>,
+    /// For each change.
+    expect_seqs: Vec<Option<Seq>>,
 }
 
 impl Changes {
@@ -26,7 +27,7 @@ impl Changes {
     pub fn new(list: Vec<Change>) -> Self {
         assert!(!list.is_empty(), "there is a change to make");
         let id = (list.len() > 1).then(|| format!("change-{:.24}", Hash(crate::entropy())));
-        Self { list, id, expect_seq: None }
+        Self { expect_seqs: vec![None; list.len()], list, id }
     }
 
     /// A grant or a revocation of any number of keys, in as many entries as that takes.
@@ -45,7 +46,14 @@ impl Changes {
     /// The changes take this number and the following ones, or none.
     #[must_use]
     pub fn expecting(self, expect_seq: Option<Seq>) -> Self {
-        Self { expect_seq, ..self }
+        let nth = |part| expect_seq.map(|seq| seq.saturating_add(part));
+        Self { expect_seqs: (0..self.list.len() as u64).map(nth).collect(), ..self }
+    }
+
+    /// Each change takes the number that is given for it, if one is, or none.
+    #[must_use]
+    pub fn each_expecting(self, expect_seq: impl FnMut(&Change) -> Option<Seq>) -> Self {
+        Self { expect_seqs: self.list.iter().map(expect_seq).collect(), ..self }
     }
 
     /// Other changes in their places, under the same ID.
@@ -81,11 +89,11 @@ impl Sending {
     }
 
     fn draft(&self, part: usize) -> Draft {
-        let Changes { list, id, expect_seq } = &self.changes;
+        let Changes { list, id, expect_seqs } = &self.changes;
         let derived = |id: &String| format!("{}/{}", WriteId::from_text(id, Time(0)), part + 1);
         Draft {
             id: if part == self.last() { id.clone() } else { id.as_ref().map(derived) },
-            expect_seq: expect_seq.map(|seq| seq.saturating_add(part as u64)),
+            expect_seq: expect_seqs[part],
             ..Draft::shared(self.ns, self.key.clone(), Action::change(list[part].clone()))
         }
     }
@@ -108,10 +116,10 @@ impl Sending {
         if part == self.last() {
             return (self.done)(whole);
         }
-        self.client.clone().send_with(self.draft(part).expect_seq(Seq::MAX), move |written| {
+        self.client.clone().send_with(self.draft(part).question(), move |written| {
             let outcome = match written.outcome {
                 Outcome::Saved(_) => return self.compare(part + 1, at, whole),
-                Outcome::NotYet(NotYet::SeqAhead { .. }) => Outcome::Refused(Refusal::Conflict { at }),
+                Outcome::Refused(Refusal::SeqPassed { .. }) => Outcome::Refused(Refusal::Conflict { at }),
                 other => other,
             };
             (self.done)(Written { outcome, write: whole.write, receipt: None });

@@ -13,6 +13,9 @@ use keelway_format::{
 };
 use std::{sync::Arc, time::Duration};
 
+/// The number that a [question](Draft::question) expects.
+pub(crate) const NO_ENTRY: Seq = 0;
+
 #[derive(Clone, Copy, Debug)]
 pub struct Now {
     /// Monotonic, from any origin.
@@ -133,6 +136,13 @@ impl Draft {
     #[must_use]
     pub fn expect_seq(self, seq: Seq) -> Self {
         Self { expect_seq: Some(seq), ..self }
+    }
+
+    /// A copy that cannot land, and only asks about its ID. If that is unused, the committee certifies
+    /// `seq_passed`. A number that is still to come would get `not_yet`, which is only a node's word.
+    #[must_use]
+    pub fn question(self) -> Self {
+        self.expect_seq(NO_ENTRY)
     }
 
     #[must_use]

@@ -1,8 +1,8 @@
 //! A draft on its way to being signed: which ID and deadline it gets, and whether it may get others.
 
-use crate::api::Draft;
+use crate::api::{Draft, NO_ENTRY};
 use crate::link::Link;
-use keelway_format::{Action, Body, Refusal, Seq, Time, WriteId};
+use keelway_format::{Action, Body, Refusal, Time, WriteId};
 use std::time::Duration;
 
 /// How often a draft is signed again for a wrong clock.
@@ -37,7 +37,7 @@ impl Drafted {
         if self.only_asks && id.is_none() {
             return Err(Refusal::ClosingTimePast);
         }
-        let expect_seq = if self.only_asks { Some(Seq::MAX) } else { expect_seq };
+        let expect_seq = if self.only_asks { Some(NO_ENTRY) } else { expect_seq };
         let ms = |span: Duration| u64::try_from(span.as_millis()).unwrap_or(u64::MAX);
         let called = Time(now.0.saturating_sub(ms(self.age(link.lived()))));
         let deadline = called.plus_ms(ms(lifetime));

@@ -142,6 +142,10 @@ impl Writes {
                         continue;
                     }
                 }
+                Verdict::Refused(Refusal::SeqPassed { .. }) if self.only_asks(judged.tag) => {
+                    self.finish(link, judged.tag, Outcome::Refused(Refusal::ClosingTimePast), None);
+                    continue;
+                }
                 Verdict::Refused(_) => {}
             }
             self.finish(
@@ -168,9 +172,6 @@ impl Writes {
             Decline::NotYet(NotYet::PredecessorMissing) => self.wait_turn(link, tag, Doubt::NoAnswer, 0),
             // A later write of its writer is saved, and could only land after it.
             Decline::NotYet(_) if self.is_proved_saved(tag) => self.retry(link, tag, Doubt::NoAnswer, 0),
-            Decline::NotYet(NotYet::SeqAhead { .. }) if self.only_asks(tag) => {
-                self.finish(link, tag, Outcome::Refused(Refusal::ClosingTimePast), None);
-            }
             Decline::NotYet(why) => {
                 if let NotYet::DeadlineTooFar { now } = why {
                     slow_clock(link, write.body.ns, now);
