@@ -7,7 +7,8 @@ A model found this by reading, and it was not shown on real processes. A client 
 
 A client now believes only the operator who has listed that place the longest. Refusing both would have let any operator shut clients out of another's node. The fold accepts the same records as before.
 
-Two things remain. A name that the honest operator has not listed, such as a load balancer's, can be claimed by anybody. And a retired founder's key stays good at its first address, because the client reads the roster through the very node in question, which can withhold it.
-A URL with `#KEY` avoids both.
+A name that the honest operator has not listed, such as a load balancer's, can still be claimed by any operator who can intercept connections to it. No rule can stop that and keep URLs without `#KEY` working.
+The client has a name, a key and the roster. If Bolt lists a name and answers there, all three are the same whether the name is Bolt's own or Acme's, and in the first case the client must connect.
+Only something from outside tells the two apart: a certificate, or a key in the URL. An operator can also list the name first. `an_operator_is_not_believed_at_anothers_unlisted_name` is ignored, and shows it.
 
 The test is `a_place_belongs_to_the_operator_who_listed_it_first_until_that_node_retires`.

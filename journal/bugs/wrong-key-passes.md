@@ -8,6 +8,7 @@ A model noted this when it built [the test for a real key](../secret-or-public.m
 Long lists now get the full test for the sum of each 32 keys, in Rust, in Python and on the command line. One wrong key among the 32 fares as it would alone. Two can cancel each other, about once in seven.
 
 The rest is not cured. One string in sixteen *is* a valid public key, and no test of its bytes can tell that it was meant as something else. That takes a checksum in the text of a key, and refusing bare digits, which breaks every stored list.
+No milder rule exists. The documents let a program grant any public key as 64 digits, so every valid one must pass, and the mistyped one is among them. A checksum that is optional, such as one in the letters' case, leaves bare digits as they are.
 TypeScript still gives lists of over 16 keys only the test for a point, because even decoding a point is slow there.
 
 The test is `a_wrong_key_fares_no_better_in_a_long_list_than_alone`. `no_mistyped_key_passes` is ignored, and shows what is left.

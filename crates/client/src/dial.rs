@@ -1,12 +1,12 @@
 //! Opens a connection to a node's client port, and decides who may be at the other end.
 //!
 //! Over TLS, a node shows a certificate for the URL's host from an authority that the system trusts, or else its
-//! own key. That key must be the one that follows `#` in the URL, or the one that the roster lists at that host
-//! and port. Until then nothing is sent to it but requests for the roster, which is public and certified.
+//! own key. That key must be the one that follows `#` in the URL, or the one that the roster now lists at that
+//! host and port. Until then nothing is sent to it but requests for the roster, which is public and certified.
 
 use crate::identity::Identity;
 use crate::metered::Metered;
-use crate::{Client, ConnectError, Options, Trust};
+use crate::{Client, ConnectError, Fault, Options, Trust};
 use http::Uri;
 use keelway_format::{NodeInfo, PublicKey, wire};
 use std::collections::HashMap;
@@ -16,6 +16,9 @@ use tokio_websockets::{Connector, MaybeTlsStream};
 
 pub type Stream = MaybeTlsStream<Metered>;
 pub type DialError = Box<dyn Error + Send + Sync>;
+
+/// A host and a port.
+type Place = (String, u16);
 
 /// A node's URL, taken apart.
 #[derive(Clone, Debug)]
@@ -55,7 +58,7 @@ impl NodeUrl {
         self.socket.port_u16().unwrap_or(if self.is_tls() { 443 } else { 80 })
     }
 
-    fn place(&self) -> (String, u16) {
+    fn place(&self) -> Place {
         (self.host().to_ascii_lowercase(), self.port())
     }
 }
@@ -67,15 +70,36 @@ pub struct Dialler {
     trust: Option<Trust>,
     /// Decides alone, for a URL that names no key.
     tls: Option<Arc<rustls::ClientConfig>>,
-    /// The keys that the roster has vouched for, by host and port.
-    listed: Arc<Mutex<HashMap<(String, u16), PublicKey>>>,
+    /// Whether a founder needs the roster's word as any other node does.
+    doubts_founders: bool,
+    /// The keys that the roster has vouched for.
+    listed: Arc<Mutex<HashMap<Place, PublicKey>>>,
+    /// Where the last dial has begun to read the roster, and not finished.
+    looking_up: Arc<Mutex<Option<Place>>>,
     /// How often each host and port has been dialled.
-    turns: Arc<Mutex<HashMap<(String, u16), usize>>>,
+    turns: Arc<Mutex<HashMap<Place, usize>>>,
 }
 
 impl Dialler {
+    /// It believes the founders, as [`Options::believe_founders`] describes.
     pub fn new(trust: Trust, tls: Option<Arc<rustls::ClientConfig>>) -> Self {
         Self { trust: Some(trust), tls, ..Self::default() }
+    }
+
+    pub(crate) fn believing_founders(self, believes: bool) -> Self {
+        Self { doubts_founders: !believes, ..self }
+    }
+
+    /// Says so if a dial ran out of time only for want of the roster.
+    pub(crate) fn explain(&self, url: &str, why: Fault) -> Fault {
+        let unfinished = self.looking_up.lock().expect("no panic").take();
+        if why == Fault::Silent && NodeUrl::parse(url).is_ok_and(|url| Some(url.place()) == unfinished) {
+            Fault::Closed(format!(
+                "it has no certificate, and did not show the roster in time: {NAME_THE_KEY}"
+            ))
+        } else {
+            why
+        }
     }
 
     pub async fn open(&self, url: &NodeUrl) -> Result<Stream, DialError> {
@@ -101,7 +125,10 @@ impl Dialler {
             (Some(_), None, None) => return Err(format!("it has no certificate: {NAME_THE_KEY}").into()),
             (Some(shown), None, Some(trust)) => (shown, trust),
         };
-        if !is_listed(url, shown, trust).await? {
+        *self.looking_up.lock().expect("no panic") = Some(url.place());
+        let is_listed = is_listed(url, shown, trust, self.doubts_founders).await;
+        *self.looking_up.lock().expect("no panic") = None;
+        if !is_listed? {
             return Err(format!(
                 "it has no certificate, and the roster does not list its key at this address: {NAME_THE_KEY}"
             )
@@ -130,11 +157,16 @@ async fn connect(url: &NodeUrl, connector: Connector, turn: usize) -> Result<Str
 }
 
 /// Whether the roster has `key` at the host and port of `url`, which is asked for the proof.
-async fn is_listed(url: &NodeUrl, key: PublicKey, trust: &Trust) -> Result<bool, DialError> {
+async fn is_listed(
+    url: &NodeUrl,
+    key: PublicKey,
+    trust: &Trust,
+    doubts_founders: bool,
+) -> Result<bool, DialError> {
     let is_there = |listed: &str| NodeUrl::parse(listed).is_ok_and(|listed| listed.place() == url.place());
     let is_it = |node: &NodeInfo| node.key == key && is_there(&node.url);
-    // The founders are reached before the roster has an entry, and while its committee is down.
-    let is_founder = || trust.directory().is_some_and(|known| known.genesis().nodes.iter().any(is_it));
+    let is_founder =
+        || !doubts_founders && trust.directory().is_some_and(|known| known.genesis().nodes.iter().any(is_it));
     if is_founder() {
         return Ok(true);
     }
@@ -143,8 +175,10 @@ async fn is_listed(url: &NodeUrl, key: PublicKey, trust: &Trust) -> Result<bool,
     if is_founder() {
         return Ok(true);
     }
-    let roster =
-        client.roster().await.map_err(|error| format!("cannot look its key up in the roster: {error}"))?;
+    let roster = client
+        .proved_roster()
+        .await
+        .map_err(|error| format!("cannot look its key up in the roster ({error}): {NAME_THE_KEY}"))?;
     Ok(roster.vouches_for(&key, is_there))
 }
 

@@ -97,12 +97,12 @@ pub(crate) struct Driver {
 
 impl Driver {
     pub fn spawn(options: Options) -> (mpsc::UnboundedSender<Message>, watch::Receiver<Status>) {
-        let Options { urls, trust, discover, tuning, tls, lies, .. } = options;
+        let Options { urls, trust, discover, believe_founders, tuning, tls, lies, .. } = options;
         let (sender, messages) = mpsc::unbounded_channel();
         let silent = ConnectError::Failed { url: urls[0].clone(), why: Fault::Silent };
         let (status, watcher) = watch::channel(Status::Down(silent, false));
         tokio::spawn(Self {
-            dialler: Dialler::new(trust.clone(), tls),
+            dialler: Dialler::new(trust.clone(), tls).believing_founders(believe_founders),
             hopes: urls.clone(),
             machine: keelway_protocol::Client::new(
                 Config { urls, discover, tuning },
@@ -244,6 +244,7 @@ impl Driver {
                 self.status.send_replace(Status::Up(url));
             }
             Event::Disconnected { url, why } => {
+                let why = self.dialler.explain(&url, why);
                 match why {
                     Fault::Lied(_) => tracing::warn!(url, %why, "left a node"),
                     _ => tracing::debug!(url, %why, "left a node"),

@@ -15,6 +15,9 @@ pub struct Options {
     pub timeout: Duration,
     /// Whether committee members that the client hears of become nodes to fail over to.
     pub discover: bool,
+    /// Whether a founder's key counts at its first address without a look at the roster, and so also once it has
+    /// retired. It is for operators' tools, which send nothing private and must work while the roster is down.
+    pub believe_founders: bool,
     pub tuning: Tuning,
     /// In place of the system's root certificates and the roster, for URLs that name no key.
     pub tls: Option<Arc<rustls::ClientConfig>>,
@@ -33,6 +36,7 @@ impl Options {
             trust,
             timeout: Duration::from_millis(limits::DEFAULT_DEADLINE_MS),
             discover: true,
+            believe_founders: false,
             tuning: Tuning::default(),
             tls: None,
             lies: None,

@@ -1,6 +1,7 @@
 //! Reads the network's list of operators and nodes.
 
-use crate::{Client, Read, ReadError};
+use crate::{Client, Doubt, Draft, Outcome, Read, ReadError};
+use keelway_format::Refusal;
 use keelway_roster::Roster;
 
 impl Client {
@@ -15,5 +16,22 @@ impl Client {
             }
         }
         Ok(roster)
+    }
+
+    /// As [`Client::roster`], from a node that might replay an old one or deny that there is any.
+    ///
+    /// No earlier certificate fits a write by a new key, and this one's refusal states the roster's size.
+    pub async fn proved_roster(&self) -> Result<Roster, ReadError> {
+        let question = Draft::data(self.network(), &crate::new_key(), "").question();
+        let seen = match self.send(question).await.outcome {
+            Outcome::Refused(Refusal::SeqPassed { last }) => last,
+            Outcome::Unknown(doubt) => return Err(ReadError::Timeout(doubt)),
+            _ => return Err(ReadError::Timeout(Doubt::Unavailable)),
+        };
+        let roster = match seen {
+            0 => Roster::founded(self.trust().directory().expect("it has verified a receipt").genesis()),
+            _ => self.roster().await?,
+        };
+        if roster.size < seen { Err(ReadError::Behind { size: roster.size, seen }) } else { Ok(roster) }
     }
 }

@@ -2,6 +2,7 @@
 
 use crate::commands::{UserCommand, operate};
 use crate::home::Label;
+use clap::{CommandFactory, FromArgMatches, parser::ValueSource};
 use keelway_format::NsId;
 use std::{path::PathBuf, time::Duration};
 
@@ -23,6 +24,22 @@ pub struct Cli {
     pub global: Global,
     #[command(subcommand)]
     pub command: Command,
+}
+
+impl Cli {
+    /// Parses the command line. A flag beats a variable, also where the two give a right to read in different ways.
+    pub fn read() -> Self {
+        let matches = Self::command().get_matches();
+        let mut cli = Self::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());
+        if let (Command::User(UserCommand::Read(read)), Some((_, given))) =
+            (&mut cli.command, matches.subcommand())
+            && given.value_source("signing_key") == Some(ValueSource::CommandLine)
+            && given.value_source("token") == Some(ValueSource::EnvVariable)
+        {
+            read.token = None;
+        }
+        cli
+    }
 }
 
 #[derive(clap::Subcommand)]
@@ -80,7 +97,7 @@ pub struct Global {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use clap::{CommandFactory, Subcommand};
+    use clap::Subcommand;
 
     #[test]
     fn no_flag_collides_with_another() {

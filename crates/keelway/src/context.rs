@@ -20,6 +20,8 @@ pub struct Context {
     pub global: Global,
     /// None if there is no profile, or `--network` names another network.
     pub profile: Option<(Label, Profile)>,
+    /// Whether the command is one of those that run a network.
+    is_operating: bool,
     client: OnceLock<Client>,
     /// Whether the network's first policy was on disk when the client started.
     founding_was_cached: OnceLock<bool>,
@@ -33,7 +35,7 @@ pub struct Signer {
 }
 
 impl Context {
-    pub fn new(global: Global) -> Result<Self> {
+    pub fn new(global: Global, is_operating: bool) -> Result<Self> {
         let home = Home::new(global.home.clone())?;
         let profile = match &global.profile {
             Some(name) => Some((name.clone(), home.profile(name)?)),
@@ -43,7 +45,14 @@ impl Context {
             },
         };
         let profile = profile.filter(|(_, profile)| global.network.is_none_or(|id| id == profile.network));
-        Ok(Self { home, global, profile, client: OnceLock::new(), founding_was_cached: OnceLock::new() })
+        Ok(Self {
+            home,
+            global,
+            profile,
+            is_operating,
+            client: OnceLock::new(),
+            founding_was_cached: OnceLock::new(),
+        })
     }
 
     fn profile(&self) -> Option<&Profile> {
@@ -109,8 +118,11 @@ impl Context {
         let founding = self.home.founding(network);
         self.founding_was_cached.get_or_init(|| founding.is_some());
         let trust = founding.map_or(Ok(Trust::new(network)), |founding| Trust::founded(founding.into()))?;
-        let client =
-            Client::start(Options { timeout: self.global.timeout, ..Options::with_trust(urls, trust) })?;
+        let client = Client::start(Options {
+            timeout: self.global.timeout,
+            believe_founders: self.is_operating,
+            ..Options::with_trust(urls, trust)
+        })?;
         ticket::kept(&self.home, network)?.into_iter().for_each(|ticket| client.use_ticket(ticket));
         Ok(self.client.get_or_init(|| client))
     }

@@ -16,8 +16,7 @@ mod signals;
 mod stdio;
 mod values;
 
-use args::{Cli, Command, Global, Node};
-use clap::Parser;
+use args::{Cli, Command, Node};
 use context::Context;
 use exit::Exit;
 use print::Out;
@@ -31,7 +30,7 @@ const MAX_THREADS: usize = 8;
 
 fn main() -> ExitCode {
     keelway_node::abort_on_panic();
-    let exit = run(Cli::parse()).unwrap_or_else(|error| {
+    let exit = run(Cli::read()).unwrap_or_else(|error| {
         let exit = Exit::of(&error);
         if exit != Exit::Done {
             print::note(format_args!("error: {error:#}"));
@@ -46,26 +45,28 @@ fn run(Cli { global, command }: Cli) -> anyhow::Result<Exit> {
     match command {
         Command::Node(node) => match node {
             Node::Run(command) => keelway_node::run(command).map(|()| Exit::Done),
-            Node::Operate(command) => {
-                with_context(global, async |context, out| command.run(context, out).await)
-            }
+            Node::Operate(command) => with_context(Context::new(global, true)?, async |context, out| {
+                command.run(context, out).await
+            }),
         },
         Command::Dev(args) => commands::dev(args, &global),
         Command::Demo(args) => Exit::of_run(keelway_bench::demo(args, global.json)),
         Command::Bench(args) => Exit::of_run(keelway_bench::run(*args, global.network, global.json)),
-        Command::User(command) => with_context(global, async |context, out| command.run(context, out).await),
+        Command::User(command) => {
+            with_context(Context::new(global, false)?, async |context, out| command.run(context, out).await)
+        }
         Command::Operate(command) => {
-            with_context(global, async |context, out| command.run(context, out).await)
+            with_context(Context::new(global, true)?, async |context, out| command.run(context, out).await)
         }
     }
 }
 
 fn with_context(
-    global: Global,
+    context: Context,
     work: impl AsyncFnOnce(&std::sync::Arc<Context>, &mut Out) -> anyhow::Result<Exit>,
 ) -> anyhow::Result<Exit> {
-    let mut out = Out::new(global.json);
-    let context = std::sync::Arc::new(Context::new(global)?);
+    let mut out = Out::new(context.global.json);
+    let context = std::sync::Arc::new(context);
     let threads = std::thread::available_parallelism()?.get().min(MAX_THREADS);
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
     let result = runtime.block_on(work(&context, &mut out));

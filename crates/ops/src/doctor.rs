@@ -116,8 +116,11 @@ async fn reach(
     let founders = directory.genesis().nodes.iter().map(|node| node.url.clone());
     let urls: Vec<_> =
         config.join.iter().cloned().chain(config.listed_url(node)).chain(founders).take(URLS).collect();
-    let options =
-        Options { timeout, ..Options::with_trust(urls, Trust::founded(directory.founding().clone())?) };
+    let options = Options {
+        timeout,
+        believe_founders: true,
+        ..Options::with_trust(urls, Trust::founded(directory.founding().clone())?)
+    };
     let client = Client::connect_with(options).await.context("set `join` to the URL of a node that runs")?;
     let through = format!("through {}", client.url().unwrap_or_default());
     Ok((client, through))

@@ -27,7 +27,7 @@ pub struct Args {
     cursor: Option<PathBuf>,
     /// Read with what `keelway token` printed, or a file that holds it, in place of a key
     #[arg(long, env = "KEELWAY_TOKEN", hide_env_values = true)]
-    token: Option<String>,
+    pub token: Option<String>,
     /// Print only payloads, each followed by a line feed. Byte for byte, except to a terminal
     #[arg(long)]
     raw: bool,

@@ -137,3 +137,14 @@ fn settings_that_cannot_mean_what_they_say_are_refused() {
     assert_eq!(shell.json(0, "keelway ns show lot")["last_seq"], 1);
     shell.exits(5, "keelway ns show other");
 }
+
+#[test]
+fn a_key_that_a_flag_names_beats_a_token_in_the_environment() {
+    let shell = Shell::with_network(3);
+    shell.ok("keelway ns create lot; keelway key new stranger; keelway token lot >token");
+    for script in ["keelway read lot --key stranger", "keelway --key stranger read lot"] {
+        shell.fails(5, &format!("KEELWAY_TOKEN=token {script}"), "private");
+    }
+    shell.ok("KEELWAY_TOKEN=token KEELWAY_KEY=stranger keelway read lot");
+    shell.ok("keelway read lot --token token --key stranger");
+}
