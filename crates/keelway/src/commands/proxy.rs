@@ -8,14 +8,15 @@ use crate::context::{Context, Signer};
 use crate::{exit::Exit, print, print::Out, report::Report, signals};
 use anyhow::{Context as _, Result, ensure};
 use axum::body::{Body, Bytes};
+use axum::extract::rejection::{BytesRejection, QueryRejection};
 use axum::extract::{DefaultBodyLimit, Path, Query, Request, State};
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::{Json, Router, routing};
 use futures::stream;
-use keelway_client::{Draft, Read, Reader, Start};
-use keelway_format::{Action, Seq, json::EntryJson, limits};
+use keelway_client::{Draft, Outcome, Read, Reader, Start, Written};
+use keelway_format::{Action, Refusal, Seq, json::EntryJson, limits};
 use serde::Deserialize;
 use serde_json::json;
 use std::net::Ipv4Addr;
@@ -133,16 +134,24 @@ struct Writing {
 async fn write(
     State(proxy): State<Arc<Proxy>>,
     Path(ns): Path<String>,
-    Query(Writing { id, expect_seq }): Query<Writing>,
+    query: Result<Query<Writing>, QueryRejection>,
     headers: HeaderMap,
-    payload: Bytes,
+    payload: Result<Bytes, BytesRejection>,
 ) -> Result<Response, Failure> {
+    let Query(Writing { id, expect_seq }) = query.map_err(|why| Exit::Usage.because(why))?;
     let Proxy { context, signer, .. } = &*proxy;
     let header = headers.get("idempotency-key").map(|key| str::from_utf8(key.as_bytes()).map(String::from));
     let id = id.or(header.transpose().map_err(|_| Exit::Usage.because("Idempotency-Key must be UTF-8"))?);
     if id.as_deref() == Some("") {
         return Err(Exit::Usage.because("the write's ID is empty: give one, or leave it out").into());
     }
+    let payload = match payload {
+        Err(why) if why.status() == StatusCode::PAYLOAD_TOO_LARGE => {
+            let refused = Written::bare(Outcome::Refused(Refusal::TooLarge));
+            return Ok((why.status(), Json(Report::new(&refused, id.as_deref(), None))).into_response());
+        }
+        payload => payload.map_err(|why| Exit::Usage.because(why))?,
+    };
     let draft = Draft::shared(context.ns(&ns)?, signer.key.clone(), Action::data(payload));
     let written = context.client()?.send(Draft { id: id.clone(), expect_seq, ..draft }).await;
     let report = Report::new(&written, id.as_deref(), Some(&signer.name));
@@ -162,10 +171,12 @@ struct Reading {
 async fn entries(
     State(proxy): State<Arc<Proxy>>,
     Path(ns): Path<String>,
-    Query(Reading { from, to, follow }): Query<Reading>,
+    query: Result<Query<Reading>, QueryRejection>,
 ) -> Result<Response, Failure> {
-    let from =
-        from.map_or(Ok(Start::At(1)), |from| read::start(&from)).map_err(|why| Exit::Usage.because(why))?;
+    let Query(Reading { from, to, follow }) = query.map_err(|why| Exit::Usage.because(why))?;
+    let from = from
+        .map_or(Ok(Start::Earliest), |from| read::start(&from))
+        .map_err(|why| Exit::Usage.because(why))?;
     let read = Read { from, to, follow, ..Read::new(proxy.context.ns(&ns)?).key(&proxy.signer.key) };
     let reading = (proxy.context.client()?.read(read).await?, proxy.stop.clone());
     let pages = stream::try_unfold(reading, |(mut reader, stop): (Reader, CancellationToken)| async {

@@ -76,4 +76,15 @@ fn the_proxy_signs_only_for_the_bearer_of_its_token() {
     assert_eq!(curl(bearer, "room/entries?id=k -d other").0, 409);
     assert_eq!(curl(bearer, "room/entries?from=2"), (200, shell.json(0, "keelway read room --from 2")));
     assert_eq!(shell.data("keelway read room"), ["a=b c"]);
+
+    shell.ok("head -c 1048577 /dev/zero >large; keelway ns trim room --below 3");
+    let (status, refused) = curl(bearer, "room/entries --data-binary @large");
+    assert_eq!(
+        (status, &refused["outcome"], &refused["reason"]),
+        (413, &json!("refused"), &json!("too_large"))
+    );
+    for request in ["room/entries?to=end", "room/entries?expect_seq=next -d a"] {
+        assert_eq!(curl(bearer, request).0, 400);
+    }
+    assert_eq!(curl(bearer, "room/entries"), (200, shell.json(0, "keelway read room")));
 }

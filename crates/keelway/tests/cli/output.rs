@@ -67,3 +67,20 @@ fn a_bare_carriage_return_joins_no_lines() {
     shell.ok(r"printf 'a\rb\n' | keelway write log --lines --exact");
     assert_eq!(shell.data("keelway read log"), ["header", "a\rb"]);
 }
+
+#[test]
+fn a_receipt_that_cannot_be_saved_is_no_local_failure_and_can_be_had_again() {
+    let shell = Shell::with_network(3);
+    shell.ok("keelway ns create log");
+    let full_disk = "trap '' XFSZ; ulimit -f 0; keelway";
+    let commands = [("write log bid --id bid", 2), ("ns set log --public --id opening", 3)];
+    for (command, seq) in commands {
+        let ran = shell.exits(4, &format!("{full_disk} {command} --receipt proof"));
+        assert!(ran.stdout.contains(&format!("saved at {seq}")), "{ran:?}");
+        assert!(ran.stderr.contains("the receipt is not saved") && !shell.path("proof").exists(), "{ran:?}");
+        shell.ok(&format!("keelway {command} --receipt proof"));
+        assert_eq!(shell.json(0, "keelway verify proof")["seq"], seq);
+        shell.ok("rm proof");
+    }
+    shell.exits(3, &format!("{full_disk} write log other --id bid --receipt proof"));
+}
