@@ -8,7 +8,7 @@ A model that tested the clients found it. `ns set --max-age none` and `ns set --
 A retention is replaced whole. The command copied the other half from the policy, and sent it with no condition. Placement had the same flaw, `ns create` on an existing namespace copied from the defaults, and a repeat under `--id` conflicted once the other half had changed.
 
 A single setting now asks for the very next number, and copies afresh if that has passed. That is exact. A busy namespace would never let it through, and neither suits a command with several entries.
-So in those cases it is sent with no condition, and the command then looks at the entries between its copy and its own, and restores the copied part if one of them had changed it. An old value can then be in force for one round trip, or for good if the command is killed just then.
+So in those cases it is sent with no condition, and the command then looks at the entries between its copy and its own, and restores the copied part if one of them had changed it. An old value can then be in force for one round trip, or for good if the command is killed just then. That [lost data too](retried-set-restores-retention.md), and is no longer done with a limit.
 A repeat that conflicts goes on with the saved entry, if the same flags could have made it.
 
 A change of one half alone would have been exact everywhere, but it is a new kind of entry, and released readers hang up on those. An ID that names the previous setting would stop only commands with the same key.

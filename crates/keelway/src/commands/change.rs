@@ -64,21 +64,25 @@ impl Delivery {
         let send = async |key: &Arc<SecretKey>, changes: Changes| {
             Ok(context.client()?.change_all(ns, key, &changes).await)
         };
-        self.send_by(context, out, ns, changes, send).await
+        self.send_by(context, out, ns, changes, |_| None, send).await
     }
 
+    /// `copied_at` gives the log's size when parts of a change were copied from the policy, if any were.
     pub async fn send_by(
         self,
         context: &Context,
         out: &mut Out,
         ns: NsId,
         changes: Vec<Change>,
+        copied_at: impl Fn(&Change) -> Option<Seq>,
         send: impl AsyncFnOnce(&Arc<SecretKey>, Changes) -> Result<Written>,
     ) -> Result<Exit> {
         spare_roster(context, ns, &changes)?;
         if let Some(path) = &self.proposing.propose {
-            let actions = changes.into_iter().map(Action::change);
-            return proposal::propose(out, path, ns, actions, self.expect_seq, self.proposing.expires);
+            let step =
+                |change| proposal::Step { copied_at: copied_at(&change), action: Action::change(change) };
+            let steps = changes.into_iter().map(step);
+            return proposal::propose(out, path, ns, steps, self.expect_seq, self.proposing.expires);
         }
         let signer = context.signer()?;
         let receipt_file = self.receipt.open()?;

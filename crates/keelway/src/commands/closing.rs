@@ -44,11 +44,32 @@ pub async fn refuse_past_unless_saved(context: &Context, body: &Body) -> Result<
     if is_saved { Ok(()) } else { refuse_past([&body.action]) }
 }
 
-/// The closing time that this entry sets, if that was `wait` ahead when the entry was signed.
+/// The closing time that this entry sets, if that was `wait` ahead when the entry was signed or saved.
 pub fn closing_after(entry: &Entry, wait: Duration) -> Option<Time> {
     let Action::Change(change) = &entry.write.body.action else { return None };
     let Change::CloseAt(Some(time)) = **change else { return None };
     let signed = entry.write.body.id.deadline().0.saturating_sub(limits::DEFAULT_DEADLINE_MS);
     let within = (values::millis(wait) / 10).clamp(SIGNED_WITHIN_MS.0, SIGNED_WITHIN_MS.1);
-    (time.0.abs_diff(signed.saturating_add(values::millis(wait))) <= within).then_some(time)
+    // A slow clock makes the deadline early, and a stall makes the time stamp late.
+    let fits = |began: u64| time.0.abs_diff(began.saturating_add(values::millis(wait))) <= within;
+    (fits(signed) || fits(entry.time.0)).then_some(time)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use keelway_format::{NsId, SecretKey, WriteId};
+
+    #[test]
+    fn a_wait_is_recognised_whether_the_clock_was_slow_or_the_entry_late() {
+        let (began, hour) = (1_800_000_000_000, Duration::from_secs(3600));
+        let closing = Time(began + values::millis(hour));
+        for (slow_ms, late_ms) in [(0, 0), (20_000, 0), (0, 20_000)] {
+            let id = WriteId::from_text("closing", Time(began - slow_ms + limits::DEFAULT_DEADLINE_MS));
+            let body = Body::new(NsId::default(), id, Action::change(Change::CloseAt(Some(closing))));
+            let write = body.sign(&SecretKey::from_seed([1; 32]));
+            let entry = Entry { seq: 2, time: Time(began + late_ms), write };
+            assert_eq!([hour, 2 * hour].map(|wait| closing_after(&entry, wait)), [Some(closing), None]);
+        }
+    }
 }

@@ -149,12 +149,13 @@ impl Creator<'_> {
         let Self { context, client, signer, .. } = self;
         let (ns, pending) = client.create(&signer.key, &name);
         let (mut written, mut step) = (pending.await, None);
-        for setting in &self.settings {
-            if let Ok(size) = written.saved() {
+        for (steps, setting) in (1..).zip(&self.settings) {
+            if written.saved().is_ok() {
                 let id = format!("create/{}", Action::change(setting.clone()).kind());
                 let changes = Changes::new(vec![self.as_of_now(setting)]).named(Some(id));
+                // The parts that were not given are the defaults, which hold while the log has only these steps.
                 written = Setter { context, ns, key: &signer.key, settings: self.flags }
-                    .send(changes, Some(size))
+                    .send(changes, Some(steps))
                     .await?;
                 step = Some("it exists, but a setting is not saved");
             }

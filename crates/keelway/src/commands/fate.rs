@@ -7,6 +7,7 @@
 //! The owners, acting together, have IDs of their own. One owner of several cannot ask in their name,
 //! so its share in a write is looked for in the log.
 
+use super::proposed;
 use crate::{context::Context, exit::Exit, print::Out};
 use anyhow::Result;
 use futures::TryStreamExt;
@@ -102,6 +103,12 @@ async fn as_owner(context: &Context, ns: NsId, id: WriteId) -> Result<Option<Seq
         Outcome::Refused(_) | Outcome::NotYet(_) => {}
     }
     let policy = match client.policy(ns, context.access()?).await {
+        Err(ReadError::NotReader) if proposed::is_proposals(id) => {
+            return Err(Exit::Unknown.because(
+                "cannot tell, since that is a proposal's ID and this key may not read the namespace: \
+                 ask an owner, or submit the proposal again",
+            ));
+        }
         Err(ReadError::NotReader) => return Ok(None),
         page => page?.entries,
     };

@@ -13,6 +13,7 @@ pub mod operate;
 mod profile;
 mod proof;
 mod proposal;
+mod proposed;
 mod proxy;
 mod read;
 mod revocable;

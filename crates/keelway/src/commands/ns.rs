@@ -186,6 +186,12 @@ impl Settings {
         }
     }
 
+    /// Whether such a part drops data.
+    pub fn copies_a_limit_into(&self, change: &Change) -> bool {
+        let Change::SetRetention(Retention { max_age_ms, max_bytes }) = change else { return false };
+        (self.max_age.is_none() && max_age_ms.is_some()) || (self.max_size.is_none() && max_bytes.is_some())
+    }
+
     pub fn retention(&self, old: Retention) -> Retention {
         Retention {
             max_age_ms: self.max_age.map_or(old.max_age_ms, |age| age.0.map(|age| values::millis(age.0))),
@@ -275,7 +281,8 @@ async fn set(
     let send = async |key: &Arc<SecretKey>, changes: Changes| {
         Setter { context, ns, key, settings: &settings }.send(changes, copied_at).await
     };
-    delivery.send_by(context, out, ns, changes, send).await
+    let copy = |change: &Change| copied_at.filter(|_| settings.copies_into(change));
+    delivery.send_by(context, out, ns, changes, copy, send).await
 }
 
 async fn show(context: &Context, out: &mut Out, ns: NsId) -> Result<Exit> {

@@ -3,13 +3,13 @@
 //! The file holds the exact bytes to be signed and nothing that describes them, so what an owner is
 //! shown is what the owner signs.
 
-use super::{change, closing, create};
+use super::{change, closing, create, proposed};
 use crate::values::{self, When};
 use crate::{context::Context, exit::Exit, files, print, print::Out, report::Report, signals};
 use anyhow::{Context as _, Result, bail, ensure};
 use base64::{Engine, engine::general_purpose::STANDARD};
 use keelway_format::{
-    Action, Body, Change, Hashed, NsId, Owners, PublicKey, Seq, Write, WriteId, decode, encode,
+    Action, Author, Body, Change, Hashed, NsId, Owners, PublicKey, Seq, Write, decode, encode,
 };
 use serde_json::json;
 use std::path::{Path, PathBuf};
@@ -29,7 +29,7 @@ impl Proposal {
             let sound = |write: &Write| {
                 write.body.ns == first.body.ns
                     && !matches!(write.body.action, Action::Data { .. })
-                    && write.author() == keelway_format::Author::Owners
+                    && write.author() == Author::Owners
                     && signers(write).eq(signers(first))
                     && Hashed::new(write.clone()).claims().all(|claim| claim.holds())
             };
@@ -87,21 +87,34 @@ fn signers(write: &Write) -> impl Iterator<Item = PublicKey> {
     write.signatures().map(|(key, _)| key)
 }
 
+/// One change to propose.
+pub struct Step {
+    pub action: Action,
+    /// The log's size when parts of it were copied from the policy, if any were.
+    pub copied_at: Option<Seq>,
+}
+
+impl From<Action> for Step {
+    fn from(action: Action) -> Self {
+        Self { action, copied_at: None }
+    }
+}
+
 pub fn propose(
     out: &mut Out,
     path: &Path,
     ns: NsId,
-    actions: impl IntoIterator<Item = Action>,
+    steps: impl IntoIterator<Item = impl Into<Step>>,
     expect_seq: Option<Seq>,
     expires: When,
 ) -> Result<Exit> {
     ensure!(!path.exists(), "{} exists and may hold signatures: pick another file", path.display());
     let deadline = expires.time(values::local_time());
-    let unsigned = |(step, action): (u64, Action)| {
-        let body = Body::new(ns, WriteId::Named { deadline, name: rand::random() }, action);
+    let unsigned = |(step, Step { action, copied_at }): (u64, Step)| {
+        let body = Body::new(ns, proposed::new_id(deadline, copied_at), action);
         Body { expect_seq: expect_seq.map(|seq| seq.saturating_add(step)), ..body }.with_shares(Vec::new())
     };
-    let proposal = Proposal((0..).zip(actions).map(unsigned).collect());
+    let proposal = Proposal((0..).zip(steps.into_iter().map(Into::into)).map(unsigned).collect());
     closing::refuse_past(proposal.actions())?;
     proposal.save(path)?;
     let path = path.display();
@@ -160,6 +173,7 @@ impl Submit {
         }
         for write in &copies[0].0 {
             closing::refuse_past_unless_saved(context, &write.body).await?;
+            proposed::refuse_stale(context, &write.body).await?;
         }
         signals::defer()?;
         let (client, last) = (context.client()?, copies[0].0.len() - 1);
@@ -169,18 +183,21 @@ impl Submit {
                 !shares.is_empty(),
                 Exit::NotYet.because("nobody has signed it: owners run `keelway sign FILE`")
             );
+            let (owners, saved) = standing(context, &body).await;
             // One stranger's signature would spoil the rest. If none is an owner's, this may be the
             // retry of a rotation, which the committee knows by its ID.
-            let owners = owners_of(context, &body).await;
             if let Some(owners) =
                 owners.as_ref().filter(|owners| shares.iter().any(|(key, _)| owners.keys.contains(key)))
             {
                 shares.retain(|(key, _)| owners.keys.contains(key));
             }
-            let write = body.with_shares(shares);
+            let is_repeat = saved.is_some();
+            let write = saved.unwrap_or_else(|| body.with_shares(shares));
             let written = client.submit(write.clone()).await;
             let mut report = Report::new(&written, None, None).without_flag();
             report.ns = Some(write.body.ns);
+            // Only the last entry's ID speaks for the whole.
+            report.id = Some(copies[0].0[last].body.id.to_string());
             if let Some(Owners { threshold, keys }) = owners {
                 let signed = signers(&write).filter(|key| keys.contains(key)).count();
                 if report.exit == Exit::NotYet && signed < threshold.into() {
@@ -191,7 +208,16 @@ impl Submit {
             if let (Action::Create(first), Exit::Done) = (&write.body.action, report.exit) {
                 create::adopt_name(context, &first.name, write.body.ns).await?;
             }
-            if step > 0 && report.exit != Exit::Done {
+            if report.exit == Exit::Done
+                && !is_repeat
+                && let Ok(Some((rival, _))) = proposed::rival(context, &write.body).await
+            {
+                print::note(format_args!(
+                    "It may have undone entry {}, which was saved at the same moment: see `keelway ns policy`.",
+                    rival.seq
+                ));
+            }
+            if (step > 0 && report.exit != Exit::Done) || (step < last && report.exit == Exit::Unknown) {
                 print::note(change::SOME_MAY_STAND);
             }
             if step == last || report.exit != Exit::Done {
@@ -202,11 +228,17 @@ impl Submit {
     }
 }
 
-/// Whose signatures count. None if this key cannot see the policy, which leaves it to the committee.
-async fn owners_of(context: &Context, body: &Body) -> Option<Owners> {
+/// Whose signatures count now, and the write with those that counted, if it is saved. Neither is known if this
+/// key cannot see the policy, which leaves it to the committee.
+async fn standing(context: &Context, body: &Body) -> (Option<Owners>, Option<Write>) {
     match &body.action {
-        Action::Create(first) => Some(first.owners.clone()),
-        Action::Change(change) if let Change::Recover(owners) = &**change => Some(owners.clone()),
-        _ => Some(context.trail(body.ns).await.ok()?.policy()?.owners().clone()),
+        Action::Create(first) => (Some(first.owners.clone()), None),
+        Action::Change(change) if let Change::Recover(owners) = &**change => (Some(owners.clone()), None),
+        _ => {
+            let Ok(trail) = context.trail(body.ns).await else { return (None, None) };
+            let mut writes = trail.entries().iter().map(|entry| &entry.write);
+            let saved = writes.find(|write| write.body == *body && write.author() == Author::Owners);
+            (trail.policy().map(|policy| policy.owners().clone()), saved.cloned())
+        }
     }
 }

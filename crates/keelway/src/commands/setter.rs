@@ -2,7 +2,8 @@
 //!
 //! The flags alone do not fix a change. A closing time may be a wait, and a retention or a placement is
 //! replaced whole, so the part that was not given is copied from the policy. A repeat may therefore differ from
-//! its first run, and a copy may be out of date by the time that it lands.
+//! its first run, and a copy may be out of date by the time that it lands. So a copy asks for the very next number.
+//! A busy namespace never gives it that. There it goes with no condition, unless it could drop data.
 
 use super::{closing, ns::Settings};
 use crate::{context::Context, print};
@@ -28,16 +29,27 @@ impl Setter<'_> {
     pub async fn send(&self, mut changes: Changes, copied_at: Option<Seq>) -> Result<Written> {
         let copies = changes.list().iter().any(|change| self.settings.copies_into(change));
         let Some(mut copied_at) = copied_at.filter(|_| copies) else { return self.repeat(changes).await };
-        for _ in 0..if changes.list().len() == 1 { EXACT_TRIES } else { 0 } {
-            let written = self.repeat(changes.clone().expecting(Some(copied_at + 1))).await?;
-            if !matches!(written.outcome, Outcome::Refused(Refusal::SeqPassed { .. })) {
+        let has_passed =
+            |written: &Written| matches!(written.outcome, Outcome::Refused(Refusal::SeqPassed { .. }));
+        // The command's own entries take the next number too.
+        for _ in 1..EXACT_TRIES + changes.list().len() {
+            let next = |change: &Change| self.settings.copies_into(change).then_some(copied_at + 1);
+            let written = self.repeat(changes.clone().each_expecting(next)).await?;
+            if !has_passed(&written) {
                 return Ok(written);
             }
             let trail = self.context.trail(self.ns).await?;
             let (policy, head) = trail.policy().zip(trail.head()).context("the namespace has no policy")?;
             (changes, copied_at) = (changes.map(|change| self.over(policy, change)), head.size);
         }
-        let written = self.repeat(changes.clone()).await?;
+        let next = |change: &Change| self.settings.copies_a_limit_into(change).then_some(copied_at + 1);
+        let written = self.repeat(changes.clone().each_expecting(next)).await?;
+        if has_passed(&written) {
+            print::note(
+                "The namespace is too busy to change one limit of its retention and be sure of the other: \
+                 give both --max-age and --max-size.",
+            );
+        }
         if let Ok(last) = written.saved()
             && let Err(error) = self.mend(changes.list(), copied_at, last).await
         {

@@ -3,8 +3,12 @@
 mod apps;
 mod auction_house;
 mod basics;
+mod exports;
+mod founders;
 mod input;
 mod output;
+mod proposals;
+mod relay;
 mod released;
 mod repeats;
 mod shell;

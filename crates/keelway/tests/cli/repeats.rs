@@ -1,7 +1,9 @@
 //! Commands that are repeated after time has passed, or after the log has changed.
 
+use crate::relay::relay;
 use crate::shell::{Shell, text};
 use base64::{Engine, engine::general_purpose::STANDARD};
+use keelway_format::wire::Request;
 use keelway_format::{Action, Body, Change, SecretKey, Time, WriteId, encode};
 
 #[test]
@@ -83,7 +85,6 @@ fn a_trimmed_catalog_serves_for_what_it_still_lists_and_can_be_refilled() {
 #[test]
 fn a_setting_puts_back_nothing_that_another_command_has_just_changed() {
     let shell = Shell::with_network(3);
-    // One setting takes the next number or tries again. Several are mended afterward.
     for (lot, more) in (0..30).zip([&[""][..], &["--public"], &["--public", "--open"]].into_iter().cycle()) {
         let sizes =
             more.iter().map(|more| format!("keelway ns set lot{lot} --max-size 1GB {more} & pids+=($!); "));
@@ -128,4 +129,38 @@ fn a_policy_names_the_floor_that_a_retention_has_reached() {
     assert_eq!(shell.json(0, "keelway ns policy lot")["first_seq"], 5);
     let url = text(&shell.nodes()[0]["url"]);
     assert_eq!(shell.ok(&format!("curl -fsS --noproxy '*' {url}/v1/ns/{ns}/policy | jq .first_seq")), "5");
+}
+
+#[test]
+fn a_repeated_creation_keeps_the_parts_of_a_setting_that_it_was_not_given() {
+    let shell = Shell::with_network(3);
+    shell.ok("keelway ns create lot; keelway ns set lot --max-age 1h");
+    shell.ok("keelway ns create lot --close-at 1h --max-size 10GB");
+    assert_eq!(shell.json(0, "keelway ns policy lot")["max_age_ms"], 3_600_000);
+}
+
+#[test]
+fn a_lifted_limit_is_never_back_in_force_even_for_a_moment() {
+    let shell = Shell::with_network(3);
+    let node = text(&shell.nodes()[0]["url"]);
+    for (lot, more) in [("quiet", "--public"), ("busy", "")] {
+        shell.ok(&format!("keelway ns create {lot} --max-age 30d"));
+        let mut lifted_at = None;
+        // In the busy lot a bid overtakes each write that has a condition, and the lifting any other.
+        let overtake = |request: &Request| {
+            let Request::Write { write, .. } = request else { return None };
+            if lot == "busy" && write.body.expect_seq.is_some() {
+                shell.ok("keelway write busy bid");
+            } else if lifted_at.is_none() {
+                lifted_at = shell.json(0, &format!("keelway ns set {lot} --max-age none"))["seq"].as_u64();
+            }
+            None
+        };
+        let set = |url: &str| shell.run(&format!("keelway ns set {lot} --max-size 1GB {more} --node {url}"));
+        let ran = relay(&node, overtake, set);
+        assert!(ran.code == 0 || (lot == "busy" && ran.stderr.contains("give both")), "{ran:?}");
+        let log = shell.json_lines(0, &format!("keelway read {lot}"));
+        let mut since = log.iter().skip_while(|entry| entry["seq"].as_u64() != lifted_at);
+        assert!(!since.any(|entry| text(&entry["data"]).contains("30days")), "{log:?}");
+    }
 }

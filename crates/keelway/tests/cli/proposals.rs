@@ -1,0 +1,61 @@
+//! Proposals that are submitted late, twice or in part.
+
+use crate::shell::{Shell, text};
+
+/// With a private namespace `lot`, which two of ann, ben and cat must sign for.
+fn owned_jointly() -> Shell {
+    let shell = Shell::with_network(3);
+    shell.ok("for key in ann ben cat dan; do keelway key new $key; done");
+    propose(&shell, "create", "ns create lot --owners ann,ben,cat --threshold 2 --max-age 1h", "ann ben");
+    shell.ok("keelway submit create");
+    shell
+}
+
+fn propose(shell: &Shell, file: &str, command: &str, signers: &str) {
+    shell.ok(&format!("keelway {command} --key ann --propose {file}"));
+    shell.ok(&format!("for key in {signers}; do keelway sign {file} --key $key; done"));
+}
+
+#[test]
+fn a_proposed_setting_puts_back_nothing_that_has_changed_since() {
+    let shell = owned_jointly();
+    propose(&shell, "size", "ns set lot --max-size 10GB", "ann ben");
+    propose(&shell, "seats", "ns set lot --members 3", "ann ben");
+    propose(&shell, "lift", "ns set lot --max-age none", "ann ben");
+    shell.ok("keelway submit lift --key ann; keelway submit seats --key ann");
+    shell.fails(1, "keelway submit size --key ann", "could undo entry 2");
+    shell.fails(5, "keelway submit size --key dan", "may read");
+    assert!(shell.json(0, "keelway ns policy lot --key ann")["max_age_ms"].is_null());
+
+    propose(&shell, "again", "ns set lot --max-size 10GB", "ann ben");
+    assert_eq!(shell.json(0, "keelway submit again --key ann")["seq"], 4);
+    assert_eq!(shell.json(0, "keelway submit lift --key ann")["seq"], 2);
+}
+
+#[test]
+fn a_saved_proposal_keeps_its_number_when_a_signer_is_no_longer_an_owner() {
+    let shell = owned_jointly();
+    propose(&shell, "rotation", "ns rotate lot ann,cat,dan --threshold 2 --expect-seq 2", "ann ben");
+    let saved = shell.json(0, "keelway submit rotation --key ann");
+    assert_eq!(shell.json(0, "keelway submit rotation --key ann"), saved);
+}
+
+#[test]
+fn a_former_owner_is_not_told_that_what_it_signed_is_not_saved() {
+    let shell = owned_jointly();
+    propose(&shell, "rotation", "ns rotate lot ann,cat,dan --threshold 2", "ann ben");
+    let id = text(&shell.json(0, "keelway submit rotation --key ann")["id"]);
+    assert_eq!(shell.ok(&format!("keelway fate lot --id {id} --key ann")), "saved at 2");
+    shell.fails(4, &format!("keelway fate lot --id {id} --key ben"), "cannot tell");
+    shell.exits(5, "keelway fate lot --id bid --key ben");
+}
+
+#[test]
+fn a_proposal_that_stops_short_prints_the_id_that_stands_for_all_of_it() {
+    let shell = owned_jointly();
+    propose(&shell, "both", "ns set lot --open=false --public", "ann");
+    let stopped = shell.json(5, "keelway submit both --key ann");
+    shell.ok("keelway sign both --key ben");
+    let saved = shell.json(0, "keelway submit both --key ann");
+    assert_eq!((&stopped["id"], &saved["seq"]), (&saved["id"], &3.into()));
+}
