@@ -83,3 +83,21 @@ def test_a_long_list_waits_out_one_time_out(client: Client, network: Network) ->
         began = time.monotonic()
         assert not list(hasty.read([f"lot {n}" for n in range(5000)], on_error=errors.append))
     assert (len(errors), time.monotonic() - began < 20) == (5000, True)
+
+
+def test_a_cursor_that_is_saved_from_a_shorter_list_keeps_the_other_places(
+    client: Client, tmp_path: Path
+) -> None:
+    lots, saved = [client.create(name) for name in "ab"], tmp_path / "cursor"
+
+    def book(some: list[str]) -> list[tuple[str, int]]:
+        reader = client.read(some, resume=saved)
+        booked = [(entry.ns, entry.seq) for entry in reader]
+        reader.save(saved)
+        return booked
+
+    assert len(book(lots)) == 2
+    for lot in lots:
+        client.write(lot, "bid")
+    assert book(lots[1:]) == [(lots[1], 2)]
+    assert book(lots) == [(lots[0], 2)]

@@ -102,12 +102,22 @@ export class Reader implements AsyncIterable<Entry> {
     return [...this.progress].map(line).join("\n");
   }
 
-  /** Stores the cursor under the read's `savedAs`. Call it once the entries so far are dealt with. */
+  /**
+   * Stores the cursor under the read's `savedAs`, beside the places of other namespaces that are there.
+   * Call it once the entries so far are dealt with.
+   */
   save(): Promise<void> {
     if (!this.keptIn) throw new TypeError("this reader has no name to save under: read with `savedAs`");
     const { store, name } = this.keptIn;
-    const cursor = toBytes(this.cursor());
-    const set = () => store.set(name, cursor);
+    const cursor = this.cursor();
+    const own = new Set([...this.progress.keys()].map(({ ns }) => ns));
+    const set = async () => {
+      const old = new TextDecoder().decode(await store.get(name)).split("\n");
+      const others = old.filter(
+        (line) => line.trim() !== "" && !own.has(line.trim().slice(0, 64).toLowerCase()),
+      );
+      await store.set(name, toBytes([cursor, ...others].join("\n")));
+    };
     return (this.saving = this.saving.then(set, set));
   }
 

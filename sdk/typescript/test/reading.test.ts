@@ -5,6 +5,7 @@ import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { saved } from "keelway";
 import type { Reply } from "../src/format/types.js";
+import { memoryStore } from "./memory.js";
 import { behind, client, gateway, numbers, texts } from "./network.js";
 import { Wire } from "./wire.js";
 
@@ -94,4 +95,20 @@ test("a reader of many backlogs asks for few pages at once, and gets them all", 
   );
   assert.equal(new Set(await texts(bus.read(rooms))).size, 600);
   assert.ok(mostAsked <= 17, `${mostAsked} pages were asked for at once`);
+});
+
+test("a cursor that is saved from a shorter list keeps the other namespaces' places", async (t) => {
+  const bus = await client(t, { store: memoryStore() });
+  const lots = [await bus.create(`${t.name} 1`), await bus.create(`${t.name} 2`)];
+  const book = async (list: string[]) => {
+    const reader = await bus.read(list, { savedAs: "ledger" });
+    const booked = await texts(reader);
+    await reader.save();
+    return booked;
+  };
+  for (const lot of lots) await bus.write(lot, "first");
+  assert.deepEqual(await book(lots), ["first", "first"]);
+  for (const lot of lots) await bus.write(lot, "second");
+  assert.deepEqual(await book(lots.slice(1)), ["second"]);
+  assert.deepEqual(await book(lots), ["second"]);
 });

@@ -1,6 +1,7 @@
 """Small files that survive a power cut: the bytes are synced, and then the name."""
 
 import os
+import re
 import tempfile
 from pathlib import Path
 
@@ -16,20 +17,29 @@ def create_secret(path: str | os.PathLike[str], text: str) -> None:
 
 
 def replace_cursor(path: str | os.PathLike[str], cursor: str) -> None:
-    """Swaps a file for a new one, unless it holds something else than a cursor. A link stays a link."""
+    """Swaps a file for a new one, unless it holds something else than a cursor. The places of other
+    namespaces are kept, and a link stays a link."""
     path = Path(path).resolve()
+    places: dict[str, str] = {}
     if path.exists():
         with path.open("rb") as old:
-            Places(old.readline(), f"{path} is not replaced, since it holds no cursor")
+            first = old.readline()
+            Places(first, f"{path} is not replaced, since it holds no cursor")
+            places = _by_namespace((first + old.read()).decode(errors="replace"))
+    places |= _by_namespace(cursor)
     with tempfile.NamedTemporaryFile("w", dir=path.parent, delete=False) as file:
         try:
-            print(cursor, file=file, flush=True)
+            print("\n".join(places.values()), file=file, flush=True)
             os.fsync(file.fileno())
             os.replace(file.name, path)
         except BaseException:
             Path(file.name).unlink(missing_ok=True)
             raise
     _sync_name(path)
+
+
+def _by_namespace(cursor: str) -> dict[str, str]:
+    return {place[1].lower(): place[0] for place in re.finditer(r"([0-9a-fA-F]{64}):\S+", cursor)}
 
 
 def _sync_name(path: Path) -> None:

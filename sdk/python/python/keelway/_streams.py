@@ -39,7 +39,8 @@ class Reader:
         return "\n".join(self._feed.cursors())
 
     def save(self, path: str | os.PathLike[str]) -> None:
-        """Replaces a file with the cursor, durably. A read with `resume=Path(path)` takes it up."""
+        """Puts the cursor in a file, durably, beside the places of other namespaces that are there. A read
+        with `resume=Path(path)` takes it up."""
         replace_cursor(path, self.cursor)
 
     def close(self) -> None:
