@@ -16,4 +16,4 @@ Recovered writes did the same if the new client lacked their key, so each write'
 The tests are in `sdk/typescript/test/order.test.ts`.
 
 A pipelined named write costs a second signature and a second round trip. Never sending ahead of a name would have needed no question, but allows two writes for each round trip, and the rest of a window would expire.
-That a name is unused is a node's word, as every `not_yet` is. A node that lies about it, or a second process that saves the same name at that moment, can still cut the chain at a name that is repeated.
+That a name was unused was at first [a node's word](unused-on-a-nodes-word.md).

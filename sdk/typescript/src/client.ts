@@ -1,6 +1,6 @@
 /** The calls that an application makes. All share one connection, which moves between nodes as needed. */
 
-import { Moment, settledBy } from "./clock.js";
+import { settledBy } from "./clock.js";
 import { encode, toBytes } from "./format/codec.js";
 import { toHex } from "./format/hash.js";
 import { type Entry, policyEntries, provesPolicy } from "./format/page.js";
@@ -313,7 +313,7 @@ export class Client {
   private terms(options: WriteOptions): Omit<Draft, "action" | "expectSeq"> {
     const { id, lifetimeMs = LIFETIME_MS } = options;
     checkId(id);
-    return { key: this.signer(options), id, lifetimeMs, calledAt: new Moment() };
+    return { key: this.signer(options), id, lifetimeMs, calledAt: this.session.clock.moment() };
   }
 
   private send(ns: string, action: Action, options: WriteOptions, lane?: Lane): Promise<Written> {

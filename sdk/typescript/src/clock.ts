@@ -16,15 +16,11 @@ const DRIFT_MS = 1000;
 /** How many committees' times are kept. */
 const COMMITTEES = 1024;
 
-/** A moment by both local clocks. */
-export class Moment {
-  readonly at = performance.now();
-  private readonly wall = Date.now();
-
-  /** The time since, by whichever clock has run further, since the monotonic one may stop during sleep. */
-  get ageMs(): number {
-    return Math.max(performance.now() - this.at, Date.now() - this.wall);
-  }
+/** A moment by the monotonic clock, the wall clock and the network's. The last errs early. */
+export interface Moment {
+  at: number;
+  wall: number;
+  network: number;
 }
 
 /** A timer fires at once if it is set for longer than this. */
@@ -70,6 +66,8 @@ class Offsets {
 export class Clock {
   private local = Date.now() - performance.now();
   private estimate = this.local;
+  /** The latest offset that was believed. The true one does not fall, whatever the wall clock is set to. */
+  private reached = -Infinity;
   private readonly certified = new Offsets();
   private readonly said = new Offsets();
 
@@ -79,6 +77,7 @@ export class Clock {
   hear({ time, askedAt, heardAt }: Reading): void {
     this.now();
     this.estimate = Math.min(Math.max(this.estimate, time - heardAt), time - askedAt);
+    this.believe();
   }
 
   /** Takes a node's word on one committee's time. */
@@ -90,6 +89,7 @@ export class Clock {
   certify(committee: string, time: number): void {
     this.say(committee, time);
     this.certified.set(committee, time);
+    this.believe();
   }
 
   /** The best guess at the network's time. */
@@ -107,10 +107,29 @@ export class Clock {
     return Math.floor(this.now() + this.bounded(this.said.of(ns) ?? this.estimate, ns));
   }
 
+  moment(): Moment {
+    const at = performance.now();
+    return { at, wall: Date.now(), network: at + this.reached };
+  }
+
+  /**
+   * The time since a moment. The monotonic clock may stop during a sleep, and the wall clock may be set forward.
+   * Only a sleep moves the committee's time too, so a certified one tells the two apart.
+   */
+  ageMs({ at, wall, network }: Moment, ns: string): number {
+    const now = this.now();
+    const certified = now + (this.certified.of(ns) ?? Infinity);
+    return Math.max(now - at, Math.min(Date.now() - wall, certified - network));
+  }
+
   /** Whether a time that a node named, by default the estimate, is so far from the anchor that it needs proof. */
   doubts(ns: string, time?: number): boolean {
     const now = this.now();
     return Math.abs((time === undefined ? this.estimate : time - now) - this.anchor(ns)) > BELIEVED_MS;
+  }
+
+  private believe(): void {
+    if (!this.doubts(this.network)) this.reached = Math.max(this.reached, this.estimate);
   }
 
   private anchor(ns: string): number {

@@ -6,7 +6,8 @@
  * lane lets those answers drain before it goes back and sends them again.
  *
  * That holds only if the ID before it is new. A name that was saved earlier is a link to nothing, so a write
- * behind a name goes ahead only once the name is known to be unused. Otherwise it waits until it is first.
+ * behind a name goes ahead only once it is certified to be unused. Otherwise it waits until it is first.
+ * In the same way it enters the outbox only after all those before it, since the next run cannot see a hole.
  */
 
 import type { Moment } from "./clock.js";
@@ -29,6 +30,8 @@ export interface Draft {
   lifetimeMs: number;
   /** The lifetime starts here, whenever the write is signed. */
   calledAt: Moment;
+  /** Whether a committee has certified, since the call, that nothing is saved under `id`. */
+  isNew?: boolean;
 }
 
 export interface OpenWrite {
@@ -54,6 +57,8 @@ export interface OpenWrite {
   held?: { outcome: Outcome; receipt: (() => Uint8Array) | undefined };
   /** Resolves once it is signed and, if there is an outbox, stored. */
   launched?: Promise<void>;
+  /** Resolves to whether it and all the writes before it have been stored. */
+  allStored?: Promise<boolean>;
   /** Whether it ended `unknown` while it was being signed. It still belongs in the outbox. */
   isAbandoned?: boolean;
   /** How many more times it may be signed afresh. */
@@ -77,6 +82,8 @@ export const hasGivenId = ({ id, draft }: OpenWrite): boolean =>
 
 /** No log reaches this number. A write that expects it cannot land, and only asks what became of its ID. */
 export const NEVER_REACHED = Number.MAX_SAFE_INTEGER;
+/** Nor can one that expects this. Its answer is certified, where the other's `not_yet` is a node's word. */
+export const NO_ENTRY = 0;
 
 let lanes = 0;
 

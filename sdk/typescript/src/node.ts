@@ -1,7 +1,7 @@
 /** The command line's keys and profiles, and a store in a folder. */
 
 import { randomUUID } from "node:crypto";
-import { mkdir, open, readdir, readFile, rename, rm, writeFile } from "node:fs/promises";
+import { mkdir, open, readdir, readFile, rename, rm, stat, writeFile } from "node:fs/promises";
 import { homedir } from "node:os";
 import { dirname, join, resolve } from "node:path";
 import pLimit from "p-limit";
@@ -56,6 +56,9 @@ export async function profile(
 /** The most files that a store writes at once. */
 const FILES_OPEN = 64;
 const SUFFIX = ".keelway";
+const DRAFT = /^[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}\.tmp$/;
+/** A younger draft may be one that another process is still writing. */
+const DRAFT_LIFE_MS = 600_000;
 
 /** Makes a folder's list of names survive a power loss. Windows cannot open a folder, and has no such call. */
 async function syncFolder(folder: string): Promise<void> {
@@ -80,6 +83,15 @@ async function replaceFile(path: string, value: Uint8Array): Promise<void> {
   } catch (error) {
     await rm(draft, { force: true });
     throw error;
+  }
+}
+
+/** Deletes the drafts of processes that were killed while they wrote. Nothing depends on it, so it never fails. */
+async function sweep(folder: string, files: string[]): Promise<void> {
+  for (const draft of files.filter((file) => DRAFT.test(file)).map((file) => join(folder, file))) {
+    await stat(draft)
+      .then(({ mtimeMs }) => (Date.now() - mtimeMs > DRAFT_LIFE_MS ? rm(draft) : undefined))
+      .catch(() => undefined);
   }
 }
 
@@ -110,8 +122,11 @@ export function folderStore(given: string): Store {
     delete: (name) => inTurn(name, () => rm(path(name), { force: true })),
     async names() {
       await made();
-      const files = (await readdir(folder)).filter((file) => file.endsWith(SUFFIX));
-      return files.map((file) => decodeURIComponent(file.slice(0, -SUFFIX.length)));
+      const files = await readdir(folder);
+      await sweep(folder, files);
+      return files
+        .filter((file) => file.endsWith(SUFFIX))
+        .map((file) => decodeURIComponent(file.slice(0, -SUFFIX.length)));
     },
   };
 }

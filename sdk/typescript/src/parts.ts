@@ -13,7 +13,7 @@ import { settledBy } from "./clock.js";
 import { decode } from "./format/codec.js";
 import { type Change, Write } from "./format/types.js";
 import { parseId, printId, sign, split } from "./format/write.js";
-import { type Draft, NEVER_REACHED } from "./lane.js";
+import { type Draft, NEVER_REACHED, NO_ENTRY } from "./lane.js";
 import type { Link } from "./link.js";
 import type { Written } from "./outcome.js";
 import type { Kept, Outbox } from "./store.js";
@@ -47,7 +47,7 @@ export class Parts {
       const whole = await settledBy(prepare(), performance.now() + timeoutMs);
       if (!whole) return { ...UNKNOWN, id };
       const written = await this.send(whole, timeoutMs);
-      const isEarly = terms.calledAt.ageMs < terms.lifetimeMs;
+      const isEarly = this.writes.isYoung(ns, terms);
       if (written.outcome === "refused" && written.reason === "expired" && isEarly && resignings > 0)
         continue;
       return this.settle(written, kept);
@@ -72,10 +72,7 @@ export class Parts {
     };
     const earlier = changes
       .slice(0, last)
-      .flatMap((_, part) => [
-        signPart(part, NEVER_REACHED, { kind: "trim", floor: 0 }),
-        signPart(part, null),
-      ]);
+      .flatMap((_, part) => [signPart(part, NO_ENTRY, { kind: "trim", floor: 0 }), signPart(part, null)]);
     const parts = [signPart(last, NEVER_REACHED), ...earlier, signPart(last, null)];
     return concatBytes(...(await Promise.all(parts)).map(({ bytes }) => bytes));
   }
@@ -107,7 +104,7 @@ export class Parts {
   }
 
   private settle(written: Written, kept: Kept | undefined): Written {
-    if (kept && written.outcome !== "unknown") this.outbox?.drop(kept);
+    if (kept && written.outcome !== "unknown") this.outbox?.drop([kept]);
     return written;
   }
 }

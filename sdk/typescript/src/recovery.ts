@@ -38,7 +38,7 @@ export function recover(
     const kept = { name, stored: Promise.resolve() };
     if (!entries[0]) {
       // The run that stored it may have sent it whole.
-      outbox.drop(kept);
+      outbox.drop([kept]);
       const written = Promise.resolve({ outcome: "unknown", reason: "timeout" } as const);
       return { ns: bytesToHex(write.subarray(0, 32)), data: undefined, written };
     }

@@ -38,7 +38,8 @@ export class Session implements Party {
   /** The last check of a doubtful time. */
   probing = Promise.resolve();
   private probeAt = 0;
-  private discoverAt = performance.now() + DISCOVER_MS.always;
+  /** Until it has asked once, the client may know no way out of its first node's site. */
+  private discoverAt = 0;
   private inTurn = Promise.resolve();
   private waitingBytes = 0;
   /** The charters that are being fetched, by committee and generation. */
@@ -77,16 +78,14 @@ export class Session implements Party {
     }
     // The delay is random, so that the clients of a node that has failed do not all ask at once.
     if (this.link.epoch > 0) this.discoverAt = performance.now() + Math.random() * DISCOVER_MS.reconnected;
+    this.discover();
     queueMicrotask(() => this.options.onStatus(status));
   }
 
   tick(owed: Owed): void {
     this.writes.tick(owed);
     this.queries.tick(owed);
-    if (this.options.discover && this.link.isUp && performance.now() > this.discoverAt) {
-      this.discoverAt = performance.now() + DISCOVER_MS.always;
-      void this.queries.inquire(this.link.network, { kind: "locate" }, LOCATE_WITHIN_MS);
-    }
+    this.discover();
   }
 
   paused(from: number): void {
@@ -110,6 +109,13 @@ export class Session implements Party {
     void this.check(reply, epoch)
       .catch((error) => this.link.blame(error, epoch))
       .finally(() => (this.waitingBytes -= weight));
+  }
+
+  /** Asks which nodes there are, if that is due. */
+  private discover(): void {
+    if (!this.options.discover || !this.link.isUp || performance.now() < this.discoverAt) return;
+    this.discoverAt = performance.now() + DISCOVER_MS.always;
+    void this.queries.inquire(this.link.network, { kind: "locate" }, LOCATE_WITHIN_MS);
   }
 
   private async check(reply: Reply, epoch: number): Promise<void> {

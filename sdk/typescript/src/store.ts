@@ -48,10 +48,18 @@ export class Outbox {
     return { name, stored: stored.then(() => this.store.set(name, write)) };
   }
 
-  /** Never fails: a write that stays is sent once more, and gets the same answer. */
-  drop({ name, stored }: Kept): void {
-    const remove = () => this.store.delete(name);
-    stored.then(remove, remove).catch(() => undefined);
+  /**
+   * Deletes the last first, so that a crash leaves no write without those before it.
+   * Never fails: a write that stays is sent once more, and gets the same answer.
+   */
+  drop(writes: Kept[]): void {
+    const remove = async () => {
+      for (const { name, stored } of [...writes].reverse()) {
+        await stored.catch(() => undefined);
+        await this.store.delete(name);
+      }
+    };
+    remove().catch(() => undefined);
   }
 
   /** The writes that earlier runs left, oldest first. */

@@ -23,7 +23,7 @@ import {
   type Signed,
   writeHash,
 } from "./format/write.js";
-import { type Draft, hasGivenId, Lane, NEVER_REACHED, type OpenWrite, successorsOutcome } from "./lane.js";
+import { type Draft, hasGivenId, Lane, NO_ENTRY, type OpenWrite, successorsOutcome } from "./lane.js";
 import type { Link } from "./link.js";
 import { type Doubt, notYet, type Outcome, refused, type Written } from "./outcome.js";
 import { BULK_BYTES } from "./pace.js";
@@ -49,16 +49,30 @@ export interface Recovery {
 
 export const closedError = (): Error => new Error("the client is closed: connect again");
 
-/** Whether the answer to a write that cannot land says that nothing is saved under its ID. */
+/** Whether the answer to a write that expects `NO_ENTRY` proves that nothing is saved under its ID. */
 export const isUnused = (written: Written): boolean =>
-  written.outcome === "not_yet" && ["seq_ahead", "not_writer", "not_entitled"].includes(written.reason);
+  written.outcome === "refused" && written.reason === "seq_passed";
 
 export const isTaken = (written: Written): boolean =>
   written.outcome === "saved" || (written.outcome === "refused" && written.reason === "conflict");
 
+/** Whether a write failed with one before it, and no committee has looked for its own ID. */
+const isSweptAlong = (written: Written): boolean =>
+  !written.receipt &&
+  "reason" in written &&
+  ["predecessor_lost", "predecessor_missing"].includes(written.reason);
+
 /** A write with a new ID lands only after those before it. */
 const isProvedSaved = (write: OpenWrite): boolean =>
   write.lane.behind(write).some((later) => later.held && !hasGivenId(later));
+
+/** The outcome of a write that was swept along, given the answer about its ID. An earlier run may have saved that. */
+async function orEarlier(swept: Written, asking: Promise<Written>): Promise<Written> {
+  const answer = await asking.catch((): Written => ({ outcome: "unknown", reason: "timeout" }));
+  if (isTaken(answer)) return answer;
+  if (answer.outcome === "refused" || swept.outcome === "not_yet") return swept;
+  return { ...answer, id: swept.id ?? answer.id, write: swept.write };
+}
 
 export class Writes {
   private readonly open = new Map<number, OpenWrite>();
@@ -85,12 +99,23 @@ export class Writes {
       // It may have been saved while the time was still recent.
       return this.ask(ns, draft, timeoutMs).then((written) => (isUnused(written) ? past : written));
     }
-    return this.start(ns, draft, timeoutMs, lane, this.outbox);
+    const writing = this.start(ns, draft, timeoutMs, lane, this.outbox);
+    if (draft.id === undefined) return writing;
+    return writing.then((written) =>
+      isSweptAlong(written) && !draft.isNew ? orEarlier(written, this.ask(ns, draft, timeoutMs)) : written,
+    );
   }
 
   /** Sends a signed write. `left` is given for one that the outbox has from an earlier run. */
   submit(given: Uint8Array, timeoutMs: number, left?: Recovery): Promise<Written> {
-    return this.resend(given, timeoutMs, this.outbox, left);
+    const writing = this.resend(given, timeoutMs, this.outbox, left);
+    if (!left?.lane) return writing;
+    // Bytes that are refused for good are their own question.
+    return writing.then((written) =>
+      isSweptAlong(written) && written.outcome === "refused"
+        ? orEarlier(written, this.submitPart(given, timeoutMs))
+        : written,
+    );
   }
 
   /** As `submit`, for a write that the outbox has in another form. */
@@ -100,7 +125,12 @@ export class Writes {
 
   /** The deadline of a draft that is signed now. */
   deadline(ns: string, { calledAt, lifetimeMs }: Pick<Draft, "calledAt" | "lifetimeMs">): number {
-    return Math.max(0, this.clock.signingTime(ns) - Math.floor(calledAt.ageMs)) + lifetimeMs;
+    return Math.max(0, this.clock.signingTime(ns) - Math.floor(this.clock.ageMs(calledAt, ns))) + lifetimeMs;
+  }
+
+  /** Whether a draft's lifetime is not yet over. */
+  isYoung(ns: string, { calledAt, lifetimeMs }: Pick<Draft, "calledAt" | "lifetimeMs">): boolean {
+    return this.clock.ageMs(calledAt, ns) < lifetimeMs;
   }
 
   /** The namespace of an open write. */
@@ -214,7 +244,7 @@ export class Writes {
 
   /** Finds out what became of a draft's ID, with a copy that cannot land. */
   private ask(ns: string, draft: Draft, timeoutMs: number): Promise<Written> {
-    return this.start(ns, { ...draft, expectSeq: NEVER_REACHED }, timeoutMs, new Lane(this.link), undefined);
+    return this.start(ns, { ...draft, expectSeq: NO_ENTRY }, timeoutMs, new Lane(this.link), undefined);
   }
 
   private resend(
@@ -233,8 +263,8 @@ export class Writes {
       const before = lane.last;
       lane.append(write);
       if (before && after && printId(after) === printId(before.id!))
-        this.chain(write, before, left?.question);
-      this.launch(write, Promise.resolve(signed), action);
+        void this.chain(write, before, left?.question);
+      void this.launch(write, Promise.resolve(signed), action);
     });
   }
 
@@ -242,21 +272,23 @@ export class Writes {
   private question(write: OpenWrite, before: OpenWrite | undefined): Promise<Uint8Array | undefined> {
     if (!before || !hasGivenId(before) || before.isRepeat) return Promise.resolve(undefined);
     const id = parseId(printId(before.id!), write.id!.deadline);
-    const action = {
-      kind: "data",
-      payload: { kind: "bytes", bytes: new Uint8Array() },
-      invitation: null,
-    } as const;
-    const body = { ns: write.ns, id, after: null, expectSeq: NEVER_REACHED, action };
+    // The payload is random, so that no answer to an earlier question fits.
+    const bytes = crypto.getRandomValues(new Uint8Array(16));
+    const action = { kind: "data", payload: { kind: "bytes", bytes }, invitation: null } as const;
+    const body = { ns: write.ns, id, after: null, expectSeq: NO_ENTRY, action };
     return sign(body, write.draft!.key).then(({ bytes }) => bytes);
   }
 
-  /** Lets a write go ahead of its turn, if the ID that it follows can only be saved by `before`. */
-  private chain(write: OpenWrite, before: OpenWrite, question: Uint8Array | undefined): void {
+  /**
+   * Lets a write go ahead of its turn, if the ID that it follows can only be saved by `before`.
+   * Resolves once that is known, or will not be.
+   */
+  private async chain(write: OpenWrite, before: OpenWrite, question: Uint8Array | undefined): Promise<void> {
     write.isChained ||= !hasGivenId(before);
     if (!question || before.isRepeat) return;
     const { tag } = write;
     const heed = (written: Written) => {
+      if (before.draft && isUnused(written)) before.draft.isNew = true;
       if (!this.open.has(tag)) return;
       // A write whose ID is taken cannot land at all, so it need not wait either.
       if (isTaken(written)) before.isChained = true;
@@ -264,7 +296,7 @@ export class Writes {
       write.lane.flush();
     };
     // With no answer, the write only waits for its turn.
-    this.submitPart(question, write.giveUpAt - performance.now()).then(heed, () => undefined);
+    await this.submitPart(question, write.giveUpAt - performance.now()).then(heed, () => undefined);
   }
 
   private admit(
@@ -347,23 +379,32 @@ export class Writes {
         sign({ ns, id: write.id, after, expectSeq, action }, key),
         this.question(write, before),
       ]);
-      const chained = signing.then(([signed, question]) => {
-        if (write.tag !== tag) return signed;
+      const earlierStored = before?.allStored ?? Promise.resolve(true);
+      const inTurn = signing.then(async ([signed, question]) => {
+        if (write.tag !== tag || !before) return signed;
         write.question = question;
-        if (before && this.isOpen(write)) this.chain(write, before, question);
-        return signed;
+        const asked = this.isOpen(write) ? this.chain(write, before, question) : Promise.resolve();
+        if (!write.outbox || !hasGivenId(before)) return signed;
+        const isChained = asked.then(() => write.isChained || earlierStored);
+        return (await Promise.race([earlierStored, isChained])) ? signed : undefined;
       });
-      this.launch(write, chained, action);
+      const stored = this.launch(write, inTurn, action);
+      if (write.outbox) write.allStored = earlierStored.then((isStored) => isStored && stored);
     } catch (error) {
       this.fail(write, error);
     }
   }
 
-  /** Sends a write once it is signed and in the outbox. */
-  private launch(write: OpenWrite, signing: Promise<Signed>, action: Write["action"]): void {
+  /** Sends a write once it is signed and in the outbox, and resolves to whether it got there. */
+  private launch(
+    write: OpenWrite,
+    signing: Promise<Signed | undefined>,
+    action: Write["action"],
+  ): Promise<boolean> {
     const { tag } = write;
-    const keepAndSend = async (signed: Signed) => {
-      if (write.tag !== tag || !(this.isOpen(write) || write.isAbandoned)) return;
+    let isKept = false;
+    const keepAndSend = async (signed: Signed | undefined) => {
+      if (!signed || write.tag !== tag || !(this.isOpen(write) || write.isAbandoned)) return;
       if (isTooLarge(action, signed.bytes.length)) return this.finish(write, refused({ kind: "too_large" }));
       const { outbox, kept, lane } = write;
       const isStored = kept && write.signed === signed;
@@ -374,6 +415,7 @@ export class Writes {
         const value = write.question ? concatBytes(write.question, signed.bytes) : signed.bytes;
         if (!isStored) write.kept = kept ? outbox.replace(kept, value) : outbox.keep(tag, lane.number, value);
         await write.kept!.stored;
+        isKept = true;
       }
       if (!this.open.has(tag)) return;
       write.isReady = true;
@@ -382,6 +424,7 @@ export class Writes {
     write.launched = signing.then(keepAndSend).catch((error) => {
       if (write.tag === tag) this.fail(write, error);
     });
+    return write.launched.then(() => isKept);
   }
 
   /**
@@ -390,7 +433,7 @@ export class Writes {
    */
   private signAgain(expired: OpenWrite, now: number): boolean {
     const { draft } = expired;
-    if (!draft || draft.calledAt.ageMs >= draft.lifetimeMs || expired.resignings-- <= 0) return false;
+    if (!draft || !this.isYoung(expired.ns, draft) || expired.resignings-- <= 0) return false;
     const writes = [expired, ...expired.lane.behind(expired)];
     // A name outlives its bytes. A live copy that waits for one could land beside its replacement.
     const mayDouble = ({ id, hasLeft }: OpenWrite, at: number) =>
@@ -428,10 +471,15 @@ export class Writes {
     if (outcome.outcome === "saved") {
       // One before it may yet end `unknown`, and then so must this one.
       write.held = { outcome, receipt };
-      for (let first; (first = lane.first)?.held;) this.report(first, first.held.outcome, first.held.receipt);
+      for (let first; (first = lane.first)?.held;) {
+        if (first.kept) first.outbox?.drop([first.kept]);
+        this.report(first, first.held.outcome, first.held.receipt);
+      }
       return lane.flush();
     }
     const behind = lane.behind(write);
+    if (outcome.outcome !== "unknown")
+      write.outbox?.drop([write, ...behind].flatMap(({ kept }) => kept ?? []));
     this.report(write, outcome, receipt);
     lane.broken = successorsOutcome(outcome, false);
     for (const successor of behind) {
@@ -444,16 +492,14 @@ export class Writes {
 
   private report(write: OpenWrite, outcome: Outcome, receipt?: () => Uint8Array): void {
     this.delist(write);
-    const { outbox, kept, launched } = write;
+    const { outbox, launched } = write;
     const resolve = () => {
       const { id, signed, hasLeft, isAbandoned } = write;
       // Bytes that were refused only because they never left must not leave now.
       const isShown = hasLeft || isAbandoned || (signed && outcome.outcome !== "refused");
       write.resolve(isShown ? { ...outcome, id: printId(id!), write: signed?.bytes, receipt } : outcome);
     };
-    if (outcome.outcome !== "unknown") {
-      if (kept) outbox?.drop(kept);
-    } else if (outbox && launched && !write.isReady) {
+    if (outcome.outcome === "unknown" && outbox && launched && !write.isReady) {
       write.isAbandoned = true;
       // A program may exit as soon as it has the outcome.
       return void settledBy(launched, write.giveUpAt).then(resolve);

@@ -76,27 +76,6 @@ void describe("links", { concurrency: true }, () => {
     assert.equal(bus.url, dev.urls[1]);
   });
 
-  test("behind a balancer, the given URL comes before members that are out of reach", async (t) => {
-    const walls = await Promise.all(numbers(3).map(() => Wire.to(t, dev.urls[0]!, { isMute: true })));
-    const hidden = await gateway(t, {
-      reply(reply) {
-        if (reply.kind === "located") reply.members.forEach((member, at) => (member.url = walls[at]!.url));
-        return [reply];
-      },
-    });
-    const balancer = await Wire.to(t, hidden);
-    const bus = await client(t, { urls: balancer.url });
-    const ns = await bus.create(t.name);
-    await bus.locate(ns);
-    balancer.cut();
-    saved(await bus.write(ns, "bid"));
-    assert.equal(bus.url, balancer.url);
-    assert.deepEqual(
-      walls.map(({ dials }) => dials),
-      [0, 0, 0],
-    );
-  });
-
   test("an idle client hears of other nodes, and uses them when its own are gone", async (t) => {
     let hasHeard = false;
     const wire = await Wire.to(
@@ -139,4 +118,29 @@ test("a round trip that grows to 2 s is measured through a pause of the program"
   for (const text of numbers(3)) saved(await bus.write(ns, text));
   assert.deepEqual(left, []);
   assert.ok(wire.dials <= 2, `it dialled ${wire.dials} times`);
+});
+
+// It runs alone, because the others' work can hold up a dial for so long that the client starts a second.
+test("behind a balancer, the given URL comes before members that are out of reach", async (t) => {
+  const walls = await Promise.all(numbers(3).map(() => Wire.to(t, dev.urls[0]!, { isMute: true })));
+  let namesMembers = false;
+  const hidden = await gateway(t, {
+    reply(reply) {
+      if (reply.kind !== "located") return [reply];
+      reply.members.forEach((member, at) => (member.url = namesMembers ? walls[at]!.url : ""));
+      return [reply];
+    },
+  });
+  const balancer = await Wire.to(t, hidden);
+  const bus = await client(t, { urls: balancer.url });
+  const ns = await bus.create(t.name);
+  namesMembers = true;
+  await bus.locate(ns);
+  balancer.cut();
+  saved(await bus.write(ns, "bid"));
+  assert.equal(bus.url, balancer.url);
+  assert.deepEqual(
+    walls.map(({ dials }) => dials),
+    [0, 0, 0],
+  );
 });

@@ -2,10 +2,11 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { saved, type Written } from "keelway";
+import { setTimeout as sleep } from "node:timers/promises";
+import { saved, type Store, type Written } from "keelway";
 import { decode } from "../src/format/codec.js";
-import { type Request, Write } from "../src/format/types.js";
-import { payloadOf } from "../src/format/write.js";
+import { type Reply, type Request, Write } from "../src/format/types.js";
+import { payloadOf, split } from "../src/format/write.js";
 import { Writer } from "../src/writer.js";
 import { memoryStore } from "./memory.js";
 import { behind, client, gateway, numbers, texts } from "./network.js";
@@ -13,6 +14,9 @@ import { behind, client, gateway, numbers, texts } from "./network.js";
 const carries = (request: Request, text: string) =>
   request.kind === "write" &&
   new TextDecoder().decode(payloadOf(decode(Write, request.write).action)) === text;
+/** Whether a value in the outbox ends with a write of this text. */
+const isLast = (value: Uint8Array, text: string) =>
+  carries({ kind: "write", tag: 0, write: split(value).at(-1)! }, text);
 const withholding = (text: string) => ({
   request: (request: Request) => (carries(request, text) ? [] : [request]),
 });
@@ -29,6 +33,50 @@ for (const savedBy of ["this writer", "an earlier run"]) {
   });
 }
 
+test("a gateway that calls a saved name unused does not let later writes pass earlier ones", async (t) => {
+  const request = (request: Request, answer: (reply: Reply) => void) => {
+    if (request.kind !== "write" || decode(Write, request.write).expectSeq === null)
+      return carries(request, "18") ? [] : [request];
+    answer({
+      kind: "declined",
+      tag: request.tag,
+      why: { kind: "not_yet", why: { kind: "seq_ahead", lastSeq: 2 } },
+    });
+    return [];
+  };
+  const { bus, ns } = await behind(t, { request });
+  saved(await bus.write(ns, "17", { id: "17" }));
+  const writer = bus.writer(ns, { timeoutMs: 1000 });
+  for (const id of ["18", "17", "19"]) void writer.write(id, { id });
+  await writer.flush();
+  assert.ok(
+    [["17"], ["17", "18"], ["17", "18", "19"]].map(String).includes(String(await texts(bus.read(ns)))),
+  );
+});
+
+test("names that were saved keep their numbers behind a write that is refused", async (t) => {
+  const store = memoryStore();
+  const bus = await client(t);
+  const ns = await bus.create(t.name);
+  for (const id of ["a", "b"]) saved(await bus.write(ns, id, { id }));
+  saved(await bus.change(ns, { kind: "close" }));
+  const fate = (written: Written) => (written.outcome === "saved" ? written.seq : written.reason);
+  const list = ["new", "a", "newer", "b"];
+  const told = ["closed", 2, "predecessor_lost", 3];
+
+  const writer = bus.writer(ns);
+  assert.deepEqual(await Promise.all(list.map((id) => writer.write(id, { id }).then(fate))), told);
+  assert.equal(fate(await writer.write("a", { id: "a" })), 2);
+
+  const first = await client(t, { store });
+  const stopped = first.writer(ns);
+  for (const id of list) void stopped.write(id, { id });
+  first.close();
+  await stopped.flush();
+  const { recovered } = await client(t, { store });
+  assert.deepEqual(await Promise.all(recovered.map(({ written }) => written.then(fate))), told);
+});
+
 test("a repeated name does not let a recovered write pass one that expired", async (t) => {
   const store = memoryStore();
   const { bus, ns } = await behind(t, withholding("18"), { store });
@@ -43,6 +91,42 @@ test("a repeated name does not let a recovered write pass one that expired", asy
   assert.equal((await Promise.all(next.recovered.map(({ written }) => written))).length, 3);
   assert.deepEqual(await texts(next.read(ns)), ["17"]);
 });
+
+for (const fault of ["is being stored", "has just failed"]) {
+  test(`a kill while a write ${fault} leaves no later one to pass it`, async (t) => {
+    const [store, isStoring] = [memoryStore(), fault === "is being stored"];
+    const holds = async (name: string, text: string) => isLast((await store.get(name))!, text);
+    const never = new Promise<void>(() => {});
+    const dying: Store = {
+      ...store,
+      set: (name, value) => (isStoring && isLast(value, "18") ? never : store.set(name, value)),
+      delete: async (name) => ((await holds(name, "19")) ? never : store.delete(name)),
+    };
+    const near = await client(t);
+    const ns = await near.create(t.name);
+    saved(await near.write(ns, "17", { id: "17" }));
+    const urls = await gateway(t, {
+      request(request, answer) {
+        if (request.kind !== "write" || !carries(request, "18")) return [request];
+        const why = { kind: "not_yet", why: { kind: "disk_full" } } as const;
+        const refuse = async () => {
+          while ((await store.names()).length < 3) await sleep(10);
+          answer({ kind: "declined", tag: request.tag, why });
+        };
+        return (void refuse(), []);
+      },
+    });
+    const first = await client(t, { urls, discover: false, store: dying });
+    const writer = first.writer(ns, { timeoutMs: isStoring ? 1000 : 30_000 });
+    for (const id of ["18", "17", "19"]) void writer.write(id, { id });
+    await writer.flush();
+    first.close();
+
+    const next = await client(t, { store });
+    await Promise.all(next.recovered.map(({ written }) => written));
+    assert.deepEqual(await texts(near.read(ns)), isStoring ? ["17"] : ["17", "18", "19"]);
+  });
+}
 
 test("recovered names go out together, also without their key", async (t) => {
   const store = memoryStore();

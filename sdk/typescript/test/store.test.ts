@@ -1,6 +1,16 @@
 import assert from "node:assert/strict";
 import { spawnSync } from "node:child_process";
-import { existsSync, mkdtempSync, readdirSync, readlinkSync, realpathSync, rmSync } from "node:fs";
+import { randomUUID } from "node:crypto";
+import {
+  existsSync,
+  mkdtempSync,
+  readdirSync,
+  readlinkSync,
+  realpathSync,
+  rmSync,
+  utimesSync,
+  writeFileSync,
+} from "node:fs";
 import { type FileHandle, open } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join, relative } from "node:path";
@@ -52,4 +62,14 @@ test("a value that fits only in part is an error, and leaves the old one", { ski
   assert.equal(spawnSync("sh", limited, { encoding: "utf8" }).stdout, "EFBIG\n");
   assert.deepEqual([...(await folderStore(root).get("cursor"))!], [1]);
   assert.deepEqual(readdirSync(root), ["cursor.keelway"]);
+});
+
+test("the drafts that a killed process left are deleted, and no other file", async (t) => {
+  const root = mkdtempSync(join(tmpdir(), "keelway-store-"));
+  t.after(() => rmSync(root, { recursive: true }));
+  const [left, open] = [`${randomUUID()}.tmp`, `${randomUUID()}.tmp`];
+  for (const file of [left, open, "notes.tmp"]) writeFileSync(join(root, file), "");
+  for (const file of [left, "notes.tmp"]) utimesSync(join(root, file), 0, 0);
+  assert.deepEqual(await folderStore(root).names(), []);
+  assert.deepEqual(readdirSync(root).sort(), [open, "notes.tmp"]);
 });

@@ -6,7 +6,7 @@ import { saved } from "keelway";
 import { Clock } from "../src/clock.js";
 import { decode } from "../src/format/codec.js";
 import { Write } from "../src/format/types.js";
-import { behind, client, texts } from "./network.js";
+import { behind, client, gateway, texts } from "./network.js";
 
 const HOUR_MS = 3_600_000;
 const DAY_MS = 24 * HOUR_MS;
@@ -63,15 +63,26 @@ test("an answer that is read after a pause does not set the clock back", (t) => 
 });
 
 test("a write that is made before the machine sleeps is not signed again after it", async (t) => {
-  let sleptMs = 0;
-  t.mock.method(Date, "now", () => now() + sleptMs);
-  const { bus, ns } = await behind(t, {
-    request: (request) => (request.kind === "write" && (sleptMs = HOUR_MS), [request]),
+  // Until the write leaves, it is an hour ago for the local clock and the node alike.
+  const ns = await (await client(t)).create(t.name);
+  let agoMs = HOUR_MS;
+  t.mock.method(Date, "now", () => now() - agoMs);
+  const urls = await gateway(t, {
+    request: (request) => (request.kind === "write" && (agoMs = 0), [request]),
+    reply: (reply) => [reply.kind === "hello" ? { ...reply, time: reply.time - agoMs } : reply],
   });
-  // A clock that is behind makes the deadline too early, as the passing of an hour would.
-  sleptMs = -HOUR_MS;
-  const written = await bus.write(ns, "bid");
+  const written = await (await client(t, { urls, discover: false })).write(ns, "bid");
   assert.equal(written.outcome === "refused" && written.reason, "expired");
+});
+
+test("a write that is made before a slow clock is put right is signed again after it", async (t) => {
+  let slowMs = 0;
+  t.mock.method(Date, "now", () => now() - slowMs);
+  const { bus, ns } = await behind(t, {
+    request: (request) => (request.kind === "write" && (slowMs = 0), [request]),
+  });
+  slowMs = HOUR_MS;
+  assert.equal(saved(await bus.write(ns, "bid")), 2);
 });
 
 test("a closing time in seconds is refused", async (t) => {
