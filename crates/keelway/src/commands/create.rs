@@ -144,6 +144,10 @@ impl Args {
     }
 }
 
+fn step_id(setting: &Change) -> String {
+    format!("create/{}", Action::change(setting.clone()).kind())
+}
+
 impl Creator<'_> {
     async fn create(&self, name: String) -> Result<Made> {
         let Self { context, client, signer, .. } = self;
@@ -151,8 +155,7 @@ impl Creator<'_> {
         let (mut written, mut step) = (pending.await, None);
         for (steps, setting) in (1..).zip(&self.settings) {
             if written.saved().is_ok() {
-                let id = format!("create/{}", Action::change(setting.clone()).kind());
-                let changes = Changes::new(vec![self.as_of_now(setting)]).named(Some(id));
+                let changes = Changes::new(vec![self.as_of_now(setting)]).named(Some(step_id(setting)));
                 // The parts that were not given are the defaults, which hold while the log has only these steps.
                 written = Setter { context, ns, key: &signer.key, settings: self.flags }
                     .send(changes, Some(steps))
@@ -176,6 +179,8 @@ impl Creator<'_> {
     /// Adds it to the app's catalog, if there is one, and reports.
     async fn list(&self, Made { name, ns, mut written, mut step }: Made) -> (NsId, Report) {
         let Self { client, signer, .. } = self;
+        // Only the last setting's ID speaks for them all.
+        let last_id = self.settings.last().filter(|_| written.saved().is_err()).map(step_id);
         if let (Some(catalog), Ok(_)) = (&self.catalog, written.saved()) {
             let listed = catalog.add(client, signer, ns, &name).await;
             if listed.saved().is_err() {
@@ -184,7 +189,7 @@ impl Creator<'_> {
         }
         let mut report = Report::new(&written, None, Some(&signer.name)).about(ns, &name).without_flag();
         // A repeated creation has another ID each time, and prints the same.
-        report.id.take_if(|_| written.saved().is_ok());
+        report.id = last_id.or(report.id).filter(|_| written.saved().is_err());
         report.message = match (written.outcome, report.message, step) {
             (Outcome::Refused(Refusal::Conflict { at }), ..) => {
                 Some(format!("it exists, and entry {at} gave it another setting: use `keelway ns set`"))

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryFutureExt, future};
 use keelway_client::Draft;
 use keelway_format::{Action, Invitation, NsId, Payload, Seq, limits};
+use std::cell::RefCell;
 use std::ffi::OsString;
 use std::io::{IsTerminal, Read};
 use std::os::unix::ffi::OsStringExt;
@@ -84,15 +85,17 @@ async fn write_lines(
     context: &Context,
     out: &mut Out,
     ns: NsId,
-    mut invitation: Option<Invitation>,
+    invitation: Option<Invitation>,
     exact: bool,
 ) -> Result<Exit> {
     let signer = context.signer()?;
     let (writer, stop) = (&context.client()?.writer(ns, &signer.key), signals::defer()?.child_token());
+    // It rides with each line until one is saved, since a later line may reach the leader first.
+    let invitation = RefCell::new(invitation);
     // A failure to read takes its turn behind the lines in flight, so that they are reported first.
     let results = lines::stdin(exact, stop.clone())
         .then(|line| {
-            let action = line.map(|line| data(line, invitation.take()));
+            let action = line.map(|line| data(line, invitation.borrow().clone()));
             async move { anyhow::Ok(writer.append(action?).await) }
         })
         .map(|pending| future::ready(pending).and_then(|pending| async { Ok(pending.await) }))
@@ -109,6 +112,9 @@ async fn write_lines(
                     continue;
                 }
             };
+            if written.saved().is_ok() {
+                invitation.take();
+            }
             let report = Report::new(&written, None, Some(&signer.name));
             printed = printed.and_then(|()| out.result(&report, &report));
             count += 1;

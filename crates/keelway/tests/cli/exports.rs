@@ -1,7 +1,7 @@
 //! Exports of a log that changes meanwhile.
 
-use crate::relay::relay;
-use crate::shell::{Shell, text};
+use crate::relay::relayed;
+use crate::shell::Shell;
 use keelway_format::wire::{Query, Request};
 
 #[test]
@@ -21,8 +21,8 @@ fn an_export_outruns_a_trim_that_lands_after_each_fetch_of_the_policy() {
         }
         None
     };
-    let exported = relay(&text(&shell.nodes()[0]["url"]), trim_in_between, |url| {
-        shell.json(0, &format!("keelway export lot --out file --node {url}"))
+    let exported = relayed(&shell, trim_in_between, |flags| {
+        shell.json(0, &format!("keelway export lot --out file {flags}"))
     });
     let verified = shell.json(0, "keelway verify file");
     assert_eq!(

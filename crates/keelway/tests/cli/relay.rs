@@ -1,5 +1,6 @@
 //! A gateway in front of a node, which the test controls.
 
+use crate::shell::{Shell, text};
 use keelway_format::wire::{self, Reply, Request};
 use keelway_format::{decode_all, encode};
 use std::io::ErrorKind;
@@ -9,6 +10,20 @@ use std::time::Duration;
 use tungstenite::{Error, Message, WebSocket};
 
 const TURN: Duration = Duration::from_millis(2);
+
+/// Gives `run` the flags with which a command knows no node but the relay.
+pub fn relayed<T: Send>(
+    shell: &Shell,
+    meddle: impl FnMut(&Request) -> Option<Reply> + Send,
+    run: impl FnOnce(&str) -> T + Send,
+) -> T {
+    let network = text(&shell.json(0, "keelway dev status")["network"]);
+    relay(&text(&shell.nodes()[0]["url"]), meddle, |url| {
+        let profile = format!("relay{}", url.rsplit(':').next().unwrap());
+        shell.ok(&format!("keelway profile add {profile} --network {network} --node {url} --key dev"));
+        run(&format!("--profile {profile}"))
+    })
+}
 
 /// Runs `work` with the relay's URL. `meddle` sees each request before the node does, and may answer in its place.
 pub fn relay<T: Send>(
@@ -44,8 +59,11 @@ fn serve(near: TcpStream, node: &str, meddle: &mut impl FnMut(&Request) -> Optio
                 None => far.send(Message::binary(encode(&request))).ok()?,
             }
         }
-        if let replies @ [_, ..] = &receive(&mut far)?[..] {
-            near.send(Message::binary(replies.to_vec())).ok()?;
+        for mut reply in decode_all::<Reply>(&receive(&mut far)?).unwrap() {
+            if let Reply::Located { location, .. } = &mut reply {
+                location.members.clear();
+            }
+            near.send(Message::binary(encode(&reply))).ok()?;
         }
     }
 }

@@ -1,10 +1,10 @@
 //! Commands that are repeated after time has passed, or after the log has changed.
 
-use crate::relay::relay;
+use crate::relay::relayed;
 use crate::shell::{Shell, text};
 use base64::{Engine, engine::general_purpose::STANDARD};
-use keelway_format::wire::Request;
-use keelway_format::{Action, Body, Change, SecretKey, Time, WriteId, encode};
+use keelway_format::wire::{Reply, Request};
+use keelway_format::{Action, Body, Change, Decline, NotYet, SecretKey, Time, WriteId, encode};
 
 #[test]
 fn a_closing_time_given_as_a_wait_is_safe_to_repeat() {
@@ -142,7 +142,6 @@ fn a_repeated_creation_keeps_the_parts_of_a_setting_that_it_was_not_given() {
 #[test]
 fn a_lifted_limit_is_never_back_in_force_even_for_a_moment() {
     let shell = Shell::with_network(3);
-    let node = text(&shell.nodes()[0]["url"]);
     for (lot, more) in [("quiet", "--public"), ("busy", "")] {
         shell.ok(&format!("keelway ns create {lot} --max-age 30d"));
         let mut lifted_at = None;
@@ -156,11 +155,49 @@ fn a_lifted_limit_is_never_back_in_force_even_for_a_moment() {
             }
             None
         };
-        let set = |url: &str| shell.run(&format!("keelway ns set {lot} --max-size 1GB {more} --node {url}"));
-        let ran = relay(&node, overtake, set);
-        assert!(ran.code == 0 || (lot == "busy" && ran.stderr.contains("give both")), "{ran:?}");
+        let set = |flags: &str| shell.run(&format!("keelway ns set {lot} --max-size 1GB {more} {flags}"));
+        let ran = relayed(&shell, overtake, set);
+        assert!(
+            if lot == "busy" { ran.code == 3 && ran.stderr.contains("give both") } else { ran.code == 0 },
+            "{ran:?}"
+        );
         let log = shell.json_lines(0, &format!("keelway read {lot}"));
         let mut since = log.iter().skip_while(|entry| entry["seq"].as_u64() != lifted_at);
         assert!(!since.any(|entry| text(&entry["data"]).contains("30days")), "{log:?}");
     }
+}
+
+#[test]
+fn a_creation_that_stops_short_prints_the_id_of_its_last_setting() {
+    let shell = Shell::with_network(3);
+    shell.ok("keelway ns create lot");
+    let create = "keelway ns create lot --close-at 1h --public";
+    let turn_away = |request: &Request| match request {
+        Request::Write { tag, write } if matches!(write.body.action, Action::Change(_)) => {
+            Some(Reply::Declined { tag: *tag, why: Decline::NotYet(NotYet::DiskFull) })
+        }
+        _ => None,
+    };
+    let stopped = relayed(&shell, turn_away, |flags| shell.json(5, &format!("{create} {flags}")));
+    shell.ok(create);
+    assert_eq!(shell.ok(&format!("keelway fate lot --id {}", text(&stopped["id"]))), "saved at 3");
+}
+
+#[test]
+fn a_guests_second_line_may_reach_the_leader_before_its_first() {
+    let shell = Shell::with_network(3);
+    shell.ok(
+        "keelway ns create lot; keelway key new guest; keelway invite lot guest >invitation; seq 2 >lines",
+    );
+    let mut is_first = true;
+    let turn_away = |request: &Request| match *request {
+        Request::Write { tag, .. } if std::mem::take(&mut is_first) => {
+            Some(Reply::Declined { tag, why: Decline::Busy { retry_ms: 500 } })
+        }
+        _ => None,
+    };
+    relayed(&shell, turn_away, |flags| {
+        shell.ok(&format!("keelway write lot --lines --key guest --invitation invitation {flags} <lines"))
+    });
+    assert_eq!(shell.data("keelway read lot"), ["1", "2"]);
 }
