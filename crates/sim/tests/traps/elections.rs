@@ -22,7 +22,7 @@ fn trap_17_a_vote_is_for_one_start() {
         stage.release(A);
         stage.demand("A leads the child", |world| world.leader(child) == Some(A))?;
         stage.run_for(ms(5))?;
-        stage.restore(A, &backup);
+        stage.restore_image(A, &backup);
         stage.isolate_instead(&[]);
         stage.cut(&[B], &[C]);
         stage.start(A);

@@ -4,7 +4,7 @@ use crate::stage::*;
 use keelway_core::{Command, Lane};
 use keelway_protocol::{Draft, Outcome};
 use keelway_roster::{Record, Standing};
-use keelway_sim::{Failure, Plan, ms};
+use keelway_sim::{Failure, Plan, World, ms};
 use keelway_store::memory::Memory;
 
 /// A and B save a bid that C lacks. Then A is cut off, `forget` makes B lose the bid, and B and C get another.
@@ -21,16 +21,18 @@ fn b_forgets(mut stage: Stage, forget: impl FnOnce(&mut Stage) -> Verdict) -> Ve
 
 #[test]
 fn trap_14_a_restored_disk_makes_no_majority() {
-    let script = || {
-        let stage = Stage::new()?;
-        let backup = stage.hosts[B].memory.backup();
-        b_forgets(stage, |stage| {
-            stage.restore(B, &backup);
-            Ok(())
-        })
-    };
-    for rule in ["raft.restart_gate", "store.new_start_without_note", "store.note_counts_flushes"] {
-        needs(rule, LOST, script);
+    for restore in [World::restore_image, World::restore] {
+        let script = || {
+            let stage = Stage::new()?;
+            let backup = stage.hosts[B].memory.backup();
+            b_forgets(stage, |stage| {
+                restore(stage, B, &backup);
+                Ok(())
+            })
+        };
+        for rule in ["raft.restart_gate", "store.new_start_without_note", "store.note_counts_flushes"] {
+            needs(rule, LOST, script);
+        }
     }
 }
 
@@ -47,7 +49,7 @@ fn trap_15_an_ack_from_before_a_restore_can_still_commit() {
         stage.tell("B is restored, and finds that C, D and E hold no more than it does");
         stage.mend();
         stage.isolate(&[A]);
-        stage.restore(B, &backup);
+        stage.restore_image(B, &backup);
         stage.start(B);
         stage.run_for(ms(100))?;
         stage.tell("C acknowledges too, and A counts B's old word");
@@ -88,7 +90,7 @@ fn old_members_meet(lose_a: impl FnOnce(&mut Stage) -> Verdict) -> Verdict {
     lose_a(&mut stage)?;
     stage.kill(B);
     stage.isolate_instead(&[B, C]);
-    stage.restore(B, &backup);
+    stage.restore_image(B, &backup);
     stage.start(B);
     stage.try_bid(C, "on the old members")?;
     stage.end()
@@ -114,7 +116,7 @@ fn trap_17_an_uncommitted_rejoin_lifts_no_gate() {
         stage.isolate(&[A]);
         stage.bid(C, "on B and C")?;
         stage.tell("B is restored, and catches up with A, which appends its rejoin");
-        stage.restore(B, &backup);
+        stage.restore_image(B, &backup);
         stage.isolate_instead(&[A, B]);
         stage.start(B);
         stage.run_for(ms(200))?;
@@ -131,7 +133,7 @@ fn trap_18_a_restart_of_a_gated_process_leaves_it_gated() {
         let stage = Stage::new()?;
         let backup = stage.hosts[B].memory.backup();
         b_forgets(stage, |stage| {
-            stage.restore(B, &backup);
+            stage.restore_image(B, &backup);
             stage.start(B);
             stage.run_for(ms(500))?;
             stage.tell("B's process restarts, and this time its note matches");
@@ -155,7 +157,7 @@ fn trap_19_a_child_that_is_born_again_from_a_backup_is_gated() {
         let backup = stage.hosts[B].memory.backup();
         stage.run_for(ms(500))?;
         b_forgets(stage, |stage| {
-            stage.restore(B, &backup);
+            stage.restore_image(B, &backup);
             stage.start(B);
             stage.release(C);
             stage.run_for(ms(8_000))?;
@@ -189,7 +191,7 @@ fn trap_20_a_member_that_comes_back_with_less_loses_its_mark() {
         stage.bid(A, "which B forgets")?;
         for is_slow in [false, true] {
             stage.tell("B is restored. The first time, it goes on to acknowledge all that A has");
-            stage.restore(B, &backup);
+            stage.restore_image(B, &backup);
             is_slow.then(|| stage.hold(B, Lane::Journal));
             stage.start(B);
             stage.run_for(ms(200))?;
