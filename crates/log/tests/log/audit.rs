@@ -132,6 +132,7 @@ fn dropped_reordered_and_restamped_entries_are_found() {
 fn no_cut_and_no_flipped_bit_changes_what_a_file_proves() {
     let mut room = Room::new();
     room.must(&[7], room.invited(OWNER, 7, false));
+    room.must(&[7], bid());
     room.must(&[OWNER], Action::change(Change::Trim { floor: 3 }));
     let file = room.export(3, 1);
     for at in 0..file.len() {

@@ -28,6 +28,18 @@ fn a_run_of_settings_and_empty_revocations_is_metered_until_data_comes() {
 }
 
 #[test]
+fn a_run_of_the_owners_own_settings_is_metered_until_data_comes() {
+    let (mut room, setting) = (spent(), Action::change(Change::SetOpen(false)));
+    for _ in 0..FREE_ITEMS_IN_A_ROW {
+        assert!(room.log.is_free(&setting));
+        room.must(&[OWNER], setting.clone());
+    }
+    assert!(!room.log.is_free(&setting));
+    room.must(&[2], bid());
+    assert!(room.log.is_free(&setting));
+}
+
+#[test]
 fn what_ends_rights_or_drops_data_is_always_free_but_only_once() {
     let mut room = spent();
     for _ in 0..FREE_ITEMS_IN_A_ROW {

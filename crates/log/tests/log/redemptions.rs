@@ -87,6 +87,8 @@ fn a_redemption_needs_its_issuers_signature_and_right_and_hides_nothing() {
     assert_eq!(unentitled.err(), bad(2, Fault::NotAllowed(keelway_format::NotYet::NotEntitled)));
     let whole = trail(&room, |entries| entries[1].write = room.entries[1].write.stripped());
     assert_eq!(whole.err(), Some(keelway_format::ProofError::BadEntries.into()));
+    let plain = trail(&room, |entries| entries[1].write = room.clone().write(&[OWNER], bid()).stripped());
+    assert_eq!(plain.err(), bad(2, Fault::NotPolicy));
     assert!(trail(&room, |entries| entries[2].write = redemption(OWNER)).is_err(), "it hid a revocation");
 }
 
