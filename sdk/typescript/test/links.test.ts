@@ -123,18 +123,15 @@ test("a round trip that grows to 2 s is measured through a pause of the program"
 // It runs alone, because the others' work can hold up a dial for so long that the client starts a second.
 test("behind a balancer, the given URL comes before members that are out of reach", async (t) => {
   const walls = await Promise.all(numbers(3).map(() => Wire.to(t, dev.urls[0]!, { isMute: true })));
-  let namesMembers = false;
   const hidden = await gateway(t, {
     reply(reply) {
-      if (reply.kind !== "located") return [reply];
-      reply.members.forEach((member, at) => (member.url = namesMembers ? walls[at]!.url : ""));
+      if (reply.kind === "located") reply.members.forEach((member, at) => (member.url = walls[at]!.url));
       return [reply];
     },
   });
   const balancer = await Wire.to(t, hidden);
   const bus = await client(t, { urls: balancer.url });
   const ns = await bus.create(t.name);
-  namesMembers = true;
   await bus.locate(ns);
   balancer.cut();
   saved(await bus.write(ns, "bid"));
