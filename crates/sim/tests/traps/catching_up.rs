@@ -373,8 +373,7 @@ fn copying_speed() {
         let copy = || time_to_copy(round_trip_ms, 512 << 10, &[64 << 10; 768]).expect("it holds");
         let (overlapping, singly) = (copy(), keelway_marks::without_rule("core.steps_overlap", copy));
         eprintln!("48 MiB over {round_trip_ms} ms: {overlapping} ms, and {singly} ms one step at a time");
-        // Nearby, the throttle sets both times, which then differ by chance, up to the 20 ms between two looks.
-        assert!(overlapping <= singly + 20 && (round_trip_ms < 30 || 2 * overlapping < singly));
+        assert!(overlapping <= singly && (round_trip_ms < 30 || 2 * overlapping < singly));
     }
 }
 
