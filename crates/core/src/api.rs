@@ -86,6 +86,8 @@ pub enum Command {
     /// it met. This is how a node finds peers when it knows none that are alive.
     Join {
         entries: Vec<Entry>,
+        /// The root after the last of them.
+        root: Option<keelway_format::Hash>,
         handovers: Vec<Handover>,
     },
 }

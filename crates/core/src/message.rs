@@ -117,7 +117,8 @@ pub(crate) enum Message {
     Pong,
     /// With the size of the sender's copy of the roster.
     HowAreYou(Seq),
-    RosterSize(Seq),
+    /// The same, with its root if the sender knows that.
+    RosterSize(Seq, Option<keelway_format::Hash>),
     Report(Report),
 
     ToMember(ToMember),

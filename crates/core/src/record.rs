@@ -99,6 +99,8 @@ pub(crate) enum Row {
     Fallen,
     /// A namespace that has asked for a committee of its own, and may not have one yet.
     Wish(NsId),
+    /// The root of the roster's entries that are folded in, with their number.
+    RosterRoot,
 }
 
 impl Row {

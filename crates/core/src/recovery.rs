@@ -63,9 +63,12 @@ pub(crate) fn recover(
             | Row::Inherited(_)
             | Row::FloorsSought
             | Row::Unwitnessed(_)) => recovered.retention.restore(row, value).map_err(damaged)?,
-            row @ (Row::Roster | Row::Listing(_) | Row::Posted(_) | Row::Admission(_) | Row::Fallen) => {
-                folded.restore(row, value, directory.genesis()).map_err(damaged)?
-            }
+            row @ (Row::Roster
+            | Row::RosterRoot
+            | Row::Listing(_)
+            | Row::Posted(_)
+            | Row::Admission(_)
+            | Row::Fallen) => folded.restore(row, value, directory.genesis()).map_err(damaged)?,
             Row::App(app) => recovered.apps.push((app, decode(value).map_err(damaged)?)),
             Row::Wish(ns) => _ = recovered.wishes.open.insert(ns),
             Row::Handover(..) => directory.restore(decode(value).map_err(damaged)?),

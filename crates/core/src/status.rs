@@ -20,6 +20,8 @@ pub struct Status {
     /// Whether this node's copy of the roster has it as a peer, and how many entries that copy holds.
     pub listed: bool,
     pub roster_size: u64,
+    #[serde(default)]
+    pub roster_root: Option<keelway_format::Hash>,
     pub version: u16,
     pub namespaces_awake: usize,
     pub sessions: usize,

@@ -8,7 +8,7 @@ use crate::driver::Driver;
 use crate::durable::{self, Readers};
 use crate::{Http, founding};
 use anyhow::{Context, Result, ensure};
-use keelway_client::{Client, Options, Read, Trust};
+use keelway_client::{Client, Cursor, Options, Read, Start, Trust};
 use keelway_core::Command;
 use keelway_format::{Directory, FirstPolicy, PublicKey, encode};
 use std::{sync::Arc, time::Duration};
@@ -89,13 +89,18 @@ pub async fn addresses(driver: Arc<Driver>, urls: Vec<String>, trust: Trust) {
 async fn read(driver: &Arc<Driver>, urls: &[String], founding: &Arc<FirstPolicy>) -> Result<()> {
     let client = Client::start(Options::with_trust(urls.to_vec(), Trust::founded(founding.clone())?))?;
     let mut status = driver.status();
-    let mut reader = client.read(Read::new(client.network()).from(status.roster_size + 1).follow()).await?;
+    let cursor = Cursor { ns: client.network(), seq: status.roster_size, root: status.roster_root };
+    let mut reader = client.read(Read::new(cursor.ns).start(Start::After(cursor)).follow()).await?;
     let committee = reader.head().certificate.statement.committee;
     let handovers = client.trust().directory().map(|directory| directory.chain(&committee));
-    driver.command(Command::Join { entries: Vec::new(), handovers: handovers.unwrap_or_default() })?;
+    driver.command(Command::Join {
+        entries: Vec::new(),
+        root: None,
+        handovers: handovers.unwrap_or_default(),
+    })?;
     while !status.listed || status.roster_size < reader.head().item.size {
         let entries = reader.next_batch().await.context("the roster has ended")??.entries;
-        driver.command(Command::Join { entries, handovers: Vec::new() })?;
+        driver.command(Command::Join { entries, root: reader.cursor().root, handovers: Vec::new() })?;
         status = driver.status();
     }
     Ok(())

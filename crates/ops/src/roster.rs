@@ -1,7 +1,7 @@
 //! Reading the roster, and an operator's changes to it. Each change is safe to repeat.
 
 use crate::Card;
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use keelway_client::{Client, Draft, ReadError};
 use keelway_format::{PublicKey, Role, SecretKey};
 use keelway_roster::{Ignored, Listing, Record, Roster, Standing};
@@ -46,6 +46,11 @@ pub async fn set_standing(
     node: PublicKey,
     standing: Standing,
 ) -> Result<()> {
+    ensure!(
+        !roster.admissions.fallen.values().any(|nodes| nodes.contains_key(&node)),
+        "its operator's admission has fallen, so the node is shut out only until the operator is admitted again: \
+         repeat this then, or have the stewards revoke the node's key"
+    );
     if roster.nodes.get(&node).is_some_and(|listing| listing.standing == standing) {
         return Ok(());
     }

@@ -34,7 +34,7 @@ impl World {
             (self.user(&[via], false), self.operator_keys[node].clone(), self.roster.clone());
         self.save(user, roster.ns, &operator, Record::Node(Box::new(self.cards[node].clone())).action())?;
         let entries = self.final_log(user, &roster)?;
-        self.command(node, keelway_core::Command::Join { entries, handovers: Vec::new() });
+        self.command(node, keelway_core::Command::Join { entries, root: None, handovers: Vec::new() });
         self.run_for(ms(1_000))
     }
 

@@ -103,7 +103,7 @@ impl Node {
             Message::Ping => host.out.send(from, Message::Pong),
             Message::Pong => host.liveness.pong(from, host.now.elapsed, &host.tuning),
             Message::HowAreYou(roster_size) => repair::answer(from, roster_size, committees, host),
-            Message::RosterSize(size) => host.folded.hear_of(size),
+            Message::RosterSize(size, root) => host.folded.compare(from, size, root),
             Message::Describe(nodes) => host.describe(from, &nodes),
             Message::Listed(listed) => host.take_word(from, listed),
             Message::Report(report) => host.reports.heard(from, report, host.now.elapsed),

@@ -14,6 +14,7 @@ impl Node {
             listed,
             syncing: host.storage.is_syncing(),
             roster_size: host.folded.roster.size,
+            roster_root: host.folded.root_in_use(),
             version: host.tuning.version,
             node: host.out.me,
             ready: listed
@@ -97,9 +98,9 @@ impl Node {
                 inquiry.answered(host);
                 return Ok(());
             }
-            Command::Join { entries, handovers } => {
+            Command::Join { entries, root, handovers } => {
                 host.learn(handovers);
-                host.fold_roster(entries);
+                host.take_roster(entries, *root);
                 return Ok(());
             }
             Command::Block { app, blocked } => {

@@ -104,10 +104,8 @@ pub(crate) fn answer(asker: PublicKey, roster_size: Seq, committees: &Committees
     host.out.send(asker, Message::Report(report));
     host.reports.warned.extend(report.is_nearly_full.then_some(asker));
     host.reports.nodes.entry(asker).or_default().met_at = host.now.elapsed;
-    host.folded.hear_of(roster_size);
-    if roster_size < host.folded.roster.size {
-        host.out.send(asker, Message::RosterSize(host.folded.roster.size));
-    }
+    host.folded.compare(asker, roster_size, None);
+    host.out.send(asker, host.folded.news_of_size());
 }
 
 /// This node's free space has crossed the reserve. Tells its committees, and whoever takes it for nearly full, so that

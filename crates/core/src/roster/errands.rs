@@ -8,7 +8,9 @@ use crate::{Event, Input, Session};
 use keelway_format::Decline;
 use keelway_format::wire::{Reply, Request};
 use keelway_marks::{mark, rule};
-use keelway_protocol::{self as client, Client, Command, Conn, Draft, Id, Read, Trust};
+use keelway_protocol::{
+    self as client, Client, Command, Conn, Draft, Id, Place, Read, ReadError, Start, Trust,
+};
 use keelway_roster::Record;
 use rand::RngExt;
 use std::time::Duration;
@@ -72,8 +74,8 @@ impl Errands {
             return inputs;
         }
         if is_due && !self.is_open() {
-            let read =
-                Read::new(host.directory.network()).from(host.folded.read_size() + 1).timeout(PATIENCE);
+            let network = host.directory.network();
+            let read = Read::new(network).start(Start::After(host.folded.cursor(network))).timeout(PATIENCE);
             // What was heard may be false, so it is good for one read.
             host.folded.rumoured_size = 0;
             self.start(Command::Read(read), host);
@@ -146,20 +148,29 @@ impl Errand {
                     }
                     client::Output::Send(_, request) => inputs.push(Input::Request(self.session, request)),
                     client::Output::Job(job) => self.client.handle(now, client::Input::Done(job.run())),
+                    // A client believes that a log is shorter than its cursor only on a second connection.
+                    client::Output::Close(_) if host.folded.history.is_doubted => {}
                     client::Output::Close(_) => return Some(false),
                     client::Output::Event(client::Event::Entries(_, batch)) => {
-                        host.fold_roster(&batch.entries);
+                        let mut place = Place::new(host.folded.cursor(host.directory.network()));
+                        if let Some(last) = batch.entries.last() {
+                            place.advance(&batch.page, last.seq);
+                            host.take_roster(&batch.entries, place.cursor().root);
+                        }
                         let consumed = Command::Consumed { bytes: batch.weight() };
                         self.client.handle(now, client::Input::Command(ERRAND, consumed));
                     }
-                    client::Output::Event(client::Event::Ended(
-                        _,
-                        Err(client::ReadError::Trimmed { .. }),
-                    )) => {
-                        host.folded.give_up_refold();
-                        return Some(false);
+                    client::Output::Event(client::Event::Ended(_, result)) => {
+                        match result {
+                            Ok(_) => host.finish_roster(),
+                            Err(ReadError::Trimmed { .. }) => host.folded.give_up_refold(),
+                            Err(ReadError::Diverged { .. } | ReadError::Behind { .. }) => {
+                                host.folded.start_over()
+                            }
+                            Err(_) => {}
+                        }
+                        return Some(result.is_ok());
                     }
-                    client::Output::Event(client::Event::Ended(_, result)) => return Some(result.is_ok()),
                     client::Output::Event(client::Event::Written(_, written)) => {
                         match written.saved() {
                             Ok(seq) => host.folded.hear_of(seq),
@@ -181,7 +192,8 @@ fn is_behind(host: &Host) -> bool {
     let is_listed = nodes.contains_key(&out.me);
     let is_told = folded.rumoured_size > folded.read_size()
         && (is_listed || rule("core.peers_show_a_node_its_listing"));
-    is_told || (folded.known_size() > folded.read_size() && is_listed)
+    let is_unsure = folded.history.is_doubted || folded.history.replacement.is_some();
+    is_told || (is_listed && (is_unsure || folded.known_size() > folded.read_size()))
 }
 
 fn now(host: &Host) -> client::Now {

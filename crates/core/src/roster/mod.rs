@@ -8,6 +8,7 @@
 //! has read tells its neighbours the new size, and they read in turn. Reviews repeat what was missed.
 
 mod errands;
+mod history;
 mod newcomers;
 
 pub(crate) use errands::{Errands, is_own};
@@ -17,6 +18,7 @@ use crate::Output;
 use crate::host::Host;
 use crate::message::Message;
 use crate::record::Row;
+use history::History;
 use keelway_format::{
     DecodeError, Directory, Entry, Genesis, Handover, NodeInfo, Prefix, PublicKey, Seq, decode,
 };
@@ -30,6 +32,8 @@ pub(crate) struct Folded {
     pub roster: Roster,
     /// While `roster` is as 0.3.0 or earlier folded it, the fold from entry 1 that will take its place.
     refold: Option<Box<Roster>>,
+    history: History,
+    admission_rows: BTreeSet<[u8; 8]>,
     /// Each committee's latest generation that the roster holds.
     posted: BTreeMap<Prefix, u64>,
     /// The roster's size by other nodes' word, and by what this node has applied as one of its members.
@@ -47,6 +51,8 @@ impl Folded {
         Self {
             roster: Roster::founded(genesis),
             refold: None,
+            history: History::default(),
+            admission_rows: BTreeSet::new(),
             rumoured_size: 0,
             held_size,
             posted: BTreeMap::new(),
@@ -62,7 +68,11 @@ impl Folded {
                 (self.roster.size, self.roster.operators) = decode(value)?;
                 self.refold = Some(Box::new(Roster::founded(genesis)));
             }
-            Row::Admission(_) => _ = self.roster.admissions.take(&decode(value)?),
+            Row::RosterRoot => self.history.root = decode(value)?,
+            Row::Admission(seq) => {
+                self.admission_rows.insert(seq);
+                self.roster.admissions.take(&decode(value)?);
+            }
             Row::Fallen => (self.roster.admissions.fallen, self.refold) = (decode(value)?, None),
             Row::Listing(node) => drop(self.roster.nodes.insert(node, decode(value)?)),
             Row::Posted(committee) => drop(self.posted.insert(committee, decode(value)?)),
@@ -73,7 +83,10 @@ impl Folded {
 
     /// The number of the last entry that need not be read.
     fn read_size(&self) -> Seq {
-        self.refold.as_deref().unwrap_or(&self.roster).size
+        match &self.history.replacement {
+            Some(entries) => entries.len() as Seq,
+            None => self.refold.as_deref().unwrap_or(&self.roster).size,
+        }
     }
 
     /// The least that the roster holds, as far as this node has heard.
@@ -83,6 +96,7 @@ impl Folded {
 
     /// The roster cannot be read from entry 1, as 0.2.0 allowed. So the older fold goes on, and no admission falls.
     fn give_up_refold(&mut self) {
+        (self.history.is_doubted, self.history.replacement) = (false, None);
         if rule("core.trimmed_rosters_keep_their_fold") && self.refold.take().is_some() {
             self.roster.admissions = Default::default();
         }
@@ -90,6 +104,10 @@ impl Folded {
 
     pub fn hear_of(&mut self, size: Seq) {
         self.rumoured_size = self.rumoured_size.max(size);
+    }
+
+    pub fn news_of_size(&self) -> Message {
+        Message::RosterSize(self.roster.size, self.root_in_use())
     }
 
     /// The address book at a start.
@@ -122,10 +140,11 @@ fn seated(directory: &Directory) -> impl Iterator<Item = PublicKey> {
 impl Host {
     /// Returns what has changed in the fold that is in use.
     fn fold_entry(&mut self, entry: &Entry) -> keelway_roster::Folded {
-        let Folded { roster, refold, .. } = &mut self.folded;
+        let Folded { roster, refold, admission_rows, .. } = &mut self.folded;
         let mut folded = refold.as_deref_mut().unwrap_or(roster).fold(entry);
         folded.is_kept &= rule("core.admissions_are_stored");
         if folded.is_kept {
+            admission_rows.insert(entry.seq.to_be_bytes());
             self.storage.put(Row::Admission(entry.seq.to_be_bytes()), entry);
         }
         let caught_up = refold.take_if(|refold| refold.size == roster.size);
@@ -151,7 +170,7 @@ impl Host {
     }
 
     /// Folds in those of these verified entries that come next.
-    pub fn fold_roster(&mut self, entries: &[Entry]) {
+    fn fold_roster(&mut self, entries: &[Entry]) {
         let (before, mut book_changed) = (self.folded.read_size(), false);
         for entry in entries {
             let folded = self.fold_entry(entry);
@@ -178,8 +197,9 @@ impl Host {
         let roster = &self.folded.roster;
         if roster.size > before && self.folded.refold.is_none() {
             self.storage.put(Row::Roster, &(roster.size, &roster.operators));
+            self.storage.put(Row::RosterRoot, &self.folded.history.root);
             self.folded.news = true;
-            self.reports.answering().for_each(|node| self.out.send(node, Message::RosterSize(roster.size)));
+            self.reports.answering().for_each(|node| self.out.send(node, self.folded.news_of_size()));
         }
         if book_changed {
             self.announce_book();

@@ -11,6 +11,7 @@ mod load;
 mod logs;
 mod repair;
 mod restores;
+mod rosters;
 #[allow(dead_code, reason = "the client commands' tests use the rest")]
 #[path = "../cli/shell.rs"]
 mod shell;

@@ -95,7 +95,7 @@ fn a_node_that_no_operator_has_listed_is_no_peer() {
             write: stage.sign(roster, &operator, action, deadline),
         });
         let entries = entries.collect();
-        stage.command(D, Command::Join { entries, handovers: Vec::new() });
+        stage.command(D, Command::Join { entries, root: None, handovers: Vec::new() });
         expect(stage.status(D).is_some_and(|status| status.listed), "D takes itself for listed")?;
         let outcome = stage.try_bid(D, "through a stranger")?;
         expect(matches!(outcome, keelway_protocol::Outcome::Unknown(_)), "no node hears it")

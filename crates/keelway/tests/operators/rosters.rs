@@ -1,0 +1,66 @@
+//! The roster says the same at every node, and a command that cannot change it says so.
+
+use crate::commands::eventually;
+use crate::shell::{Shell, text};
+
+/// The roster's only member is restored from before `lost` admissions, and takes `new` others. node2 keeps its data.
+fn outlives_a_restore(lost: usize, new: usize) {
+    let shell = Shell::offline();
+    shell.ok("keelway dev --detach --nodes 1; keelway dev add 1; cp home/dev/keys/*.key home/keys");
+    let admit = |prefix: &str, count: usize| {
+        (0..count).for_each(|at| {
+            _ = shell.ok(&format!("keelway operator admit $(keelway key new {prefix}{at}) --key steward"))
+        })
+    };
+    let agree = || {
+        let [one, two] = [0, 1].map(|at| {
+            let admin = text(&shell.nodes()[at]["admin"]);
+            format!("$(curl -sf {admin}/status | jq -c .operators)")
+        });
+        eventually(&shell, &format!(r#"[ "{one}" = "{two}" ]"#));
+    };
+    // A kill could take the latest entries from the index.
+    let stop =
+        |node: &str| shell.ok(&format!("cd home/dev/{node}; kill $(cat node.pid); flock node.pid true"));
+    stop("node1");
+    shell.ok("cp -a home/dev/node1/data backup; keelway dev start node1");
+    admit("lost", lost);
+    agree();
+    stop("node2");
+    stop("node1");
+    shell.ok("rm -r home/dev/node1/data; mv backup home/dev/node1/data");
+    let _node = shell.start("keelway node run --config home/dev/node1/node.toml --notes notes 2>log");
+    eventually(&shell, "keelway node confirm-restore --config home/dev/node1/node.toml");
+    admit("new", new);
+    for _ in 0..2 {
+        shell.ok("keelway dev start node2");
+        agree();
+        stop("node2");
+    }
+}
+
+#[test]
+fn a_node_drops_the_entries_that_a_restored_roster_has_lost() {
+    outlives_a_restore(2, 1);
+}
+
+#[test]
+fn it_does_so_though_as_many_others_have_taken_their_numbers() {
+    outlives_a_restore(2, 2);
+}
+
+#[test]
+fn the_node_of_a_fallen_operator_is_not_said_to_be_retired() {
+    let shell = Shell::with_network(3);
+    let network = text(&shell.json(0, "keelway status")["network"]);
+    shell.ok(&format!(
+        "cp home/dev/keys/*.key home/keys; keelway key new heir; keelway operator admit $(keelway key new late) --key steward
+         keelway node init --config spare/node.toml --name node4 --site here --operator late \
+             --peers-listen 127.0.0.1:1 --clients-listen 127.0.0.1:2
+         keelway node add spare/card.toml --key late
+         keelway ns rotate {network} heir --key steward
+         keelway revoke {network} steward --grants fall --ungranted --key heir"
+    ));
+    shell.fails(1, "keelway node retire node4 --key late", "admission has fallen");
+    shell.ok("keelway operator admit late --key heir; keelway node retire node4 --key late");
+}
