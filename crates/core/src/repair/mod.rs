@@ -18,7 +18,7 @@ mod wishes;
 pub(crate) use handover::Handovers;
 pub(crate) use leaders::is_fit_to_lead;
 pub(crate) use meter::{Care, Meter};
-pub(crate) use reports::{Report, Reports, announce, answer};
+pub(crate) use reports::{Report, Reports, announce, answer, warn};
 pub(crate) use wishes::Wishes;
 
 use crate::committees::Committees;

@@ -108,6 +108,12 @@ pub(crate) fn answer(asker: PublicKey, roster_size: Seq, committees: &Committees
     host.out.send(asker, host.folded.news_of_size());
 }
 
+/// Tells a leader that sends entries that this node is nearly full.
+pub(crate) fn warn(leader: PublicKey, host: &mut Host) {
+    host.reports.warned.insert(leader);
+    host.out.send(leader, Message::NearlyFull);
+}
+
 /// This node's free space has crossed the reserve. Tells its committees, and whoever takes it for nearly full, so that
 /// no leader has to wait for a review.
 pub(crate) fn announce(committees: &Committees, host: &mut Host) {

@@ -31,7 +31,7 @@ use crate::doubts::{Doubt, Doubts};
 use crate::frontend::Frontend;
 use crate::host::Host;
 use crate::lead::Lead;
-use crate::message::{Envelope, MemberMessage, Message};
+use crate::message::{Envelope, MemberMessage};
 use crate::record::{Checkpoint, Origin, Record, Row, Seat, Step};
 use crate::repair::Handovers;
 use crate::status::ReplicaStatus;
@@ -281,7 +281,7 @@ impl Replica {
         {
             host.liveness.expect(from.node, now, &host.tuning);
             if host.is_nearly_full() {
-                host.out.send(from.node, Message::NearlyFull);
+                crate::repair::warn(from.node, host);
             }
             if *term >= self.raft.term() && *prev_index <= self.raft.last_index() {
                 let settled = usize::try_from(commit.saturating_sub(*prev_index)).unwrap_or(usize::MAX);

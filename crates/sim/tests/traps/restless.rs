@@ -4,7 +4,7 @@ use crate::births::five_members;
 use crate::full::{RESERVE, leave_free};
 use crate::stage::*;
 use keelway_core::{Command, Lane};
-use keelway_format::Action;
+use keelway_format::{Action, Change};
 use keelway_roster::Standing;
 use keelway_sim::{Party, Plan, ms};
 
@@ -103,6 +103,33 @@ fn a_newcomer_that_was_full_when_it_was_asked_says_that_it_has_room_again() {
         stage.run_for(ms(20))?;
         leave_free(&mut stage, D, 8 * RESERVE);
         stage.run_for(ms(300))?;
+        stage.move_to(root(), &[A, D])?;
+        stage.bid(A, "on A and D")?;
+        stage.end()
+    });
+}
+
+#[test]
+fn a_newcomer_that_gets_room_while_it_catches_up_says_so() {
+    needs("core.warnings_are_taken_back", "nearly full", || {
+        let mut plan = Plan::calm(4, &[&[A]]);
+        (plan.tuning.reserve_bytes, plan.tuning.retain_every) = (RESERVE, ms(100));
+        let mut stage = Stage::with(plan)?;
+        stage.tell(
+            "D has room when it is asked, warns A on its first entries, and has room before it knows A",
+        );
+        stage.hold(A, Lane::Read);
+        let nodes = vec![stage.key_of(A), stage.key_of(D)];
+        stage.command(A, Command::Move { committee: root(), nodes });
+        stage.insist("a seat", |world| world.replica(D, root()).is_some())?;
+        leave_free(&mut stage, D, RESERVE / 8 * 7);
+        stage.restart(D);
+        stage.run_for(ms(200))?;
+        stage.change(Change::SetPublic(false))?;
+        stage.run_for(ms(200))?;
+        leave_free(&mut stage, D, 8 * RESERVE);
+        stage.run_for(ms(300))?;
+        stage.release(A);
         stage.move_to(root(), &[A, D])?;
         stage.bid(A, "on A and D")?;
         stage.end()
