@@ -25,8 +25,9 @@ A jump on a majority passed at once. A member that was 25 s ahead was also given
 - The stamp is the majority's time, or else the last stamp carried forward. That loses one part in 1,024, so a monotonic clock that runs fast cannot ratchet log time ahead.
 - A node believes a forward step of over a second only once that very step has lasted 10 minutes. This is what keeps a majority's brief jump out. A step back is believed at once.
 - The host's uptime, which nobody can set, carries that across a restart of the process: a note in memory holds the time of the boot. It also counts a sleep, which is therefore no jump.
-- Nodes remember whose clocks have agreed with their own, and say so. If a member comes back with a clock that has left a steady one behind, the leader goes by the steady one for 10 minutes.
+- Nodes remember whose clocks have agreed with their own, and say so. If a member comes back with a clock that has left a steady one behind, the leader stamps by the steady one for 10 minutes. That never settles a doubt, since a steady clock may have drifted.
 - The leader also works out the latest that it can be, counting each absent member as the latest that it hears. If a closing time or an expiry lies between that and the stamp, it answers `busy`.
+  A time that a majority's wall clocks show is always among the possible ones, believed or not. A token may reach an hour past the latest, so one can be signed that is good at all of them.
 - The followers' check stays, against a faulty build. A sound leader with a wrong clock no longer trips it, so it keeps the lead, and balancing has nothing to fight.
 
 ## Wrong guesses
@@ -48,5 +49,6 @@ Seeds 2,010,000 to 2,011,000, judged by true time. All pass with every rule in p
 
 - Time goes ahead with a majority that stays ahead for 10 minutes, or whose hosts all *boot* with clocks ahead while no member that stayed up is heard. That cannot be told from a long outage.
   `status` and `doctor` then fail and name the committee, and retention still goes by the clocks.
-- A true step forward that the hosts' uptimes do not show, as after a majority's virtual machines were paused together, takes effect 10 minutes late. It cannot be told from a brief wrong jump. After a restart, what it would end gets `busy` meanwhile.
-- With one member down, another's clock slow, and a leader that has just restarted, stamps are early until the third returns. Deadlines go by the stamps.
+- A true step forward that the hosts' uptimes do not show, as after a majority's virtual machines were paused together, cannot be told from a brief wrong jump. For 10 minutes what it would end gets `busy`, and is not yet refused.
+  A follow that is already open goes by the stamps, so it can outlast its token by that long. And nothing shows such a pause until most wall clocks have been put right.
+- With one member down, another's clock slow, and a leader that has just restarted, stamps are early until the third returns. Writes' own deadlines go by the stamps.

@@ -12,5 +12,5 @@ their clocks used to agree, and its time counts for 10 minutes. Retention goes b
 
 The tests are `hosts_that_stay_up_keep_their_nodes_from_starting_into_tomorrow`, `a_member_that_stays_up_keeps_the_others_from_starting_into_tomorrow` and `the_time_that_hosts_have_slept_counts_at_once`.
 
-A restart no longer makes a node believe a clock that has been put forward. Until it does, what ends between the two times gets `busy`. To have it believed at once, stop the node and delete its `.clock` note.
+A restart no longer makes a node believe a clock that has been put forward. Until it does, and if that is most members, what ends between the two times gets `busy`. To have it believed at once, stop the node and delete its `.clock` note.
 If every member that is heard boots with a fast clock, nothing shows it: the disks, clocks and messages are those of a long outage. [The design](../agreed-time.md#what-is-left) lists what remains.

@@ -61,30 +61,30 @@ impl Reading {
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Word {
     time: Time,
-    /// How much later it may be.
-    doubt_ms: u64,
+    /// How far the sender's wall clock is ahead of it, after a jump that is not believed yet.
+    jump_ms: u64,
     /// Whether the peer's clock has agreed with the sender's, which has been steady since.
     you_agreed: bool,
+}
+
+impl Word {
+    /// Whether `later`, which is said so much later, adds nothing.
+    fn still_holds(self, later: Self, age: Duration) -> bool {
+        let is_near = |one: u64, other: u64| one.abs_diff(other) <= TOLERANCE_MS && (one > 0) == (other > 0);
+        is_near(self.time.plus_ms(age.as_millis() as u64).0, later.time.0)
+            && is_near(self.jump_ms, later.jump_ms)
+    }
 }
 
 #[derive(Default)]
 struct Peer {
     /// With the moment at which it came.
     heard: Option<(Word, Duration)>,
-    /// With whether that was in doubt.
-    told: Option<(Reading, bool)>,
+    told: Option<(Word, Duration)>,
     /// Whether its clock has agreed with the one that this node believes now.
     has_agreed: bool,
     /// Since when the two have differed.
     parted_at: Option<Duration>,
-}
-
-/// Of two clocks that agreed and now differ, the one that has been steady throughout, if just one says so.
-#[derive(Clone, Copy, PartialEq)]
-enum Steady {
-    Mine,
-    Theirs,
-    Both,
 }
 
 /// This node's clock and those of its peers.
@@ -126,6 +126,7 @@ impl Clocks {
                 now.elapsed,
             ) {
                 word.time = word.time.plus_ms(slept_ms);
+                word.jump_ms = word.jump_ms.saturating_sub(slept_ms);
             }
         }
     }
@@ -152,19 +153,30 @@ impl Clocks {
 
     /// Tells `peer` the time, unless it was told less than `every` ago and that still holds.
     pub fn tell(&mut self, to: PublicKey, every: Duration, now: Now, out: &mut Outbox) {
-        let own = Now { wall: self.own(now), ..now };
-        let (peer, doubt_ms) = (self.peers.entry(to).or_default(), self.own.latest(now).0 - own.wall.0);
-        let holds = |(told, was_in_doubt): (Reading, bool)| {
-            now.elapsed < told.at + every && told.agrees_with(own) && was_in_doubt == (doubt_ms > 0)
+        let (word, peer) = (self.own_word(now), self.peers.entry(to).or_default());
+        let holds = |(told, at): (Word, Duration)| {
+            now.elapsed < at + every && told.still_holds(word, now.elapsed.saturating_sub(at))
         };
         if !peer.told.is_some_and(holds) {
-            peer.told = Some((Reading::of(own), doubt_ms > 0));
-            let you_agreed = peer.has_agreed && self.own.is_steady() && own.wall == now.wall;
-            out.send(to, Message::Clock(Word { time: own.wall, doubt_ms, you_agreed }));
+            peer.told = Some((word, now.elapsed));
+            let you_agreed = peer.has_agreed && self.own.is_steady() && word.time == now.wall;
+            out.send(to, Message::Clock(Word { you_agreed, ..word }));
         }
     }
 
-    pub fn hear(&mut self, from: PublicKey, word: Word, now: Duration) {
+    fn own_word(&self, now: Now) -> Word {
+        let time = self.own(now);
+        Word { time, jump_ms: now.wall.0 - time.0, you_agreed: false }
+    }
+
+    pub fn hear(&mut self, from: PublicKey, word: Word, at: Now, out: &mut Outbox) {
+        let (now, last) = (at.elapsed, self.peers.get(&from).and_then(|peer| peer.heard));
+        // A peer that has just jumped needs to know whether this node has jumped with it.
+        if word.jump_ms > 0
+            && last.is_none_or(|(last, since)| !last.still_holds(word, now.saturating_sub(since)))
+        {
+            self.tell(from, Duration::ZERO, at, out);
+        }
         let (peer, agrees) = (self.peers.entry(from).or_default(), self.own.agrees_with(word.time, now));
         peer.heard = Some((word, now));
         peer.has_agreed |= agrees;
@@ -179,8 +191,7 @@ impl Clocks {
     /// What `node` would tell now. It is early by as long as the node's word took to come.
     fn word(&self, node: PublicKey, now: Now) -> Option<Word> {
         if node == self.me {
-            let time = self.own(now);
-            return Some(Word { time, doubt_ms: self.own.latest(now).0 - time.0, you_agreed: false });
+            return Some(self.own_word(now));
         }
         let (word, at) = self.peers.get(&node)?.heard.filter(|(_, at)| now.elapsed < *at + READING_LIFE)?;
         Some(Word { time: Reading { time: word.time, at }.time(now.elapsed), ..word })
@@ -191,66 +202,58 @@ impl Clocks {
         self.word(node, now).map(|word| word.time)
     }
 
-    /// The voters whose clocks have parted from this node's: each one's time, whose clock is the steady one, and since when.
-    fn parted(&self, config: &Config<Member>, now: Now) -> impl Iterator<Item = (Time, Steady, Duration)> {
-        config.all_voters().filter_map(move |voter| {
-            let peer = self.peers.get(&voter.node)?;
-            let (since, word) = (peer.parted_at?, self.word(voter.node, now)?);
-            let steady = match (peer.has_agreed && self.own.is_steady(), word.you_agreed) {
-                (true, false) => Steady::Mine,
-                (false, true) => Steady::Theirs,
-                (true, true) => Steady::Both,
-                (false, false) => return None,
-            };
-            Some((word.time, steady, since))
-        })
+    /// Of this node's clock and `node`'s, which agreed and have lately parted, the time of the one that has been steady
+    /// throughout, if just one says so and it is the earlier.
+    fn left_behind(&self, node: PublicKey, now: Now) -> Option<Time> {
+        let peer = self.peers.get(&node)?;
+        peer.parted_at.filter(|since| now.elapsed < *since + JUMP_BELIEVED_AFTER)?;
+        let (own, theirs) = (self.own(now), self.word(node, now)?);
+        match (peer.has_agreed && self.own.is_steady(), theirs.you_agreed) {
+            (true, false) if own < theirs.time => Some(own),
+            (false, true) if theirs.time < own => Some(theirs.time),
+            _ => None,
+        }
     }
 
     /// The latest time that the clocks of a majority of the voters have reached, if so many are known.
     ///
     /// A clock that has left a steady one behind has jumped, though its own node may not know it. For as long as
-    /// a jump must last, the steady one counts.
+    /// a jump must last, the steady one counts. It may have drifted or been paused, so it never lowers [`Self::latest`].
     pub fn agreed(&self, config: &Config<Member>, now: Now) -> Option<Time> {
         let own = self.own(now);
         if !rule("core.time_needs_a_majority") {
             return Some(own);
         }
         let reached = config.quorum_index(|voter| (self.of(voter.node, now).map_or(0, |time| time.0), true));
-        let steady = self.parted(config, now).filter_map(|(theirs, steady, since)| {
-            let is_fresh =
-                now.elapsed < since + JUMP_BELIEVED_AFTER && rule("core.steady_members_are_believed");
-            match steady {
-                Steady::Mine if is_fresh && own < theirs => Some(own),
-                Steady::Theirs if is_fresh && theirs < own => Some(theirs),
-                _ => None,
-            }
-        });
+        let believed = config.all_voters().filter(|_| rule("core.steady_members_are_believed"));
+        let steady = believed.filter_map(|voter| self.left_behind(voter.node, now));
         (reached > 0).then(|| steady.fold(Time(reached), Time::min))
     }
 
     /// The latest that it can be if a majority's clocks are right, whatever those that are not heard say.
     pub fn latest(&self, config: &Config<Member>, now: Now) -> Time {
-        let latest_by = |node| self.word(node, now).map(|word| word.time.plus_ms(word.doubt_ms));
-        let own = self.own.latest(now);
-        let is_backed = config.all_voters().any(|voter| {
-            let time = self.of(voter.node, now).filter(|_| voter.node != self.me);
-            time.is_some_and(|time| time.0.abs_diff(own.0) <= TOLERANCE_MS)
-        });
-        let (mut mine, mut is_unopposed) = (own, self.own.is_steady());
-        for (theirs, steady, _) in self.parted(config, now) {
-            is_unopposed &= steady == Steady::Mine;
-            if steady == Steady::Theirs && !is_backed {
-                mine = mine.min(theirs);
-            }
+        let time_of = |voter: Member| self.of(voter.node, now);
+        let highest = config.all_voters().filter_map(time_of).max().unwrap_or(self.own(now));
+        let latest = Time(config.quorum_index(|voter| (time_of(voter).unwrap_or(highest).0, true)));
+        if rule("core.steps_of_most_clocks_may_be_true") {
+            latest.max(self.shown(config, now))
+        } else {
+            latest
         }
-        // A clock counts as what it would say if it had run on since it agreed with a steady one.
-        let bound = |node| match self.peers.get(&node) {
-            _ if node == self.me => Some(mine),
-            Some(peer) if peer.has_agreed && is_unopposed => Some(own),
-            _ => latest_by(node),
+    }
+
+    /// The latest time that a majority's wall clocks show, believed or not. Hosts that were paused together step
+    /// forward together, and nothing tells that from a wrong jump.
+    fn shown(&self, config: &Config<Member>, now: Now) -> Time {
+        let shown_by = |node| self.word(node, now).map_or(0, |word| word.time.plus_ms(word.jump_ms).0);
+        let shown = Time(config.quorum_index(|voter| (shown_by(voter.node), true)));
+        let Some(jumped_at) = self.own.ahead_since(now) else { return shown };
+        // Those that have not spoken since this node's clock jumped may have jumped with it.
+        let has_spoken = |node| {
+            let heard = self.peers.get(&node).and_then(|peer| peer.heard);
+            node == self.me || heard.is_some_and(|(_, at)| jumped_at <= at)
         };
-        let highest = config.all_voters().filter_map(|voter| bound(voter.node)).max().unwrap_or(own);
-        Time(config.quorum_index(|voter| (bound(voter.node).unwrap_or(highest).0, true)))
+        if config.has_quorum(|voter| (has_spoken(voter.node), true)) { shown } else { shown.max(now.wall) }
     }
 }
 

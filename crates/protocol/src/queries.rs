@@ -180,7 +180,18 @@ impl Queries {
     pub fn declined(&mut self, link: &mut Link, tag: Tag, why: Decline) -> Result<Option<ReadError>, Fault> {
         let Some(open) = self.expecting(tag) else { return Ok(None) };
         let (doubt, hint_ms) = match (why, &open.access) {
-            (Decline::Busy { retry_ms }, _) => (Doubt::Busy, retry_ms),
+            (Decline::Busy { retry_ms }, access) => {
+                // A committee that is unsure of the time cannot judge a token that ends before its latest guess.
+                let is_behind =
+                    link.clock.for_token(link.now, open.ns).plus_ms(TOKEN_STEP_MS) < link.now.wall;
+                if matches!(access, Access::Key(_))
+                    && is_behind
+                    && rule("protocol.busy_tokens_go_by_the_local_clock")
+                {
+                    link.clock.correct_tokens(link.now, link.trust.committee(open.ns), link.now.wall);
+                }
+                (Doubt::Busy, retry_ms)
+            }
             (Decline::Unavailable | Decline::NotYet(_), _) => (Doubt::Unavailable, 0),
             _ if open.query.locates() => return Err(Fault::lie("it would not locate a namespace")),
             (Decline::TokenTime { now }, Access::Key(_)) => {

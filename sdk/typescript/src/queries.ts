@@ -316,7 +316,10 @@ export class Queries {
     const end = (code: ReadError["code"], values = {}) => this.end(open, new ReadError(code, ns, values));
     const isAwaited = why.kind === "not_yet" && open.question.mayWait;
     open.declinedAt = isAwaited ? undefined : this.link.declinedSince(open.declinedAt, why.kind === "busy");
-    if (why.kind === "busy") return this.retry(open, "busy", why.retryMs);
+    if (why.kind === "busy") {
+      if (access.key) this.clock.tryLocal(this.link.directory.committee(ns));
+      return this.retry(open, "busy", why.retryMs);
+    }
     if (why.kind === "unavailable" || why.kind === "not_yet") {
       if (why.kind === "not_yet" && query.kind === "follow") this.checkAbsence(open);
       open.question.stalled?.();
@@ -378,7 +381,7 @@ export class Queries {
 
   private async token({ ns, access }: Question): Promise<Token | null> {
     if (access.token || !access.key) return access.token ?? null;
-    const expires = this.clock.signingTime(ns) + TOKEN_LIFETIME_MS;
+    const expires = this.clock.tokenTime(ns) + TOKEN_LIFETIME_MS;
     return parseToken(await token(access.key, ns, expires - (expires % TOKEN_STEP_MS)));
   }
 

@@ -32,6 +32,24 @@ test("no token or deadline is signed for a date that a node names", async (t) =>
   assert.deepEqual([...deadlines, bus.time()].map(minutesAhead), [0, 0]);
 });
 
+test("a committee that is unsure of the time gets a token by the local clock", async (t) => {
+  let asked = 0;
+  const { bus, ns, left } = await behind(t, {
+    request(request, answer) {
+      if (request.kind !== "query") return [request];
+      const { tag, token } = request;
+      if (token && asked++ === 0) {
+        answer({ kind: "declined", tag, why: { kind: "token_time", now: now() - DAY_MS } });
+      } else if (asked === 0 || (token && token.expires > now())) return [request];
+      // No certified time comes either, since it would be the earlier one.
+      else answer({ kind: "declined", tag, why: { kind: "busy", retryMs: 10 } });
+      return [];
+    },
+  });
+  assert.equal((await bus.head(ns)).lastSeq, 1);
+  assert.deepEqual(left, []);
+});
+
 for (const skewMs of [DAY_MS, -DAY_MS]) {
   test(`a client that starts with its clock ${skewMs} ms off learns the time`, async (t) => {
     t.mock.method(Date, "now", () => now() + skewMs);

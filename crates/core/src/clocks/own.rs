@@ -24,16 +24,8 @@ struct Jump {
     /// The wall clock since then.
     to: Reading,
     believed_at: Duration,
-    kind: Kind,
-}
-
-#[derive(Clone, Copy, PartialEq)]
-enum Kind {
     /// The uptime has yet to show whether the host has slept.
-    Unchecked,
-    /// The node has started with it, as it does when an operator has put the clock right.
-    AtStart,
-    Step,
+    is_unchecked: bool,
 }
 
 fn millis(span: Duration) -> i64 {
@@ -60,7 +52,7 @@ impl OwnClock {
                 let left = JUMP_BELIEVED_AFTER.saturating_sub(Duration::from_millis(lasted_ms as u64));
                 clock.steady = reading(note.booted_ms);
                 clock.jump =
-                    Some(Jump { to: Reading::of(now), believed_at: now.elapsed + left, kind: Kind::AtStart });
+                    Some(Jump { to: Reading::of(now), believed_at: now.elapsed + left, is_unchecked: false });
             }
         }
         clock
@@ -77,9 +69,8 @@ impl OwnClock {
         }
         if self.jump.is_none() {
             mark("core.clock_jumped");
-            let kind = if self.origin.is_some() { Kind::Unchecked } else { Kind::Step };
-            self.jump =
-                Some(Jump { to: Reading::of(now), believed_at: now.elapsed + JUMP_BELIEVED_AFTER, kind });
+            let (believed_at, is_unchecked) = (now.elapsed + JUMP_BELIEVED_AFTER, self.origin.is_some());
+            self.jump = Some(Jump { to: Reading::of(now), believed_at, is_unchecked });
         }
         false
     }
@@ -98,9 +89,9 @@ impl OwnClock {
         if self.steady.agrees_with(now) { now.wall } else { now.wall.min(self.steady.time(now.elapsed)) }
     }
 
-    /// The later candidate, if there is cause to think that it may be the true one.
-    pub fn latest(&self, now: Now) -> Time {
-        if self.jump.is_some_and(|jump| jump.kind != Kind::Step) { now.wall } else { self.time(now) }
+    /// When the wall clock jumped ahead, if it has and that is not believed yet.
+    pub fn ahead_since(&self, now: Now) -> Option<Duration> {
+        self.jump.filter(|_| self.time(now) < now.wall).map(|jump| jump.to.at)
     }
 
     /// What the next start should know, if the host must be told that or be asked for its uptime.
@@ -118,14 +109,14 @@ impl OwnClock {
         let is_noted = self.noted.is_some_and(|noted| {
             is_near(noted.booted_ms, note.booted_ms) && is_near(noted.wall_booted_ms, note.wall_booted_ms)
         });
-        (!is_noted || self.jump.is_some_and(|jump| jump.kind == Kind::Unchecked)).then_some(note)
+        (!is_noted || self.jump.is_some_and(|jump| jump.is_unchecked)).then_some(note)
     }
 
     /// `note` is left, and the host had this uptime no later than `now`. Returns how long it is found to have slept.
     pub fn noted(&mut self, note: ClockNote, uptime: Option<Uptime>, now: Now) -> u64 {
         self.noted = Some(note);
-        if let Some(jump) = self.jump.as_mut().filter(|jump| jump.kind == Kind::Unchecked) {
-            jump.kind = Kind::Step;
+        if let Some(jump) = self.jump.as_mut() {
+            jump.is_unchecked = false;
         }
         let Some((origin, uptime)) = self.origin.as_mut().zip(uptime) else { return 0 };
         let slept_ms = uptime.ms - millis(now.elapsed) - origin.ms;

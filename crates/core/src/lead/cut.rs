@@ -14,8 +14,7 @@ use crate::replica::Replica;
 use crate::spaces::{Tip, WARM_WRITES};
 use keelway_format::wire::Query;
 use keelway_format::{
-    Decline, Hash, Hashed, Item, ItemTree, NotYet, NsId, Placement, Prefix, Receipt, Retention, Seq, Time,
-    Verdict, limits,
+    Decline, Hash, Hashed, Item, ItemTree, NotYet, NsId, Placement, Prefix, Receipt, Retention, Seq, Verdict,
 };
 use keelway_log::Decision;
 use keelway_marks::{mark, rule};
@@ -359,8 +358,7 @@ fn permit(
     {
         return Ok(());
     }
-    let is_current = |expires: Time| now <= expires && expires <= now.plus_ms(limits::TOKEN_AHEAD_MS);
-    if question.token.is_some_and(|token| !is_current(token.expires)) {
+    if question.token.is_some_and(|token| !stamp.fits_token(token.expires)) {
         return Err(Decline::TokenTime { now });
     }
     if !policy.may_read(question.token.as_ref().map(|token| &token.key)) {

@@ -6,7 +6,7 @@ use crate::clocks::{Clocks, JUMP_BELIEVED_AFTER, REPORTED_MS, TOLERANCE_MS, ahea
 use crate::host::Host;
 use crate::replica::Replica;
 use crate::status::ClockFault;
-use keelway_format::{Action, Change, Time};
+use keelway_format::{Action, Change, Time, limits};
 use keelway_log::Policy;
 use keelway_marks::{mark, rule};
 use std::time::Duration;
@@ -30,6 +30,12 @@ impl Stamp {
     /// Whether `end` is still to come by the stamp, but may have passed.
     pub fn leaves_open(self, end: Time) -> bool {
         self.time <= end && end < self.latest
+    }
+
+    /// Whether a token that ends then has neither surely expired nor surely been signed for too long.
+    pub fn fits_token(self, expires: Time) -> bool {
+        let latest = if rule("core.tokens_may_outlast_a_doubt") { self.latest } else { self.time };
+        self.time <= expires && expires <= latest.plus_ms(limits::TOKEN_AHEAD_MS)
     }
 
     /// Whether a write that is good at the stamp may in truth be too late.

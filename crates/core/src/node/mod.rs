@@ -98,7 +98,7 @@ impl Node {
                 host.windows.arrived(from, total).iter().for_each(|committee| _ = committees.touch(committee))
             }
             Message::Receiving => host.liveness.is_receiving(from, host.now.elapsed),
-            Message::Clock(time) => host.clocks.hear(from, time, host.now.elapsed),
+            Message::Clock(time) => host.clocks.hear(from, time, host.now, &mut host.out),
             Message::NearlyFull => host.reports.nearly_full(from),
             Message::Ping => host.out.send(from, Message::Pong),
             Message::Pong => host.liveness.pong(from, host.now.elapsed, &host.tuning),

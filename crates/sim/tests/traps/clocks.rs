@@ -4,7 +4,7 @@ use crate::stage::*;
 use keelway_core::ClockFault;
 use keelway_format::{Action, Change, Invitation, Refusal, Retention, Role};
 use keelway_protocol::{Answer, Draft, Outcome, Question};
-use keelway_sim::{Failure, ms};
+use keelway_sim::{Detail, Failure, Plan, World, ms};
 use keelway_store::Uptime;
 
 const HOUR_MS: u64 = 3_600_000;
@@ -45,8 +45,13 @@ fn start_with_clock(stage: &mut Stage, node: usize, clock_ms: i64) {
 
 #[test]
 fn a_leaders_wrong_clock_ends_nothing_though_its_batch_outlives_its_term() {
-    let script = |is_restarted: bool| {
+    let script = |is_restarted: bool, is_rebooted: bool| {
         let mut stage = timed_auction()?;
+        if !is_rebooted {
+            set_uptimes(&stage, 0);
+            stage.restart_with_clocks(0)?;
+            set_uptimes(&stage, 0);
+        }
         stage.tell("C is down, the leader's clock is a day ahead, and somebody bids");
         stage.kill(C);
         stage.hosts[A].clock_ms = DAY_MS;
@@ -60,12 +65,18 @@ fn a_leaders_wrong_clock_ends_nothing_though_its_batch_outlives_its_term() {
         stage.start(C);
         stage.hosts[A].clock_ms = 0;
         stage.run_for(ms(10_000))?;
-        stage.offer(B, &bid)?;
-        expect(outcome == Outcome::Saved(6) && stage.term(A) == term, "the committee never paused")?;
+        // After A's reboot, B's clock may be the wrong one, and the auction closed.
+        expect(
+            (outcome == Outcome::Saved(6)) != is_rebooted,
+            "the bid waits only while the time is in doubt",
+        )?;
+        let is_saved = stage.offer(B, &bid)? == Outcome::Saved(6);
+        expect(is_saved && stage.term(A) == term, "the bid lands, and the leader stays")?;
         is_unharmed(stage)
     };
-    holds(|| script(false));
-    needs("core.time_needs_a_majority", UNTIMELY, || script(true));
+    holds(|| script(false, false));
+    holds(|| script(true, false));
+    needs("core.time_needs_a_majority", UNTIMELY, || script(true, true));
 }
 
 #[test]
@@ -74,7 +85,11 @@ fn a_brief_jump_of_every_clock_ends_nothing_and_is_reported() {
         let mut stage = timed_auction()?;
         stage.hosts.iter_mut().for_each(|host| host.clock_ms = DAY_MS);
         stage.run_for(ms(120_000))?;
-        stage.bid(D, "during the jump")?;
+        stage.change(Change::SetPublic(false))?;
+        stage.tell("the members may have been paused past the close, so a bid waits");
+        let (user, bid) = (stage.via(D), stage.signed_bid("during the jump", 60_000));
+        let bid = stage.submit(user, &bid, ms(30_000));
+        stage.run_for(ms(10_000))?;
         let jumped = ClockFault::Jumped { node: stage.key_of(B), ahead_ms: DAY_MS };
         let is_near = |fault: &ClockFault| {
             matches!(*fault, ClockFault::Jumped { ahead_ms, .. } if (ahead_ms - DAY_MS).abs() < 2)
@@ -82,6 +97,7 @@ fn a_brief_jump_of_every_clock_ends_nothing_and_is_reported() {
         };
         expect(faults(&stage).iter().any(is_near), "the jump is reported")?;
         stage.hosts.iter_mut().for_each(|host| host.clock_ms = 0);
+        expect(matches!(stage.await_outcome(bid)?, Outcome::Saved(_)), "the bid lands")?;
         is_unharmed(stage)
     });
 }
@@ -277,4 +293,82 @@ fn the_time_that_hosts_have_slept_counts_at_once() {
         expect(stage.try_bid(A, "late")? == Outcome::Refused(Refusal::Closed), "the auction has closed")?;
         stage.end()
     });
+}
+
+#[test]
+fn private_reads_go_on_after_most_clocks_started_slow_and_were_put_right() {
+    for rule in ["protocol.busy_tokens_go_by_the_local_clock", "core.tokens_may_outlast_a_doubt"] {
+        needs(rule, "the owner reads", || {
+            let mut world = World::new(Plan::calm(3, &[&[A, B, C]]), 0, Detail::Story);
+            world.make_leader(root(), A)?;
+            world.tell("before the first batch, B and C start again with clocks that are a year slow");
+            for node in [B, C] {
+                world.kill(node);
+                world.hosts[node].clock_ms = -365 * DAY_MS;
+                world.start(node);
+                world.run_for(ms(500))?;
+            }
+            world.make_leader(root(), A)?;
+            world.hosts.iter_mut().for_each(|host| host.clock_ms = 0);
+            let (app, user) = (world.app_under(root()), world.user(&[B], false));
+            world.save(user, app.ns, &app.owner, app.creation())?;
+            let head = world.ask(user, &app, Question::Head, ms(2_000))?;
+            expect(matches!(head, Ok(Answer::Head(_))), "the owner reads")?;
+            world.judge(&[app]).map(drop)
+        });
+    }
+}
+
+#[test]
+fn no_bid_lands_after_a_close_that_passed_while_the_members_were_paused() {
+    for stepped in [&[A, B, C][..], &[A, B], &[B, C]] {
+        needs("core.steps_of_most_clocks_may_be_true", "the bid is not saved", || {
+            let mut stage = Stage::new()?;
+            stage.change(Change::CloseAt(Some(stage.time().plus_ms(100_000))))?;
+            stage.tell("three minutes pass that none of the members' clocks count");
+            [A, B, C].into_iter().for_each(|node| stage.kill(node));
+            stage.run_for(ms(180_000))?;
+            stage.restart_with_clocks(-180_000)?;
+            stage.change(Change::SetPublic(false))?;
+            stage.tell("most wall clocks are put right");
+            stepped.iter().for_each(|node| stage.hosts[*node].clock_ms = 0);
+            if !stepped.contains(&A) {
+                // The leader learns of it from its members' next words.
+                stage.run_for(2 * plan().tuning.ping_idle)?;
+            }
+            let bid = stage.signed_bid("late", 20_000);
+            stage.plant(A, &bid);
+            expect(!matches!(stage.offer(A, &bid)?, Outcome::Saved(_)), "the bid is not saved")?;
+            stage.run_for(ms(600_000))?;
+            expect(
+                stage.try_bid(A, "later")? == Outcome::Refused(Refusal::Closed),
+                "the auction has closed",
+            )?;
+            stage.end()
+        });
+    }
+}
+
+#[test]
+fn a_clock_that_has_drifted_slow_lets_no_bid_land_after_the_close() {
+    for is_c_back in [true, false] {
+        needs("core.doubtful_times_decide_nothing", "the bid is not saved", || {
+            let mut stage = Stage::new()?;
+            let closes_at = stage.time().plus_ms(40_000);
+            stage.change(Change::CloseAt(Some(closes_at)))?;
+            stage.tell("B's clock agrees with the others, and then loses 12 s without a step");
+            for _ in 0..24 {
+                stage.hosts[B].clock_ms -= 500;
+                stage.bid(B, "in time")?;
+            }
+            [A, C].into_iter().for_each(|node| stage.kill(node));
+            stage.run_for(ms(41_000))?;
+            [A, C].into_iter().filter(|node| *node == A || is_c_back).for_each(|node| stage.start(node));
+            stage.make_leader(root(), A)?;
+            let (user, bid) = (stage.via(A), stage.signed_bid("late", 100_000));
+            let bid = stage.submit(user, &bid, ms(3_000));
+            expect(!matches!(stage.await_outcome(bid)?, Outcome::Saved(_)), "the bid is not saved")?;
+            stage.end()
+        });
+    }
 }
