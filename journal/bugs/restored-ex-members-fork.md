@@ -13,7 +13,7 @@ The rule is sound only while each majority of those members has one that has for
 
 ## The fix
 
-- **A node can tell that its files are copies.** The file `origin` holds its own birth time and that of the journal's folder, which no copy keeps. It is made afresh at each start and within 5 s of a change of members, so a restore in place shows too.
+- **A node can tell that its files are copies.** The file `origin` holds its own birth time and that of the journal's folder, which no copy keeps. It is made afresh at each start and [with each change of members](restore-in-place-forks.md), so a restore in place shows too.
   Change times would catch more, but `chown -R` alters them, and some container platforms run that at every boot.
 - **The start ID remembers it.** A start on a copy draws a lineage, which later starts inherit. So no restart or reboot makes a copy the original, and each committee forgets the doubt separately, once it has committed a rejoin of that lineage.
 - **Every member is no quorum if a majority of them are such copies.** `node confirm-restore` lifts that. Unlike a vouch it lifts no gate, so the committee still needs all its members and elects the longest log.
@@ -29,7 +29,7 @@ So they must act alike. If they go on, the second history forks. If they wait, s
 
 Waiting for all the nodes in their roster would not help, since the present members may have joined after the image. Waiting for an operator would: after any power cut that takes most of a committee, and after each reboot of a network of one,
 nothing would be read or written until somebody had run a command on most members, at several operators. The project promises that starting the nodes is enough, so it keeps the wait short and states the limit.
-An operator who rolls a disk back can mark it as a copy with one command. The same limit holds for a backup of data that 0.4.0 never ran on, which has no `origin`, and for retired nodes, which nobody calls.
+An operator who rolls a disk back can mark it as a copy with one command. The same limit holds for [some backups of data that 0.4.0 never ran on](backup-before-first-start-forks.md), and for retired nodes, which nobody calls.
 
 ## The tests
 

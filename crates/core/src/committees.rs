@@ -13,7 +13,7 @@ use crate::replica::{Replica, Saved};
 use bytes::Bytes;
 use keelway_format::{DiskId, Handover, Member, NsId, Prefix, PrefixMap, PublicKey};
 use keelway_marks::{mark, rule};
-use keelway_raft::Message::{Ack, Doubt, Miss, Resign};
+use keelway_raft::Message::{Ack, Doubt, Miss, PreVote, Resign};
 use keelway_raft::Vote;
 use rand::Rng;
 use std::collections::{BTreeMap, BTreeSet};
@@ -36,6 +36,8 @@ pub(crate) struct Committees {
     timers: BTreeSet<(Duration, Prefix)>,
     /// Children that start once the index has this epoch on disk, and with it their namespaces.
     unborn: BTreeMap<Prefix, (u64, Seat, Origin)>,
+    /// See [`Committees::listen_until`].
+    listens_until: Duration,
 }
 
 impl Committees {
@@ -62,7 +64,20 @@ impl Committees {
             awaiting_disk: BTreeSet::new(),
             timers: BTreeSet::new(),
             unborn: BTreeMap::new(),
+            listens_until: Duration::ZERO,
         }
+    }
+
+    /// Until then no ungated replica stands or votes, unless it has had a leader. These may be the folders that a
+    /// committee left behind when it moved, and only the moved nodes can say so. Gated ones wait for the inquiry.
+    pub fn listen_until(&mut self, end: Duration) {
+        self.listens_until = end;
+        self.visit(|replica| {
+            if !replica.raft.gated() {
+                replica.defers_until = replica.defers_until.max(end);
+            }
+            false
+        });
     }
 
     pub fn get(&self, committee: &Prefix) -> Option<&Replica> {
@@ -142,7 +157,9 @@ impl Committees {
         host.out.event(Event::Joined(committee));
         host.upkeep.retention.join(committee);
         let saved = Saved { seat, vote: Vote::default(), origin, tail: Vec::new() };
-        self.replicas.insert(committee, Box::new(Replica::new(committee, saved, host)));
+        let mut replica = Box::new(Replica::new(committee, saved, host));
+        replica.defers_until = self.listens_until;
+        self.replicas.insert(committee, replica);
         self.touch(&committee)
     }
 
@@ -196,6 +213,9 @@ impl Committees {
                     self.retire(committee, host);
                 }
             }
+            MemberMessage::Raft(PreVote(_) | keelway_raft::Message::Vote(_))
+                if seated
+                    && host.now.elapsed < self.listens_until.min(self.replicas[&committee].defers_until) => {}
             message if seated => self.touch(&committee).expect("it is seated").receive(from, message, host),
             MemberMessage::Raft(_) | MemberMessage::Offer(_) | MemberMessage::BareOffer(_) => {
                 if let Some(parent) = self.bearer(committee) {

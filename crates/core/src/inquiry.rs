@@ -25,7 +25,8 @@ const CHAINS_PER_MESSAGE: usize = 256;
 type Generations = Vec<(Prefix, u64)>;
 
 pub(crate) struct Inquiry {
-    ends_at: Duration,
+    /// None until the first poll, since a node hears nothing while it recovers.
+    ends_at: Option<Duration>,
     ask_at: Duration,
     /// When to list the former members again and tell the new ones, and when to tell them all.
     tell_at: Duration,
@@ -41,20 +42,18 @@ impl Inquiry {
     pub fn new(host: &Host) -> Self {
         let now = host.now.elapsed;
         let (told, lost) = Default::default();
-        Self {
-            ends_at: now + host.tuning.inquiry.max(host.tuning.inquiry_unanswered),
-            ask_at: now,
-            tell_at: now,
-            round_at: now,
-            told,
-            lost,
-            recall_at: None,
-        }
+        Self { ends_at: None, ask_at: now, tell_at: now, round_at: now, told, lost, recall_at: None }
     }
 
     /// Another node runs, and will soon have said what it knows.
     pub fn answered(&mut self, host: &Host) {
-        self.ends_at = self.ends_at.min(host.now.elapsed + host.tuning.inquiry);
+        self.ends_at = Some(self.end(host).min(host.now.elapsed + host.tuning.inquiry));
+    }
+
+    fn end(&mut self, host: &Host) -> Duration {
+        *self
+            .ends_at
+            .get_or_insert(host.now.elapsed + host.tuning.inquiry.max(host.tuning.inquiry_unanswered))
     }
 
     pub fn deadline(&self) -> Duration {
@@ -71,14 +70,18 @@ impl Inquiry {
     pub fn poll(&mut self, committees: &mut Committees, host: &mut Host) {
         let (now, period) = (host.now.elapsed, host.tuning.repair.review_every);
         if self.ask_at <= now {
-            if self.ends_at <= now && std::mem::take(&mut host.is_inquiring) {
+            if self.ends_at.is_none() && !host.tuning.listen.is_zero() {
+                committees.listen_until(now + host.tuning.listen);
+            }
+            let ends_at = self.end(host);
+            if ends_at <= now && std::mem::take(&mut host.is_inquiring) {
                 committees.visit(|replica| {
                     replica.raft.set_inquiring(now, false);
                     replica.raft.gated()
                 });
             }
             ask_around(committees, host);
-            self.ask_at = if now < self.ends_at { self.ends_at.min(now + SOON) } else { now + period };
+            self.ask_at = if now < ends_at { ends_at.min(now + SOON) } else { now + period };
         }
         if self.tell_at <= now {
             let before = std::mem::replace(&mut self.told, former_members(committees, host));

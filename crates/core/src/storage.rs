@@ -7,7 +7,7 @@
 use crate::Tuning;
 use crate::host::Outbox;
 use crate::job::Work;
-use crate::record::{Record, Row};
+use crate::record::{Record, Row, Step};
 use borsh::BorshSerialize;
 use bytes::Bytes;
 use keelway_format::{NsId, Seq, Time, encode};
@@ -77,6 +77,8 @@ pub(crate) struct Storage {
     pub lent: bool,
     /// Whether the journal must wait for the cleaner, which has work to do on a disk that is all but full.
     pub awaits_room: bool,
+    /// How many of the records appended so far may change who sits on a committee.
+    pub member_changes: u64,
 }
 
 impl Storage {
@@ -105,10 +107,16 @@ impl Storage {
             pinned: Pos(0),
             lent: false,
             awaits_room: false,
+            member_changes: 0,
         }
     }
 
     pub fn append(&mut self, record: &Record, body: Bytes) -> Placed {
+        if let Record::Replica(_, Step::Entry { config: Some(_), .. } | Step::Restore(_) | Step::Retire) =
+            record
+        {
+            self.member_changes += 1;
+        }
         let head = encode(record);
         if body.is_empty() && head.len() > PIECE_BYTES {
             return self.append_in_pieces(head.into());

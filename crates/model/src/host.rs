@@ -36,8 +36,12 @@ impl Bounds {
     pub(crate) fn restore(&self, state: &mut State, member: Member) -> Option<()> {
         let latest = state.node(member).on_disk();
         // The note has the start ID and the flush counter of the last disk that ran on its host.
-        let matches =
-            |old: &Node| old.start == latest.start && (*old == latest || !self.has(Rule::NoteHasCounter));
+        // A member that can tell a copy drops it.
+        let matches = |old: &Node| {
+            !self.restores_show
+                && old.start == latest.start
+                && (*old == latest || !self.has(Rule::NoteHasCounter))
+        };
         let (old, note_matches) = match state.copies[usize::from(member)] {
             OldCopy::NotTaken => (Node::founder(self), matches(&Node::founder(self))),
             OldCopy::Backup(old) => (old, matches(&old)),

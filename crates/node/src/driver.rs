@@ -10,6 +10,7 @@
 
 use crate::inbox::Inbox;
 use crate::metrics::Metrics;
+use crate::origin::Marker;
 use crate::outbox::Writer;
 use crate::peers::Peers;
 use crate::sessions::Sessions;
@@ -66,6 +67,7 @@ pub struct Driver {
     pub clock: Clock,
     core: Mutex<Node>,
     disk: Disk,
+    marker: Marker,
     /// `None` asks the thread to give its memory back.
     journal: mpsc::Sender<Option<Job>>,
     checkers: Workers,
@@ -101,6 +103,7 @@ impl Driver {
         core: Node,
         clock: Clock,
         disk: Disk,
+        marker: Marker,
         peers: Peers,
         runtime: Handle,
         cores: usize,
@@ -115,6 +118,7 @@ impl Driver {
             clock,
             core: Mutex::new(core),
             disk,
+            marker,
             journal,
             checkers: Workers::new("checker", cores.min(MAX_CHECKERS))?,
             clerks: Workers::new("clerk", usize::MAX)?,
@@ -218,6 +222,9 @@ impl Driver {
         let (began, mut outputs) = (self.clock.now(), Vec::new());
         turn.inputs.drain(..).for_each(|input| core.handle(began, input));
         core.poll(began, &mut outputs);
+        if outputs.iter().any(|output| matches!(output, Output::Job(job) if job.lane() == Lane::Journal)) {
+            self.marker.flush_begins(core.member_changes());
+        }
         let deadline = core.deadline();
         drop(core);
         let mut errands = Errands::default();
@@ -275,8 +282,10 @@ impl Driver {
     fn run_job(&self, job: Job) {
         let (lane, began) = (job.lane(), Instant::now());
         let done = job.run(&self.disk);
-        if matches!(lane, Lane::Cpu) {
-            self.cpu_jobs.fetch_sub(1, Relaxed);
+        match lane {
+            Lane::Cpu => _ = self.cpu_jobs.fetch_sub(1, Relaxed),
+            Lane::Journal => self.marker.flush_ends(),
+            Lane::Index | Lane::Read => {}
         }
         self.metrics.job_seconds(lane).observe(began.elapsed().as_secs_f64());
         self.inbox.push(Input::Done(done));

@@ -1,22 +1,20 @@
 //! Tells a data folder from a copy of it.
 //!
 //! The file `origin` holds the birth times of itself and of the journal's folder. No tool that copies files can set a
-//! birth time, so in a copy they no longer match. The file is made afresh at each start and after each change of
-//! members, so that a restore which skips unchanged files, or overwrites them in place, is noticed too.
+//! birth time, so in a copy they no longer match. The file is made with the folder, and afresh at each start and with
+//! each change of members, so that a restore which skips unchanged files, or overwrites them in place, is noticed too.
 
-use crate::driver::Driver;
 use crate::durable::{self, Readers};
 use anyhow::{Context, Result};
+use keelway_store::Segment;
 use serde::{Deserialize, Serialize};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::SystemTime;
 use std::{fs, io};
 
 const FILE: &str = "origin";
-/// How often a running node looks for a change of members.
-const LOOK_EVERY: Duration = Duration::from_secs(5);
 
 /// What a file keeps through a reboot, a rename and a change of owner, and a copy of it lacks.
 #[derive(Serialize, Deserialize)]
@@ -44,7 +42,20 @@ fn identities(mark: &Path, data: &Path) -> io::Result<[Identity; 2]> {
     Ok([Identity::of(mark)?, Identity::of(&data.join("journal"))?])
 }
 
-/// Data that no node of this release has run on has no mark, and is not known to be a copy.
+/// The journal's files. There are none if its folder is missing.
+fn journal(data: &Path) -> io::Result<Vec<PathBuf>> {
+    match fs::read_dir(data.join("journal")) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
+        files => files?.map(|file| Ok(file?.path())).collect(),
+    }
+}
+
+/// Whether a node has run on this data. `node init` makes the journal's first segment, and each start begins another.
+pub fn has_run(data: &Path) -> Result<bool> {
+    let files = journal(data).with_context(|| format!("cannot read {}", data.display()))?;
+    Ok(files.iter().any(|file| file.file_stem().is_some_and(|name| *name != *Segment(0).to_string())))
+}
+
 pub fn is_copy(data: &Path) -> Result<bool> {
     let path = data.join(FILE);
     let read = || Ok::<_, io::Error>((fs::read(&path)?, identities(&path, data)?));
@@ -53,9 +64,21 @@ pub fn is_copy(data: &Path) -> Result<bool> {
             let marked = serde_json::from_slice::<[Identity; 2]>(&text);
             Ok(!marked.is_ok_and(|marked| marked.iter().zip(&found).all(|(marked, found)| marked.is(found))))
         }
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => {
+            is_unmarked_copy(data).with_context(|| format!("cannot read {}", data.display()))
+        }
         Err(error) => Err(error).with_context(|| format!("cannot read {}", path.display())),
     }
+}
+
+/// Releases before 0.4.0 left no mark. But each start writes to the journal, and backup tools keep the time of a
+/// file's last change. So the data is a copy if the file that changed last was born after that time.
+fn is_unmarked_copy(data: &Path) -> io::Result<bool> {
+    let mut latest = None;
+    for file in journal(data)? {
+        latest = latest.max(Some((fs::metadata(&file)?.modified()?, file)));
+    }
+    latest.map_or(Ok(false), |(changed, file)| Ok(Identity::of(&file)?.born > Some(changed)))
 }
 
 /// Makes these files the original. The core must have opened them first, since its start ID then remembers a copy.
@@ -67,18 +90,31 @@ pub fn mark(data: &Path) -> Result<()> {
     durable::finish(draft, &path)
 }
 
-pub async fn keep_marked(driver: Arc<Driver>, data: PathBuf) {
-    let seats =
-        || Vec::from_iter(driver.status().replicas.into_iter().map(|one| (one.committee, one.generation)));
-    let mut marked = seats();
-    loop {
-        tokio::time::sleep(LOOK_EVERY).await;
-        let (present, data) = (seats(), data.clone());
-        if present != marked {
-            match tokio::task::spawn_blocking(move || mark(&data)).await {
-                Ok(Err(error)) => tracing::warn!("{error:#}"),
-                _ => marked = present,
-            }
+/// Renews the mark before the core learns that a change of members is on disk, and so before the node acknowledges it.
+pub struct Marker {
+    data: PathBuf,
+    /// [`keelway_core::Node::member_changes`] as of the flush that is out, and as of the mark.
+    flushing: AtomicU64,
+    marked: AtomicU64,
+}
+
+impl Marker {
+    pub fn new(data: &Path) -> Result<Self> {
+        mark(data)?;
+        Ok(Self { data: data.into(), flushing: AtomicU64::new(0), marked: AtomicU64::new(0) })
+    }
+
+    pub fn flush_begins(&self, member_changes: u64) {
+        self.flushing.store(member_changes, Relaxed);
+    }
+
+    /// A mark that came before the flush could be backed up without the change.
+    pub fn flush_ends(&self) {
+        let flushed = self.flushing.load(Relaxed);
+        if self.marked.swap(flushed, Relaxed) != flushed
+            && let Err(error) = mark(&self.data)
+        {
+            tracing::warn!("{error:#}");
         }
     }
 }
@@ -88,24 +124,35 @@ mod tests {
     use super::*;
     use std::process::Command;
 
+    fn run(folder: &tempfile::TempDir, script: &str) {
+        // Birth times are only as fine as the kernel's tick.
+        let script = format!("set -e; sleep 0.05; {script}");
+        assert!(Command::new("sh").args(["-c", &script]).current_dir(folder).status().unwrap().success());
+    }
+
     /// Whether the data counts as a copy after a backup, another start, and then `script`.
     fn is_copy_after(script: &str) -> bool {
         let folder = tempfile::tempdir().unwrap();
         let data = folder.path().join("data");
-        // Birth times are only as fine as the kernel's tick.
-        let run = |script: &str| {
-            let script = format!("set -e; sleep 0.05; {script}");
-            assert!(
-                Command::new("sh").args(["-c", &script]).current_dir(&folder).status().unwrap().success()
-            );
-        };
-        run("mkdir -p data/journal");
+        run(&folder, "mkdir -p data/journal");
         assert!(!is_copy(&data).unwrap());
         mark(&data).unwrap();
-        run("cp -a data backup");
+        run(&folder, "cp -a data backup");
         mark(&data).unwrap();
-        run(script);
+        run(&folder, script);
         is_copy(&data).unwrap()
+    }
+
+    #[test]
+    fn a_backup_from_before_the_mark_is_noticed() {
+        let folder = tempfile::tempdir().unwrap();
+        let after = |script: &str| {
+            run(&folder, script);
+            is_copy(&folder.path().join("data")).unwrap()
+        };
+        assert!(!after("mkdir -p data/journal; echo >data/journal/1.segment"));
+        assert!(after("tar -cf all.tar data; rm -r data; tar -xf all.tar"));
+        assert!(!after("echo >data/journal/2.segment; chmod -R g+r data"), "a node has run on the copy");
     }
 
     #[test]

@@ -39,7 +39,8 @@ pub fn init_disk(config: &Config, node: PublicKey, id: DiskId) -> Result<()> {
     folders::prepare_data(&config.data)?;
     let notes = folders::prepare_notes(config, node)?;
     let init = || keelway_store::init(&keelway_disk::open(&config.data, &notes)?, id);
-    init().with_context(|| config.data.display().to_string())
+    init().with_context(|| config.data.display().to_string())?;
+    origin::mark(&config.data)
 }
 
 /// Runs a node on this thread. Returns only if it cannot start; otherwise it ends the process.
@@ -78,23 +79,32 @@ fn run(config: Config, new_disk: bool, host: Host) -> Result<()> {
     let clock = Clock { origin: Instant::now(), wall: host.wall };
     let cores = std::thread::available_parallelism().context("cannot count the processors")?.get();
     let inquiry_unanswered = if config.join.is_empty() { Duration::ZERO } else { join::WAIT_FOR_ANY };
-    let tuning =
-        keelway_core::Tuning { workers: (cores / 2).clamp(2, MAX_WORKERS), inquiry_unanswered, ..tuning };
+    let listen = if origin::has_run(&config.data)? { peers::LISTEN_FOR } else { Duration::ZERO };
+    let tuning = keelway_core::Tuning {
+        workers: (cores / 2).clamp(2, MAX_WORKERS),
+        inquiry_unanswered,
+        listen,
+        ..tuning
+    };
     let label = Label::check(&config.data, node, network)?;
     folders::prepare_data(&config.data)?;
     let notes = folders::prepare_notes(&config, node)?;
-    let is_copy = origin::is_copy(&config.data)?;
-    let open = || {
+    let open = |is_copy: bool| {
         let disk = (host.wrap_disk)(keelway_disk::open(&config.data, &notes)?);
         let (key, founding) = (key.clone(), founding.clone());
         let config = keelway_core::Config { key, founding, tuning: tuning.clone(), is_copy };
         Ok((Node::open(config, &disk, rand::random(), clock.now())?, disk))
     };
     if new_disk {
-        replace_disk(&config, node, open().and_then(|(_, disk)| Scrubber::check_all(&disk)))?;
+        let opened = open(origin::is_copy(&config.data)?);
+        replace_disk(&config, node, opened.and_then(|(_, disk)| Scrubber::check_all(&disk)))?;
     }
-    let (core, disk) = open().with_context(|| config.data.display().to_string())?;
-    origin::mark(&config.data)?;
+    let is_copy = origin::is_copy(&config.data)?;
+    let (core, disk) = open(is_copy).with_context(|| config.data.display().to_string())?;
+    if let Some(address) = core.address().filter(|_| is_copy) {
+        peers.moves.copied_from(address)?;
+    }
+    let marker = origin::Marker::new(&config.data)?;
 
     let admin_token = admin::Token::issue(&config.admin_token_file())?;
 
@@ -104,7 +114,7 @@ fn run(config: Config, new_disk: bool, host: Host) -> Result<()> {
     let for_admin = tcp::bind(config.admin.listen, "admin.listen")?;
     let signals = [signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?];
     let disk_id = keelway_store::disk_id(&disk)?;
-    let driver = Driver::start(core, clock, disk, peers, runtime.handle().clone(), cores)?;
+    let driver = Driver::start(core, clock, disk, marker, peers, runtime.handle().clone(), cores)?;
     label.attach(disk_id, &driver.peers.nodes())?;
     if driver.status().replicas.iter().any(|replica| replica.copied) {
         tracing::warn!(
@@ -120,10 +130,10 @@ fn run(config: Config, new_disk: bool, host: Host) -> Result<()> {
     let clients = http::server(driver.clone(), &config.clients, founding, &key)?;
     runtime.spawn(peers::serve(driver.clone(), for_peers));
     runtime.spawn(peers::give_way_to_twin(driver.clone()));
+    runtime.spawn(peers::call_former_addresses(driver.clone()));
     runtime.spawn(clients.serve(for_clients));
     runtime.spawn(admin::server(driver.clone(), &config.admin, admin_token, trust, node).serve(for_admin));
     runtime.spawn(driver.clone().rest());
-    runtime.spawn(origin::keep_marked(driver.clone(), config.data.clone()));
     runtime.spawn(stop_on(signals, driver.clone()));
     let (peers, clients, admin) = (config.peers.listen, config.clients.listen, config.admin.listen);
     tracing::info!(%node, %network, %peers, %clients, %admin, verifier = keelway_format::backend(), "started");

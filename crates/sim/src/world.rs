@@ -90,7 +90,7 @@ pub struct World {
     pub(crate) now: Duration,
     pub(crate) dice: Dice,
     pub(crate) trace: Trace,
-    pub(crate) founding: Arc<FirstPolicy>,
+    pub founding: Arc<FirstPolicy>,
     pub(crate) network: NsId,
     pub(crate) net: Net,
     /// See [`World::take_letters`].

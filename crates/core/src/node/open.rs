@@ -29,6 +29,10 @@ impl Node {
         let mut random = ChaCha8Rng::from_seed(entropy);
         let mut directory =
             Directory::new(config.founding).map_err(|error| StoreError::Damaged(error.to_string()))?;
+        // The note on a host that the node has left still matches the copy that was made as it left.
+        if config.is_copy && rule("core.copies_drop_their_note") {
+            keelway_store::renounce_start(disk)?;
+        }
         let (entropy, mut is_plain_restart) = (random.random(), true);
         let opened = keelway_store::open_with(disk, entropy, |last| {
             is_plain_restart = false;

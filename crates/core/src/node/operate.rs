@@ -44,6 +44,16 @@ impl Node {
         self.host.introduction(to, &self.committees)
     }
 
+    /// Where this node's copy of the roster has it.
+    pub fn address(&self) -> Option<&str> {
+        self.host.nodes.get(&self.host.out.me).map(|node| &*node.address)
+    }
+
+    /// Rises with each record that may change a committee's members. The flush that a poll hands out holds them all.
+    pub fn member_changes(&self) -> u64 {
+        self.host.storage.member_changes
+    }
+
     fn counters(&self) -> Counters {
         let (own, gateway) = (self.host.counters, self.gateway.counters());
         Counters {

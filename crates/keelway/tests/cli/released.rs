@@ -1,4 +1,6 @@
 //! Data that a release has written opens, whole, in every later one.
+//!
+//! The archives are unpacked with `-m`, so that they stand for data that is upgraded in place, and not for backups.
 
 use crate::shell::{Running, Shell};
 use std::net::TcpListener;
@@ -28,6 +30,17 @@ fn a_very_long_invitation_of_0_2_0_outlasts_an_upgrade_by_way_of_0_3_0() {
     keeps_long_invitations("0.3.0-long-invitation", &["small", "big"]);
 }
 
+#[test]
+fn a_backup_of_0_3_0_waits_for_its_operators_word() {
+    let shell = Shell::offline();
+    shell.ok(&format!("tar -xzf '{}/tests/released/0.3.0.tar.gz'", env!("CARGO_MANIFEST_DIR")));
+    let _node = shell.start(
+        "keelway node run --config home/dev/node1/node.toml --notes \"$PWD/notes\" 2>log \
+         --clients-listen 127.0.0.1:0 --peers-listen 127.0.0.1:0 --admin-listen 127.0.0.1:0",
+    );
+    shell.ok("for try in $(seq 200); do grep -q 'data is a copy' log && exit; sleep 0.3; done; false");
+}
+
 fn keeps_long_invitations(archive: &str, lots: &[&str]) {
     let shell = Shell::offline();
     let _node = open(&shell, archive);
@@ -39,7 +52,7 @@ fn keeps_long_invitations(archive: &str, lots: &[&str]) {
 }
 
 fn open(shell: &Shell, release: &str) -> Running {
-    shell.ok(&format!("tar -xzf '{}/tests/released/{release}.tar.gz'", env!("CARGO_MANIFEST_DIR")));
+    shell.ok(&format!("tar -xzmf '{}/tests/released/{release}.tar.gz'", env!("CARGO_MANIFEST_DIR")));
     // An address that nothing else here uses, so the port stays free.
     let address = TcpListener::bind("127.0.1.1:0").unwrap().local_addr().unwrap();
     shell.ok(&format!("sed -i 's|^nodes = .*|nodes = [\"http://{address}\"]|' home/profiles/dev.toml"));
@@ -68,7 +81,7 @@ fn opens_whole(release: &str) {
 #[test]
 fn the_floors_that_members_of_0_2_0_reached_alone_become_one() {
     let (shell, folder) = (Shell::offline(), concat!(env!("CARGO_MANIFEST_DIR"), "/tests/released"));
-    shell.ok(&format!("tar -xzf '{folder}/0.2.0-floors.tar.gz'"));
+    shell.ok(&format!("tar -xzmf '{folder}/0.2.0-floors.tar.gz'"));
     let firsts = shell.ok(&format!("unshare --map-root-user --net bash '{folder}/read-floors.sh'"));
     assert_eq!(Vec::from_iter(firsts.lines()), ["24"; 12]);
 }

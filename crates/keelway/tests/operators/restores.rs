@@ -24,6 +24,29 @@ fn a_network_that_is_restored_whole_waits_for_its_operators_word() {
 }
 
 #[test]
+fn a_backup_from_before_the_first_start_is_a_copy_too() {
+    let shell = Shell::offline();
+    shell.ok(r#"keelway key new acme; mkdir notes
+          keelway node init --name one --site here --operator acme --notes notes --peers-advertise 127.0.0.1:1 \
+              --peers-listen 127.0.0.1:0 --clients-listen 127.0.0.1:0 --admin-listen 127.0.0.1:0
+          keelway network found card.toml --stewards acme
+          sleep 0.05; cp -r data backup; rm -r data; mv backup data"#);
+    let _node = shell.start("keelway node run --config node.toml 2>log");
+    shell.ok("for try in $(seq 200); do grep -q 'data is a copy' log && exit; sleep 0.3; done; false");
+}
+
+#[test]
+fn a_node_that_stops_as_soon_as_it_is_drained_has_a_mark_that_no_backup_holds() {
+    let shell = Shell::with_network(4);
+    shell.ok("cp home/dev/keys/operator?.key home/keys; keelway ns create room");
+    let member = shell.ok("keelway ns show room --json | jq -r .leader");
+    let (mark, operator) = (format!("cat home/dev/{member}/data/origin"), member.replace("node", "operator"));
+    let backed_up = shell.ok(&mark);
+    shell.ok(&format!("keelway node drain {member} --wait --key {operator}; keelway dev stop"));
+    assert_ne!(shell.ok(&mark), backed_up);
+}
+
+#[test]
 fn a_move_to_the_present_members_pins_them() {
     let shell = Shell::offline();
     shell.ok(

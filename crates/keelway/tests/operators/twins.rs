@@ -62,3 +62,24 @@ fn an_old_folder_that_starts_after_the_moved_node_gives_way_to_it() {
     shell.run("keelway dev start node3");
     expect_only_the_moved_one(&shell);
 }
+
+#[test]
+fn the_folder_that_a_confirmed_copy_left_behind_exits() {
+    let shell = Shell::offline();
+    shell.ok(r"keelway dev --detach --nodes 1; keelway ns create room; keelway dev stop
+          cp -r home/dev/node1 home/dev/moved; sed -i 's/127\.0\.0\.1/127.0.0.2/' home/dev/moved/node.toml");
+    let url = text(&shell.nodes()[0]["url"]).replace("127.0.0.1", "127.0.0.2");
+    let moved = start_moved(&shell);
+    let await_moved =
+        |path: &str| shell.ok(&format!("curl -sf --retry 60 --retry-delay 1 --retry-all-errors {url}{path}"));
+    await_moved("/livez");
+    shell.ok("keelway node confirm-restore --config home/dev/moved/node.toml");
+    shell.ok(&format!("keelway write room moved --node {url}"));
+    // The calls outlast a restart.
+    drop(moved);
+    let _moved = start_moved(&shell);
+    await_moved("/readyz");
+    let old = shell.exits(1, "timeout 30 keelway node run --config home/dev/node1/node.toml");
+    assert!(old.stderr.contains("Delete this folder"), "{}", old.stderr);
+    shell.ok(&format!("keelway write room again --node {url}"));
+}

@@ -21,18 +21,18 @@ fn b_forgets(mut stage: Stage, forget: impl FnOnce(&mut Stage) -> Verdict) -> Ve
 
 #[test]
 fn trap_14_a_restored_disk_makes_no_majority() {
-    for restore in [World::restore_image, World::restore] {
-        let script = || {
-            let stage = Stage::new()?;
-            let backup = stage.hosts[B].memory.backup();
-            b_forgets(stage, |stage| {
-                restore(stage, B, &backup);
-                Ok(())
-            })
-        };
-        for rule in ["raft.restart_gate", "store.new_start_without_note", "store.note_counts_flushes"] {
-            needs(rule, LOST, script);
-        }
+    let script = |restore: fn(&mut World, usize, &keelway_store::memory::Backup)| {
+        let stage = Stage::new()?;
+        let backup = stage.hosts[B].memory.backup();
+        b_forgets(stage, |stage| {
+            restore(stage, B, &backup);
+            Ok(())
+        })
+    };
+    needs("raft.restart_gate", LOST, || script(World::restore));
+    // A copy of files drops its note, so only an image shows what the note must count.
+    for rule in ["raft.restart_gate", "store.new_start_without_note", "store.note_counts_flushes"] {
+        needs(rule, LOST, || script(World::restore_image));
     }
 }
 

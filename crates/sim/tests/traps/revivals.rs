@@ -53,6 +53,38 @@ fn nor_do_two_of_them_with_one_that_missed_the_move() {
     });
 }
 
+#[test]
+fn a_note_that_still_matches_a_copy_lifts_no_gate() {
+    needs("core.copies_drop_their_note", LOST, || {
+        let mut stage = Stage::new()?;
+        stage.tell("A and B move to new hosts");
+        let moves = [A, B].map(|node| {
+            stage.kill(node);
+            let archive = stage.hosts[node].memory.backup();
+            let old_host = stage.swap_machine(node, Memory::new());
+            stage.restore(node, &archive);
+            (node, archive, old_host)
+        });
+        for node in [A, B] {
+            stage.start(node);
+            stage.command(node, Command::ConfirmRestore);
+        }
+        stage.bid(A, "on the new hosts")?;
+        stage.tell("the archives are unpacked on the old hosts, while C is away");
+        stage.isolate(&[C]);
+        for (node, archive, old_host) in moves {
+            stage.swap_machine(node, old_host);
+            stage.restore(node, &archive);
+        }
+        stage.lose_waiting();
+        [A, B].into_iter().for_each(|node| stage.start(node));
+        stage.try_bid(A, "on the old hosts")?;
+        stage.isolate_instead(&[]);
+        [A, B].into_iter().for_each(|node| _ = stage.command(node, Command::ConfirmRestore));
+        stage.end()
+    });
+}
+
 /// A committee of one grows to three, and its founder is put back to when it was alone.
 fn founder_comes_back(restore: Restore, is_cut_off: bool) -> Result<Stage, Failure> {
     let mut stage = Stage::with(Plan::calm(3, &[&[A]]))?;
@@ -215,6 +247,49 @@ fn images_that_reach_nobody_do_not_revive_their_committee() {
         stage.isolate(&[A, B, C]);
         bring_back(&mut stage, &[A, B, C], &backups, World::restore_image);
         stage.try_bid(A, "on the old members")?;
+        stage.end()
+    });
+}
+
+#[test]
+fn a_slow_recovery_does_not_use_up_the_time_for_asking() {
+    let (stage, disk) = (Stage::with(Plan::calm(1, &[&[A]])).unwrap(), Memory::new());
+    disk.restore(&stage.hosts[A].memory.backup());
+    let (key, founding) = (stage.hosts[A].key.clone(), stage.founding.clone());
+    let config = keelway_core::Config { key, founding, tuning: Default::default(), is_copy: false };
+    let at = |elapsed_ms| keelway_core::Now { elapsed: ms(elapsed_ms), wall: stage.time() };
+    let disk = disk.disk();
+    let mut node = keelway_core::Node::open(config, &disk, [7; 32], at(0)).unwrap();
+    let mut leads_by = |times_ms: std::ops::Range<u64>| {
+        times_ms.step_by(10).any(|time_ms| {
+            let mut outputs = Vec::new();
+            node.poll(at(time_ms), &mut outputs);
+            for output in outputs {
+                if let keelway_core::Output::Job(job) = output {
+                    node.handle(at(time_ms), keelway_core::Input::Done(job.run(&disk)));
+                }
+            }
+            node.status(at(time_ms)).replicas[0].leads
+        })
+    };
+    assert!(!leads_by(60_000..62_900), "it leads before others could tell it of a move");
+    assert!(leads_by(62_900..70_000));
+}
+
+#[test]
+fn a_restarted_member_follows_at_once_but_elects_nobody_while_it_listens() {
+    holds(|| {
+        let mut stage = Stage::new()?;
+        stage.plan.tuning.listen = ms(10_000);
+        stage.restart(B);
+        stage.kill(C);
+        let before = stage.time();
+        stage.bid(A, "on A and B")?;
+        expect(stage.time() < before.plus_ms(2_000), "B counts at once under a leader")?;
+        stage.restart(A);
+        stage.run_for(ms(9_000))?;
+        expect(stage.leader(root()).is_none(), "A neither stands nor votes for B")?;
+        stage.bid(A, "once nobody has called")?;
         stage.end()
     });
 }

@@ -42,7 +42,7 @@ pub enum Command {
     },
     /// Give your word that this node's disk was never restored from a copy, so that it counts at once
     Vouch(Flags),
-    /// Give your word that no other node holds later data than the copies that this one and its fellows run on, and that
+    /// Give your word that no other node holds later data than this copy and its fellow members do, and that
     /// any folders they were moved from are deleted
     ConfirmRestore(Flags),
     /// List what each app has put on this node, the heaviest first

@@ -110,7 +110,7 @@ pub fn list_stalls(out: &mut Out, survey: &Survey, stalls: &[Stall], has: &str) 
         if !copied.is_empty() {
             out.text(format_args!(
                 "  {} run on copies of their data. If the committee has moved to other nodes since, start those. Only if \
-                 no node holds later data, run `keelway node confirm-restore` on each",
+                 no other node holds later data than its members, run `keelway node confirm-restore` on each",
                 copied.join(", ")
             ))?;
         }
