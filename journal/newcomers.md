@@ -27,5 +27,5 @@ Each has a script in `crates/sim/tests/traps/newcomers.rs`.
 A listed peer's word can make any key a peer. That gives away nothing, since the same peer could pass that key's messages off as its own. Such peers are kept apart from
 the listings, so that a false disk ID cannot start a repair. There are at most 64, they lapse after two reviews, and a listing that says "retired" overrules them.
 
-## What it does not cover
-An introduction carries at most 64 KiB of handovers. A member that has missed more of its own committee's changes than that needs one listed peer to be alive.
+## Long absences
+An introduction carries at most 64 KiB of handovers. The receiver answers with how far it has come, and [the next introduction goes on from there](bugs/strangers-get-no-answer.md).

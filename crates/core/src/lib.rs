@@ -66,6 +66,8 @@ pub use keelway_store::{Disk, StoreError};
 pub use liveness::RECEIVING_EVERY;
 pub use message::PeerMessage;
 pub use node::Node;
-pub use roster::Introduction;
-pub use status::{ClockFault, Counters, Hot, LeaderChanges, ReplicaStatus, Status, Traffic};
+pub use roster::{Introduction, Rebuff};
+pub use status::{
+    Charted, Children, ClockFault, Counters, Hot, LeaderChanges, ReplicaStatus, Status, Traffic,
+};
 pub use tuning::{Repair, Tuning, VERSION};

@@ -46,6 +46,9 @@ pub struct Status {
     /// The operators' names, by this node's copy of the roster.
     pub operators: BTreeMap<PublicKey, String>,
     pub replicas: Vec<ReplicaStatus>,
+    /// The latest charters of those committees whose logs here end before them.
+    #[serde(default)]
+    pub unreached: Vec<Charted>,
 }
 
 /// Something that is wrong with the time. A negative `ahead_ms` means behind.
@@ -205,4 +208,29 @@ pub struct Counters {
     pub terms_led: u64,
     pub batches_rejected: u64,
     pub catch_up_bytes: u64,
+}
+
+/// Some of a committee's children in which a node has no seat.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Children {
+    pub children: Vec<Charted>,
+    /// Where the list goes on.
+    pub next: Option<keelway_format::Prefix>,
+}
+
+/// A committee, by the latest charter that the node knows.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Charted {
+    pub committee: keelway_format::Prefix,
+    pub generation: u64,
+    pub members: Vec<PublicKey>,
+    pub outgoing: Vec<PublicKey>,
+}
+
+impl From<&keelway_format::Charter> for Charted {
+    fn from(charter: &keelway_format::Charter) -> Self {
+        let nodes = |members: &[keelway_format::Member]| members.iter().map(|member| member.node).collect();
+        let (members, outgoing) = (nodes(&charter.members), nodes(&charter.outgoing));
+        Self { committee: charter.committee, generation: charter.generation, members, outgoing }
+    }
 }

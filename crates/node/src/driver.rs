@@ -17,7 +17,7 @@ use crate::sessions::Sessions;
 use crate::workers::Workers;
 use crate::{logs, panics::vital, rest};
 use keelway_core::{Command, CommandError, Input, Job, Lane, Node, Now, Output, Status};
-use keelway_format::Time;
+use keelway_format::{Prefix, PublicKey, Time};
 use keelway_store::Disk;
 use parking_lot::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
@@ -170,8 +170,22 @@ impl Driver {
         vital(|| self.core.lock().status(self.clock.now()))
     }
 
-    pub fn introduction(&self, to: keelway_format::PublicKey) -> Option<keelway_core::Introduction> {
+    pub fn introduction(&self, to: PublicKey) -> Option<keelway_core::Introduction> {
         vital(|| self.core.lock().introduction(to))
+    }
+
+    pub fn rebuff(&self, from: PublicKey, introduction: &keelway_core::Introduction) -> keelway_core::Rebuff {
+        vital(|| self.core.lock().rebuff(from, introduction))
+    }
+
+    pub fn hear_rebuff(self: &Arc<Self>, from: PublicKey, rebuff: &keelway_core::Rebuff) {
+        vital(|| self.core.lock().hear_rebuff(from, rebuff));
+        self.inbox.ask_for_poll();
+        self.drive();
+    }
+
+    pub fn children_elsewhere(&self, parent: Prefix, from: Prefix) -> keelway_core::Children {
+        vital(|| self.core.lock().children_elsewhere(parent, from))
     }
 
     pub fn apps(&self) -> Vec<keelway_core::AppStatus> {

@@ -29,6 +29,7 @@ mod rest;
 pub mod seats;
 mod sessions;
 mod sockets;
+pub mod stopping;
 pub mod survey;
 mod tcp;
 mod unread;

@@ -1,6 +1,6 @@
 //! What a node tells anybody about its committees, so that one operator can see another's part in a quorum.
 
-use keelway_core::{ClockFault, ReplicaStatus, Status, Traffic};
+use keelway_core::{Charted, ClockFault, ReplicaStatus, Status, Traffic};
 use keelway_format::{Prefix, PublicKey, Time};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -18,6 +18,12 @@ pub struct Seats {
     /// The version of the protocol between nodes. Nodes that differ in it refuse each other.
     #[serde(default)]
     pub peer_protocol: u16,
+    /// Drawn at each start, and never 0 in an answer.
+    #[serde(default)]
+    pub process: u32,
+    /// Whether `ok-to-stop` has lately said that it may stop.
+    #[serde(default)]
+    pub stopping: bool,
     pub roster_size: u64,
     /// Whether it has no room for data.
     #[serde(default)]
@@ -47,6 +53,9 @@ pub struct Seat {
     /// Whether it is gated on data that is a copy, which no operator has confirmed.
     #[serde(default)]
     pub copied: bool,
+    /// The latest charter that it knows, if its log ends before that.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unreached: Option<Charted>,
     /// The members whose answers it lacks.
     pub waits_for: Vec<PublicKey>,
     /// The last index of its log.
@@ -68,15 +77,19 @@ impl Seats {
             answered_ms_ago,
             traffic,
             mut replicas,
+            unreached,
             ..
         } = status;
         clock_faults.truncate(LISTED_CLOCK_FAULTS);
         let (total, leads) = (replicas.len(), replicas.iter().filter(|replica| replica.leads).count());
         replicas.sort_by_key(|replica| (replica.leader.is_some() && !replica.gated, replica.committee.len()));
+        let mut unreached = BTreeMap::from_iter(unreached.into_iter().map(|one| (one.committee, one)));
         let seat = |replica: ReplicaStatus| {
             let is_voter = replica.members.contains(&node) || replica.outgoing.contains(&node);
+            let committee = replica.committee.parse().ok()?;
             Some(Seat {
-                committee: replica.committee.parse().ok()?,
+                committee,
+                unreached: unreached.remove(&committee),
                 generation: replica.generation,
                 votes: is_voter && !replica.learners.contains(&node),
                 members: replica.members,
@@ -95,6 +108,8 @@ impl Seats {
             time: time.0,
             version,
             peer_protocol: crate::peers::PROTOCOL,
+            process: 0,
+            stopping: false,
             roster_size,
             disk_full,
             clock_faults,

@@ -6,7 +6,8 @@
 use crate::peers::PROTOCOL;
 use crate::seats::Seats;
 use anyhow::{Result, ensure};
-use keelway_core::ClockFault;
+pub use keelway_core::Children;
+use keelway_core::{Charted, ClockFault};
 use keelway_format::{Charter, Member, Prefix, PublicKey};
 use keelway_roster::Roster;
 use serde::{Deserialize, Serialize};
@@ -35,6 +36,8 @@ pub struct Committee {
     present: BTreeMap<PublicKey, bool>,
     /// Those among them whose data is an unconfirmed copy.
     copied: BTreeSet<PublicKey>,
+    /// And those whose logs end before a charter that they know.
+    outrun: BTreeSet<PublicKey>,
     /// The members whose answers another member lacks.
     pub(crate) unheard: BTreeSet<PublicKey>,
     /// The highest index in any member's log.
@@ -57,6 +60,11 @@ impl Committee {
     /// The members and the outgoing members, each once.
     pub fn everyone(&self) -> impl Iterator<Item = &PublicKey> {
         self.members.iter().chain(self.outgoing.iter().filter(|old| !self.members.contains(old)))
+    }
+
+    /// Its leader, or else any member that has answered for it.
+    pub fn spokesman(&self) -> Option<&PublicKey> {
+        self.leader.as_ref().or(self.present.keys().next())
     }
 
     /// `is_gated` gives None for a member that cannot help.
@@ -116,6 +124,9 @@ pub struct Stall {
     /// The members that run on copies of their data, if they are too many to go on without an operator's word.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub copied: Vec<String>,
+    /// The members that answer, if all their logs end before a change of members that is known to have happened.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub outrun: Vec<String>,
 }
 
 impl Survey {
@@ -138,6 +149,14 @@ impl Survey {
                     committee.generation = seat.generation;
                     (committee.members, committee.outgoing) = (seat.members.clone(), seat.outgoing.clone());
                 }
+                if let Some(later) = &seat.unreached {
+                    committee.outrun.insert(*node);
+                    if later.generation > committee.generation {
+                        committee.generation = later.generation;
+                        (committee.members, committee.outgoing) =
+                            (later.members.clone(), later.outgoing.clone());
+                    }
+                }
                 committee.present.insert(*node, seat.gated);
                 committee.copied.extend(seat.copied.then_some(*node));
                 committee.unheard.extend(&seat.waits_for);
@@ -156,6 +175,24 @@ impl Survey {
             committees,
             roster,
             shared_names,
+        }
+    }
+
+    /// Adds a committee, unless a member or a charter has shown it already.
+    pub fn add(&mut self, Charted { committee, generation, members, outgoing }: Charted) {
+        self.committees.entry(committee).or_insert(Committee {
+            generation,
+            members,
+            outgoing,
+            ..Committee::default()
+        });
+    }
+
+    /// Takes over an earlier survey's trials, and the committees for which no member answers now.
+    pub fn follow(&mut self, earlier: BTreeMap<Prefix, Committee>) {
+        for (committee, Committee { generation, members, outgoing, trial, .. }) in earlier {
+            self.add(Charted { committee, generation, members, outgoing });
+            self.committees.entry(committee).and_modify(|one| one.trial = trial);
         }
     }
 
@@ -235,8 +272,11 @@ impl Survey {
                 let members = committee.everyone().filter(|member| state(member) == wanted);
                 Vec::from_iter(members.map(|member| self.name(member)).collect::<BTreeSet<_>>())
             };
+            let is_outrun = committee.outrun.len() == committee.present.len();
+            let outrun =
+                || committee.outrun.iter().filter(|_| is_outrun).map(|member| self.name(member)).collect();
             let vouch = || {
-                if has_quorum(true) && !has_quorum(false) && copied().is_empty() {
+                if !is_outrun && has_quorum(true) && !has_quorum(false) && copied().is_empty() {
                     names(Some(true))
                 } else {
                     Vec::new()
@@ -249,6 +289,7 @@ impl Survey {
                 vouch: vouch(),
                 apart: Vec::new(),
                 copied: copied(),
+                outrun: outrun(),
             })
         };
         self.committees.iter().filter_map(stall).collect()
@@ -288,6 +329,7 @@ impl Survey {
                     vouch: Vec::new(),
                     apart,
                     copied: Vec::new(),
+                    outrun: Vec::new(),
                 }
             })
         };

@@ -7,6 +7,7 @@ mod card;
 pub mod doctor;
 pub mod relocate;
 pub mod roster;
+pub mod stop;
 pub mod survey;
 
 pub use card::{Card, found};

@@ -1,18 +1,21 @@
 //! Takes a [`Survey`] from this machine.
 
 use crate::{Http, roster};
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use futures::StreamExt;
 use keelway_client::{Client, ReadError};
 use keelway_format::{NodeInfo, NsId, Prefix, PrefixMap, PublicKey};
-use keelway_node::{seats::Seats, survey::Trial};
+use keelway_node::{
+    seats::Seats,
+    survey::{Children, Trial},
+};
 use serde::Deserialize;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 pub use keelway_node::survey::{Committee, Node, Stall, Survey, find, find_all};
 
-const CALLS_AT_ONCE: usize = 64;
+pub(crate) const CALLS_AT_ONCE: usize = 64;
 const TRIALS_AT_ONCE: usize = 512;
 /// The roster only adds detail, so a survey does not wait long for it.
 const ROSTER_PATIENCE: Duration = Duration::from_secs(2);
@@ -49,7 +52,29 @@ pub async fn take(client: &Client, http: &Http) -> Result<Survey> {
     let unbooked = unbooked.into_iter().filter_map(listed).collect();
     nodes.extend(visit(http, unbooked).await);
     let directory = client.trust().directory().context("no node has been reached")?;
-    Ok(Survey::new(nodes, directory.charters(), roster))
+    let mut survey = Survey::new(nodes, directory.charters(), roster);
+    drop(directory);
+    add_children(http, &mut survey).await;
+    Ok(survey)
+}
+
+/// Adds the committees that only their parents know of, since they have never moved and none of their members answers.
+async fn add_children(http: &Http, survey: &mut Survey) {
+    let ask = async |(parent, url): (Prefix, &str)| {
+        let (mut found, mut next) = (Vec::new(), Some(parent));
+        while let Some(from) = next {
+            let path = format!("/v1/children?of={parent}&from={from}");
+            let page: Children = http.get(url, &path).await.unwrap_or_default();
+            found.extend(page.children);
+            next = page.next.filter(|next| *next > from);
+        }
+        found
+    };
+    let parents = survey.committees.iter().filter(|(prefix, _)| prefix.bit_len() < Prefix::WHOLE_ID_BITS);
+    let asked =
+        parents.filter_map(|(prefix, one)| Some((*prefix, &*survey.nodes.get(one.spokesman()?)?.url)));
+    let children = futures::stream::iter(asked).map(ask).buffer_unordered(CALLS_AT_ONCE).concat().await;
+    children.into_iter().for_each(|child| survey.add(child));
 }
 
 /// Has each chosen committee that claims a quorum make a batch, and returns a survey in which a member
@@ -92,9 +117,7 @@ pub async fn put_to_trial(
         let directory = client.trust().directory().context("no node has been reached")?;
         let earlier = survey.committees;
         survey = Survey::new(nodes, directory.charters(), survey.roster);
-        for (prefix, committee) in &mut survey.committees {
-            committee.trial = earlier.get(prefix).and_then(|earlier| earlier.trial);
-        }
+        survey.follow(earlier);
         trials.retain(|prefix, _| survey.committees.get(prefix).is_some_and(Committee::is_on_trial));
     }
     Ok(survey)
@@ -132,7 +155,8 @@ pub async fn severed_without(http: &Http, survey: &Survey, stopped: &[PublicKey]
 /// gone, so once it has left the address book, a certified charter without it overrules its own word.
 pub async fn holds_a_seat(client: &Client, http: &Http, node: &NodeInfo) -> Result<bool> {
     let hint = "the node does not answer: its committees replace it all the same";
-    let held = seats(http, &node.url).await.context(hint)?.seats;
+    let Seats { node: answerer, seats: held, .. } = seats(http, &node.url).await.context(hint)?;
+    ensure!(answerer == node.key, "another node answers at {}, so {hint}", node.url);
     if held.is_empty() || book(client, http).await?.iter().any(|listed| listed.key == node.key) {
         return Ok(!held.is_empty());
     }

@@ -241,7 +241,12 @@ impl World {
         if !process.peers.contains(&key) {
             let own = self.key_of(node);
             if let Some(said) = self.hosts[peer].process.as_ref().and_then(|one| one.node.introduction(own)) {
+                let rebuff = self.hosts[node].process.as_ref().map(|one| one.node.rebuff(key, &said));
                 self.feed(node, Input::Stranger(key, Box::new(said)));
+                if let (Some(process), Some(rebuff)) = (&mut self.hosts[peer].process, rebuff) {
+                    process.node.hear_rebuff(own, &rebuff);
+                    self.wake(peer, Duration::ZERO);
+                }
             }
             return false;
         }

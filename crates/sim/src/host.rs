@@ -266,6 +266,10 @@ impl World {
         result.is_ok()
     }
 
+    pub fn app_counts(&self, node: usize) -> Vec<keelway_core::AppStatus> {
+        self.hosts[node].process.as_ref().map_or(Vec::new(), |process| process.node.apps())
+    }
+
     pub fn status(&self, node: usize) -> Option<Status> {
         self.hosts[node].process.as_ref().map(|process| process.node.status(self.clock(node)))
     }

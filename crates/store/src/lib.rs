@@ -51,7 +51,7 @@ pub use namespace::{Stored, last_old_use, list, load, read_policy, size};
 pub use note::{ClockNote, renounce_start};
 pub use page::{Slice, TILE_LEVEL, read, read_runs};
 pub use recovery::{Opened, disk_id, init, open, open_with};
-pub use refunds::refunds;
+pub use refunds::{ID_BYTES, refunds};
 pub use remains::{Remains, RemainsCursor, read_remains};
 pub use removal::{Expiry, Removal, forget_some, retention_floor, trim_floor};
 pub use scrubber::Scrubber;

@@ -8,7 +8,7 @@ use crate::{Disk, Result};
 use keelway_format::{Entry, NsId, PublicKey, Seq, decode};
 
 /// About what an entry's ID takes, which stays for ever.
-const ID_BYTES: u64 = 48;
+pub const ID_BYTES: u64 = 48;
 const REFUNDS_PER_READ: usize = 4096;
 
 /// `bytes` of the namespace on `shelf` are free, and `entries` more are trimmed. The bytes can come in a later step.

@@ -12,11 +12,11 @@ use crate::record::Row;
 use crate::storage::Storage;
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
-use keelway_format::{Action, Change, NotYet, NsId, PublicKey, Ticket, Time, Write};
+use keelway_format::{Action, Change, NotYet, NsId, PublicKey, Seq, Ticket, Time, Write};
 use keelway_log::{Log, Policy, guard};
 use keelway_marks::{mark, rule};
 use keelway_roster::Roster;
-use keelway_store::{Growth, Removal};
+use keelway_store::{Growth, ID_BYTES, Remains, Removal};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -86,6 +86,15 @@ pub(crate) struct Apps {
     offered: HashMap<PublicKey, Standing>,
     /// How far this node has copied each other node's tickets.
     pub copied: HashMap<PublicKey, TicketCursor>,
+    arriving: HashMap<NsId, Arriving>,
+}
+
+/// The parts so far of a copy of trimmed entries.
+#[derive(Default)]
+struct Arriving {
+    app: Option<PublicKey>,
+    /// The lengths of its policy entries.
+    kept: BTreeMap<Seq, u64>,
 }
 
 /// The app that a write would create a namespace for.
@@ -292,6 +301,30 @@ impl Apps {
         let used = &mut self.change(app).used;
         used.namespaces += u64::from(growth.extent.first == 1);
         used.bytes += u64::from(growth.extent.len) + kept as u64;
+    }
+
+    /// Counts what catch-up brings in place of the trimmed entries after `applied`, once the last part has come.
+    /// `app` is known if some of the namespace is here already.
+    pub fn charge_remains(&mut self, app: Option<PublicKey>, applied: Seq, part: &Remains) {
+        if !self.has_tickets || !rule("core.remains_are_counted") {
+            return;
+        }
+        // A copy that breaks off begins again, so a part may come twice.
+        let Arriving { app: signer, kept } = self.arriving.entry(part.ns).or_default();
+        for entry in &part.policy {
+            *signer = signer.or(creator(&entry.write).filter(|_| entry.seq == 1));
+            kept.insert(entry.seq, entry.write.encoded_len() as u64);
+        }
+        if part.next.is_none()
+            && let Some(Arriving { app: signer, kept }) = self.arriving.remove(&part.ns)
+            && let Some(app) = app.or(signer)
+        {
+            let (used, size) = (&mut self.change(app).used, part.tree.size());
+            let kept: u64 = kept.range(applied + 1..=size).map(|(_, bytes)| bytes).sum();
+            used.namespaces += u64::from(applied == 0);
+            used.bytes =
+                used.bytes.saturating_add(kept).saturating_add((size - applied).saturating_mul(ID_BYTES));
+        }
     }
 
     pub fn expect_refunds(&mut self) {

@@ -2,7 +2,11 @@
 
 use super::Node;
 use crate::replica::Replica;
-use crate::{AppStatus, Command, CommandError, Counters, Now, Status};
+use crate::{AppStatus, Charted, Children, Command, CommandError, Counters, Now, Status};
+use keelway_format::{Prefix, PublicKey};
+
+/// How many children one call looks at.
+const CHILDREN_PER_CALL: usize = 2048;
 
 impl Node {
     pub fn status(&self, now: Now) -> Status {
@@ -10,6 +14,7 @@ impl Node {
         let serves = |replica: &Replica| replica.raft.leader().is_some() && !replica.raft.gated();
         let votes = |replica: &&Replica| replica.raft.config().is_voter(replica.seat.member);
         let listed = host.nodes.contains_key(&host.out.me);
+        let outrun = self.committees.iter().filter(|one| one.applied > 0 && one.raft.is_outrun());
         Status {
             listed,
             syncing: host.storage.is_syncing(),
@@ -36,12 +41,26 @@ impl Node {
             traffic: host.hottest.report(now.elapsed),
             operators: host.folded.roster.operators.clone(),
             replicas: self.committees.iter().map(|replica| replica.status(host)).collect(),
+            unreached: outrun
+                .filter_map(|one| host.directory.latest(&one.committee))
+                .map(Charted::from)
+                .collect(),
         }
     }
 
     /// What to send to a node that has hung up on this one without a word, as it does if it does not know its key.
-    pub fn introduction(&self, to: keelway_format::PublicKey) -> Option<crate::Introduction> {
+    pub fn introduction(&self, to: PublicKey) -> Option<crate::Introduction> {
         self.host.introduction(to, &self.committees)
+    }
+
+    /// The answer to a stranger, which is then an [`crate::Input::Stranger`].
+    pub fn rebuff(&self, from: PublicKey, introduction: &crate::Introduction) -> crate::Rebuff {
+        self.host.rebuff(from, introduction)
+    }
+
+    /// Takes the answer to this node's own introduction. Poll afterward.
+    pub fn hear_rebuff(&mut self, from: PublicKey, rebuff: &crate::Rebuff) {
+        self.host.hear_rebuff(from, rebuff);
     }
 
     /// Where this node's copy of the roster has it.
@@ -66,6 +85,15 @@ impl Node {
             requests_resent: gateway.requests_resent,
             ..own
         }
+    }
+
+    /// The roster lists no namespace's own committee until that moves, so only its parent's members know of them all.
+    pub fn children_elsewhere(&self, parent: Prefix, from: Prefix) -> Children {
+        let mut carved = self.committees.get(&parent).into_iter().flat_map(|parent| parent.carved.from(from));
+        let elsewhere =
+            carved.by_ref().take(CHILDREN_PER_CALL).filter(|child| self.committees.get(child).is_none());
+        let children = elsewhere.filter_map(|child| self.host.directory.latest(&child)).map(Charted::from);
+        Children { children: children.collect(), next: carved.next() }
     }
 
     /// What each app has put on this node.

@@ -454,7 +454,8 @@ impl Import {
         let (ns, size, committee) = (remains.ns, remains.tree.size(), replica.committee);
         // The list was compared with the index, which the tip may be well ahead of.
         let tip = host.spaces.want(ns, committee, remains.time, host.now.elapsed, &mut host.storage);
-        let is_news = tip.map(|tip| tip.applied < size);
+        let held = tip.map(|tip| (tip.applied, tip.log.policy().map(|policy| policy.creator())));
+        let is_news = held.map(|(applied, _)| applied < size);
         let ends_a_gap = is_news == Some(true) && remains.next.is_none();
         let source = (self.source, &self.survey.offer);
         let gap = if ends_a_gap { self.gaps.judge((ns, size), source, replica, host) } else { Gap::MayPass };
@@ -481,7 +482,8 @@ impl Import {
         if ends_a_gap {
             host.upkeep.skip(ns, size, setter, &mut host.storage);
         }
-        if is_news == Some(true) {
+        if let Some((applied, app)) = held.filter(|_| is_news == Some(true)) {
+            host.apps.charge_remains(app, applied, &remains);
             host.storage.file(*remains);
         }
         Gap::MayPass

@@ -12,7 +12,7 @@ mod history;
 mod newcomers;
 
 pub(crate) use errands::{Errands, is_own};
-pub use newcomers::Introduction;
+pub use newcomers::{Introduction, Rebuff};
 
 use crate::Output;
 use crate::host::Host;

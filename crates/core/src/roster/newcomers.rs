@@ -12,7 +12,7 @@ use crate::host::Host;
 use crate::message::Message;
 use borsh::{BorshDeserialize, BorshSerialize};
 use keelway_flow::{Budget, Rate};
-use keelway_format::{Handover, NodeInfo, Prefix, PublicKey};
+use keelway_format::{Handover, NodeInfo, Prefix, PublicKey, Reach, encode};
 use keelway_marks::{mark, rule};
 use rand::seq::IteratorRandom;
 use std::collections::{BTreeMap, BTreeSet};
@@ -24,6 +24,9 @@ const MOST_VOUCHED: usize = 64;
 const PEERS_ASKED: usize = 4;
 /// How fast strangers without proof of a seat can make this node ask about them.
 const QUESTIONS: Rate = Rate::new(20, 40);
+/// The most bytes of handovers in an introduction or its answer, and the most committees that one asks about.
+const CHAIN_BYTES: usize = Introduction::MAX_BYTES / 2;
+const SHARED_NAMED: usize = 64;
 
 /// What a node says to one that does not know its key.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -32,10 +35,21 @@ pub struct Introduction {
     /// One that the sender sits on, with the receiver if it can.
     committee: Prefix,
     chain: Vec<Handover>,
+    /// The latest charters that the sender knows of its committees with the receiver.
+    shared: Vec<Reach>,
+}
+
+/// The answer to an [`Introduction`].
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Rebuff {
+    /// The introduction's committee, and how far the receiver had come on the way to it.
+    reached: (Prefix, Reach),
+    /// For a retired node, handovers that it has missed.
+    missed: Vec<Handover>,
 }
 
 impl Introduction {
-    /// The longest encoding. Anybody can send one.
+    /// The longest encoding, and that of its answer. Anybody can send one.
     pub const MAX_BYTES: usize = 128 << 10;
 }
 
@@ -46,6 +60,8 @@ pub(crate) struct Newcomers {
     /// The keys that this node has asked about since the last review, and whom it asked.
     asked: BTreeSet<(PublicKey, PublicKey)>,
     questions: Budget,
+    /// What each node that did not know this one last answered.
+    reached: BTreeMap<PublicKey, (Prefix, Reach)>,
 }
 
 impl Newcomers {
@@ -58,6 +74,16 @@ impl Newcomers {
     }
 }
 
+/// The first of `handovers`, up to [`CHAIN_BYTES`].
+fn fitting(handovers: impl IntoIterator<Item = Handover>) -> Vec<Handover> {
+    let mut bytes = 0;
+    let fits = |handover: &Handover| {
+        bytes += encode(handover).len();
+        bytes <= CHAIN_BYTES
+    };
+    handovers.into_iter().take_while(fits).collect()
+}
+
 impl Host {
     /// None until this node is in its own copy of the roster.
     pub fn introduction(&self, to: PublicKey, committees: &Committees) -> Option<Introduction> {
@@ -68,13 +94,44 @@ impl Host {
         let own = shared.iter().copied().chain([rosters]).chain(committees.iter().map(|one| one.committee));
         let proved = own.into_iter().find(|committee| sits(committee, self.out.me));
         let committee = proved.or(shared.first().copied()).unwrap_or(rosters);
-        let chain = self.directory.chain_end(&committee, Introduction::MAX_BYTES / 2);
-        Some(Introduction { info: self.nodes.get(&self.out.me)?.clone(), committee, chain })
+        let chain = match self.folded.newcomers.reached.get(&to).filter(|(asked, _)| *asked == committee) {
+            Some((_, reach)) => fitting(self.chain_after(&committee, *reach)),
+            None => self.directory.chain_end(&committee, CHAIN_BYTES.min(self.tuning.chain_bytes)),
+        };
+        // The receiver may have no news of some, so each has its turn.
+        let first =
+            self.now.elapsed.as_secs() as usize % shared.len().div_ceil(SHARED_NAMED).max(1) * SHARED_NAMED;
+        let shared = shared[first..].iter().take(SHARED_NAMED).map(|one| self.directory.reach(one)).collect();
+        Some(Introduction { info: self.nodes.get(&self.out.me)?.clone(), committee, chain, shared })
+    }
+
+    /// A node that was retired while it was cut off has no peer left to tell it that its seats have gone.
+    pub fn rebuff(&self, from: PublicKey, introduction: &Introduction) -> Rebuff {
+        let is_told = self.is_listed(&from) && rule("core.retired_nodes_are_told");
+        let is_behind = |known: &&Reach| {
+            is_told
+                && self
+                    .directory
+                    .latest(&known.committee)
+                    .is_some_and(|latest| latest.generation > known.generation)
+        };
+        let behind = introduction.shared.iter().take(SHARED_NAMED).filter(is_behind);
+        Rebuff {
+            reached: (introduction.committee, self.directory.reach(&introduction.committee)),
+            missed: fitting(behind.flat_map(|known| self.chain_after(&known.committee, *known))),
+        }
+    }
+
+    pub fn hear_rebuff(&mut self, from: PublicKey, rebuff: &Rebuff) {
+        self.learn(&rebuff.missed);
+        if rule("core.introductions_come_in_parts") {
+            self.folded.newcomers.reached.insert(from, rebuff.reached);
+        }
     }
 
     /// `from` has proved its key, which is not in the address book.
     pub fn meet(&mut self, from: PublicKey, introduction: Introduction) {
-        let Introduction { info, committee, chain } = introduction;
+        let Introduction { info, committee, chain, .. } = introduction;
         if info.key != from || !rule("core.newcomers_introduce_themselves") {
             return;
         }

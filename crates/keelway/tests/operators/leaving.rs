@@ -65,13 +65,27 @@ fn node_key(shell: &Shell, name: &str) -> String {
 }
 
 /// Restarts the founders so that they split and move no committee for evenness. Later nodes copy their settings.
-fn keep_still(shell: &Shell) {
+pub fn keep_still(shell: &Shell) {
     for node in ["node1", "node2", "node3"] {
         kill(shell, node);
         shell.ok(&format!(
             r"sed -i '/^\[repair]/a balance = false' home/dev/{node}/node.toml; keelway dev start {node}"
         ));
     }
+}
+
+fn move_shared_committee_off_the_founders(shell: &Shell) {
+    let keys = ["node4", "node5", "node6"].map(|node| node_key(shell, node));
+    let body = serde_json::json!({"committee": "00/0", "nodes": keys});
+    let moves = format!(
+        r#"for node in home/dev/node[1-6]; do
+             curl -s --noproxy '*' -H "Authorization: Bearer $(cat $node/data/admin.token)" --json '{body}' \
+                  "$(sed -n '/^\[admin]/,/^listen/s/^listen = "\(.*\)"/\1/p' $node/node.toml)/move"
+           done"#
+    );
+    let has_moved = "keelway status --committees | grep '^00/0 .*: node4, node5, node6$'";
+    eventually(shell, &format!("{moves}; {has_moved}"));
+    eventually(shell, "keelway status --json | jq -e '.nodes[0].seats == 1'");
 }
 
 #[test]
@@ -85,17 +99,7 @@ fn a_retired_node_is_waited_for_by_a_gateway_that_has_forgotten_it() {
     let gateway = text(&shell.nodes()[6]["url"]);
 
     // The shared committee leaves the founders, and that of the orders then loses its majority.
-    let keys = ["node4", "node5", "node6"].map(|node| node_key(&shell, node));
-    let body = serde_json::json!({"committee": "00/0", "nodes": keys});
-    let moves = format!(
-        r#"for node in home/dev/node[1-6]; do
-             curl -s --noproxy '*' -H "Authorization: Bearer $(cat $node/data/admin.token)" --json '{body}' \
-                  "$(sed -n '/^\[admin]/,/^listen/s/^listen = "\(.*\)"/\1/p' $node/node.toml)/move"
-           done"#
-    );
-    let has_moved = "keelway status --committees | grep '^00/0 .*: node4, node5, node6$'";
-    eventually(&shell, &format!("{moves}; {has_moved}"));
-    eventually(&shell, "keelway status --json | jq -e '.nodes[0].seats == 1'");
+    move_shared_committee_off_the_founders(&shell);
     kill(&shell, "node3");
     cut_off(&shell, "node2");
 
@@ -113,6 +117,20 @@ fn a_retired_node_is_waited_for_by_a_gateway_that_has_forgotten_it() {
 }
 
 #[test]
+fn a_node_that_was_shut_out_while_it_was_down_gives_up_its_seats() {
+    let shell = Shell::with_network(4);
+    shell.ok("cp home/dev/keys/operator1.key home/keys; keelway ns create room");
+    kill(&shell, "node1");
+    shell.ok("keelway node retire node1 --key operator1");
+    let urls = Vec::from_iter(shell.nodes().iter().map(|node| text(&node["url"])));
+    for url in &urls[1..] {
+        eventually(&shell, &format!("curl -s --noproxy '*' {url}/v1/nodes | jq -e '.total == 3'"));
+    }
+    shell.ok("keelway dev start node1");
+    eventually(&shell, &format!("curl -s --noproxy '*' {}/v1/seats | jq -e '.total == 0'", urls[0]));
+}
+
+#[test]
 fn a_dev_network_reopens_after_a_retirement() {
     let shell = Shell::with_network(4);
     shell.ok("cp home/dev/keys/operator4.key home/keys; keelway node retire node4 --wait --key operator4");
@@ -121,9 +139,61 @@ fn a_dev_network_reopens_after_a_retirement() {
 }
 
 #[test]
-#[ignore = "fails: a question reserves nothing"]
 fn two_operators_who_ask_at_once_are_not_both_told_yes() {
     let shell = Shell::with_network(3);
     let asked = shell.run("keelway node ok-to-stop node1 & keelway node ok-to-stop node2; wait $!");
     assert_ne!(asked.code, 0, "{}", asked.stdout);
+}
+
+#[test]
+fn a_yes_holds_until_that_node_has_restarted() {
+    let shell = Shell::with_network(3);
+    shell.ok("keelway ns create room");
+    eventually(&shell, "keelway node ok-to-stop node1");
+    assert_eq!(shell.json(5, "keelway node ok-to-stop node2")["stopping"], serde_json::json!(["node1"]));
+    shell.ok("keelway node ok-to-stop node1");
+    kill(&shell, "node1");
+    shell.ok("keelway dev start node1");
+    eventually(&shell, "keelway status | grep ' 0 lack a member'");
+    shell.ok("keelway node ok-to-stop node3");
+}
+
+#[test]
+fn a_wait_for_a_drain_takes_no_other_nodes_word() {
+    let shell = Shell::with_network(3);
+    shell.ok("cp home/dev/keys/operator1.key home/keys");
+    let url = text(&shell.nodes()[0]["url"]);
+    keep_still(&shell);
+    shell.ok("keelway dev add 1");
+    // The spare node has no seat, and answers at the URL of one that has.
+    ["node1", "node4"].into_iter().for_each(|node| kill(&shell, node));
+    let _spare = shell.start(&format!(
+        "keelway node run --config home/dev/node4/node.toml --peers-listen 127.0.0.1:0 --clients-listen {} 2>log",
+        url.trim_start_matches("http://")
+    ));
+    eventually(&shell, &format!("curl -sf --noproxy '*' {url}/livez"));
+    let gateway = text(&shell.nodes()[1]["url"]);
+    shell.fails(
+        1,
+        &format!("keelway node drain node1 --key operator1 --wait --node {gateway}"),
+        "another node answers",
+    );
+}
+
+#[test]
+fn status_misses_no_committee_of_which_only_its_parent_knows() {
+    let shell = Shell::with_network(3);
+    shell.ok("keelway ns create orders --own-committee");
+    eventually(&shell, "keelway ns show orders --json | jq -e .own_committee");
+    let ns = text(&shell.json(0, "keelway ns show orders")["ns"]);
+    keep_still(&shell);
+    shell.ok("keelway dev add 3");
+    move_shared_committee_off_the_founders(&shell);
+    ["node1", "node2", "node3"].into_iter().for_each(|node| kill(&shell, node));
+    let (gateway, network) =
+        (text(&shell.nodes()[3]["url"]), shell.ok("keelway status --json | jq -r .network || true"));
+    // A new home has met no charter.
+    let status =
+        shell.json(4, &format!("KEELWAY_HOME=new keelway status --network {network} --node {gateway}"));
+    assert_eq!(status["stalled"][0]["committee"], format!("{ns}/256"));
 }

@@ -1,5 +1,8 @@
 //! Data that comes back from a backup, and moves that must last.
 
+use crate::commands::eventually;
+use crate::health::kill;
+use crate::leaving::keep_still;
 use crate::shell::Shell;
 
 #[test]
@@ -44,6 +47,40 @@ fn a_node_that_stops_as_soon_as_it_is_drained_has_a_mark_that_no_backup_holds() 
     let backed_up = shell.ok(&mark);
     shell.ok(&format!("keelway node drain {member} --wait --key {operator}; keelway dev stop"));
     assert_ne!(shell.ok(&mark), backed_up);
+}
+
+#[test]
+fn status_explains_backups_of_different_ages_and_the_manuals_way_out_works() {
+    let shell = Shell::with_network(3);
+    keep_still(&shell);
+    shell.ok("keelway ns create room; keelway write room kept; keelway dev add 1; cp home/dev/keys/operator3.key home/keys");
+    let back_up = |node: &str| {
+        kill(&shell, node);
+        shell.ok(&format!("cp -a home/dev/{node}/data {node}; keelway dev start {node}"));
+        eventually(&shell, "keelway status | grep ' 0 lack a member'");
+    };
+    ["node1", "node2", "node4"].into_iter().for_each(back_up);
+    shell.ok("keelway node drain node3 --wait --key operator3");
+    eventually(&shell, "keelway status --committees | grep ': node1, node2, node4$'");
+    // Only a gentle stop is sure to have saved that node3 has left.
+    shell.ok("keelway dev stop; cp -a home/dev/node3/data node3");
+    let restore = |nodes: &str| {
+        shell.ok(&format!(
+            "for node in {nodes}; do
+               rm -r home/dev/$node/data; cp -a $node home/dev/$node/data; keelway dev start $node
+               keelway node confirm-restore --config home/dev/$node/node.toml
+             done"
+        ))
+    };
+    restore("node1 node2 node3 node4");
+    let is_explained = r#".stalled[0] | (.outrun | sort) == ["node1", "node2"] and .vouch == []"#;
+    eventually(&shell, &format!("(keelway status --json || true) | jq -e '{is_explained}'"));
+
+    shell.ok("keelway dev stop; keelway dev start node3 --new-disk");
+    restore("node1 node2 node4");
+    shell.ok("for node in node1 node2 node4; do keelway node vouch --config home/dev/$node/node.toml; done");
+    assert_eq!(shell.data("keelway read room"), ["kept"]);
+    shell.ok("keelway write room after");
 }
 
 #[test]

@@ -4,13 +4,15 @@ use super::extract::{Namespace, Params, Span, access};
 use super::local::Local;
 use super::{Api, Problem};
 use crate::seats::Seats;
+use crate::stopping::Notice;
 use axum::{Json, extract::State, http::HeaderMap};
+use keelway_core::Children;
 use keelway_format::{Head, NodeInfo, Prefix, wire};
 use keelway_protocol::{Access, Answer, Question, ReadError};
 use rand::seq::SliceRandom;
 use serde::Deserialize;
 use serde_json::{Value, json};
-use std::sync::Arc;
+use std::{sync::Arc, time::Instant};
 
 const DEFAULT_NODES: usize = 20;
 
@@ -36,6 +38,15 @@ pub struct Listing {
     from: Option<Prefix>,
     #[serde(default)]
     ping: bool,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Parent {
+    #[serde(default)]
+    of: Prefix,
+    #[serde(default)]
+    from: Prefix,
 }
 
 pub async fn network(State(api): State<Arc<Api>>) -> Json<Value> {
@@ -66,7 +77,20 @@ pub async fn seats(
         _ = api.driver.command(keelway_core::Command::PingColleagues);
     }
     let seats = api.glance().seats.page(from, limit.unwrap_or(usize::MAX));
-    Json(Seats { time: api.driver.clock.now().wall.0, ..seats })
+    let (process, stopping) = (api.driver.peers.process as u32 | 1, api.stopping.holds(Instant::now()));
+    Json(Seats { time: api.driver.clock.now().wall.0, process, stopping, ..seats })
+}
+
+pub async fn children(
+    State(api): State<Arc<Api>>,
+    Params(Parent { of, from }): Params<Parent>,
+) -> Json<Children> {
+    Json(api.driver.children_elsewhere(of, from))
+}
+
+pub async fn stopping(State(api): State<Arc<Api>>, Params(notice): Params<Notice>) -> Json<Notice> {
+    api.stopping.hear(notice, Instant::now());
+    Json(notice)
 }
 
 pub async fn namespace(

@@ -26,6 +26,7 @@ pub use server::Server;
 
 use crate::driver::Driver;
 use crate::seats::Seats;
+use crate::stopping::Stopping;
 use crate::{config, console};
 use axum::extract::State;
 use axum::http::{HeaderValue, StatusCode, header};
@@ -54,6 +55,7 @@ pub struct Api {
     is_admin: bool,
     glance: Mutex<Option<(Arc<Glance>, Instant)>>,
     replays: Arc<Semaphore>,
+    stopping: Stopping,
 }
 
 /// The part of the core's status that anybody may see.
@@ -65,7 +67,15 @@ pub struct Glance {
 impl Api {
     fn new(driver: Arc<Driver>, trust: Trust, node: PublicKey) -> Self {
         let replays = Arc::new(Semaphore::new(policy::REPLAYS_AT_ONCE));
-        Self { driver, trust, node, is_admin: false, glance: Mutex::new(None), replays }
+        Self {
+            driver,
+            trust,
+            node,
+            is_admin: false,
+            glance: Mutex::new(None),
+            replays,
+            stopping: Stopping::default(),
+        }
     }
 
     pub fn glance(&self) -> Arc<Glance> {
@@ -94,6 +104,8 @@ pub fn server(
         .route("/v1/network", get(lookups::network))
         .route("/v1/nodes", get(lookups::nodes))
         .route("/v1/seats", get(lookups::seats))
+        .route("/v1/children", get(lookups::children))
+        .route("/v1/stopping", post(lookups::stopping))
         .route("/v1/ns/{id}", get(lookups::namespace))
         .route("/v1/ns/{id}/head", get(lookups::head))
         .route("/v1/ns/{id}/policy", get(policy::get))

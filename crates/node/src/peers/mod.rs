@@ -60,7 +60,7 @@ pub struct Peers {
     pub sockets: Arc<Sockets>,
     me: PublicKey,
     /// Drawn at each start, to tell this process from another that has the same key.
-    process: u64,
+    pub process: u64,
     /// Set once it has looked for such a process and found none.
     seems_alone: tokio::sync::SetOnce<()>,
     /// Tells it to look again, since there is a sign of such a process.

@@ -1,7 +1,8 @@
 //! How a node introduces itself to one that has hung up on it, perhaps for not knowing its key.
 //!
-//! It connects once more, greets with [`NOBODY`], sends its introduction and closes. The other node's core
-//! judges that, and if it puts the sender in the address book, the next dial succeeds.
+//! It connects once more, greets with [`NOBODY`], sends its introduction. The other node's core
+//! judges that, and if it puts the sender in the address book, the next dial succeeds. Its answer says where the next
+//! introduction should go on, and tells a retired node which seats it has lost.
 
 use super::connection::Greeting;
 use super::tls::Stream;
@@ -10,6 +11,7 @@ use crate::driver::Driver;
 use crate::inbox::Source;
 use crate::tcp;
 use anyhow::{Context, Result};
+use borsh::BorshDeserialize;
 use keelway_core::{Input, Introduction};
 use keelway_format::{PublicKey, decode, encode};
 use std::sync::Arc;
@@ -18,17 +20,24 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 /// Stands in a greeting for no link at all.
 pub(super) const NOBODY: LinkId = LinkId(0);
 
-/// Hands the core what a stranger has to say.
-pub(super) async fn hear(driver: &Arc<Driver>, peer: PublicKey, stream: Stream) -> Result<()> {
+async fn read<T: BorshDeserialize>(stream: &mut Stream) -> Result<(T, usize)> {
     let mut bytes = Vec::new();
     stream.take(Introduction::MAX_BYTES as u64).read_to_end(&mut bytes).await?;
-    let mut inputs = vec![Input::Stranger(peer, decode(&bytes)?)];
-    driver.inbox.push_all(driver.inbox.room(Source::Client, bytes.len()).await, &mut inputs);
-    driver.drive();
-    Ok(())
+    Ok((decode(&bytes)?, bytes.len()))
 }
 
-pub(super) async fn introduce(driver: &Driver, peer: PublicKey) -> Result<()> {
+/// Hands the core what a stranger has to say, and answers it.
+pub(super) async fn hear(driver: &Arc<Driver>, peer: PublicKey, mut stream: Stream) -> Result<()> {
+    let (introduction, bytes): (Box<Introduction>, _) = read(&mut stream).await?;
+    let room = driver.inbox.room(Source::Client, bytes).await;
+    let rebuff = driver.rebuff(peer, &introduction);
+    driver.inbox.push_all(room, &mut vec![Input::Stranger(peer, introduction)]);
+    driver.drive();
+    stream.write_all(&encode(&rebuff)).await?;
+    Ok(stream.shutdown().await?)
+}
+
+pub(super) async fn introduce(driver: &Arc<Driver>, peer: PublicKey) -> Result<()> {
     let introduction = driver.introduction(peer).context("this node is not in the roster")?;
     let node = driver.peers.node(peer).context("it has left the roster")?;
     let stream = tcp::connect(&node.address, driver.peers.dial_from).await?;
@@ -36,6 +45,6 @@ pub(super) async fn introduce(driver: &Driver, peer: PublicKey) -> Result<()> {
     Greeting { link: NOBODY, channel: Channel::Main }.write(&mut stream).await?;
     stream.write_all(&encode(&introduction)).await?;
     stream.shutdown().await?;
-    // Closing with the other end's TLS records unread would reset the connection, and lose what was sent.
-    Ok(stream.read(&mut [0]).await.map(drop)?)
+    driver.hear_rebuff(peer, &read(&mut stream).await?.0);
+    Ok(())
 }

@@ -1,7 +1,7 @@
 //! A member that was away while a node joined must go on with that node, though it cannot read the roster without it.
 
 use crate::stage::*;
-use keelway_core::Command;
+use keelway_core::{Command, Lane};
 use keelway_sim::{Failure, Party, Plan, World, ms};
 
 /// D is not among the founders, and joins while `away` is down.
@@ -100,4 +100,74 @@ fn a_node_that_no_operator_has_listed_is_no_peer() {
         let outcome = stage.try_bid(D, "through a stranger")?;
         expect(matches!(outcome, keelway_protocol::Outcome::Unknown(_)), "no node hears it")
     });
+}
+
+#[test]
+fn a_member_that_missed_more_handovers_than_an_introduction_holds_gets_them_in_parts() {
+    needs("core.introductions_come_in_parts", STUCK, || {
+        let mut plan = Plan::calm(5, &[&[A, B, C]]);
+        plan.tuning.chain_bytes = 2 << 10;
+        let mut stage = joined_without(B, plan)?;
+        for third in [E, C, E, C, E, D] {
+            stage.move_to(root(), &[A, B, third])?;
+        }
+        stage.tell("only B and D run, and B has never heard of D");
+        [A, C, E].into_iter().for_each(|node| stage.kill(node));
+        stage.start(B);
+        stage.bid(B, "after")?;
+        stage.end()
+    });
+}
+
+#[test]
+fn a_node_that_was_retired_while_cut_off_gives_up_its_seat() {
+    needs("core.retired_nodes_are_told", "C has let go", || {
+        let mut stage = Stage::with(Plan::calm(4, &[&[A, B, C]]))?;
+        stage.create(A, &stage.roster.clone())?;
+        stage.isolate(&[C]);
+        let (user, key, roster) = (stage.via(A), stage.operator_keys[C].clone(), stage.roster.ns);
+        let retirement = keelway_roster::Record::Standing(stage.key_of(C), keelway_roster::Standing::Retired);
+        stage.save(user, roster, &key, retirement.action())?;
+        stage.await_members(root(), |members| members == [A, B, D])?;
+        stage.tell("the others shut C out before the cut heals");
+        let review = stage.plan.tuning.repair.review_every;
+        stage.run_for(5 * review)?;
+        stage.lose_waiting();
+        stage.mend();
+        stage.run_for(ms(60_000))?;
+        expect(stage.status(C).is_some_and(|status| status.replicas.is_empty()), "C has let go")
+    });
+}
+
+#[test]
+fn forgetting_a_stray_namespace_spares_one_that_moves_back_meanwhile() {
+    for lane in [Lane::Read, Lane::Index] {
+        for held_after_ms in [0, 5, 20, 100, 500, 1_000, 5_000, 10_000] {
+            holds(|| {
+                let mut plan = plan();
+                plan.tuning.log_window_bytes = 0;
+                let mut stage = Stage::with(plan)?;
+                let child = stage.child();
+                stage.create(A, &stage.roster.clone())?;
+                stage.checkpoint(C);
+                stage.kill(C);
+                stage.carve(root(), child)?;
+                stage.move_to(child, &[D, E, F])?;
+                stage.bid(D, "away from C")?;
+                stage.start(C);
+                stage.run_for(ms(held_after_ms))?;
+                stage.hold(C, lane);
+                stage.run_for(ms(2_000))?;
+                let nodes = [C, D, E].map(|node| stage.key_of(node)).to_vec();
+                stage.command_leader(child, Command::Move { committee: child, nodes });
+                stage.run_for(ms(1_000))?;
+                stage.release(C);
+                stage.move_to(child, &[C, D, E])?;
+                stage.run_for(ms(30_000))?;
+                let size = keelway_store::size(&stage.hosts[C].memory.disk(), stage.app.ns);
+                expect(size == Ok(3), "C holds the whole namespace")?;
+                stage.end()
+            });
+        }
+    }
 }

@@ -135,6 +135,25 @@ fn a_leader_with_a_slow_clock_takes_a_fresh_ticket() {
 }
 
 #[test]
+fn a_member_that_copies_a_trimmed_namespace_counts_it_as_the_others_do() {
+    needs("core.remains_are_counted", "D counts as A does", || {
+        let (mut world, app) = small_app()?;
+        let user = world.user(&[A], false);
+        world.save(user, app.ns, &app.owner, Action::change(Change::Trim { floor: u64::MAX }))?;
+        world.run_for(ms(2_000))?;
+        world.move_to(root(), &[A, B, D])?;
+        world.run_for(ms(2_000))?;
+        let count = |node| {
+            let counted = world.app_counts(node).into_iter().find(|one| one.app == app.owner.public());
+            counted.map_or((0, 0), |one| (one.namespaces, one.bytes))
+        };
+        let (on_a, on_d) = (count(A), count(D));
+        // Entries take a few bytes more or less in a copy than in a batch.
+        expect(on_d.0 == 1 && on_d.1.abs_diff(on_a.1) < 48, "D counts as A does")
+    });
+}
+
+#[test]
 fn what_a_trim_frees_counts_for_the_app_again_and_only_once() {
     needs("core.trims_are_refunded", "there is room again", || {
         let (mut world, app) = small_app()?;

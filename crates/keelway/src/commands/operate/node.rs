@@ -6,8 +6,8 @@ use anyhow::{Context as _, Result, ensure};
 use bytesize::ByteSize;
 use keelway_format::Operator;
 use keelway_node::{AppStatus, Flags};
-use keelway_ops::survey;
 use keelway_ops::{AdminPort, Card, doctor, roster};
+use keelway_ops::{stop, survey};
 use keelway_roster::Standing;
 use serde_json::json;
 use std::{path::PathBuf, time::Duration};
@@ -116,15 +116,19 @@ impl Command {
                 }
                 let is_theirs = |one: &survey::Committee| one.everyone().any(|member| keys.contains(member));
                 let survey = survey::put_to_trial(client, &http, survey, is_theirs).await?;
-                let mut stalls = survey.stalls_without(&keys);
-                if stalls.is_empty() {
-                    stalls = survey::severed_without(&http, &survey, &keys).await;
-                }
+                let stop::Verdict { stalls, stopping } = stop::ask(&http, &survey, &keys).await?;
+                let stopping = Vec::from_iter(stopping.iter().map(|node| survey.name(node)));
                 let verdict = if stalls.is_empty() { "ok to stop" } else { "not ok to stop" };
                 out.result(
-                    &json!({"ok": stalls.is_empty(), "stalled": stalls, "unfit": survey.unfit()}),
+                    &json!({"ok": stalls.is_empty(), "stalled": stalls, "unfit": survey.unfit(), "stopping": stopping}),
                     verdict,
                 )?;
+                if !(out.json || stalls.is_empty() || stopping.is_empty()) {
+                    out.text(format_args!(
+                        "{} may be stopping: a yes holds for a minute, or until that node restarts",
+                        stopping.join(", ")
+                    ))?;
+                }
                 status::list_stalls(out, &survey, &stalls, "would have")?;
                 Ok(if stalls.is_empty() { Exit::Done } else { Exit::NotYet })
             }

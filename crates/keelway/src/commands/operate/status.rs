@@ -100,14 +100,20 @@ pub fn list_stalls(out: &mut Out, survey: &Survey, stalls: &[Stall], has: &str) 
     for (name, why) in survey.unfit() {
         out.text(format_args!("{name} answers, but {why}"))?;
     }
-    for Stall { committee, waits_for, vouch, apart, copied } in stalls.iter().take(STALLS_SHOWN) {
+    for Stall { committee, waits_for, vouch, apart, copied, outrun } in stalls.iter().take(STALLS_SHOWN) {
         let why = match waits_for.join(", ") {
             _ if !apart.is_empty() => format!("{} cannot reach each other's peer ports", apart.join(", ")),
             names if names.is_empty() => "its members answer, but have certified nothing".into(),
             names => format!("it waits for {names}"),
         };
         out.text(format_args!("committee {committee} {has} no quorum: {why}"))?;
-        if !copied.is_empty() {
+        if !outrun.is_empty() {
+            out.text(format_args!(
+                "  the data of {} ends before a change of members that is known to have happened. Start a member that has \
+                 later data. If none is left, see \"Backups of different ages\" in the manual for operators",
+                outrun.join(", ")
+            ))?;
+        } else if !copied.is_empty() {
             out.text(format_args!(
                 "  {} run on copies of their data. If the committee has moved to other nodes since, start those. Only if \
                  no other node holds later data than its members, run `keelway node confirm-restore` on each",
