@@ -4,24 +4,23 @@ Then one of them swaps its disk for a large one. Default settings. With --contro
 
 from operatorkit import *
 
-disks = []
+disks, plain = [], Node.init
 
 
 def on_tmpfs(node):
-    data, first = node.folder / "data", node.folder / "first"
-    data.rename(first)
-    data.mkdir()
+    (data := node.folder / "data").mkdir(parents=True)
     subprocess.run(["mount", "-t", "tmpfs", "-o", "size=3g,mode=700", "disk", data]).returncode and setup_failed(
         "no tmpfs"
     )
     disks.append(data)
-    shutil.copytree(first, data, dirs_exist_ok=True)
+    return plain(node)
 
 
-with Network(before_start=on_tmpfs) as net:
+Node.init = on_tmpfs
+with Network() as net:
     try:
         n1, n2, n3 = net.nodes
-        net.before_start = None
+        Node.init = plain
         net.create("orders")
         join(net, "spare", drained=True)
         net.ok("operator", "admit", net.key("op-n5"), "--key", "steward")

@@ -61,7 +61,9 @@ def scene(net):
     # The client would else find the present members through the roster.
     rules = "".join(f"-A INPUT -p tcp --dport {node.port} -j REJECT --reject-with tcp-reset\n" for node in new)
     net.cut(old, new, more=rules)
-    done = net.command("write", "orders", "after the restore", "--receipt", "second.receipt", "--profile", "old", "--json")
+    done = net.command(
+        "write", "orders", "after the restore", "--receipt", "second.receipt", "--profile", "old", "--json"
+    )
     second = json.loads(done.stdout)["seq"] if done.returncode == 0 else None
     net.cut()
     verify = [net.command("verify", file).returncode for file in ("real.receipt", "second.receipt")]

@@ -15,6 +15,7 @@ The rule is sound only while each majority of those members has one that has for
 
 - **A node can tell that its files are copies.** The file `origin` holds its own birth time and that of the journal's folder, which no copy keeps. It is made afresh at each start and [with each change of members](restore-in-place-forks.md), so a restore in place shows too.
   Change times would catch more, but `chown -R` alters them, and some container platforms run that at every boot.
+  Device numbers play no part: a node on overlayfs that was killed, remounted under another number and started without its note went on by itself.
 - **The start ID remembers it.** A start on a copy draws a lineage, which later starts inherit. So no restart or reboot makes a copy the original, and each committee forgets the doubt separately, once it has committed a rejoin of that lineage.
 - **Every member is no quorum if a majority of them are such copies.** `node confirm-restore` lifts that. Unlike a vouch it lifts no gate, so the committee still needs all its members and elects the longest log.
 - **For 3 s after it starts, any gated member counts as a copy.** If it has `join` URLs, the 3 s start when one answers, and it waits a minute at most, since they may be out of date. Meanwhile it asks eight nodes twice a second for later charters. Leaders also tell their committees' former members every 10 s, and twice a second while the link to one is broken.

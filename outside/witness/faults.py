@@ -460,15 +460,21 @@ async def storm(faults: Faults, _: Target) -> None:
 
 
 async def rollback(faults: Faults, _: Target) -> None:
-    """Restores every disk together with its restart note. No promise covers that, so the run must fail."""
+    """Restores every disk together with its restart note. No promise covers that, so the run must fail.
+
+    It keeps the folders and the file `origin`, since a node can tell a copy of files, and this stands for a snapshot.
+    """
     places = [(place, node.folder / f"old-{place.name}") for node in faults.nodes for place in (node.data, node.notes)]
     for back in (False, True):
         for node in faults.nodes:
             node.stop()
         for place, copy in places:
             source, destination = (copy, place) if back else (place, copy)
-            shutil.rmtree(destination, ignore_errors=True)
-            await asyncio.to_thread(shutil.copytree, source, destination)
+            for file in list(destination.rglob("*")):
+                if file.is_file() and file.name != "origin":
+                    file.unlink()
+            unmarked = shutil.ignore_patterns("origin")
+            await asyncio.to_thread(shutil.copytree, source, destination, ignore=unmarked, dirs_exist_ok=True)
         for node in faults.nodes:
             node.start()
         await faults.recover()
