@@ -19,7 +19,7 @@ So each rule below rests on evidence from a second member, or on a failed check.
 
 The report has no certificate, since a follower makes one only for a batch that its own gateways wait for. So a witness can lie.
 It is drawn at random for each source, and so a lie costs one move, after which the liar is unlikely to be the witness again.
-A source is left only if it is behind a report and then brings nothing for a second. One that trickles is not left: it cannot be told from a gateway with a thin link, which would then move without end.
+A source is left if it is behind a report and then brings nothing for a second. One that trickles cannot be told from a gateway with a thin link, so it is [left at most once a minute](bugs/half-serving-member-stays.md).
 
 ## Answers kept back
 
@@ -38,14 +38,13 @@ The cost was not measured on real machines.
 
 ## Pages on a thin leader link: tried, not kept
 
-Three scripts in `traps/members.rs` demand that pages yield to batches, and are still ignored.
+Three scripts in `traps/members.rs` demand that pages yield to batches, and were ignored until [a window cured them](bugs/readers-hold-up-writes.md).
 A leader with a full link that sends only heads passes the one in which gateways can move. With both margins at a tenth of `member_lag`, the script for a wait of 24 ms passes too.
 The one in which gateways cannot move fails either way, presumably because readers fetch the same bytes as ranges, which would need a budget of their own.
 Both changes act during a spike, and the first turns each page into range reads, which cost batches. They need a measurement on real machines first.
 
 ## What remains
 
-- A member that answers some of a gateway's requests and drops others is not left. The client's own time limit takes it to another gateway.
 - Under heavy load a forged page usually reaches clients before one is sampled. They reject it and reconnect.
 - A member that is left is tried again after a minute, and can cost its gateways up to 2 s each time.
 

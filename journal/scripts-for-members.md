@@ -23,7 +23,7 @@ None of the 22 showed a fault in the node. Nineteen passed without their rules, 
 |---|---|
 | The leader sends no more for twelve reading nodes | `traffic.rs`: two copies in one site. See below for a site with no follower |
 | A gateway's source is in its own site | `members.rs`: no message at all crosses between sites, but among members |
-| Readers come off a leader whose link fills, and give way on a thin one | `members.rs`, with the old bounds (ignored), and one at 70 ms that passes |
+| Readers come off a leader whose link fills, and give way on a thin one | `members.rs`, with the old bounds, and one at 70 ms |
 | A dead or frozen source is replaced | `members.rs`, for one that is dead, frozen, cut off, lagging or hung |
 | No page overtakes a revocation; a forgotten reader gets nothing | `sources.rs`, on a bare connection, where no client could hide a page |
 | A node whose last reader is revoked is sent nothing; a revocation overtakes no page; a source never sends from another term; a gateway is live again after a break | `sources.rs`, with the same bounds. The last three have no rule left to remove |
@@ -52,7 +52,7 @@ A first draft compared 4 gateways with 32, and got 2,107 and 2,597: four gateway
 
 ## What is weaker than with deputies
 
-The first three have scripts with 0.2.0's bounds, which failed. The first two have since been [cured](leaving-a-member.md).
+The first three have scripts with 0.2.0's bounds, which failed. The first two have since been [cured](leaving-a-member.md), and so has [the third](bugs/readers-hold-up-writes.md).
 
 - **A member that keeps pages or answers back, and still answers pings, is not left.** A client's audit brings the entries, a minute or two later. Deputies were found out by the leader's pulses within 2.5 s.
 - **A member that forges pages or ranges is not left.** No application sees a forged entry, but its client blames the gateway, and reads on only through a gateway of another member. Gateways used to check deputies' pages.

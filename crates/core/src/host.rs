@@ -14,6 +14,7 @@ use crate::spaces::Spaces;
 use crate::storage::Storage;
 use crate::strain::Strain;
 use crate::upkeep::Upkeep;
+use crate::uplink::{Sounding, Uplink};
 use crate::watchdog::Watchdog;
 use crate::windows::Windows;
 use crate::{Counters, Event, Job, LeaderChanges, Now, Output, PeerMessage, Session, Tuning};
@@ -60,6 +61,7 @@ pub(crate) struct Host {
     pub strain: Strain,
     pub watchdog: Watchdog,
     pub windows: Windows,
+    pub uplink: Uplink,
     pub upkeep: Upkeep,
     pub apps: Apps,
     pub counters: Counters,
@@ -127,6 +129,17 @@ impl Host {
 
     pub fn is_full(&self) -> bool {
         self.upkeep.free_bytes.is_some_and(|free| free < self.tuning.reserve_bytes / 2)
+    }
+
+    /// Hands the driver this poll's outputs, as far as the link has room for those that are for readers.
+    pub fn release(&mut self, sent: &mut Vec<Output>) {
+        let (now, me, directory) = (self.now.elapsed, self.out.me, &self.directory);
+        let cx = crate::uplink::Context { now, patience: self.strain.patience(now), me, directory };
+        self.uplink.pass(&mut self.out.outputs, sent, cx);
+    }
+
+    pub fn sounded(&mut self, from: PublicKey, sounding: Sounding) {
+        self.uplink.sounded(from, sounding, self.strain.patience(self.now.elapsed), self.now.elapsed);
     }
 
     /// Sends the notices that this poll has gathered, each once.

@@ -53,6 +53,7 @@ mod storage;
 mod strain;
 mod tuning;
 mod upkeep;
+mod uplink;
 mod watchdog;
 mod windows;
 

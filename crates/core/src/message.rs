@@ -7,6 +7,7 @@ use crate::batch::Batch;
 use crate::frontend::{Forward, Manifest};
 use crate::repair::Report;
 use crate::replica::Ledger;
+use crate::uplink::Sounding;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use keelway_format::wire::{Reply, Tag};
@@ -156,6 +157,9 @@ pub(crate) enum Message {
     Marked(u64),
     /// A long message from the receiver is coming in, and whatever follows it will be answered late.
     Receiving,
+    /// Answered by `Sounded`, with the same value. See [`crate::uplink`].
+    Sound(Sounding),
+    Sounded(Sounding),
 }
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]

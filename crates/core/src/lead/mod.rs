@@ -153,7 +153,7 @@ impl Lead {
     pub fn is_strained(&self, tuning: &Tuning) -> bool {
         self.care
             .quickest
-            .is_some_and(|quickest| self.pacing.flight_time > 2 * quickest + tuning.member_lag / 2)
+            .is_some_and(|quickest| self.pacing.flight_time > 2 * quickest + tuning.member_lag / 10)
     }
 
     pub fn is_busy(&self, now: Duration) -> bool {

@@ -61,6 +61,7 @@ impl Node {
             Input::ReceivingBulk(node) => self.gateway.sending(node, self.host.context()),
             Input::PeerDown(node) => {
                 self.host.windows.link_broke(node);
+                self.host.uplink.link_broke(node);
                 self.broken.extend(self.host.is_peer(&node).then_some(node));
                 self.host.reports.link_broke(node);
                 self.inquiry.link_broke(node, now.elapsed);
@@ -97,6 +98,8 @@ impl Node {
             Message::Marked(total) => {
                 host.windows.arrived(from, total).iter().for_each(|committee| _ = committees.touch(committee))
             }
+            Message::Sound(sounding) => host.out.send(from, Message::Sounded(sounding)),
+            Message::Sounded(sounding) => host.sounded(from, sounding),
             Message::Receiving => host.liveness.is_receiving(from, host.now.elapsed),
             Message::Clock(time) => host.clocks.hear(from, time, host.now, &mut host.out),
             Message::NearlyFull => host.reports.nearly_full(from),
@@ -232,8 +235,12 @@ impl Node {
                 self.host.watchdog.issued(job, now.elapsed);
             }
         }
+        if self.stopped {
+            outputs.append(&mut self.host.out.outputs);
+        } else {
+            self.host.release(outputs);
+        }
         self.host.strain.sleeps(now.elapsed, self.deadline());
-        outputs.append(&mut self.host.out.outputs);
     }
 
     /// Lets each part act once on what the others have left it. Returns whether there is more.
@@ -303,6 +310,7 @@ impl Node {
             spaces.deadline(tuning),
             upkeep::deadline(&self.host),
             self.host.watchdog.deadline(),
+            self.host.uplink.deadline(),
         ]);
         all.flatten().min().filter(|_| !self.stopped)
     }

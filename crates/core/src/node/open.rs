@@ -76,6 +76,7 @@ impl Node {
             strain: Default::default(),
             watchdog: Default::default(),
             windows: Default::default(),
+            uplink: Default::default(),
             upkeep,
             apps,
             counters: Counters::default(),

@@ -11,7 +11,6 @@ mod gaps;
 mod import;
 mod inheritance;
 mod ledger;
-mod link;
 mod pipeline;
 mod room;
 mod rounds;
@@ -71,7 +70,6 @@ pub(crate) struct Replica {
     slots: VecDeque<Slot>,
     checked: usize,
     certifier: Certifier,
-    link: link::LinkGauge,
     trips: trips::Trips,
     /// Raft's latest ticket at each place in the journal that is not flushed yet.
     tickets: VecDeque<(Pos, u64)>,
@@ -139,7 +137,6 @@ impl Replica {
             slots,
             checked: 0,
             certifier: Certifier::default(),
-            link: link::LinkGauge::default(),
             trips: trips::Trips::default(),
             tickets: VecDeque::new(),
             lead: None,

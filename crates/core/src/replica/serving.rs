@@ -1,9 +1,9 @@
 //! Joins a replica's batches to its [`Frontend`](crate::frontend::Frontend).
 
 use super::Replica;
-use super::link::LinkGauge;
 use crate::frontend::{Manifest, Progress};
 use crate::host::Host;
+use crate::lead::Lead;
 use crate::message::MemberMessage;
 use keelway_format::{Member, PublicKey};
 use keelway_marks::rule;
@@ -48,14 +48,7 @@ impl Replica {
             let Some(certificate) = certificate else { break };
             self.raft.learn_commit(certificate.statement.index, certificate.statement.term);
             self.apply(host);
-            let strained = self.lead.as_ref().filter(|lead| lead.is_strained(&host.tuning));
-            let usual =
-                strained.and_then(|lead| lead.care.quickest).map(|one| one + host.tuning.member_lag / 4);
-            let link_is_full = usual.is_some_and(|usual| {
-                self.link.round_trip(host.now.elapsed) > usual || !rule("core.echoes_show_a_full_link")
-            });
-            let awaited = self.frontend.deliver(&certificate, link_is_full, host);
-            self.gauge_link(usual.is_some(), host);
+            let awaited = self.frontend.deliver(&certificate, self.is_link_full(host), host);
             if let Some(lead) = &mut self.lead {
                 lead.certified(&certificate, &awaited, host);
             }
@@ -64,15 +57,13 @@ impl Replica {
         has_delivered
     }
 
-    fn gauge_link(&mut self, is_strained: bool, host: &mut Host) {
-        let now = host.now.elapsed;
-        if !is_strained {
-            self.link = LinkGauge::default();
-        } else if self.link.starts_round(host.tuning.member_lag, now) {
-            for voter in self.raft.config().all_voters().filter(|voter| *voter != self.seat.member) {
-                host.out.post(self.envelope(voter), MemberMessage::Echo(now.as_micros() as u64));
-            }
-        }
+    /// Whether this member leads, and its batches or its readers wait for its link. Slow disks and slow checks delay a
+    /// certificate just as much, and then moving readers to the followers gains nothing.
+    fn is_link_full(&self, host: &Host) -> bool {
+        let (now, tuning) = (host.now.elapsed, &host.tuning);
+        let waits = |lead: &Lead| lead.is_strained(tuning) || host.uplink.backlog(now) > tuning.member_lag;
+        self.lead.as_ref().is_some_and(|lead| waits(lead))
+            && (host.uplink.is_slow(now) || !rule("core.echoes_show_a_full_link"))
     }
 
     /// Measures the round trips to the other voters, for the leader.
@@ -84,7 +75,6 @@ impl Replica {
     }
 
     pub(super) fn on_echoed(&mut self, from: Member, sent_us: u64, host: &mut Host) {
-        self.link.echoed(sent_us, host.now.elapsed);
         let took_us = (host.now.elapsed.as_micros() as u64).checked_sub(sent_us);
         if let Some((leader, took_us)) = self.raft.leader().zip(took_us) {
             // A round trip to a busy leader passes its full queue, so whoever leads would seem far from all.

@@ -50,5 +50,6 @@ mod strain;
 mod tickets;
 mod traffic;
 mod unfinished;
+mod uplinks;
 mod urgency;
 mod witnesses;

@@ -262,7 +262,6 @@ fn readers_leave_a_leader_whose_batches_wait_70_ms_behind_their_pages() {
 }
 
 #[test]
-#[ignore = "fails: a leader puts up with 50 ms"]
 fn readers_leave_a_leader_whose_batches_wait_24_ms_behind_their_pages() {
     leaders_link_fills(500);
 }
@@ -287,13 +286,11 @@ fn readers_on_a_thin_link(can_move: bool) -> Verdict {
 }
 
 #[test]
-#[ignore = "fails: pages do not yield to batches"]
 fn readers_give_way_to_replication_on_a_full_link() {
     needs("core.strained_leaders_shed_readers", "each bid is saved", || readers_on_a_thin_link(true));
 }
 
 #[test]
-#[ignore = "fails: pages do not yield to batches"]
 fn readers_that_can_reach_no_follower_give_way_too() {
     holds(|| readers_on_a_thin_link(false));
 }

@@ -27,6 +27,7 @@ const SENDERS: &[(Sender, &[&str], &[&str])] = &[
     (Anybody, &["Chain", "ChainAfter", "ChainPart"], &["ChainAfter", "ChainPart"]),
     (Anybody, &["Generations"], &["Chain", "ChainAfter"]),
     (Anybody, &["Mark", "Marked", "Receiving"], &["Marked"]),
+    (Anybody, &["Sound", "Sounded"], &["Sounded"]),
     (Anybody, &["Describe"], &["Listed"]),
     (Anybody, &["ReaskAll", "Reask", "Unfollow", "Leave"], &[]),
     (Anybody, &["Watch", "Unwatch"], &[]),
