@@ -6,7 +6,7 @@
 //!
 //! - `sessions` holds the open requests, within their limits.
 //! - `route` picks the member to ask, and `outbox` paces the messages to it.
-//! - `scrutiny` and `witnesses` find a member that keeps answers or pages back, or forges them.
+//! - `scrutiny`, `canaries` and `witnesses` find a member that keeps answers or pages back, or forges them.
 //! - `credit` keeps a crowd of writes from swamping a leader, and `barred` slows keys that have no right to write.
 //! - `follows`, `pages` and `relay` hand live pages to readers, and `digest` joins those for a crowd.
 //! - `arrears` completes the stream of a reader that was revoked during a change of members.
@@ -14,6 +14,7 @@
 mod api;
 mod arrears;
 mod barred;
+mod canaries;
 mod credit;
 mod digest;
 mod follows;
@@ -84,6 +85,8 @@ pub struct Gateway {
     barred: Barred,
     /// The nodes from which long messages are coming, and when a part last came.
     senders: BTreeMap<PublicKey, Duration>,
+    /// The members that have been seen to drop a request since the last poll.
+    droppers: BTreeSet<(Prefix, PublicKey)>,
     out: Outbox,
     /// The last place in the order of arrival.
     order: u64,
@@ -102,6 +105,7 @@ impl Gateway {
             checks,
             barred,
             senders: BTreeMap::new(),
+            droppers: BTreeSet::new(),
             out: Outbox::new(me, random),
             order: 0,
         }
@@ -166,6 +170,10 @@ impl Gateway {
         if matches!(message, ToGateway::Page { .. } | ToGateway::Pulse(_) | ToGateway::Relayed(_)) {
             self.resend_void(cx);
         }
+        if matches!(&message, ToGateway::Answer { reply: Reply::Page { page, .. }, .. } if !page.runs.is_empty())
+        {
+            self.sending(from, cx);
+        }
         let out = &mut self.out;
         match message {
             ToGateway::Receipts { certificate, outlook, sessions } => {
@@ -219,7 +227,7 @@ impl Gateway {
         self.routes.change_using(node, |route| route.forsake(node, &mut self.out, cx));
     }
 
-    /// Part of a long message has come from `node`, behind which its ranges may be waiting.
+    /// A range or part of a long message has come from `node`, behind which its other ranges may be waiting.
     pub fn sending(&mut self, node: PublicKey, cx: Context<'_>) {
         self.senders.insert(node, cx.now);
     }
@@ -251,6 +259,7 @@ impl Gateway {
     /// Does the work that the inputs and the time call for.
     pub fn poll(&mut self, cx: Context<'_>) {
         self.judge_sources(cx);
+        self.leave_droppers(cx);
         self.resend_void(cx);
         let overdue = self.routes.check(self.limits.give_up, &mut self.out, cx);
         self.judge_stalls(overdue.doubtful, cx);
@@ -268,6 +277,7 @@ impl Gateway {
             while let Some(call) = route.credit.release(&self.limits) {
                 let open = self.sessions.get_mut(call).expect("a write leaves its line when it is closed");
                 open.way = Way::OnCredit;
+                route.canaries.sent(open, cx.now);
                 let member = open.sent_to.expect("only writes with somewhere to go are held");
                 self.out.forward((*committee, member), &open.ask, route.pace.unwrap_or_default(), cx.now);
             }
@@ -292,10 +302,13 @@ impl Gateway {
 
     /// Whether silence about this request shows a fault. A range may only be waiting for a slow link.
     fn is_owed(&self, open: &Open, now: Duration) -> bool {
-        let part_at = open.sent_to.and_then(|node| self.senders.get(&node));
-        let is_coming = part_at.is_some_and(|at| now < *at + self.limits.give_up / 2)
-            && rule("gateway.slow_links_are_no_stalls");
+        let is_coming = open.sent_to.is_some_and(|node| self.is_sending(node, now));
         !(open.is_granted || (is_coming && open.brings_entries()))
+    }
+
+    fn is_sending(&self, node: PublicKey, now: Duration) -> bool {
+        self.senders.get(&node).is_some_and(|at| now < *at + self.limits.give_up / 2)
+            && rule("gateway.slow_links_are_no_stalls")
     }
 
     fn next_order(&mut self) -> u64 {
@@ -325,6 +338,9 @@ impl Gateway {
             _ => Way::Direct,
         };
         let (to, pace) = ((open.committee, member), route.pace.unwrap_or_default());
+        if !matches!(open.way, Way::Held | Way::Rides) {
+            route.canaries.sent(open, cx.now);
+        }
         match open.way {
             Way::Direct if open.has_own_tag() => {
                 self.follows.sent.insert(open.order, call);
@@ -348,7 +364,11 @@ impl Gateway {
     /// Takes back what [`Gateway::send`] did.
     fn recall(&mut self, open: &Open) {
         match open.way {
-            Way::Direct if open.has_own_tag() => _ = self.follows.sent.remove(&open.order),
+            Way::Direct if open.has_own_tag() => {
+                self.follows.sent.remove(&open.order);
+                // Its answer will not be known for one.
+                self.routes.of(open.committee).canaries.forget(open.call());
+            }
             Way::Direct => {}
             Way::Held | Way::OnCredit | Way::Overdrawn => {
                 self.routes.of(open.committee).credit.leave(open, &self.limits)
@@ -415,6 +435,8 @@ impl Gateway {
         answer: Answer,
         cx: Context<'_>,
     ) -> bool {
+        self.routes.get_mut(committee).into_iter().for_each(|route| route.canaries.forget(call));
+        let is_sending = self.is_sending(from, cx.now);
         // Or a client could have another's key barred, by sending its write under the tag of a bad one.
         let is_sure = self.sessions.is_sure_of(call) || !rule("core.reused_tags_bar_no_key");
         let was_asked = |open: &&mut Open| {
@@ -424,6 +446,12 @@ impl Gateway {
         let Some(open) = self.sessions.get_mut(call).filter(was_asked) else { return false };
         let route = self.routes.of(committee);
         route.answered(from, cx.now);
+        // A request can be turned away on the spot, which shows nothing about those before it.
+        if !matches!(answer, Answer::Declined(_))
+            && route.canaries.are_passed_by(open, is_sending, self.limits.give_up, cx.now)
+        {
+            self.droppers.insert((committee, from));
+        }
         if matches!(answer, Answer::Page) && open.follower().is_some() {
             route.waiting -= usize::from(!std::mem::replace(&mut open.is_granted, true));
             open.arrears = None;
@@ -509,6 +537,7 @@ impl Gateway {
             let was = open.clone();
             let owner = cx.directory.owner(open.ask.ns()).committee;
             (open.committee, open.sent_to, open.way, open.is_granted) = (owner, None, Way::Direct, false);
+            open.sent_at = None;
             if open.follower().is_some() {
                 // A grant that is on its way may be older than the news that ended the reader.
                 open.order = order;
@@ -516,6 +545,7 @@ impl Gateway {
             }
             self.out.counters.requests_resent += u64::from(was.sent_to.is_some());
             self.recall(&was);
+            self.routes.of(was.committee).canaries.forget(*call);
             self.routes.add(owner, self.out.me, cx);
             self.routes.of(was.committee).remove(was.is_granted);
         }

@@ -7,6 +7,7 @@
 //! A gateway leaves a member in one of two ways. If the member lags, only new requests and follows go elsewhere, so a
 //! slow committee is never sent anything twice. If it has dropped requests, or has gone silent, they are sent again.
 
+use crate::canaries::Canaries;
 use crate::credit::Credit;
 use crate::outbox::Outbox;
 use crate::scrutiny::Probe;
@@ -84,6 +85,7 @@ pub(crate) struct Route {
     shunned: Vec<(PublicKey, Duration)>,
     /// It concerns the silence since `heard_at`.
     pub probe: Option<Probe>,
+    pub canaries: Canaries,
     /// The nodes that hold open requests, and how many.
     targets: Vec<(PublicKey, usize)>,
     last_write_to: Option<PublicKey>,
@@ -118,6 +120,7 @@ impl Route {
             avoided: Vec::new(),
             shunned: Vec::new(),
             probe: None,
+            canaries: Canaries::default(),
             targets: Vec::new(),
             last_write_to: None,
             offer: None,
@@ -209,7 +212,10 @@ impl Route {
     }
 
     pub fn uses(&self, node: PublicKey) -> bool {
-        self.member == Some(node) || self.leader == Some(node) || self.holds(node)
+        self.member == Some(node)
+            || self.leader == Some(node)
+            || self.holds(node)
+            || self.canaries.are_at(node)
     }
 
     fn holds(&self, node: PublicKey) -> bool {
@@ -354,6 +360,7 @@ impl Route {
     /// Nothing that `node` holds will be answered.
     pub fn forsake(&mut self, node: PublicKey, out: &mut Outbox, cx: Context<'_>) {
         out.recall(self.committee, node);
+        self.canaries.forget_node(node);
         self.offer.take_if(|(offered, _)| *offered == node);
         self.doubted.take_if(|(doubted, _)| *doubted == node);
         self.last_write_to.take_if(|last| *last == node);

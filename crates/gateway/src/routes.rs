@@ -41,6 +41,10 @@ impl Routes {
         self.all.get(&committee)
     }
 
+    pub fn get_mut(&mut self, committee: Prefix) -> Option<&mut Route> {
+        self.all.get_mut(&committee)
+    }
+
     /// The member that this gateway gets the namespace's pages from.
     pub fn source_of(&self, ns: NsId, cx: Context<'_>) -> Option<PublicKey> {
         self.get(cx.directory.owner(ns).committee)?.member

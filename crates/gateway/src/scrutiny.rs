@@ -84,6 +84,19 @@ impl Gateway {
         }
     }
 
+    /// Leaves the members that have passed over a [canary](crate::canaries).
+    pub(crate) fn leave_droppers(&mut self, cx: Context<'_>) {
+        for (committee, member) in std::mem::take(&mut self.droppers) {
+            if member != self.out.me && rule("gateway.dropped_requests_are_noticed") {
+                mark("gateway.request_dropped");
+                self.routes.change(committee, |route| {
+                    route.shun(member, cx);
+                    route.fail(member, &mut self.out, cx);
+                });
+            }
+        }
+    }
+
     /// Probes the routes that have had no answer for long, and leaves a member that a probe has overtaken.
     pub(crate) fn judge_stalls(&mut self, doubtful: BTreeSet<Prefix>, cx: Context<'_>) {
         let mut oldest: BTreeMap<Prefix, Option<_>> = BTreeMap::new();

@@ -31,6 +31,8 @@ pub(crate) struct Open {
     pub committee: Prefix,
     /// The only node whose answer counts.
     pub sent_to: Option<PublicKey>,
+    /// When it left for that node. None while it waits here.
+    pub sent_at: Option<Duration>,
     pub way: Way,
     /// Whether it is a follow that has been granted.
     pub is_granted: bool,
@@ -46,6 +48,7 @@ impl Open {
             order,
             committee,
             sent_to: None,
+            sent_at: None,
             way: Way::Direct,
             is_granted: false,
             has_pass: false,

@@ -2,7 +2,8 @@
 //!
 //! A gateway cannot tell such a member from a namespace that is quiet. So it has a second member, the witness, report
 //! how far each followed namespace has grown. A source that is behind a report, and then brings nothing for
-//! [`GRACE`], is left. One that is slow but keeps sending is not.
+//! [`GRACE`], is left. So is one that keeps sending, and has not reached a report after [`MOST_DELAY`]. That may be the
+//! fault of this gateway's own link, so it moves for that reason only once in [`RETRY_AFTER`].
 //!
 //! A witness's word is not certified. It is drawn afresh for each source, so a false one costs a move and its post.
 
@@ -10,12 +11,15 @@ use crate::Context;
 use crate::outbox::Outbox;
 use crate::route::{STALL, other_member};
 use keelway_format::{NsId, Prefix, PublicKey, Seq};
+use keelway_marks::rule;
 use keelway_peer::{NAMESPACES_PER_WATCH, ToMember};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 /// It outlasts the wait for a pulse, so that a member is not blamed for a relay.
 const GRACE: Duration = Duration::from_secs(1);
+const MOST_DELAY: Duration = Duration::from_secs(5);
+const RETRY_AFTER: Duration = Duration::from_secs(60);
 /// A witness that is lost is replaced after this long, since the next may be down too.
 const REPLACE_AFTER: Duration = Duration::from_secs(2);
 
@@ -29,6 +33,15 @@ struct Watched {
     size: Seq,
 }
 
+/// What a source is behind.
+struct Debt {
+    /// The latest report.
+    size: Seq,
+    grace_until: Duration,
+    /// A report that the source has yet to reach, and when it is overdue.
+    oldest: (Seq, Duration),
+}
+
 #[derive(Default)]
 pub(crate) struct Witnesses {
     watched: BTreeMap<NsId, Watched>,
@@ -37,8 +50,9 @@ pub(crate) struct Witnesses {
     /// The namespaces that need a witness, and when they get one.
     vacant: BTreeSet<NsId>,
     appoint_at: Option<Duration>,
-    /// The sizes that sources are behind, each with when its grace ends.
-    owed: BTreeMap<NsId, (Seq, Duration)>,
+    owed: BTreeMap<NsId, Debt>,
+    /// The committees in which a slow source has been left, each with when the next may be.
+    retried: BTreeMap<Prefix, Duration>,
     check_at: Option<Duration>,
 }
 
@@ -69,15 +83,17 @@ impl Witnesses {
     pub fn brought(&mut self, ns: NsId, size: Seq, now: Duration) {
         let Some(watched) = self.watched.get_mut(&ns).filter(|watched| watched.size < size) else { return };
         watched.size = size;
-        if let Some((owed, _)) = self.owed.remove(&ns).filter(|(owed, _)| size < *owed) {
-            self.owed.insert(ns, (owed, now + GRACE));
+        if let Some(debt) = self.owed.remove(&ns).filter(|debt| size < debt.size) {
+            let oldest = if size < debt.oldest.0 { debt.oldest } else { (debt.size, now + MOST_DELAY) };
+            self.owed.insert(ns, Debt { grace_until: now + GRACE, oldest, ..debt });
         }
     }
 
     pub fn hear(&mut self, from: PublicKey, sizes: Vec<(NsId, Seq)>, now: Duration) {
         for (ns, size) in sizes {
             if self.watched.get(&ns).is_some_and(|one| one.witness == Some(from) && one.size < size) {
-                self.owed.entry(ns).or_insert((size, now + GRACE)).0 = size;
+                let debt = Debt { size, grace_until: now + GRACE, oldest: (size, now + MOST_DELAY) };
+                self.owed.entry(ns).or_insert(debt).size = size;
                 self.check_at.get_or_insert(now + GRACE);
             }
         }
@@ -102,7 +118,15 @@ impl Witnesses {
         if self.check_at.take_if(|at| *at <= cx.now).is_none() {
             return BTreeSet::new();
         }
-        let overdue = self.owed.extract_if(.., |_, (_, due)| *due <= cx.now);
+        self.retried.retain(|_, until| cx.now < *until);
+        let overdue = self.owed.extract_if(.., |ns, debt| {
+            let committee = self.watched[ns].source.0;
+            let trickles = debt.oldest.1 <= cx.now
+                && !self.retried.contains_key(&committee)
+                && rule("gateway.trickling_sources_are_left");
+            self.retried.extend(trickles.then_some((committee, cx.now + RETRY_AFTER)));
+            trickles || debt.grace_until <= cx.now
+        });
         let sources = overdue.map(|(ns, _)| self.watched[&ns].source).collect();
         self.check_at = (!self.owed.is_empty()).then(|| cx.now + STALL);
         sources
