@@ -12,6 +12,7 @@ member that asked for what was not its own, and nothing said that every kind of 
 | `Ping`, `Pong`, `Clock`, `Report`, `NearlyFull` | Any node | Only itself: each is filed under the link's key. A clock counts only where its sender votes |
 | `HowAreYou`, `RosterSize` | Any node | A rumour of the roster's size, good for one paced read |
 | `Chain`, `ChainAfter`, `ChainPart` | Any node | Handovers, which are public and prove themselves |
+| `Sound`, `Sounded` | Any node | A round trip, which counts only from a node that was sounded |
 | `Ticket` | Any node | It is kept only under an operator's signature. A bad one puts its sender in quarantine |
 | `Describe` | Any node | The roster, which is public. At most 64 keys |
 | `Listed` | A node that was asked | Only the keys that it was asked about, and only unlisted ones |
@@ -51,7 +52,6 @@ member that asked for what was not its own, and nothing said that every kind of 
 - Members are trusted. One can introduce any node, claim short round trips to draw the lead, or give a full member floors that are too high.
 - A parent's member can still list the IDs, sizes and floors of a child's namespaces at a node that sits on both.
 - A manifest names a gateway by the first 8 bytes of its key. A node whose key starts the same, and that uses the same follower, could be sent the other's answers. Finding such a key takes 2^64 tries, divided by the number of gateways.
-- `ChainAfter`, `Describe` and a stranger's `Raft` have answers that are larger than the question, and `ReaskAll` visits every replica. None has a rate limit.
 - A token is good in any hands until it expires, so a gateway or follower that has carried one can read with it.
 
 ## The test

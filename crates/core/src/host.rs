@@ -2,6 +2,7 @@
 
 use crate::admission::Apps;
 use crate::clocks::Clocks;
+use crate::favours::Favours;
 use crate::hottest::Hottest;
 use crate::job::Work;
 use crate::liveness::Liveness;
@@ -62,6 +63,7 @@ pub(crate) struct Host {
     pub watchdog: Watchdog,
     pub windows: Windows,
     pub uplink: Uplink,
+    pub favours: Favours,
     pub upkeep: Upkeep,
     pub apps: Apps,
     pub counters: Counters,
@@ -136,6 +138,7 @@ impl Host {
         let (now, me, directory) = (self.now.elapsed, self.out.me, &self.directory);
         let cx = crate::uplink::Context { now, patience: self.strain.patience(now), me, directory };
         self.uplink.pass(&mut self.out.outputs, sent, cx);
+        self.favours.polled();
     }
 
     pub fn sounded(&mut self, from: PublicKey, sounding: Sounding) {
@@ -145,12 +148,17 @@ impl Host {
     /// Sends the notices that this poll has gathered, each once.
     pub fn send_notices(&mut self) {
         for (node, notice) in std::mem::take(&mut self.out.notices) {
-            let message = match notice {
-                Notice::Reask(committee) => Message::Gateway(ToGateway::Reask(committee)),
-                Notice::Chain(committee) => Message::Chain(self.chain(&committee)),
-            };
-            if !matches!(&message, Message::Chain(chain) if chain.is_empty()) {
-                self.out.send(node, message);
+            match notice {
+                Notice::Reask(committee) => {
+                    self.out.send(node, Message::Gateway(ToGateway::Reask(committee)))
+                }
+                Notice::Chain(committee) if self.may_oblige(node) => {
+                    let chain = self.chain(&committee);
+                    if !chain.is_empty() {
+                        self.oblige(node, Message::Chain(chain));
+                    }
+                }
+                Notice::Chain(_) => {}
             }
         }
     }

@@ -29,6 +29,7 @@ mod chains;
 mod clocks;
 mod committees;
 mod doubts;
+mod favours;
 mod frontend;
 mod host;
 mod hottest;

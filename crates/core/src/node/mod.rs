@@ -85,12 +85,13 @@ impl Node {
     fn on_message(&mut self, from: PublicKey, message: Message) {
         let Self { host, gateway, committees, .. } = self;
         match message {
+            _ if host.ignores(from, &message) => {}
             Message::Member(envelope, _) | Message::Forward(envelope, _)
                 if envelope.from.node != from && keelway_marks::rule("core.envelopes_name_their_sender") => {}
             Message::Member(envelope, message) => committees.receive(envelope, message, host),
             Message::Chain(handovers) => _ = host.learn_from(from, &handovers),
             Message::ChainAfter(committee, known) => {
-                host.out.send(from, Message::ChainPart(committee, known, host.chain_after(&committee, known)))
+                host.oblige(from, Message::ChainPart(committee, known, host.chain_after(&committee, known)))
             }
             Message::ChainPart(committee, asked, part) => host.learn_part(from, committee, asked, &part),
             Message::Generations(known) => inquiry::compare(from, &known, committees, host),

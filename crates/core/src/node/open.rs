@@ -77,6 +77,7 @@ impl Node {
             watchdog: Default::default(),
             windows: Default::default(),
             uplink: Default::default(),
+            favours: Default::default(),
             upkeep,
             apps,
             counters: Counters::default(),

@@ -249,10 +249,13 @@ impl Replica {
             MemberMessage::Offer(offer) | MemberMessage::BareOffer(offer) => {
                 _ = host.learn_from(from.node, &offer.chain)
             }
-            MemberMessage::Raft(_) => {
+            MemberMessage::Raft(_) if host.may_oblige(from.node) => {
                 mark("core.stranger");
                 self.dismiss_if_stray(from, host);
-                host.out.post(self.envelope(from), MemberMessage::Missing);
+                host.oblige(
+                    from.node,
+                    crate::message::Message::Member(self.envelope(from), MemberMessage::Missing),
+                );
                 let charter = host.directory.latest(&self.committee);
                 let listed = charter.into_iter().flat_map(|charter| charter.everyone().copied());
                 let known: BTreeSet<Member> = self.raft.config().all_voters().chain(listed).collect();

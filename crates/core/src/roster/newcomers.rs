@@ -153,7 +153,7 @@ impl Host {
         let listed = nodes.iter().take(MOST_VOUCHED).filter_map(|node| self.nodes.get(node));
         let listed: Vec<NodeInfo> = listed.cloned().collect();
         if !listed.is_empty() {
-            self.out.send(asker, Message::Listed(listed));
+            self.oblige(asker, Message::Listed(listed));
         }
     }
 
