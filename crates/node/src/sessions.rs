@@ -7,8 +7,8 @@ use crate::unread::{Account, Budget, Hold};
 use borsh::BorshDeserialize;
 use foldhash::HashMap;
 use keelway_core::{Input, Session};
-use keelway_format::wire::{Reply, Request};
-use keelway_format::{DecodeError, encode_into};
+use keelway_format::wire::{Query, Reply, Request, Tag};
+use keelway_format::{Decline, DecodeError, encode_into};
 use parking_lot::Mutex;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
@@ -16,6 +16,7 @@ use tokio_websockets::CloseCode;
 
 /// A message is fed in parts, since 8 MiB of one-byte requests would take gigabytes once decoded.
 const PART_REQUESTS: usize = 512;
+const CROWDED_RETRY_MS: u32 = 250;
 
 #[derive(Default)]
 pub struct Sessions {
@@ -30,11 +31,26 @@ struct Outlet {
     unread: Arc<Account>,
 }
 
+/// The tag of an answer that brings entries, and so may be large.
+fn range_tag(reply: &Reply) -> Option<Tag> {
+    match reply {
+        Reply::Page { tag, page } if !page.runs.is_empty() => Some(*tag),
+        Reply::Policy { tag, .. } => Some(*tag),
+        _ => None,
+    }
+}
+
+fn crowded(tag: Tag) -> Reply {
+    Reply::Declined { tag, why: Decline::Busy { retry_ms: CROWDED_RETRY_MS } }
+}
+
 impl Sessions {
     /// Returns the writer to wake. A reply to a session that has closed is dropped.
     pub fn send(&self, session: Session, reply: Reply) -> Option<Writer> {
         let outlets = self.outlets.lock();
         let outlet = outlets.get(&session.0)?;
+        // A member's disk is faster than a client's link, and a client that is reading must not lose its connection.
+        let reply = range_tag(&reply).filter(|_| outlet.outbox.is_crowded()).map_or(reply, crowded);
         if reply.live().is_none() {
             outlet.unread.charge(borsh::object_length(&reply).expect("a reply has a length"));
         }
@@ -84,7 +100,16 @@ impl OpenSession {
         while !message.is_empty() {
             let (mut inputs, before) = (Vec::new(), message.len());
             while !message.is_empty() && inputs.len() < PART_REQUESTS {
-                inputs.push(Input::Request(Session(self.number), Request::deserialize(&mut message)?));
+                match Request::deserialize(&mut message)? {
+                    // Its answer would be read from a member's disk only to be turned away.
+                    Request::Query { tag, query: Query::Read { limit: 1.., .. }, .. }
+                        if self.outlet.outbox.is_crowded() =>
+                    {
+                        let writer = self.driver.sessions.send(Session(self.number), crowded(tag));
+                        writer.into_iter().for_each(Writer::wake);
+                    }
+                    request => inputs.push(Input::Request(Session(self.number), request)),
+                }
             }
             self.submit(inputs, before - message.len()).await;
         }

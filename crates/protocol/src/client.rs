@@ -269,7 +269,7 @@ impl Client {
                 if self.reads.queries.calls.get(tag).is_some() && rule("declines-void-parked-answers") {
                     self.void_parked(tag);
                 }
-                if let Some(error) = self.reads.queries.declined(&mut self.link, tag, why)? {
+                if let Some(error) = self.reads.declined(&mut self.link, tag, why)? {
                     self.fail_query(tag, error)?;
                 }
             }

@@ -8,13 +8,14 @@ use crate::calls::{NEVER, Stage};
 use crate::groups::{Group, Groups};
 use crate::job::{Opened, Work};
 use crate::link::{Fault, Link};
+use crate::outcome::Doubt;
 use crate::queries::{Asker, HEAD, Open, Queries};
 use crate::read::{Read, ReadError, Start, weight};
 use crate::read_ahead::Budget;
 use crate::reader::{PAGE_WEIGHT, Reader};
 use crate::view::View;
 use keelway_format::wire::{Query, Tag};
-use keelway_format::{NsId, Page, ProofError};
+use keelway_format::{Decline, NsId, Page, ProofError};
 use keelway_marks::{mark, rule};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::{sync::Arc, time::Duration};
@@ -173,18 +174,33 @@ impl Reads {
         self.take_arrivals(link)
     }
 
+    fn is_fetching(&self, link: &Link) -> bool {
+        link.is_carrying() || self.fetched_at.is_some_and(|at| link.now.elapsed < at + FETCHING)
+    }
+
+    /// As [`Queries::declined`]. A node that turns some queries away while it sends pages is busy, not broken.
+    pub fn declined(&mut self, link: &mut Link, tag: Tag, why: Decline) -> Result<Option<ReadError>, Fault> {
+        if matches!(why, Decline::Busy { .. }) && self.is_fetching(link) {
+            self.queries.calls.excuse(tag);
+        }
+        self.queries.declined(link, tag, why)
+    }
+
     /// Gives more time to a page that waits only for the link, or a follow that waits for its turn, and returns whether it did.
     pub fn extend(&mut self, link: &Link, tag: Tag) -> bool {
-        let is_busy =
-            link.is_carrying() || self.fetched_at.is_some_and(|at| link.now.elapsed < at + FETCHING);
+        let is_busy = self.is_fetching(link);
         let Some(call) = self.queries.calls.get_mut(tag) else { return false };
         let waits = match call.stage() {
             Stage::Sent => is_busy && call.what.is_paged(),
+            // A node whose queue for this connection is full turns pages away.
+            Stage::Resting(_) => is_busy && call.doubt == Doubt::Busy && call.what.is_paged(),
+            // It has come, and is being checked.
+            Stage::Answered => matches!(call.what.asker, Asker::Reader(_)),
             Stage::Held => link.is_progressing() && !call.was_sent(),
             _ => false,
         };
         if waits {
-            call.what.is_overdue = call.stage() == Stage::Sent;
+            call.what.is_overdue = call.stage() != Stage::Held;
             self.queries.calls.set_give_up(tag, link.after(FETCHING));
         }
         waits

@@ -2,7 +2,7 @@
 
 use crate::support::{Net, PATIENCE, agent, eventually, parse};
 use keelway_format::wire::{self, Reply, Request};
-use keelway_format::{Action, decode_all, encode};
+use keelway_format::{Action, Decline, decode_all, encode};
 use keelway_node::config::Tls;
 use rustls::pki_types::CertificateDer;
 use serde_json::json;
@@ -181,4 +181,25 @@ fn many_clients_that_never_read_share_one_budget() {
         !metrics.contains("\nkeelway_slow_clients_total 0\n")
     });
     assert_eq!(net.save(0, ns, Action::data("still")), 3);
+}
+
+#[test]
+fn a_client_whose_ranges_come_faster_than_it_takes_them_keeps_its_connection() {
+    const READS: u64 = 120;
+    let net = Net::start(1);
+    let ns = net.create("large", true);
+    net.save(0, ns, Action::data(vec![7; 1 << 20]));
+    let query = wire::Query::Read { from: 2, limit: 1 };
+    let reads = (0..READS).flat_map(|tag| encode(&Request::Query { tag, ns, token: None, query }));
+    let mut slow = socket(&net).unwrap();
+    slow.send(Message::binary(Vec::from_iter(reads))).unwrap();
+    let mut answers = decode_all::<Reply>(&slow.read().unwrap().into_data()).unwrap();
+    // Ranges are read in turn, so those have been queued for the connection by the time that this one is answered.
+    assert_eq!(net.get(0, &format!("/v1/ns/{ns}/entries?from=2&timeout=60s")).0, 200);
+    while answers.len() < READS as usize {
+        answers.extend(decode_all::<Reply>(&slow.read().unwrap().into_data()).unwrap());
+    }
+    let is_busy = |reply: &Reply| matches!(reply, Reply::Declined { why: Decline::Busy { .. }, .. });
+    assert!(answers.iter().all(|reply| is_busy(reply) || matches!(reply, Reply::Page { .. })));
+    assert!(answers.iter().any(is_busy));
 }

@@ -378,3 +378,23 @@ fn a_revocation_that_is_passed_off_as_data_is_not_believed() {
     assert_eq!(page.entries, world.log());
     assert!(world.caught_one_lie());
 }
+
+#[test]
+fn a_page_that_is_turned_away_while_others_fill_the_link_does_not_time_out() {
+    let mut world = World::new(&["bad"]);
+    world.crossing = Duration::from_millis(500);
+    world.others_write(6);
+    world.intercept = Box::new(|request| match *request {
+        Request::Query { tag, query: Query::Read { from: 2, .. }, .. } => {
+            Some(vec![Reply::Declined { tag, why: Decline::Busy { retry_ms: 250 } }])
+        }
+        _ => None,
+    });
+    let unlucky = world.command(Command::Read(Read { to: Some(2), ..world.all().from(2) }));
+    (0..200).for_each(|_| _ = world.command(Command::Read(Read { to: Some(1), ..world.all() })));
+    world.run_for(Duration::from_secs(60));
+    assert_eq!((world.ended(unlucky), world.faults()), (None, vec![]));
+    // Once the link is quiet, being turned away counts.
+    world.run_for(Duration::from_secs(200));
+    assert_eq!(world.ended(unlucky), Some(Err(ReadError::Timeout(Doubt::Busy))));
+}
