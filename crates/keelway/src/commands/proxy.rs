@@ -10,7 +10,7 @@ use anyhow::{Context as _, Result, ensure};
 use axum::body::{Body, Bytes};
 use axum::extract::rejection::{BytesRejection, QueryRejection};
 use axum::extract::{DefaultBodyLimit, Path, Query, Request, State};
-use axum::http::{HeaderMap, StatusCode, header};
+use axum::http::{HeaderMap, StatusCode, Version, header};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::{Json, Router, routing};
@@ -171,8 +171,14 @@ struct Reading {
 async fn entries(
     State(proxy): State<Arc<Proxy>>,
     Path(ns): Path<String>,
+    version: Version,
     query: Result<Query<Reading>, QueryRejection>,
 ) -> Result<Response, Failure> {
+    if version < Version::HTTP_11 {
+        let why =
+            json!({"error": "read with HTTP/1.1, in which an answer that is cut short does not look whole"});
+        return Ok((StatusCode::HTTP_VERSION_NOT_SUPPORTED, Json(why)).into_response());
+    }
     let Query(Reading { from, to, follow }) = query.map_err(|why| Exit::Usage.because(why))?;
     let from = from
         .map_or(Ok(Start::Earliest), |from| read::start(&from))

@@ -64,6 +64,25 @@ fn a_stopped_write_and_a_stopped_proxy_answer_for_what_they_sent() {
 }
 
 #[test]
+fn a_read_that_a_stopped_proxy_cuts_short_never_looks_whole() {
+    let shell = Shell::with_network(3);
+    shell.ok("keelway ns create log");
+    let proxy = shell.start("keelway proxy --json");
+    let served = proxy.next().unwrap();
+    let curl = format!(
+        "curl -sN --noproxy '*' -H 'Authorization: Bearer {}' {}/v1/ns/log/entries",
+        text(&served["token"]),
+        text(&served["url"])
+    );
+    // An answer in HTTP/1.0 has no end but that of its connection.
+    assert_eq!(shell.ok(&format!("{curl} --http1.0 -o /dev/null -w '%{{http_code}}'")).trim(), "505");
+    let follow = shell.start(&format!("{curl}?follow=true"));
+    assert_eq!(follow.next().unwrap()["seq"], 1);
+    proxy.signal("TERM");
+    assert_ne!(follow.finish().1, Some(0));
+}
+
+#[test]
 fn a_stopped_submission_or_creation_answers_and_every_sent_change_has_an_id() {
     let shell = Shell::with_network(3);
     shell.ok("keelway key new bob; keelway ns create lot --app shop; keelway grant lot bob");
