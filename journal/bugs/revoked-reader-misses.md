@@ -16,4 +16,7 @@ Letting any revoked key read up to its revocation would have been simpler. It wo
 `a_reader_that_is_revoked_during_a_change_of_members_gets_every_entry_before` shows it, and two scripts beside it show the limits. `a_revocation_does_not_overtake_the_page_just_before_it` has its first settings back.
 
 The cost is that a node of the roster which holds a revoked key's token can read the last minute before the revocation, which that key could read at the time.
-A reader still gets only the error if it was behind and reading ranges, if more than 2 MiB were missed, if its connection follows the namespace with several tokens, or if it lost its right in another way than by a revocation of its own grant's key.
+
+A reader that is behind, and reading ranges, gets a prefix and then the error. That is what the promises need. It could get the rest only by asking after its revocation was acknowledged, and such a request must get nothing.
+Nobody can tell its request from that of a thief with the same key, so no fix keeps both. `a_reader_that_is_behind_when_it_is_revoked_gets_a_prefix_and_an_error` holds that line.
+A live reader also gets only the error if more than 2 MiB were missed in a change of members, if its connection follows the namespace with several tokens, or if it lost its right in another way than by a revocation of its own grant's key.

@@ -185,3 +185,22 @@ fn a_follow_whose_arrears_are_being_read_gets_nothing_on_anothers_grant() {
         stage.end()
     });
 }
+
+#[test]
+fn a_reader_that_is_behind_when_it_is_revoked_gets_a_prefix_and_an_error() {
+    holds(|| {
+        let mut plan = three_sites();
+        (plan.client.page_entries, plan.read) = (1, ms(20));
+        let (mut stage, _) = audience(plan, [])?;
+        let key = stage.new_key();
+        stage.change(Change::Grant { role: keelway_format::Role::Reader, keys: vec![key.public()] })?;
+        large_bids(&mut stage, 100)?;
+        let reader = follow(&mut stage, E, &key);
+        stage.run_until(ms(1_000), |world| world.reading(reader).at > 1)?;
+        let revoked = revoke(&mut stage, &key)?;
+        stage.run_for(ms(3_000))?;
+        expect(stage.reading(reader).end == Some(Err(ReadError::NotReader)), "the reader is told")?;
+        expect((2..revoked / 2).contains(&stage.reading(reader).at), "it gets only what it had asked for")?;
+        stage.end()
+    });
+}
