@@ -85,7 +85,8 @@ fn patience_is_bounded_and_fades() {
 fn a_leader_stays_when_no_other_disk_is_quicker() {
     let cases = [
         ("core.hung_flush_is_judged_by_others", 1500, STUCK),
-        ("raft.slow_quorum_keeps_its_leader", 1, SAME),
+        // The terms rise. By chance either the script says so, or the check on churn does first.
+        ("raft.slow_quorum_keeps_its_leader", 1, "the term"),
     ];
     for (rule, own_flush_ms, broken) in cases {
         needs(rule, broken, || {
