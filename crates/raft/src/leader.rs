@@ -245,7 +245,7 @@ impl<M: Member> Raft<M> {
         if let Role::Leader(leader) = &mut self.role
             && leader.verify_by.is_none()
         {
-            leader.verify_by = Some(now + self.timing.step_down);
+            leader.verify_by = Some(now + self.patience.stretch(self.timing.step_down, now));
             leader.peers.iter_mut().for_each(Peer::call_roll);
         }
     }
@@ -257,7 +257,11 @@ impl<M: Member> Raft<M> {
         let verify = leader.verify_by.take_if(|at| is_past(*at)).is_some();
         let gave_up = leader.transfer.take_if(|transfer| is_past(transfer.until)).is_some();
         let stuck = leader.commit_by.is_some_and(is_past) && !self.waits_for_slow_quorum(now);
-        if stuck || verify && !self.quorum_answered() || gave_up && self.is_removed() {
+        let is_unanswered = stuck || verify && !self.quorum_answered();
+        if is_unanswered {
+            self.patience.raise(now);
+        }
+        if is_unanswered || gave_up && self.is_removed() {
             mark("raft.stepped_down");
             self.resign(now);
         } else if fell_silent || gave_up {
@@ -269,7 +273,7 @@ impl<M: Member> Raft<M> {
 
     /// A quorum that still answers is only slow, and would be as slow for any other leader.
     fn waits_for_slow_quorum(&mut self, now: Duration) -> bool {
-        let lately = self.timing.step_down + self.slack;
+        let lately = self.patience.stretch(self.timing.step_down, now) + self.slack;
         let answers = |voter| self.progress(voter).is_some_and(|progress| now < progress.heard_at + lately);
         let is_slow = self.is_quorum(|voter| voter == self.me || answers(voter));
         let Role::Leader(leader) = &mut self.role else { return false };

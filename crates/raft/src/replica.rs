@@ -10,7 +10,7 @@ use crate::election::Seeker;
 use crate::follower::Follower;
 use crate::leader::Leader;
 use crate::log::Log;
-use crate::timing::Jitter;
+use crate::timing::{Jitter, Patience};
 use crate::{Base, Config, Effect, Entry, Index, Member, Message, StartId, Term, Timing, Vacancy, Vote};
 
 /// No honest member is this far ahead. Ignoring such terms keeps one bad message from using them all up.
@@ -54,6 +54,7 @@ pub struct Raft<M> {
     pub(crate) vacancy: Vacancy,
     pub(crate) timing: Timing,
     pub(crate) slack: Duration,
+    pub(crate) patience: Patience,
     pub(crate) jitter: Jitter,
     pub(crate) effects: Vec<Effect<M>>,
 }
@@ -97,6 +98,7 @@ impl<M: Member> Raft<M> {
             vacancy: Vacancy::Start,
             timing,
             slack: Duration::ZERO,
+            patience: Patience::default(),
             jitter: Jitter(seed),
             effects: Vec::new(),
         };

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use keelway_marks::rule;
+
 /// Waits stop doubling here, unless their base is longer.
 const MAX_BACKOFF: Duration = Duration::from_secs(2);
 /// How long a commit index waits for an append to ride on.
@@ -59,6 +61,34 @@ impl Timing {
 /// `base`, doubled for each failed try.
 pub(crate) fn backoff(base: Duration, tries: u8) -> Duration {
     base.saturating_mul(1 << tries.min(16)).min(MAX_BACKOFF.max(base))
+}
+
+/// How much longer a leader waits for answers, after it has lately stepped down for want of them. A quorum whose
+/// answers take longer than `step_down` would otherwise elect it and lose it without end.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Patience {
+    doublings: u64,
+    raised_at: Duration,
+}
+
+impl Patience {
+    const MAX_DOUBLINGS: u64 = 3;
+    /// One doubling lapses in this time.
+    const LAPSE: Duration = Duration::from_secs(60);
+
+    fn doublings(self, now: Duration) -> u64 {
+        self.doublings.saturating_sub(now.saturating_sub(self.raised_at).as_secs() / Self::LAPSE.as_secs())
+    }
+
+    pub fn raise(&mut self, now: Duration) {
+        if rule("raft.unanswered_leaders_grow_patient") {
+            *self = Self { doublings: Self::MAX_DOUBLINGS.min(self.doublings(now) + 1), raised_at: now };
+        }
+    }
+
+    pub fn stretch(self, wait: Duration, now: Duration) -> Duration {
+        wait * (1 << self.doublings(now))
+    }
 }
 
 /// A seeded source of waits (SplitMix64).

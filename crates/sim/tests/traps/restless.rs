@@ -10,7 +10,7 @@ use keelway_sim::{Party, Plan, ms};
 
 #[test]
 fn a_leader_waits_for_a_slow_catch_up_that_its_quorum_needs() {
-    needs("raft.waiting_leaders_call_the_roll", CHURN, || {
+    let script = || {
         let mut plan = plan();
         plan.tuning.log_window_bytes = 0;
         let mut stage = Stage::with(plan)?;
@@ -25,6 +25,11 @@ fn a_leader_waits_for_a_slow_catch_up_that_its_quorum_needs() {
         [A, B].into_iter().for_each(|node| stage.hold(node, Lane::Read));
         stage.run_for(ms(90_000))?;
         stage.end()
+    };
+    holds(script);
+    // Either rule keeps the terms few.
+    needs("raft.waiting_leaders_call_the_roll", CHURN, || {
+        keelway_marks::without_rule("raft.unanswered_leaders_grow_patient", script)
     });
 }
 
@@ -206,6 +211,24 @@ fn a_full_link_is_not_taken_for_distance() {
         stage.command_leader(root(), Command::Transfer { committee: root(), to });
         let term = stage.term(B) + 1;
         expect(fill_the_link(&mut stage, 12)? == term, RESTS)?;
+        stage.end()
+    });
+}
+
+#[test]
+fn a_leader_comes_to_wait_for_a_quorum_whose_link_keeps_stalling() {
+    needs("raft.unanswered_leaders_grow_patient", CHURN, || {
+        let mut stage = Stage::new()?;
+        stage.tell("C is down, and what B sends to A is held up for 3 s in every 4");
+        stage.kill(C);
+        for _ in 0..20 {
+            stage.cut_one_way(Party::Node(B), Party::Node(A));
+            let bid = stage.signed_bid("over a bad link", 60_000);
+            [A, B].into_iter().for_each(|node| stage.plant(node, &bid));
+            stage.run_for(ms(3_000))?;
+            stage.mend();
+            stage.run_for(ms(1_000))?;
+        }
         stage.end()
     });
 }
