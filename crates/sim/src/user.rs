@@ -157,6 +157,10 @@ impl World {
         &self.calls.readings[&read]
     }
 
+    pub fn set_user_clock(&mut self, user: usize, ahead_ms: i64) {
+        self.users[user].clock_ms = ahead_ms;
+    }
+
     fn user_clock(&self, user: usize) -> Now {
         Now { elapsed: self.now, wall: Time(self.time().0.saturating_add_signed(self.users[user].clock_ms)) }
     }

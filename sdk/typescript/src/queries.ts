@@ -18,6 +18,8 @@ import type { View } from "./view.js";
 import type { Owed } from "./watch.js";
 
 const TOKEN_LIFETIME_MS = 600_000;
+/** For a query that keeps getting `busy`, perhaps from a committee that is unsure of the time. */
+const LONG_TOKEN_LIFETIME_MS = 4 * TOKEN_LIFETIME_MS;
 /** Expiries are rounded down to this, so that a node sees one token many times and checks it once. */
 const TOKEN_STEP_MS = 60_000;
 /** How often one quiet follow is opened afresh, to catch a node that withholds entries. */
@@ -88,6 +90,7 @@ interface OpenQuery {
   tries: number;
   pauses: number;
   doubt: Doubt;
+  tokenLifetimeMs?: number;
 }
 
 export class Queries {
@@ -317,7 +320,10 @@ export class Queries {
     const isAwaited = why.kind === "not_yet" && open.question.mayWait;
     open.declinedAt = isAwaited ? undefined : this.link.declinedSince(open.declinedAt, why.kind === "busy");
     if (why.kind === "busy") {
-      if (access.key) this.clock.tryLocal(this.link.directory.committee(ns));
+      if (access.key && open.doubt === "busy") {
+        this.clock.tryLocal(this.link.directory.committee(ns));
+        open.tokenLifetimeMs = LONG_TOKEN_LIFETIME_MS;
+      }
       return this.retry(open, "busy", why.retryMs);
     }
     if (why.kind === "unavailable" || why.kind === "not_yet") {
@@ -376,12 +382,12 @@ export class Queries {
       open.sentAt = performance.now();
       this.link.send({ kind: "query", tag, ns, token, query }, isPage(query));
     };
-    this.token(question).then(sendWith, (error: Error) => this.end(open, error));
+    this.token(question, open.tokenLifetimeMs).then(sendWith, (error: Error) => this.end(open, error));
   }
 
-  private async token({ ns, access }: Question): Promise<Token | null> {
+  private async token({ ns, access }: Question, lifetimeMs = TOKEN_LIFETIME_MS): Promise<Token | null> {
     if (access.token || !access.key) return access.token ?? null;
-    const expires = this.clock.tokenTime(ns) + TOKEN_LIFETIME_MS;
+    const expires = this.clock.tokenTime(ns) + lifetimeMs;
     return parseToken(await token(access.key, ns, expires - (expires % TOKEN_STEP_MS)));
   }
 

@@ -40,7 +40,7 @@ test("a committee that is unsure of the time gets a token by the local clock", a
       const { tag, token } = request;
       if (token && asked++ === 0) {
         answer({ kind: "declined", tag, why: { kind: "token_time", now: now() - DAY_MS } });
-      } else if (asked === 0 || (token && token.expires > now())) return [request];
+      } else if (asked === 0 || (token && minutesAhead(token.expires) > 15)) return [request];
       // No certified time comes either, since it would be the earlier one.
       else answer({ kind: "declined", tag, why: { kind: "busy", retryMs: 10 } });
       return [];

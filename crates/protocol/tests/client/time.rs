@@ -127,3 +127,16 @@ fn a_question_about_the_time_survives_a_lost_connection() {
         assert_eq!((&world.entries(id)[..], world.faults().len()), (world.log(), 1));
     }
 }
+
+#[test]
+fn a_client_with_a_fast_clock_reads_from_a_node_that_is_busy_every_other_time() {
+    let mut world = World::new(&["bad"]);
+    world.wall = world.wall.plus_ms(YEAR_MS);
+    let mut is_busy = false;
+    world.intercept = Box::new(move |request| {
+        let Request::Query { tag, token: Some(_), .. } = *request else { return None };
+        is_busy = !is_busy;
+        is_busy.then(|| vec![Reply::Declined { tag, why: Decline::Busy { retry_ms: 100 } }])
+    });
+    assert!(matches!(world.ask(Question::Head), Ok(Answer::Head(_))));
+}

@@ -372,3 +372,26 @@ fn a_clock_that_has_drifted_slow_lets_no_bid_land_after_the_close() {
         });
     }
 }
+
+/// Every member has started with a clock that was so slow, and is put right. A client whose own is so far ahead reads.
+pub fn read_after_slow_start(slow_ms: i64, client_ahead_ms: i64) -> Verdict {
+    let mut world = World::new(plan(), 0, Detail::Story);
+    for node in [A, B, C] {
+        world.kill(node);
+        world.hosts[node].clock_ms = -slow_ms;
+        world.start(node);
+    }
+    world.run_for(ms(500))?;
+    world.hosts.iter_mut().for_each(|host| host.clock_ms = 0);
+    let (app, user) = (world.app_under(root()), world.user(&[B], false));
+    world.set_user_clock(user, client_ahead_ms);
+    world.save(user, app.ns, &app.owner, app.creation())?;
+    world.floor(user, &app).map(drop)
+}
+
+#[test]
+fn a_client_with_a_wrong_clock_reads_after_most_clocks_were_minutes_slow() {
+    for ahead_ms in [DAY_MS, -DAY_MS] {
+        needs("protocol.busy_tokens_last_longer", STUCK, || read_after_slow_start(1_200_000, ahead_ms));
+    }
+}
