@@ -29,6 +29,7 @@ saved nothing for a minute.
 | A member that has voted waits four times as long before it campaigns | It cannot see its candidate's stalls |
 | A leader's flush hangs only if the committee has committed without it for 500 ms | Otherwise no other disk is doing better |
 | A leader that cannot commit stays for up to 15 s, if a quorum answers | That quorum would be as slow for any leader |
+| A leader that has had to step down waits twice as long for answers, up to 12 s. One doubling lapses each minute | If it is elected again, the link to its only quorum is slow, and it would step down without end |
 | A gateway leaves its requests with a silent leader until it finds another, or a second has passed | It used to send them all again, to the same overloaded node |
 
 A stall counts as 2 s at most, and its weight halves every 2 s. One under 31 ms changes no verdict on a silent peer, so a healthy network keeps its 325 ms.
@@ -65,7 +66,7 @@ once after creating 10,000 namespaces and once just after creating a million.
 | Answering pings outside the state machine | Any message already counts as life, so only one very long turn makes silence. A node whose core had hung would look alive |
 | Voters that refuse a pre-vote while they have a leader | They did already. It does not help when all of them suspect at once |
 | A longer fixed time-out | Stalls of seconds would need one that T5 forbids |
-| Doubling the time-out after each false suspicion | A late answer says how long to wait, where a count only says that it was too short |
+| Doubling a follower's time-out after each false suspicion | A late answer says how long to wait, where a count only says that it was too short |
 
 ## What the simulator caught
 - **Readers stuck on a cut-off gateway.** My first gateway kept a silent leader for ever. Granted follows wait for no answer, so they never timed out. Hence the one second.

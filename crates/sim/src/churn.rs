@@ -42,10 +42,6 @@ impl Churn {
 
 impl World {
     pub(crate) fn count_term(&mut self, committee: Prefix) {
-        // A member whose build judges differently votes for each leader and then rejects its batches.
-        if self.hosts.iter().any(|host| host.lacks.is_some()) {
-            return;
-        }
         let terms = self.churn.terms.entry(committee).or_default();
         *terms += 1;
         if *terms > MAX_TERMS {

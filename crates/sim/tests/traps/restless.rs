@@ -4,7 +4,7 @@ use crate::births::five_members;
 use crate::full::{RESERVE, leave_free};
 use crate::stage::*;
 use keelway_core::{Command, Lane};
-use keelway_format::{Action, Change};
+use keelway_format::{Action, Change, Grants};
 use keelway_roster::Standing;
 use keelway_sim::{Party, Plan, ms};
 
@@ -123,14 +123,17 @@ fn a_newcomer_that_gets_room_while_it_catches_up_says_so() {
         stage.tell(
             "D has room when it is asked, warns A on its first entries, and has room before it knows A",
         );
-        stage.hold(A, Lane::Read);
-        let nodes = vec![stage.key_of(A), stage.key_of(D)];
-        stage.command(A, Command::Move { committee: root(), nodes });
-        stage.insist("a seat", |world| world.replica(D, root()).is_some())?;
+        stage.say(A, D, "HowAreYou", 0u64);
+        stage.run_for(ms(20))?;
+        stage.hosts[A].withholds = vec!["HowAreYou"];
         leave_free(&mut stage, D, RESERVE / 8 * 7);
         stage.restart(D);
         stage.run_for(ms(200))?;
-        stage.change(Change::SetPublic(false))?;
+        stage.hold(A, Lane::Read);
+        let nodes = vec![stage.key_of(A), stage.key_of(D)];
+        stage.slow_down(D, A, ms(20));
+        stage.command(A, Command::Move { committee: root(), nodes });
+        (0..20).try_for_each(|_| stage.bid(A, "meanwhile").map(drop))?;
         stage.run_for(ms(200))?;
         leave_free(&mut stage, D, 8 * RESERVE);
         stage.run_for(ms(300))?;
@@ -229,6 +232,39 @@ fn a_leader_comes_to_wait_for_a_quorum_whose_link_keeps_stalling() {
             stage.mend();
             stage.run_for(ms(1_000))?;
         }
+        stage.end()
+    });
+}
+
+#[test]
+fn members_whose_indexes_all_hang_while_one_must_catch_up_hold_few_elections() {
+    holds(|| {
+        let mut plan = plan();
+        plan.tuning.log_window_bytes = 0;
+        let mut stage = Stage::with(plan)?;
+        stage.kill(C);
+        stage.bid(A, "which C lacks")?;
+        stage.run_for(ms(6_000))?;
+        [A, B, C].into_iter().for_each(|node| stage.cut_power(node));
+        [A, B, C].into_iter().for_each(|node| stage.start(node));
+        [A, B, C].into_iter().for_each(|node| stage.hold(node, Lane::Index));
+        stage.run_for(ms(90_000))?;
+        stage.end()
+    });
+}
+
+#[test]
+fn a_member_that_keeps_rejecting_one_leader_elects_it_less_and_less_often() {
+    needs("raft.unanswered_leaders_grow_patient", CHURN, || {
+        let mut stage = Stage::new()?;
+        stage.tell("C is down, and B's build judges a batch otherwise than A's");
+        stage.kill(C);
+        stage.hosts[B].lacks = Some("core.policy_at_tip");
+        let revoke = Change::Revoke { keys: vec![stage.bidder.public()], grants: Grants::Stand };
+        let (ns, deadline) = (stage.app.ns, stage.time().plus_ms(30_000));
+        let revoke = stage.world.sign(ns, &stage.app.owner, Action::change(revoke), deadline);
+        [revoke, stage.signed_bid("late", 30_000)].iter().for_each(|write| stage.plant(A, write));
+        stage.run_for(ms(90_000))?;
         stage.end()
     });
 }

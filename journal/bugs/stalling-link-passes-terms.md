@@ -1,0 +1,16 @@
+# One leader stepped down and was elected again without end
+
+Scripts: none
+State: fixed
+
+The simulator found it (seed 81067380). One member of three was down, and the link from the other to the leader stalled for seconds at a time. The terms grew by one every 4 s.
+
+A leader steps down when no quorum has answered for 1.5 s. It was then the only one that could win, and won as soon as the link moved. A member whose build rejects the leader's batches caused the same loop, since it does not answer for 3 s after each.
+The simulator had stopped counting terms while such a build ran.
+
+A leader that has had to step down now waits twice as long for answers, up to 12 s, and one doubling lapses each minute. The simulator counts terms under a faulty build too.
+
+`a_leader_comes_to_wait_for_a_quorum_whose_link_keeps_stalling` and `a_member_that_keeps_rejecting_one_leader_elects_it_less_and_less_often` fail without the rule.
+`a_leader_waits_for_a_slow_catch_up_that_its_quorum_needs` now passes with either that rule or its own, so it takes both away.
+
+A leader that is cut off again within minutes says so later. Its followers go by their own pings, so it is replaced as soon as before. A committee that can commit nothing still holds an election about every 15 s, in case another leader does better.
