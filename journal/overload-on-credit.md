@@ -78,6 +78,7 @@ On 0.3.0 it also deposes leaders that are only starved: 1 and 7 in two runs, aga
 | That, and small batches wait while flights are late | 8.8 | 3.3 |
 
 `lose-all` saves every write on both builds, and on both the backlog outlasts the load. `lose-site` was stopped after 85 s on both, while its answers were being checked, so it has no figures.
+With `--scale 0.1` (20 nodes, of which 7 are lost) it has since been judged, on an overloaded host: all 140,000 bids were saved, no promise was broken, and the longest wait was 1.2 s.
 
 ## Event streams
 

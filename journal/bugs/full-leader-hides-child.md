@@ -3,7 +3,7 @@
 Scripts: `full-leader-hides-child`, `catch-up-refused-for-ever`
 State: fixed
 
-The simulator found the first form (seed 3223931), and a model that checked clients' records repeated both on real processes. A namespace stayed down after a carve-out, though all its members ran.
+The simulator found the first form (seeds 3223931 and 3181873), and a model that checked clients' records repeated both on real processes. A namespace stayed down after a carve-out, though all its members ran.
 
 The parent's leader certified a birth only once its own replica of the child had committed. That replica could be too full to follow, or cut off from the child's leader. Now it is also enough that it has been left behind for want of room,
 or that another member answers its pre-vote by saying that the child has committed.

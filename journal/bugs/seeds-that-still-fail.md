@@ -1,15 +1,27 @@
 # Seeds that still fail
 
 Scripts: none
-State: open for lack of time
+State: open after a failed attempt
 
-The simulator found these while the other bugs were fixed. None lost, doubled or reordered a write. Each belongs to the build that it ran on, and none has a script of its own yet.
+The simulator found these. None lost, doubled or reordered a write. A seed belongs to the build that it ran on, so each kind is kept as a script.
 
-| Seed | What the judge saw | What is known |
+## Open
+
+**A client whose own clock is wrong cannot read a private log for 10 minutes, after most members' clocks were over 40 minutes slow and are put right.** The committee needs a token that is good at the later time, which it does not yet certify.
+A client signs nothing past both its own clock and a certified time, or a gateway could get tokens for any date. So a slow client has no time to go by, and a fast one overshoots.
+The ignored script `a_client_with_a_wrong_clock_reads_after_most_clocks_were_a_year_slow` shows it. A longer token [cured the shorter doubts](private-reads-wait-for-clocks.md), but a token may last only an hour.
+
+## Traced and fixed
+
+| Seeds | What the judge saw | Cause |
 |---|---|---|
-| 74009926, 80009645, 81040516, 81052621, 81098539 | A private read stays `busy` | Most clocks were a year slow, and were then put right. A step forward is believed after 10 minutes, and until then a token's expiry is in doubt. This is a cost of [deciding nothing at a doubtful time](slow-minority-late-bid.md) |
-| 4422, 5668, 7115662, 81067380 | The terms keep growing | A drained leader wins again after each handover, or a leader's index hangs while a needed member must catch up. The last two are not traced |
-| 7114382 | An idle network keeps flushing | Not traced |
-| 81039046 | A first entry is never read | Not traced |
+| 81040516, 81052621, 81098539, 81039046, 92013471, 92063104, 94011385 | A private read stays `busy`, or a first entry is never read | [No token suited a doubtful time](private-reads-wait-for-clocks.md) |
+| 81067380 | The terms keep growing | [A link that stalls](stalling-link-passes-terms.md) |
+| 3181873, on 0.3.0 | A first entry is never read | [The parent's leader was too full to follow the child](full-leader-hides-child.md) |
+| 3622757, on 0.3.0 | Writes get `disk_full` after healing | [A newcomer got room during its catch-up, and told nobody](restless-leads.md) |
 
-Seeds 81000000 to 81100000 ran on `3b729a8`, which has all the fixes to the nodes, and five failed. Seeds 3181873 and 3622757 of 0.3.0 are not traced either.
+## Not repeated
+
+Seeds 4422, 5668 and 7115662 (the terms keep growing) and 7114382 (an idle network keeps flushing) failed on builds that were not kept. They pass on `5867eda` and `f64c484`, the nearest commits, which shows nothing, and they were never traced in full.
+No later seed has had an idle network flush. A search for growing terms let the faults of 20,000 seeds linger, ten times as many as usual, and allowed 9 terms in place of 12. It found none.
+`traps/restless.rs` has scripts for the loops that were seen in them: a drained leader whose successor cannot win, and indexes that hang while a needed member must catch up.
