@@ -1,8 +1,10 @@
 """A network of three moves to new hosts as docs/operators.md says. Later the services on two old hosts start again.
 
 Nothing is restored, and no note is copied: each host has its own notes folder. Default settings.
-With --control only one old service starts again.
+With --control only one old service starts again. With --unheard the moved nodes are stopped meanwhile.
 """
+
+import sys
 
 from operatorkit import *
 
@@ -52,6 +54,8 @@ with Network() as net:
         )
     real = net.ok("write", "orders", "the real entry", "--node", news[0].url, "--receipt", "real.receipt")[0]["seq"]
 
+    for new in news if "--unheard" in sys.argv else []:
+        new.stop()
     began = time.monotonic()
     for old in olds[: 1 if CONTROL else 2]:
         old.start() or print(old.name, "did not start:", old.log()[-200:])

@@ -7,16 +7,16 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | Bug | Scripts |
 |---|---|
 | [Deleted namespaces keep their own committees](deleted-keep-seats.md) | `deleted-keep-seats` |
-| [`export` gives up while a large lot is trimmed steadily](export-fails-under-steady-trims.md) | `export-fails-under-steady-trims` |
-| [Followers take a retention's floor on their leader's word](floors-on-one-members-word.md) |  |
-| [Folders that are left on old hosts can form a second committee](left-behind-folders-fork.md) | `left-behind-folders-fork` |
-| [Many reads of large entries through one client overflow its node](proxy-reads-overflow-node.md) | `proxy-reads-overflow-node` |
-| [Seeds that still fail](seeds-that-still-fail.md) |  |
+| [An open follow outlasts its token after the members were paused](follow-outlasts-token-after-pause.md) |  |
+| [Overload deposes a leader at its first long stall](overload-deposes-a-stalled-leader.md) |  |
+| [A network is not restored whole if a seat moved between two nodes' backups](staggered-backups-never-restore.md) | `staggered-backups-never-restore` |
 
 ## Open after a failed attempt
 
 | Bug | Scripts |
 |---|---|
+| [Members dropped entries on one member's word](floors-on-one-members-word.md) |  |
+| [Seeds that still fail](seeds-that-still-fail.md) |  |
 | [A client of a dark site may know no other node](silent-nodes-double-dials.md) | `silent-nodes-double-dials` |
 | [An old secret key or a mistyped key can pass for a public one](wrong-key-passes.md) |  |
 
@@ -27,6 +27,7 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [A member that missed a move kept the payloads for ever](absent-member-keeps-data.md) | `absent-member-keeps-data` |
 | [`app grant` said "saved" of a grant that had fallen](app-grant-says-saved-after-fall.md) | `app-grant-says-saved-after-fall` |
 | [A returning member's backlog overflowed its link](backlog-breaks-link.md) | `backlog-breaks-link` |
+| [Backups that had no mark were taken for originals](backup-before-first-start-forks.md) | `backup-before-first-start-forks` |
 | [Lines that ended in a carriage return alone were saved as one entry](bare-returns-saved-as-one.md) | `bare-returns-saved-as-one` |
 | [One bidder used up an app's ticket for good](bidder-burns-quota.md) | `bidder-burns-quota` |
 | [A block was confirmed before it was on disk](block-is-confirmed-before-it-is-saved.md) | `block-is-confirmed-before-it-is-saved` |
@@ -34,7 +35,9 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [A majority that restarted with fast clocks took log time ahead for good](clock-jump.md) | `clock-jump` |
 | [TypeScript's outbox and store lost writes and cursors](close-skips-outbox.md) | `close-skips-outbox`, `resigning-empties-outbox`, `full-disk-truncates-store` |
 | [After a retention, `first_seq` was wrong and the console's page was blank](console-blank-after-retention.md) | `console-blank-after-retention` |
+| [A member that copied a trimmed namespace did not count it](copied-namespaces-not-counted.md) | `copied-namespaces-not-counted` |
 | [A ticket could not be used while the roster's committee was down](create-needs-the-roster.md) | `create-needs-the-roster` |
+| [`ns create` on a lot that existed wiped settings that it was not given](create-wipes-other-limit.md) | `create-wipes-other-limit` |
 | [A test of Ctrl-C waited for ever in a background job](ctrl-c-test-hangs.md) |  |
 | [A reader's cursor outlasted the entries that it had passed](cursor-outlasts-output.md) | `cursor-outlasts-output` |
 | [The test of a damaged disk failed now and then](damaged-disk-test.md) |  |
@@ -43,12 +46,16 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [A test's ports were taken while its nodes were down](dev-ports-taken.md) |  |
 | [A client never settled on the nodes that worked](dial-leader-livelock.md) | `dial-leader-livelock`, `one-name-first-address` |
 | [A move hung on a dismissed learner](dismissed-learner-hangs-move.md) | `dismissed-learner-hangs-move` |
+| [One clock that had drifted slow let a bid land after the close](drifting-clock-late-bid.md) | `drifting-clock-late-bid` |
 | [TypeScript's connect failed at once with a very long time-out](endless-timeout-fails-at-once.md) | `endless-timeout-fails-at-once` |
 | [A follow got private entries after its token had expired](expired-follow-gets-entries.md) | `expired-follow-gets-entries` |
+| [`export` gave up while a large lot was trimmed steadily](export-fails-under-steady-trims.md) | `export-fails-under-steady-trims` |
 | [An export with its first bids cut out verified](export-without-its-first-bids-verifies.md) | `export-without-its-first-bids-verifies` |
 | [The roster's list of operators disagreed with its policy](fallen-operator-stays.md) | `fallen-operator-stays`, `former-steward-retires-all-founders`, `fallen-founders-lose-seats`, `operator-bars-fallen-founder`, `trimmed-roster-freezes-fold` |
 | [An interrupted `fallocate` was taken for a failed disk](fallocate-interrupted.md) | `fallocate-interrupted` |
 | [Two distant members never elected a leader](far-members-never-elect.md) | `far-members-never-elect` |
+| [`fate` said "never will be" of a saved change that a former owner had signed](fate-denies-former-owners-change.md) | `fate-denies-former-owners-change` |
+| [`fate` said "saved" of a proposal that had stopped half way](fate-of-half-a-proposal.md) | `fate-of-half-a-proposal` |
 | [`fate` denied saved writes](fate-signer-after-trim.md) | `fate-signer-after-trim`, `fate-never-of-owners-write` |
 | [After an upgrade from 0.2.0 the floor went backward](floors-fall-after-upgrade.md) |  |
 | [Sixteen connections took all the room for follows](follow-room-taken.md) | `follow-room-taken` |
@@ -58,12 +65,18 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [A birth was never certified](full-leader-hides-child.md) | `full-leader-hides-child`, `catch-up-refused-for-ever` |
 | [A newcomer whose disk filled held a repair for good](full-newcomer-holds-repair.md) | `full-newcomer-holds-repair` |
 | [Full disks kept operators from adding a node](full-roster-bars-new-disk.md) | `full-roster-bars-new-disk`, `full-disks-bar-the-cure` |
+| [After a restore, a node kept a roster that the network had lost](gateway-keeps-lost-roster.md) | `gateway-keeps-lost-roster` |
+| [A member that half served was never left](half-serving-member-stays.md) |  |
 | [Each look-up of a long policy with few keys stalled its committee](heavy-policy-stalls-neighbours.md) | `heavy-policy-stalls-neighbours` |
+| [A read through the proxy in HTTP/1.0 looked whole when it was cut short](http-1-0-read-looks-whole.md) |  |
 | [An HTTP reader of large entries got nothing through a slow gateway](http-large-entries-starve.md) | `http-large-entries-starve` |
 | [HTTP never answered `predecessor_missing`](http-predecessor-missing.md) | `http-predecessor-missing` |
 | [Tickets were in no log, and any operator's replaced any other's](kill-forgets-ticket.md) | `kill-forgets-ticket`, `old-ticket-stops-bids-after-failover`, `any-operator-stops-any-app`, `removed-operators-tickets-live`, `slow-leader-drops-tickets`, `rivals-ticket-comes-first`, `rival-stops-app-after-upgrade` |
+| [After a kill, TypeScript's outbox let a later ordered write land without an earlier one](killed-outbox-breaks-order.md) | `killed-outbox-breaks-order` |
 | [One large write set off a storm of elections](large-write-deposes.md) | `large-write-deposes` |
 | [A full link was taken for distance](lead-circles-under-load.md) | `lead-circles-under-load` |
+| [Folders that were left on old hosts formed a second committee](left-behind-folders-fork.md) | `left-behind-folders-fork`, `unheard-old-folders-fork` |
+| [A guest's second line could be told `not_writer`](lines-lose-their-invitation.md) |  |
 | [A reader of a list stopped for ever beside idle readers](list-reader-hangs-beside-idle-readers.md) | `list-reader-hangs-beside-idle-readers` |
 | [Nodes that never ran split the network's committees](listed-nodes-split-committees-for-ever.md) | `listed-nodes-split-committees-for-ever` |
 | [Keyless look-ups broke links between nodes](locate-breaks-links.md) | `locate-breaks-links` |
@@ -86,6 +99,7 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [Every numeric ID was the same ID in TypeScript](numeric-ids-collide.md) | `numeric-ids-collide` |
 | [`ok-to-stop` approved an outage in four ways](ok-to-stop-namesake.md) | `ok-to-stop-namesake`, `ok-to-stop-many-seats`, `ok-to-stop-only-bridge`, `ok-to-stop-mixed-releases`, `ok-to-stop-silent-leader` |
 | [The folder on a moved node's old host ran as a duplicate for ever](old-host-twin-never-exits.md) | `old-host-twin-never-exits` |
+| [A note on a node's old host made a known copy count at once](old-hosts-note-hides-copy.md) | `old-hosts-note-hides-copy` |
 | [A very long invitation of 0.2.0 was read as one of 0.3.0](old-long-invitation.md) | `old-long-invitation`, `old-use-lost-at-upgrade`, `old-use-splits-members`, `old-use-via-0.3.0-stalls` |
 | [An old proposal closed a lot at once](old-proposal-closes-lot-at-once.md) | `old-proposal-closes-lot-at-once` |
 | [A setting that 0.2.0 accepted barred every new member of the roster's committee](old-roster-setting-bars-members.md) | `old-roster-setting-bars-members` |
@@ -95,14 +109,20 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [An ordered write was unknown, and the next one saved](ordered-saved-after-unknown.md) | `ordered-saved-after-unknown` |
 | [A change of leader forgot the namespaces that waited for a committee](own-committee-forgotten.md) | `own-committee-forgotten`, `placement-forgotten-at-handover` |
 | [A member of a parent could list the namespaces of a child that had moved away from it](parent-lists-childs-namespaces.md) |  |
+| [Bids landed after a close that had passed while the members were paused](paused-members-take-late-bids.md) |  |
+| [A node of the roster could ask costly questions without limit](peer-floods.md) |  |
 | [A long move set off the alert for gated replicas](plain-move-pages-gated.md) | `plain-move-pages-gated` |
 | [A tag that was used again made an honest node a liar](policy-page-comes-twice.md) | `policy-page-comes-twice`, `policy-fetch-one-timeout` |
+| [Private reads waited 10 minutes after slow clocks were put right](private-reads-wait-for-clocks.md) |  |
 | [A `problem` event erased the reader's place](problem-event-forgets-place.md) | `problem-event-forgets-place` |
+| [A proposed `ns set --max-size` put back an age that had been lifted](proposal-restores-lifted-retention.md) | `proposal-restores-lifted-retention` |
+| [Many reads of large entries through one client overflowed its node](proxy-reads-overflow-node.md) | `proxy-reads-overflow-node` |
 | [Closing a Python reader while it raised froze the interpreter](python-close-deadlock.md) | `python-close-deadlock` |
 | [Ctrl-C in a Python reader lost an entry](python-ctrl-c-skips-entry.md) | `python-ctrl-c-skips-entry` |
 | [Writes made by exit handlers were dropped in Python](python-exit-handlers-drop-writes.md) | `python-exit-handlers-drop-writes`, `worker-thread-drops-writes`, `destructor-write-panics` |
 | [A round of catch-up took as long as the committee was large or old](quiet-namespaces-stall-catch-up.md) | `quiet-namespaces-stall-catch-up`, `old-ids-stall-catch-up` |
 | [A new leader copied a quiet namespace to sites that it did not ask for](quiet-placement-ignored.md) | `quiet-placement-ignored` |
+| [Readers held up writes on a member's link](readers-hold-up-writes.md) | `readers-hold-up-writes` |
 | [An idle leader with no majority stayed ready](ready-without-majority.md) | `ready-without-majority` |
 | [A refused `ns set` made a private lot public](refused-set-makes-public.md) | `refused-set-makes-public` |
 | [Honest relays were taken for forgers after a move](relays-shunned-after-a-move.md) |  |
@@ -111,26 +131,41 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [A repeated name let an ordered write pass an earlier one](repeated-name-breaks-order.md) | `repeated-name-breaks-order`, `named-list-repeat-times-out`, `recovered-named-writes-expire` |
 | [A reset on a link could abort a node](reset-link-aborts-node.md) | `reset-link-aborts-node` |
 | [The lead went round without a fault to cause it](restless-leads.md) |  |
+| [Former members that were restored in place did not know that they were copies](restore-in-place-forks.md) | `restore-in-place-forks` |
 | [Restored former members revived their committee](restored-ex-members-fork.md) | `restored-ex-members-fork`, `two-restores-fork`, `restored-founder-forks` |
 | [`write` exited 1 with writes saved and not reported](results-lost-exit-1.md) | `results-lost-exit-1` |
+| [`node retire` of a fallen operator's node recorded nothing](retire-of-fallen-node-is-undone.md) | `retire-of-fallen-node-is-undone` |
 | [`retire --wait` returned while the node still voted](retire-wait-returns-early.md) | `retire-wait-returns-early` |
+| [A retired founder's key stayed good at its first address](retired-founder-believed.md) |  |
+| [An `ns set` that lost an answer left a lifted age in force](retried-set-restores-retention.md) | `retried-set-restores-retention` |
 | [A revoked reader missed entries from before its revocation](revoked-reader-misses.md) | `revoked-reader-misses` |
 | [A Python reader gave each entry twice](same-namespace-read-twice.md) | `same-namespace-read-twice` |
 | [A saved closing time was told refused a day later](saved-close-at-refused.md) | `saved-close-at-refused` |
+| [Saved names behind a refused write were told `predecessor_lost`](saved-names-told-predecessor-lost.md) |  |
+| [A saved proposal was told `refused` when it was submitted again](saved-proposal-told-refused.md) | `saved-proposal-told-refused` |
+| [A script of a bug hung until its time limit](script-pool-hangs.md) | `stranger-chokes-hot-namespace` |
+| [A cursor that was saved from a shorter list erased the other namespaces' places](short-cursor-erases-places.md) |  |
 | [A committee shrank onto its dead members](shrink-onto-dead.md) | `shrink-onto-dead` |
 | [Committees kept a majority at one site](site-keeps-majority.md) | `site-keeps-majority` |
 | [A bid was signed afresh after a sleep](sleep-revives-old-bid.md) | `sleep-revives-old-bid`, `clock-step-expires-write` |
+| [With a slow local clock, a repeat of `--close-at 1h` was refused](slow-clock-refuses-repeat.md) | `slow-clock-refuses-repeat` |
 | [A TypeScript read timed out because its consumer blocked](slow-consumer-times-out.md) | `slow-consumer-times-out` |
 | [One slow clock let a bid land after the close](slow-minority-late-bid.md) | `slow-minority-late-bid`, `rewind-turns-clock-back` |
 | [Clients that read nothing held far more memory than was counted](small-reads-pin-batches.md) | `small-reads-pin-batches`, `live-pages-pin-batches`, `http-unread-answers` |
+| [Four small slips of the command line and TypeScript](small-slips-of-the-clients.md) |  |
 | [A child stalled because its parent had no quorum](stale-parent-blocks-child.md) | `stale-parent-blocks-child` |
+| [One leader stepped down and was elected again without end](stalling-link-passes-terms.md) |  |
+| [`status` missed a dead committee, and `drain --wait` took another node's word](status-misses-unmoved-committee.md) |  |
 | [HTTP readers that never stalled were disconnected](steady-http-readers-dropped.md) | `steady-http-readers-dropped` |
 | [A stranger's refused revocations choked a hot namespace](stranger-chokes-hot-namespace.md) | `stranger-chokes-hot-namespace` |
 | [Anybody could sign as "the owners" and be told what their IDs held](stranger-gets-owners-receipt.md) | `stranger-gets-owners-receipt`, `stranger-confirms-owners-data` |
+| [A node that another did not know got no answer](strangers-get-no-answer.md) |  |
 | [A quiet node aborted when it could not start a thread](thread-shortage-aborts.md) | `thread-shortage-aborts` |
 | [A TLS URL with a space or capitals let a client move to clear text](tls-url-spelling-falls-back.md) | `tls-url-spelling-falls-back` |
 | [A trickle widened a TypeScript writer's window](trickle-widens-window.md) | `trickle-widens-window` |
 | [After a trim of the catalog, `app revoke` never worked again](trimmed-catalog-stops-revoke.md) | `trimmed-catalog-stops-revoke` |
+| [Two operators who asked `ok-to-stop` at once were both told yes](two-told-ok-to-stop.md) |  |
+| [A gateway's word that an ID was unused could cut a writer's order](unused-on-a-nodes-word.md) |  |
 | [A voter that had no witness kept its leader's loss for ever](voter-copies-a-loss.md) |  |
 | [A true vouch turned the restart gate off for good](vouch-outlives-rejoin.md) | `vouch-outlives-rejoin` |
 | [A member rejected an honest batch after a catch-up](witness-makes-honest-batch-bad.md) | `witness-makes-honest-batch-bad`, `witness-stops-lagging-member` |

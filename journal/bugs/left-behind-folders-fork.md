@@ -1,6 +1,6 @@
 # Folders that were left on old hosts formed a second committee
 
-Scripts: `left-behind-folders-fork`
+Scripts: `left-behind-folders-fork`, `unheard-old-folders-fork`
 State: fixed
 
 A model that tested the operator's tools found it. All three nodes moved to new hosts at once, and the services on two old hosts were then started again, with no reboot. One number was given twice, and both receipts verified.
@@ -24,7 +24,7 @@ The first version listened for that second before it opened the data. That delay
 
 Take two histories in which A and B stop, and later start again while C is silent. In the second, all three folders were copied meanwhile, and the copies saved a write. Copying changes no byte of the originals.
 If no call arrives, because the copies are down or cannot dial the old hosts, A and B have the same disks and hear the same messages in both. If they go on, the second history forks. If they wait, a majority that has only restarted
-no longer serves without the third member or an operator. The project promises that it does. What is left thus needs a false `confirm-restore`, and most of the old folders running where their successors do not reach them within a second.
+no longer serves without the third member or an operator. The project promises that it does. What is left thus needs a false `confirm-restore`, and most of the old folders running where their successors do not reach them within a second. `unheard-old-folders-fork` shows that.
 
 ## The tests
 
