@@ -13,8 +13,10 @@ Each of those paths believed one node. No follower can judge a floor as it judge
 - It passes over a gap only once a second voter has dropped as much (`core/replica/gaps.rs`). If that one still holds the entries, it says so and copies nothing.
 - A full member drops only what two other members have dropped.
 
-No batch and no row has changed. The costs are a round trip before each floor, a look at the disk on each follower, and a round trip for each trimmed namespace in a catch-up.
+No batch and no row has changed. The costs are a round trip before each floor, a look at the disk on each follower, and in a catch-up a round trip whenever the floors have risen.
 A full member that hears only one other now stays full until a second returns, or its operator frees space.
+
+The first form asked about one namespace at a time. A model that tested it put the second voter 100 ms away, with 300 namespaces under a retention, and the member never caught up (`far-voter-stalls-catch-up`). One question now covers the next 1,024.
 
 The tests are in `crates/sim/tests/traps/false_floors.rs`, and each fails without its rule.
 

@@ -286,12 +286,8 @@ pub(crate) enum Want {
     Dropped(NsId),
     /// From the leader: the floors that these retentions allow, by the receiver's own disk and clock. It needs no stamp.
     Expired(Vec<(NsId, Retention)>),
-    /// The floor on the disk of a voter that has applied this index, and has had this entry. It needs no stamp.
-    Gap {
-        ns: NsId,
-        last: Seq,
-        applied: Index,
-    },
+    /// The sizes and floors of these on the disk of a voter that has applied this index. It needs no stamp.
+    Held(Index, Vec<NsId>),
 }
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
@@ -339,8 +335,6 @@ pub(crate) enum Got {
         withheld: Vec<Prefix>,
     },
     Expired(Vec<(NsId, Retention, Seq)>),
-    Gap {
-        ns: NsId,
-        floor: Seq,
-    },
+    /// Each namespace's entries from its floor to its size.
+    Held(Vec<Span>),
 }

@@ -79,10 +79,9 @@ pub(crate) enum Reading {
         retentions: Vec<(NsId, Retention)>,
         now: Time,
     },
-    Gap {
+    Held {
         fetch: Fetcher,
-        ns: NsId,
-        last: Seq,
+        namespaces: Vec<NsId>,
     },
     Entries {
         fetch: Fetcher,
@@ -181,7 +180,7 @@ impl Reading {
             Self::List { fetch, .. }
             | Self::Dropped { fetch, .. }
             | Self::Expired { fetch, .. }
-            | Self::Gap { fetch, .. }
+            | Self::Held { fetch, .. }
             | Self::Entries { fetch, .. }
             | Self::Remains { fetch, .. } => Err(Served::Member(*fetch, Got::Withdrawn)),
             Self::Witness(_) => return self.read(disk),
@@ -244,11 +243,13 @@ impl Reading {
                     Got::Expired(retentions.into_iter().map(floor).collect::<Result<_, _>>()?),
                 )
             }
-            Self::Gap { fetch, ns, last } if store::size(disk, ns)? < last => {
-                Served::Member(fetch, Got::Withdrawn)
-            }
-            Self::Gap { fetch, ns, .. } => {
-                Served::Member(fetch, Got::Gap { ns, floor: store::trim_floor(disk, ns)? })
+            Self::Held { fetch, namespaces } => {
+                let held =
+                    |ns| Ok(Span { ns, from: store::trim_floor(disk, ns)?, to: store::size(disk, ns)? });
+                Served::Member(
+                    fetch,
+                    Got::Held(namespaces.into_iter().map(held).collect::<Result<_, StoreError>>()?),
+                )
             }
             Self::Entries { fetch, spans, max_bytes } => {
                 Served::Member(fetch, entries(disk, spans, max_bytes)?)

@@ -99,7 +99,7 @@ impl Replica {
         let may_copy = |ns| self.may_copy(from, ns, &host.directory);
         let mut answer = |got| host.out.post(fetch.envelope, MemberMessage::Fetched { token, got });
         let stands = stamp == self.stamp
-            || matches!(want, Want::Witness(_) | Want::Dropped(_) | Want::Expired(_) | Want::Gap { .. });
+            || matches!(want, Want::Witness(_) | Want::Dropped(_) | Want::Expired(_) | Want::Held(..));
         if !stands || !self.raft.config().is_member(from) || !host.reads.has_room() {
             return answer(Got::Withdrawn);
         }
@@ -137,8 +137,9 @@ impl Replica {
                 retentions.retain(|(ns, one)| self.owns(*ns) && host.upkeep.retention.of(*ns) == Some(*one));
                 Reading::Expired { fetch, retentions, now: host.clocks.own(host.now) }
             }
-            Want::Gap { ns, last, applied } if applied <= self.applied && may_copy(ns) => {
-                Reading::Gap { fetch, ns, last }
+            Want::Held(applied, mut namespaces) if applied <= self.applied => {
+                namespaces.retain(|ns| may_copy(*ns));
+                Reading::Held { fetch, namespaces }
             }
             Want::List { from, changed_since } if self.committee.covers(from) => {
                 let (ids, limit) = (from..=*self.committee.ids().end(), host.tuning.catch_up_namespaces);
@@ -153,7 +154,7 @@ impl Replica {
         // What is listed is in the index already, and the list must hold all that the offer covers.
         let is_list = matches!(
             reading,
-            Reading::List { .. } | Reading::Witness(_) | Reading::Expired { .. } | Reading::Gap { .. }
+            Reading::List { .. } | Reading::Witness(_) | Reading::Expired { .. } | Reading::Held { .. }
         );
         let epoch = if is_list && rule("core.list_after_index") { host.storage.hurry() } else { 0 };
         host.reads.push(epoch, reading);

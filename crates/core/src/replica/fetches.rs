@@ -65,6 +65,11 @@ impl Fetches {
         self.steps.front().map_or(self.unasked.front(), |step| step.spans.front())
     }
 
+    /// The namespaces that it has yet to copy, in order. One may come several times in a row.
+    pub fn namespaces(&self) -> impl Iterator<Item = NsId> {
+        self.steps.iter().flat_map(|step| &step.spans).chain(&self.unasked).map(|span| span.ns)
+    }
+
     /// The next question that there is room for, and the bytes to count for it now.
     pub fn ask(
         &mut self,

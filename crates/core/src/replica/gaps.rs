@@ -3,13 +3,17 @@
 //! Passing over a gap also drops the member's own entries below it. So it waits until a second voter has dropped as
 //! much. One that has reached the offer's position and still holds those entries shows that the source is at fault.
 //! As with a [witness](super::witness), a voter that hears from nobody goes on alone.
+//!
+//! Each question is about the namespaces that come next too, so a distant voter is not waited for at every gap.
 
 use super::Replica;
+use super::fetches::Fetches;
 use super::witness::{ASK_EVERY, VOTER_WAITS};
 use crate::host::Host;
-use crate::message::{MemberMessage, Offer, Want};
+use crate::message::{MemberMessage, Offer, Span, Want};
 use keelway_format::{Member, NsId, Seq};
 use keelway_marks::{mark, rule};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// A sound voter drops what its leader has within this time. After it, the next offer starts afresh.
@@ -18,6 +22,8 @@ const DOUBT_LASTS: Duration = Duration::from_secs(5);
 #[derive(Default)]
 pub(super) struct Gaps {
     open: Option<Inquiry>,
+    /// The highest floors that other voters have named since the last inquiry began.
+    floors: BTreeMap<NsId, Seq>,
     /// Whether it has waited for an answer in vain, which it does only once.
     is_alone: bool,
 }
@@ -27,8 +33,8 @@ struct Inquiry {
     last: Seq,
     since: Duration,
     ask_at: Duration,
-    /// The highest floor that another voter has named.
-    heard: Option<Seq>,
+    /// Whether another voter has said that it still holds the last of those entries.
+    is_denied: bool,
 }
 
 #[derive(PartialEq)]
@@ -39,9 +45,13 @@ pub(super) enum Gap {
 }
 
 impl Gaps {
-    pub fn hear(&mut self, ns: NsId, floor: Seq) {
-        if let Some(inquiry) = self.open.as_mut().filter(|inquiry| inquiry.ns == ns) {
-            inquiry.heard = inquiry.heard.max(Some(floor));
+    pub fn hear(&mut self, held: Vec<Span>) {
+        for Span { ns, from, to } in held {
+            let floor = self.floors.entry(ns).or_default();
+            *floor = from.max(*floor);
+            if let Some(inquiry) = self.open.as_mut().filter(|inquiry| inquiry.ns == ns) {
+                inquiry.is_denied |= (from..=to).contains(&inquiry.last);
+            }
         }
     }
 
@@ -50,6 +60,7 @@ impl Gaps {
         &mut self,
         (ns, last): (NsId, Seq),
         (source, offer): (Member, &Offer),
+        fetches: &Fetches,
         replica: &Replica,
         host: &mut Host,
     ) -> Gap {
@@ -62,21 +73,33 @@ impl Gaps {
         if is_needed || others().next().is_none() || !is_checked {
             return Gap::MayPass;
         }
-        self.open.take_if(|inquiry| (inquiry.ns, inquiry.last) != (ns, last));
-        let inquiry = self.open.get_or_insert(Inquiry { ns, last, since: now, ask_at: now, heard: None });
-        match inquiry.heard {
-            Some(floor) if last < floor => return Gap::MayPass,
-            None if inquiry.since + VOTER_WAITS <= now && offer.voters.contains(&me) && may_go_alone => {
-                mark("core.gap_has_no_witness");
-                self.is_alone = true;
-                return Gap::MayPass;
-            }
-            _ if inquiry.since + DOUBT_LASTS <= now => return Gap::Unconfirmed,
-            _ if now < inquiry.ask_at => return Gap::Waits,
-            _ => inquiry.ask_at = now + ASK_EVERY,
+        if self.floors.get(&ns).is_some_and(|floor| last < *floor) {
+            return Gap::MayPass;
         }
+        self.open.take_if(|inquiry| (inquiry.ns, inquiry.last) != (ns, last));
+        let inquiry = self.open.get_or_insert_with(|| {
+            self.floors.clear();
+            Inquiry { ns, last, since: now, ask_at: now, is_denied: false }
+        });
+        if !inquiry.is_denied
+            && inquiry.since + VOTER_WAITS <= now
+            && offer.voters.contains(&me)
+            && may_go_alone
+        {
+            mark("core.gap_has_no_witness");
+            self.is_alone = true;
+            return Gap::MayPass;
+        } else if inquiry.since + DOUBT_LASTS <= now {
+            return Gap::Unconfirmed;
+        } else if now < inquiry.ask_at {
+            return Gap::Waits;
+        }
+        inquiry.ask_at = now + ASK_EVERY;
+        let most =
+            if rule("core.gaps_are_asked_about_together") { host.tuning.catch_up_namespaces } else { 1 };
+        let namespaces = Vec::from_iter(fetches.namespaces().take(most));
         for voter in others() {
-            let want = Want::Gap { ns, last, applied: offer.base.index };
+            let want = Want::Held(offer.base.index, namespaces.clone());
             host.out.post(replica.envelope(*voter), MemberMessage::Fetch { stamp: 0, token: 0, want });
         }
         Gap::Waits
@@ -84,6 +107,6 @@ impl Gaps {
 
     /// Whether another voter has said that it still holds some of the last gap.
     pub fn is_denied(&self) -> bool {
-        self.open.as_ref().is_some_and(|inquiry| inquiry.heard.is_some())
+        self.open.as_ref().is_some_and(|inquiry| inquiry.is_denied)
     }
 }

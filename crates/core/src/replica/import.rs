@@ -159,10 +159,10 @@ impl Replica {
             return floors.iter().for_each(|floor| lead.count_floor(from, *floor, self.raft.config(), host));
         }
         let Some(import) = self.import.as_mut() else { return };
-        if let Got::Gap { ns, floor } = got {
+        if let Got::Held(held) = got {
             let is_second = from != import.source && import.survey.offer.voters.contains(&from);
             if is_second {
-                import.gaps.hear(ns, floor);
+                import.gaps.hear(held);
             }
             return;
         }
@@ -458,7 +458,11 @@ impl Import {
         let is_news = held.map(|(applied, _)| applied < size);
         let ends_a_gap = is_news == Some(true) && remains.next.is_none();
         let source = (self.source, &self.survey.offer);
-        let gap = if ends_a_gap { self.gaps.judge((ns, size), source, replica, host) } else { Gap::MayPass };
+        let gap = if ends_a_gap {
+            self.gaps.judge((ns, size), source, &self.fetches, replica, host)
+        } else {
+            Gap::MayPass
+        };
         if gap == Gap::Unconfirmed {
             if self.gaps.is_denied() {
                 host.out.event(Event::Unexplained { ns, last: size });

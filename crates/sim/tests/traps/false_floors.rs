@@ -3,8 +3,8 @@
 use crate::catching_up::{floor, plant};
 use crate::full::{fill, with_small_disks};
 use crate::stage::*;
-use keelway_format::{Change, Retention, encode};
-use keelway_sim::{Failure, ms};
+use keelway_format::{Action, Change, Retention, encode};
+use keelway_sim::{Failure, World, ms};
 
 const KEPT: &str = "the others keep every entry";
 const A_DAY: Retention = Retention { max_age_ms: Some(86_400_000), max_bytes: None };
@@ -152,5 +152,30 @@ fn a_member_that_hears_only_a_sound_leader_passes_over_what_a_retention_has_drop
         stage.start(C);
         stage.bid(A, "on A and C")?;
         stage.end()
+    });
+}
+
+#[test]
+fn a_distant_voter_is_not_waited_for_at_every_gap() {
+    const PROMPT: &str = "C catches up in a few round trips";
+    needs("core.gaps_are_asked_about_together", PROMPT, || {
+        let mut stage = auction(10)?;
+        let (user, mut apps) = (stage.via(A), vec![stage.app.clone()]);
+        for _ in 0..100 {
+            let app = stage.app_under(root());
+            stage.create(A, &app)?;
+            let brief = Change::SetRetention(Retention { max_age_ms: Some(1), max_bytes: None });
+            stage.save(user, app.ns, &app.owner, Action::change(brief))?;
+            apps.push(app);
+        }
+        stage.run_for(ms(7_000))?;
+        for (from, to) in [(B, C), (C, B)] {
+            stage.slow_down(from, to, ms(50));
+        }
+        stage.start(C);
+        let applied = stage.replica(A, root()).map(|a| a.applied);
+        let is_level = |world: &World| world.replica(C, root()).map(|c| c.applied) >= applied;
+        expect(stage.run_until(ms(5_000), is_level)?, PROMPT)?;
+        stage.judge(&apps).map(drop)
     });
 }
