@@ -28,4 +28,4 @@ The two disk targets found five faults, all now fixed:
 - A Raft base's index was bounded when it came from a peer, and not when it came from the disk.
 
 Each needs wrong bytes under a sound checksum, so it would take a bug or bad memory, not a failing disk. Only the loop showed in the first minute.
-The others took longer, so a minute is too short for these targets, and more such sums may remain.
+The others took longer, so a minute is too short for these targets, and more such sums may remain. [A test of every kind of row](bugs/false-rows-panic.md) later found several.

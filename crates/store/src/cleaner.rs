@@ -61,7 +61,13 @@ pub fn usage(disk: &Disk) -> Result<Usage> {
 fn live_bytes(view: &dyn View) -> Result<BTreeMap<Segment, u64>> {
     let mut live = BTreeMap::new();
     rows::scan(view, Key::live(Segment(0)), Key::live(Segment(u64::MAX)), |key, row| {
-        live.insert(Segment(Key::number_in(key)?), decode(row)?);
+        let (segment, bytes) = (Segment(Key::number_in(key)?), decode(row)?);
+        if bytes > u64::from(u32::MAX) {
+            return Err(StoreError::Damaged(format!(
+                "the index counts impossibly many bytes in segment {segment}"
+            )));
+        }
+        live.insert(segment, bytes);
         Ok(go_on_if(true))
     })?;
     Ok(live)
@@ -100,6 +106,8 @@ pub struct Cleaner {
     sweeps: u32,
     /// Segments that the durable index does not point into, and how long each still is.
     empty: Vec<(Segment, u32)>,
+    /// Segments that a whole walk has left in use. Their counts are false, and another walk would do no better.
+    walked: BTreeSet<Segment>,
 }
 
 /// It is kept in the index, since on a large disk it can take longer than a node runs.
@@ -155,7 +163,7 @@ impl Cleaner {
             return Ok(self.survey(step, pinned, walk.is_some())? || is_sweep_left_out);
         };
         let annex = step.state.annex_end.map(Pos::segment);
-        move_out(&mut step, walk, &mut budget)?;
+        self.walked.extend(move_out(&mut step, walk, &mut budget)?);
         self.is_survey_due = step.state.annex_end.map(Pos::segment) != annex;
         step.commit(false).map(|()| true)
     }
@@ -168,6 +176,9 @@ impl Cleaner {
         let kept = pinned.min(step.state.replay_from).segment()..Segment::FIRST_ANNEX;
         let annex_end = step.state.annex_end;
         let share = if free_bytes < self.wanted_bytes { SPARSE_SHARE_WHEN_SHORT } else { SPARSE_SHARE };
+        let in_use = segments.iter().filter(|usage| usage.live_bytes > 0).map(|usage| usage.segment);
+        self.walked = in_use.filter(|segment| self.walked.contains(segment)).collect();
+        segments.retain(|usage| !self.walked.contains(&usage.segment));
         segments.retain_mut(|usage| {
             if let Some(end) = annex_end.filter(|end| end.segment() == usage.segment) {
                 usage.bytes = end.offset().into();
@@ -240,8 +251,8 @@ impl Walk {
     }
 }
 
-/// One step of a walk that copies extents to the annex.
-fn move_out(step: &mut Step, walk: Walk, budget: &mut Budget) -> Result<()> {
+/// One step of a walk that copies extents to the annex. The last returns the segments that it has emptied.
+fn move_out(step: &mut Step, walk: Walk, budget: &mut Budget) -> Result<BTreeSet<Segment>> {
     let Walk { sparse, left_bytes, from } = walk;
     let disk = step.disk;
     // A row can point to more than one step should copy. The next step then starts with it again.
@@ -267,9 +278,10 @@ fn move_out(step: &mut Step, walk: Walk, budget: &mut Budget) -> Result<()> {
         Ok(if unfinished.is_some() { disk.files.segment_bytes() as usize } else { moved_bytes - before })
     })?;
     let left_bytes = left_bytes.saturating_sub(moved_bytes as u64);
-    match unfinished.or(next) {
-        Some(from) => step.put(Key::walk_place(), &(left_bytes, from.0)),
-        None => Walk::end(step),
-    }
-    Ok(())
+    let Some(from) = unfinished.or(next) else {
+        Walk::end(step);
+        return Ok(sparse);
+    };
+    step.put(Key::walk_place(), &(left_bytes, from.0));
+    Ok(BTreeSet::new())
 }

@@ -3,7 +3,7 @@
 use crate::rows::{self, Key, Kind, go_on_if};
 use crate::summary::Summary;
 use crate::varint::Varint;
-use crate::{Disk, Pos, Result, StoreError, View};
+use crate::{Disk, Pos, Result, SEGMENT_BYTES, StoreError, View};
 use borsh::io::{self, Read};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -71,14 +71,16 @@ impl BorshSerialize for Extent {
 
 impl BorshDeserialize for Extent {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
-        Ok(Self {
+        let extent = Self {
             first: Varint::read(reader)?,
             count: Varint::read(reader)?,
             time: Time(Varint::read(reader)?),
             at: Pos(Varint::read(reader)?),
             len: Varint::read(reader)?,
             crc: u32::deserialize_reader(reader)?,
-        })
+        };
+        let is_possible = extent.len <= SEGMENT_BYTES && extent.end() < Pos(u64::MAX);
+        if is_possible { Ok(extent) } else { Err(io::ErrorKind::InvalidData.into()) }
     }
 }
 

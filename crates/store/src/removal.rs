@@ -8,7 +8,7 @@ use crate::page::Reader;
 use crate::rows::{self, Budget, Key, Kind, Shelf, Step, go_on_if};
 use crate::summary::Summary;
 use crate::walk::Listed;
-use crate::{Disk, Extent, Result, extent};
+use crate::{Disk, Extent, Result, StoreError, extent};
 use keelway_format::{NsId, Prefix, Retention, Seq, Time, decode};
 use std::ops::RangeInclusive;
 
@@ -97,7 +97,7 @@ pub fn retention_floor(disk: &Disk, ns: NsId, retention: Retention, now: Time) -
     let (mut floor, mut bytes, mut left) = (summary.trimmed.size() + 1, summary.bytes, RETENTION_EXTENTS);
     let mut holds_until = Time(u64::MAX);
     extent::visit_from(&*view, &summary, 1, |extent| {
-        (bytes, left) = (bytes - u64::from(extent.len), left - 1);
+        (bytes, left) = (less(bytes, extent.len.into())?, left - 1);
         let may_go = retention.max_age_ms.is_some_and(|age_ms| extent.time.plus_ms(age_ms) < now)
             || retention.max_bytes.is_some_and(|max_bytes| bytes >= max_bytes)
             || extent.last() < floor;
@@ -109,6 +109,13 @@ pub fn retention_floor(disk: &Disk, ns: NsId, retention: Retention, now: Time) -
         Ok(go_on_if(may_go && left > 0))
     })?;
     Ok(Expiry { floor, holds_until: if left > 0 { holds_until } else { now } })
+}
+
+/// A count that wrapped round would let a retention drop everything.
+fn less(bytes: u64, part: u64) -> Result<u64> {
+    bytes
+        .checked_sub(part)
+        .ok_or_else(|| StoreError::Damaged("a namespace holds more bytes than its row says".into()))
 }
 
 /// Carries out recorded removals, as far as the budget goes.
@@ -153,12 +160,12 @@ fn trim(step: &mut Step, ns: NsId, floor: Seq, budget: &mut Budget, refunds: boo
     let size = floor.saturating_sub(1).clamp(summary.trimmed.size(), summary.tree.size());
     let (bytes, entries) = (summary.bytes, size - summary.trimmed.size());
     summary.trimmed = Reader::new(step.disk, &*view, ns, &summary).tree(size)?;
-    summary.bytes -= trim_list(step, &mut summary.extents, size)?;
+    summary.bytes = less(summary.bytes, trim_list(step, &mut summary.extents, size)?)?;
     let key = Key::shelf(shelf, Kind::Extents);
     rows::scan(&*view, key.clone(), key.last(), |key, row| {
         let mut extents: Vec<Extent> = decode(row)?;
         let freed = trim_list(step, &mut extents, size)?;
-        summary.bytes -= freed;
+        summary.bytes = less(summary.bytes, freed)?;
         if extents.is_empty() {
             step.delete(Key(key.into()));
             return Ok(budget.spend(row.len()));

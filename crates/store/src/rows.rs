@@ -13,6 +13,9 @@ use std::collections::BTreeMap;
 use std::ops::ControlFlow::{self, Continue};
 use std::sync::Arc;
 
+/// No disk gets this far, and adding to a count up to here cannot overflow.
+pub(crate) const MAX_COUNT: u64 = 1 << 62;
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Shelf(pub u64);
 
@@ -40,7 +43,7 @@ impl Kind {
 }
 
 /// Numbers in keys are big-endian, so that they sort.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Key(pub Vec<u8>);
 
 impl Key {
@@ -200,12 +203,10 @@ impl Budget {
 
 impl State {
     pub const FIRST_STEP: u64 = 1;
-    /// No disk gets this far, and adding to a count up to here cannot overflow.
-    const MAX_COUNT: u64 = 1 << 62;
 
     pub fn find(view: &dyn View) -> Result<Option<Self>> {
         match get::<Self>(view, Key::state())? {
-            Some(state) if state.step.max(state.epoch).max(state.shelves) > Self::MAX_COUNT => {
+            Some(state) if state.step.max(state.epoch).max(state.shelves) > MAX_COUNT => {
                 Err(StoreError::Damaged("the index's own row has an impossible count".into()))
             }
             state => Ok(state),
@@ -282,7 +283,7 @@ impl<'a> Step<'a> {
 
     pub fn commit(mut self, sync: bool) -> Result<()> {
         for (segment, change) in std::mem::take(&mut self.live_change) {
-            match get::<i64>(&*self.view, Key::live(segment))?.unwrap_or(0) + change {
+            match get::<i64>(&*self.view, Key::live(segment))?.unwrap_or(0).saturating_add(change) {
                 0 => self.delete(Key::live(segment)),
                 live => self.put(Key::live(segment), &live),
             }

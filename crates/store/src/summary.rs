@@ -3,15 +3,15 @@
 //! A tiny namespace has no other: its summary lists its extents and IDs, and its policy is read from its
 //! entries. Any other keeps all of those on its shelf, so that a write rewrites only a short summary.
 
-use crate::rows::{self, Key, Kind, Shelf, Step};
+use crate::rows::{self, Key, Kind, MAX_COUNT, Shelf, Step};
 use crate::varint::Varint;
 use crate::{Disk, Extent, Growth, Result, StoreError, View, extent};
 use borsh::io::{self, Read, Write};
 use borsh::{BorshDeserialize, BorshSerialize};
 use keelway_format::{Action, Bucket, Change, Entry, Frontier, Hash, IdKey, NsId, Seen, Seq, Time};
 
-const TINY_BYTES: u64 = 1024;
-const TINY_ENTRIES: u64 = 4;
+pub(crate) const TINY_BYTES: u64 = 1024;
+pub(crate) const TINY_ENTRIES: u64 = 4;
 /// So many policy entries are fetched by their numbers, which the index's filters make cheaper than a scan.
 const LISTED_POLICY: usize = 6;
 
@@ -151,7 +151,7 @@ impl BorshDeserialize for Summary {
         }
         let [time, size, trimmed, bytes, shelf, shelved_until, annexed_until, policy, extents, ids] =
             <[Varint; 10]>::deserialize_reader(reader)?.map(|number| number.0);
-        Ok(Self {
+        let summary = Self {
             time: Time(time),
             bytes,
             shelf: (shelf > 0).then_some(Shelf(shelf)),
@@ -162,6 +162,11 @@ impl BorshDeserialize for Summary {
             trimmed: tree(reader, trimmed)?,
             extents: list(reader, extents)?,
             ids: list(reader, ids)?,
-        })
+        };
+        let is_possible = size.max(bytes).max(shelf) <= MAX_COUNT
+            && trimmed <= size
+            && summary.policy.is_sorted()
+            && summary.extents.iter().all(|extent| extent.first <= MAX_COUNT);
+        if is_possible { Ok(summary) } else { Err(io::ErrorKind::InvalidData.into()) }
     }
 }

@@ -85,7 +85,7 @@ pub(crate) fn walk(
                 None => visit(key, Holder::Summary(Box::new(decode(row)?)))?,
                 Some((_, kind)) if kind.holds_extents() => visit(key, Holder::List(decode(row)?))?,
                 Some((shelf, _)) if others == OtherRows::Skip => {
-                    next = Some(Key::shelf(Shelf(shelf.0 + 1), Kind::Extents));
+                    next = shelf.0.checked_add(1).map(|shelf| Key::shelf(Shelf(shelf), Kind::Extents));
                     0
                 }
                 Some(_) => 0,

@@ -129,6 +129,6 @@ fn shared_len(one: &[u8], other: &[u8]) -> usize {
 }
 
 #[cold]
-fn malformed() -> StoreError {
+pub(super) fn malformed() -> StoreError {
     StoreError::Damaged("a block of the index is malformed".into())
 }

@@ -1,6 +1,6 @@
 //! Reads several tables as one, in order. Of the rows for one key it shows the newest.
 
-use super::block::Rows;
+use super::block::{Rows, malformed};
 use super::table::Table;
 use crate::Result;
 use std::cmp::Ordering;
@@ -57,6 +57,9 @@ impl Cursor {
             bytes += self.passed.len() + reader.rows.value().map_or(0, <[u8]>::len);
             if !reader.advance()? {
                 PeekMut::pop(reader);
+            } else if *reader.rows.key() <= *self.passed {
+                // Callers resume from the last key that they saw, so one that goes back would send them round for ever.
+                return Err(malformed());
             }
         }
         Ok(bytes)

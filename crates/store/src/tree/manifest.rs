@@ -27,8 +27,12 @@ pub(super) fn read(folder: &Arc<Folder>) -> Result<Found> {
         let bytes = folder.files.read(MANIFEST, 0, len)?.unwrap_or_default();
         let damaged = || StoreError::Damaged("the index's list of tables fails its checksum".into());
         for meta in decode::<Vec<Meta>>(unseal(&bytes)?.ok_or_else(damaged)?)? {
-            if let Some((missing, _)) = meta.segments.iter().find(|(file, _)| files.remove(file).is_none()) {
-                return Err(StoreError::Damaged(format!("the index's file {missing} is missing")));
+            if !meta.is_possible() {
+                return Err(StoreError::Damaged("the index's list of tables has an impossible count".into()));
+            }
+            let is_lost = |(file, len): &&(Segment, u32)| files.remove(file).is_none_or(|found| found < *len);
+            if let Some((lost, _)) = meta.segments.iter().find(is_lost) {
+                return Err(StoreError::Damaged(format!("the index's file {lost} is missing or too short")));
             }
             tables.push(Arc::new(Table::open(meta, folder.clone(), None)?));
         }

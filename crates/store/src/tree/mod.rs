@@ -12,6 +12,8 @@
 
 mod block;
 mod cursor;
+#[cfg(test)]
+mod false_bytes;
 mod keeper;
 mod manifest;
 mod merge;

@@ -4,7 +4,7 @@
 //! such reference carries the checksum of what it points to, from the manifest down. So a file that is
 //! damaged, older or another's fails as soon as it is read.
 
-use super::block::Rows;
+use super::block::{Rows, malformed};
 use crate::{Files, Pos, Result, Segment, StoreError, filter};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -37,6 +37,13 @@ pub(super) struct Meta {
     pub tombstones: u64,
 }
 
+impl Meta {
+    pub fn is_possible(&self) -> bool {
+        let held_bytes: u64 = self.segments.iter().map(|(_, len)| u64::from(*len)).sum();
+        self.tombstones <= self.rows && self.rows <= self.bytes && self.bytes <= held_bytes
+    }
+}
+
 /// What all the tables of one tree share.
 pub(super) struct Folder {
     pub files: Arc<dyn Files>,
@@ -46,7 +53,7 @@ pub(super) struct Folder {
 pub(super) struct Table {
     pub meta: Meta,
     folder: Arc<Folder>,
-    memory: Option<Bytes>,
+    pub memory: Option<Bytes>,
     /// The start of each part's last key, as a number. Most searches of the root need no more.
     prefixes: Vec<u128>,
     /// Each part's last key and place.
@@ -107,7 +114,8 @@ impl Table {
 
     fn read(&self, Place { at, len, crc }: Place) -> Result<Bytes> {
         if let Some(memory) = &self.memory {
-            return Ok(memory.slice(at.0 as usize..at.0 as usize + len as usize));
+            let bytes = memory.get(at.0 as usize..).and_then(|rest| rest.get(..len as usize));
+            return bytes.map(|bytes| memory.slice_ref(bytes)).ok_or_else(malformed);
         }
         let bytes = self.folder.files.read(at.segment(), at.offset(), len)?;
         bytes.filter(|bytes| crc32fast::hash(bytes) == crc).ok_or_else(|| {

@@ -157,3 +157,16 @@ fn space_comes_back_though_there_is_always_another_trim() {
     assert!(run());
     assert!(!without_rule("store.sweeps_take_turns", run));
 }
+
+#[test]
+fn a_false_count_of_bytes_in_use_does_not_start_walk_after_walk() {
+    let store = sparse();
+    let (disk, mut counts) = (store.memory.disk(), Changes::new());
+    for SegmentUsage { segment, live_bytes, .. } in usage(&disk).unwrap().segments {
+        let key = [&b"c"[..], &segment.0.to_be_bytes()].concat();
+        counts.insert(key, Some(keelway_format::encode(&(live_bytes + 1))));
+    }
+    disk.index.write(counts, true).unwrap();
+    clean(&disk);
+    store.check();
+}

@@ -2,6 +2,7 @@
 
 mod cleaning;
 mod crashes;
+mod false_rows;
 mod namespaces;
 mod restarts;
 mod tree;
