@@ -13,4 +13,7 @@ Each node now looks for its floors once, and reports them. The leader proposes t
 The first start on older data reads every namespace's policy, since data of 0.3.0 may hold such floors too. If a voter is away, ranges of namespaces that have had a retention wait 10 s.
 A member that returns later than that with a higher floor raises it then.
 
-An upgrade run could still fail on what 0.2.0 itself answered before its nodes stopped. The outside check now records when each node was upgraded, and prints those faults apart. Every floor that 0.2.0 named binds the new build.
+An upgrade run could still fail on what 0.2.0 itself answered before its nodes stopped. The outside check records when each node was upgraded, and prints those answers of 0.2.0 apart.
+
+It used to excuse one answer of the new build too: a first floor that was higher than any that 0.2.0 had named after a retention was lifted. No disk shows which members' floors were named, so the product cannot do better than the highest.
+The check now has each member of 0.2.0 lead and name its floor before the upgrade, and the new build must name exactly the highest. From 0.3.0 nothing is set apart.

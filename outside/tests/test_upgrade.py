@@ -45,10 +45,19 @@ def test_a_node_that_upgrades_early_is_judged_in_full() -> None:
     assert by_new_and_old(p) == (["trimmed"], [])
 
 
-def test_after_a_lifted_retention_the_new_build_names_one_floor() -> None:
+def test_after_a_lifted_retention_the_new_build_drops_nothing_more() -> None:
     p = retained(lifted=True)
     p.floor(3)
     p.upgrade("a")
+    p.floor(4)
+    assert by_new_and_old(p) == (["saved-is-kept"], [])
+
+
+def test_where_the_old_build_named_two_floors_the_new_one_must_name_the_higher() -> None:
+    p = retained(lifted=True)
+    p.floor(3)
+    p.floor(4, "b")
+    p.upgrade("a", "b")
     p.floor(4)
     assert by_new_and_old(p) == ([], ["saved-is-kept"])
     p.floor(5)

@@ -104,6 +104,7 @@ def record(args: argparse.Namespace, folder: Path) -> None:
             shared.Semaphore(0),
             shared.Event(),
             shared.Event(),
+            shared.Event(),
             shared.RawArray("q", len(urls) if "hall" in args.sideshows else 0),
             old_binary=args.upgrade_from and args.upgrade_from.resolve(),
             pings=bool(args.network),

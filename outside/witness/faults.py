@@ -183,15 +183,42 @@ async def terminate(faults: Faults, target: Target) -> None:
         await faults.client.pause(0.5)
 
 
+async def _ask_each_member_for_its_floor(faults: Faults) -> None:
+    """A member of 0.2.0 has a floor of its own, and names it only while it leads."""
+    client, ns = faults.client, faults.client.stage.ns("retained")
+    await asyncio.sleep(faults.hold_s)
+    for member in (await faults.aim(ns)).members:
+        limit, has_read = now() + PROGRESS_LIMIT_S, False
+        while (target := await faults.aim(ns)).leader is not member or not has_read:
+            if now() > limit:
+                raise Stuck(f"{member.name} of the old build did not come to lead")
+            if has_read := target.leader is member:
+                await asyncio.gather(*(s.read(ns, 1, 1, client.token(client.owner, ns)) for s in client.sockets))
+            else:
+                transfer = {"committee": prefix_text(target.charter.committee), "to": member.key}
+                await faults.admin(target.leader, "/transfer", transfer)
+                await asyncio.sleep(0.2)
+
+
 async def upgrade(faults: Faults, target: Target) -> None:
     """One operator upgrades too early, which must harm nothing. Then all the others stop and upgrade."""
+    async with cli.started(faults.client, "--version") as process:
+        version, _ = await process.communicate()
+    if has_floors_apart := version.split()[-1].startswith((b"0.1.", b"0.2.")):
+        faults.client.stage.upgrading.set()
+        await _ask_each_member_for_its_floor(faults)
+        target = await faults.aim(target.ns)
     for nodes in ([target.leader], faults.others([target.leader])):
         await asyncio.gather(*(_stop_cleanly(faults, node) for node in nodes))
         for node in nodes:
-            faults.client.record(Upgraded(node.url, now()))
+            if has_floors_apart:
+                faults.client.record(Upgraded(node.url, now()))
             node.binary = faults.client.stage.binary
             node.start()
         await asyncio.sleep(faults.hold_s)
+    await faults.recover()
+    await asyncio.sleep(faults.hold_s)
+    faults.client.stage.upgrading.clear()
 
 
 async def freeze(faults: Faults, target: Target) -> None:

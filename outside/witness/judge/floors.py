@@ -1,7 +1,7 @@
 """Judges the floors that nodes named when they declined a read.
 
-The members of 0.1.0 and 0.2.0 each enforced a retention alone. In a run that upgrades, what they got wrong that way
-is reported apart. A floor that they named still binds the new build.
+The members of 0.1.0 and 0.2.0 each enforced a retention alone. In a run that upgrades, their own answers that were
+wrong that way are reported apart. Every answer of the new build is judged in full, against all that the old one said.
 """
 
 from bisect import bisect_left
@@ -23,12 +23,13 @@ def judge_floors(namespace: Namespace, upgraded_at: dict[str, float]) -> Iterato
     """`upgraded_at` has the time at which each node's old build had stopped, by its URL."""
     floors = sorted(namespace.history.floors, key=lambda floor: floor.done)
     times, highest = [floor.done for floor in floors], [0, *accumulate((floor.seq for floor in floors), max)]
-    policy, after_lifting = namespace.policy, dict[tuple[float, bool], int]()
+    policy, after_lifting = namespace.policy, dict[float, int]()
     for seen in namespace.history.seen:
         if seen.entries and seen.asked and seen.entries[0][0] < (known := highest[bisect_left(times, seen.asked)]):
             what = f"{seen.stream} got {seen.entries[0][0]}, having asked after {known} was named the floor"
             # Entries take a majority's certificate, which the new build has only once the old one has stopped.
-            yield Finding("trimmed", what, seen.done < max(upgraded_at.values(), default=-inf))
+            is_old = seen.done < max(upgraded_at.values(), default=-inf)
+            yield Finding("trimmed", what, is_old and bool(policy.retentions))
     for floor in floors:
         is_old = floor.done < upgraded_at.get(floor.url, -inf)
         trimmed = max((seq for at, seq in policy.trims if namespace.first_sent(at) < floor.done), default=0)
@@ -42,10 +43,9 @@ def judge_floors(namespace: Namespace, upgraded_at: dict[str, float]) -> Iterato
         elif not any(floor.seq <= one.ended and age_ms >= one.max_age_ms for one in retentions):
             yield Finding("saved-is-kept", f"no trim or retention allows {floor}")
         elif (lifted := retentions[-1].ended) <= namespace.size_before(floor.asked):
-            # The new build's first floor may be one that some member of the old build had reached unseen.
-            first = after_lifting.setdefault((lifted, is_old), floor.seq)
-            for named, by_old_build in ((first, is_old), (after_lifting.get((lifted, True), first), True)):
-                if named != floor.seq:
-                    what = f"the floor was {named} after the retention was lifted at {lifted}: {floor}"
-                    yield Finding("saved-is-kept", what, by_old_build)
-                    break
+            if (named := after_lifting.setdefault(lifted, floor.seq)) != floor.seq:
+                what = f"the floor was {named} after the retention was lifted at {lifted}: {floor}"
+                yield Finding("saved-is-kept", what, is_old)
+            if is_old:
+                # Where the old build named several, only the highest neither goes back nor drops more.
+                after_lifting[lifted] = max(named, floor.seq)

@@ -48,6 +48,8 @@ class Stage:
     """Every fault has been undone: start nothing new, and finish what is open."""
     written: Event
     """The last write has its verdict: readers must now reach the end."""
+    upgrading: Event
+    """Each member's floor is being put on record, so no retention is set or lifted."""
     seats: Any
     """Shared memory: for each node, the last entry of the hall that its seated reader has. Empty if there are none."""
     old_binary: Path | None

@@ -28,6 +28,13 @@ async def _watch(client: Client, ns: bytes, seq: int, wait_s: float) -> None:
         await asyncio.sleep(0.2)
 
 
+async def _retain(client: Client, ns: bytes, seq: int, max_age_ms: int | None) -> None:
+    while client.stage.upgrading.is_set() and client.running():
+        await _watch(client, ns, seq, 0.2)
+        await asyncio.sleep(0.1)
+    await client.change(ns, wire.retain(max_age_ms))
+
+
 async def retention(client: Client) -> None:
     """Entries are on record before the retention is set. It is lifted at any moment, before or after they go."""
     ns, start = await client.create("retained"), 1
@@ -35,9 +42,9 @@ async def retention(client: Client) -> None:
         writes = [client.sign(client.random.choice(client.writers), ns) for _ in range(WRITES_PER_ROUND)]
         await asyncio.gather(*map(client.settle, writes))
         start = await client.put_on_record(ns, start)
-        await client.change(ns, wire.retain(MAX_AGE_MS))
+        await _retain(client, ns, start - 1, MAX_AGE_MS)
         await _watch(client, ns, start - 1, client.random.uniform(0.5, 2) * FLOOR_RISES_EVERY_S)
-        await client.change(ns, wire.retain(None))
+        await _retain(client, ns, start - 1, None)
         start = await client.put_policy_on_record(ns, start)
         await asyncio.gather(*map(client.settle, writes[:5]))
         await _watch(client, ns, start - 1, client.random.uniform(0, 1.5) * FLOOR_RISES_EVERY_S)
