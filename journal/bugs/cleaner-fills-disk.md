@@ -15,7 +15,7 @@ And a few hundred trims a second kept any space from coming back.
 | Each trim put the cleaner off until the next update, and any step that ran went to the trims | Each update with a trim stays due, and every ninth step at the latest goes to freeing space |
 | A restart began the walk again | The walk's place is a row of the index, and the cleaner begins a checkpoint every 5 s |
 
-The store's `cleaning::` tests and the simulator's `steady_trims_do_not_keep_the_cleaner_from_its_work` and `requests_that_add_no_entry_wait_for_a_slow_cleaner` show these. The limits on checkpoints and reserved space have no test of their own.
+The store's `cleaning::` tests and the simulator's `steady_trims_do_not_keep_the_cleaner_from_its_work` and `requests_that_add_no_entry_wait_for_a_slow_cleaner` show these, and `a_kill_undoes_only_the_last_seconds_of_a_long_cleaning` shows the checkpoints. The limits on checkpoints and reserved space have no test of their own.
 
 A nearly full disk now walks its index more often and copies more. Making the moved bytes durable did not cure restarts: the walk still spent its time passing the rows that it had done.
 Calling for an update after each step looped in seed 72012784: with the simulator's tiny segments each update copied a stalled tail forward, which left more to clean.

@@ -16,6 +16,6 @@ The second bug came from the founding policy, which grants all founding nodes in
 The fold is unchanged there, because a revocation that is already in the log cannot be undone.
 
 A model that tested this fix found two more faults. An operator could grant and then revoke a founder whose grant had fallen, so the leader's rule now covers operators' keys too.
-And a roster that was trimmed under 0.2.0 cannot be read from entry 1, which froze the fold. A node now keeps its older fold there, in which no admission falls.
+And a roster that was trimmed under 0.2.0 cannot be read from entry 1, which froze the fold. A node now keeps its older fold there. It takes the admissions from the policy entries, which no trim drops, and any that have fallen fall then.
 
 The tests are `an_operator_goes_with_its_admission_and_a_founder_stays`, `a_new_admission_brings_back_the_nodes_that_are_not_revoked_or_replaced`, and those in `crates/sim/tests/traps/admissions.rs`.

@@ -1,7 +1,7 @@
 # A very long invitation of 0.2.0 was read as one of 0.3.0
 
 Scripts: `old-long-invitation`, `old-use-lost-at-upgrade`, `old-use-splits-members`, `old-use-via-0.3.0-stalls`
-State: fixed
+State: open after a failed attempt
 
 A model that tested the operator's tools found it. A guest had used an invitation made with `--expires 9999y` under 0.2.0. After the upgrade honest exports failed, the guest of a small namespace lost its rights,
 and a member with a new disk got another policy hash than the rest, which stalled the committee once that member was needed.
@@ -21,7 +21,16 @@ A leader now marks each section that has an invitation, and the migration notes 
 
 A tiny namespace that 0.3.0 migrated lost the entry from its policy. It gets it back, because a first use that is found in a tiny namespace must be old. That changes its policy hash back to what 0.2.0 certified.
 
-One case is not cured: a namespace that lost the entry under 0.3.0 and then grew past four entries there, or whose use 0.3.0 replayed from the journal of 0.2.0.
+So does one that then grew under 0.3.0. The first start on a folder of 0.3.0 reads the first kilobyte of each namespace that is not tiny, puts a lost use back, and takes out any later redemption that it makes needless.
+If its first entry is trimmed the use cannot be found. The members then agree with each other and with exports, and the guest needs a new invitation.
 
 The tests are `what_an_older_release_numbered_with_a_very_long_invitation_still_verifies`, `a_new_member_copies_an_old_use_of_an_invitation_as_it_was_hashed`,
-and `a_very_long_invitation_of_0_2_0_outlasts_the_upgrade`, which opens a folder that 0.2.0 wrote. Another test opens it after 0.3.0 has migrated it.
+and `a_very_long_invitation_of_0_2_0_outlasts_the_upgrade`, which opens a folder that 0.2.0 wrote. Two more open it after 0.3.0 has migrated it, and after it has grown there.
+
+## What cannot be cured
+
+A member that replayed or copied such a use under 0.3.0 stored a redemption, exactly as it would for an invitation of 0.3.0. Nothing on its disk shows the difference, so no rule can mend the one and leave the other.
+If the other members had stored the use under 0.2.0, its signatures for that namespace count for nothing (`members_that_read_an_old_use_in_two_ways_come_to_agree`). Starting it with `--new-disk` copies their version.
+
+An unused invitation of 0.2.0 that ends between about 8,860 and 8,920 years ahead is refused as expired (`an_unused_invitation_of_8_900_years_is_good`). Its bytes are those of an invitation of 0.3.0 that has expired.
+Taking it would revive those, and let writes land that have been refused for good. The guest needs a new one. Longer ones, `9999y` among them, work.

@@ -7,4 +7,4 @@ Models that tested the core and the operator's tools found it. Most of 1,500 nam
 
 The waiting list was in the leader's memory, and only a request for a namespace added it. Now every member notes the wish in a row as it applies the entry, and each review hands the open ones to the committee's leader, and drops those that are met.
 
-`traps/placements.rs` has the script. The cost is one row for each namespace until its birth. A wish that an earlier release forgot is still found only at the namespace's next request.
+`traps/placements.rs` has the script. The cost is one row for each namespace until its birth. The first start on older data finds the wishes that an earlier release held only in memory, as `a_wish_for_a_committee_that_only_an_older_leader_knew_of_is_met` shows.

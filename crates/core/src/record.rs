@@ -89,7 +89,7 @@ pub(crate) enum Row {
     Floor(NsId),
     /// A floor that a member reached alone under 0.1.0 or 0.2.0, until the log has agreed on one that is as high.
     Inherited(NsId),
-    /// The node has looked for such floors on its disk.
+    /// The node has looked on its disk for such floors, and for wishes that have no row.
     FloorsSought,
     /// The log time from which a catch-up has copied on one node's word, and that node.
     Unwitnessed(Prefix),
@@ -101,6 +101,8 @@ pub(crate) enum Row {
     Wish(NsId),
     /// The root of the roster's entries that are folded in, with their number.
     RosterRoot,
+    /// The scrubber's place, while a round that has lasted a while is under way.
+    Scrubbed,
 }
 
 impl Row {

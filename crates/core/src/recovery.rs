@@ -22,6 +22,7 @@ pub(crate) struct Recovered {
     pub tombstones: BTreeMap<Prefix, u32>,
     pub retention: Retentions,
     pub wishes: crate::repair::Wishes,
+    pub scrubber: keelway_store::Scrubber,
     pub apps: Vec<(PublicKey, Standing)>,
     /// The pieces so far of a long record.
     pieces: Vec<u8>,
@@ -70,6 +71,7 @@ pub(crate) fn recover(
             | Row::Admission(_)
             | Row::Fallen) => folded.restore(row, value, directory.genesis()).map_err(damaged)?,
             Row::App(app) => recovered.apps.push((app, decode(value).map_err(damaged)?)),
+            Row::Scrubbed => recovered.scrubber = decode(value).map_err(damaged)?,
             Row::Wish(ns) => _ = recovered.wishes.open.insert(ns),
             Row::Handover(..) => directory.restore(decode(value).map_err(damaged)?),
         }

@@ -169,7 +169,7 @@ impl Policy {
     }
 
     /// Whether a write's invitation would record a grant that its guest lacks.
-    pub(crate) fn is_first_use(&self, write: &Write) -> bool {
+    pub fn is_first_use(&self, write: &Write) -> bool {
         let Some((invitation, (guest, _))) = write.body.action.invitation().zip(write.signatures().next())
         else {
             return false;

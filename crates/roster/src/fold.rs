@@ -97,6 +97,15 @@ impl Roster {
         Folded { is_kept, ..folded }
     }
 
+    /// Gives a fold that kept no admissions those of these policy entries, which must be all up to its size. It is for a
+    /// roster that cannot be read from entry 1. Returns the entries to keep, and the nodes that fall with their operators.
+    pub fn readmit<'a>(&mut self, policy: &'a [Entry]) -> (Vec<&'a Entry>, Vec<PublicKey>) {
+        self.admissions = Admissions::default();
+        let kept =
+            policy.iter().filter(|entry| entry.seq <= self.size && self.admissions.take(entry)).collect();
+        (kept, self.revoke(&BTreeSet::new()))
+    }
+
     /// Whether a revocation of `keys` names an operator, be it one whose admission has fallen, or a node that is not
     /// `signer`'s.
     pub fn names_another(&self, keys: &[PublicKey], signer: Author) -> bool {

@@ -3,14 +3,19 @@
 use crate::rows::{self, Budget, Key, go_on_if};
 use crate::walk::{self, OtherRows};
 use crate::{Disk, Result, StoreError, extent};
+use borsh::{BorshDeserialize, BorshSerialize};
 
 /// A place in an endless round of every row and entry.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct Scrubber {
     next: Option<Key>,
 }
 
 impl Scrubber {
+    pub fn is_in_a_round(&self) -> bool {
+        self.next.is_some()
+    }
+
     /// Makes one whole round, and fails at the first damage.
     pub fn check_all(disk: &Disk) -> Result<()> {
         let mut scrubber = Self::default();

@@ -43,7 +43,7 @@ impl Node {
             recover(disk, opened.epoch, &opened.meta, opened.records, &mut directory, &mut folded)?;
         // Nodes that start together do not scrub together.
         let first_scrub = config.tuning.first_scrub.mul_f64(1.0 + random.random::<f64>());
-        let upkeep = Upkeep::new(recovered.retention, now.elapsed + first_scrub);
+        let upkeep = Upkeep::new(recovered.retention, recovered.scrubber, now.elapsed + first_scrub);
         let tickets = directory.genesis().settings.tickets;
         let apps =
             Apps::new(directory.network(), tickets, config.tuning.policy_items, recovered.apps, entropy);
@@ -84,8 +84,8 @@ impl Node {
             leader_changes: Default::default(),
             hottest: Default::default(),
         };
-        host.upkeep.retention.seek_floors(disk, &mut host.storage)?;
         host.spaces.skipped_0_3 = keelway_store::skipped_0_3(disk)?;
+        host.inherit(disk)?;
         host.announce_book();
         let committees = Committees::new(opened.disk_id, recovered.replicas, recovered.tombstones, &mut host);
         let gateway =

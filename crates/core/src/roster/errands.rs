@@ -160,10 +160,29 @@ impl Errand {
                         let consumed = Command::Consumed { bytes: batch.weight() };
                         self.client.handle(now, client::Input::Command(ERRAND, consumed));
                     }
+                    client::Output::Event(client::Event::Ended(_, Err(ReadError::Trimmed { .. })))
+                        if host.folded.refold.is_some() && rule("core.trimmed_rosters_keep_their_fold") =>
+                    {
+                        let (ns, question) = (host.directory.network(), client::Question::Policy);
+                        let ask =
+                            Command::Ask { ns, access: Default::default(), question, timeout: PATIENCE };
+                        self.client.handle(now, client::Input::Command(ERRAND, ask));
+                    }
+                    client::Output::Event(client::Event::Answered(_, answer)) => {
+                        let Ok(client::Answer::Policy(policy)) = answer else { return Some(false) };
+                        let is_whole = policy.head.item.size >= host.folded.roster.size;
+                        if is_whole {
+                            host.keep_older_fold(&policy.entries);
+                        }
+                        return Some(is_whole);
+                    }
                     client::Output::Event(client::Event::Ended(_, result)) => {
                         match result {
                             Ok(_) => host.finish_roster(),
-                            Err(ReadError::Trimmed { .. }) => host.folded.give_up_refold(),
+                            Err(ReadError::Trimmed { .. }) => {
+                                (host.folded.history.is_doubted, host.folded.history.replacement) =
+                                    (false, None)
+                            }
                             Err(ReadError::Diverged { .. } | ReadError::Behind { .. }) => {
                                 host.folded.start_over()
                             }

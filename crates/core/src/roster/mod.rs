@@ -94,14 +94,6 @@ impl Folded {
         self.rumoured_size.max(self.held_size).max(self.roster.size)
     }
 
-    /// The roster cannot be read from entry 1, as 0.2.0 allowed. So the older fold goes on, and no admission falls.
-    fn give_up_refold(&mut self) {
-        (self.history.is_doubted, self.history.replacement) = (false, None);
-        if rule("core.trimmed_rosters_keep_their_fold") && self.refold.take().is_some() {
-            self.roster.admissions = Default::default();
-        }
-    }
-
     pub fn hear_of(&mut self, size: Seq) {
         self.rumoured_size = self.rumoured_size.max(size);
     }
@@ -167,6 +159,20 @@ impl Host {
             self.storage.put(Row::Fallen, &roster.admissions.fallen);
         }
         folded
+    }
+
+    /// The roster cannot be read from entry 1, as 0.2.0 allowed. So the older fold goes on, with the admissions that
+    /// the verified `policy` shows, since no trim drops those.
+    fn keep_older_fold(&mut self, policy: &[Entry]) {
+        let Folded { roster, refold, news, history, admission_rows, .. } = &mut self.folded;
+        (*refold, *news, history.is_doubted, history.replacement) = (None, true, false, None);
+        let (kept, retired) =
+            roster.readmit(if rule("core.trimmed_rosters_have_admissions") { policy } else { &[] });
+        kept.iter().for_each(|entry| self.storage.put(Row::Admission(entry.seq.to_be_bytes()), entry));
+        admission_rows.extend(kept.iter().map(|entry| entry.seq.to_be_bytes()));
+        retired.iter().for_each(|node| self.storage.put(Row::Listing(*node), &roster.nodes[node]));
+        self.storage.put(Row::Roster, &(roster.size, &roster.operators));
+        self.storage.put(Row::Fallen, &roster.admissions.fallen);
     }
 
     /// Folds in those of these verified entries that come next.

@@ -1,44 +1,94 @@
-//! Finds the floors that a disk has inherited from 0.1.0 or 0.2.0.
+//! Finds, once, what earlier releases left in the namespaces' policies and in no row.
 //!
-//! Each member of those releases enforced a retention by itself, so the members' disks can end at different
-//! floors. A node looks for them once. Its replicas then have the log agree on the highest.
+//! Each member of 0.1.0 and 0.2.0 enforced a retention by itself, so the members' disks can end at different
+//! floors. The replicas have the log agree on the highest. Up to 0.3.0, only a leader's memory held a wish for a committee.
+//! And 0.3.0 left some uses of invitations out of their policies.
 
 use super::changes;
-use keelway_format::{Change, NsId, Prefix, Seq, Time};
+use crate::host::Host;
+use crate::record::Row;
+use keelway_format::{Bucket, Change, Entry, NsId, Prefix, Seq, Time};
+use keelway_log::Policy;
+use keelway_marks::rule;
 use keelway_store::{self as store, Disk, StoreError};
 
 const LISTED_AT_ONCE: usize = 4096;
 
-/// This disk's floor in each namespace that has had a retention, and is not deleted.
-pub(super) fn find(disk: &Disk) -> Result<Vec<(NsId, Seq)>, StoreError> {
-    let all = Prefix::default().ids();
-    let (mut floors, mut next) = (Vec::new(), Some(*all.start()));
-    while let Some(from) = next {
-        let sizes;
-        (sizes, next) = store::list(disk, from..=*all.end(), Time(0), LISTED_AT_ONCE)?;
-        for (ns, size) in sizes {
-            if has_had_a_retention(disk, ns, size)? {
-                floors.push((ns, store::trim_floor(disk, ns)?));
-            }
-        }
-    }
-    Ok(floors)
+/// What counts here of one namespace's policy. A deleted one has none of it.
+#[derive(Default)]
+struct Found {
+    has_had_a_retention: bool,
+    /// Its first entry, and the last that sets a placement.
+    placing: Vec<Entry>,
 }
 
-fn has_had_a_retention(disk: &Disk, ns: NsId, size: Seq) -> Result<bool, StoreError> {
-    let (mut from, mut has_had) = (1, false);
+impl Host {
+    /// Does nothing if an earlier start has looked. It blocks while it reads every namespace's policy.
+    pub fn inherit(&mut self, disk: &Disk) -> Result<(), StoreError> {
+        if self.upkeep.retention.has_sought_floors {
+            return Ok(());
+        }
+        let all = Prefix::default().ids();
+        let mut next = Some(*all.start());
+        while let Some(from) = next {
+            let sizes;
+            (sizes, next) = store::list(disk, from..=*all.end(), Time(0), LISTED_AT_ONCE)?;
+            for (ns, size) in sizes {
+                if !self.spaces.skipped_0_3 {
+                    mend_policy(disk, ns)?;
+                }
+                let found = read(disk, ns, size)?;
+                if found.has_had_a_retention {
+                    self.upkeep.retention.raise(ns, 1, &mut self.storage);
+                    self.upkeep.retention.inherit(ns, store::trim_floor(disk, ns)?, &mut self.storage);
+                }
+                if self.directory.latest(&Prefix::whole(ns)).is_none() && rule("core.wishes_are_inherited") {
+                    self.note_wishes(ns, &found.placing);
+                }
+            }
+        }
+        self.storage.put_later(Row::FloorsSought, &());
+        Ok(())
+    }
+}
+
+/// Makes the policy what a member that copied the namespace would work out.
+fn mend_policy(disk: &Disk, ns: NsId) -> Result<(), StoreError> {
+    let lost = store::lost_old_uses(disk, ns)?;
+    if lost.is_empty() {
+        return Ok(());
+    }
+    let mut entries = [store::load(disk, ns, Bucket::default())?.policy, lost.clone()].concat();
+    entries.sort_by_key(|entry| entry.seq);
+    let (mut policy, mut needless) = (None::<Box<Policy>>, Vec::new());
+    for Entry { seq, write, .. } in &entries {
+        if write.is_redemption() && policy.as_ref().is_some_and(|policy| !policy.is_first_use(write)) {
+            needless.push(*seq);
+        } else {
+            Policy::fold(&mut policy, write, *seq);
+        }
+    }
+    store::restore_old_uses(disk, ns, lost, &needless)
+}
+
+fn read(disk: &Disk, ns: NsId, size: Seq) -> Result<Found, StoreError> {
+    let (mut from, mut found) = (1, Found::default());
     loop {
         let (entries, more) = store::read_policy(disk, ns, from, size)?;
-        for change in entries.iter().flat_map(changes) {
-            match change {
-                Change::SetRetention(_) => has_had = true,
-                Change::Delete => return Ok(false),
-                _ => {}
+        for entry in &entries {
+            let has = |is_it: fn(&Change) -> bool| changes(entry).iter().any(is_it);
+            if has(|change| *change == Change::Delete) {
+                return Ok(Found::default());
+            }
+            found.has_had_a_retention |= has(|change| matches!(change, Change::SetRetention(_)));
+            if entry.seq == 1 || has(|change| matches!(change, Change::SetPlacement(_))) {
+                found.placing.truncate(1);
+                found.placing.push(entry.clone());
             }
         }
         match entries.last() {
             Some(last) if more => from = last.seq + 1,
-            _ => return Ok(has_had),
+            _ => return Ok(found),
         }
     }
 }

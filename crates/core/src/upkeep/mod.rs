@@ -14,6 +14,7 @@ use crate::Tuning;
 use crate::committees::Committees;
 use crate::host::Host;
 use crate::job::Work;
+use crate::record::Row;
 use crate::repair;
 use crate::storage::{CHECKPOINT_AFTER, Storage};
 use keelway_format::{Action, Change, Entry, NsId, Prefix, Retention, Seq, Time};
@@ -31,6 +32,8 @@ const CLEAN_BEHIND_BYTES: u64 = 1 << 30;
 /// With less than this share of the reserve free, no batch is taken on while the cleaner has work.
 const LAST_SHARE: u64 = 4;
 const SCRUB_ROUND_GAP: Duration = Duration::from_secs(24 * 3600);
+/// A round on a large disk can take longer than a node runs, so the scrubber's place is stored this often.
+const SCRUB_SAVED_EVERY: Duration = Duration::from_secs(60);
 
 pub(crate) enum Chore {
     Forget {
@@ -122,19 +125,38 @@ pub(crate) struct Upkeep {
     cleaning_from: Option<Pos>,
     scrubber: Scrubber,
     scrub_at: Duration,
+    /// When the scrubber's place is next stored, and whether the index holds one.
+    scrub_save_at: Option<Duration>,
+    is_scrub_saved: bool,
     /// None until it is first measured.
     pub free_bytes: Option<u64>,
     measured: (Pos, Duration),
 }
 
 impl Upkeep {
-    pub fn new(retention: Retentions, scrub_at: Duration) -> Self {
+    pub fn new(retention: Retentions, scrubber: Scrubber, scrub_at: Duration) -> Self {
         Self {
             retention,
+            is_scrub_saved: scrubber.is_in_a_round(),
+            scrubber,
             scrub_at,
             seek_at: Some(Duration::ZERO),
             clean_after: [0].into(),
             ..Self::default()
+        }
+    }
+
+    fn save_scrubber(&mut self, now: Duration, storage: &mut Storage) {
+        if !self.scrubber.is_in_a_round() {
+            self.scrub_save_at = None;
+            if std::mem::take(&mut self.is_scrub_saved) {
+                storage.delete(Row::Scrubbed);
+            }
+        } else if *self.scrub_save_at.get_or_insert(now + SCRUB_SAVED_EVERY) <= now
+            && rule("core.scrubs_outlast_a_restart")
+        {
+            (self.scrub_save_at, self.is_scrub_saved) = (None, true);
+            storage.put(Row::Scrubbed, &self.scrubber);
         }
     }
 
@@ -315,7 +337,7 @@ fn clean(host: &mut Host) -> Option<Chore> {
     cleaner.wanted_bytes = host.tuning.reserve_bytes.saturating_mul(2);
     cleaner.notes_refunds = host.apps.has_tickets() && rule("core.trims_are_refunded");
     let is_saved = upkeep.unsaved_since.take_if(|since| *since + CHECKPOINT_AFTER <= host.now.elapsed);
-    Some(Chore::Clean(cleaner, storage.pinned, is_saved.is_some()))
+    Some(Chore::Clean(cleaner, storage.pinned, is_saved.is_some() && rule("core.cleaning_is_checkpointed")))
 }
 
 pub(crate) fn finished(finished: Finished, committees: &mut Committees, host: &mut Host) {
@@ -374,6 +396,7 @@ pub(crate) fn finished(finished: Finished, committees: &mut Committees, host: &m
         }
         Finished::Scrubbed(scrubber, more) => {
             upkeep.scrubber = scrubber;
+            upkeep.save_scrubber(now.elapsed, storage);
             upkeep.scrub_at = now.elapsed + if more { 20 * tuning.chore_gap } else { SCRUB_ROUND_GAP };
         }
         Finished::Noted(note, uptime) => {

@@ -10,7 +10,6 @@ use crate::record::Row;
 use crate::storage::Storage;
 use keelway_format::{DecodeError, NsId, Prefix, PublicKey, Retention, Seq, Time, decode};
 use keelway_marks::{mark, rule};
-use keelway_store::{Disk, StoreError};
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -50,7 +49,7 @@ pub(crate) struct Retentions {
     /// See [`Row::Inherited`].
     inherited: BTreeMap<NsId, Seq>,
     /// See [`Row::FloorsSought`].
-    has_sought_floors: bool,
+    pub(super) has_sought_floors: bool,
     /// Where the round goes on, if one is under way, and when that or the next was due.
     from: Option<NsId>,
     due: Duration,
@@ -67,18 +66,6 @@ impl Retentions {
             Row::Unwitnessed(committee) => _ = self.unwitnessed.insert(committee, decode(value)?),
             Row::FloorsSought => self.has_sought_floors = true,
             _ => {}
-        }
-        Ok(())
-    }
-
-    /// Looks for inherited floors, unless an earlier start has. It blocks while it reads every namespace's policy.
-    pub fn seek_floors(&mut self, disk: &Disk, storage: &mut Storage) -> Result<(), StoreError> {
-        if !std::mem::replace(&mut self.has_sought_floors, true) {
-            for (ns, floor) in super::inherited::find(disk)? {
-                self.raise(ns, 1, storage);
-                self.inherit(ns, floor, storage);
-            }
-            storage.put_later(Row::FloorsSought, &());
         }
         Ok(())
     }

@@ -41,6 +41,11 @@ fn a_backup_of_0_3_0_waits_for_its_operators_word() {
     shell.ok("for try in $(seq 200); do grep -q 'data is a copy' log && exit; sleep 0.3; done; false");
 }
 
+#[test]
+fn a_policy_that_lost_such_an_invitation_and_grew_under_0_3_0_is_mended() {
+    keeps_long_invitations("0.3.0-grown-invitation", &["small", "big", "new"]);
+}
+
 fn keeps_long_invitations(archive: &str, lots: &[&str]) {
     let shell = Shell::offline();
     let _node = open(&shell, archive);

@@ -1,7 +1,8 @@
 //! What nodes make of the roster's stewards and operators.
 
+use crate::damage::lose_rows;
 use crate::stage::*;
-use keelway_format::{Action, Change, Grants, NotYet, Owners, SecretKey, Ticket};
+use keelway_format::{Action, Change, Grants, NotYet, Owners, SecretKey, Ticket, encode};
 use keelway_marks::without_rule;
 use keelway_protocol::{Command, Draft, Outcome};
 use keelway_roster::admission;
@@ -105,4 +106,49 @@ fn an_older_fold_goes_on_if_the_roster_was_trimmed() {
         govern(&mut world, &steward, admission(newcomer.public()))?;
         expect(create_by(&mut world, &newcomer)? == Outcome::Saved(1), "the new operator counts")
     });
+}
+
+#[test]
+fn admissions_fall_on_a_roster_that_was_trimmed() {
+    for fell_before in [false, true] {
+        needs("core.trimmed_rosters_have_admissions", "it is an operator no more", || {
+            let (mut world, heir, rogue, fall) = without_rule("core.admissions_are_stored", || {
+                let mut world = opened()?;
+                let (steward, heir, rogue) = (world.roster.owner.clone(), world.new_key(), world.new_key());
+                govern(&mut world, &steward, admission(rogue.public()))?;
+                govern(&mut world, &steward, Change::SetOwners(Owners::one(heir.public())))?;
+                without_rule("roster-is-guarded", || govern(&mut world, &heir, Change::Trim { floor: 3 }))?;
+                let fall = Change::Revoke { keys: vec![steward.public()], grants: Grants::FallAfter(1) };
+                world.run_for(ms(10_000)).map(|()| (world, heir, rogue, fall))
+            })?;
+            if fell_before {
+                // A's fold passes the revocation as an older release's would, with no admissions to go by.
+                without_rule("core.trimmed_rosters_have_admissions", || {
+                    restart_a(&mut world)?;
+                    govern(&mut world, &heir, fall.clone())
+                })?;
+                lose_rows(&mut world, A, |key| key == encode(&(b'm', FALLEN_ROW)))?;
+            } else {
+                // The second start reads what the first has stored.
+                (0..2).try_for_each(|_| restart_a(&mut world))?;
+                expect(create_by(&mut world, &rogue)? == Outcome::Saved(1), "it is an operator")?;
+                govern(&mut world, &heir, fall)?;
+            }
+            world.run_for(ms(3_000))?;
+            expect(
+                create_by(&mut world, &rogue)? == Outcome::NotYet(NotYet::NoTicket),
+                "it is an operator no more",
+            )
+        });
+    }
+}
+
+/// The kind of row that marks a fold as being of a release after 0.3.0.
+const FALLEN_ROW: u8 = 15;
+
+fn restart_a(world: &mut World) -> Verdict {
+    world.kill(A);
+    world.start(A);
+    world.make_leader(root(), A)?;
+    world.run_for(ms(10_000))
 }

@@ -3,11 +3,11 @@
 use crate::stage::*;
 use keelway_core::Command;
 use keelway_format::{Action, Change, NsId, WriteId, encode};
-use keelway_sim::ms;
+use keelway_sim::{World, ms};
 use std::ops::ControlFlow::Continue;
 
 /// Deletes rows from a node's index behind its back, which no checksum can show, and makes it the leader.
-pub fn lose_rows(stage: &mut Stage, node: usize, is_lost: impl Fn(&[u8]) -> bool) -> Verdict {
+pub fn lose_rows(stage: &mut World, node: usize, is_lost: impl Fn(&[u8]) -> bool) -> Verdict {
     stage.run_for(ms(15_000))?;
     stage.kill(node);
     let (index, mut lost) = (stage.hosts[node].memory.disk().index, keelway_store::Changes::new());
@@ -87,5 +87,64 @@ fn a_node_that_has_met_damage_does_not_start_on_it_again() {
         expect(keelway_store::open(&disk, [1; 16]).is_err(), "C's disk does not open")?;
         put(b"t");
         expect(keelway_store::open(&disk, [2; 16]).is_ok(), "it opens once it is mended")
+    });
+}
+
+#[test]
+fn a_node_that_never_runs_for_a_whole_round_still_scrubs_everything() {
+    needs("core.scrubs_outlast_a_restart", "the scrubber stops C", || {
+        let mut plan = plan();
+        (plan.segment_bytes, plan.tuning.first_scrub) = (2 << 10, ms(1_000));
+        let mut stage = Stage::with(plan)?;
+        for bid in 0..150 {
+            stage.bid(A, if bid == 140 { "the needle" } else { "a bid" })?;
+            stage.run_for(ms(300))?;
+        }
+        stage.kill(C);
+        stage.start(C);
+        stage.run_for(ms(10_000))?;
+        let disk = stage.hosts[C].memory.disk();
+        for (segment, len) in disk.files.list().expect("the disk works") {
+            let bytes = disk.files.read(segment, 0, len).expect("the disk works").unwrap_or_default();
+            if let Some(at) = bytes.windows(10).position(|bytes| bytes == b"the needle") {
+                disk.files.write(segment, at as u32, b"T").expect("the disk works");
+            }
+        }
+        let stopped = (0..10).try_for_each(|_| {
+            stage.restart(C);
+            stage.run_for(ms(70_000))
+        });
+        expect(stopped.is_err_and(|why| why.to_string().contains("damaged")), "the scrubber stops C")
+    });
+}
+
+#[test]
+fn a_kill_undoes_only_the_last_seconds_of_a_long_cleaning() {
+    needs("core.cleaning_is_checkpointed", "the work stands", || {
+        let mut plan = plan();
+        (plan.segment_bytes, plan.tuning.chore_gap) = (64 << 10, ms(2_000));
+        let mut stage = Stage::with(plan)?;
+        let (user, kept) = (stage.via(A), stage.app_under(root()));
+        stage.create(A, &kept)?;
+        // Every later segment stays mostly in use.
+        for _ in 0..100 {
+            stage.bid(A, "to be deleted")?;
+            stage.save(user, kept.ns, &kept.owner, Action::data(vec![7; 1_000]))?;
+            stage.run_for(ms(300))?;
+        }
+        stage.change(Change::Delete)?;
+        let disk = stage.hosts[C].memory.disk();
+        let live_bytes = || {
+            let segments = keelway_store::usage(&disk).expect("the disk works").segments;
+            segments.iter().map(|segment| segment.live_bytes).sum::<u64>()
+        };
+        // Past the removal of the first segment, which is empty and has a checkpoint of its own.
+        stage.run_for(ms(26_000))?;
+        let earlier = live_bytes();
+        stage.run_for(ms(10_000))?;
+        expect(live_bytes() < earlier, "the cleaner is at work")?;
+        stage.kill(C);
+        stage.hosts[C].memory.crash();
+        expect(live_bytes() <= earlier, "the work stands")
     });
 }

@@ -2,7 +2,8 @@
 
 use crate::overload::counters;
 use crate::stage::*;
-use keelway_format::{Action, Change, Invitation, Retention};
+use keelway_core::Command;
+use keelway_format::{Action, Change, Expiry, Invitation, Placement, Purpose, Retention, SecretKey, encode};
 use keelway_marks::without_rule;
 use keelway_protocol::{Draft, Outcome};
 use keelway_sim::ms;
@@ -57,6 +58,77 @@ fn a_new_member_copies_an_old_use_of_an_invitation_as_it_was_hashed() {
         stage.move_to(root(), &[A, B, D])?;
         stage.kill(B);
         stage.bid(A, "it needs the new member's signature")?;
+        stage.end()
+    });
+}
+
+#[test]
+fn a_wish_for_a_committee_that_only_an_older_leader_knew_of_is_met() {
+    needs("core.wishes_are_inherited", STUCK, || {
+        let mut stage = Stage::new()?;
+        stage.tell("no birth starts while a move waits for D");
+        stage.kill(D);
+        let [to_d, back] = [D, C].map(|third| [A, B, third].map(|node| stage.key_of(node)).to_vec());
+        stage.command(A, Command::Move { committee: root(), nodes: to_d });
+        stage.run_for(ms(100))?;
+        stage.change(Change::SetPlacement(Placement { own_committee: true, ..Placement::default() }))?;
+        stage.run_for(ms(10_000))?;
+        stage.tell("the members start on disks that lack the rows of this release");
+        let rows = [encode(&(b'm', 12u8)), encode(&(b'm', 16u8, stage.app.ns))];
+        for node in [A, B, C] {
+            stage.kill(node);
+            let index = stage.hosts[node].memory.disk().index;
+            index.write(rows.iter().map(|key| (key.clone(), None)).collect(), true).expect("the disk works");
+        }
+        [A, B, C].into_iter().for_each(|node| stage.start(node));
+        let (child, back) = (stage.child(), Command::Move { committee: root(), nodes: back });
+        stage.insist("the move is called off", |world| world.command_leader(root(), back.clone()))?;
+        stage.insist("a birth", |world| world.leader(child).is_some())?;
+        stage.end()
+    });
+}
+
+/// An invitation of 0.2.0 that ends so many years after the stage's time, and its guest.
+fn long_invitation(stage: &mut Stage, years: u64) -> (Invitation, SecretKey) {
+    let (guest, ns, owner) = (stage.new_key(), stage.app.ns, stage.app.owner.clone());
+    let mut invitation = Invitation::sign(&owner, ns, guest.public(), false, stage.time());
+    invitation.expires = Expiry(stage.time().0 + years * 365 * 86_400_000);
+    invitation.signature = owner.sign(Purpose::Invitation, &invitation.claim(ns, guest.public()).digest);
+    (invitation, guest)
+}
+
+fn use_long_invitation(stage: &mut Stage, years: u64) -> Verdict {
+    let ((invitation, guest), user) = (long_invitation(stage, years), stage.via(A));
+    let draft = Draft::data(stage.app.ns, &guest, "first").invitation(invitation);
+    let bid = stage.send(user, draft, ms(10_000));
+    expect(stage.await_outcome(bid)? == Outcome::Saved(3), "the bid is saved")?;
+    stage.run_for(ms(3_000))
+}
+
+#[test]
+fn an_unused_invitation_of_9_999_years_is_good() {
+    holds(|| use_long_invitation(&mut Stage::new()?, 9_999));
+}
+
+#[test]
+#[ignore = "fails: its bytes are also those of an invitation of 0.3.0 that has expired"]
+fn an_unused_invitation_of_8_900_years_is_good() {
+    holds(|| use_long_invitation(&mut Stage::new()?, 8_900));
+}
+
+#[test]
+#[ignore = "fails: no disk shows which release numbered the use, so members that 0.3.0 left at odds stay so"]
+fn members_that_read_an_old_use_in_two_ways_come_to_agree() {
+    holds(|| {
+        let mut stage = Stage::new()?;
+        stage.tell("C takes the use as 0.3.0 did when it replayed the journal of 0.2.0");
+        stage.isolate(&[C]);
+        without_rule("invitations-have-versions", || use_long_invitation(&mut stage, 9_999))?;
+        stage.mend();
+        stage.run_for(ms(10_000))?;
+        [A, B, C].into_iter().for_each(|node| stage.restart(node));
+        stage.kill(B);
+        stage.bid(A, "it needs C's signature")?;
         stage.end()
     });
 }

@@ -188,3 +188,14 @@ fn a_ticket_that_a_rival_shows_to_a_later_member_does_not_become_the_apps_first(
         expect(world.await_outcome(bid)? == Outcome::Saved(3), "its own ticket counts")
     });
 }
+
+#[test]
+#[ignore = "fails: no member and no log has the ticket, and another node's word for it could be a rival's"]
+fn an_app_whose_committee_moved_under_0_3_0_keeps_its_quota() {
+    holds(|| {
+        let (mut world, app) = small_app()?;
+        world.run_for(ms(10_000))?;
+        keelway_marks::without_rule("core.catch_up_carries_tickets", || world.move_to(root(), &[D, E, F]))?;
+        expect(write_3000(&mut world, &app)? == OVER_QUOTA, "the quota holds")
+    });
+}
