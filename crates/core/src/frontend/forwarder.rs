@@ -15,6 +15,8 @@ use std::time::Duration;
 const FULL_RETRY_MS: u32 = 50;
 /// The leader confirms what it has read this many times for each whole credit.
 const CONFIRMATIONS: u64 = 8;
+/// So many of one creation's tickets go together, though the first has used up the credit.
+const TICKETS_PAST_CREDIT: usize = 8;
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Forward {
@@ -39,8 +41,8 @@ pub(super) struct Forwarder {
     taken: u64,
     marked: u64,
     confirmed: u64,
-    /// The last request was a ticket, which is of no use without the creation after it.
-    owes_creation: bool,
+    /// How many of the last requests were tickets, which are of no use without the creation after them.
+    tickets: usize,
 }
 
 impl Forwarder {
@@ -52,12 +54,12 @@ impl Forwarder {
             return Err(Decline::Invalid(Refusal::TooLarge));
         }
         let is_ticket = matches!(request.request, Request::Ticket(_));
-        let is_owed = std::mem::take(&mut self.owes_creation) && !is_ticket;
+        let is_owed = self.tickets > 0 && (!is_ticket || self.tickets < TICKETS_PAST_CREDIT);
         if self.taken - self.confirmed >= credit as u64 && !is_owed && rule("core.forwarding_needs_credit") {
             mark("core.forwarder_full");
             return Err(Decline::Busy { retry_ms: FULL_RETRY_MS });
         }
-        self.owes_creation = is_ticket;
+        self.tickets = if is_ticket { self.tickets + 1 } else { 0 };
         self.taken += bytes as u64;
         Ok(self.bundle.push((gateway, request), bytes))
     }
@@ -86,5 +88,27 @@ impl Forwarder {
 
     pub fn deadline(&self) -> Option<Duration> {
         self.bundle.deadline()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use keelway_format::wire::Query;
+    use keelway_format::{NsId, Ticket, Time};
+    use keelway_peer::Session;
+
+    #[test]
+    fn what_follows_a_ticket_goes_with_it_and_a_flood_of_tickets_does_not() {
+        for (shown, expected) in [(2, 2), (1_000, 8)] {
+            let (mut forwarder, key) = (Forwarder::default(), PublicKey([1; 32]));
+            let mut takes =
+                |request| forwarder.push(key, Forwarded { session: Session(0), request }, 1).is_ok();
+            let ticket = || Request::Ticket(Box::new(Ticket::draft(key, Time(0), Time(1))));
+            let other = || Request::Query { tag: 1, ns: NsId::default(), token: None, query: Query::Follow };
+            assert_eq!((0..shown).filter(|_| takes(ticket())).count(), expected);
+            assert!(takes(other()));
+            assert!(!takes(ticket()) && !takes(other()));
+        }
     }
 }
