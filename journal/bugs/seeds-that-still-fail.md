@@ -16,7 +16,8 @@ The ignored script `a_client_with_a_wrong_clock_reads_after_most_clocks_were_a_y
 | Seeds | What the judge saw | Cause |
 |---|---|---|
 | 81040516, 81052621, 81098539, 81039046, 92013471, 92063104, 94011385 | A private read stays `busy`, or a first entry is never read | [No token suited a doubtful time](private-reads-wait-for-clocks.md) |
-| 81067380 | The terms keep growing | [A link that stalls](stalling-link-passes-terms.md) |
+| 81067380, 97041405, 97058722 | The terms keep growing | [A link that stalls, or a needed member that rejects every batch](stalling-link-passes-terms.md) |
+| 97014758 | A creation stays `busy` | [A second ticket](second-ticket-bars-creation.md) |
 | 3181873, on 0.3.0 | A first entry is never read | [The parent's leader was too full to follow the child](full-leader-hides-child.md) |
 | 3622757, on 0.3.0 | Writes get `disk_full` after healing | [A newcomer got room during its catch-up, and told nobody](restless-leads.md) |
 
@@ -25,3 +26,13 @@ The ignored script `a_client_with_a_wrong_clock_reads_after_most_clocks_were_a_y
 Seeds 4422, 5668 and 7115662 (the terms keep growing) and 7114382 (an idle network keeps flushing) failed on builds that were not kept. They pass on `5867eda` and `f64c484`, the nearest commits, which shows nothing, and they were never traced in full.
 No later seed has had an idle network flush. A search for growing terms let the faults of 20,000 seeds linger, ten times as many as usual, and allowed 9 terms in place of 12. It found none.
 `traps/restless.rs` has scripts for the loops that were seen in them: a drained leader whose successor cannot win, and indexes that hang while a needed member must catch up.
+
+## What has run
+
+| Seeds | Build | Failed |
+|---|---|---|
+| 90000000..90060000 | `612dc4d` | 90009082, a policy read that stayed `busy`, which was not traced further |
+| 92000000..92060000 and a little more, 93000000..93020000, 94000000..94020000 | Between the fixes to clocks | 92013471, 92063104, 94011385 |
+| 96000000..96020000 | With all of those | None |
+| 97000000..97060000 | `8e3558f` | 97014758, 97041405, 97058722 |
+| 99000000..99020000 | With those fixed | None |

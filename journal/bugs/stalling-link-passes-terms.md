@@ -9,8 +9,9 @@ A leader steps down when no quorum has answered for 1.5 s. It was then the only 
 The simulator had stopped counting terms while such a build ran.
 
 A leader that has had to step down now waits twice as long for answers, up to 12 s, and one doubling lapses each minute. The simulator counts terms under a faulty build too.
+That showed five members who took turns, each with its own wait (seeds 97041405 and 97058722). So a leader also doubles its wait for each earlier term whose entries are still uncommitted, as `leaders_that_one_needed_member_rejects_in_turn_hold_few_elections` demands.
 
 `a_leader_comes_to_wait_for_a_quorum_whose_link_keeps_stalling` and `a_member_that_keeps_rejecting_one_leader_elects_it_less_and_less_often` fail without the rule.
-`a_leader_waits_for_a_slow_catch_up_that_its_quorum_needs` now passes with either that rule or its own, so it takes both away.
+`a_leader_waits_for_a_slow_catch_up_that_its_quorum_needs` now passes with any of these rules or its own, so it takes them all away.
 
 A leader that is cut off again within minutes says so later. Its followers go by their own pings, so it is replaced as soon as before. A committee that can commit nothing still holds an election about every 15 s, in case another leader does better.

@@ -242,12 +242,20 @@ impl<M: Member> Raft<M> {
 
     /// Asks every member, and steps down unless a quorum answers in time.
     pub fn verify_quorum(&mut self, now: Duration) {
+        let wait = self.wait_for_answers(now);
         if let Role::Leader(leader) = &mut self.role
             && leader.verify_by.is_none()
         {
-            leader.verify_by = Some(now + self.patience.stretch(self.timing.step_down, now));
+            leader.verify_by = Some(now + wait);
             leader.peers.iter_mut().for_each(Peer::call_roll);
         }
+    }
+
+    fn wait_for_answers(&self, now: Duration) -> Duration {
+        // Each leader appends an entry, so the uncommitted tail has a change of term for each that failed.
+        let tail = self.commit + 1..self.log.last_index();
+        let failed_terms = tail.filter(|index| self.log.term(*index) != self.log.term(index + 1)).count();
+        self.patience.stretch(self.timing.step_down, failed_terms as u64, now)
     }
 
     pub(crate) fn tick_leader(&mut self, now: Duration) {
@@ -273,7 +281,7 @@ impl<M: Member> Raft<M> {
 
     /// A quorum that still answers is only slow, and would be as slow for any other leader.
     fn waits_for_slow_quorum(&mut self, now: Duration) -> bool {
-        let lately = self.patience.stretch(self.timing.step_down, now) + self.slack;
+        let lately = self.wait_for_answers(now) + self.slack;
         let answers = |voter| self.progress(voter).is_some_and(|progress| now < progress.heard_at + lately);
         let is_slow = self.is_quorum(|voter| voter == self.me || answers(voter));
         let Role::Leader(leader) = &mut self.role else { return false };

@@ -86,8 +86,10 @@ impl Patience {
         }
     }
 
-    pub fn stretch(self, wait: Duration, now: Duration) -> Duration {
-        wait * (1 << self.doublings(now))
+    /// `failed_terms` counts the leaders just before this one that committed nothing, whichever members they were.
+    pub fn stretch(self, wait: Duration, failed_terms: u64, now: Duration) -> Duration {
+        let shared = if rule("raft.failed_terms_make_all_patient") { failed_terms } else { 0 };
+        wait * (1 << self.doublings(now).max(shared.min(Self::MAX_DOUBLINGS)))
     }
 }
 

@@ -5,8 +5,11 @@ use crate::full::{RESERVE, leave_free};
 use crate::stage::*;
 use keelway_core::{Command, Lane};
 use keelway_format::{Action, Change, Grants};
+use keelway_marks::without_rule;
 use keelway_roster::Standing;
 use keelway_sim::{Party, Plan, ms};
+
+const SHARED: &str = "raft.failed_terms_make_all_patient";
 
 #[test]
 fn a_leader_waits_for_a_slow_catch_up_that_its_quorum_needs() {
@@ -29,7 +32,7 @@ fn a_leader_waits_for_a_slow_catch_up_that_its_quorum_needs() {
     holds(script);
     // Either rule keeps the terms few.
     needs("raft.waiting_leaders_call_the_roll", CHURN, || {
-        keelway_marks::without_rule("raft.unanswered_leaders_grow_patient", script)
+        without_rule("raft.unanswered_leaders_grow_patient", || without_rule(SHARED, script))
     });
 }
 
@@ -253,17 +256,37 @@ fn members_whose_indexes_all_hang_while_one_must_catch_up_hold_few_elections() {
     });
 }
 
+/// B's build judges a batch otherwise than the others'.
+fn plant_a_disputed_batch(stage: &mut Stage) {
+    stage.hosts[B].lacks = Some("core.policy_at_tip");
+    let revoke = Change::Revoke { keys: vec![stage.bidder.public()], grants: Grants::Stand };
+    let (ns, deadline) = (stage.app.ns, stage.time().plus_ms(30_000));
+    let revoke = stage.world.sign(ns, &stage.app.owner, Action::change(revoke), deadline);
+    [revoke, stage.signed_bid("late", 30_000)].iter().for_each(|write| stage.plant(A, write));
+}
+
 #[test]
 fn a_member_that_keeps_rejecting_one_leader_elects_it_less_and_less_often() {
-    needs("raft.unanswered_leaders_grow_patient", CHURN, || {
+    let script = || {
         let mut stage = Stage::new()?;
-        stage.tell("C is down, and B's build judges a batch otherwise than A's");
         stage.kill(C);
-        stage.hosts[B].lacks = Some("core.policy_at_tip");
-        let revoke = Change::Revoke { keys: vec![stage.bidder.public()], grants: Grants::Stand };
-        let (ns, deadline) = (stage.app.ns, stage.time().plus_ms(30_000));
-        let revoke = stage.world.sign(ns, &stage.app.owner, Action::change(revoke), deadline);
-        [revoke, stage.signed_bid("late", 30_000)].iter().for_each(|write| stage.plant(A, write));
+        plant_a_disputed_batch(&mut stage);
+        stage.run_for(ms(90_000))?;
+        stage.end()
+    };
+    holds(script);
+    needs("raft.unanswered_leaders_grow_patient", CHURN, || without_rule(SHARED, script));
+}
+
+#[test]
+fn leaders_that_one_needed_member_rejects_in_turn_hold_few_elections() {
+    needs(SHARED, CHURN, || {
+        let mut stage = Stage::with(Plan::calm(5, &[&[A, B, C, D, E]]))?;
+        plant_a_disputed_batch(&mut stage);
+        stage.run_for(ms(50))?;
+        stage.tell("after a power cut every member is needed");
+        (A..=E).for_each(|node| stage.cut_power(node));
+        (A..=E).for_each(|node| stage.start(node));
         stage.run_for(ms(90_000))?;
         stage.end()
     });
