@@ -15,7 +15,7 @@ The ignored script `a_client_with_a_wrong_clock_reads_after_most_clocks_were_a_y
 
 | Seeds | What the judge saw | Cause |
 |---|---|---|
-| 81040516, 81052621, 81098539, 81039046, 92013471, 92063104, 94011385 | A private read stays `busy`, or a first entry is never read | [No token suited a doubtful time](private-reads-wait-for-clocks.md) |
+| 81040516, 81052621, 81098539, 81039046, 92013471, 92063104, 94011385, and 4352 on `63996fd` | A private read stays `busy`, or a first entry is never read | [No token suited a doubtful time](private-reads-wait-for-clocks.md) |
 | 81067380, 97041405, 97058722 | The terms keep growing | [A link that stalls, or a needed member that rejects every batch](stalling-link-passes-terms.md) |
 | 97014758 | A creation stays `busy` | [A second ticket](second-ticket-bars-creation.md) |
 | 3181873, on 0.3.0 | A first entry is never read | [The parent's leader was too full to follow the child](full-leader-hides-child.md) |
