@@ -8,13 +8,15 @@ Three simulator scripts showed it when followers began to serve gateways, and we
 A member handed every page and range to its link at once, where batches and signatures then waited behind them. A leader sent its readers away only once batches were 50 ms late, and served them in full until they had gone.
 Followers had the same fault, so moving readers to them could stall a committee too.
 
-A node now lets only a window of readers' bytes onto its link (`core/src/uplink/`). A sounding follows them to its fellow members, and the window halves when that takes 50 ms longer than one with no reader's bytes before it.
+A node now lets only a window of readers' bytes onto its link (`core/src/uplink/`). A sounding follows them to its fellow members, and the window halves when that takes 50 ms more than twice as long as one with no reader's bytes before it.
 So distance, a slow peer and the writers' own traffic do not count against readers for long. The same soundings replace the leader's echoes, and a leader sends readers away once batches are 10 ms late.
 
 Sending heads in place of pages had been tried, and failed: readers fetched the same bytes as ranges. Here both wait for one window, and a page is dropped only after a second.
 The first window was freed by each answer at once. That passed the simulator, whose link is one queue. On real connections a sounding passes the bytes in other sockets' buffers, so megabytes left before any delay showed. A window now lasts at least 20 ms.
+The usual round trip was also measured again as soon as the window was empty, which could be behind those buffers. A full link may then pass for a clear one, and one run in five had a bid wait 3.6 s. It is now measured again only after 2 s of the least window.
 
 The three scripts in `traps/members.rs` now run, unchanged. `traps/uplinks.rs` adds followers' links, ranges, and a revocation behind pages that wait.
 
-It costs two kinds of message between nodes, and 20 ms or a round trip of delay for readers each time that their traffic first doubles past 256 KiB in that time. If the way to all fellow members suddenly gets 50 ms longer, readers are slowed for 2 or 3 s.
+It costs two kinds of message between nodes, and 20 ms or a round trip of delay for readers each time that their traffic first doubles past 256 KiB in that time. If the way to all fellow members suddenly gets 50 ms longer, readers are slowed for about 3 s.
+On real processes with links of 20 Mbit/s, bids that had timed out are saved within about a second, and the readers get 1 to 3 MB/s of the 6 that are spare.
 What is left: a write can wait for the window that is already on the link, and a node's replies to its own clients are outside the window.

@@ -37,12 +37,17 @@ struct Peer {
 pub(super) struct Gauge(BTreeMap<PublicKey, Peer>);
 
 impl Gauge {
-    /// Whether to send these peers a bare sounding now.
-    pub fn renews(&mut self, peers: impl Iterator<Item = PublicKey>, now: Duration) -> bool {
+    /// Whether to send these peers a bare sounding now. One is measured again only if its figure `is_doubted`.
+    pub fn renews(
+        &mut self,
+        peers: impl Iterator<Item = PublicKey>,
+        is_doubted: bool,
+        now: Duration,
+    ) -> bool {
         let mut is_due = false;
         for node in peers {
             let peer = self.0.entry(node).or_default();
-            if peer.renew_at <= now {
+            if peer.renew_at <= now && (is_doubted || peer.usual.is_none()) {
                 (peer.sounded_at, peer.renew_at, is_due) = (now, now + RENEW_EVERY, true);
             }
         }
@@ -56,12 +61,13 @@ impl Gauge {
         self.0.entry(node).or_default().sounded_at = now;
     }
 
-    /// How much longer than usual the answer took. None if `from` was not sounded.
+    /// How much longer the answer took than twice the usual, which allows for a long path's jitter.
+    /// None if `from` was not sounded.
     pub fn measure(&mut self, from: PublicKey, sounding: Sounding, now: Duration) -> Option<Duration> {
         let (peer, took) =
             (self.0.get_mut(&from)?, now.checked_sub(Duration::from_micros(sounding.sent_us))?);
         let usual = peer.usual.map_or(took, |usual| usual.min(took));
         peer.usual = Some(if sounding.is_bare { took } else { usual });
-        Some(took - usual)
+        Some(took.saturating_sub(2 * usual))
     }
 }

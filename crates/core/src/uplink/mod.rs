@@ -27,8 +27,13 @@ const SOUND_EVERY: Duration = Duration::from_millis(20);
 /// A link is clear if a sounding waits no longer than the first, and full if it waits longer than the second.
 const CLEAR: Duration = Duration::from_millis(10);
 const FULL: Duration = Duration::from_millis(50);
+/// A node that is run late allows more, but never so much that a router's whole queue would pass for none.
+const MOST_PATIENCE: Duration = Duration::from_millis(200);
 /// For this long after the link was full, the window grows by a quarter where it would double.
 const WARY_FOR: Duration = Duration::from_secs(10);
+/// Readers' bytes may wait in the connections' buffers for this long after the window has shut. A delay that lasts longer
+/// is not theirs. A lesser delay that lasts as long shuts the window too, to find that out.
+const DRAINS_IN: Duration = Duration::from_secs(2);
 /// A sounding that has no answer after this long counts as answered, so readers are slowed and never stopped.
 const LOST_AFTER: Duration = Duration::from_secs(1);
 
@@ -54,6 +59,9 @@ pub(crate) struct Uplink {
     /// Until when the link counts as not clear.
     slow_until: Duration,
     wary_until: Duration,
+    /// Since when no sounding has found the link clear, and since when that has held with the least window.
+    slow_since: Option<Duration>,
+    pinched_since: Option<Duration>,
     /// The committee for which this node has lately sent the most, and by how many bytes. Its members are sounded.
     busiest: Option<(Prefix, usize)>,
     gauge: Gauge,
@@ -99,7 +107,7 @@ impl Uplink {
     /// `from` has answered a sounding.
     pub fn sounded(&mut self, from: PublicKey, sounding: Sounding, patience: Duration, now: Duration) {
         let Some(waited) = self.gauge.measure(from, sounding, now) else { return };
-        if sounding.is_bare && waited > FULL {
+        if sounding.is_bare && waited > CLEAR {
             // The delay was not the readers' doing.
             self.wary_until = now;
         } else if self.sounded_bytes.is_some() && sounding == Sounding::new(self.sounded_at, false) {
@@ -149,7 +157,8 @@ impl Uplink {
         // A node with no fellow members has no batch or signature to send.
         let bytes = if self.fellows(cx).next().is_some() { parcel.bytes } else { 0 };
         let is_first = (self.out_bytes()..=self.out_bytes() + bytes).contains(&LEAST_WINDOW_BYTES);
-        if is_first && self.gauge.renews(self.fellows(cx), cx.now) {
+        let is_doubted = self.pinched_since.is_some_and(|since| since + DRAINS_IN <= cx.now);
+        if is_first && self.gauge.renews(self.fellows(cx), is_doubted, cx.now) {
             self.sound(Sounding::new(cx.now, true), sent, cx);
         }
         self.unsounded_bytes += bytes;
@@ -165,16 +174,21 @@ impl Uplink {
 
     fn end_sounding(&mut self, waited: Duration, patience: Duration, now: Duration) {
         let (used, window) = (self.out_bytes(), self.window());
+        let patience = patience.min(MOST_PATIENCE);
         let is_clear = waited <= CLEAR.max(patience / 2);
+        self.slow_since = self.slow_since.or(Some(now)).filter(|_| !is_clear);
+        let has_lasted = self.slow_since.is_some_and(|since| since + DRAINS_IN <= now);
         let window = match is_clear {
             true if used >= window / 4 => window + if now < self.wary_until { window / 4 } else { window },
-            false if waited > FULL.max(patience) => {
+            false if has_lasted || waited > FULL.max(patience) => {
                 self.wary_until = now + WARY_FOR;
                 used.min(window) / 2
             }
             _ => window,
         };
         self.window_bytes = Some(window.clamp(LEAST_WINDOW_BYTES, MOST_WINDOW_BYTES));
+        let is_pinched = !is_clear && window <= LEAST_WINDOW_BYTES;
+        self.pinched_since = self.pinched_since.or(Some(now)).filter(|_| is_pinched);
         self.sounded_bytes = None;
         self.slow_until = if is_clear { now } else { now + LOST_AFTER };
     }
