@@ -22,7 +22,7 @@ mod watchers;
 
 pub use watchers::Watchers;
 
-use keelway_format::{Certified, Frontier, Head, NsId, Page, PublicKey, Run};
+use keelway_format::{Certified, Frontier, Head, NsId, Page, PublicKey, Run, Time};
 use keelway_marks::rule;
 use keelway_peer::{Outlook, RELAYS_OFFERED, Reader, ToGateway};
 use pulses::Pulses;
@@ -56,6 +56,8 @@ pub struct Publication {
 /// A section of a batch that has its certificate.
 pub struct Section<'a> {
     pub head: &'a Certified<Head>,
+    /// The latest that the time may be, if the head's may be early.
+    pub latest: Option<Time>,
     /// The tree after the section.
     pub tree: &'a Frontier,
     pub entries: Run,
@@ -191,7 +193,7 @@ impl Feed {
         }
         let page = page(left, vec![detached(&section.entries)]);
         for gateway in direct {
-            send(gateway, ToGateway::Page { page: page.clone(), is_public, outlook });
+            send(gateway, ToGateway::Page { page: page.clone(), is_public, latest: section.latest, outlook });
         }
     }
 

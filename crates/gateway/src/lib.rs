@@ -201,7 +201,9 @@ impl Gateway {
             ToGateway::Lagging(committee) => {
                 self.routes.change(committee, |route| route.lagging(from, out, cx))
             }
-            ToGateway::Page { page, is_public, outlook } => self.on_page(from, &page, is_public, outlook, cx),
+            ToGateway::Page { page, is_public, latest, outlook } => {
+                self.on_page(from, &page, (is_public, latest), outlook, cx)
+            }
             ToGateway::Ended { ns, readers } => self.on_ended(from, ns, &readers, cx),
             ToGateway::Public { ns, relays } => self.on_public(from, ns, relays, cx),
             ToGateway::Pulse(page) => self.on_pulse(from, &page, cx),

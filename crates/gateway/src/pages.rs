@@ -6,7 +6,7 @@ use crate::scrutiny::check_page;
 use crate::sessions::Open;
 use crate::{Answer, Context, Gateway, Output, Way};
 use keelway_format::wire::{Query, Reply};
-use keelway_format::{Head, NsId, Page, Prefix, ProofError, PublicKey};
+use keelway_format::{Head, NsId, Page, Prefix, ProofError, PublicKey, Time};
 use keelway_marks::{mark, rule};
 use keelway_peer::{Ask, Asker, OVERHEAD_BYTES, Outlook, Question, Reader, ToGateway, ToMember, What};
 use std::collections::BTreeSet;
@@ -107,7 +107,7 @@ impl Gateway {
         &mut self,
         from: PublicKey,
         page: &Arc<Page>,
-        is_public: bool,
+        (is_public, latest): (bool, Option<Time>),
         outlook: Outlook,
         cx: Context<'_>,
     ) {
@@ -115,9 +115,10 @@ impl Gateway {
         if !self.is_source(from, page, cx) {
             return;
         }
-        // The follows whose tokens a private page has outlived are asked for again instead.
+        // The follows whose tokens a private page may have outlived are asked for again instead.
         if !is_public && rule("core.follows_end_with_tokens") {
-            self.resend(self.follows.expired(ns, time), cx);
+            let latest = latest.filter(|_| rule("gateway.follows_end_at_a_doubtful_time"));
+            self.resend(self.follows.expired(ns, time.max(latest.unwrap_or(time))), cx);
         }
         self.follows.publish(page, &mut self.out, cx.now);
         if !is_public {

@@ -3,7 +3,7 @@
 use crate::Session;
 use borsh::{BorshDeserialize, BorshSerialize};
 use keelway_format::wire::{Judged, Reply, Request};
-use keelway_format::{Certificate, NsId, Page, Prefix, Proof, PublicKey, Seq};
+use keelway_format::{Certificate, NsId, Page, Prefix, Proof, PublicKey, Seq, Time};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -111,6 +111,8 @@ pub enum ToGateway {
     Page {
         page: Arc<Page>,
         is_public: bool,
+        /// The latest that the time may be, if the page's may be early.
+        latest: Option<Time>,
         outlook: Outlook,
     },
     /// From a member: these readers may read no further.

@@ -9,7 +9,7 @@ use crate::reads::{Range, Reading};
 use keelway_feed::{Feed, Publication, Section};
 use keelway_format::wire::{Judged, Query, Reply};
 use keelway_format::{
-    Action, Certificate, Certified, Charter, Frontier, Head, ItemTree, Page, PublicKey, Statement,
+    Action, Certificate, Certified, Charter, Frontier, Head, ItemTree, Page, PublicKey, Statement, Time,
 };
 use keelway_peer::{Outlook, Reader, ToGateway};
 use keelway_store::Growth;
@@ -24,6 +24,8 @@ pub(crate) struct Awaited {
     pub tree: ItemTree,
     pub batch: Batch,
     pub(super) since: Duration,
+    /// See [`super::Manifest::latest`].
+    pub(super) latest: Option<Time>,
     pub(super) answers: Vec<Routed>,
     /// By the section's place in the batch.
     pub(super) heads: BTreeMap<u32, Stated>,
@@ -145,8 +147,12 @@ impl Awaited {
             let head = Certified { item: *head, position: *position, proof, certificate };
             if let Some(publication) = publication.take() {
                 host.counters.pages_sent += publication.copies() as u64;
-                let section =
-                    Section { head: &head, tree, entries: self.batch.entries(sections[*at as usize]) };
+                let section = Section {
+                    head: &head,
+                    latest: self.latest,
+                    tree,
+                    entries: self.batch.entries(sections[*at as usize]),
+                };
                 feed.publish(publication, section, (outlook, pulse_at), |gateway, message| {
                     host.out.send(gateway, Message::Gateway(message));
                 });

@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use keelway_format::wire::{Query, Tag};
-use keelway_format::{Decline, PublicKey, Verdict};
+use keelway_format::{Decline, PublicKey, Time, Verdict};
 use keelway_peer::{Reader, Session, Throttle};
 use keelway_raft::{Index, Term};
 use std::ops::RangeInclusive;
@@ -17,6 +17,8 @@ pub(crate) struct Manifest {
     /// The numbers of the followers that have somebody waiting for this batch, and so want its signatures.
     pub assemblers: Vec<u32>,
     pub throttle: Throttle,
+    /// The latest that the time may be, if the batch's stamp may be early.
+    pub latest: Option<Time>,
     /// For the requests that the receiver forwarded.
     pub answers: Vec<Routed<ShortKey>>,
 }

@@ -26,7 +26,7 @@ use crate::replica::charter;
 use forwarder::Forwarder;
 use keelway_feed::{Feed, Watchers};
 use keelway_format::wire::{Query, Reply, Request};
-use keelway_format::{Certificate, ItemTree, Member, NsId, Prefix, PublicKey, Statement};
+use keelway_format::{Certificate, ItemTree, Member, NsId, Prefix, PublicKey, Statement, Time};
 use keelway_marks::{mark, rule};
 use keelway_peer::{Forwarded, Outlook, Throttle, ToGateway};
 use keelway_raft::{Config, Index, Term};
@@ -51,6 +51,8 @@ pub(crate) struct Frontend {
     /// The same, if this member has given that leader up, and whether it has asked since if the leader hears it.
     doubted: Option<((Term, Member), bool)>,
     throttle: Throttle,
+    /// The last batch whose stamp may be early, and the latest that the time may then have been.
+    latest: Option<(Index, Time)>,
     /// The gateways that have asked something since the last reset, and whether each has been told of this lag.
     gateways: BTreeMap<PublicKey, bool>,
     /// The gateways that wait to hear that this member serves.
@@ -86,6 +88,7 @@ impl Frontend {
             serving: None,
             doubted: None,
             throttle: Throttle::default(),
+            latest: None,
             gateways: BTreeMap::new(),
             seekers: BTreeSet::new(),
             askers: BTreeSet::new(),
@@ -217,11 +220,12 @@ impl Frontend {
 
     /// Takes the leader's manifest for a batch that comes after `checked`.
     pub fn expect(&mut self, manifest: Manifest, checked: Index, host: &mut Host) {
-        let Manifest { term, index, throttle, answers, .. } = manifest;
+        let Manifest { term, index, throttle, latest, answers, .. } = manifest;
         if self.serving.is_none_or(|(serving, _)| serving != term) {
             return;
         }
         self.throttle = throttle;
+        self.latest = latest.map(|latest| (index, latest)).or(self.latest);
         let is_later = self.manifests.back().map_or(checked, |(_, last, _)| *last) < index;
         match self.manifests.back_mut() {
             _ if answers.is_empty() => {}
@@ -260,6 +264,7 @@ impl Frontend {
             tree,
             batch,
             since,
+            latest: self.latest.filter(|(last, _)| statement.index <= *last).map(|(_, latest)| latest),
             answers,
             heads,
         };

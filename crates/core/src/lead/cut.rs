@@ -192,7 +192,7 @@ impl Lead {
             let (wait, service) = (Duration::from_micros(wait_us), self.pacing.flight_time);
             self.pool.batched(wait, service, host.tuning.credit(), host.now.elapsed);
         }
-        self.announce(draft.answers, replica, host);
+        self.announce(draft.answers, draft.stamp.doubt(), replica, host);
         replica.raft.propose(host.now.elapsed, batch.data).expect("the caller asked can_propose");
         replica.perform_effects(host);
         replica.accept_next(draft.growths, Some(ItemTree::new(draft.leaves)), host);

@@ -7,7 +7,7 @@ use crate::host::Host;
 use crate::message::{Envelope, MemberMessage};
 use crate::replica::Replica;
 use keelway_format::wire::Tag;
-use keelway_format::{Certificate, Certified, Charter, Member, PublicKey, limits};
+use keelway_format::{Certificate, Certified, Charter, Member, PublicKey, Time, limits};
 use keelway_marks::rule;
 use keelway_peer::{Asker, Throttle};
 use keelway_raft::Index;
@@ -53,7 +53,13 @@ pub(super) struct Flight {
 impl Lead {
     /// Tells the members who waits for the next batch. It must come before the batch itself, so that a follower has
     /// subscribed a reader by the time that it checks a later batch which ends that reader.
-    pub(super) fn announce(&mut self, mut answers: Answers, replica: &mut Replica, host: &mut Host) {
+    pub(super) fn announce(
+        &mut self,
+        mut answers: Answers,
+        latest: Option<Time>,
+        replica: &mut Replica,
+        host: &mut Host,
+    ) {
         let (term, index, me) = (self.term, replica.raft.last_index() + 1, replica.seat.member);
         let followers: Vec<Member> =
             replica.raft.config().all_voters().filter(|voter| *voter != me).collect();
@@ -64,7 +70,8 @@ impl Lead {
         let pace_us = self.pacing.senders_pace_us(self.care.quickest, &host.tuning, host.now.elapsed);
         let credit_bytes = u32::try_from(self.pool.credit(host.tuning.credit())).unwrap_or(u32::MAX);
         let throttle = Throttle { pace_us, credit_bytes };
-        let manifest = |answers| Manifest { term, index, assemblers: numbers.clone(), throttle, answers };
+        let manifest =
+            |answers| Manifest { term, index, assemblers: numbers.clone(), throttle, latest, answers };
         self.send_certificates(host);
         answers.by_member.iter().for_each(|(via, routed)| self.distances.count_writes(*via, routed.len()));
         for follower in followers.into_iter().filter(|_| !numbers.is_empty()) {

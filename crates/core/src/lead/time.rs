@@ -27,6 +27,11 @@ pub(super) struct Stamp {
 }
 
 impl Stamp {
+    /// The latest that it may be, if the members' clocks leave that in doubt.
+    pub fn doubt(self) -> Option<Time> {
+        Some(self.latest).filter(|latest| *latest > self.time)
+    }
+
     /// Whether `end` is still to come by the stamp, but may have passed.
     pub fn leaves_open(self, end: Time) -> bool {
         self.time <= end && end < self.latest

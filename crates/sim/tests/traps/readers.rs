@@ -204,3 +204,41 @@ fn a_reader_that_is_behind_when_it_is_revoked_gets_a_prefix_and_an_error() {
         stage.end()
     });
 }
+
+#[test]
+fn a_follow_ends_with_a_token_that_expired_while_the_members_were_paused() {
+    holds(|| {
+        let mut stage = Stage::new()?;
+        let ns = stage.app.ns;
+        let token = Some(Token::sign(&stage.app.owner, ns, stage.time().plus_ms(100_000)));
+        stage.tell("three minutes pass that none of the members' clocks count");
+        [A, B, C].into_iter().for_each(|node| stage.kill(node));
+        stage.run_for(ms(180_000))?;
+        stage.restart_with_clocks(-180_000)?;
+        stage.request(D, Request::Query { tag: 1, ns, token, query: Query::Follow });
+        stage.run_for(ms(3_000))?;
+        stage.hosts.iter_mut().for_each(|host| host.clock_ms = 0);
+        stage.bid(A, "after the expiry")?;
+        stage.run_for(ms(100))?;
+        expect(stage.live_pages_on_bare_connection() == 0, LEAKED)
+    });
+}
+
+#[test]
+fn that_holds_whichever_member_serves_the_follow() {
+    needs_at_each_member("gateway.follows_end_at_a_doubtful_time", LEAKED, |member| {
+        let mut stage = Stage::served_by(member)?;
+        let ns = stage.app.ns;
+        let token = Some(Token::sign(&stage.app.owner, ns, stage.time().plus_ms(100_000)));
+        stage.tell("three minutes pass that none of the members' clocks count");
+        [A, B, C].into_iter().for_each(|node| stage.kill(node));
+        stage.run_for(ms(180_000))?;
+        stage.restart_with_clocks(-180_000)?;
+        stage.request(D, Request::Query { tag: 1, ns, token, query: Query::Follow });
+        stage.run_for(ms(3_000))?;
+        stage.hosts.iter_mut().for_each(|host| host.clock_ms = 0);
+        stage.bid(A, "after the expiry")?;
+        stage.run_for(ms(100))?;
+        expect(stage.live_pages_on_bare_connection() == 0, LEAKED)
+    });
+}
