@@ -9,7 +9,8 @@ A member handed every page and range to its link at once, where batches and sign
 Followers had the same fault, so moving readers to them could stall a committee too.
 
 A node now lets only a window of readers' bytes onto its link (`core/src/uplink/`). A sounding follows them to its fellow members, and the window halves when that takes 50 ms more than twice as long as one with no reader's bytes before it.
-So distance, a slow peer and the writers' own traffic do not count against readers for long. The same soundings replace the leader's echoes, and a leader sends readers away once batches are 10 ms late.
+So distance, a slow peer and the writers' own traffic do not count against readers for long. The same soundings tell a leader that its link is full, and it sends readers away once batches are 10 ms late.
+Its echoes, which did that before, were removed at first. They also measure its distances, and without them `lead-circles-under-load` failed in two runs of four, so they are back.
 
 Sending heads in place of pages had been tried, and failed: readers fetched the same bytes as ranges. Here both wait for one window, and a page is dropped only after a second.
 The first window was freed by each answer at once. That passed the simulator, whose link is one queue. On real connections a sounding passes the bytes in other sockets' buffers, so megabytes left before any delay showed. A window now lasts at least 20 ms.

@@ -41,6 +41,7 @@ use std::time::Duration;
 pub(crate) const WARMING: Duration = Duration::from_millis(100);
 /// How soon a leader whose disk or followers are behind looks again, if nothing wakes it first.
 const HELD_UP_WAIT: Duration = Duration::from_millis(4);
+const ECHO_EVERY: Duration = Duration::from_millis(100);
 
 pub(crate) struct Lead {
     committee: Prefix,
@@ -57,6 +58,8 @@ pub(crate) struct Lead {
     /// The credit that it grants to gateways.
     pool: Pool<ShortKey>,
     distances: Distances,
+    /// When it may next measure its own round trips between surveys.
+    echo_at: Duration,
     /// Certificates that wait to go to followers.
     unsent: Vec<(Envelope, Arc<Certificate>)>,
     /// The followers that have subscribers to each namespace, with the batch that granted the last of them.
@@ -94,6 +97,7 @@ impl Lead {
             pacing: Pacing::default(),
             pool: Pool::default(),
             distances: Distances::default(),
+            echo_at: now,
             unsent: Vec::new(),
             followed: BTreeMap::new(),
             has_stamped: false,
@@ -164,6 +168,19 @@ impl Lead {
         self.distances.measured(one, other, round_trip);
     }
 
+    /// A strained leader's round trips mostly pass a queue, so it takes many to find the shortest. With only the surveys'
+    /// few it would seem far from all, and hand over to an equal.
+    fn measure_own_distances(&mut self, replica: &Replica, host: &mut Host) {
+        let now = host.now.elapsed;
+        let is_surveyed = host.tuning.repair.balance && self.pacing.is_busy(now);
+        if is_surveyed && self.echo_at <= now && self.is_strained(&host.tuning) {
+            self.echo_at = now + ECHO_EVERY;
+            for voter in replica.raft.config().all_voters().filter(|voter| *voter != replica.seat.member) {
+                host.out.post(replica.envelope(voter), MemberMessage::Echo(now.as_micros() as u64));
+            }
+        }
+    }
+
     /// While the committee is busy, surveys the distances between its members, and hands over to a better placed one.
     fn seek_shortest_path(&mut self, replica: &mut Replica, host: &mut Host) {
         let (now, me) = (host.now.elapsed, replica.seat.member);
@@ -196,6 +213,7 @@ impl Lead {
             self.queues.unblock(ns);
         }
 
+        self.measure_own_distances(replica, host);
         self.seek_shortest_path(replica, host);
         self.resume_bulk(&host.tuning);
         self.ask_for_floors(replica, host);
