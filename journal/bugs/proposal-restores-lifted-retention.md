@@ -10,6 +10,6 @@ It is [the stale copy](ns-set-restores-lifted-retention.md) by another path. The
 The change's ID now holds the log's size at the copy. `submit` sends nothing if the setting has changed since, so it needs a key that may read the namespace. Expecting the very next number would have been exact, but any bid would then void the proposal.
 A new file format would have shut out signers who run 0.3.0 offline.
 
-Two such proposals that are submitted within one round trip can both pass the check. The later `submit` then says so on standard error, since it cannot sign a repair. `--expect-seq` rules that out. Proposals that 0.3.0 made are not checked.
+Two such proposals that are submitted within one round trip can both pass the check. The later `submit` then says so on standard error, since it cannot sign a repair. `--expect-seq` with the very next number rules that out. Proposals that 0.3.0 made are not checked.
 
 The test is `a_proposed_setting_puts_back_nothing_that_has_changed_since`.

@@ -1,6 +1,7 @@
 /** What outlives a reload or a restart: the outbox and saved cursors. */
 
 import { bytesToHex } from "@noble/hashes/utils.js";
+import { settledBy } from "./clock.js";
 
 /** Bytes under names. `keelway/browser` and `keelway/node` each have one. */
 export interface Store {
@@ -25,7 +26,11 @@ export interface Left {
 }
 
 /** Signed writes whose fate nobody has been told. Sending them again is always safe. */
+/** A store that has finished nothing for this long is taken to hang. */
+const STORE_PATIENCE_MS = 5_000;
+
 export class Outbox {
+  private storedAt = -Infinity;
   private readonly prefix: string;
   /** Sorts after earlier runs, and differs from another tab's. */
   private readonly run = `${Date.now()}-${bytesToHex(crypto.getRandomValues(new Uint8Array(8)))}`;
@@ -40,12 +45,26 @@ export class Outbox {
   /** `lane` is the same for all of one ordered writer's writes. */
   keep(order: number, lane: number, write: Uint8Array): Kept {
     const name = `${this.prefix}${this.run}-${String(order).padStart(16, "0")}_${lane}`;
-    return { name, stored: this.store.set(name, write) };
+    return { name, stored: this.set(name, write) };
   }
 
   /** Puts a write that was signed again in its first copy's place, so that a crash finds one of the two. */
   replace({ name, stored }: Kept, write: Uint8Array): Kept {
-    return { name, stored: stored.then(() => this.store.set(name, write)) };
+    return { name, stored: stored.then(() => this.set(name, write)) };
+  }
+
+  private async set(name: string, write: Uint8Array): Promise<void> {
+    await this.store.set(name, write);
+    this.storedAt = performance.now();
+  }
+
+  /** Waits for `storing` until `at`, and after that for as long as the store keeps taking writes. */
+  async awaitStoring(storing: Promise<unknown>, at: number): Promise<void> {
+    const done = storing.then(() => true);
+    while (!(await settledBy(done, at))) {
+      at = this.storedAt + STORE_PATIENCE_MS;
+      if (at <= performance.now()) return;
+    }
   }
 
   /**

@@ -7,7 +7,7 @@
  */
 
 import { concatBytes } from "@noble/hashes/utils.js";
-import { type Clock, settledBy } from "./clock.js";
+import type { Clock } from "./clock.js";
 import { decode, Input } from "./format/codec.js";
 import { checkCovers, receiptLeaf } from "./format/directory.js";
 import { climb, ProofError } from "./format/tree.js";
@@ -502,7 +502,7 @@ export class Writes {
     if (outcome.outcome === "unknown" && outbox && launched && !write.isReady) {
       write.isAbandoned = true;
       // A program may exit as soon as it has the outcome.
-      return void settledBy(launched, write.giveUpAt).then(resolve);
+      return void outbox.awaitStoring(launched, write.giveUpAt).then(resolve);
     }
     resolve();
   }

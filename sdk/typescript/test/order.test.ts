@@ -128,6 +128,17 @@ for (const fault of ["is being stored", "has just failed"]) {
   });
 }
 
+test("a named write that times out is in the outbox when its outcome is told", async (t) => {
+  const store = memoryStore();
+  const slow: Store = { ...store, set: (name, value) => sleep(100).then(() => store.set(name, value)) };
+  const ns = await (await client(t)).create(t.name);
+  const urls = await gateway(t, { request: (request) => (request.kind === "write" ? [] : [request]) });
+  const writer = (await client(t, { urls, discover: false, store: slow })).writer(ns, { timeoutMs: 1000 });
+  const written = await Promise.all(numbers(30).map((id) => writer.write(id, { id })));
+  assert.deepEqual(new Set(written.map(({ outcome }) => outcome)), new Set(["unknown"]));
+  assert.equal((await store.names()).length, 30);
+});
+
 test("recovered names go out together, also without their key", async (t) => {
   const store = memoryStore();
   const ns = await (await client(t)).create(t.name);

@@ -106,7 +106,7 @@ async fn as_owner(context: &Context, ns: NsId, id: WriteId) -> Result<Option<Seq
         Err(ReadError::NotReader) if proposed::is_proposals(id) => {
             return Err(Exit::Unknown.because(
                 "cannot tell, since that is a proposal's ID and this key may not read the namespace: \
-                 ask an owner, or submit the proposal again",
+                 ask an owner",
             ));
         }
         Err(ReadError::NotReader) => return Ok(None),

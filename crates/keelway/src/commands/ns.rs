@@ -273,13 +273,15 @@ async fn set(
         let trail = context.trail(ns).await?;
         let (policy, head) = trail.policy().zip(trail.head()).ok_or(ReadError::NotFound)?;
         old = (policy.retention(), policy.placement().clone());
-        copied_at = delivery.expect_seq.is_none().then_some(head.size);
+        // A copy that takes the very next number cannot be stale.
+        copied_at = Some(head.size).filter(|size| delivery.expect_seq != Some(size + 1));
     }
     let now = if settings.closing_wait().is_some() { delivery.now(context, ns).await? } else { Time(0) };
     let changes = settings.changes(&context.home, now, old)?;
     ensure!(!changes.is_empty(), Exit::Usage.because("give a setting: see `keelway ns set --help`"));
+    let unless_numbered = copied_at.filter(|_| delivery.expect_seq.is_none());
     let send = async |key: &Arc<SecretKey>, changes: Changes| {
-        Setter { context, ns, key, settings: &settings }.send(changes, copied_at).await
+        Setter { context, ns, key, settings: &settings }.send(changes, unless_numbered).await
     };
     let copy = |change: &Change| copied_at.filter(|_| settings.copies_into(change));
     delivery.send_by(context, out, ns, changes, copy, send).await

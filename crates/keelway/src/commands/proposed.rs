@@ -38,9 +38,9 @@ pub async fn refuse_stale(context: &Context, body: &Body) -> Result<()> {
              propose it again",
             write.body.action
         ),
-        Err(error) if error.downcast_ref() == Some(&ReadError::NotReader) => bail!(Exit::NotYet.because(
-            "nothing was sent, because it repeats a setting that may have changed since it was proposed: \
-             submit it with a key that may read the namespace"
+        Err(error) if error.downcast_ref() == Some(&ReadError::NotReader) => bail!(Exit::Unknown.because(
+            "nothing was sent this time, because it repeats a setting that may have changed since it was proposed, \
+             and it may be saved already: submit it with a key that may read the namespace"
         )),
         checked => checked.map(drop),
     }

@@ -17,6 +17,15 @@ fn propose(shell: &Shell, file: &str, command: &str, signers: &str) {
 }
 
 #[test]
+fn a_proposal_with_a_later_number_puts_back_nothing_either() {
+    let shell = owned_jointly();
+    propose(&shell, "lift", "ns set lot --max-age none --expect-seq 2", "ann ben");
+    propose(&shell, "size", "ns set lot --max-size 10GB --expect-seq 3", "ann ben");
+    shell.ok("keelway submit lift --key dan");
+    shell.fails(1, "keelway submit size --key ann", "could undo entry 2");
+}
+
+#[test]
 fn a_proposed_setting_puts_back_nothing_that_has_changed_since() {
     let shell = owned_jointly();
     propose(&shell, "size", "ns set lot --max-size 10GB", "ann ben");
@@ -24,7 +33,7 @@ fn a_proposed_setting_puts_back_nothing_that_has_changed_since() {
     propose(&shell, "lift", "ns set lot --max-age none", "ann ben");
     shell.ok("keelway submit lift --key ann; keelway submit seats --key ann");
     shell.fails(1, "keelway submit size --key ann", "could undo entry 2");
-    shell.fails(5, "keelway submit size --key dan", "may read");
+    shell.fails(4, "keelway submit size --key dan", "may read");
     assert!(shell.json(0, "keelway ns policy lot --key ann")["max_age_ms"].is_null());
 
     propose(&shell, "again", "ns set lot --max-size 10GB", "ann ben");
