@@ -1,6 +1,6 @@
 # Members dropped entries on one member's word
 
-Scripts: none
+Scripts: `far-voter-stalls-catch-up`
 State: open after a failed attempt
 
 The design of the agreed floor left it open, and scripts in the simulator then showed it. They plant one wrong row in the leader's index. With a wrong retention or a wrong count of bytes, the leader proposed too high a floor, and every member dropped those entries.

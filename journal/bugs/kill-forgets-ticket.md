@@ -21,5 +21,7 @@ The tests are in `crates/sim/tests/traps/tickets.rs`.
 
 ## What cannot be cured
 
+This is argued, and no cure was tried in code.
+
 0.3.0 did not carry tickets along when a committee moved. Such an app has no limit under a leader that lacks its ticket, until it repeats a creation (`an_app_whose_committee_moved_under_0_3_0_keeps_its_quota`).
 No log says which operator let the app in. The first fix took whatever ticket a node was shown, and that let a rival stop the app. Asking former members would give each of them the same power.

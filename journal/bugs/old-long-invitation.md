@@ -29,6 +29,8 @@ and `a_very_long_invitation_of_0_2_0_outlasts_the_upgrade`, which opens a folder
 
 ## What cannot be cured
 
+This is argued, and no cure was tried in code.
+
 A member that replayed or copied such a use under 0.3.0 stored a redemption, exactly as it would for an invitation of 0.3.0. Nothing on its disk shows the difference, so no rule can mend the one and leave the other.
 If the other members had stored the use under 0.2.0, its signatures for that namespace count for nothing (`members_that_read_an_old_use_in_two_ways_come_to_agree`). Starting it with `--new-disk` copies their version.
 

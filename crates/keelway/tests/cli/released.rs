@@ -21,6 +21,11 @@ fn the_data_of_0_3_0_opens_whole() {
 }
 
 #[test]
+fn the_data_of_0_4_0_opens_whole() {
+    opens_whole("0.4.0");
+}
+
+#[test]
 fn a_very_long_invitation_of_0_2_0_outlasts_the_upgrade() {
     keeps_long_invitations("0.2.0-long-invitation", &["small", "big", "late"]);
 }
