@@ -19,6 +19,7 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [Tickets were in no log, and any operator's replaced any other's](kill-forgets-ticket.md) | `kill-forgets-ticket`, `old-ticket-stops-bids-after-failover`, `any-operator-stops-any-app`, `removed-operators-tickets-live`, `slow-leader-drops-tickets`, `rivals-ticket-comes-first`, `rival-stops-app-after-upgrade` |
 | [A very long invitation of 0.2.0 was read as one of 0.3.0](old-long-invitation.md) | `old-long-invitation`, `old-use-lost-at-upgrade`, `old-use-splits-members`, `old-use-via-0.3.0-stalls` |
 | [Seeds that still fail](seeds-that-still-fail.md) |  |
+| [A client of a dark site may know no other node](silent-nodes-double-dials.md) | `silent-nodes-double-dials` |
 | [An old secret key or a mistyped key can pass for a public one](wrong-key-passes.md) |  |
 
 ## Fixed
@@ -151,7 +152,6 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [A second ticket kept a creation from being forwarded](second-ticket-bars-creation.md) |  |
 | [A cursor that was saved from a shorter list erased the other namespaces' places](short-cursor-erases-places.md) |  |
 | [A committee shrank onto its dead members](shrink-onto-dead.md) | `shrink-onto-dead` |
-| [A client of a dark site knew no other node](silent-nodes-double-dials.md) | `silent-nodes-double-dials` |
 | [Committees kept a majority at one site](site-keeps-majority.md) | `site-keeps-majority` |
 | [A bid was signed afresh after a sleep](sleep-revives-old-bid.md) | `sleep-revives-old-bid`, `clock-step-expires-write` |
 | [With a slow local clock, a repeat of `--close-at 1h` was refused](slow-clock-refuses-repeat.md) | `slow-clock-refuses-repeat` |

@@ -288,12 +288,7 @@ impl Link {
             (self.state, self.silent_dials) = (State::Up { node }, 0);
             self.tickets.clone().into_iter().for_each(|ticket| self.send(Request::Ticket(ticket.into())));
             self.emit(Event::Connected { url: self.nodes.current().into(), node });
-            // Until it has asked once, the client may know no way out of this node's site.
-            self.scout_within(match (self.scout_at, self.failures) {
-                (NEVER, _) => Duration::ZERO,
-                (_, 0) => SCOUT_EVERY,
-                _ => SCOUT_AFTER_LOSS,
-            });
+            self.scout_within(if self.failures > 0 { SCOUT_AFTER_LOSS } else { SCOUT_EVERY });
         }
     }
 

@@ -63,6 +63,8 @@ fn keeps_long_invitations(archive: &str, lots: &[&str]) {
 
 fn open(shell: &Shell, release: &str) -> Running {
     shell.ok(&format!("tar -xzmf '{}/tests/released/{release}.tar.gz'", env!("CARGO_MANIFEST_DIR")));
+    // The archive stands for a folder that is upgraded in place. With its mark it would be a backup.
+    shell.ok("rm -f home/dev/node1/data/origin");
     // An address that nothing else here uses, so the port stays free.
     let address = TcpListener::bind("127.0.1.1:0").unwrap().local_addr().unwrap();
     shell.ok(&format!("sed -i 's|^nodes = .*|nodes = [\"http://{address}\"]|' home/profiles/dev.toml"));
