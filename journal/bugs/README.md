@@ -7,7 +7,10 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | Bug | Scripts |
 |---|---|
 | [Deleted namespaces keep their own committees](deleted-keep-seats.md) | `deleted-keep-seats` |
+| [Tickets were in no log, and any operator's replaced any other's](kill-forgets-ticket.md) | `kill-forgets-ticket`, `old-ticket-stops-bids-after-failover`, `any-operator-stops-any-app`, `removed-operators-tickets-live`, `slow-leader-drops-tickets`, `rivals-ticket-comes-first`, `rival-stops-app-after-upgrade` |
+| [A very long invitation of 0.2.0 was read as one of 0.3.0](old-long-invitation.md) | `old-long-invitation`, `old-use-lost-at-upgrade`, `old-use-splits-members`, `old-use-via-0.3.0-stalls` |
 | [Overload deposes a leader at its first long stall](overload-deposes-a-stalled-leader.md) |  |
+| [Readers fill their gaps slowly on a starved host](readers-behind-on-a-starved-host.md) |  |
 | [A key that cannot read learns nothing by repeating a proposal with a copied setting](saved-proposal-told-not-yet.md) | `saved-proposal-told-not-yet` |
 | [A network is not restored whole if a seat moved between two nodes' backups](staggered-backups-never-restore.md) | `staggered-backups-never-restore` |
 
@@ -16,8 +19,6 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | Bug | Scripts |
 |---|---|
 | [Members dropped entries on one member's word](floors-on-one-members-word.md) | `far-voter-stalls-catch-up` |
-| [Tickets were in no log, and any operator's replaced any other's](kill-forgets-ticket.md) | `kill-forgets-ticket`, `old-ticket-stops-bids-after-failover`, `any-operator-stops-any-app`, `removed-operators-tickets-live`, `slow-leader-drops-tickets`, `rivals-ticket-comes-first`, `rival-stops-app-after-upgrade` |
-| [A very long invitation of 0.2.0 was read as one of 0.3.0](old-long-invitation.md) | `old-long-invitation`, `old-use-lost-at-upgrade`, `old-use-splits-members`, `old-use-via-0.3.0-stalls` |
 | [Seeds that still fail](seeds-that-still-fail.md) |  |
 | [A client of a dark site may know no other node](silent-nodes-double-dials.md) | `silent-nodes-double-dials` |
 | [An old secret key or a mistyped key can pass for a public one](wrong-key-passes.md) |  |

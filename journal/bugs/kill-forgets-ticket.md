@@ -1,7 +1,7 @@
 # Tickets were in no log, and any operator's replaced any other's
 
 Scripts: `kill-forgets-ticket`, `old-ticket-stops-bids-after-failover`, `any-operator-stops-any-app`, `removed-operators-tickets-live`, `slow-leader-drops-tickets`, `rivals-ticket-comes-first`, `rival-stops-app-after-upgrade`
-State: open after a failed attempt
+State: open for lack of time
 
 Models that tested rights and the operator's tools found these. A kill removed an app's quota. A member that had been away brought back an old ticket when it came to lead, and stopped all the app's bids.
 Any operator could stop any app with a ticket for one byte. A removed operator's tickets went on creating namespaces, and a leader with a slow clock answered fresh tickets with `no_ticket`.

@@ -1,7 +1,7 @@
 # A very long invitation of 0.2.0 was read as one of 0.3.0
 
 Scripts: `old-long-invitation`, `old-use-lost-at-upgrade`, `old-use-splits-members`, `old-use-via-0.3.0-stalls`
-State: open after a failed attempt
+State: open for lack of time
 
 A model that tested the operator's tools found it. A guest had used an invitation made with `--expires 9999y` under 0.2.0. After the upgrade honest exports failed, the guest of a small namespace lost its rights,
 and a member with a new disk got another policy hash than the rest, which stalled the committee once that member was needed.
@@ -32,7 +32,7 @@ and `a_very_long_invitation_of_0_2_0_outlasts_the_upgrade`, which opens a folder
 This is argued, and no cure was tried in code.
 
 A member that replayed or copied such a use under 0.3.0 stored a redemption, exactly as it would for an invitation of 0.3.0. Nothing on its disk shows the difference, so no rule can mend the one and leave the other.
-If the other members had stored the use under 0.2.0, its signatures for that namespace count for nothing (`members_that_read_an_old_use_in_two_ways_come_to_agree`). Starting it with `--new-disk` copies their version.
+If the other members had stored the use under 0.2.0, its signatures for that namespace count for nothing (`members_that_read_an_old_use_in_two_ways_come_to_agree`). Starting it with `--new-disk` should copy their version, which was not tried.
 
 An unused invitation of 0.2.0 that ends between about 8,860 and 8,920 years ahead is refused as expired (`an_unused_invitation_of_8_900_years_is_good`). Its bytes are those of an invitation of 0.3.0 that has expired.
 Taking it would revive those, and let writes land that have been refused for good. The guest needs a new one. Longer ones, `9999y` among them, work.

@@ -36,3 +36,7 @@ No later seed has had an idle network flush. A search for growing terms let the 
 | 96000000..96020000 | With all of those | None |
 | 97000000..97060000 | `8e3558f` | 97014758, 97041405, 97058722 |
 | 99000000..99020000 | With those fixed | None |
+| 100000000..100160000 | `26573a0` | 100035861, 100108859 |
+| 101000000..101160000 | `a084f99`, whose nodes are the same | 101007037, 101129459 |
+
+In each of the last four a reader stays at 0, after several clocks were a year slow. That fits the open kind, but they were not traced further.
