@@ -26,11 +26,13 @@ Done = subprocess.CompletedProcess[str]
 
 
 def free_ports() -> int:
+    """Below the ports of `keelway dev`, whose networks may start at the same time."""
+
     def is_free(port: int) -> bool:
         with socket.socket() as probe:
             return probe.connect_ex(("127.0.0.1", port)) != 0
 
-    while not all(map(is_free, range(base := random.randrange(10_000, 16_000), base + PORTS))):
+    while not all(map(is_free, range(base := random.randrange(2_000, 4_900), base + PORTS))):
         pass
     return base
 
