@@ -2,48 +2,9 @@
 `fate` says "saved" of that ID, while the last key still bids. The fault: a relay to the node loses the answers from the moment
 that the first large write passes. --control sends the same revocation with `revoke`, under the same fault."""
 
-import socket, threading
 import stresslib
 from recordkit import *
-
-
-def relay(port, is_the_write):
-    """Passes everything up. Once `is_the_write(message)` holds, nothing more comes down, on any connection."""
-    listener, lost = socket.create_server(("127.0.0.1", 0)), threading.Event()
-
-    def down(node, client):
-        while data := node.recv(65536):
-            if not lost.is_set():
-                client.sendall(data)
-
-    def up(client, node):
-        stream = client.makefile("rb")
-        while line := stream.readline():
-            node.sendall(line)
-            if line == b"\r\n":
-                break
-        while len(head := stream.read(2)) == 2:
-            more = stream.read({126: 2, 127: 8}.get(head[1] & 127, 0))
-            mask = stream.read(4)
-            body = stream.read(int.from_bytes(more, "big") if more else head[1] & 127)
-            if is_the_write(bytes(byte ^ mask[at % 4] for at, byte in enumerate(body))):
-                lost.set()
-            node.sendall(head + more + mask + body)
-
-    def quietly(work, *ends):
-        try:
-            work(*ends)
-        except OSError:
-            pass
-
-    def serve():
-        while True:
-            client, node = listener.accept()[0], socket.create_connection(("127.0.0.1", port))
-            for args in ((up, client, node), (down, node, client)):
-                threading.Thread(target=quietly, args=args, daemon=True).start()
-
-    threading.Thread(target=serve, daemon=True).start()
-    return f"http://127.0.0.1:{listener.getsockname()[1]}"
+from relaykit import relay
 
 
 def scene(net):
@@ -55,7 +16,7 @@ def scene(net):
     (net.folder / "keys").write_text("\n".join([*keys, mallory]))
     net.run("grant", "lot", "--keys-from", "keys")
     before = net.run("ns", "show", "lot")["last_seq"]
-    url = relay(node.port, lambda message: message[:1] == b"\0" and len(message) > 100_000)
+    url, _ = relay(node.port, lambda message: message[:1] == b"\0" and len(message) > 100_000)
     net.run("profile", "add", "lossy", "--network", net.id, "--key", "steward", "--node", url)
     command = ["revoke", ns, "--keys-from", "keys", "--ungranted"]
     if not CONTROL:

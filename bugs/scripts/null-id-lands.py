@@ -2,47 +2,8 @@
 and the change is in the log. The fault: a relay to the node loses the answers from the moment that the write passes.
 --control sends the same changes with `ns delete` and `revoke`, which print their IDs."""
 
-import socket, threading
 from recordkit import *
-
-
-def relay(port, is_the_write):
-    """Passes everything up. Once `is_the_write(message)` holds, nothing more comes down, on any connection."""
-    listener, lost = socket.create_server(("127.0.0.1", 0)), threading.Event()
-
-    def down(node, client):
-        while data := node.recv(65536):
-            if not lost.is_set():
-                client.sendall(data)
-
-    def up(client, node):
-        stream = client.makefile("rb")
-        while line := stream.readline():
-            node.sendall(line)
-            if line == b"\r\n":
-                break
-        while len(head := stream.read(2)) == 2:
-            more = stream.read({126: 2, 127: 8}.get(head[1] & 127, 0))
-            mask = stream.read(4)
-            body = stream.read(int.from_bytes(more, "big") if more else head[1] & 127)
-            if is_the_write(bytes(byte ^ mask[at % 4] for at, byte in enumerate(body))):
-                lost.set()
-            node.sendall(head + more + mask + body)
-
-    def quietly(work, *ends):
-        try:
-            work(*ends)
-        except OSError:
-            pass
-
-    def serve():
-        while True:
-            client, node = listener.accept()[0], socket.create_connection(("127.0.0.1", port))
-            for args in ((up, client, node), (down, node, client)):
-                threading.Thread(target=quietly, args=args, daemon=True).start()
-
-    threading.Thread(target=serve, daemon=True).start()
-    return f"http://127.0.0.1:{listener.getsockname()[1]}"
+from relaykit import relay
 
 
 def scene(net):
@@ -51,7 +12,7 @@ def scene(net):
 
     def attempt(ns, *args):
         # A message that starts with a write.
-        url = relay(node.port, lambda message: message[:1] == WRITE and bytes.fromhex(ns) in message)
+        url, _ = relay(node.port, lambda message: message[:1] == WRITE and bytes.fromhex(ns) in message)
         net.run("profile", "add", name := f"p{len(rows)}", "--network", net.id, "--key", "steward", "--node", url)
         size = lambda: call(node.port, f"/v1/ns/{ns}")[1].get("last_seq", 0)
         before = size()
