@@ -260,10 +260,7 @@ impl Driver {
             Output::Job(job) => errands.jobs.push(job),
             Output::Nodes(nodes) => self.peers.set_book(&self.inbox, nodes),
             Output::Event(event) => tracing::info!(target: "keelway_core", "{event}"),
-            Output::Stop(why) => {
-                tracing::error!("stopping: {why}");
-                logs::exit(1);
-            }
+            Output::Stop(why) => stop(&why),
         }
     }
 
@@ -298,10 +295,15 @@ impl Driver {
         let done = job.run(&self.disk);
         match lane {
             Lane::Cpu => _ = self.cpu_jobs.fetch_sub(1, Relaxed),
-            Lane::Journal => self.marker.flush_ends(),
+            Lane::Journal => self.marker.flush_ends().unwrap_or_else(|error| stop(&format!("{error:#}"))),
             Lane::Index | Lane::Read => {}
         }
         self.metrics.job_seconds(lane).observe(began.elapsed().as_secs_f64());
         self.inbox.push(Input::Done(done));
     }
+}
+
+fn stop(why: &dyn std::fmt::Display) -> ! {
+    tracing::error!("stopping: {why}");
+    logs::exit(1)
 }

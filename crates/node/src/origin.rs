@@ -108,14 +108,14 @@ impl Marker {
         self.flushing.store(member_changes, Relaxed);
     }
 
-    /// A mark that came before the flush could be backed up without the change.
-    pub fn flush_ends(&self) {
+    /// A mark that came before the flush could be backed up without the change. If this fails, so has the flush.
+    pub fn flush_ends(&self) -> Result<()> {
         let flushed = self.flushing.load(Relaxed);
-        if self.marked.swap(flushed, Relaxed) != flushed
-            && let Err(error) = mark(&self.data)
-        {
-            tracing::warn!("{error:#}");
+        if self.marked.load(Relaxed) != flushed {
+            mark(&self.data)?;
+            self.marked.store(flushed, Relaxed);
         }
+        Ok(())
     }
 }
 

@@ -50,6 +50,21 @@ fn a_node_that_stops_as_soon_as_it_is_drained_has_a_mark_that_no_backup_holds() 
 }
 
 #[test]
+fn a_node_that_cannot_renew_its_mark_acknowledges_no_change_of_members() {
+    let shell = Shell::with_network(3);
+    shell.ok("cp home/dev/keys/operator1.key home/keys; keelway ns create room");
+    eventually(&shell, "keelway status | grep ' 0 lack a member'");
+    // No file can be renamed over a folder, whoever runs the test.
+    shell.ok("cd home/dev/node1/data; mv origin kept; mkdir origin");
+    shell.ok("keelway dev add 1; keelway node drain node1 --key operator1");
+    eventually(&shell, "grep 'cannot write .*origin' home/dev/node1/*.log");
+    shell.ok("grep 'stopping: cannot write .*origin' home/dev/node1/*.log");
+    eventually(&shell, "keelway dev status --json | jq -e '.nodes[0].pid == null'");
+    shell.ok("(cd home/dev/node1/data; rmdir origin; mv kept origin); keelway dev start node1");
+    shell.ok("keelway node drain node1 --wait --key operator1; ! grep 'data is a copy' home/dev/node1/*.log");
+}
+
+#[test]
 fn status_explains_backups_of_different_ages_and_the_manuals_way_out_works() {
     let shell = Shell::with_network(3);
     keep_still(&shell);
