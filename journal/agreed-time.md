@@ -28,6 +28,7 @@ A jump on a majority passed at once. A member that was 25 s ahead was also given
 - Nodes remember whose clocks have agreed with their own, and say so. If a member comes back with a clock that has left a steady one behind, the leader stamps by the steady one for 10 minutes. That never settles a doubt, since a steady clock may have drifted.
 - The leader also works out the latest that it can be, counting each absent member as the latest that it hears. If a closing time or an expiry lies between that and the stamp, it answers `busy`.
   A time that a majority's wall clocks show is always among the possible ones, believed or not. A token may reach an hour past the latest, so one can be signed that is good at all of them.
+  A reader that has its key needs no date at all: it signs [a challenge](bugs/private-reads-wait-for-clocks.md) that the leader has drawn.
 - The followers' check stays, against a faulty build. A sound leader with a wrong clock no longer trips it, so it keeps the lead, and balancing has nothing to fight.
 
 ## Wrong guesses

@@ -3,19 +3,23 @@
 Scripts: none
 State: fixed
 
-The simulator found it (seeds 81040516, 81052621, 81098539 and 81039046). Most members had started with clocks a year slow, which were then put right. Every private read got `busy` until the step was believed.
+The simulator found it (seeds 81040516, 81052621, 81098539, 81039046, 101007037 and 101129459). Most members had started with clocks a year slow, which were then put right. Private reads got `busy` until the step was believed.
+The same happened for as long as one member of three was away and another had booted with a fast clock.
 
-[Deciding nothing at a doubtful time](slow-minority-late-bid.md) caused it. A token had to end after the latest possible time, and within an hour of the earliest, and no token does both once the two are over an hour apart.
-The client also signed by the earliest, since that is the time that a node tells.
+[Deciding nothing at a doubtful time](slow-minority-late-bid.md) caused it. A token must end after the latest possible time, which nobody certifies.
+A client signs nothing past both its own clock and a certified time, or a gateway could get tokens for any date. So a client whose clock is behind the latest possible time has no date to sign.
 
-The hour now counts from the latest possible time. A client that is told `busy` twice in a row signs its next token for 40 minutes, and by its own clock if that is later, until the committee objects.
-The longer token serves a client whose own clock is wrong, while the doubt is under 40 minutes (seeds 92013471 and 94011385, and `a_client_with_a_wrong_clock_reads_after_most_clocks_were_minutes_slow`).
+Now it signs no date. While the time is in doubt the leader draws a challenge of 52 bits, too large to be a date, and takes a token with that number as its expiry. Nobody could know the number before, so the token is fresh whatever the time is.
+A gateway that names a false one gets a token that is never good. The challenge lapses with the doubt, with the leader, and when the earliest or the latest time passes a multiple of 10 minutes. Gateways ask again for its follows at those multiples.
+No message changed: the challenge travels in `TokenTime`, and `Busy` with a wait of 251 ms tells a client to ask for it. A token with a date may also reach an hour past the latest possible time, so one that is signed by a right clock is good.
 
-`private_reads_go_on_after_most_clocks_started_slow_and_were_put_right` fails without either rule. TypeScript has `a committee that is unsure of the time gets a token by the local clock`.
+The scripts of `traps/challenges.rs` and `private_reads_go_on_after_most_clocks_started_slow_and_were_put_right` each fail without their rule.
+TypeScript has `a committee that is unsure of the time gets an answer to its challenge, and then dates again`.
 
-While the time is in doubt, a token that was signed for longer than an hour can be accepted. A gateway that says `busy` twice gets a token that lasts 40 minutes in place of 10.
-Clients of 0.3.0 still wait, and in a longer doubt so do [those whose own clocks are wrong](seeds-that-still-fail.md).
+A doubt costs a reader two more round trips, and as many again every 10 minutes. While it lasts, a token that was signed for longer than an hour can be accepted. Clients of 0.3.0 still wait, as do readers that hold only a token which may have expired.
 
-At first one `busy` was enough. A client with a fast clock then never read from a node that was busy every other time (seed 92063104, and `a_client_with_a_fast_clock_reads_from_a_node_that_is_busy_every_other_time`).
+## What failed
 
-I did not have a step believed at once if it lands on a steady member's time. One member that booted fast, and a brief jump of the others, look the same.
+- **Guessing a date.** After two `busy` answers a client signed for 40 minutes, and by its own clock. That left out clients whose clocks are wrong: in seeds 101007037 and 101129459 the reader's was a day slow. It also gave longer tokens to any gateway that said `busy`.
+- **Believing a step at once if it lands on a steady member's time** was not built. One member that booted fast, and a brief jump of the others, look the same.
+- **Certifying the latest possible time** was not built either. One fast clock would have had readers sign tokens for next year.

@@ -5,6 +5,7 @@
 //! Whether they had the right to is `keelway-log`'s question.
 
 mod certificate;
+pub mod challenge;
 mod codec;
 mod directory;
 mod ids;

@@ -11,6 +11,7 @@ use crate::relay::Relay;
 use crate::sessions::{Call, Open};
 use crate::{Context, Way};
 use foldhash::HashMap;
+use keelway_format::challenge::{self, Period};
 use keelway_format::wire::{Reply, Tag};
 use keelway_format::{NsId, Page, PublicKey, Seq, Time};
 use keelway_marks::rule;
@@ -48,6 +49,8 @@ pub(crate) struct Follows {
     granted: BTreeSet<(NsId, Call)>,
     /// The granted follows that have tokens, by when those expire.
     expiries: BTreeSet<(NsId, Time, Call)>,
+    /// The period of the last private page, for the namespaces that are followed by answers to a challenge.
+    periods: HashMap<NsId, Period>,
     /// The follows that have been refused, and whose arrears are being read.
     pub refused: BTreeSet<(NsId, Call)>,
     /// The largest head that each namespace's granted follows have been sent.
@@ -89,6 +92,7 @@ impl Follows {
         if was_last {
             self.disband(ns, out);
             self.sizes.remove(&ns);
+            self.periods.remove(&ns);
         }
         was_last
     }
@@ -124,12 +128,17 @@ impl Follows {
         })
     }
 
-    /// The granted follows whose tokens expired before `time`.
-    pub fn expired(&self, ns: NsId, time: Time) -> Vec<Call> {
-        self.expiries
-            .range((ns, Time(0), FIRST_CALL)..(ns, time, FIRST_CALL))
-            .map(|(.., call)| *call)
-            .collect()
+    /// The granted follows whose tokens may not hold for a page that was stamped `time`, when it was at most `latest`.
+    pub fn expired(&mut self, ns: NsId, time: Time, latest: Time) -> Vec<Call> {
+        let dated = self.expiries.range((ns, Time(0), FIRST_CALL)..(ns, latest, FIRST_CALL));
+        let answers =
+            self.expiries.range((ns, challenge::FIRST, FIRST_CALL)..=(ns, Time(u64::MAX), LAST_CALL));
+        let period = Period::of(time, latest);
+        let have_lapsed = answers.clone().next().is_some()
+            && self.periods.insert(ns, period) != Some(period)
+            && rule("gateway.follows_end_with_their_challenge");
+        let lapsed = have_lapsed.then_some(answers).into_iter().flatten();
+        Vec::from_iter(BTreeSet::from_iter(dated.chain(lapsed).map(|(.., call)| *call)))
     }
 
     /// Gives a page to each connection that has a granted follow. A crowd may get it later, joined to others.

@@ -118,7 +118,8 @@ impl Gateway {
         // The follows whose tokens a private page may have outlived are asked for again instead.
         if !is_public && rule("core.follows_end_with_tokens") {
             let latest = latest.filter(|_| rule("gateway.follows_end_at_a_doubtful_time"));
-            self.resend(self.follows.expired(ns, time.max(latest.unwrap_or(time))), cx);
+            let expired = self.follows.expired(ns, time, time.max(latest.unwrap_or(time)));
+            self.resend(expired, cx);
         }
         self.follows.publish(page, &mut self.out, cx.now);
         if !is_public {

@@ -6,7 +6,7 @@
 //! on by the monotonic clock.
 
 use crate::api::Now;
-use keelway_format::{NsId, Prefix, PrefixMap, Time};
+use keelway_format::{NsId, Prefix, PrefixMap, Time, challenge};
 use keelway_marks::mark;
 use std::time::Duration;
 
@@ -14,6 +14,9 @@ use std::time::Duration;
 const COMMITTEES: usize = 1024;
 /// How far a node's word alone may move the time ahead.
 const BELIEVED_AHEAD_MS: u64 = 5_000;
+const TOKEN_LIFETIME_MS: u64 = 600_000;
+/// Expiries are rounded down to this, so that a node sees one token many times and checks it once.
+const TOKEN_STEP_MS: u64 = 60_000;
 
 #[derive(Clone, Copy)]
 struct Reading {
@@ -52,6 +55,7 @@ pub(crate) struct Clock {
     certified: Readings,
     /// Deadlines go by log time and tokens by the nodes' clocks, which may differ.
     for_deadlines: Readings,
+    /// A challenge takes the place of a time here, and does not run on.
     for_tokens: Readings,
 }
 
@@ -71,9 +75,14 @@ impl Clock {
         self.for_deadlines.set(now, committee, time);
     }
 
-    /// A node says that a token does not fit this time.
+    /// A node says that a token does not fit this time, or this challenge.
     pub fn correct_tokens(&mut self, now: Now, committee: Prefix, time: Time) {
         self.for_tokens.set(now, committee, time);
+    }
+
+    /// A node says that the committee is too unsure of the time to judge a token.
+    pub fn ask_for_challenge(&mut self, now: Now, committee: Prefix) {
+        self.for_tokens.set(now, committee, challenge::FIRST);
     }
 
     /// The time from which to set a deadline.
@@ -81,9 +90,14 @@ impl Clock {
         self.for_deadlines.time(now, ns).unwrap_or(self.heard(now)).min(self.latest(now, ns))
     }
 
-    /// The time from which to set a token's expiry.
-    pub fn for_token(&self, now: Now, ns: NsId) -> Time {
-        self.for_tokens.time(now, ns).unwrap_or(self.heard(now)).min(self.latest(now, ns))
+    /// The expiry of a token that is signed now.
+    pub fn expiry(&self, now: Now, ns: NsId) -> Time {
+        let told = self.for_tokens.0.longest(ns).map(|(_, reading)| reading.time);
+        told.filter(|told| challenge::is_challenge(*told)).unwrap_or_else(|| {
+            let time = self.for_tokens.time(now, ns).unwrap_or(self.heard(now)).min(self.latest(now, ns));
+            let Time(ms) = time.plus_ms(TOKEN_LIFETIME_MS);
+            Time(ms - ms % TOKEN_STEP_MS)
+        })
     }
 
     /// The latest time that is believed on a node's word.

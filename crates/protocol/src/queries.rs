@@ -8,7 +8,7 @@ use crate::outcome::Doubt;
 use crate::read::{Access, ReadError};
 use crate::view::View;
 use keelway_format::wire::{Query, Request, Tag};
-use keelway_format::{Certified, Decline, Head, NotYet, NsId, Page, Prefix, Seq, Time, Token};
+use keelway_format::{Certified, Decline, Head, NotYet, NsId, Page, Prefix, Seq, Time, Token, challenge};
 use keelway_marks::{mark, rule};
 use std::collections::{BTreeSet, VecDeque};
 use std::{ops::RangeInclusive, time::Duration};
@@ -16,11 +16,6 @@ use std::{ops::RangeInclusive, time::Duration};
 /// Asks for an empty page at the head.
 pub(crate) const HEAD: Query = Query::Read { from: 1, limit: 0 };
 
-const TOKEN_LIFETIME_MS: u64 = 600_000;
-/// For a query that keeps getting `busy`.
-const LONG_TOKEN_LIFETIME_MS: u64 = 4 * TOKEN_LIFETIME_MS;
-/// Expiries are rounded down to this, so that a node sees one token many times and checks it once.
-const TOKEN_STEP_MS: u64 = 60_000;
 /// How long the client waits for a certified time that it needs for its tokens.
 const TIME_WITHIN: Duration = Duration::from_secs(10);
 /// A head that is too low counts as the log's own once each known node has shown it, within these bounds.
@@ -53,7 +48,6 @@ pub(crate) struct Open {
     pub known_size: Seq,
     /// Whether it is open past its time-out, because the link is busy with pages.
     pub is_overdue: bool,
-    token_lifetime_ms: u64,
     /// What the client had seen of the namespace when it first sent the query on this connection. It is
     /// not raised for a later sending, which the answer to an earlier one may meet.
     floor: Option<Seq>,
@@ -72,7 +66,6 @@ impl Open {
             access,
             known_size: 0,
             is_overdue: false,
-            token_lifetime_ms: TOKEN_LIFETIME_MS,
             floor: None,
             low_heads: 0,
             replaces: None,
@@ -125,21 +118,6 @@ impl Open {
             Query::Policy { .. } | Query::Locate | Query::LocateAfter(_) => false,
         };
         if fits { Ok(()) } else { Err(Fault::lie("it sent other entries than those asked for")) }
-    }
-
-    /// A committee that is unsure of the time cannot judge a token that ends before its latest guess. So the next
-    /// lasts longer, and goes by the local clock if that is later, until the committee objects.
-    fn try_later_token(&mut self, link: &mut Link) {
-        if !matches!(self.access, Access::Key(_)) {
-            return;
-        }
-        if rule("protocol.busy_tokens_last_longer") {
-            self.token_lifetime_ms = LONG_TOKEN_LIFETIME_MS;
-        }
-        let is_behind = link.clock.for_token(link.now, self.ns).plus_ms(TOKEN_STEP_MS) < link.now.wall;
-        if is_behind && rule("protocol.busy_tokens_go_by_the_local_clock") {
-            link.clock.correct_tokens(link.now, link.trust.committee(self.ns), link.now.wall);
-        }
     }
 }
 
@@ -199,6 +177,11 @@ impl Queries {
     pub fn declined(&mut self, link: &mut Link, tag: Tag, why: Decline) -> Result<Option<ReadError>, Fault> {
         let Some(open) = self.expecting(tag) else { return Ok(None) };
         let (doubt, hint_ms) = match (why, &open.access) {
+            (challenge::WANTED, Access::Key(_)) if rule("protocol.doubts_get_a_challenge") => {
+                mark("protocol.challenge-asked");
+                link.clock.ask_for_challenge(link.now, link.trust.committee(open.ns));
+                (Doubt::Busy, 0)
+            }
             (Decline::Busy { retry_ms }, _) => (Doubt::Busy, retry_ms),
             (Decline::Unavailable | Decline::NotYet(_), _) => (Doubt::Unavailable, 0),
             _ if open.query.locates() => return Err(Fault::lie("it would not locate a namespace")),
@@ -220,10 +203,6 @@ impl Queries {
             if why == Decline::NotYet(NotYet::NoNamespace) && call.what.query == Query::Follow {
                 // Only a head can prove that the namespace does not exist.
                 call.what.query = HEAD;
-            }
-            // One `busy` is most often load.
-            if (call.doubt, doubt) == (Doubt::Busy, Doubt::Busy) {
-                call.what.try_later_token(link);
             }
             let until = link.backoff(call.tries, hint_ms);
             (call.doubt, call.tries) = (doubt, call.tries + 1);
@@ -251,7 +230,7 @@ impl Queries {
         let committee = link.trust.committee(ns);
         link.clock.correct_tokens(link.now, committee, time);
         let is_asking = self.time_query.is_some_and(|tag| self.calls.get(tag).is_some());
-        if time > link.clock.latest(link.now, ns) && !is_asking {
+        if time > link.clock.latest(link.now, ns) && !challenge::is_challenge(time) && !is_asking {
             let (open, give_up) = (
                 Open::new(Asker::Clock(committee), ns, Query::TIME, Access::Public),
                 link.after(TIME_WITHIN),
@@ -288,10 +267,7 @@ impl Queries {
             let token = match &open.access {
                 Access::Public => None,
                 Access::Token(token) => Some(*token),
-                Access::Key(key) => {
-                    let Time(ms) = link.clock.for_token(link.now, open.ns).plus_ms(open.token_lifetime_ms);
-                    Some(Token::sign(key, open.ns, Time(ms - ms % TOKEN_STEP_MS)))
-                }
+                Access::Key(key) => Some(Token::sign(key, open.ns, link.clock.expiry(link.now, open.ns))),
             };
             link.send(Request::Query { tag, ns: open.ns, token, query: open.query });
             if open.asker == Asker::Scout {

@@ -8,7 +8,7 @@ use crate::trace::say;
 use crate::world::World;
 use keelway_core::{Input, Session};
 use keelway_format::wire::{Query, Reply, Request, Tag};
-use keelway_format::{Hashed, Page, PublicKey, Write, check_writes, decode, encode};
+use keelway_format::{Decline, Hashed, Page, PublicKey, Write, check_writes, decode, encode};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -26,6 +26,7 @@ pub struct Rogue {
     tags: Tag,
     live_pages: usize,
     last_page: Option<Arc<Page>>,
+    last_decline: Option<Decline>,
     entries: u64,
     answered: BTreeSet<Tag>,
 }
@@ -41,6 +42,7 @@ impl Rogue {
             tags: 0,
             live_pages: 0,
             last_page: None,
+            last_decline: None,
             entries: 0,
             answered: BTreeSet::new(),
         }
@@ -68,7 +70,10 @@ impl Rogue {
                 self.answered.insert(*tag);
             }
             Reply::Verdicts(batch) => self.answered.extend(batch.verdicts.iter().map(|judged| judged.tag)),
-            Reply::Declined { tag, .. } => _ = self.answered.insert(*tag),
+            Reply::Declined { tag, why } => {
+                self.answered.insert(*tag);
+                self.last_decline = Some(*why);
+            }
             _ => {}
         }
     }
@@ -119,6 +124,11 @@ impl World {
     /// The last page that it has been sent, as it left the core.
     pub fn take_page_from_bare_connection(&mut self) -> Option<Arc<Page>> {
         self.rogue.last_page.take()
+    }
+
+    /// Why it was last turned away.
+    pub fn take_decline_from_bare_connection(&mut self) -> Option<Decline> {
+        self.rogue.last_decline.take()
     }
 
     /// How many entries it has been sent in answer to queries.

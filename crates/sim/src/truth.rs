@@ -4,6 +4,7 @@
 
 use crate::world::{Failure, World};
 use keelway_core::Session;
+use keelway_format::challenge::is_challenge;
 use keelway_format::wire::{Reply, Request, Tag};
 use keelway_format::{Action, Change, Decline, NsId, Refusal, Retention, Seq, Time, Verdict, Write};
 use std::collections::BTreeMap;
@@ -103,7 +104,9 @@ impl World {
     pub(crate) fn judge_answer(&mut self, session: Session, reply: &Reply) {
         let latest = self.latest_time();
         let (tag, lowest) = match reply {
-            Reply::Declined { why: Decline::TokenTime { now }, .. } if latest < *now => {
+            Reply::Declined { why: Decline::TokenTime { now }, .. }
+                if latest < *now && !is_challenge(*now) =>
+            {
                 return self.fail(Failure::Untimely("a token is judged".into()));
             }
             Reply::Page { page, .. } if latest < page.head.item.time => {

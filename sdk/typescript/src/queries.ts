@@ -18,8 +18,10 @@ import type { View } from "./view.js";
 import type { Owed } from "./watch.js";
 
 const TOKEN_LIFETIME_MS = 600_000;
-/** For a query that keeps getting `busy`, perhaps from a committee that is unsure of the time. */
-const LONG_TOKEN_LIFETIME_MS = 4 * TOKEN_LIFETIME_MS;
+/** A committee that is unsure of the time answers a token with `busy` and this wait. */
+const CHALLENGE_WANTED_MS = 251;
+/** An expiry from here on is no date, but a number that such a committee has drawn. It tells the right one. */
+const FIRST_CHALLENGE = 2 ** 52;
 /** Expiries are rounded down to this, so that a node sees one token many times and checks it once. */
 const TOKEN_STEP_MS = 60_000;
 /** How often one quiet follow is opened afresh, to catch a node that withholds entries. */
@@ -90,7 +92,6 @@ interface OpenQuery {
   tries: number;
   pauses: number;
   doubt: Doubt;
-  tokenLifetimeMs?: number;
 }
 
 export class Queries {
@@ -101,6 +102,8 @@ export class Queries {
   private readonly waiting = new Set<OpenQuery>();
   /** The committees whose time is being asked for. */
   private readonly probes = new Map<string, Promise<void>>();
+  /** What to sign in place of an expiry, by committee. */
+  private readonly challenges = new Map<string, number>();
   /** The last page that came, and when it had been asked for. */
   private lastPage = { sentAt: Infinity, cameAt: 0 };
   private grantedAt = -Infinity;
@@ -319,13 +322,12 @@ export class Queries {
     const end = (code: ReadError["code"], values = {}) => this.end(open, new ReadError(code, ns, values));
     const isAwaited = why.kind === "not_yet" && open.question.mayWait;
     open.declinedAt = isAwaited ? undefined : this.link.declinedSince(open.declinedAt, why.kind === "busy");
-    if (why.kind === "busy") {
-      if (access.key && open.doubt === "busy") {
-        this.clock.tryLocal(this.link.directory.committee(ns));
-        open.tokenLifetimeMs = LONG_TOKEN_LIFETIME_MS;
-      }
-      return this.retry(open, "busy", why.retryMs);
+    const committee = this.link.directory.committee(ns);
+    if (why.kind === "busy" && why.retryMs === CHALLENGE_WANTED_MS && access.key && !access.token) {
+      this.challenges.set(committee, FIRST_CHALLENGE);
+      return this.retry(open, "busy");
     }
+    if (why.kind === "busy") return this.retry(open, "busy", why.retryMs);
     if (why.kind === "unavailable" || why.kind === "not_yet") {
       if (why.kind === "not_yet" && query.kind === "follow") this.checkAbsence(open);
       open.question.stalled?.();
@@ -337,8 +339,13 @@ export class Queries {
     if (why.kind === "trimmed" || why.kind === "deleted") return end(why.kind, why);
     if (why.kind !== "token_time") return end("not_reader");
     if (access.token || !access.key) return end("token_expired");
-    this.clock.say(this.link.directory.committee(ns), why.now);
-    if (this.clock.doubts(ns, why.now)) void this.probeForTokens(ns);
+    if (why.now >= FIRST_CHALLENGE) {
+      this.challenges.set(committee, Math.min(why.now, Number.MAX_SAFE_INTEGER));
+    } else {
+      this.challenges.delete(committee);
+      this.clock.say(committee, why.now);
+      if (this.clock.doubts(ns, why.now)) void this.probeForTokens(ns);
+    }
     this.retry(open, "timeout");
   }
 
@@ -382,13 +389,15 @@ export class Queries {
       open.sentAt = performance.now();
       this.link.send({ kind: "query", tag, ns, token, query }, isPage(query));
     };
-    this.token(question, open.tokenLifetimeMs).then(sendWith, (error: Error) => this.end(open, error));
+    this.token(question).then(sendWith, (error: Error) => this.end(open, error));
   }
 
-  private async token({ ns, access }: Question, lifetimeMs = TOKEN_LIFETIME_MS): Promise<Token | null> {
+  private async token({ ns, access }: Question): Promise<Token | null> {
     if (access.token || !access.key) return access.token ?? null;
-    const expires = this.clock.tokenTime(ns) + lifetimeMs;
-    return parseToken(await token(access.key, ns, expires - (expires % TOKEN_STEP_MS)));
+    const challenge =
+      this.challenges.size > 0 ? this.challenges.get(this.link.directory.committee(ns)) : undefined;
+    const expires = this.clock.signingTime(ns) + TOKEN_LIFETIME_MS;
+    return parseToken(await token(access.key, ns, challenge ?? expires - (expires % TOKEN_STEP_MS)));
   }
 
   /** Gives a follow's turn to the next. */

@@ -32,21 +32,31 @@ test("no token or deadline is signed for a date that a node names", async (t) =>
   assert.deepEqual([...deadlines, bus.time()].map(minutesAhead), [0, 0]);
 });
 
-test("a committee that is unsure of the time gets a token by the local clock", async (t) => {
-  let asked = 0;
+test("a committee that is unsure of the time gets an answer to its challenge, and then dates again", async (t) => {
+  let challenge: number | undefined = 2 ** 53 - 2;
+  const expiries: number[] = [];
   const { bus, ns, left } = await behind(t, {
     request(request, answer) {
-      if (request.kind !== "query") return [request];
+      if (request.kind !== "query" || !request.token) return [request];
       const { tag, token } = request;
-      if (token && asked++ === 0) {
-        answer({ kind: "declined", tag, why: { kind: "token_time", now: now() - DAY_MS } });
-      } else if (asked === 0 || (token && minutesAhead(token.expires) > 15)) return [request];
-      // No certified time comes either, since it would be the earlier one.
-      else answer({ kind: "declined", tag, why: { kind: "busy", retryMs: 10 } });
+      expiries.push(token.expires);
+      if (challenge === undefined) return [request];
+      if (token.expires === challenge) {
+        // The real committee is sure of the time, and says so.
+        challenge = undefined;
+        return [request];
+      }
+      const isDate = token.expires < 2 ** 52;
+      const why = isDate
+        ? ({ kind: "busy", retryMs: 251 } as const)
+        : ({ kind: "token_time", now: challenge } as const);
+      answer({ kind: "declined", tag, why });
       return [];
     },
   });
   assert.equal((await bus.head(ns)).lastSeq, 1);
+  assert.deepEqual(expiries.slice(1, -1), [2 ** 52, 2 ** 53 - 2]);
+  assert.ok(minutesAhead(expiries.at(-1)!) <= 10);
   assert.deepEqual(left, []);
 });
 

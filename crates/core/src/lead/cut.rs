@@ -15,6 +15,7 @@ use crate::spaces::{Tip, WARM_WRITES};
 use keelway_format::wire::Query;
 use keelway_format::{
     Decline, Hash, Hashed, Item, ItemTree, NotYet, NsId, Placement, Prefix, Receipt, Retention, Seq, Verdict,
+    challenge,
 };
 use keelway_log::Decision;
 use keelway_marks::{mark, rule};
@@ -30,7 +31,7 @@ const MAX_OPS: usize = 256;
 const OPS_BYTES: usize = 1 << 20;
 /// How many of a namespace's writes have their IDs looked up together.
 const LOOKUP_AHEAD: usize = 4096;
-/// The answer to a request that may be too late, while the members' clocks leave that open.
+/// The answer to a write that may be too late, while the members' clocks leave that open.
 const TIME_IN_DOUBT: Decline = Decline::Busy { retry_ms: 250 };
 
 #[derive(Default)]
@@ -344,7 +345,6 @@ fn permit(
     floor: Option<Seq>,
     stamp: Stamp,
 ) -> Result<(), Decline> {
-    let now = stamp.time;
     let Some(policy) = tip.log.policy() else {
         return if question.query == Query::Follow {
             Err(Decline::NotYet(NotYet::NoNamespace))
@@ -358,15 +358,13 @@ fn permit(
     {
         return Ok(());
     }
-    if question.token.is_some_and(|token| !stamp.fits_token(token.expires)) {
-        return Err(Decline::TokenTime { now });
-    }
+    question.token.map_or(Ok(()), |token| stamp.check_token(token.expires))?;
     if !policy.may_read(question.token.as_ref().map(|token| &token.key)) {
         return Err(Decline::NotReader);
     }
     if question.token.is_some_and(|token| stamp.leaves_open(token.expires)) && !policy.may_read(None) {
         mark("core.token_at_a_doubtful_time");
-        return Err(TIME_IN_DOUBT);
+        return Err(challenge::WANTED);
     }
     let floor = floor.map(|floor| floor.max(policy.floor()));
     match (question.query, policy.deleted_at()) {

@@ -27,7 +27,8 @@ use crate::spaces::Woken;
 use distances::Distances;
 use flight::Flight;
 use keelway_flow::{Budget, Pool};
-use keelway_format::{Certificate, Decline, Member, NsId, Prefix, PublicKey, Retention, Seq};
+use keelway_format::challenge::Period;
+use keelway_format::{Certificate, Decline, Member, NsId, Prefix, PublicKey, Retention, Seq, Time};
 use keelway_marks::{mark, rule};
 use keelway_peer::Ask;
 use keelway_raft::{Index, Term};
@@ -66,6 +67,8 @@ pub(crate) struct Lead {
     followed: BTreeMap<(NsId, PublicKey), Index>,
     /// Whether it has heard enough of the members' clocks in this term to stamp a batch.
     has_stamped: bool,
+    /// What readers sign in place of an expiry, while the time is in doubt.
+    challenge: Option<(Period, Time)>,
     duplicates: Budget,
     refusals: Budget,
     /// Large namespaces that the followers are loading, and when each may go on.
@@ -101,6 +104,7 @@ impl Lead {
             unsent: Vec::new(),
             followed: BTreeMap::new(),
             has_stamped: false,
+            challenge: None,
             duplicates: Budget::default(),
             refusals: Budget::default(),
             warming: VecDeque::new(),

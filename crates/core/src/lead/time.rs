@@ -6,9 +6,11 @@ use crate::clocks::{Clocks, JUMP_BELIEVED_AFTER, REPORTED_MS, TOLERANCE_MS, ahea
 use crate::host::Host;
 use crate::replica::Replica;
 use crate::status::ClockFault;
-use keelway_format::{Action, Change, Time, limits};
+use keelway_format::challenge::{self, Period};
+use keelway_format::{Action, Change, Decline, Time, limits};
 use keelway_log::Policy;
 use keelway_marks::{mark, rule};
+use rand::RngExt;
 use std::time::Duration;
 
 /// How long a new leader waits for more clocks if one of those that it has heard is well ahead of the rest.
@@ -24,6 +26,8 @@ pub(super) struct Stamp {
     pub time: Time,
     /// The latest that it may be.
     latest: Time,
+    /// Some while the two differ.
+    challenge: Option<Time>,
 }
 
 impl Stamp {
@@ -37,10 +41,14 @@ impl Stamp {
         self.time <= end && end < self.latest
     }
 
-    /// Whether a token that ends then has neither surely expired nor surely been signed for too long.
-    pub fn fits_token(self, expires: Time) -> bool {
+    /// Turns away a token that has surely expired, was surely signed for too long, or answers another challenge.
+    pub fn check_token(self, expires: Time) -> Result<(), Decline> {
         let latest = if rule("core.tokens_may_outlast_a_doubt") { self.latest } else { self.time };
-        self.time <= expires && expires <= latest.plus_ms(limits::TOKEN_AHEAD_MS)
+        let (fits, now) = match self.challenge.filter(|_| challenge::is_challenge(expires)) {
+            Some(challenge) => (expires == challenge, challenge),
+            None => ((self.time..=latest.plus_ms(limits::TOKEN_AHEAD_MS)).contains(&expires), self.time),
+        };
+        if fits { Ok(()) } else { Err(Decline::TokenTime { now }) }
     }
 
     /// Whether a write that is good at the stamp may in truth be too late.
@@ -61,7 +69,7 @@ impl Lead {
     ///
     /// A leader that has just started knows only the time of its last batch, which may be long past. The
     /// first clocks that it hears may include one that is far behind.
-    pub(super) fn time_to_stamp(&mut self, replica: &mut Replica, host: &Host) -> Option<Stamp> {
+    pub(super) fn time_to_stamp(&mut self, replica: &mut Replica, host: &mut Host) -> Option<Stamp> {
         let (now, config) = (host.now, replica.raft.config());
         let (agreed, run_on) = (host.clocks.agreed(config, now), replica.clock.read(now.elapsed));
         let time =
@@ -85,7 +93,13 @@ impl Lead {
         }
         let latest = host.clocks.latest(replica.raft.config(), now);
         let is_in_doubt = latest > time.plus_ms(TOLERANCE_MS) && rule("core.doubtful_times_decide_nothing");
-        self.has_stamped.then_some(Stamp { time, latest: if is_in_doubt { latest } else { time } })
+        let challenge = is_in_doubt.then(|| self.challenge(Period::of(time, latest), host));
+        self.has_stamped.then_some(Stamp { time, latest: if is_in_doubt { latest } else { time }, challenge })
+    }
+
+    fn challenge(&mut self, period: Period, host: &mut Host) -> Time {
+        self.challenge.take_if(|(drawn_in, _)| *drawn_in != period && rule("core.challenges_lapse"));
+        self.challenge.get_or_insert_with(|| (period, challenge::from_random(host.random.random()))).1
     }
 }
 

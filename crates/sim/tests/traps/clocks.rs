@@ -2,7 +2,8 @@
 
 use crate::stage::*;
 use keelway_core::ClockFault;
-use keelway_format::{Action, Change, Invitation, Refusal, Retention, Role};
+use keelway_format::wire::{Query, Request};
+use keelway_format::{Action, Change, Invitation, Refusal, Retention, Role, Token};
 use keelway_protocol::{Answer, Draft, Outcome, Question};
 use keelway_sim::{Detail, Failure, Plan, World, ms};
 use keelway_store::Uptime;
@@ -297,7 +298,7 @@ fn the_time_that_hosts_have_slept_counts_at_once() {
 
 #[test]
 fn private_reads_go_on_after_most_clocks_started_slow_and_were_put_right() {
-    for rule in ["protocol.busy_tokens_go_by_the_local_clock", "core.tokens_may_outlast_a_doubt"] {
+    for rule in ["protocol.doubts_get_a_challenge", "core.tokens_may_outlast_a_doubt"] {
         needs(rule, "the owner reads", || {
             let mut world = World::new(Plan::calm(3, &[&[A, B, C]]), 0, Detail::Story);
             world.make_leader(root(), A)?;
@@ -314,6 +315,13 @@ fn private_reads_go_on_after_most_clocks_started_slow_and_were_put_right() {
             world.save(user, app.ns, &app.owner, app.creation())?;
             let head = world.ask(user, &app, Question::Head, ms(2_000))?;
             expect(matches!(head, Ok(Answer::Head(_))), "the owner reads")?;
+            let token = Some(Token::sign(&app.owner, app.ns, world.time().plus_ms(60_000)));
+            world.request(
+                B,
+                Request::Query { tag: 1, ns: app.ns, token, query: Query::Read { from: 1, limit: 1 } },
+            );
+            world.run_for(ms(200))?;
+            expect(world.entries_on_bare_connection() == 1, "the owner reads by a token with a date")?;
             world.judge(&[app]).map(drop)
         });
     }
@@ -370,28 +378,5 @@ fn a_clock_that_has_drifted_slow_lets_no_bid_land_after_the_close() {
             expect(!matches!(stage.await_outcome(bid)?, Outcome::Saved(_)), "the bid is not saved")?;
             stage.end()
         });
-    }
-}
-
-/// Every member has started with a clock that was so slow, and is put right. A client whose own is so far ahead reads.
-pub fn read_after_slow_start(slow_ms: i64, client_ahead_ms: i64) -> Verdict {
-    let mut world = World::new(plan(), 0, Detail::Story);
-    for node in [A, B, C] {
-        world.kill(node);
-        world.hosts[node].clock_ms = -slow_ms;
-        world.start(node);
-    }
-    world.run_for(ms(500))?;
-    world.hosts.iter_mut().for_each(|host| host.clock_ms = 0);
-    let (app, user) = (world.app_under(root()), world.user(&[B], false));
-    world.set_user_clock(user, client_ahead_ms);
-    world.save(user, app.ns, &app.owner, app.creation())?;
-    world.floor(user, &app).map(drop)
-}
-
-#[test]
-fn a_client_with_a_wrong_clock_reads_after_most_clocks_were_minutes_slow() {
-    for ahead_ms in [DAY_MS, -DAY_MS] {
-        needs("protocol.busy_tokens_last_longer", STUCK, || read_after_slow_start(1_200_000, ahead_ms));
     }
 }

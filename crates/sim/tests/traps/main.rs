@@ -12,6 +12,7 @@ mod bare;
 mod births;
 mod catching_up;
 mod certificates;
+mod challenges;
 mod chase;
 mod clocks;
 mod credit;

@@ -1,6 +1,5 @@
 //! Faults that are not cured. Each script fails, and the README's known issues describe it.
 
-use crate::clocks::read_after_slow_start;
 use crate::stage::*;
 use keelway_sim::ms;
 
@@ -32,12 +31,4 @@ fn a_leader_that_overload_stalls_once_is_kept() {
         stage.bid(D, "afterwards")?;
         expect(stage.term(B) == term, "the term stays")
     });
-}
-
-#[test]
-#[ignore = "fails: a client whose own clock is wrong signs no token that a committee in doubt can judge"]
-fn a_client_with_a_wrong_clock_reads_after_most_clocks_were_a_year_slow() {
-    for ahead_ms in [86_400_000, -86_400_000] {
-        holds(|| read_after_slow_start(365 * 86_400_000, ahead_ms));
-    }
 }
