@@ -103,6 +103,8 @@ pub(crate) enum Row {
     RosterRoot,
     /// The scrubber's place, while a round that has lasted a while is under way.
     Scrubbed,
+    /// A node that the roster listed before it was restored from backups, and lists no longer.
+    LostListing(PublicKey),
 }
 
 impl Row {

@@ -66,6 +66,7 @@ pub(crate) fn recover(
             | Row::Unwitnessed(_)) => recovered.retention.restore(row, value).map_err(damaged)?,
             row @ (Row::Roster
             | Row::RosterRoot
+            | Row::LostListing(_)
             | Row::Listing(_)
             | Row::Posted(_)
             | Row::Admission(_)

@@ -13,16 +13,16 @@ impl Node {
         let host = &self.host;
         let serves = |replica: &Replica| replica.raft.leader().is_some() && !replica.raft.gated();
         let votes = |replica: &&Replica| replica.raft.config().is_voter(replica.seat.member);
-        let listed = host.nodes.contains_key(&host.out.me);
+        let is_peer = host.nodes.contains_key(&host.out.me);
         let outrun = self.committees.iter().filter(|one| one.applied > 0 && one.raft.is_outrun());
         Status {
-            listed,
+            listed: is_peer && host.folded.roster.nodes.contains_key(&host.out.me),
             syncing: host.storage.is_syncing(),
             roster_size: host.folded.roster.size,
             roster_root: host.folded.root_in_use(),
             version: host.tuning.version,
             node: host.out.me,
-            ready: listed
+            ready: is_peer
                 && !self.stopped
                 && !host.draining
                 && self.committees.iter().filter(votes).all(serves),

@@ -3,11 +3,12 @@
 //! Once the roster's committee has been restored from backups, a node may hold entries that the roster has lost, and
 //! their numbers are given again. So each read resumes from a cursor, and a node reads whenever a neighbour's copy
 //! cannot be the same as its own. If the roster turns out shorter or different, it is folded again from entry 1.
+//! A node that the roster has lost is still a peer for as long as it holds a seat, as a retired one is.
 
 use super::Folded;
 use crate::host::Host;
 use crate::record::Row;
-use keelway_format::{Entry, Hash, NsId, PublicKey, Seq};
+use keelway_format::{Entry, Hash, NodeInfo, NsId, PublicKey, Seq};
 use keelway_protocol::Cursor;
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
@@ -22,6 +23,8 @@ pub(super) struct History {
     shorter: BTreeMap<PublicKey, Seq>,
     /// The real roster so far, while the copy in use is of a lost history.
     pub replacement: Option<Vec<Entry>>,
+    /// The nodes that only a lost history lists.
+    pub lost: BTreeMap<PublicKey, NodeInfo>,
 }
 
 impl Folded {
@@ -74,12 +77,18 @@ impl Host {
         let Some(entries) = self.folded.history.replacement.take() else { return };
         let fresh = Folded::new(self.directory.genesis(), self.folded.held_size);
         let lost = std::mem::replace(&mut self.folded, fresh);
-        let rows = (lost.roster.nodes.into_keys().map(Row::Listing))
+        let rows = (lost.roster.nodes.keys().copied().map(Row::Listing))
             .chain(lost.posted.into_keys().map(Row::Posted))
             .chain(lost.admission_rows.into_iter().map(Row::Admission));
         rows.for_each(|row| self.storage.delete(row));
         (self.folded.history, self.folded.newcomers) = (lost.history, lost.newcomers);
         self.fold_roster(&entries);
+        for (node, listing) in lost.roster.nodes {
+            if !self.folded.roster.nodes.contains_key(&node) {
+                self.storage.put(Row::LostListing(node), &listing.info);
+                self.folded.history.lost.insert(node, listing.info);
+            }
+        }
         self.nodes = self.folded.book(&self.directory);
         self.announce_book();
     }

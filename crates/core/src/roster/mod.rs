@@ -75,6 +75,7 @@ impl Folded {
             }
             Row::Fallen => (self.roster.admissions.fallen, self.refold) = (decode(value)?, None),
             Row::Listing(node) => drop(self.roster.nodes.insert(node, decode(value)?)),
+            Row::LostListing(node) => drop(self.history.lost.insert(node, decode(value)?)),
             Row::Posted(committee) => drop(self.posted.insert(committee, decode(value)?)),
             _ => {}
         }
@@ -105,9 +106,9 @@ impl Folded {
     /// The address book at a start.
     pub fn book(&self, directory: &Directory) -> BTreeMap<PublicKey, NodeInfo> {
         let seated: BTreeSet<PublicKey> = seated(directory).collect();
-        let is_peer = |standing, key| standing != Standing::Retired || seated.contains(key);
-        let listed = self.roster.nodes.iter().filter(|(key, listing)| is_peer(listing.standing, key));
-        listed.map(|(key, listing)| (*key, listing.info.clone())).collect()
+        let serving = self.roster.nodes.values().filter(|listing| listing.standing != Standing::Retired);
+        let former = former(&self.roster, &self.history).filter(|info| seated.contains(&info.key));
+        serving.map(|listing| &listing.info).chain(former).map(|info| (info.key, info.clone())).collect()
     }
 
     /// The handovers that the roster lacks for `committee`. A namespace's own committee is left out until
@@ -127,6 +128,12 @@ impl Folded {
 
 fn seated(directory: &Directory) -> impl Iterator<Item = PublicKey> {
     directory.charters().flat_map(|charter| charter.everyone()).map(|member| member.node)
+}
+
+/// The nodes that are peers only while they hold a seat.
+fn former<'a>(roster: &'a Roster, history: &'a History) -> impl Iterator<Item = &'a NodeInfo> {
+    let retired = roster.nodes.values().filter(|listing| listing.standing == Standing::Retired);
+    retired.map(|listing| &listing.info).chain(history.lost.values())
 }
 
 impl Host {
@@ -183,6 +190,9 @@ impl Host {
             for node in folded.nodes {
                 let listing = &self.folded.roster.nodes[&node];
                 self.storage.put(Row::Listing(node), listing);
+                if self.folded.history.lost.remove(&node).is_some() {
+                    self.storage.delete(Row::LostListing(node));
+                }
                 if self.nodes.get(&node).is_some_and(|known| known.disk != listing.info.disk) {
                     self.reports.renewed(node, self.now.elapsed);
                 }
@@ -221,18 +231,17 @@ impl Host {
         self.nodes.contains_key(node) || self.folded.newcomers.has(node)
     }
 
-    /// Drops from the book the retired nodes that have held no seat for a while, which is time for them to
+    /// Drops from the book the retired or lost nodes that have held no seat for a while, which is time for them to
     /// hear so, and takes back any that turn out to hold one. `colleagues` sit with this node.
     pub fn review_retired(&mut self, colleagues: impl Iterator<Item = PublicKey>) {
-        let Folded { roster, leaving, news, .. } = &mut self.folded;
-        let retired = || roster.nodes.values().filter(|listing| listing.standing == Standing::Retired);
-        if (!*news && leaving.is_empty()) || retired().next().is_none() {
+        let Folded { roster, history, leaving, news, .. } = &mut self.folded;
+        if (!*news && leaving.is_empty()) || former(roster, history).next().is_none() {
             return;
         }
         let (now, before) = (self.now.elapsed, self.nodes.len());
         let seated: BTreeSet<PublicKey> = seated(&self.directory).chain(colleagues).collect();
         let mut changed = false;
-        for info in retired().map(|listing| &listing.info) {
+        for info in former(roster, history) {
             if seated.contains(&info.key) && rule("core.seated_nodes_stay_peers") {
                 leaving.remove(&info.key);
                 changed |= self.nodes.insert(info.key, info.clone()).is_none();

@@ -85,7 +85,7 @@ fn fitting(handovers: impl IntoIterator<Item = Handover>) -> Vec<Handover> {
 }
 
 impl Host {
-    /// None until this node is in its own copy of the roster.
+    /// None until this node is in its own address book.
     pub fn introduction(&self, to: PublicKey, committees: &Committees) -> Option<Introduction> {
         let sits = |committee: &Prefix, node: PublicKey| self.members_of(*committee).any(|one| one == node);
         let shared = committees.iter().filter(|one| one.raft.config().members().any(|one| one.node == to));
@@ -187,9 +187,13 @@ impl Host {
         if known.len() < before {
             self.announce_book();
         }
-        let unlisted = needed.iter().filter(|node| !self.is_listed(node)).take(MOST_VOUCHED);
+        let unlisted = needed
+            .iter()
+            .filter(|node| !self.is_listed(node) && !self.nodes.contains_key(node))
+            .take(MOST_VOUCHED);
         let unlisted: Vec<PublicKey> = unlisted.copied().collect();
-        if !unlisted.is_empty() && self.is_listed(&self.out.me) && rule("core.newcomers_are_asked_after") {
+        let has_peers = self.is_listed(&self.out.me) || self.nodes.contains_key(&self.out.me);
+        if !unlisted.is_empty() && has_peers && rule("core.newcomers_are_asked_after") {
             let listed = needed.into_iter().filter(|node| self.nodes.contains_key(node));
             let mut peers = listed.sample(&mut self.random, PEERS_ASKED);
             peers.extend(self.nodes.keys().copied().sample(&mut self.random, PEERS_ASKED));

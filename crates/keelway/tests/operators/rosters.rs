@@ -1,6 +1,7 @@
 //! The roster says the same at every node, and a command that cannot change it says so.
 
 use crate::commands::eventually;
+use crate::leaving::keep_still;
 use crate::shell::{Shell, text};
 
 /// The roster's only member is restored from before `lost` admissions, and takes `new` others. node2 keeps its data.
@@ -47,6 +48,41 @@ fn a_node_drops_the_entries_that_a_restored_roster_has_lost() {
 #[test]
 fn it_does_so_though_as_many_others_have_taken_their_numbers() {
     outlives_a_restore(2, 2);
+}
+
+#[test]
+fn members_that_a_restored_roster_has_lost_go_on_and_can_be_listed_again() {
+    let shell = Shell::with_network(3);
+    keep_still(&shell);
+    shell.ok("keelway ns create room --own-committee; keelway write room first");
+    eventually(&shell, "keelway status | grep '^2 of 2 committees .* 0 lack a member'");
+    shell.ok("keelway dev stop; for at in 1 2 3; do cp -a home/dev/node$at/data node$at; done
+         keelway dev --detach; keelway dev add 3; keelway ns move room --to node4,node5,node6
+         keelway write room second; keelway dev stop
+         for at in 1 2 3; do rm -r home/dev/node$at/data; mv node$at home/dev/node$at/data; done
+         keelway dev --detach");
+    let nodes = shell.nodes();
+    let are_listed = |value: bool| {
+        for admin in nodes[3..].iter().map(|node| text(&node["admin"])) {
+            eventually(&shell, &format!("curl -sf {admin}/status | jq -e '.listed == {value}'"));
+        }
+    };
+    let write =
+        |data: &str| shell.ok(&format!("keelway write room {data} --node {}", text(&nodes[3]["url"])));
+    are_listed(false);
+    write("third");
+    shell.ok("keelway dev stop; keelway dev --detach");
+    write("fourth");
+    assert_eq!(shell.data("keelway read room"), ["first", "second", "third", "fourth"]);
+    let status = format!("keelway status --node {}", text(&nodes[3]["url"]));
+    eventually(&shell, &format!("{status} | grep 'node4 holds seats, but is not in the roster'"));
+    shell.ok(
+        "cp home/dev/keys/*.key home/keys
+         for at in 4 5 6; do
+           keelway operator admit operator$at --key steward; keelway node add home/dev/node$at/card.toml --key operator$at
+         done",
+    );
+    are_listed(true);
 }
 
 #[test]

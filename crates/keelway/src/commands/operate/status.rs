@@ -30,6 +30,11 @@ impl Args {
         let is_log_time_ahead = survey.clock_faults().contains_key(&None);
         let exit = if stalls.is_empty() && !is_log_time_ahead { Exit::Done } else { Exit::Unknown };
         let rows: Vec<Value> = nodes.iter().map(|node| describe(node, &survey)).collect();
+        let is_unlisted = |node: &&&Node| {
+            survey.roster.as_ref().is_some_and(|roster| !roster.nodes.contains_key(&node.key))
+                && node.seats.as_ref().is_some_and(|seats| seats.total > 0)
+        };
+        let unlisted: Vec<_> = nodes.iter().filter(is_unlisted).map(|node| &*node.name).collect();
         let names = |keys: &[_]| keys.iter().map(|key| survey.name(key)).collect::<Vec<_>>();
         let leader = |key: Option<_>| key.map(|key| survey.name(&key));
         if out.json {
@@ -39,6 +44,7 @@ impl Args {
             });
             out.json(
                 &json!({"network": context.network()?, "stalled": stalls, "degraded": degraded, "down": down,
+                             "unlisted": unlisted,
                              "unfit": survey.unfit(), "clock_faults": Vec::from_iter(survey.clock_faults().values()),
                              "roster_size": survey.roster.as_ref().map(|roster| roster.size),
                              "nodes": rows, "committees": committees.collect::<Value>()}),
@@ -54,6 +60,12 @@ impl Args {
             all - stalls.len()
         ))?;
         list_stalls(out, &survey, &stalls, "has")?;
+        for name in &unlisted {
+            out.text(format_args!(
+                "{name} holds seats, but is not in the roster, so its committees replace no member: run \
+                 `keelway node add` for it again"
+            ))?;
+        }
         for fault in survey.clock_faults().values() {
             out.text(fault)?;
         }
