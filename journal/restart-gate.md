@@ -66,6 +66,8 @@ a child commits only after its carve-out, and that somebody can be elected. No s
 | former members | 1 term, all 3 replaced by 1, and all 3 restored | 205,348 |
 | two restores | The same with 2 terms and 2 restored | 1,887,079 |
 | lone founder | 1 member that grows to 3, 1 restore, 1 reboot | 293,383 |
+| adoption | 1 term, one voter replaced, and any of the new members restored and [confirmed](bugs/staggered-backups-never-restore.md) | 1,368,024 |
+| lone adopter | The same with 1 of 3 voters left | 4,456 |
 | restore, 3 terms | With lost answers | 1,384,890 |
 | moved disk, 3 terms | With lost answers and 1 process restart | 1,576,491 |
 | change and restore, 2 terms | | 598,915 |
@@ -73,7 +75,7 @@ a child commits only after its carve-out, and that somebody can be elected. No s
 | carve-out and change | 1 term each, 1 restore | 9,020,413 |
 | five, 2 terms | 1 restore | 9,878,602 |
 
-`cargo test -p keelway-model` runs the first sixteen, and then removes each of 19 rules and demands a counterexample (4 to 14 steps).
+`cargo test -p keelway-model` runs the first eighteen, and then removes each of 21 rules and demands a counterexample (4 to 14 steps).
 It took 30 s on four cores of a busy machine. `cargo run --release -p keelway-model` runs them all.
 
 The bounds are small, and a restore without a backup goes to the founding state. A request and its answer are one step, flushes are instant, and certificates

@@ -136,6 +136,13 @@ impl Committees {
         self.ancestors(left).iter().all(is_past).then(|| kept.collect())
     }
 
+    /// Whether the nearest committee here above `child` takes its namespaces for its own.
+    pub fn has_missed(&self, child: Prefix) -> bool {
+        let parent = self.ancestors(child).first().map(|parent| &self.replicas[parent]);
+        parent.is_some_and(|parent| parent.applied > 0 && !parent.carved.has(&child))
+            && rule("core.missed_births_are_fetched")
+    }
+
     fn has_left(&self, committee: &Prefix, member: Member) -> bool {
         rule("core.tombstones") && self.tombstones.get(committee).is_some_and(|left| *left >= member.number)
     }
@@ -220,6 +227,12 @@ impl Committees {
             MemberMessage::Raft(_) | MemberMessage::Offer(_) | MemberMessage::BareOffer(_) => {
                 if let Some(parent) = self.bearer(committee) {
                     let is_unborn = self.unborn.contains_key(&committee);
+                    // A restored parent may have lost the carve-out.
+                    if host.is_restore_confirmed || self.replicas[&parent].raft.gated() {
+                        let is_news =
+                            host.directory.latest(&committee).is_none() && self.has_missed(committee);
+                        is_news.then(|| host.ask_for_part(from.node, committee));
+                    }
                     if self.is_stranded(parent, committee, host) {
                         host.out.post(envelope.back(), MemberMessage::Missing);
                     }
@@ -297,7 +310,10 @@ impl Committees {
 
     /// The directory has a new charter for `committee`.
     pub fn learned(&mut self, committee: Prefix, host: &mut Host) {
-        self.dirty.extend(self.ancestors(committee));
+        for ancestor in self.ancestors(committee) {
+            let carved = &mut self.touch(&ancestor).expect("it was listed").carved;
+            carved.may_lack_births |= !carved.has(&committee);
+        }
         if let Some(birth) = host.directory.handover(&committee, 0).map(|birth| birth.certificate.statement)
             && let Some(parent) = self.replicas.get_mut(&birth.committee)
         {

@@ -139,7 +139,7 @@ fn send(to: PublicKey, known: &[(Prefix, u64)], host: &mut Host) {
         .for_each(|part| host.out.send(to, Message::Generations(part.to_vec())));
 }
 
-/// Sends `from` the chains that it lacks, and asks it for those that a replica here lacks.
+/// Sends `from` the chains that it lacks, and asks it for those that a replica here lacks, or whose births it has missed.
 pub(crate) fn compare(from: PublicKey, known: &[(Prefix, u64)], committees: &Committees, host: &mut Host) {
     let mut chains = 0;
     for (committee, theirs) in known {
@@ -147,7 +147,9 @@ pub(crate) fn compare(from: PublicKey, known: &[(Prefix, u64)], committees: &Com
         if ours > Some(*theirs) {
             mark("core.inquiry_answered");
             host.out.notify(from, Notice::Chain(*committee));
-        } else if ours < Some(*theirs) && committees.get(committee).is_some() {
+        } else if ours < Some(*theirs)
+            && (committees.get(committee).is_some() || committees.has_missed(*committee))
+        {
             mark("core.former_member_told");
             host.ask_for_part(from, *committee);
         } else {

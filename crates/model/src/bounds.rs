@@ -42,6 +42,10 @@ pub enum Rule {
     VouchesEnd,
     /// A change of members begins only once a majority of the new ones have answered, ungated.
     NewVotersAreMustered,
+    /// A charter is adopted only if all its members run on copies that an operator has confirmed.
+    AdoptionNeedsEveryMember,
+    /// And only if they meet every majority of the adopting log's voters.
+    AdoptersMeetEveryMajority,
 }
 
 /// One search. Members are numbered from 0.
@@ -69,6 +73,8 @@ pub struct Bounds {
     pub pauses: bool,
     /// A restore is of files, which the member can tell. Otherwise it is of an image.
     pub restores_show: bool,
+    /// All the restorable members may be backed up at one moment, and copies may adopt a later charter.
+    pub adoptions: bool,
     /// The members that never say anything.
     pub dead: Members,
     pub vouches: u8,
@@ -90,6 +96,7 @@ impl Bounds {
         moves: false,
         pauses: false,
         restores_show: false,
+        adoptions: false,
         dead: Members::NONE,
         vouches: 0,
         without: None,

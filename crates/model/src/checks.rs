@@ -46,9 +46,27 @@ pub const LONE_FOUNDER: Bounds = Bounds {
     ..FILES
 };
 
+/// One seat moves after all are backed up, and any of the new members may be restored and confirmed.
+pub const ADOPTION: Bounds = Bounds {
+    new_voters: MOVE,
+    restorable: Members::of(&[1, 2, 3]),
+    backups: false,
+    adoptions: true,
+    terms: [1, 0],
+    ..FILES
+};
+/// The same, where only one member stays.
+pub const LONE_ADOPTER: Bounds =
+    Bounds { new_voters: Some(Members::of(&[2])), restorable: Members::of(&[2]), ..ADOPTION };
+
 /// A majority may be restored in these, and then rightly waits for an operator. So nobody need be electable.
-const MANY_COPIES: &[(&str, Bounds)] =
-    &[("former members", FORMER_MEMBERS), ("two restores", TWO_RESTORES), ("lone founder", LONE_FOUNDER)];
+const MANY_COPIES: &[(&str, Bounds)] = &[
+    ("former members", FORMER_MEMBERS),
+    ("two restores", TWO_RESTORES),
+    ("lone founder", LONE_FOUNDER),
+    ("adoption", ADOPTION),
+    ("lone adopter", LONE_ADOPTER),
+];
 const SAFETY: &[&str] = &[NO_LOSS, ONE_LEADER, ONE_OWNER];
 
 /// Each search that the tests run, with what it must keep.

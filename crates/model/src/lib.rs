@@ -9,6 +9,7 @@
 //! - Catch-up is an append. The contents of namespaces, and certificates, are not modelled.
 //! - Progress is checked only as "somebody can be elected".
 
+mod adoption;
 mod bounds;
 pub mod checks;
 mod consensus;
@@ -63,6 +64,9 @@ pub enum Action {
     /// The process starts on the old copy, with whatever note its host has, or the paused one goes on.
     Restore(Member),
     Vouch(Member),
+    BackUpAll,
+    /// The member is elected under the latest charter, which its restored log has not reached.
+    Adopt(Member),
 }
 
 impl Model for Bounds {
@@ -100,7 +104,9 @@ impl Model for Bounds {
                 }
             }
             self.host_actions(state, member, actions);
+            actions.extend(self.adoptions.then_some(Action::Adopt(member)));
         }
+        actions.extend(self.adoptions.then_some(Action::BackUpAll));
     }
 
     fn next_state(&self, before: &State, action: Action) -> Option<State> {
@@ -122,6 +128,8 @@ impl Model for Bounds {
             Action::Pause(member) => state.pause(member),
             Action::Restore(member) => self.restore(&mut state, member)?,
             Action::Vouch(member) => state.vouch(member),
+            Action::BackUpAll => self.back_up_all(&mut state)?,
+            Action::Adopt(member) => self.adopt(&mut state, member)?,
         }
         (state != *before).then_some(state)
     }

@@ -64,6 +64,8 @@ pub struct State {
     pub history: [History; 2],
     pub broken: Option<Broken>,
     pub used: Used,
+    /// How many entries were committed when all members were backed up.
+    pub backed_up: Index,
 }
 
 impl Node {
@@ -90,6 +92,7 @@ impl State {
             history: Default::default(),
             broken: None,
             used: Used::default(),
+            backed_up: 0,
         }
     }
 

@@ -40,6 +40,8 @@ fn every_rule_is_needed() {
         (Rule::CopiesMakeNoQuorum, LONE_FOUNDER, NO_LOSS),
         (Rule::VouchesEnd, VOUCH_AND_PAUSE, NO_LOSS),
         (Rule::NewVotersAreMustered, SHRINK, ELECTABLE),
+        (Rule::AdoptionNeedsEveryMember, ADOPTION, NO_LOSS),
+        (Rule::AdoptersMeetEveryMajority, LONE_ADOPTER, NO_LOSS),
     ];
     let unneeded = needs.into_iter().filter(|(rule, bounds, promise)| {
         let search = Bounds { without: Some(*rule), ..*bounds }.search(&[promise], THREADS);

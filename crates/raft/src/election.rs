@@ -204,21 +204,27 @@ impl<M: Member> Raft<M> {
     }
 
     fn may_campaign(&self) -> bool {
-        !self.is_removed()
-            && !self.is_outrun()
+        (!self.is_removed() && !self.is_outrun() || self.adoption().is_some())
             && (self.checked == self.log.last_index() || !rule("raft.check_before_campaign"))
     }
 
     fn ballot(&self, term: Term) -> Ballot {
-        Ballot { term, start: self.start, last_term: self.log.last_term(), last_index: self.log.last_index() }
+        Ballot {
+            term,
+            start: self.start,
+            last_term: self.log.last_term(),
+            last_index: self.log.last_index(),
+            generation: self.electorate().generation,
+            adopts: self.adoption().is_some(),
+        }
     }
 
     fn next_term(&self) -> Term {
-        self.vote.term.saturating_add(1)
+        self.vote.term.max(self.adoption().map_or(0, |_| self.proven.term)).saturating_add(1)
     }
 
     fn other_voters(&self) -> Vec<M> {
-        self.config().all_voters().filter(|voter| *voter != self.me).collect()
+        self.electorate().all_voters().filter(|voter| *voter != self.me).collect()
     }
 
     fn tell_voters(&mut self, message: &Message<M>) {
@@ -263,9 +269,13 @@ impl<M: Member> Raft<M> {
             return;
         }
         let grants = [&seeker.grants[..], &[(self.me, self.standing())]].concat();
-        let won = self.config().is_trusted_quorum(|voter| {
-            grants.iter().find(|(from, _)| *from == voter).map(|(_, standing)| self.trust(voter, *standing))
-        });
+        let grant = |voter| grants.iter().find(|(from, _)| *from == voter).map(|(_, standing)| *standing);
+        let won = match self.adoption() {
+            Some(charter) => charter.all_voters().all(|voter| grant(voter).is_some()),
+            // It may have heard of the charter since it stood.
+            None if self.is_outrun() && seeker.phase == Phase::Voting => false,
+            None => self.config().is_trusted_quorum(|voter| Some(self.trust(voter, grant(voter)?))),
+        };
         match seeker.phase {
             Phase::PreVoting if won && self.is_disputed() => self.win_dispute(),
             Phase::PreVoting if won => self.stand(now),
@@ -281,7 +291,13 @@ impl<M: Member> Raft<M> {
     }
 
     fn is_up_to_date(&self, ballot: Ballot) -> bool {
-        (ballot.last_term, ballot.last_index) >= self.log_end() && ballot.last_index >= self.proven.1
+        let Ballot { generation, last_term, last_index, .. } = ballot;
+        let heeds_proof = if ballot.adopts {
+            self.consents_to_adoption() && generation >= self.proven.generation
+        } else {
+            self.proven.is_reached(generation, last_term, last_index)
+        };
+        (last_term, last_index) >= self.log_end() && heeds_proof
     }
 
     /// `from` says that it has no leader.
@@ -384,9 +400,9 @@ impl<M: Member> Raft<M> {
     }
 
     fn record_grant(&mut self, now: Duration, phase: Phase, from: M, standing: Standing) {
-        if let Role::Seeker(seeker) = &mut self.role
+        if self.electorate().is_voter(from)
+            && let Role::Seeker(seeker) = &mut self.role
             && seeker.phase == phase
-            && self.log.config().is_voter(from)
         {
             seeker.grants.retain(|(voter, _)| *voter != from);
             seeker.grants.push((from, standing));

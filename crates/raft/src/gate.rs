@@ -14,7 +14,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use keelway_marks::{mark, rule};
 
 use crate::config::Trust;
-use crate::{Index, Member, Raft, StartId};
+use crate::{Index, Member, Raft, StartId, Term};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Gate {
@@ -36,6 +36,21 @@ pub struct Standing {
     pub gate: Gate,
     /// Its data is a copy that has not rejoined, or its host is still asking whether the committee has moved on.
     pub may_be_old: bool,
+}
+
+/// An entry that the committee is known to have committed, and the generation in which it did.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Proven {
+    pub generation: u64,
+    pub index: Index,
+    pub term: Term,
+}
+
+impl Proven {
+    /// Whether a log that ends so is long enough. One that has adopted the charter may be shorter, in a later term.
+    pub(crate) fn is_reached(self, generation: u64, last_term: Term, last_index: Index) -> bool {
+        last_index >= self.index || generation >= self.generation && last_term > self.term
+    }
 }
 
 impl<M: Member> Raft<M> {
@@ -77,11 +92,10 @@ impl<M: Member> Raft<M> {
         }
     }
 
-    /// The host has proof that the committee has committed the entry at `index`, in this `generation`.
-    /// A log that falls short of either leads no more, and gets no vote here.
-    pub fn outrun(&mut self, now: Duration, generation: u64, index: Index) {
+    /// A log that falls short of what the host has proof of leads no more, and gets no ordinary vote here.
+    pub fn outrun(&mut self, now: Duration, proven: Proven) {
         if rule("raft.later_charters_stop_old_members") {
-            self.proven = self.proven.max((generation, index));
+            self.proven = self.proven.max(proven);
         }
         if self.is_outrun() {
             self.resign(now);
@@ -90,8 +104,9 @@ impl<M: Member> Raft<M> {
 
     /// Whether its log falls short of what [`outrun`](Self::outrun) has proved.
     pub fn is_outrun(&self) -> bool {
-        let (generation, index) = self.proven;
-        self.config().generation < generation || self.log.last_index() < index
+        let generation = self.config().generation;
+        generation < self.proven.generation
+            || !self.proven.is_reached(generation, self.log.last_term(), self.log.last_index())
     }
 
     fn standing_rose(&mut self, now: Duration) {

@@ -22,6 +22,7 @@
 //!
 //! Members are trusted to follow the protocol: a lying member can stall or fork its committee.
 
+mod adoption;
 mod config;
 mod disk;
 mod dispute;
@@ -41,7 +42,7 @@ mod timing;
 pub use config::{Config, MAX_MEMBERS, Member};
 pub use effect::{Effect, Vote};
 pub use election::Vacancy;
-pub use gate::{Gate, Standing};
+pub use gate::{Gate, Proven, Standing};
 pub use log::{Base, Entry};
 pub use membership::ChangeError;
 pub use message::{Ballot, Message};

@@ -11,7 +11,9 @@ use crate::follower::Follower;
 use crate::leader::Leader;
 use crate::log::Log;
 use crate::timing::{Jitter, Patience};
-use crate::{Base, Config, Effect, Entry, Index, Member, Message, StartId, Term, Timing, Vacancy, Vote};
+use crate::{
+    Base, Config, Effect, Entry, Index, Member, Message, Proven, StartId, Term, Timing, Vacancy, Vote,
+};
 
 /// No honest member is this far ahead. Ignoring such terms keeps one bad message from using them all up.
 const MAX_TERM_JUMP: Term = 1 << 32;
@@ -32,8 +34,8 @@ pub struct Raft<M> {
     pub(crate) vouched: bool,
     pub(crate) is_confirmed: bool,
     pub(crate) is_inquiring: bool,
-    /// A generation and an index that the committee is known to have reached.
-    pub(crate) proven: (u64, Index),
+    pub(crate) proven: Proven,
+    pub(crate) adoptable: Option<Box<Config<M>>>,
     pub(crate) vote: Vote<M>,
     pub(crate) role: Role<M>,
     pub(crate) log: Log<M>,
@@ -81,7 +83,8 @@ impl<M: Member> Raft<M> {
             vouched: false,
             is_confirmed: false,
             is_inquiring: false,
-            proven: (0, 0),
+            proven: Proven::default(),
+            adoptable: None,
             vote,
             role: Role::Seeker(Box::default()),
             commit,

@@ -96,7 +96,7 @@ impl Lead {
         for turn in 0..turns {
             let Some(room) = host.tuning.batch_bytes.checked_sub(draft.bytes) else { break };
             let (ns, mut queue) = self.queues.take_turn().expect("it was counted");
-            if !replica.owns(ns) {
+            if !replica.may_order(ns, host) {
                 mark("core.parked_for_child");
                 self.parked.extend(queue.asks().map(|ask| (ask.asker.gateway, ns)));
                 continue;

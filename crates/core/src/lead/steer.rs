@@ -62,7 +62,10 @@ impl Lead {
         }
         // Numbers come from the applied state, so no other aim may be on its way.
         let is_aim = |op: &Op| matches!(op, Op::Aim(_));
-        if !replica.is_checked() || replica.unapplied_ops().chain(&self.ops).any(is_aim) {
+        if !replica.is_checked()
+            || replica.is_adopting()
+            || replica.unapplied_ops().chain(&self.ops).any(is_aim)
+        {
             return Err(CommandError::Busy);
         }
         let config = replica.raft.config();
@@ -173,6 +176,7 @@ impl Lead {
                 _ => {}
             }
         }
+        self.carve_again(replica, host);
         self.start_births(replica);
         let carving =
             replica.carved.pending_count() > 0 || self.ops.iter().any(|op| matches!(op, Op::Carve(_)));
@@ -187,6 +191,23 @@ impl Lead {
             && move_on(replica, &mut self.dismissed, host)
         {
             replica.wake_by(host.now.elapsed);
+        }
+    }
+
+    /// Brings into a restored log a carve-out that it has lost, one at a time. A child that still has this committee's
+    /// members was lost with it, and is born again. Any other lives elsewhere, so the same batch records its birth,
+    /// and no member starts it from the parent's older state.
+    fn carve_again(&mut self, replica: &mut Replica, host: &Host) {
+        if !(self.ops.is_empty() && rule("core.missed_births_are_carved")) {
+            return;
+        }
+        let Some(child) = replica.missed_child(host) else { return replica.carved.may_lack_births = false };
+        let is_lost = child.generation == 0 && child.members == replica.raft.config().voters;
+        if self.carve_if_possible(child.committee, replica) && !is_lost {
+            mark("core.living_child_recorded");
+            let mut handovers = host.directory.chain_end(&child.committee, limits::CHAIN_BYTES);
+            handovers.extend(host.directory.handover(&child.committee, 0).cloned());
+            self.ops.push(Op::Record(handovers));
         }
     }
 

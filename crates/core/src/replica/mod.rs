@@ -3,6 +3,7 @@
 //! Raft orders opaque batches. Around it, each batch goes through three stages here, in order:
 //! *checked* against the tips, *signed* once it is also flushed, and *applied* once it is committed.
 
+mod adoption;
 mod carry;
 mod catch_up;
 mod certifier;
@@ -217,7 +218,7 @@ impl Replica {
             MemberMessage::Warm(ns) if is_leader && self.owns(ns) => {
                 host.spaces.want(ns, self.committee, self.clock.tip, now, &mut host.storage);
             }
-            MemberMessage::Missing if self.raft.config().is_member(from) => {
+            MemberMessage::Missing if self.may_admit(from, host) => {
                 let (generation, chain) = (self.raft.config().generation, host.chain(&self.committee));
                 host.out.post(self.envelope(from), MemberMessage::Admit { generation, chain });
             }
@@ -363,6 +364,7 @@ impl Replica {
                     .for_each(|at| self.raft.is_receiving(member, at));
             }
         }
+        self.consider_adoption(host);
         if self.defers_until <= now {
             self.raft.tick(now);
         }

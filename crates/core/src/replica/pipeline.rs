@@ -225,6 +225,7 @@ impl Replica {
             (self.applied, self.checked) = (self.applied + 1, self.checked - 1);
             self.ledger.time = slot.time().unwrap_or(self.ledger.time);
             self.clock.settle(self.ledger.time, host.now.elapsed);
+            self.apply_adoption();
             let batch = slot.candidate.batch;
             for growth in slot.growths {
                 let report_by = host.now.elapsed + host.tuning.pulse_every;

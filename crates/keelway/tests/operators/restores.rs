@@ -64,8 +64,8 @@ fn a_node_that_cannot_renew_its_mark_acknowledges_no_change_of_members() {
     shell.ok("keelway node drain node1 --wait --key operator1; ! grep 'data is a copy' home/dev/node1/*.log");
 }
 
-#[test]
-fn status_explains_backups_of_different_ages_and_the_manuals_way_out_works() {
+/// Backs up node1, node2 and node4, gives node3's seat to node4, and then backs up node3. All are left stopped.
+fn with_backups_of_different_ages() -> Shell {
     let shell = Shell::with_network(3);
     keep_still(&shell);
     shell.ok("keelway ns create room; keelway write room kept; keelway dev add 1; cp home/dev/keys/operator3.key home/keys");
@@ -79,20 +79,35 @@ fn status_explains_backups_of_different_ages_and_the_manuals_way_out_works() {
     eventually(&shell, "keelway status --committees | grep ': node1, node2, node4$'");
     // Only a gentle stop is sure to have saved that node3 has left.
     shell.ok("keelway dev stop; cp -a home/dev/node3/data node3");
-    let restore = |nodes: &str| {
-        shell.ok(&format!(
-            "for node in {nodes}; do
-               rm -r home/dev/$node/data; cp -a $node home/dev/$node/data; keelway dev start $node
-               keelway node confirm-restore --config home/dev/$node/node.toml
-             done"
-        ))
-    };
-    restore("node1 node2 node3 node4");
+    shell
+}
+
+fn restore(shell: &Shell, nodes: &str, confirmed: &str) {
+    shell.ok(&format!(
+        "for node in {nodes}; do rm -r home/dev/$node/data; cp -a $node home/dev/$node/data; keelway dev start $node; done
+         for node in {confirmed}; do keelway node confirm-restore --config home/dev/$node/node.toml; done"
+    ));
+}
+
+#[test]
+fn a_network_goes_on_from_backups_between_which_a_seat_moved() {
+    let shell = with_backups_of_different_ages();
+    restore(&shell, "node1 node2 node3 node4", "node1 node2 node3 node4");
+    assert_eq!(shell.data("keelway read room"), ["kept"]);
+    eventually(&shell, "keelway status | grep ' 0 lack a member'");
+    kill(&shell, "node1");
+    shell.ok("keelway write room after");
+}
+
+#[test]
+fn status_explains_backups_of_different_ages_and_the_manuals_way_out_works() {
+    let shell = with_backups_of_different_ages();
+    restore(&shell, "node1 node2 node3 node4", "node1 node2 node3");
     let is_explained = r#".stalled[0] | (.outrun | sort) == ["node1", "node2"] and .vouch == []"#;
     eventually(&shell, &format!("(keelway status --json || true) | jq -e '{is_explained}'"));
 
     shell.ok("keelway dev stop; keelway dev start node3 --new-disk");
-    restore("node1 node2 node4");
+    restore(&shell, "node1 node2 node4", "node1 node2 node4");
     shell.ok("for node in node1 node2 node4; do keelway node vouch --config home/dev/$node/node.toml; done");
     assert_eq!(shell.data("keelway read room"), ["kept"]);
     shell.ok("keelway write room after");

@@ -43,7 +43,14 @@ impl Nonsense {
             .choose(&mut self.0)
             .unwrap();
         let standing = Standing { start: self.start(), gate, may_be_old: gate == Gate::Empty };
-        let ballot = Ballot { term, start: self.start(), last_term: other_term, last_index: index };
+        let ballot = Ballot {
+            term,
+            start: self.start(),
+            last_term: other_term,
+            last_index: index,
+            generation: second,
+            adopts: gate == Gate::Vouched,
+        };
         match self.0.random_range(0..16) {
             0 => Message::PreVote(ballot),
             1 => Message::PreVoteAnswer {

@@ -5,6 +5,7 @@
 
 mod absence;
 mod admissions;
+mod adoptions;
 mod assemblers;
 mod audience;
 mod backlogs;
