@@ -7,6 +7,7 @@ use crate::batch::Batch;
 use crate::frontend::{Forward, Manifest};
 use crate::repair::Report;
 use crate::replica::Ledger;
+use crate::upkeep::grounds::Grounds;
 use crate::uplink::Sounding;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -251,6 +252,8 @@ pub(crate) struct Offer {
     /// The voters at the end of the leader's log. After a restart, `base` may be from before a move that has ended.
     pub voters: Vec<Member>,
     pub ledger: Ledger,
+    /// No batch in the leader's log is stamped later.
+    pub time: Time,
     pub carved: Vec<Prefix>,
     pub chain: Vec<Handover>,
 }
@@ -288,6 +291,15 @@ pub(crate) enum Want {
     Expired(Vec<(NsId, Retention)>),
     /// The sizes and floors of these on the disk of a voter that has applied this index. It needs no stamp.
     Held(Index, Vec<NsId>),
+    /// Why the source has dropped entries of these.
+    Grounds(Vec<NsId>),
+    /// How much of these floors the receiver's own copies explain at this log time. It needs no stamp.
+    Explained {
+        floors: Vec<(NsId, Seq)>,
+        time: Time,
+        /// The index by which a copy holds all that could explain them.
+        whole_at: Index,
+    },
 }
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
@@ -337,4 +349,8 @@ pub(crate) enum Got {
     Expired(Vec<(NsId, Retention, Seq)>),
     /// Each namespace's entries from its floor to its size.
     Held(Vec<Span>),
+    /// For the first few of the namespaces.
+    Grounds(Vec<(NsId, Grounds)>),
+    /// Each floor, and how much of it is explained. Where a copy may not be whole, it is all or no answer.
+    Explained(Vec<(NsId, Seq, Seq)>),
 }

@@ -7,6 +7,7 @@ use crate::batch::{Batch, Header, Op, Section, Writes};
 use crate::host::{Outbox, Recipient};
 use crate::job::Work;
 use crate::message::{Envelope, Got, Span};
+use crate::upkeep::grounds::{self, Unapplied};
 use keelway_format::wire::{Query, Reply};
 use keelway_format::{Certified, Decline, Frontier, Head, NsId, Page, PolicyPage, Retention, Seq, Time};
 use keelway_log::Policy;
@@ -82,6 +83,18 @@ pub(crate) enum Reading {
     Held {
         fetch: Fetcher,
         namespaces: Vec<NsId>,
+    },
+    /// A namespace that another replica orders comes with None.
+    Grounds {
+        fetch: Fetcher,
+        namespaces: Vec<(NsId, Option<Unapplied>)>,
+        time: Time,
+    },
+    Explained {
+        fetch: Fetcher,
+        floors: Vec<(NsId, Seq)>,
+        time: Time,
+        is_whole: bool,
     },
     Entries {
         fetch: Fetcher,
@@ -181,6 +194,8 @@ impl Reading {
             | Self::Dropped { fetch, .. }
             | Self::Expired { fetch, .. }
             | Self::Held { fetch, .. }
+            | Self::Grounds { fetch, .. }
+            | Self::Explained { fetch, .. }
             | Self::Entries { fetch, .. }
             | Self::Remains { fetch, .. } => Err(Served::Member(*fetch, Got::Withdrawn)),
             Self::Witness(_) => return self.read(disk),
@@ -250,6 +265,17 @@ impl Reading {
                     fetch,
                     Got::Held(namespaces.into_iter().map(held).collect::<Result<_, StoreError>>()?),
                 )
+            }
+            Self::Grounds { fetch, namespaces, time } => {
+                Served::Member(fetch, Got::Grounds(grounds::for_gaps(disk, namespaces, time)?))
+            }
+            Self::Explained { fetch, floors, time, is_whole } => {
+                let mut explained = Vec::new();
+                for (ns, floor) in floors {
+                    let part = grounds::explained(disk, ns, floor, time)?;
+                    explained.extend((is_whole || part == floor).then_some((ns, floor, part)));
+                }
+                Served::Member(fetch, Got::Explained(explained))
             }
             Self::Entries { fetch, spans, max_bytes } => {
                 Served::Member(fetch, entries(disk, spans, max_bytes)?)

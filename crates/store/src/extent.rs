@@ -35,7 +35,7 @@ impl Extent {
         Self { first, count: run.count, time: run.time, at, len, crc }
     }
 
-    pub(crate) fn last(&self) -> Seq {
+    pub fn last(&self) -> Seq {
         self.first.saturating_add(self.count.into()).saturating_sub(1)
     }
 

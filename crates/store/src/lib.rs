@@ -55,7 +55,7 @@ pub use page::{Slice, TILE_LEVEL, read, read_runs};
 pub use recovery::{Opened, disk_id, init, open, open_with};
 pub use refunds::{ID_BYTES, refunds};
 pub use remains::{Remains, RemainsCursor, read_remains};
-pub use removal::{Expiry, Removal, forget_some, retention_floor, trim_floor};
+pub use removal::{Expiry, Removal, forget_some, held_bytes, highest_floor, retention_floor, trim_floor};
 pub use scrubber::Scrubber;
 pub use segment::{Pos, SEGMENT_BYTES, Segment};
 pub use tree::Tree;

@@ -12,6 +12,8 @@ use std::ops::RangeInclusive;
 pub struct Stored {
     /// Empty if the namespace is absent.
     pub tree: Frontier,
+    /// The stamp of the last entry, unless that is trimmed.
+    pub time: Option<Time>,
     pub policy: Vec<Entry>,
     /// An automatic ID in an earlier bucket must be looked up.
     pub horizon: Bucket,
@@ -26,7 +28,8 @@ pub fn load(disk: &Disk, ns: NsId, horizon: Bucket) -> Result<Stored> {
         let (policy, _) = policy(disk, view, &summary, 1..=Seq::MAX, usize::MAX)?;
         let horizon = horizon.max(summary.shelved_until);
         summary.ids.retain(|(key, _)| key.bucket >= Some(horizon));
-        Ok(Stored { tree: summary.tree, policy, horizon, recent: summary.ids })
+        let time = (summary.trimmed.size() < summary.tree.size()).then_some(summary.time);
+        Ok(Stored { tree: summary.tree, time, policy, horizon, recent: summary.ids })
     })
 }
 

@@ -111,6 +111,30 @@ pub fn retention_floor(disk: &Disk, ns: NsId, retention: Retention, now: Time) -
     Ok(Expiry { floor, holds_until: if left > 0 { holds_until } else { now } })
 }
 
+/// The bytes of the namespace's entries that the cleaner has not dropped.
+pub fn held_bytes(disk: &Disk, ns: NsId) -> Result<u64> {
+    Ok(Summary::read(&*disk.index.view()?, ns)?.bytes)
+}
+
+/// Raises the disk's own floor run by run, until it reaches `enough` or a run must stay. `allows` gets each run
+/// and the bytes after it, and returns the floor that the run allows.
+pub fn highest_floor(
+    disk: &Disk,
+    ns: NsId,
+    enough: Seq,
+    allows: impl Fn(&Extent, u64) -> Seq,
+) -> Result<Seq> {
+    let view = disk.index.view()?;
+    let summary = Summary::read(&*view, ns)?;
+    let (mut floor, mut bytes) = (trim_floor(disk, ns)?, summary.bytes);
+    extent::visit_from(&*view, &summary, 1, |extent| {
+        bytes = less(bytes, extent.len.into())?;
+        floor = floor.max(allows(extent, bytes));
+        Ok(go_on_if(extent.last() < floor && floor < enough))
+    })?;
+    Ok(floor)
+}
+
 /// A count that wrapped round would let a retention drop everything.
 fn less(bytes: u64, part: u64) -> Result<u64> {
     bytes

@@ -8,7 +8,8 @@ use super::Lead;
 use crate::host::Host;
 use crate::message::{MemberMessage, Want};
 use crate::replica::Replica;
-use keelway_format::{Member, NsId, Retention, Seq};
+use crate::upkeep::grounds::STAMP_LAG_MS;
+use keelway_format::{Member, NsId, Retention, Seq, Time};
 use keelway_marks::{mark, rule};
 use keelway_raft::Config;
 use std::collections::BTreeMap;
@@ -22,16 +23,17 @@ pub(super) struct Polls {
 #[derive(Default)]
 struct Poll {
     retention: Retention,
-    /// The leader's own floor.
+    /// The leader's own floor, and the time for which it was worked out.
     most: Seq,
+    time: Time,
     /// What one retention has let go, it lets go for ever. So an answer counts in later rounds too.
     answers: BTreeMap<Member, Seq>,
     proposed: Seq,
 }
 
 impl Lead {
-    /// By this node's disk, `retention` lets the entries below `floor` go.
-    pub fn poll_floor(&mut self, ns: NsId, floor: Seq, retention: Retention) {
+    /// By this node's disk, `retention` lets the entries below `floor` go at `time`.
+    pub fn poll_floor(&mut self, ns: NsId, floor: Seq, retention: Retention, time: Time) {
         if !rule("core.floors_need_a_majority") {
             return self.trim(ns, floor, retention);
         }
@@ -39,7 +41,7 @@ impl Lead {
         if poll.retention != retention {
             *poll = Poll { retention, ..Poll::default() };
         }
-        poll.most = floor;
+        (poll.most, poll.time) = (floor, time);
         self.polls.unasked.push((ns, retention));
     }
 
@@ -72,7 +74,11 @@ impl Lead {
         poll.answers.insert(voter, floor);
         let reached = config.quorum_index(|voter| (poll.answers.get(&voter).copied().unwrap_or(0), true));
         let (floor, most) = (reached.min(poll.most), poll.most);
-        if floor > poll.proposed.max(host.upkeep.retention.floor(ns).unwrap_or(1)) {
+        // The clocks may have been put back since.
+        let has_come = |now: Time| poll.time <= now.plus_ms(STAMP_LAG_MS / 2);
+        if floor > poll.proposed.max(host.upkeep.retention.floor(ns).unwrap_or(1))
+            && host.clocks.agreed(config, host.now).is_some_and(has_come)
+        {
             mark("core.floor_has_a_majority");
             poll.proposed = floor;
             self.trim(ns, floor, retention);

@@ -33,6 +33,7 @@ impl Replica {
             base: self.raft.base_at(self.applied),
             voters: self.raft.config_at(at).all_voters().collect(),
             ledger,
+            time: self.latest_time(host),
             carved: self.carved.committed(),
             chain: host.chain(&self.committee),
         });
@@ -97,9 +98,17 @@ impl Replica {
     pub(super) fn on_fetch(&mut self, from: Member, stamp: u64, token: u64, want: Want, host: &mut Host) {
         let fetch = Fetcher { envelope: self.envelope(from), stamp: self.stamp, token };
         let may_copy = |ns| self.may_copy(from, ns, &host.directory);
+        let time = self.latest_time(host);
         let mut answer = |got| host.out.post(fetch.envelope, MemberMessage::Fetched { token, got });
         let stands = stamp == self.stamp
-            || matches!(want, Want::Witness(_) | Want::Dropped(_) | Want::Expired(_) | Want::Held(..));
+            || matches!(
+                want,
+                Want::Witness(_)
+                    | Want::Dropped(_)
+                    | Want::Expired(_)
+                    | Want::Held(..)
+                    | Want::Explained { .. }
+            );
         if !stands || !self.raft.config().is_member(from) || !host.reads.has_room() {
             return answer(Got::Withdrawn);
         }
@@ -141,6 +150,16 @@ impl Replica {
                 namespaces.retain(|ns| may_copy(*ns));
                 Reading::Held { fetch, namespaces }
             }
+            Want::Grounds(mut namespaces) => {
+                namespaces.retain(|ns| may_copy(*ns));
+                let mut unapplied = self.left_by_earlier_terms();
+                let with_log = |ns| (ns, self.owns(ns).then(|| unapplied.remove(&ns).unwrap_or_default()));
+                Reading::Grounds { fetch, namespaces: namespaces.into_iter().map(with_log).collect(), time }
+            }
+            Want::Explained { mut floors, time, whole_at } if self.raft.leader() == Some(from) => {
+                floors.retain(|(ns, _)| self.owns(*ns));
+                Reading::Explained { fetch, floors, time, is_whole: whole_at <= self.applied }
+            }
             Want::List { from, changed_since } if self.committee.covers(from) => {
                 let (ids, limit) = (from..=*self.committee.ids().end(), host.tuning.catch_up_namespaces);
                 Reading::List { fetch, ids, changed_since, limit }
@@ -152,10 +171,8 @@ impl Replica {
             _ => return answer(Got::Withdrawn),
         };
         // What is listed is in the index already, and the list must hold all that the offer covers.
-        let is_list = matches!(
-            reading,
-            Reading::List { .. } | Reading::Witness(_) | Reading::Expired { .. } | Reading::Held { .. }
-        );
+        let is_list =
+            !matches!(reading, Reading::Entries { .. } | Reading::Remains { .. } | Reading::Dropped { .. });
         let epoch = if is_list && rule("core.list_after_index") { host.storage.hurry() } else { 0 };
         host.reads.push(epoch, reading);
     }

@@ -21,9 +21,10 @@ use crate::candidate::{Candidate, Check};
 use crate::host::Host;
 use crate::job::Work;
 use crate::message::{Got, MemberMessage, Offer, Span, Want};
+use crate::reads::{Fetcher, Reading};
 use crate::record::{Origin, Record, Step};
 use crate::upkeep;
-use keelway_format::{Entry, Member, Prefix, Time, limits};
+use keelway_format::{Entry, Member, NsId, Prefix, Seq, Time, limits};
 use keelway_marks::{mark, rule};
 use keelway_raft::Base;
 use keelway_store::Remains;
@@ -59,6 +60,8 @@ pub(super) struct Import {
     tally: Tally,
     /// The latest entry in that copy that bears on retention.
     retention: Option<Entry>,
+    /// The token with which it has asked its own disk about floors that had no witness.
+    weighing: Option<u64>,
     /// The update after which all is on disk.
     sync: Option<u64>,
 }
@@ -125,6 +128,7 @@ impl Replica {
             remains: None,
             tally: Tally::default(),
             retention: None,
+            weighing: None,
             sync: None,
         }));
     }
@@ -139,7 +143,8 @@ impl Replica {
         let mut ledger = self.ledger.clone();
         ledger.births.retain(|child, _| host.directory.latest(child).is_none());
         let voters = self.raft.config().all_voters().collect();
-        let offer = Offer { term, stamp, base, voters, ledger, carved, chain: Vec::new() };
+        let time = self.latest_time(host);
+        let offer = Offer { term, stamp, base, voters, ledger, time, carved, chain: Vec::new() };
         self.begin_import(
             witness,
             Witnesses::default(),
@@ -158,6 +163,13 @@ impl Replica {
         if let (Got::Expired(floors), Some(lead)) = (&got, &mut self.lead) {
             return floors.iter().for_each(|floor| lead.count_floor(from, *floor, self.raft.config(), host));
         }
+        if let Some(import) = self.import.as_mut().filter(|import| import.weighing == Some(token)) {
+            let Got::Explained(floors) = got else { return self.import = None };
+            return import.finish(floors.into_iter().map(|(ns, _, part)| (ns, part)).collect(), host);
+        }
+        if let Got::Explained(floors) = got {
+            return self.on_explained(from, floors, host);
+        }
         let Some(import) = self.import.as_mut() else { return };
         if let Got::Held(held) = got {
             let is_second = from != import.source && import.survey.offer.voters.contains(&from);
@@ -174,7 +186,7 @@ impl Replica {
             (import.source, import.speed_up) = (from, self.rounds.begin(host.now.elapsed));
             return import.survey.list_again(stamp);
         }
-        if import.source != from {
+        if import.source != from || import.gaps.takes_grounds(token, &got) {
             return;
         }
         let now = host.now.elapsed;
@@ -306,10 +318,23 @@ impl Replica {
                 if import.witnesses.is_missed {
                     self.owe_a_witness(import.leader, host);
                 }
-                for (ns, floor) in std::mem::take(&mut import.survey.floors) {
-                    host.upkeep.trim_to_agreed(ns, floor, &mut host.storage);
+                let is_on_one_word = |(ns, floor): &(NsId, Seq)| {
+                    import.witnesses.is_missed
+                        && host.upkeep.retention.floor(*ns).is_some_and(|known| known < *floor)
+                        && rule("core.lone_voters_want_grounds")
+                };
+                let floors = Vec::from_iter(
+                    import.survey.floors.extract_if(.., |ns, floor| is_on_one_word(&(*ns, *floor))),
+                );
+                if floors.is_empty() {
+                    return import.finish(floors, host);
                 }
-                import.sync = Some(host.storage.sync());
+                mark("core.floors_have_no_witness");
+                let token = *import.weighing.insert(host.out.token());
+                let fetch = Fetcher { envelope: self.envelope(self.seat.member), stamp: self.stamp, token };
+                let time = import.survey.offer.time.max(self.latest_time(host));
+                host.reads
+                    .push(host.storage.hurry(), Reading::Explained { fetch, floors, time, is_whole: true });
             }
             Search::Wait(until) => self.wake_by(until),
             Search::Ask(until) => {
@@ -414,7 +439,16 @@ impl Import {
 
     fn is_idle(&self) -> bool {
         let holds_nothing = self.batches.is_empty() && self.remains.is_none();
-        holds_nothing && self.asked.is_none() && self.fetches.is_done() && self.sync.is_none()
+        let is_ending = self.weighing.is_some() || self.sync.is_some();
+        holds_nothing && self.asked.is_none() && self.fetches.is_done() && !is_ending
+    }
+
+    /// Takes the survey's floors and these, and has all that is copied made durable.
+    fn finish(&mut self, explained: Vec<(NsId, Seq)>, host: &mut Host) {
+        for (ns, floor) in std::mem::take(&mut self.survey.floors).into_iter().chain(explained) {
+            host.upkeep.trim_to_agreed(ns, floor, &mut host.storage);
+        }
+        (self.weighing, self.sync) = (None, Some(host.storage.sync()));
     }
 
     fn pay(&mut self, bytes: usize, host: &mut Host) {
@@ -454,12 +488,13 @@ impl Import {
         let (ns, size, committee) = (remains.ns, remains.tree.size(), replica.committee);
         // The list was compared with the index, which the tip may be well ahead of.
         let tip = host.spaces.want(ns, committee, remains.time, host.now.elapsed, &mut host.storage);
+        let since = tip.as_ref().map_or(Time(0), |tip| tip.applied_time);
         let held = tip.map(|tip| (tip.applied, tip.log.policy().map(|policy| policy.creator())));
         let is_news = held.map(|(applied, _)| applied < size);
         let ends_a_gap = is_news == Some(true) && remains.next.is_none();
         let source = (self.source, &self.survey.offer);
         let gap = if ends_a_gap {
-            self.gaps.judge((ns, size), source, &self.fetches, replica, host)
+            self.gaps.judge((ns, size, since), source, &self.fetches, replica, host)
         } else {
             Gap::MayPass
         };

@@ -236,7 +236,8 @@ impl Replica {
 
     fn knows(&self, member: Member, host: &Host) -> bool {
         let charter = host.directory.latest(&self.committee);
-        self.raft.config().is_member(member)
+        member == self.seat.member
+            || self.raft.config().is_member(member)
             || self.raft.config_at(self.applied).is_member(member)
             || charter.is_some_and(|charter| charter.everyone().any(|one| *one == member))
             || self.introduced.contains(&member)

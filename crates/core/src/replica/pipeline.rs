@@ -6,10 +6,12 @@ use crate::batch::{Batch, Op, Section};
 use crate::candidate::{Candidate, Check, Effects, Part};
 use crate::host::Host;
 use crate::storage::Placed;
-use keelway_format::{Hashed, ItemTree, Member, Statement, Time};
+use crate::upkeep::{self, grounds::Unapplied};
+use keelway_format::{Hashed, ItemTree, Member, NsId, Statement, Time};
 use keelway_marks::{mark, rule};
 use keelway_raft::{Entry, Index, Term};
 use keelway_store::{Growth, Pos};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// How many batches may be worked on ahead of the first unchecked one.
@@ -48,6 +50,28 @@ impl Replica {
 
     pub fn unapplied_ops(&self) -> impl Iterator<Item = &Op> {
         self.slots.iter().flat_map(|slot| &slot.candidate.batch.header.ops)
+    }
+
+    /// A time that neither this node's clock nor any batch in its log has passed.
+    pub(super) fn latest_time(&self, host: &Host) -> Time {
+        let last = self.slots.iter().rev().find_map(Slot::time).unwrap_or_default();
+        last.max(self.clock.read(host.now.elapsed)).max(host.clocks.own(host.now))
+    }
+
+    /// The entries that this replica has not applied, though a leader before the present one may have.
+    pub(super) fn left_by_earlier_terms(&self) -> BTreeMap<NsId, Unapplied> {
+        let mut all = BTreeMap::<NsId, Unapplied>::new();
+        for slot in self.slots.iter().take_while(|slot| slot.term < self.raft.term()) {
+            let batch = &slot.candidate.batch;
+            for (section, at) in batch.sections() {
+                let (run, one) = (batch.entries((section, at)), all.entry(section.ns).or_default());
+                let writes = (section.first..).zip(run.decode().unwrap_or_default());
+                let entries = writes.map(|(seq, write)| keelway_format::Entry { seq, time: run.time, write });
+                one.changes.extend(entries.filter(|entry| !upkeep::changes(entry).is_empty()));
+                one.bytes += u64::from(section.accepted.len);
+            }
+        }
+        all
     }
 
     pub(super) fn push(&mut self, index: Index, slot: Slot, host: &mut Host) {

@@ -245,8 +245,8 @@ impl Spaces {
 
     /// A batch that grew this namespace has committed.
     pub fn apply(&mut self, growth: &Growth) {
-        self.tip(growth.ns).expect("a namespace stays awake while it has batches to apply").applied =
-            growth.tree.size();
+        let tip = self.tip(growth.ns).expect("a namespace stays awake while it has batches to apply");
+        (tip.applied, tip.applied_time) = (growth.tree.size(), growth.extent.time);
     }
 
     /// Takes back what `committee`'s uncommitted batches did to the namespace.

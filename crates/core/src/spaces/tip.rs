@@ -15,6 +15,8 @@ pub(crate) struct Tip {
     pub(super) ids: Ids,
     /// The size that committed batches have reached.
     pub applied: Seq,
+    /// No later entry is stamped before this.
+    pub applied_time: Time,
     /// The committee whose batches account for the entries past `applied`.
     pub(super) writer: Prefix,
 }
@@ -24,6 +26,7 @@ impl Tip {
         let log = Log::restore(network, ns, stored.tree, stored.policy);
         Self {
             applied: log.size(),
+            applied_time: stored.time.unwrap_or_default(),
             log,
             ids: Ids::new(stored.horizon, stored.recent),
             writer: Prefix::default(),

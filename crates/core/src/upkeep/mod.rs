@@ -4,6 +4,7 @@
 //! One small chore runs at a time, between the index's updates. None is due on an idle node but
 //! retention, where a namespace has asked for it, and a daily scrub.
 
+pub(crate) mod grounds;
 mod inherited;
 mod retention;
 mod strays;
@@ -54,7 +55,7 @@ pub(crate) enum Chore {
 
 pub(crate) enum Finished {
     Forgot { committee: Prefix, gone: Vec<NsId>, next: Option<NsId> },
-    Floors(Vec<(NsId, Retention, Expiry)>, u64),
+    Floors(Vec<(NsId, Retention, Time, Expiry)>, u64),
     Cleaned { cleaner: Cleaner, more: bool, free_bytes: u64, needs_tending: bool },
     Refunds(Vec<(keelway_format::PublicKey, i64)>),
     Scrubbed(Scrubber, bool),
@@ -77,7 +78,7 @@ impl Chore {
             }
             Self::Retain(namespaces, epoch) => {
                 let floor = |(ns, retention, now)| {
-                    Ok((ns, retention, store::retention_floor(disk, ns, retention, now)?))
+                    Ok((ns, retention, now, store::retention_floor(disk, ns, retention, now)?))
                 };
                 Finished::Floors(namespaces.into_iter().map(floor).collect::<Result<_, StoreError>>()?, epoch)
             }
@@ -360,11 +361,11 @@ pub(crate) fn finished(finished: Finished, committees: &mut Committees, host: &m
             let pause = upkeep
                 .resume_at
                 .take_if(|_| upkeep.retention.is_in_a_round() && rule("core.rounds_do_not_pause"));
-            for (ns, retention, Expiry { floor, holds_until }) in floors {
+            for (ns, retention, time, Expiry { floor, holds_until }) in floors {
                 if upkeep.retention.floor(ns).is_none_or(|agreed| floor <= agreed) {
                     upkeep.retention.rest(ns, holds_until, epoch);
                 } else if let Some(lead) = committees.owner(ns).and_then(|replica| replica.lead.as_mut()) {
-                    lead.poll_floor(ns, floor, retention);
+                    lead.poll_floor(ns, floor, retention, time);
                     upkeep.resume_at = upkeep.resume_at.or(pause);
                 }
             }

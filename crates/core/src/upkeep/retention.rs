@@ -78,11 +78,16 @@ impl Retentions {
         self.inherited.contains_key(&ns)
     }
 
-    /// Some member's disk has this floor. Only the highest is kept.
+    /// This node's disk has this floor.
     pub fn inherit(&mut self, ns: NsId, floor: Seq, storage: &mut Storage) {
-        if self.inherited.get(&ns).is_none_or(|known| *known < floor) {
-            self.inherited.insert(ns, floor);
-            storage.put(Row::Inherited(ns), &floor);
+        self.inherited.insert(ns, floor);
+        storage.put(Row::Inherited(ns), &floor);
+    }
+
+    /// The others cannot explain an inherited floor above this one.
+    pub fn disclaim(&mut self, ns: NsId, floor: Seq, storage: &mut Storage) {
+        if self.inherited.get(&ns).is_some_and(|known| floor < *known) {
+            self.inherit(ns, floor, storage);
         }
     }
 

@@ -122,10 +122,25 @@ fn a_member_that_catches_up_passes_over_no_entries_that_another_still_holds() {
 }
 
 #[test]
-#[ignore = "fails: a voter that the majority needs, and that hears only its leader, drops what that leader has"]
 fn a_member_that_hears_only_a_faulty_leader_keeps_its_entries() {
-    holds(|| copies_a_false_floor(false));
-    holds(|| meets_a_false_gap(false));
+    needs("core.lone_voters_want_grounds", KEPT, || copies_a_false_floor(false));
+    needs("core.lone_voters_want_grounds", KEPT, || meets_a_false_gap(false));
+}
+
+#[test]
+fn a_floor_of_0_2_0_that_no_retention_explains_drops_nothing() {
+    for reporter in [A, C] {
+        needs("core.old_floors_need_a_majority", "is dropped before its true time", || {
+            let mut stage = auction(30)?;
+            let inherited = encode(&(b'm', 11u8, stage.app.ns));
+            plant(&mut stage, reporter, inherited, encode(&20u64));
+            stage.make_leader(root(), A)?;
+            stage.run_for(ms(20_000))?;
+            let (user, app) = (stage.via(A), stage.app.clone());
+            expect(stage.floor(user, &app)? == 1, KEPT)?;
+            ends_whole(stage)
+        });
+    }
 }
 
 #[test]
@@ -153,6 +168,27 @@ fn a_member_that_hears_only_a_sound_leader_passes_over_what_a_retention_has_drop
         stage.bid(A, "on A and C")?;
         stage.end()
     });
+}
+
+#[test]
+fn a_member_that_hears_only_a_sound_leader_takes_the_floor_of_a_lifted_retention() {
+    let by_age = Retention { max_age_ms: Some(1), max_bytes: None };
+    let by_bytes = Retention { max_age_ms: None, max_bytes: Some(1_500) };
+    for (retention, seen) in [(by_age, 10), (by_bytes, 10), (by_bytes, 28)] {
+        holds(|| {
+            let mut stage = auction(seen)?;
+            stage.change(Change::SetRetention(retention))?;
+            stage.run_for(ms(7_000))?;
+            stage.change(Change::SetRetention(Retention::default()))?;
+            stage.run_for(ms(1_000))?;
+            stage.freeze(B);
+            stage.start(C);
+            stage.bid(A, "on A and C")?;
+            stage.run_for(ms(1_000))?;
+            expect(floor(&stage, A) > 20 && floor(&stage, C) == floor(&stage, A), "C has A's floor")?;
+            stage.end()
+        });
+    }
 }
 
 #[test]

@@ -90,9 +90,11 @@ impl Twin {
         stored.recent.sort_by_key(|(_, seen)| seen.seq);
         let horizon = horizon.max(stored.horizon);
         let recent = self.ids.iter().filter(|(key, _)| key.bucket >= Some(horizon)).copied().collect();
+        let is_trimmed = self.size() > 0 && read_runs(disk, self.ns, self.size(), self.size(), 1).is_err();
+        let time = self.entries.last().filter(|_| !is_trimmed).map(|last| last.time);
         assert_eq!(
             stored,
-            Stored { tree: self.tree.clone(), policy: self.policy(1, self.size()), horizon, recent }
+            Stored { tree: self.tree.clone(), time, policy: self.policy(1, self.size()), horizon, recent }
         );
         assert_eq!(size(disk, self.ns), Ok(self.size()));
 
