@@ -16,6 +16,8 @@ member that asked for what was not its own, and nothing said that every kind of 
 | `Ticket` | Any node | It is kept only under an operator's signature. A bad one puts its sender in quarantine |
 | `Describe` | Any node | The roster, which is public. At most 64 keys |
 | `Listed` | A node that was asked | Only the keys that it was asked about, and only unlisted ones |
+| `WhichTicket` | Any node | An app's ticket, which gives its holder no right |
+| `ThisTicket` | A node that was asked | That app. It counts only if most members of a charter hold one |
 | `Ask` | Any node | Its own sessions. The leader checks every signature and token. A node's own session gets policy entries without a token, and no payload |
 | `Who`, `Whose` | Any node | Public facts. `Who` costs at most one ping to the leader |
 | `Unfollow`, `Leave`, `Reask`, `ReaskAll` | Any node | Only its own subscriptions, or the requests that it holds |

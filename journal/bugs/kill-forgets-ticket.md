@@ -1,7 +1,7 @@
 # Tickets were in no log, and any operator's replaced any other's
 
 Scripts: `kill-forgets-ticket`, `old-ticket-stops-bids-after-failover`, `any-operator-stops-any-app`, `removed-operators-tickets-live`, `slow-leader-drops-tickets`, `rivals-ticket-comes-first`, `rival-stops-app-after-upgrade`
-State: open for lack of time
+State: fixed
 
 Models that tested rights and the operator's tools found these. A kill removed an app's quota. A member that had been away brought back an old ticket when it came to lead, and stopped all the app's bids.
 Any operator could stop any app with a ticket for one byte. A removed operator's tickets went on creating namespaces, and a leader with a slow clock answered fresh tickets with `no_ticket`.
@@ -19,9 +19,13 @@ The costs are one more round trip in each catch-up on a network with tickets, an
 
 The tests are in `crates/sim/tests/traps/tickets.rs`.
 
-## What cannot be cured
+## Tickets that 0.3.0 left behind
 
-This is argued, and no cure was tried in code.
+0.3.0 did not carry tickets along when a committee moved, so such an app had no limit under a leader that lacked its ticket. No log says which operator let the app in.
+Taking whatever ticket a node was shown let a rival stop the app, and so would one former member's word.
 
-0.3.0 did not carry tickets along when a committee moved. Such an app has no limit under a leader that lacks its ticket, until it repeats a creation (`an_app_whose_committee_moved_under_0_3_0_keeps_its_quota`).
-No log says which operator let the app in. The first fix took whatever ticket a node was shown, and that let a rival stop the app. Asking former members would give each of them the same power.
+A leader that has a write of such an app now asks the committee's present and former members (`core/admission/recall.rs`). It takes the tickets of the latest charter in which most members hold one, and the largest counts.
+It takes none while a later charter has not answered, since an old, smaller ticket would stop an app that has a newer one.
+
+The app's first write under such a leader gets `busy` for a round trip, or for half a second if too few answer. If most of those members are gone for good, the ticket is nowhere but with the app, which has no limit until it repeats a creation.
+`an_app_whose_committee_moved_under_0_3_0_keeps_its_quota` and `one_members_ticket_does_not_stand_in_for_a_lost_one` fail without their rules.

@@ -40,7 +40,9 @@ impl Host {
     /// Whether to pass over a peer's message.
     pub fn ignores(&mut self, from: PublicKey, message: &Message) -> bool {
         let round = match message {
-            Message::ChainAfter(..) | Message::Describe(_) => return !self.may_oblige(from),
+            Message::ChainAfter(..) | Message::Describe(_) | Message::WhichTicket(_) => {
+                return !self.may_oblige(from);
+            }
             Message::ReaskAll => Round::Reask,
             Message::HowAreYou(_) => Round::Report,
             _ => return false,

@@ -161,6 +161,9 @@ pub(crate) enum Message {
     /// Answered by `Sounded`, with the same value. See [`crate::uplink`].
     Sound(Sounding),
     Sounded(Sounding),
+    /// Asks for the first ticket that the receiver holds for this app. Answered by `ThisTicket`.
+    WhichTicket(PublicKey),
+    ThisTicket(PublicKey, Option<Box<Ticket>>),
 }
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]

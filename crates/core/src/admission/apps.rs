@@ -7,6 +7,7 @@
 //! A leader puts an app's tickets in the first batch of its term that concerns the app, and again when they change.
 //! A member that skips batches by catching up copies its source's tickets.
 
+use super::recall::Recalls;
 use super::tickets::{Standing, Use};
 use crate::record::Row;
 use crate::storage::Storage;
@@ -87,6 +88,7 @@ pub(crate) struct Apps {
     /// How far this node has copied each other node's tickets.
     pub copied: HashMap<PublicKey, TicketCursor>,
     arriving: HashMap<NsId, Arriving>,
+    pub(super) recalls: Recalls,
 }
 
 /// The parts so far of a copy of trimmed entries.
@@ -196,6 +198,21 @@ impl Apps {
     fn hold(&mut self, ticket: Ticket) {
         self.change(ticket.app).keep(ticket);
         self.note_tickets(self.last);
+        self.recalls.end(ticket.app);
+    }
+
+    pub fn first_ticket(&mut self, app: PublicKey) -> Option<Ticket> {
+        self.find(app)?.standing.tickets.first().copied()
+    }
+
+    /// Whether a write that `log` would accept must wait while the leader asks other nodes for its app's ticket.
+    pub fn awaits_ticket(&mut self, log: &Log, write: &Write, now: Duration) -> bool {
+        let is_metered = self.has_tickets && log.ns() != self.network;
+        let Some(app) = log.policy().filter(|_| is_metered).map(Policy::creator) else { return false };
+        self.find(app).is_none_or(|app| app.version == 0)
+            && !log.is_free(&write.body.action)
+            && rule("core.lost_tickets_are_recalled")
+            && self.recalls.miss(app, log.ns(), now)
     }
 
     /// The app's tickets, unless `told` has them as they are.

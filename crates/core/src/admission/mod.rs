@@ -5,6 +5,7 @@ mod apps;
 mod deferred;
 mod lines;
 mod quarantine;
+mod recall;
 mod tickets;
 mod urgency;
 

@@ -236,6 +236,9 @@ impl Lead {
                     mark("core.write_at_a_doubtful_time");
                     draft.decline(&ask, TIME_IN_DOUBT);
                 }
+                Decision::Accept if apps.awaits_ticket(&growing.tip.log, write, now) => {
+                    draft.decline(&ask, Decline::Busy { retry_ms: BUSY_RETRY_MS });
+                }
                 Decision::Accept => {
                     if let Err(why) = apps.admit(&growing.tip.log, write, roster, time, now) {
                         draft.decline(&ask, Decline::NotYet(why));

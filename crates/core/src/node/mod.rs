@@ -110,6 +110,11 @@ impl Node {
             Message::RosterSize(size, root) => host.folded.compare(from, size, root),
             Message::Describe(nodes) => host.describe(from, &nodes),
             Message::Listed(listed) => host.take_word(from, listed),
+            Message::WhichTicket(app) => {
+                let ticket = host.apps.first_ticket(app).map(Box::new);
+                host.oblige(from, Message::ThisTicket(app, ticket));
+            }
+            Message::ThisTicket(app, ticket) => host.recall_ticket(from, app, ticket.map(|ticket| *ticket)),
             Message::Report(report) => host.reports.heard(from, report, host.now.elapsed),
             Message::ToMember(message) => self.on_gateway_message(from, message),
             Message::Gateway(message) => gateway.receive(from, message, host.context()),
@@ -271,6 +276,7 @@ impl Node {
         let Self { host, committees, .. } = self;
         committees.drive(host);
         host.send_notices();
+        host.ask_for_tickets();
         !host.out.loopback.is_empty()
             || !host.out.own_replies.is_empty()
             || !host.learned.is_empty()

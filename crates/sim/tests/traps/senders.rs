@@ -28,6 +28,7 @@ const SENDERS: &[(Sender, &[&str], &[&str])] = &[
     (Anybody, &["Generations"], &["Chain", "ChainAfter"]),
     (Anybody, &["Mark", "Marked", "Receiving"], &["Marked"]),
     (Anybody, &["Sound", "Sounded"], &["Sounded"]),
+    (Anybody, &["WhichTicket"], &["ThisTicket"]),
     (Anybody, &["Describe"], &["Listed"]),
     (Anybody, &["ReaskAll", "Reask", "Unfollow", "Leave"], &[]),
     (Anybody, &["Watch", "Unwatch"], &[]),
@@ -42,7 +43,7 @@ const SENDERS: &[(Sender, &[&str], &[&str])] = &[
     (Leader, &["Manifest", "Certified", "Confirmed", "Declined", "Survey", "Warm"], &[]),
     (Chosen, &["Receipts", "Answer", "Lagging", "Ended", "Public", "Fetched", "Listed", "Elsewhere"], &[]),
     (Chosen, &["Page", "Pulse"], &["Unfollow"]),
-    (Chosen, &["Grown"], &[]),
+    (Chosen, &["Grown", "ThisTicket"], &[]),
     (Chosen, &["Relayed"], &["Leave"]),
 ];
 

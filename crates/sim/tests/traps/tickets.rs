@@ -2,7 +2,7 @@
 
 use crate::admissions::{govern, opened};
 use crate::stage::*;
-use keelway_format::{Action, Change, NotYet, Ticket, wire::Request};
+use keelway_format::{Action, Change, NotYet, Ticket, encode, wire::Request};
 use keelway_protocol::{Command, Draft, Outcome};
 use keelway_sim::{App, Detail, Failure, Plan, World, ms};
 
@@ -85,6 +85,7 @@ fn new_members_learn_the_tickets_of_a_quiet_app() {
         let (mut world, app) = small_app()?;
         world.run_for(ms(10_000))?;
         world.move_to(root(), &[D, E, F])?;
+        [B, C].into_iter().for_each(|former| world.kill(former));
         expect(write_3000(&mut world, &app)? == OVER_QUOTA, "the quota holds")
     });
 }
@@ -190,12 +191,50 @@ fn a_ticket_that_a_rival_shows_to_a_later_member_does_not_become_the_apps_first(
 }
 
 #[test]
-#[ignore = "fails: no member and no log has the ticket, and another node's word for it could be a rival's"]
 fn an_app_whose_committee_moved_under_0_3_0_keeps_its_quota() {
+    needs("core.lost_tickets_are_recalled", "the quota holds", || {
+        let (mut world, app) = small_app()?;
+        move_as_0_3_0_did(&mut world, &[D, E, F])?;
+        expect(write_3000(&mut world, &app)? == OVER_QUOTA, "the quota holds")
+    });
+}
+
+fn move_as_0_3_0_did(world: &mut World, to: &[usize]) -> Verdict {
+    world.run_for(ms(10_000))?;
+    keelway_marks::without_rule("core.catch_up_carries_tickets", || world.move_to(root(), to))
+}
+
+#[test]
+fn one_members_ticket_does_not_stand_in_for_a_lost_one() {
+    needs("core.tickets_need_a_majority", "the app goes on", || {
+        let (mut world, app) = small_app()?;
+        move_as_0_3_0_did(&mut world, &[D, E, F])?;
+        world.tell("a rival's node says that the app may hold one byte");
+        let draft = Ticket::draft(app.owner.public(), world.time(), world.time().plus_ms(600_000));
+        let ticket = Ticket { max_bytes: 1, ..draft }.signed(&world.operator_keys[F], world.network());
+        let row = encode(&((1u64, 3_000u64), Some(ticket), false));
+        world.kill(F);
+        let index = world.hosts[F].memory.disk().index;
+        index.write([(encode(&(b'm', 8u8, ticket.app)), Some(row))].into(), true).expect("the disk works");
+        world.start(F);
+        world.make_leader(root(), D)?;
+        [A, B, C].into_iter().for_each(|node| world.kill(node));
+        let user = world.user(&[D], false);
+        let bid = world.send(user, Draft::data(app.ns, &app.owner, "a bid"), ms(3_000));
+        expect(world.await_outcome(bid)? == Outcome::Saved(3), "the app goes on")
+    });
+}
+
+#[test]
+fn a_lost_ticket_comes_from_the_latest_members_that_had_one() {
     holds(|| {
         let (mut world, app) = small_app()?;
-        world.run_for(ms(10_000))?;
-        keelway_marks::without_rule("core.catch_up_carries_tickets", || world.move_to(root(), &[D, E, F]))?;
+        move_as_0_3_0_did(&mut world, &[C, D, E])?;
+        show(&mut world, A, A, &app, 8_000)?;
+        expect(create(&mut world, &app)? == Outcome::Saved(1), "the creation is repeated")?;
+        move_as_0_3_0_did(&mut world, &[E, F, G])?;
+        world.make_leader(root(), F)?;
+        expect(write_3000(&mut world, &app)? == Outcome::Saved(3), "the larger ticket counts")?;
         expect(write_3000(&mut world, &app)? == OVER_QUOTA, "the quota holds")
     });
 }
