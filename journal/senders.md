@@ -32,6 +32,7 @@ member that asked for what was not its own, and nothing said that every kind of 
 | `Dismiss` | A member of the latest verified charter | Only a seat that is in no charter and has no vote |
 | `Offer`, `BareOffer` | A member that Raft accepts as the leader of that term | Children under that committee |
 | `Fetch` | A member in the source's own log | Namespaces that the committee covers. No entries of a child that has left the asker |
+| `OldUse` | A member | A namespace of that committee. The entries that are then fetched must be in the receiver's own log, or trimmed from it |
 | `Fetched` | The member that was asked | That token. Entries are checked as a batch is |
 | `Manifest`, `Certified`, `Confirmed`, `Survey`, `Warm`, `Declined` | The receiver's leader | That term and committee. A follower judges each follow again by its own policy, and checks a certificate's signatures |
 | `Serving` | A member of the latest verified charter | That committee |

@@ -13,8 +13,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use keelway_format::wire::{Reply, Tag};
 use keelway_format::{
-    Certificate, Decline, DecodeError, Handover, Member, NsId, Prefix, PublicKey, Reach, Retention, Seq,
-    Signature, Ticket, Time,
+    Certificate, Decline, DecodeError, Entry, Handover, Member, NsId, Prefix, PublicKey, Reach, Retention,
+    Seq, Signature, Ticket, Time,
 };
 use keelway_peer::{Packer, Session, ToGateway, ToMember, Unpacker};
 use keelway_raft::{Base, Index, Standing, Term};
@@ -243,6 +243,8 @@ pub(crate) enum MemberMessage {
         floors: Vec<(NsId, Seq)>,
         is_last: bool,
     },
+    /// This entry is the last [old use](keelway_format::Expiry) of an invitation in the sender's copy.
+    OldUse(NsId, Seq),
 }
 
 /// A leader's invitation to catch up to `base` by fetching namespaces.
@@ -294,6 +296,8 @@ pub(crate) enum Want {
     Expired(Vec<(NsId, Retention)>),
     /// The sizes and floors of these on the disk of a voter that has applied this index. It needs no stamp.
     Held(Index, Vec<NsId>),
+    /// The next few old uses of invitations, from this entry on. It needs no stamp.
+    OldUses(NsId, Seq),
     /// Why the source has dropped entries of these.
     Grounds(Vec<NsId>),
     /// How much of these floors the receiver's own copies explain at this log time. It needs no stamp.
@@ -352,6 +356,7 @@ pub(crate) enum Got {
     Expired(Vec<(NsId, Retention, Seq)>),
     /// Each namespace's entries from its floor to its size.
     Held(Vec<Span>),
+    OldUses(NsId, Vec<Entry>),
     /// For the first few of the namespaces.
     Grounds(Vec<(NsId, Grounds)>),
     /// Each floor, and how much of it is explained. Where a copy may not be whole, it is all or no answer.

@@ -84,6 +84,11 @@ pub(crate) enum Reading {
         fetch: Fetcher,
         namespaces: Vec<NsId>,
     },
+    OldUses {
+        fetch: Fetcher,
+        ns: NsId,
+        from: Seq,
+    },
     /// A namespace that another replica orders comes with None.
     Grounds {
         fetch: Fetcher,
@@ -194,6 +199,7 @@ impl Reading {
             | Self::Dropped { fetch, .. }
             | Self::Expired { fetch, .. }
             | Self::Held { fetch, .. }
+            | Self::OldUses { fetch, .. }
             | Self::Grounds { fetch, .. }
             | Self::Explained { fetch, .. }
             | Self::Entries { fetch, .. }
@@ -265,6 +271,9 @@ impl Reading {
                     fetch,
                     Got::Held(namespaces.into_iter().map(held).collect::<Result<_, StoreError>>()?),
                 )
+            }
+            Self::OldUses { fetch, ns, from } => {
+                Served::Member(fetch, Got::OldUses(ns, store::read_old_uses(disk, ns, from)?))
             }
             Self::Grounds { fetch, namespaces, time } => {
                 Served::Member(fetch, Got::Grounds(grounds::for_gaps(disk, namespaces, time)?))

@@ -5,7 +5,7 @@
 
 use crate::rows::{self, Key, Kind, Step, go_on_if};
 use crate::summary::{Summary, TINY_BYTES, TINY_ENTRIES};
-use crate::{Disk, Result, extent, trim_floor};
+use crate::{Disk, Result, extent, read_policy, trim_floor};
 use keelway_format::{Entry, NsId, Seq};
 
 /// Those that the namespace's shelf lacks. None can be found once its first entry is trimmed.
@@ -32,6 +32,18 @@ pub fn lost_old_uses(disk: &Disk, ns: NsId) -> Result<Vec<Entry>> {
         lost.push(entry);
     }
     Ok(lost)
+}
+
+/// The next few that the namespace's policy holds, from entry `from` on.
+pub fn read_old_uses(disk: &Disk, ns: NsId, mut from: Seq) -> Result<Vec<Entry>> {
+    loop {
+        let (mut entries, more) = read_policy(disk, ns, from, Seq::MAX)?;
+        from = entries.last().map_or(from, |last| last.seq + 1);
+        entries.retain(|entry| entry.write.is_old_use());
+        if !(more && entries.is_empty()) {
+            return Ok(entries);
+        }
+    }
 }
 
 /// Puts `lost` on the namespace's shelf, and takes off the redemptions that they make `needless`. It changes the index,

@@ -108,6 +108,7 @@ impl Replica {
                     | Want::Expired(_)
                     | Want::Held(..)
                     | Want::Explained { .. }
+                    | Want::OldUses(..)
             );
         if !stands || !self.raft.config().is_member(from) || !host.reads.has_room() {
             return answer(Got::Withdrawn);
@@ -150,6 +151,7 @@ impl Replica {
                 namespaces.retain(|ns| may_copy(*ns));
                 Reading::Held { fetch, namespaces }
             }
+            Want::OldUses(ns, from) if may_copy(ns) => Reading::OldUses { fetch, ns, from },
             Want::Grounds(mut namespaces) => {
                 namespaces.retain(|ns| may_copy(*ns));
                 let mut unapplied = self.left_by_earlier_terms();

@@ -167,6 +167,9 @@ impl Replica {
             let Got::Explained(floors) = got else { return self.import = None };
             return import.finish(floors.into_iter().map(|(ns, _, part)| (ns, part)).collect(), host);
         }
+        if let Got::OldUses(ns, entries) = got {
+            return self.on_old_uses(ns, entries, host);
+        }
         if let Got::Explained(floors) = got {
             return self.on_explained(from, floors, host);
         }

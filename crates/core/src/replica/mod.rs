@@ -12,6 +12,7 @@ mod gaps;
 mod import;
 mod inheritance;
 mod ledger;
+mod old_uses;
 mod pipeline;
 mod room;
 mod rounds;
@@ -223,6 +224,7 @@ impl Replica {
                 host.out.post(self.envelope(from), MemberMessage::Admit { generation, chain });
             }
             MemberMessage::Inherited { floors, is_last } => self.on_inherited(from, floors, is_last, host),
+            MemberMessage::OldUse(ns, last) if self.owns(ns) => self.on_old_use(from, ns, last, host),
             MemberMessage::Offer(offer) => self.on_offer(from, *offer, false, host),
             MemberMessage::BareOffer(offer) => self.on_offer(from, *offer, true, host),
             MemberMessage::Fetch { stamp, token, want } => self.on_fetch(from, stamp, token, want, host),

@@ -52,6 +52,10 @@ impl Replica {
         self.slots.iter().flat_map(|slot| &slot.candidate.batch.header.ops)
     }
 
+    pub(super) fn unapplied_sections(&self) -> impl Iterator<Item = &Section> {
+        self.slots.iter().flat_map(|slot| &slot.candidate.batch.header.sections)
+    }
+
     /// A time that neither this node's clock nor any batch in its log has passed.
     pub(super) fn latest_time(&self, host: &Host) -> Time {
         let last = self.slots.iter().rev().find_map(Slot::time).unwrap_or_default();
@@ -227,6 +231,9 @@ impl Replica {
     /// The next batch is now in the tips, whether this replica made it or checked it. `items` is None if this
     /// replica had some of its entries already, and so cannot sign for it or answer from it.
     pub fn accept_next(&mut self, growths: Vec<Growth>, items: Option<ItemTree>, host: &mut Host) {
+        for section in &self.slots[self.checked].candidate.batch.header.sections {
+            self.tell_of_old_uses(section.ns, host);
+        }
         let slot = &mut self.slots[self.checked];
         slot.growths = growths;
         self.checked += 1;

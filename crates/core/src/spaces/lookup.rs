@@ -1,7 +1,7 @@
 //! Reading a namespace, or some of its IDs, from the index. This runs as a job.
 
 use super::Tip;
-use keelway_format::{Bucket, IdKey, NsId, Seen};
+use keelway_format::{Bucket, IdKey, NsId, Seen, Seq};
 use keelway_store::{Disk, StoreError};
 
 /// A namespace that wakes with this many recent IDs, or with any on its shelf, is lively: it will likely
@@ -27,8 +27,8 @@ pub(crate) struct Loaded {
 }
 
 pub(super) enum Found {
-    /// With whether it is lively.
-    Namespace(Box<Tip>, bool),
+    /// With whether it is lively, and its last old use of an invitation.
+    Namespace(Box<Tip>, bool, Option<Seq>),
     Ids(Vec<(IdKey, Option<Seen>)>),
 }
 
@@ -39,7 +39,8 @@ impl Lookup {
             Sought::Namespace(horizon) => {
                 let stored = keelway_store::load(disk, ns, horizon)?;
                 let is_lively = stored.horizon > horizon || stored.recent.len() >= LIVELY_IDS;
-                Found::Namespace(Box::new(Tip::restore(network, ns, stored)), is_lively)
+                let old_use = stored.policy.iter().rfind(|entry| entry.write.is_old_use()).map(|one| one.seq);
+                Found::Namespace(Box::new(Tip::restore(network, ns, stored)), is_lively, old_use)
             }
             Sought::Ids(keys) => {
                 let seen = keelway_store::find_ids(disk, ns, &keys)?;

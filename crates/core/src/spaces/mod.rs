@@ -105,6 +105,8 @@ pub(crate) struct Spaces {
     pub woken: Vec<Woken>,
     /// Whether a leader's batch that says nothing of its invitations is of 0.2.0 or earlier.
     pub skipped_0_3: bool,
+    /// The last [old use](keelway_format::Expiry) in each loaded namespace that has one, and when to tell the others.
+    pub old_uses: HashMap<NsId, (Seq, Duration)>,
 }
 
 impl Spaces {
@@ -211,9 +213,10 @@ impl Spaces {
             let Some(space) = self.spaces.get_mut(&ns) else { continue };
             let mut large = false;
             match (what, &mut space.state) {
-                (Found::Namespace(tip, is_lively), State::Loading { token: awaited })
+                (Found::Namespace(tip, is_lively, old_use), State::Loading { token: awaited })
                     if token == *awaited =>
                 {
+                    self.old_uses.extend(old_use.map(|last| (ns, (last, now))));
                     large = tip.weight() >= LARGE_WEIGHT;
                     let took = now.saturating_sub(space.warm_at).min(MAX_WARMING);
                     space.warm_at = if large { now + took } else { now };
@@ -306,6 +309,13 @@ impl Spaces {
         true
     }
 
+    /// Has the namespace loaded again. No replica may be in the middle of it.
+    pub fn reload(&mut self, ns: NsId, now: Duration) {
+        self.skip_to(ns, 0, now);
+        let waiting = self.spaces.get_mut(&ns).into_iter().flat_map(|space| space.waiting.drain(..));
+        self.woken.extend(waiting.map(|committee| Woken { committee, ns, large: false }));
+    }
+
     /// Hastens the sleep of namespaces that no replica here owns. Returns whether they are all asleep.
     pub fn put_to_sleep(&mut self, which: impl Fn(NsId) -> bool) -> bool {
         let mut none = true;
@@ -349,6 +359,7 @@ impl Spaces {
                 self.lively -= usize::from(space.is_lively);
                 self.recent_ids -= space.recent_ids;
                 self.spaces.remove(&ns);
+                self.old_uses.remove(&ns);
             } else {
                 self.rota.push_back((now, ns));
             }

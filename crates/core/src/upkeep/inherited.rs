@@ -7,7 +7,7 @@
 use super::changes;
 use crate::host::Host;
 use crate::record::Row;
-use keelway_format::{Bucket, Change, Entry, NsId, Prefix, Seq, Time};
+use keelway_format::{Bucket, Change, Entry, NsId, Prefix, Seq, Time, Write};
 use keelway_log::Policy;
 use keelway_marks::rule;
 use keelway_store::{self as store, Disk, StoreError};
@@ -35,7 +35,7 @@ impl Host {
             (sizes, next) = store::list(disk, from..=*all.end(), Time(0), LISTED_AT_ONCE)?;
             for (ns, size) in sizes {
                 if !self.spaces.skipped_0_3 {
-                    mend_policy(disk, ns)?;
+                    mend_policy(disk, ns, store::lost_old_uses(disk, ns)?)?;
                 }
                 let found = read(disk, ns, size)?;
                 if found.has_had_a_retention {
@@ -52,14 +52,36 @@ impl Host {
     }
 }
 
-/// Makes the policy what a member that copied the namespace would work out.
-fn mend_policy(disk: &Disk, ns: NsId) -> Result<(), StoreError> {
-    let lost = store::lost_old_uses(disk, ns)?;
+/// Takes those of another member's old uses that fit this disk's copy.
+pub(super) fn take_old_uses(disk: &Disk, ns: NsId, theirs: Vec<Entry>) -> Result<(), StoreError> {
+    let (size, mut lost) = (store::size(disk, ns)?, Vec::new());
+    for entry in
+        theirs.into_iter().filter(|entry| (2..=size).contains(&entry.seq) && entry.write.is_old_use())
+    {
+        let (held, _) = store::read_policy(disk, ns, entry.seq, entry.seq)?;
+        let is_in_the_log = match store::read_runs(disk, ns, entry.seq, entry.seq, usize::MAX) {
+            Err(StoreError::Trimmed { .. }) => true,
+            runs => runs?.first().is_some_and(|run| {
+                let is_same =
+                    |writes: Vec<Write>| writes.first().is_some_and(|one| one.stripped() == entry.write);
+                run.time == entry.time && run.decode().is_ok_and(is_same)
+            }),
+        };
+        if is_in_the_log && held.iter().all(|held| Some(&held.write) == entry.write.redemption().as_ref()) {
+            lost.push(entry);
+        }
+    }
+    mend_policy(disk, ns, lost)
+}
+
+/// Makes the policy what a member that copied the namespace with these old uses would work out.
+fn mend_policy(disk: &Disk, ns: NsId, lost: Vec<Entry>) -> Result<(), StoreError> {
     if lost.is_empty() {
         return Ok(());
     }
-    let mut entries = [store::load(disk, ns, Bucket::default())?.policy, lost.clone()].concat();
+    let mut entries = [lost.clone(), store::load(disk, ns, Bucket::default())?.policy].concat();
     entries.sort_by_key(|entry| entry.seq);
+    entries.dedup_by_key(|entry| entry.seq);
     let (mut policy, mut needless) = (None::<Box<Policy>>, Vec::new());
     for Entry { seq, write, .. } in &entries {
         if write.is_redemption() && policy.as_ref().is_some_and(|policy| !policy.is_first_use(write)) {

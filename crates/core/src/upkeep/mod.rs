@@ -46,6 +46,8 @@ pub(crate) enum Chore {
     Retain(Vec<(NsId, Retention, Time)>, u64),
     /// With whether to begin a checkpoint, so that a restart does not undo the work.
     Clean(Cleaner, Pos, bool),
+    /// With another member's old uses of invitations.
+    Mend(NsId, Vec<Entry>),
     Refunds,
     Scrub(Scrubber),
     Measure,
@@ -57,6 +59,7 @@ pub(crate) enum Finished {
     Forgot { committee: Prefix, gone: Vec<NsId>, next: Option<NsId> },
     Floors(Vec<(NsId, Retention, Time, Expiry)>, u64),
     Cleaned { cleaner: Cleaner, more: bool, free_bytes: u64, needs_tending: bool },
+    Mended(NsId),
     Refunds(Vec<(keelway_format::PublicKey, i64)>),
     Scrubbed(Scrubber, bool),
     FreeBytes(u64),
@@ -67,7 +70,7 @@ pub(crate) enum Finished {
 impl Chore {
     /// Whether it changes the index, and so must not run beside an update.
     pub fn writes(&self) -> bool {
-        matches!(self, Self::Forget { .. } | Self::Clean(..))
+        matches!(self, Self::Forget { .. } | Self::Clean(..) | Self::Mend(..))
     }
 
     pub fn run(self, disk: &Disk) -> Result<Finished, StoreError> {
@@ -94,6 +97,9 @@ impl Chore {
                 scrubber.step(disk).map(|more| Finished::Scrubbed(scrubber, more))?
             }
             Self::Seek(children) => Finished::Strays(strays::held(disk, children)?),
+            Self::Mend(ns, entries) => {
+                inherited::take_old_uses(disk, ns, entries).map(|()| Finished::Mended(ns))?
+            }
             Self::Refunds => Finished::Refunds(store::refunds(disk)?),
             Self::Measure => Finished::FreeBytes(disk.files.free_bytes()?),
             Self::Note(note) => note.leave(disk).map(|()| Finished::Noted(note, disk.files.uptime()))?,
@@ -114,6 +120,8 @@ pub(crate) struct Upkeep {
     seek_at: Option<Duration>,
     sought: BTreeSet<Prefix>,
     pub retention: Retentions,
+    /// Old uses of invitations that a policy lacks, with the epoch at which the index holds their entries.
+    pub mends: BTreeMap<NsId, (u64, Vec<Entry>)>,
     /// Whether the last chore was retention's, so that it is the cleaner's turn.
     has_retained: bool,
     cleaner: Cleaner,
@@ -258,6 +266,7 @@ pub(crate) fn dispatch(committees: &mut Committees, host: &mut Host) {
         .or_else(|| measure(host))
         .or_else(|| strays::seek(committees, host))
         .or_else(|| host.apps.take_refunds_due(host.storage.indexed).then_some(Chore::Refunds))
+        .or_else(|| mend(host))
         .or_else(|| forget(committees, host))
         .or_else(|| host.upkeep.has_retained.then(|| clean(host)).flatten())
         .or_else(|| retain(committees, host))
@@ -289,6 +298,12 @@ fn measure(host: &Host) -> Option<Chore> {
     let old = when + host.tuning.retain_every <= host.now.elapsed
         && (host.is_nearly_full() || host.storage.end() > at);
     (host.upkeep.free_bytes.is_none() || grown || old).then_some(Chore::Measure)
+}
+
+fn mend(host: &mut Host) -> Option<Chore> {
+    let next = host.upkeep.mends.first_entry()?;
+    let is_due = next.get().0 <= host.storage.indexed && host.storage.is_index_free();
+    is_due.then(|| next.remove_entry()).map(|(ns, (_, entries))| Chore::Mend(ns, entries))
 }
 
 fn forget(committees: &Committees, host: &mut Host) -> Option<Chore> {
@@ -389,6 +404,11 @@ pub(crate) fn finished(finished: Finished, committees: &mut Committees, host: &m
                 mark("core.cleaner_hurries");
                 upkeep.resume_at = None;
             }
+        }
+        Finished::Mended(ns) => {
+            mark("core.old_uses_taken");
+            committees.visit(|replica| replica.check_again(ns, host));
+            host.spaces.reload(ns, host.now.elapsed);
         }
         Finished::Strays(held) => strays::forget(held, committees, host),
         Finished::Refunds(refunds) => {

@@ -117,9 +117,8 @@ fn an_unused_invitation_of_8_900_years_is_good() {
 }
 
 #[test]
-#[ignore = "fails: no disk shows which release numbered the use, so members that 0.3.0 left at odds stay so"]
 fn members_that_read_an_old_use_in_two_ways_come_to_agree() {
-    holds(|| {
+    needs("core.old_uses_are_shared", STUCK, || {
         let mut stage = Stage::new()?;
         stage.tell("C takes the use as 0.3.0 did when it replayed the journal of 0.2.0");
         stage.isolate(&[C]);
@@ -129,6 +128,28 @@ fn members_that_read_an_old_use_in_two_ways_come_to_agree() {
         [A, B, C].into_iter().for_each(|node| stage.restart(node));
         stage.kill(B);
         stage.bid(A, "it needs C's signature")?;
+        stage.end()
+    });
+}
+
+#[test]
+fn a_leader_that_misread_an_old_use_is_put_right_after_a_trim_and_under_load() {
+    needs("core.old_uses_are_shared", STUCK, || {
+        let mut stage = Stage::new()?;
+        stage.isolate(&[C]);
+        without_rule("invitations-have-versions", || use_long_invitation(&mut stage, 9_999))?;
+        stage.change(Change::Trim { floor: 4 })?;
+        stage.mend();
+        stage.run_for(ms(10_000))?;
+        [A, B, C].into_iter().for_each(|node| stage.restart(node));
+        stage.kill(B);
+        stage.make_leader(root(), C)?;
+        let (user, ns, bidder) = (stage.via(C), stage.app.ns, stage.bidder.clone());
+        for _ in 0..500 {
+            stage.send(user, Draft::data(ns, &bidder, "a bid"), ms(10_000));
+            stage.run_for(ms(4))?;
+        }
+        stage.bid(C, "it needs both signatures")?;
         stage.end()
     });
 }
