@@ -71,6 +71,8 @@ pub enum NotYet {
     Blocked,
     #[error("the committee's disks are nearly full")]
     DiskFull,
+    #[error("it copies part of a setting that has changed since it was proposed: propose it again")]
+    StaleCopy,
 }
 
 /// An answer that nobody certifies. Whoever sends a false one costs the client time, no more.
@@ -132,6 +134,7 @@ impl NotYet {
             Self::OverQuota => "over_quota",
             Self::Blocked => "blocked",
             Self::DiskFull => "disk_full",
+            Self::StaleCopy => "stale_copy",
         }
     }
 }

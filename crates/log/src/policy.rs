@@ -27,6 +27,9 @@ pub struct Policy {
     /// The number of the last entry that ended or replaced a retention.
     retained_until: Seq,
     placement: Placement,
+    /// The numbers of the last entries that gave these settings another value.
+    pub(crate) retention_changed_at: Seq,
+    pub(crate) placement_changed_at: Seq,
 }
 
 impl Policy {
@@ -224,6 +227,8 @@ impl Policy {
             retention: Retention::default(),
             retained_until: 1,
             placement: Placement::default(),
+            retention_changed_at: 1,
+            placement_changed_at: 1,
         }
     }
 
@@ -253,11 +258,18 @@ impl Policy {
             Change::Trim { floor } => self.floor = self.floor.max(seq.min(*floor)),
             Change::Delete => (self.deleted_at, self.floor) = (Some(seq), seq),
             Change::SetRetention(retention) => {
+                if self.retention != *retention {
+                    self.retention_changed_at = seq;
+                }
                 if std::mem::replace(&mut self.retention, *retention) != Retention::default() {
                     self.retained_until = seq;
                 }
             }
-            Change::SetPlacement(placement) => self.placement = placement.clone(),
+            Change::SetPlacement(placement) => {
+                if self.placement != *placement {
+                    (self.placement, self.placement_changed_at) = (placement.clone(), seq);
+                }
+            }
         }
     }
 

@@ -5,7 +5,7 @@
 //! the real write's number, and a final refusal shows that the real one cannot land either.
 //!
 //! The owners, acting together, have IDs of their own. One owner of several cannot ask in their name,
-//! so its share in a write is looked for in the log.
+//! so its share in a write is looked for in the log. A proposal's ID is looked for in the policy, whoever signed it.
 
 use super::proposed;
 use crate::{context::Context, exit::Exit, print::Out};
@@ -13,7 +13,7 @@ use anyhow::Result;
 use futures::TryStreamExt;
 use keelway_client::{Draft, Outcome, Read, ReadError, Start};
 use keelway_format::{
-    Action, Body, Change, Entry, NotYet, NsId, Owners, PublicKey, Refusal, Seq, Time, WriteId, limits,
+    Action, Author, Body, Change, Entry, NotYet, NsId, Owners, PublicKey, Refusal, Seq, Time, WriteId, limits,
 };
 use serde_json::json;
 
@@ -44,7 +44,7 @@ impl Args {
             Some(key) => search(context, ns, id, context.home.public_key(key)?).await?,
             None => match ask(context, ns, &self.id, deadline).await? {
                 Fate::Saved(seq) => Fate::Saved(seq),
-                own => as_owner(context, ns, id).await?.map_or(own, Fate::Saved),
+                own => as_owner(context, ns, id).await?.unwrap_or(own),
             },
         };
         let (exit, outcome, seq, message) = match (fate, deadline) {
@@ -92,13 +92,13 @@ async fn ask(context: &Context, ns: NsId, id: &str, deadline: Option<Time>) -> R
     })
 }
 
-/// The number of a write under this ID that the signing key made as one of the owners.
-async fn as_owner(context: &Context, ns: NsId, id: WriteId) -> Result<Option<Seq>> {
+/// What became of the owners' write under this ID, if that is a proposal, or one that the signing key has a share in.
+async fn as_owner(context: &Context, ns: NsId, id: WriteId) -> Result<Option<Fate>> {
     let (client, key) = (context.client()?, &context.signer()?.key);
     let body = Body { expect_seq: Some(Seq::MAX), ..Body::new(ns, id, Action::data("")) };
     let share = body.share(key);
     match client.submit(body.with_shares(vec![share])).await.outcome {
-        Outcome::Saved(at) | Outcome::Refused(Refusal::Conflict { at }) => return Ok(Some(at)),
+        Outcome::Saved(at) | Outcome::Refused(Refusal::Conflict { at }) => return Ok(Some(Fate::Saved(at))),
         Outcome::Unknown(why) => return Err(ReadError::Timeout(why).into()),
         Outcome::Refused(_) | Outcome::NotYet(_) => {}
     }
@@ -112,11 +112,26 @@ async fn as_owner(context: &Context, ns: NsId, id: WriteId) -> Result<Option<Seq
         Err(ReadError::NotReader) => return Ok(None),
         page => page?.entries,
     };
+    if proposed::is_proposals(id) {
+        return Ok(Some(of_proposal(&policy, id)));
+    }
     let needs_others = |owners: &Owners| owners.threshold > 1 && owners.keys.contains(&key.public());
     if !policy.iter().filter_map(owners_set_by).any(needs_others) {
         return Ok(None);
     }
-    Ok(if let Fate::Saved(seq) = search(context, ns, id, key.public()).await? { Some(seq) } else { None })
+    Ok(Some(search(context, ns, id, key.public()).await?).filter(|fate| matches!(fate, Fate::Saved(_))))
+}
+
+/// Any owners may yet sign it, so what holds for the asking key says nothing.
+fn of_proposal(policy: &[Entry], id: WriteId) -> Fate {
+    let settles = |Entry { seq, write, .. }: &Entry| {
+        if write.body.id.key(write.author()) == id.key(Author::Owners) {
+            return Some(Fate::Saved(*seq));
+        }
+        let is_deletion = write.body.action == Action::change(Change::Delete);
+        is_deletion.then(|| Fate::Never(Refusal::Deleted { at: *seq }.to_string()))
+    };
+    policy.iter().find_map(settles).unwrap_or(Fate::NotSoFar)
 }
 
 fn owners_set_by(entry: &Entry) -> Option<&Owners> {

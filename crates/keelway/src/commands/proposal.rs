@@ -191,7 +191,6 @@ impl Submit {
             {
                 shares.retain(|(key, _)| owners.keys.contains(key));
             }
-            let is_repeat = saved.is_some();
             let write = saved.unwrap_or_else(|| body.with_shares(shares));
             let written = client.submit(write.clone()).await;
             let mut report = Report::new(&written, None, None).without_flag();
@@ -207,15 +206,6 @@ impl Submit {
             }
             if let (Action::Create(first), Exit::Done) = (&write.body.action, report.exit) {
                 create::adopt_name(context, &first.name, write.body.ns).await?;
-            }
-            if report.exit == Exit::Done
-                && !is_repeat
-                && let Ok(Some((rival, _))) = proposed::rival(context, &write.body).await
-            {
-                print::note(format_args!(
-                    "It may have undone entry {}, which was saved at the same moment: see `keelway ns policy`.",
-                    rival.seq
-                ));
             }
             if (step > 0 && report.exit != Exit::Done) || (step < last && report.exit == Exit::Unknown) {
                 print::note(change::SOME_MAY_STAND);

@@ -1,6 +1,8 @@
 //! Proposals that are submitted late, twice or in part.
 
+use crate::relay::relayed;
 use crate::shell::{Shell, text};
+use keelway_format::wire::Request;
 
 /// With a private namespace `lot`, which two of ann, ben and cat must sign for.
 fn owned_jointly() -> Shell {
@@ -33,7 +35,7 @@ fn a_proposed_setting_puts_back_nothing_that_has_changed_since() {
     propose(&shell, "lift", "ns set lot --max-age none", "ann ben");
     shell.ok("keelway submit lift --key ann; keelway submit seats --key ann");
     shell.fails(1, "keelway submit size --key ann", "could undo entry 2");
-    shell.fails(4, "keelway submit size --key dan", "may read");
+    assert_eq!(shell.json(5, "keelway submit size --key dan")["reason"], "stale_copy");
     assert!(shell.json(0, "keelway ns policy lot --key ann")["max_age_ms"].is_null());
 
     propose(&shell, "again", "ns set lot --max-size 10GB", "ann ben");
@@ -67,4 +69,56 @@ fn a_proposal_that_stops_short_prints_the_id_that_stands_for_all_of_it() {
     shell.ok("keelway sign both --key ben");
     let saved = shell.json(0, "keelway submit both --key ann");
     assert_eq!((&stopped["id"], &saved["seq"]), (&saved["id"], &3.into()));
+}
+
+#[test]
+fn a_proposal_that_is_overtaken_on_its_way_puts_back_nothing() {
+    let shell = owned_jointly();
+    for (file, part, rival, field) in [
+        ("size", "--max-size 10GB", "--max-age none", "max_age_ms"),
+        ("own", "--own-committee=false", "--members 3", "members"),
+    ] {
+        propose(&shell, file, &format!("ns set lot {part}"), "ann ben");
+        propose(&shell, &format!("{file}-rival"), &format!("ns set lot {rival}"), "ann ben");
+        let setting = || shell.json(0, "keelway ns policy lot --key ann")[field].clone();
+        let (before, mut meant) = (setting(), None);
+        let hold = |request: &Request| {
+            if matches!(request, Request::Write { .. }) && meant.is_none() {
+                shell.ok(&format!("keelway submit {file}-rival --key ann"));
+                meant = Some(setting());
+            }
+            None
+        };
+        let ran =
+            relayed(&shell, hold, |flags| shell.run(&format!("keelway submit {file} --key ann {flags}")));
+        assert_ne!(meant, Some(before));
+        assert_eq!(Some(setting()), meant, "{ran:?}");
+        assert!(ran.code == 5 && ran.stderr.contains("propose it again"), "{ran:?}");
+    }
+}
+
+#[test]
+fn a_key_that_may_not_read_can_submit_and_repeat_a_proposal_with_a_copy() {
+    let shell = owned_jointly();
+    propose(&shell, "size", "ns set lot --max-size 10GB", "ann ben");
+    let saved = shell.json(0, "keelway submit size --key dan");
+    propose(&shell, "lift", "ns set lot --max-age none", "ann ben");
+    shell.ok("keelway submit lift --key dan");
+    assert_eq!(shell.json(0, "keelway submit size --key dan"), saved);
+    assert_eq!(shell.json(0, "keelway submit size --key ann"), saved);
+}
+
+#[test]
+fn whoever_may_read_learns_the_fate_of_a_proposal_that_others_signed() {
+    let shell = owned_jointly();
+    propose(&shell, "bar", "revoke lot dan --ungranted", "ann ben");
+    propose(&shell, "show", "ns set lot --public", "ann ben");
+    propose(&shell, "close", "ns close lot", "ann");
+    shell.ok("keelway submit bar --key ann");
+    let saved = text(&shell.json(0, "keelway submit show --key dan")["id"]);
+    let open = text(&shell.json(5, "keelway submit close --key dan")["id"]);
+    for key in ["dev", "dan", "cat"] {
+        assert_eq!(shell.ok(&format!("keelway fate lot --id {saved} --key {key}")), "saved at 3");
+        shell.exits(5, &format!("keelway fate lot --id {open} --key {key}"));
+    }
 }

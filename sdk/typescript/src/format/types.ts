@@ -165,6 +165,7 @@ export const NotYet = variants({
   over_quota: {},
   blocked: {},
   disk_full: {},
+  stale_copy: {},
 });
 export type NotYet = Value<typeof NotYet>;
 export const Verdict = variants({ saved: { seq: u64 }, refused: { why: Refusal } });
