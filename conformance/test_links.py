@@ -1,9 +1,12 @@
-"""A message that takes seconds to cross a thin link is no reason to hang up."""
+"""A message that takes seconds to cross a thin link is no reason to hang up, and a link that dies is left."""
 
-from gateways import Gateway
+import threading
+
+from gateways import Gateway, Liar
 from rig import Connect, Network, fate, numbered
 
 BYTES_PER_S = 300_000
+LOCATED = b"\7"
 
 
 def test_a_backlog_comes_down_one_connection(network: Network, connect: Connect) -> None:
@@ -21,3 +24,19 @@ def test_the_largest_write_goes_up_one_connection(network: Network, connect: Con
     client = connect([gateway.url])
     assert fate(client.write(client.create(), b"x" * (1 << 20))) == 2
     assert not gateway.left.is_set()
+
+
+def test_a_client_with_one_url_outlives_that_node(network: Network, connect: Connect) -> None:
+    located = threading.Event()
+
+    def watch(message: bytes) -> bytes:
+        if message.startswith(LOCATED):
+            located.set()
+        return message
+
+    client = connect([Liar(network.urls[0], down=watch).url])
+    ns = client.create()
+    assert located.wait(30)
+    assert fate(client.write(ns, b"bid")) == 2
+    network.kill(network.urls[0])
+    assert fate(client.write(ns, b"bid")) == 3

@@ -102,10 +102,11 @@ impl Client {
     pub fn poll(&mut self, now: Now, out: &mut Vec<Output>) {
         self.link.now = now;
         self.expire_queries();
+        let is_signing = self.writes.has_unsigned();
         self.writes.poll(&mut self.link);
         self.reads.audit(&mut self.link);
         self.reads.take_turns(&mut self.link);
-        if self.link.take_scouting() {
+        if self.link.take_scouting(is_signing) {
             let (roster, give_up) = (self.link.trust.network(), self.link.after(SCOUTING));
             self.reads.queries.ask(&mut self.link, locate(Asker::Scout, roster), give_up);
         }

@@ -41,6 +41,10 @@ const THIN_LAG: Duration = Duration::from_secs(3);
 /// About how often the client asks which nodes there are, and how soon it does after losing one.
 const SCOUT_EVERY: Duration = Duration::from_secs(300);
 const SCOUT_AFTER_LOSS: Duration = Duration::from_secs(5);
+/// Until it has asked once, the client may know no way out of its first node's site.
+const AT_FIRST_CONNECTION: Duration = Duration::ZERO;
+/// Long enough for the writes that waited for that connection to be signed, and so go first.
+const SCOUT_BEHIND_WRITES: Duration = Duration::from_millis(1);
 
 /// Why a node was left.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -142,7 +146,7 @@ impl Link {
             tuning: config.tuning,
             out: Vec::new(),
             nodes: Nodes::new(config.urls),
-            scout_at: NEVER,
+            scout_at: if config.discover { AT_FIRST_CONNECTION } else { NEVER },
             discover: config.discover,
             tickets: Vec::new(),
             conn: Conn(0),
@@ -321,7 +325,10 @@ impl Link {
 
     /// Whether it is time to ask which nodes there are. A client that is idle must still hear of new ones
     /// before all those that it knows are gone.
-    pub fn take_scouting(&mut self) -> bool {
+    pub fn take_scouting(&mut self, is_signing: bool) -> bool {
+        if is_signing && self.scout_deadline() == AT_FIRST_CONNECTION {
+            self.scout_at = self.after(SCOUT_BEHIND_WRITES);
+        }
         let is_due = self.scout_deadline() <= self.now.elapsed;
         if is_due {
             self.scout_at = self.jittered(SCOUT_EVERY);

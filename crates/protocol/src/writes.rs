@@ -108,6 +108,10 @@ impl Writes {
         }
     }
 
+    pub fn has_unsigned(&self) -> bool {
+        !self.unsigned.is_empty()
+    }
+
     /// The namespace of an open write.
     pub fn ns(&self, tag: Tag) -> Option<NsId> {
         Some(self.calls.get(tag)?.what.signed.as_ref()?.0.body.ns)

@@ -99,6 +99,19 @@ fn the_users_url_is_dialled_before_members_that_may_be_hidden() {
 }
 
 #[test]
+fn a_client_knows_other_nodes_from_its_first_connection() {
+    let mut world = discovering("balancer");
+    assert_eq!(world.bid(), Outcome::Saved(2));
+    assert!(matches!(
+        world.requests[..],
+        [Request::Founding, Request::Write { .. }, Request::Query { .. }, ..]
+    ));
+    world.is_hidden = |url| url == "balancer";
+    world.cut_connection();
+    assert_eq!((world.bid(), &*world.url), (Outcome::Saved(3), "member0"));
+}
+
+#[test]
 fn an_idle_client_hears_of_new_nodes_before_the_old_ones_are_gone() {
     let mut world = discovering("member0");
     assert_eq!(world.bid(), Outcome::Saved(2));
