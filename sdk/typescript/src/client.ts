@@ -310,14 +310,14 @@ export class Client {
     return timeoutMs ?? this.options.timeoutMs ?? TIMEOUT_MS;
   }
 
-  private terms(options: WriteOptions): Omit<Draft, "action" | "expectSeq"> {
+  private terms(ns: string, options: WriteOptions): Omit<Draft, "action" | "expectSeq"> {
     const { id, lifetimeMs = LIFETIME_MS } = options;
     checkId(id);
-    return { key: this.signer(options), id, lifetimeMs, calledAt: this.session.clock.moment() };
+    return { key: this.signer(options), id, lifetimeMs, calledAt: this.session.clock.moment(ns) };
   }
 
   private send(ns: string, action: Action, options: WriteOptions, lane?: Lane): Promise<Written> {
-    const draft = { ...this.terms(options), action, expectSeq: options.expectSeq ?? null };
+    const draft = { ...this.terms(ns, options), action, expectSeq: options.expectSeq ?? null };
     return this.session.writes.draft(this.id(ns), draft, this.timeout(options), lane);
   }
 
@@ -333,7 +333,8 @@ export class Client {
     do changes.push(change(all.splice(0, LIMITS.keysPerChange)));
     while (all.length > 0);
     if (changes.length === 1) return this.send(ns, { kind: "change", change: changes[0]! }, options);
-    return this.session.parts.draft(this.id(ns), changes, this.terms(options), this.timeout(options));
+    const id = this.id(ns);
+    return this.session.parts.draft(id, changes, this.terms(id, options), this.timeout(options));
   }
 }
 

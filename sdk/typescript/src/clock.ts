@@ -66,7 +66,7 @@ class Offsets {
 export class Clock {
   private local = Date.now() - performance.now();
   private estimate = this.local;
-  /** The latest offset that was believed. The true one does not fall, whatever the wall clock is set to. */
+  /** The last offset that was believed, erring early. It outlasts a step of the wall clock, as the true one does. */
   private reached = -Infinity;
   private readonly certified = new Offsets();
   private readonly said = new Offsets();
@@ -120,9 +120,9 @@ export class Clock {
     return Math.floor(this.now() + this.bounded(this.said.of(ns) ?? this.estimate, ns));
   }
 
-  moment(): Moment {
+  moment(ns: string): Moment {
     const at = performance.now();
-    return { at, wall: Date.now(), network: at + this.reached };
+    return { at, wall: Date.now(), network: at + Math.min(this.reached, this.said.of(ns) ?? Infinity) };
   }
 
   /**
@@ -142,7 +142,9 @@ export class Clock {
   }
 
   private believe(): void {
-    if (!this.doubts(this.network)) this.reached = Math.max(this.reached, this.estimate);
+    this.reached = this.doubts(this.network)
+      ? Math.min(this.reached, this.certified.of(this.network) ?? Infinity)
+      : Math.min(this.estimate, this.anchor(this.network));
   }
 
   private anchor(ns: string): number {
