@@ -24,6 +24,9 @@ pub struct Seats {
     /// Whether `ok-to-stop` has lately said that it may stop.
     #[serde(default)]
     pub stopping: bool,
+    /// The other nodes of which it has said so, to an asker that could not reach them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub others_stopping: Vec<PublicKey>,
     pub roster_size: u64,
     /// Whether it has no room for data.
     #[serde(default)]
@@ -46,6 +49,9 @@ pub struct Seat {
     pub generation: u64,
     pub members: Vec<PublicKey>,
     pub outgoing: Vec<PublicKey>,
+    /// The members that it is on its way to, if they are others.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub aim: Vec<PublicKey>,
     pub leads: bool,
     /// Whether it holds the committee's state as a member, and is not just learning it.
     pub votes: bool,
@@ -92,6 +98,7 @@ impl Seats {
                 unreached: unreached.remove(&committee),
                 generation: replica.generation,
                 votes: is_voter && !replica.learners.contains(&node),
+                aim: if replica.aim == replica.members { Vec::new() } else { replica.aim },
                 members: replica.members,
                 outgoing: replica.outgoing,
                 leads: replica.leads,
@@ -110,6 +117,7 @@ impl Seats {
             peer_protocol: crate::peers::PROTOCOL,
             process: 0,
             stopping: false,
+            others_stopping: Vec::new(),
             roster_size,
             disk_full,
             clock_faults,
@@ -131,6 +139,7 @@ impl Seats {
         }
         Self {
             seats: seats.into_iter().take(limit.min(LISTED_SEATS)).cloned().collect(),
+            others_stopping: self.others_stopping.clone(),
             traffic: self.traffic.clone(),
             clock_faults: self.clock_faults.clone(),
             answered_ms_ago: self.answered_ms_ago.clone(),

@@ -31,6 +31,8 @@ pub struct Committee {
     pub generation: u64,
     pub members: Vec<PublicKey>,
     pub outgoing: Vec<PublicKey>,
+    /// The members that it is on its way to, by any voter's word. A move can end at any moment.
+    aims: BTreeSet<Vec<PublicKey>>,
     pub leader: Option<PublicKey>,
     /// The members that have answered for it, and whether each is gated.
     present: BTreeMap<PublicKey, bool>,
@@ -62,6 +64,15 @@ impl Committee {
         self.members.iter().chain(self.outgoing.iter().filter(|old| !self.members.contains(old)))
     }
 
+    /// Those, and the nodes that are about to join them.
+    pub fn present_and_coming(&self) -> BTreeSet<&PublicKey> {
+        self.everyone().chain(self.aims.iter().flatten()).collect()
+    }
+
+    pub fn concerns(&self, nodes: &[PublicKey]) -> bool {
+        self.present_and_coming().into_iter().any(|member| nodes.contains(member))
+    }
+
     /// Its leader, or else any member that has answered for it.
     pub fn spokesman(&self) -> Option<&PublicKey> {
         self.leader.as_ref().or(self.present.keys().next())
@@ -69,11 +80,14 @@ impl Committee {
 
     /// `is_gated` gives None for a member that cannot help.
     fn has_quorum(&self, is_gated: impl Fn(&PublicKey) -> Option<bool>) -> bool {
-        [&self.members, &self.outgoing].into_iter().filter(|half| !half.is_empty()).all(|half| {
-            let ungated = half.iter().filter_map(&is_gated).filter(|gated| !gated).count();
-            2 * ungated > half.len()
-                || (half.iter().all(|member| is_gated(member).is_some()) && !self.is_mostly_copies(half))
-        })
+        let halves = [&self.members, &self.outgoing].into_iter();
+        halves.filter(|half| !half.is_empty()).all(|half| self.is_quorate(half, &is_gated))
+    }
+
+    fn is_quorate(&self, half: &[PublicKey], is_gated: impl Fn(&PublicKey) -> Option<bool>) -> bool {
+        let ungated = half.iter().filter_map(&is_gated).filter(|gated| !gated).count();
+        2 * ungated > half.len()
+            || (half.iter().all(|member| is_gated(member).is_some()) && !self.is_mostly_copies(half))
     }
 
     fn is_mostly_copies(&self, half: &[PublicKey]) -> bool {
@@ -157,6 +171,7 @@ impl Survey {
                             (later.members.clone(), later.outgoing.clone());
                     }
                 }
+                committee.aims.extend((!seat.aim.is_empty()).then(|| seat.aim.clone()));
                 committee.present.insert(*node, seat.gated);
                 committee.copied.extend(seat.copied.then_some(*node));
                 committee.unheard.extend(&seat.waits_for);
@@ -256,7 +271,7 @@ impl Survey {
         self.committees.values().filter(lacks).count()
     }
 
-    /// The committees that have no quorum, or would have none without the `stopped` nodes.
+    /// The committees that have no quorum, or would have none without the `stopped` nodes, now or when a move ends.
     pub fn stalls(&self, stopped: &[PublicKey]) -> Vec<Stall> {
         let stall = |(prefix, committee): (&Prefix, &Committee)| {
             let copied = || Vec::from_iter(committee.blocking_copies().map(|member| self.name(member)));
@@ -265,11 +280,27 @@ impl Survey {
                 stopped.is_empty() || !(stopped.contains(member) || committee.is_unseen(member))
             };
             let state = |member: &PublicKey| self.is_gated(committee, member).filter(|_| counts(member));
+            // A newcomer gets its vote once it has caught up.
+            let coming_state = |member: &PublicKey| match committee.everyone().any(|one| one == member) {
+                true => state(member),
+                false => self
+                    .nodes
+                    .get(member)?
+                    .seats
+                    .as_ref()
+                    .filter(|_| !stopped.contains(member))
+                    .map(|_| false),
+            };
+            let short_aims = || {
+                let aims = committee.aims.iter().filter(|_| !stopped.is_empty());
+                aims.filter(|aim| !committee.is_quorate(aim, coming_state))
+            };
             let has_quorum = |if_vouched: bool| {
                 committee.has_quorum(|member| state(member).map(|gated| gated && !if_vouched))
             };
             let names = |wanted: Option<bool>| {
-                let members = committee.everyone().filter(|member| state(member) == wanted);
+                let members = committee.everyone().chain(short_aims().flatten());
+                let members = members.filter(|member| coming_state(member) == wanted);
                 Vec::from_iter(members.map(|member| self.name(member)).collect::<BTreeSet<_>>())
             };
             let is_outrun = committee.outrun.len() == committee.present.len();
@@ -283,7 +314,7 @@ impl Survey {
                 }
             };
             let serves = has_quorum(false) && committee.trial.is_none_or(|trial| trial.certified);
-            (!serves).then(|| Stall {
+            (!serves || short_aims().next().is_some()).then(|| Stall {
                 committee: *prefix,
                 waits_for: names(None),
                 vouch: vouch(),
@@ -298,10 +329,7 @@ impl Survey {
     /// The stalls in which any of `nodes` would have a part, were they all stopped.
     pub fn stalls_without(&self, nodes: &[PublicKey]) -> Vec<Stall> {
         let mut stalls = self.stalls(nodes);
-        stalls.retain(|stall| {
-            let Committee { members, outgoing, .. } = &self.committees[&stall.committee];
-            members.iter().chain(outgoing).any(|member| nodes.contains(member))
-        });
+        stalls.retain(|stall| self.committees[&stall.committee].concerns(nodes));
         stalls
     }
 

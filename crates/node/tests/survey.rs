@@ -58,3 +58,18 @@ fn a_member_that_cannot_talk_to_its_leader_is_missed() {
     nodes[2].seats.as_mut().unwrap().peer_protocol = 3;
     assert_eq!(Survey::new(nodes.into(), [].iter(), None).degraded(), 1);
 }
+
+#[test]
+fn a_committee_must_keep_its_quorum_among_the_members_that_it_moves_to() {
+    let ([first, second, leaving], newcomer) = (MEMBERS, PublicKey([4; 32]));
+    let mut nodes = Vec::from(MEMBERS.map(|key| member(key, 1)));
+    nodes[1].seats.as_mut().unwrap().seats[0].aim = vec![first, second, newcomer];
+    nodes.push(member(newcomer, 0));
+    let survey = Survey::new(nodes, [].iter(), None);
+    for harmless in [&[first][..], &[newcomer], &[newcomer, leaving]] {
+        assert_eq!(survey.stalls_without(harmless), []);
+    }
+    let [stall] = &survey.stalls_without(&[first, newcomer])[..] else { panic!("one stall is due") };
+    assert_eq!(stall.waits_for, [first.to_string(), newcomer.to_string()]);
+    assert!(survey.committees[&stall.committee].concerns(&[newcomer]));
+}

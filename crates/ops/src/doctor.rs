@@ -157,12 +157,17 @@ async fn clock(survey: &Survey, http: &Http, node: PublicKey) -> Result<((), Str
         let (theirs, after) = (Duration::from_millis(time), SystemTime::UNIX_EPOCH.elapsed()?);
         skews.push(before.saturating_sub(theirs).max(theirs.saturating_sub(after)));
     }
-    skews.sort_unstable();
-    let Some(skew) = skews.get(skews.len() / 2) else {
+    let Some(skew) = skew_from_most(skews) else {
         return Ok(((), "no other node to compare with".into()));
     };
-    ensure!(*skew <= MAX_CLOCK_SKEW, "this machine is {} ms from the other nodes: run NTP", skew.as_millis());
-    Ok(((), format!("within {} ms of the others", skew.as_millis() + 1)))
+    ensure!(skew <= MAX_CLOCK_SKEW, "this machine is {} ms from the other nodes: run NTP", skew.as_millis());
+    Ok(((), format!("within {} ms of most nodes", skew.as_millis() + 1)))
+}
+
+/// How far this machine's clock is from a majority of all the clocks, its own among them.
+fn skew_from_most(mut others: Vec<Duration>) -> Option<Duration> {
+    others.sort_unstable();
+    others.get(others.len().checked_sub(1)? / 2).copied()
 }
 
 /// Dials the peer ports of the running nodes that sit with this one, and its own.
@@ -194,4 +199,20 @@ fn committees(survey: &Survey, node: PublicKey) -> Result<((), String)> {
     }
     let seats = survey.committees.values().filter(|committee| committee.members.contains(&node)).count();
     Ok(((), format!("{seats} of {seats} have just certified a batch")))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_clock_is_blamed_only_if_no_majority_agrees_with_it() {
+        let skew = |others: &[u64]| {
+            skew_from_most(others.iter().copied().map(Duration::from_secs).collect())
+                .map(|skew| skew.as_secs())
+        };
+        assert_eq!([skew(&[3600, 0]), skew(&[3600, 0, 0, 60])], [Some(0); 2]);
+        assert_eq!([skew(&[60]), skew(&[60, 60]), skew(&[60, 0, 60])], [Some(60); 3]);
+        assert_eq!(skew(&[]), None);
+    }
 }

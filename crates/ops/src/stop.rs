@@ -1,10 +1,11 @@
 //! Decides whether nodes may stop, also when several operators ask at once.
 //!
 //! An asker first leaves a notice on its own nodes, and then looks for notices on their fellow members. So of any two
-//! askers at least one sees the other's.
+//! askers at least one sees the other's. The notice for a node that does not answer the asker is left on its fellows,
+//! where the quorums that two askers count on meet.
 
 use crate::Http;
-use crate::survey::{self, CALLS_AT_ONCE, Committee, Stall, Survey};
+use crate::survey::{self, CALLS_AT_ONCE, Node, Stall, Survey};
 use anyhow::{Context, Result};
 use futures::StreamExt;
 use keelway_format::PublicKey;
@@ -32,7 +33,10 @@ pub async fn ask(http: &Http, survey: &Survey, nodes: &[PublicKey]) -> Result<Ve
     }
     for _ in 0..TRIES {
         let id = rand::random();
-        give_notice(http, survey, nodes, id, true).await?;
+        if let Err(error) = give_notice(http, survey, nodes, id, true).await {
+            _ = give_notice(http, survey, nodes, id, false).await;
+            return Err(error);
+        }
         let stopping = stopping_fellows(http, survey, nodes).await;
         verdict =
             if stopping.is_empty() { Verdict::default() } else { judge(http, survey, nodes, stopping).await };
@@ -46,13 +50,16 @@ pub async fn ask(http: &Http, survey: &Survey, nodes: &[PublicKey]) -> Result<Ve
     Ok(verdict)
 }
 
-fn seats_any(committee: &Committee, nodes: &[PublicKey]) -> bool {
-    committee.everyone().any(|member| nodes.contains(member))
+/// The other nodes that sit with `nodes`, or are about to.
+fn fellows<'a>(survey: &'a Survey, nodes: &[PublicKey]) -> Vec<&'a Node> {
+    let theirs = survey.committees.values().filter(|committee| committee.concerns(nodes));
+    let keys = BTreeSet::from_iter(theirs.flat_map(|committee| committee.present_and_coming()));
+    keys.into_iter().filter(|key| !nodes.contains(key)).filter_map(|key| survey.nodes.get(key)).collect()
 }
 
 async fn judge(http: &Http, survey: &Survey, nodes: &[PublicKey], stopping: Vec<PublicKey>) -> Verdict {
     let all = [nodes, &stopping].concat();
-    let is_theirs = |stall: &Stall| seats_any(&survey.committees[&stall.committee], nodes);
+    let is_theirs = |stall: &Stall| survey.committees[&stall.committee].concerns(nodes);
     let mut stalls = Vec::from_iter(survey.stalls_without(&all).into_iter().filter(is_theirs));
     if stalls.is_empty() {
         stalls.extend(survey::severed_without(http, survey, &all).await.into_iter().filter(is_theirs));
@@ -60,7 +67,7 @@ async fn judge(http: &Http, survey: &Survey, nodes: &[PublicKey], stopping: Vec<
     Verdict { stalls, stopping }
 }
 
-/// No asker counts on a node that does not answer. Nodes before 0.4.0 name no process, and take no notice.
+/// Nodes before 0.4.0 name no process, and take no notice.
 async fn give_notice(
     http: &Http,
     survey: &Survey,
@@ -68,26 +75,37 @@ async fn give_notice(
     id: u64,
     stopping: bool,
 ) -> Result<()> {
+    let mut calls = Vec::new();
     for node in nodes.iter().filter_map(|node| survey.nodes.get(node)) {
-        if node.seats.as_ref().is_some_and(|seats| seats.process != 0) {
-            let told = http.post(&node.url, &format!("/v1/stopping?id={id}&stopping={stopping}")).await;
-            told.with_context(|| format!("{} has stopped answering: ask again", node.name))?;
+        match node.seats {
+            Some(_) => calls.push((node, String::new())),
+            None => {
+                let fellows = fellows(survey, &[node.key]).into_iter();
+                calls.extend(fellows.map(|fellow| (fellow, format!("&node={}", node.key))));
+            }
         }
     }
-    Ok(())
+    calls.retain(|(node, _)| node.seats.as_ref().is_some_and(|seats| seats.process != 0));
+    let tell = async |(node, whom): (&Node, String)| {
+        let told = http.post(&node.url, &format!("/v1/stopping?id={id}&stopping={stopping}{whom}")).await;
+        told.with_context(|| format!("{} has stopped answering: ask again", node.name))
+    };
+    let told: Vec<_> = futures::stream::iter(calls).map(tell).buffered(CALLS_AT_ONCE).collect().await;
+    told.into_iter().try_for_each(|told| told.map(drop))
 }
 
-/// The fellow members that hold a notice, or that have stopped or restarted since the survey.
+/// The fellow members for which there is a notice, or that have stopped or restarted since the survey.
 async fn stopping_fellows(http: &Http, survey: &Survey, nodes: &[PublicKey]) -> Vec<PublicKey> {
-    let theirs = survey.committees.values().filter(|committee| seats_any(committee, nodes));
-    let fellows =
-        BTreeSet::from_iter(theirs.flat_map(Committee::everyone).filter(|one| !nodes.contains(one)));
-    let if_stopping = async |key: &PublicKey| {
-        let node = survey.nodes.get(key)?;
-        let before = node.seats.as_ref()?.process;
-        let now = http.get::<Seats>(&node.url, "/v1/seats?limit=0").await;
-        (!now.is_ok_and(|now| (now.node, now.process, now.stopping) == (*key, before, false))).then_some(*key)
+    let fellows = fellows(survey, nodes);
+    let ask = async |node: &&Node| {
+        let Some(before) = &node.seats else { return Vec::new() };
+        match http.get::<Seats>(&node.url, "/v1/seats?limit=0").await {
+            Ok(now) if (now.node, now.process) == (node.key, before.process) => {
+                now.others_stopping.into_iter().chain(now.stopping.then_some(node.key)).collect()
+            }
+            _ => vec![node.key],
+        }
     };
-    let found = futures::stream::iter(fellows).map(if_stopping).buffered(CALLS_AT_ONCE);
-    found.filter_map(std::future::ready).collect().await
+    let found = futures::stream::iter(&fellows).map(ask).buffered(CALLS_AT_ONCE).concat().await;
+    fellows.iter().map(|node| node.key).filter(|key| found.contains(key)).collect()
 }

@@ -159,6 +159,18 @@ fn a_yes_holds_until_that_node_has_restarted() {
 }
 
 #[test]
+fn a_yes_for_a_node_that_does_not_answer_the_asker_holds_too() {
+    let shell = Shell::with_network(3);
+    shell.ok("keelway ns create room");
+    kill(&shell, "node3");
+    eventually(&shell, "keelway node ok-to-stop node3");
+    // The asker could not tell a dead node from one that only others reach.
+    shell.ok("keelway dev start node3");
+    eventually(&shell, "keelway status | grep ' 0 lack a member'");
+    assert_eq!(shell.json(5, "keelway node ok-to-stop node2")["stopping"], serde_json::json!(["node3"]));
+}
+
+#[test]
 fn a_wait_for_a_drain_takes_no_other_nodes_word() {
     let shell = Shell::with_network(3);
     shell.ok("cp home/dev/keys/operator1.key home/keys");

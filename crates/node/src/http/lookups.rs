@@ -77,8 +77,10 @@ pub async fn seats(
         _ = api.driver.command(keelway_core::Command::PingColleagues);
     }
     let seats = api.glance().seats.page(from, limit.unwrap_or(usize::MAX));
-    let (process, stopping) = (api.driver.peers.process as u32 | 1, api.stopping.holds(Instant::now()));
-    Json(Seats { time: api.driver.clock.now().wall.0, process, stopping, ..seats })
+    let mut others_stopping = api.stopping.nodes(Instant::now());
+    let stopping = others_stopping.extract_if(.., |node| *node == api.node).count() > 0;
+    let (time, process) = (api.driver.clock.now().wall.0, api.driver.peers.process as u32 | 1);
+    Json(Seats { time, process, stopping, others_stopping, ..seats })
 }
 
 pub async fn children(
@@ -89,7 +91,10 @@ pub async fn children(
 }
 
 pub async fn stopping(State(api): State<Arc<Api>>, Params(notice): Params<Notice>) -> Json<Notice> {
-    api.stopping.hear(notice, Instant::now());
+    let node = notice.node.unwrap_or(api.node);
+    if node == api.node || api.driver.peers.nodes().iter().any(|known| known.key == node) {
+        api.stopping.hear(node, notice, Instant::now());
+    }
     Json(notice)
 }
 

@@ -114,7 +114,7 @@ impl Command {
                 for name in &nodes {
                     keys.extend(survey::find_all(survey.nodes.values(), name)?.iter().map(|node| node.key));
                 }
-                let is_theirs = |one: &survey::Committee| one.everyone().any(|member| keys.contains(member));
+                let is_theirs = |one: &survey::Committee| one.concerns(&keys);
                 let survey = survey::put_to_trial(client, &http, survey, is_theirs).await?;
                 let stop::Verdict { stalls, stopping } = stop::ask(&http, &survey, &keys).await?;
                 let stopping = Vec::from_iter(stopping.iter().map(|node| survey.name(node)));
