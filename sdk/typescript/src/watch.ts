@@ -54,6 +54,8 @@ export class Watch {
   progressAt = -Infinity;
   /** When the one unanswered ping was sent. */
   private pingedAt: number | undefined;
+  /** The limit that it has missed, if it has. */
+  private missedMs = 0;
   /** The last ping that was answered, or the greeting. */
   private last: Reading;
   /** The oldest request, and by when it is known to have reached the node. */
@@ -79,6 +81,9 @@ export class Watch {
     if (this.pingedAt === undefined) return undefined;
     this.last = { time, askedAt: this.pingedAt, heardAt: this.heardAt };
     this.pingedAt = undefined;
+    // A round trip that falls in the program's pauses is not measured, but this one was at least so long.
+    this.pace.roundTrip(this.missedMs);
+    this.missedMs = 0;
     return this.last;
   }
 
@@ -99,7 +104,9 @@ export class Watch {
     // A ping goes ahead of a large request, so a node that has said nothing since is not merely far away.
     const isInTransit = this.heardAt > bulkSince;
     const bulkMs = isInTransit ? up.limitMs(largestWrite) + down.limitMs(hasPage ? LIMITS.pageBytes : 0) : 0;
-    return now - Math.max(this.heardAt, this.pingedAt) - limitMs - bulkMs;
+    const pastMs = now - Math.max(this.heardAt, this.pingedAt) - limitMs - bulkMs;
+    if (pastMs > 0) this.missedMs = limitMs;
+    return pastMs;
   }
 
   /** Whether the node has sat on a request for over `factor` times the usual limit. */

@@ -23,15 +23,6 @@ async function fill(t: TestContext, ns: string, payloads: string[]): Promise<voi
 }
 
 void describe("links", { concurrency: true }, () => {
-  test("a round trip that grows to 2 s costs no connection", async (t) => {
-    const { bus, ns, wire, left } = await over(t, {});
-    saved(await bus.write(ns, "warm"));
-    wire.roundTripMs = 2000;
-    for (const text of numbers(3)) saved(await bus.write(ns, text));
-    assert.deepEqual(left, []);
-    assert.ok(wire.dials <= 2, `it dialled ${wire.dials} times`);
-  });
-
   test("at 2 Mbit/s, no write outlives its lifetime in the writer's window", async (t) => {
     const { bus, ns, left } = await over(t, { upBytesPerS: 250_000 });
     const writer = bus.writer(ns, { lifetimeMs: 10_000, timeoutMs: 10_000 });
@@ -107,6 +98,16 @@ void describe("links", { concurrency: true }, () => {
     wire.isMute = true;
     saved(await bus.write(ns, "bid"));
   });
+});
+
+// It runs alone, because its relay is in this program: the others' work would make the round trip many times as long.
+test("a round trip that grows to 2 s costs no connection", async (t) => {
+  const { bus, ns, wire, left } = await over(t, {});
+  saved(await bus.write(ns, "warm"));
+  wire.roundTripMs = 2000;
+  for (const text of numbers(3)) saved(await bus.write(ns, text));
+  assert.deepEqual(left, []);
+  assert.ok(wire.dials <= 2, `it dialled ${wire.dials} times`);
 });
 
 // This one blocks the program, so it runs alone.
