@@ -2,6 +2,7 @@
 
 import pickle
 import time
+from concurrent.futures import ThreadPoolExecutor
 from itertools import islice
 from pathlib import Path
 
@@ -101,3 +102,20 @@ def test_a_cursor_that_is_saved_from_a_shorter_list_keeps_the_other_places(
         client.write(lot, "bid")
     assert book(lots[1:]) == [(lots[1], 2)]
     assert book(lots) == [(lots[0], 2)]
+
+
+def test_readers_that_save_to_one_file_at_once_keep_each_others_places(
+    client: Client, tmp_path: Path
+) -> None:
+    readers = [client.read(client.create(f"at once {number}")) for number in range(8)]
+    with ThreadPoolExecutor(len(readers)) as pool:
+        for saved in (tmp_path / str(number) for number in range(5)):
+            for saving in [pool.submit(reader.save, saved) for reader in readers]:
+                saving.result()
+            assert sorted(saved.read_text().split()) == sorted(reader.cursor for reader in readers)
+
+
+def test_the_empty_file_of_a_first_save_that_was_killed_is_no_cursor(client: Client, tmp_path: Path) -> None:
+    lot, saved = client.create("killed"), tmp_path / "cursor"
+    saved.touch()
+    assert [entry.seq for entry in client.read(lot, resume=saved)] == [1]

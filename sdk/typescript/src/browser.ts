@@ -39,5 +39,6 @@ export function browserStore(name = "default"): Store {
     set: (name, value) => set(name, value, table),
     delete: (name) => del(name, table),
     names: () => keys<string>(table),
+    lock: async (key, work) => void (await navigator.locks.request(`keelway-store-${name}/${key}`, work)),
   };
 }

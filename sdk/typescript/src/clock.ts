@@ -70,7 +70,6 @@ export class Clock {
   private reached = -Infinity;
   private readonly certified = new Offsets();
   private readonly said = new Offsets();
-  private readonly tried = new Offsets();
 
   constructor(private readonly network: string) {}
 
@@ -85,18 +84,6 @@ export class Clock {
   say(committee: string, time: number): void {
     this.now();
     this.said.set(committee, time);
-    this.tried.set(committee, -Infinity);
-  }
-
-  /** A committee that is unsure of the time cannot judge an early token. Its tokens go by the local clock until it objects. */
-  tryLocal(committee: string): void {
-    this.now();
-    this.tried.set(committee, Date.now());
-  }
-
-  /** The time from which to set a token's expiry. */
-  tokenTime(ns: string): number {
-    return Math.max(this.signingTime(ns), Math.floor(this.now() + (this.tried.of(ns) ?? -Infinity)));
   }
 
   certify(committee: string, time: number): void {
@@ -166,7 +153,6 @@ export class Clock {
       this.local = local;
       this.certified.clear();
       this.said.clear();
-      this.tried.clear();
     }
     return now;
   }

@@ -7,7 +7,8 @@ import { dirname, join, resolve } from "node:path";
 import pLimit from "p-limit";
 import { parse } from "smol-toml";
 import { Key, parseTicket } from "./key.js";
-import type { Store } from "./store.js";
+import { withLock } from "./lock.js";
+import { type Store, turnsByName } from "./store.js";
 
 const defaultHome = (): string => process.env.KEELWAY_HOME ?? join(homedir(), ".keelway");
 
@@ -102,15 +103,7 @@ export function folderStore(given: string): Store {
   const limit = pLimit(FILES_OPEN);
   let making: Promise<void> | undefined;
   const made = () => (making ??= makeFolder(folder).finally(() => (making = undefined)));
-  const turns = new Map<string, Promise<void>>();
-  /** Changes to one name take effect in the order of the calls. */
-  const inTurn = (name: string, change: () => Promise<void>) => {
-    const turn: Promise<void> = (turns.get(name)?.then(change, change) ?? change()).finally(() => {
-      if (turns.get(name) === turn) turns.delete(name);
-    });
-    turns.set(name, turn);
-    return turn;
-  };
+  const inTurn = turnsByName();
   const replace = async (name: string, value: Uint8Array) => {
     await made();
     await replaceFile(path(name), value);
@@ -120,6 +113,7 @@ export function folderStore(given: string): Store {
     get: (name) => readFile(path(name)).catch(ifAbsent),
     set: (name, value) => inTurn(name, () => limit(replace, name, value)),
     delete: (name) => inTurn(name, () => rm(path(name), { force: true })),
+    lock: (name, work) => made().then(() => withLock(join(folder, `${encodeURIComponent(name)}.lock`), work)),
     async names() {
       await made();
       const files = await readdir(folder);

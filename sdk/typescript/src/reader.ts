@@ -7,7 +7,7 @@ import { toBytes } from "./format/codec.js";
 import { toHex } from "./format/hash.js";
 import type { Entry, OpenPage } from "./format/page.js";
 import type { Access, Queries } from "./queries.js";
-import type { Store } from "./store.js";
+import { type Store, update } from "./store.js";
 
 /** How many namespaces look for their first entry at once. Each may get 1 MiB. */
 const SEEKING = 16;
@@ -39,7 +39,6 @@ export class Reader implements AsyncIterable<Entry> {
   /** The feeds that wait for room in the budget, in the order in which they get it. */
   private readonly starved = new Set<Feed>();
   private woken: (() => void) | undefined;
-  private saving: Promise<unknown> = Promise.resolve();
 
   private constructor(
     private readonly share: Share,
@@ -111,14 +110,13 @@ export class Reader implements AsyncIterable<Entry> {
     const { store, name } = this.keptIn;
     const cursor = this.cursor();
     const own = new Set([...this.progress.keys()].map(({ ns }) => ns));
-    const set = async () => {
-      const old = new TextDecoder().decode(await store.get(name)).split("\n");
+    return update(store, name, (kept) => {
+      const old = new TextDecoder().decode(kept).split("\n");
       const others = old.filter(
         (line) => line.trim() !== "" && !own.has(line.trim().slice(0, 64).toLowerCase()),
       );
-      await store.set(name, toBytes([cursor, ...others].join("\n")));
-    };
-    return (this.saving = this.saving.then(set, set));
+      return toBytes([cursor, ...others].join("\n"));
+    });
   }
 
   /** Ends the loop, even while it waits. */

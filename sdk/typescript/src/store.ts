@@ -10,6 +10,29 @@ export interface Store {
   set(name: string, value: Uint8Array): Promise<void>;
   delete(name: string): Promise<void>;
   names(): Promise<string[]>;
+  /** Runs `work` while no other process or tab runs any under this name. A store that none share needs none. */
+  lock?(name: string, work: () => Promise<void>): Promise<void>;
+}
+
+/** Returns a function that runs the work for each name in the order of the calls. */
+export function turnsByName(): (name: string, work: () => Promise<void>) => Promise<void> {
+  const turns = new Map<string, Promise<void>>();
+  return (name, work) => {
+    const turn: Promise<void> = (turns.get(name)?.then(work, work) ?? work()).finally(() => {
+      if (turns.get(name) === turn) turns.delete(name);
+    });
+    turns.set(name, turn);
+    return turn;
+  };
+}
+
+/** For all stores together, since two may stand for one place. */
+const inTurn = turnsByName();
+
+/** Replaces a value by one that is made from it, with no other update in between. */
+export function update(store: Store, name: string, change: (old?: Uint8Array) => Uint8Array): Promise<void> {
+  const work = async () => store.set(name, change(await store.get(name)));
+  return inTurn(name, async () => (store.lock ? store.lock(name, work) : work()));
 }
 
 /** A write's place in the outbox. */
@@ -25,10 +48,10 @@ export interface Left {
   write: Uint8Array;
 }
 
-/** Signed writes whose fate nobody has been told. Sending them again is always safe. */
 /** A store that has finished nothing for this long is taken to hang. */
 const STORE_PATIENCE_MS = 5_000;
 
+/** Signed writes whose fate nobody has been told. Sending them again is always safe. */
 export class Outbox {
   private storedAt = -Infinity;
   private readonly prefix: string;

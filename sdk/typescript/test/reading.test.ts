@@ -112,3 +112,13 @@ test("a cursor that is saved from a shorter list keeps the other namespaces' pla
   assert.deepEqual(await book(lots.slice(1)), ["second"]);
   assert.deepEqual(await book(lots), ["second"]);
 });
+
+test("readers that save under one name at once keep each other's places", async (t) => {
+  const store = memoryStore();
+  const bus = await client(t, { store });
+  const lots = await Promise.all(["a", "b"].map((name) => bus.create(`${t.name} ${name}`)));
+  const readers = await Promise.all(lots.map((lot) => bus.read(lot, { savedAs: "ledger" })));
+  await Promise.all(readers.map((reader) => reader.save()));
+  const kept = new TextDecoder().decode(await store.get("cursor-ledger")).split("\n");
+  assert.deepEqual(kept.sort(), readers.map((reader) => reader.cursor()).sort());
+});

@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
-import { spawnSync } from "node:child_process";
+import { spawn, spawnSync } from "node:child_process";
 import { randomUUID } from "node:crypto";
+import { once } from "node:events";
 import {
   existsSync,
   mkdtempSync,
@@ -72,4 +73,21 @@ test("the drafts that a killed process left are deleted, and no other file", asy
   for (const file of [left, "notes.tmp"]) utimesSync(join(root, file), 0, 0);
   assert.deepEqual(await folderStore(root).names(), []);
   assert.deepEqual(readdirSync(root).sort(), [open, "notes.tmp"]);
+});
+
+test("processes that share a folder undo none of each other's updates, also after a kill", async (t) => {
+  const root = mkdtempSync(join(tmpdir(), "keelway-store-"));
+  t.after(() => rmSync(root, { recursive: true }));
+  const run = (work: string) => {
+    const program = `import { folderStore } from "${new URL("../src/node.js", import.meta.url).href}";
+      import { update } from "${new URL("../src/store.js", import.meta.url).href}";
+      for (let count = 0; count < 20; count++) await update(folderStore(process.argv[1]), "count", ${work});`;
+    return once(spawn(process.execPath, ["--input-type=module", "-e", program, root]), "exit");
+  };
+  await run(`() => process.kill(process.pid, "SIGKILL")`);
+  const count = () => run("(old) => new Uint8Array([(old?.[0] ?? 0) + 1])");
+  await count();
+  await Promise.all([count(), count(), count()]);
+  assert.deepEqual([...(await folderStore(root).get("count"))!], [80]);
+  assert.deepEqual(readdirSync(root), ["count.keelway"]);
 });

@@ -1,11 +1,18 @@
 """Small files that survive a power cut: the bytes are synced, and then the name."""
 
+import fcntl
 import os
 import re
 import tempfile
+import threading
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from ._native import Places
+
+# The files that are locked, each with its thread.
+_held: set[tuple[int, Path]] = set()
 
 
 def create_secret(path: str | os.PathLike[str], text: str) -> None:
@@ -20,16 +27,44 @@ def replace_cursor(path: str | os.PathLike[str], cursor: str) -> None:
     """Swaps a file for a new one, unless it holds something else than a cursor. The places of other
     namespaces are kept, and a link stays a link."""
     path = Path(path).resolve()
-    places: dict[str, str] = {}
-    if path.exists():
-        with path.open("rb") as old:
-            first = old.readline()
-            Places(first, f"{path} is not replaced, since it holds no cursor")
-            places = _by_namespace((first + old.read()).decode(errors="replace"))
-    places |= _by_namespace(cursor)
+    with _locked(path), path.open("rb") as old:
+        first = old.readline()
+        Places(first, f"{path} is not replaced, since it holds no cursor")
+        places = _by_namespace((first + old.read()).decode(errors="replace")) | _by_namespace(cursor)
+        _replace(path, "\n".join(places.values()))
+
+
+@contextmanager
+def _locked(path: Path) -> Iterator[None]:
+    """Keeps other threads and processes from the file, which is made empty if there is none."""
+    holder = threading.get_ident(), path
+    if holder in _held:
+        # A signal's handler has interrupted this thread's own save, and would wait for ever.
+        yield
+        return
+    try:
+        _held.add(holder)
+        while True:
+            with open(os.open(path, os.O_RDWR | os.O_CREAT, 0o600), "rb") as file:
+                try:
+                    with suppress(OSError):  # Some file systems have no locks.
+                        fcntl.flock(file, fcntl.LOCK_EX)
+                    # The last holder may have put another file in its place.
+                    if os.path.samestat(os.fstat(file.fileno()), path.stat()):
+                        yield
+                        return
+                finally:
+                    # Closing would not do, if a child has been forked meanwhile.
+                    with suppress(OSError):
+                        fcntl.flock(file, fcntl.LOCK_UN)
+    finally:
+        _held.discard(holder)
+
+
+def _replace(path: Path, text: str) -> None:
     with tempfile.NamedTemporaryFile("w", dir=path.parent, delete=False) as file:
         try:
-            print("\n".join(places.values()), file=file, flush=True)
+            print(text, file=file, flush=True)
             os.fsync(file.fileno())
             os.replace(file.name, path)
         except BaseException:
