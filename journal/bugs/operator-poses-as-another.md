@@ -9,6 +9,9 @@ A client now believes only the operator who has listed that place the longest. R
 
 A name that the honest operator has not listed, such as a load balancer's, can still be claimed by any operator who can intercept connections to it. No rule can stop that and keep URLs without `#KEY` working.
 The client has a name, a key and the roster. If Bolt lists a name and answers there, all three are the same whether the name is Bolt's own or Acme's, and in the first case the client must connect.
-Only something from outside tells the two apart: a certificate, or a key in the URL. An operator can also list the name first. `an_operator_is_not_believed_at_anothers_unlisted_name` is ignored, and shows it.
+Only something from outside tells the two apart: a certificate, or a key in the URL. An operator can also list the name first.
+The documents of 0.3.0 promise the first case: "Given a URL without `#KEY`, a client accepts the key that the roster lists at that same host and port."
+Remembering a name's first key leaves the first contact open, and shuts a client out when a node is replaced at its address. Having other nodes dial the name and vouch for it shuts out every client URL that they cannot reach, such as one on a private network.
+`an_operator_is_not_believed_at_anothers_unlisted_name` is ignored, and shows it.
 
 The test is `a_place_belongs_to_the_operator_who_listed_it_first_until_that_node_retires`.

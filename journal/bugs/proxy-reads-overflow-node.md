@@ -14,4 +14,4 @@ Now and then one still failed. A read could time out between its page's arrival 
 
 Admitting fewer ranges would not have been enough, since a range stops counting at the gateway once its answer is queued.
 
-`a_client_whose_ranges_come_faster_than_it_takes_them_keeps_its_connection` and `a_page_that_is_turned_away_while_others_fill_the_link_does_not_time_out` show the two parts. A range that was admitted before the queue filled is read from disk in vain.
+`a_client_whose_ranges_come_faster_than_it_takes_them_keeps_its_connection` and `a_page_that_is_turned_away_while_others_fill_the_link_does_not_time_out` show the first two parts, and `a_page_that_has_come_does_not_time_out_while_it_is_checked` the last. A range that was admitted before the queue filled is read from disk in vain.

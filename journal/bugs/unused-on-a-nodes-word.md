@@ -11,6 +11,6 @@ A client asks about an ID with a write that cannot land. That write expected a n
 It now expects entry 0, which every log has passed. The committee looks for the ID first, and certifies `seq_passed` if it is unused. A writer's questions have random payloads, so that no earlier answer fits. Any other answer only makes the write wait for its turn.
 
 Each question now takes a place in a batch, and counts against the committee's 10,000 refusals a second.
-Two processes that write the same names at once, in different orders, can still cut each other's chains. A write names one predecessor, so only waiting for each outcome would stop that.
+Two processes that write the same names at once, in different orders, can still [cut each other's chains](two-writers-cross-names.md).
 
 The tests are "a gateway that calls a saved name unused…" in `sdk/typescript/test/order.test.ts`, and `test_nothing_is_refused_because_a_gateway_calls_its_id_unused` in `conformance/`.

@@ -380,6 +380,18 @@ fn a_revocation_that_is_passed_off_as_data_is_not_believed() {
 }
 
 #[test]
+fn a_page_that_has_come_does_not_time_out_while_it_is_checked() {
+    let mut world = World::new(&["node"]);
+    world.holds_jobs = true;
+    let read = world.command(Command::Read(world.all()));
+    world.run_for(3 * TIMEOUT);
+    assert_eq!((world.entries(read).len(), world.ended(read)), (0, None));
+    world.holds_jobs = false;
+    world.run();
+    assert_eq!((world.entries(read).len(), world.ended(read)), (1, Some(Ok(()))));
+}
+
+#[test]
 fn a_page_that_is_turned_away_while_others_fill_the_link_does_not_time_out() {
     let mut world = World::new(&["bad"]);
     world.crossing = Duration::from_millis(500);

@@ -46,6 +46,9 @@ pub struct World {
     pub is_hidden: fn(&str) -> bool,
     /// How long every reply takes, however many are under way.
     pub round_trip: Duration,
+    /// Whether jobs wait, as they do for a busy worker.
+    pub holds_jobs: bool,
+    jobs: Vec<Job>,
     client: Client,
     conn: Option<Conn>,
     follows: BTreeMap<Tag, NsId>,
@@ -93,6 +96,8 @@ impl World {
             dialled: Vec::new(),
             is_hidden: |_| false,
             round_trip: Duration::ZERO,
+            holds_jobs: false,
+            jobs: Vec::new(),
             conn: None,
             follows: BTreeMap::new(),
             inputs: Vec::new(),
@@ -248,7 +253,7 @@ impl World {
         std::mem::take(&mut self.inputs).into_iter().for_each(|input| self.client.handle(now, input));
         self.client.poll(now, &mut outputs);
         assert!(self.client.deadline() > Some(self.elapsed), "a poll leaves nothing due");
-        let (mut writes, mut jobs) = (Vec::new(), Vec::new());
+        let mut writes = Vec::new();
         for output in outputs {
             match output {
                 Output::Connect(conn, url) => {
@@ -271,7 +276,7 @@ impl World {
                 }
                 Output::Send(..) => {}
                 Output::Close(_) => self.conn = None,
-                Output::Job(job) => jobs.push(job),
+                Output::Job(job) => self.jobs.push(job),
                 Output::Event(event) => {
                     if let (Event::Entries(id, batch), true) = (&event, self.consuming) {
                         self.command_under(*id, Command::Consumed { bytes: batch.weight() });
@@ -281,8 +286,10 @@ impl World {
             }
         }
         self.commit(writes, true);
-        // Last first, since jobs may finish in any order.
-        self.inputs.extend(jobs.into_iter().rev().map(|job| Input::Done(job.run())));
+        if !self.holds_jobs {
+            // Last first, since jobs may finish in any order.
+            self.inputs.extend(self.jobs.drain(..).rev().map(|job| Input::Done(job.run())));
+        }
     }
 
     fn serve(&mut self, request: Request, writes: &mut Vec<(Tag, Write)>) {

@@ -1,0 +1,15 @@
+# Another process's write under the same name lets an ordered write pass an earlier one
+
+Scripts: `two-writers-cross-names`
+State: open after a failed attempt
+
+The model that fixed [a gateway's word on unused IDs](unused-on-a-nodes-word.md) noted it, and the script shows it. A TypeScript writer was given the names a, b and c, and its gateway was busy for a.
+A second client with the same key saved b, and c then landed without a. No outcome was false, but the log held no prefix of the writer's calls. Only TypeScript's writers take names.
+
+A write names one predecessor, and the committee asks only whether that ID is saved. The writer sends c ahead once b is certified to be unused, and nothing keeps it unused.
+
+Having each write behind a name wait for all earlier outcomes was tried, and the script then passed. But a writer then saves one named write for each round trip, and lifetimes run from the call.
+At 50 ms, 1,093 of 1,600 new orders timed out, and `recovered-named-writes-expire` saved 256 of 1,000. Those are plain uses that the documents invite, so it was undone.
+
+A client cannot have both. Whatever it signs for c must hold once its own b is saved, and the committee keeps only b's number and content, which are the same for the other client's b. An expected number fails as soon as anybody else writes.
+The cure is a predecessor that names one signing of an ID, which changes the format of a write and of the index.
