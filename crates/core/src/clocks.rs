@@ -5,6 +5,7 @@
 //! its own clock until the jump has lasted. While the clocks that are heard leave open whether a time has come,
 //! nothing that ends at that time is allowed or refused. `journal/agreed-time.md` has the reasons.
 
+mod fresh;
 mod own;
 
 use crate::Now;
@@ -12,11 +13,14 @@ use crate::host::Outbox;
 use crate::message::Message;
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
-use keelway_format::{Member, PublicKey, Time};
+pub(crate) use fresh::ASK_AGAIN;
+use fresh::Questions;
+use keelway_format::{Member, Prefix, PublicKey, Time};
 use keelway_marks::rule;
 use keelway_raft::Config;
 use keelway_store::{ClockNote, Disk, StoreError, Uptime};
 use own::OwnClock;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 /// Clocks that differ by no more than this agree, and a step that is no longer is believed at once.
@@ -27,6 +31,8 @@ pub(crate) const REPORTED_MS: u64 = 2 * TOLERANCE_MS;
 pub(crate) const JUMP_BELIEVED_AFTER: Duration = Duration::from_secs(600);
 /// How often a node tells the time to a peer that talks to it.
 pub(crate) const TELL_EVERY: Duration = Duration::from_secs(10);
+/// The same, while the batches that it checks seem to be stamped early.
+const TELL_EARLY_EVERY: Duration = Duration::from_millis(500);
 /// How long what a peer has told counts as its clock.
 const READING_LIFE: Duration = Duration::from_secs(30);
 /// Log time that runs on by itself loses one part in this many, which is more than any monotonic clock gains.
@@ -65,6 +71,9 @@ pub(crate) struct Word {
     jump_ms: u64,
     /// Whether the peer's clock has agreed with the sender's, which has been steady since.
     you_agreed: bool,
+    /// The sender wants an answer at once, with this reading of its monotonic clock.
+    asks_ns: Option<u64>,
+    answers_ns: Option<u64>,
 }
 
 impl Word {
@@ -85,6 +94,15 @@ struct Peer {
     has_agreed: bool,
     /// Since when the two have differed.
     parted_at: Option<Duration>,
+    questions: Questions,
+}
+
+impl Peer {
+    /// Notes that it is told this node's own word, and returns that as it holds for this peer.
+    fn telling(&mut self, word: Word, now: Now) -> Word {
+        self.told = Some((word, now.elapsed));
+        Word { you_agreed: word.you_agreed && self.has_agreed, ..word }
+    }
 }
 
 /// This node's clock and those of its peers.
@@ -92,6 +110,7 @@ pub(crate) struct Clocks {
     me: PublicKey,
     own: OwnClock,
     peers: HashMap<PublicKey, Peer>,
+    waiting: BTreeSet<Prefix>,
 }
 
 impl Clocks {
@@ -102,7 +121,7 @@ impl Clocks {
             note.leave(disk)?;
             own.noted(note, uptime, now);
         }
-        Ok(Self { me, own, peers: HashMap::default() })
+        Ok(Self { me, own, peers: HashMap::default(), waiting: BTreeSet::new() })
     }
 
     /// Compares the wall clock with the monotonic one.
@@ -158,15 +177,25 @@ impl Clocks {
             now.elapsed < at + every && told.still_holds(word, now.elapsed.saturating_sub(at))
         };
         if !peer.told.is_some_and(holds) {
-            peer.told = Some((word, now.elapsed));
-            let you_agreed = peer.has_agreed && self.own.is_steady() && word.time == now.wall;
-            out.send(to, Message::Clock(Word { you_agreed, ..word }));
+            out.send(to, Message::Clock(peer.telling(word, now)));
+        }
+    }
+
+    /// A batch with this stamp is about to be signed. If that seems early, the leader's host may have been paused, and
+    /// whoever makes the certificate must hear the time first.
+    pub fn see_stamp(&mut self, stamp: Time, config: &Config<Member>, now: Now, out: &mut Outbox) {
+        if self.own(now) > stamp.plus_ms(TOLERANCE_MS) && rule("core.early_stamps_are_told") {
+            let me = self.me;
+            for voter in config.all_voters().filter(|voter| voter.node != me) {
+                self.tell(voter.node, TELL_EARLY_EVERY, now, out);
+            }
         }
     }
 
     fn own_word(&self, now: Now) -> Word {
         let time = self.own(now);
-        Word { time, jump_ms: now.wall.0 - time.0, you_agreed: false }
+        let you_agreed = self.own.is_steady() && time == now.wall;
+        Word { time, jump_ms: now.wall.0 - time.0, you_agreed, asks_ns: None, answers_ns: None }
     }
 
     pub fn hear(&mut self, from: PublicKey, word: Word, at: Now, out: &mut Outbox) {
@@ -177,15 +206,21 @@ impl Clocks {
         {
             self.tell(from, Duration::ZERO, at, out);
         }
+        let own = self.own_word(at);
+        let expected = last.map_or(own.time, |(last, at)| Reading { time: last.time, at }.time(now));
         let (peer, agrees) = (self.peers.entry(from).or_default(), self.own.agrees_with(word.time, now));
+        peer.questions.hear(word, word.time > expected.plus_ms(TOLERANCE_MS), now);
         peer.heard = Some((word, now));
         peer.has_agreed |= agrees;
         peer.parted_at = (!agrees).then(|| peer.parted_at.unwrap_or(now));
+        if word.asks_ns.is_some() {
+            out.send(from, Message::Clock(Word { answers_ns: word.asks_ns, ..peer.telling(own, at) }));
+        }
     }
 
     /// What `peer` was last told may have been lost.
     pub fn link_broke(&mut self, peer: PublicKey) {
-        self.peers.entry(peer).and_modify(|peer| peer.told = None);
+        self.peers.entry(peer).and_modify(|peer| (peer.told, peer.questions.is_cut) = (None, true));
     }
 
     /// What `node` would tell now. It is early by as long as the node's word took to come.
@@ -232,7 +267,9 @@ impl Clocks {
 
     /// The latest that it can be if a majority's clocks are right, whatever those that are not heard say.
     pub fn latest(&self, config: &Config<Member>, now: Now) -> Time {
-        let time_of = |voter: Member| self.of(voter.node, now);
+        let leapt_at = self.leapt_at(config);
+        let time_of =
+            |voter: Member| self.of(voter.node, now).filter(|_| !self.is_stale(voter.node, leapt_at, now));
         let highest = config.all_voters().filter_map(time_of).max().unwrap_or(self.own(now));
         let latest = Time(config.quorum_index(|voter| (time_of(voter).unwrap_or(highest).0, true)));
         if rule("core.steps_of_most_clocks_may_be_true") {

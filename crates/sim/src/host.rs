@@ -223,6 +223,14 @@ impl World {
         }
     }
 
+    /// Takes so long off all the clocks of a frozen node's host, as if its virtual machine had been paused.
+    pub fn lose_time(&mut self, node: usize, span: Duration) {
+        say!(self, Story, "n{node}'s clocks have stood still for {span:?}");
+        let host = &mut self.hosts[node];
+        host.started_at += span;
+        host.clock_ms -= span.as_millis() as i64;
+    }
+
     pub fn thaw(&mut self, node: usize) {
         let Some(inputs) = self.hosts[node].process.as_mut().and_then(|process| process.frozen.take()) else {
             return;

@@ -11,6 +11,7 @@ use keelway_format::wire::{Judged, Query, Reply};
 use keelway_format::{
     Action, Certificate, Certified, Charter, Frontier, Head, ItemTree, Page, PublicKey, Statement, Time,
 };
+use keelway_marks::{mark, rule};
 use keelway_peer::{Outlook, Reader, ToGateway};
 use keelway_store::Growth;
 use std::collections::{BTreeMap, BTreeSet};
@@ -50,7 +51,7 @@ impl Awaited {
                 asked
                     .entry(*section)
                     .or_default()
-                    .extend((*query == Query::Follow).then_some((*gateway, **reader)));
+                    .extend((*query == Query::Follow).then_some((*gateway, reader.map(|(key, _)| key))));
             }
         }
         if asked.is_empty() && feed.is_empty() {
@@ -125,7 +126,19 @@ impl Awaited {
                             feed.directions(gateway, head.item.ns, host.out.me, &mut host.random);
                         host.out.send(gateway, Message::Gateway(directions));
                     }
-                    answer_query(to, (query, *reader), head.clone(), &stated.tree, locator, host);
+                    let shows_entries =
+                        matches!(query, Query::Read { limit: 1.., .. } | Query::Policy { .. });
+                    let may_have_expired = self.latest.zip(*reader).is_some_and(|(latest, (_, expires))| {
+                        (head.item.time..latest).contains(&expires)
+                            && rule("core.reads_heed_the_signers_clocks")
+                    });
+                    if may_have_expired && shows_entries && query != Query::TIME && !stated.is_public {
+                        mark("core.token_may_have_expired_in_flight");
+                        host.out.answer_busy(to);
+                        continue;
+                    }
+                    let reader = reader.map(|(key, _)| key);
+                    answer_query(to, (query, reader), head.clone(), &stated.tree, locator, host);
                 }
             }
         }

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use keelway_format::wire::{Query, Tag};
 use keelway_format::{Decline, PublicKey, Time, Verdict};
-use keelway_peer::{Reader, Session, Throttle};
+use keelway_peer::{Session, Throttle};
 use keelway_raft::{Index, Term};
 use std::ops::RangeInclusive;
 
@@ -62,6 +62,7 @@ pub(crate) enum Answer {
     Query {
         section: u32,
         query: Query,
-        reader: Box<Reader>,
+        /// The token's key and expiry.
+        reader: Box<Option<(PublicKey, Time)>>,
     },
 }

@@ -244,6 +244,7 @@ impl Frontend {
         growths: &[Growth],
         host: &mut Host,
     ) {
+        host.clocks.see_stamp(batch.header.time, config, host.now, &mut host.out);
         let leads = self.serving == Some((statement.term, self.me));
         if self.gateways.is_empty() && !leads {
             self.manifests.retain(|(_, index, _)| *index > statement.index);
@@ -287,16 +288,19 @@ impl Frontend {
     }
 
     /// Answers for an awaited batch, which has been applied. `link_is_full` says that this member leads, and that its
-    /// batches wait for its link.
+    /// batches wait for its link. `latest` is the latest that the time may be, by what this member knows.
     pub fn deliver(
         &mut self,
         certificate: &Arc<Certificate>,
+        latest: Time,
         link_is_full: bool,
         host: &mut Host,
     ) -> Awaited {
         // Members sign in order, so a batch before a certified one will never be certified.
         self.give_up(|awaited| awaited.statement.index < certificate.statement.index, host);
         let mut awaited = self.awaited.pop_front().expect("the certificate is for an awaited batch");
+        let is_early = latest > awaited.batch.header.time.plus_ms(crate::clocks::TOLERANCE_MS);
+        awaited.latest = awaited.latest.max(is_early.then_some(latest));
         if link_is_full && rule("core.strained_leaders_shed_readers") {
             self.shed_readers(&awaited, host);
         }

@@ -3,6 +3,7 @@
 use super::Lead;
 use super::flight::Answers;
 use super::queue::Queue;
+use super::recheck::Recheck;
 use super::time::Stamp;
 use crate::Tuning;
 use crate::admission::Apps;
@@ -44,6 +45,8 @@ struct Draft {
     bytes: usize,
     /// Their waits at this node, each times its bytes.
     waited_byte_us: u64,
+    /// How long some of them waited for the members' clocks, which is no queue.
+    rechecked_for: Duration,
     leaves: Vec<Hash>,
     growths: Vec<Growth>,
     answers: Answers,
@@ -127,7 +130,8 @@ impl Lead {
             draft.nearly_full = nearly_full && (!is_roster || host.upkeep.is_down_to_the_last(&host.tuning));
             let is_agreed = !queue.queries.is_empty() && !host.upkeep.retention.is_inherited(ns);
             let floor = is_agreed.then(|| replica.floor(ns, host));
-            if let Some(tip) = host.spaces.tip(ns).filter(|_| ready) {
+            let has_turn = ready && !Recheck::defers(&queue, host.spaces.policy(ns), stamp, now);
+            if let Some(tip) = host.spaces.tip(ns).filter(|_| has_turn) {
                 let (apps, roster, tuning) = (&mut host.apps, &host.folded.roster, &host.tuning);
                 self.section(
                     &mut draft,
@@ -143,7 +147,8 @@ impl Lead {
                 }
                 shed(committee, &mut queue, host);
             }
-            self.queues.put_back(ns, queue, !ready);
+            let is_blocked = !ready || self.recheck.holds(ns, &queue, stamp, host);
+            self.queues.put_back(ns, queue, is_blocked);
         }
 
         for op in self.take_ops() {
@@ -190,7 +195,8 @@ impl Lead {
         host.counters.batches += 1;
         self.pacing.proposed(batch.write_count(), &host.tuning, host.now.elapsed);
         if let Some(wait_us) = draft.waited_byte_us.checked_div(draft.bytes as u64) {
-            let (wait, service) = (Duration::from_micros(wait_us), self.pacing.flight_time);
+            let (wait, service) =
+                (Duration::from_micros(wait_us), self.pacing.flight_time + draft.rechecked_for);
             self.pool.batched(wait, service, host.tuning.credit(), host.now.elapsed);
         }
         self.announce(draft.answers, draft.stamp.doubt(), replica, host);
@@ -216,6 +222,9 @@ impl Lead {
         };
         while draft.bytes <= until
             && queue.writes().next().is_some_and(|write| may_go(write, growing.tip, has_other))
+            && !queue
+                .next_write()
+                .is_some_and(|ask| draft.stamp.is_unchecked_for(ask, growing.tip.log.policy()))
         {
             if taken % WARM_WRITES == 0 {
                 growing.tip.warm(queue.writes());
@@ -224,7 +233,11 @@ impl Lead {
             let ask = queue.pop_write().expect("there is a next write");
             let What::Write(write) = &ask.what else { unreachable!("queries have their own list") };
             draft.bytes += ask.bytes;
-            draft.waited_byte_us += ask.bytes as u64 * now.saturating_sub(ask.came_at).as_micros() as u64;
+            let mut waited = now.saturating_sub(ask.came_at);
+            if draft.stamp.is_timed(&ask, growing.tip.log.policy()) {
+                (waited, draft.rechecked_for) = (waited.saturating_sub(self.recheck.took), self.recheck.took);
+            }
+            draft.waited_byte_us += ask.bytes as u64 * waited.as_micros() as u64;
             self.pool.took(ShortKey::of(ask.asker.gateway), ask.bytes, now);
             apps.adopt_tickets(write);
             match growing.tip.judge(write, time) {
@@ -287,7 +300,7 @@ impl Lead {
                 }
                 permit => (question.query, permit),
             };
-            let reader = Box::new(question.token.map(|token| token.key));
+            let reader = Box::new(question.token.map(|token| (token.key, token.expires)));
             let allowed = Answer::Query { section: draft.header.sections.len() as u32, query, reader };
             if let (Ok(()), Query::Follow, Some(follower)) = (permit, query, ask.asker.via) {
                 self.followed.insert((ns, follower), draft.index);

@@ -12,6 +12,7 @@ mod flight;
 mod floors;
 mod pacing;
 mod queue;
+mod recheck;
 mod steer;
 mod time;
 
@@ -69,6 +70,7 @@ pub(crate) struct Lead {
     has_stamped: bool,
     /// What readers sign in place of an expiry, while the time is in doubt.
     challenge: Option<(Period, Time)>,
+    recheck: recheck::Recheck,
     duplicates: Budget,
     refusals: Budget,
     /// Large namespaces that the followers are loading, and when each may go on.
@@ -105,6 +107,7 @@ impl Lead {
             followed: BTreeMap::new(),
             has_stamped: false,
             challenge: None,
+            recheck: Default::default(),
             duplicates: Budget::default(),
             refusals: Budget::default(),
             warming: VecDeque::new(),
@@ -118,6 +121,7 @@ impl Lead {
 
     /// Queues a request for a namespace that the committee covers.
     pub fn ask(&mut self, ask: Ask, host: &mut Host) {
+        self.recheck.foresee(&ask, host);
         if let Err(ask) = self.queues.push(ask, &host.spaces, &host.tuning, host.now) {
             mark("core.leader_busy");
             host.counters.busy_answers += 1;
@@ -221,7 +225,9 @@ impl Lead {
         self.seek_shortest_path(replica, host);
         self.resume_bulk(&host.tuning);
         self.ask_for_floors(replica, host);
+        self.release_checked(replica, host);
         self.propose_all(replica, host);
+        self.ask_for_clocks(replica, host);
         if self.flights.is_empty() || !self.pacing.is_busy(now) {
             self.send_certificates(host);
         }

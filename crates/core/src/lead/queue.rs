@@ -69,6 +69,10 @@ impl Queue {
         self.write_asks().filter_map(write_of)
     }
 
+    pub fn next_write(&self) -> Option<&Ask> {
+        self.write_asks().next()
+    }
+
     fn write_asks(&self) -> impl Iterator<Item = &Ask> + Clone {
         self.revocations.asks.iter().chain(&self.changes.asks).chain(self.writes.iter().map(|(_, ask)| ask))
     }

@@ -10,6 +10,7 @@ use keelway_format::challenge::{self, Period};
 use keelway_format::{Action, Change, Decline, Time, limits};
 use keelway_log::Policy;
 use keelway_marks::{mark, rule};
+use keelway_peer::{Ask, What};
 use rand::RngExt;
 use std::time::Duration;
 
@@ -28,9 +29,45 @@ pub(super) struct Stamp {
     latest: Time,
     /// Some while the two differ.
     challenge: Option<Time>,
+    /// A majority's clocks have been read since this moment, and bear the stamp out.
+    pub checked_at: Duration,
+}
+
+/// The times after which a write with this action would be too late.
+pub(super) fn ends(action: &Action, policy: Option<&Policy>) -> impl Iterator<Item = Time> + use<> {
+    let is_barred_by_closing = match action {
+        Action::Data { .. } => true,
+        Action::Change(change) => matches!(**change, Change::CloseAt(_)),
+        Action::Create(_) => false,
+    };
+    let closing = policy.and_then(Policy::closing_time).filter(|_| is_barred_by_closing);
+    closing.into_iter().chain(action.invitation().map(|invitation| invitation.expires.time()))
 }
 
 impl Stamp {
+    /// By the clocks that are known now, with no challenge.
+    pub fn now(replica: &Replica, Host { clocks, now, .. }: &Host) -> Self {
+        let (now, config) = (*now, replica.raft.config());
+        let (agreed, run_on) = (clocks.agreed(config, now), replica.clock.read(now.elapsed));
+        let time =
+            agreed.filter(|agreed| *agreed > run_on || !rule("core.log_time_never_falls")).unwrap_or(run_on);
+        let (latest, tolerated) = (clocks.latest(config, now), time.plus_ms(TOLERANCE_MS));
+        let is_in_doubt = latest > tolerated && rule("core.doubtful_times_decide_nothing");
+        let checked_at = clocks.checked_at(config, latest.max(tolerated), now);
+        Self { time, latest: if is_in_doubt { latest } else { time }, challenge: None, checked_at }
+    }
+
+    /// Whether this is a write that could be too late, and that came after the clocks were last read.
+    pub fn is_unchecked_for(self, ask: &Ask, policy: Option<&Policy>) -> bool {
+        self.checked_at < ask.came_at && self.is_timed(ask, policy)
+    }
+
+    /// Whether this is a write that some time to come would bar.
+    pub fn is_timed(self, ask: &Ask, policy: Option<&Policy>) -> bool {
+        matches!(&ask.what, What::Write(write) if ends(&write.body.action, policy).any(|end| self.time <= end))
+            && rule("core.timed_writes_wait_for_clocks")
+    }
+
     /// The latest that it may be, if the members' clocks leave that in doubt.
     pub fn doubt(self) -> Option<Time> {
         Some(self.latest).filter(|latest| *latest > self.time)
@@ -53,14 +90,7 @@ impl Stamp {
 
     /// Whether a write that is good at the stamp may in truth be too late.
     pub fn may_be_past(self, action: &Action, policy: Option<&Policy>) -> bool {
-        let may_be_closed = policy.and_then(Policy::closing_time).is_some_and(|end| self.leaves_open(end));
-        match action {
-            Action::Data { invitation, .. } => {
-                may_be_closed || invitation.as_ref().is_some_and(|one| self.leaves_open(one.expires.time()))
-            }
-            Action::Change(change) => may_be_closed && matches!(**change, Change::CloseAt(_)),
-            Action::Create(_) => false,
-        }
+        ends(action, policy).any(|end| self.leaves_open(end))
     }
 }
 
@@ -70,11 +100,10 @@ impl Lead {
     /// A leader that has just started knows only the time of its last batch, which may be long past. The
     /// first clocks that it hears may include one that is far behind.
     pub(super) fn time_to_stamp(&mut self, replica: &mut Replica, host: &mut Host) -> Option<Stamp> {
-        let (now, config) = (host.now, replica.raft.config());
-        let (agreed, run_on) = (host.clocks.agreed(config, now), replica.clock.read(now.elapsed));
-        let time =
-            agreed.filter(|agreed| *agreed > run_on || !rule("core.log_time_never_falls")).unwrap_or(run_on);
+        let (now, config, stamp) = (host.now, replica.raft.config(), Stamp::now(replica, host));
         if !self.has_stamped {
+            let (time, agreed, run_on) =
+                (stamp.time, host.clocks.agreed(config, now), replica.clock.read(now.elapsed));
             let is_ahead = |node| host.clocks.of(node, now) > Some(time.plus_ms(TOLERANCE_MS));
             // After a reboot, only a member that has stayed up can tell a wrong clock from a long outage.
             let is_leap = time > run_on.plus_ms(LEAP_MS)
@@ -91,10 +120,10 @@ impl Lead {
                 replica.raft.resign(now.elapsed);
             }
         }
-        let latest = host.clocks.latest(replica.raft.config(), now);
-        let is_in_doubt = latest > time.plus_ms(TOLERANCE_MS) && rule("core.doubtful_times_decide_nothing");
-        let challenge = is_in_doubt.then(|| self.challenge(Period::of(time, latest), host));
-        self.has_stamped.then_some(Stamp { time, latest: if is_in_doubt { latest } else { time }, challenge })
+        // The voters that have not spoken since another's time leapt may settle the doubt.
+        self.recheck.want(stamp.doubt().and_then(|_| host.clocks.leapt_at(replica.raft.config())));
+        let challenge = stamp.doubt().map(|latest| self.challenge(Period::of(stamp.time, latest), host));
+        self.has_stamped.then_some(Stamp { challenge, ..stamp })
     }
 
     fn challenge(&mut self, period: Period, host: &mut Host) -> Time {

@@ -102,7 +102,10 @@ impl Node {
             Message::Sound(sounding) => host.out.send(from, Message::Sounded(sounding)),
             Message::Sounded(sounding) => host.sounded(from, sounding),
             Message::Receiving => host.liveness.is_receiving(from, host.now.elapsed),
-            Message::Clock(time) => host.clocks.hear(from, time, host.now, &mut host.out),
+            Message::Clock(time) => {
+                host.clocks.hear(from, time, host.now, &mut host.out);
+                host.clocks.take_waiting().iter().for_each(|committee| _ = committees.touch(committee));
+            }
             Message::NearlyFull => host.reports.nearly_full(from),
             Message::Ping => host.out.send(from, Message::Pong),
             Message::Pong => host.liveness.pong(from, host.now.elapsed, &host.tuning),

@@ -1,11 +1,11 @@
 //! Joins a replica's batches to its [`Frontend`](crate::frontend::Frontend).
 
 use super::Replica;
-use crate::frontend::{Manifest, Progress};
+use crate::frontend::{CERTIFICATE_WAIT, Manifest, Progress};
 use crate::host::Host;
 use crate::lead::Lead;
 use crate::message::MemberMessage;
-use keelway_format::{Member, PublicKey};
+use keelway_format::{Member, PublicKey, Time};
 use keelway_marks::rule;
 use keelway_raft::Index;
 
@@ -48,13 +48,23 @@ impl Replica {
             let Some(certificate) = certificate else { break };
             self.raft.learn_commit(certificate.statement.index, certificate.statement.term);
             self.apply(host);
-            let awaited = self.frontend.deliver(&certificate, self.is_link_full(host), host);
+            let awaited =
+                self.frontend.deliver(&certificate, self.latest_time(host), self.is_link_full(host), host);
             if let Some(lead) = &mut self.lead {
                 lead.certified(&certificate, &awaited, host);
             }
             has_delivered = true;
         }
         has_delivered
+    }
+
+    /// A leader whose host has been paused stamps too early. Another member's log time has run on meanwhile, and the
+    /// signers' clocks seem to have leapt to a member that was paused too.
+    fn latest_time(&self, host: &Host) -> Time {
+        let (now, config) = (host.now, self.raft.config());
+        let has_leapt = host.clocks.leapt_at(config).is_some_and(|at| now.elapsed < at + CERTIFICATE_WAIT);
+        let run_on = rule("core.answers_heed_the_members_log_time").then(|| self.clock.read(now.elapsed));
+        run_on.max(has_leapt.then(|| host.clocks.latest(config, now))).unwrap_or_default()
     }
 
     /// Whether this member leads, and its batches or its readers wait for its link. Slow disks and slow checks delay a

@@ -35,6 +35,7 @@ mod old_entries;
 mod open;
 mod outcomes;
 mod overload;
+mod pauses;
 mod placements;
 mod promises;
 mod readers;
