@@ -21,9 +21,9 @@ A jump on a majority passed at once. A member that was 25 s ahead was also given
 ## The design
 
 - A node tells its time to a peer that talks to it, once in 10 s, and ahead of each vote. So a new leader knows a majority's clocks when it wins, with no further round trip. The cost is for each pair of nodes, not for each committee.
-- The leader carries each reading forward by its own monotonic clock. Delay only makes a reading early, and an early time ends nothing too soon.
+- The leader carries each reading forward by its own monotonic clock. Delay only makes a reading early, and an early time closes nothing too soon.
 - The stamp is the majority's time, or else the last stamp carried forward. That loses one part in 1,024, so a monotonic clock that runs fast cannot ratchet log time ahead.
-- A node believes a forward step of over a second only once that very step has lasted 10 minutes. This is what keeps a majority's brief jump out. A step back is believed at once.
+- A node believes a forward step of over a second only once that very step has lasted 10 minutes. This is what keeps a majority's brief jump out. A step back is believed at once for the stamp, but for as long it leaves the time in doubt.
 - The host's uptime, which nobody can set, carries that across a restart of the process: a note in memory holds the time of the boot. It also counts a sleep, which is therefore no jump.
 - Nodes remember whose clocks have agreed with their own, and say so. If a member comes back with a clock that has left a steady one behind, the leader stamps by the steady one for 10 minutes. That never settles a doubt, since a steady clock may have drifted.
 - The leader also works out the latest that it can be, counting each absent member as the latest that it hears. If a closing time or an expiry lies between that and the stamp, it answers `busy`.
@@ -31,6 +31,7 @@ A jump on a majority passed at once. A member that was 25 s ahead was also given
   A reader that has its key needs no date at all: it signs [a challenge](bugs/private-reads-wait-for-clocks.md) that the leader has drawn.
 - A paused host's clocks all stand still, so its leader carries every reading forward by too little. A write that a time could bar therefore [waits for a majority's clocks](bugs/paused-leader-late-bid.md) to be read after it came.
   Reads do not wait: a member that finds a stamp early tells the time ahead of its signature, and whoever makes the certificate judges the tokens again.
+- An early stamp makes an entry look old. So the log [notes each doubt](bugs/slow-clock-drops-fresh-bids.md), and a retention counts the age of its entries from the doubt's end.
 - The followers' check stays, against a faulty build. A sound leader with a wrong clock no longer trips it, so it keeps the lead, and balancing has nothing to fight.
 
 ## Wrong guesses
@@ -53,5 +54,5 @@ Seeds 2,010,000 to 2,011,000, judged by true time. All pass with every rule in p
 - Time goes ahead with a majority that stays ahead for 10 minutes, or whose hosts all *boot* with clocks ahead while no member that stayed up is heard. That cannot be told from a long outage.
   `status` and `doctor` then fail and name the committee, and retention still goes by the clocks.
 - A true step forward that the hosts' uptimes do not show, as after a majority's virtual machines were paused together, cannot be told from a brief wrong jump. For 10 minutes what it would end gets `busy`, and is not yet refused.
-  A follow that is already open goes by the stamps, so it can outlast its token by that long. And nothing shows such a pause until most wall clocks have been put right.
+  Nothing shows such a pause until most wall clocks have been put right.
 - With one member down, another's clock slow, and a leader that has just restarted, stamps are early until the third returns. Writes' own deadlines go by the stamps.

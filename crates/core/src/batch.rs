@@ -112,6 +112,10 @@ pub(crate) enum Op {
     OldThrough { ns: NsId, seq: Seq },
     /// Gives every member this ticket to keep, for when it leads.
     Ticket(Box<keelway_format::Ticket>),
+    /// This batch's stamp may be early, and so may every later one until `Sure`.
+    Unsure,
+    /// A majority's clocks bear this batch's stamp out.
+    Sure,
 }
 
 impl Op {

@@ -5,6 +5,7 @@
 //! its own clock until the jump has lasted. While the clocks that are heard leave open whether a time has come,
 //! nothing that ends at that time is allowed or refused. `journal/agreed-time.md` has the reasons.
 
+mod early;
 mod fresh;
 mod own;
 
@@ -12,6 +13,7 @@ use crate::Now;
 use crate::host::Outbox;
 use crate::message::Message;
 use borsh::{BorshDeserialize, BorshSerialize};
+pub(crate) use early::EarlyStamps;
 use foldhash::HashMap;
 pub(crate) use fresh::ASK_AGAIN;
 use fresh::Questions;
@@ -67,7 +69,7 @@ impl Reading {
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Word {
     time: Time,
-    /// How far the sender's wall clock is ahead of it, after a jump that is not believed yet.
+    /// After a jump that is not believed yet, how far the later of the sender's two times is ahead of it.
     jump_ms: u64,
     /// Whether the peer's clock has agreed with the sender's, which has been steady since.
     you_agreed: bool,
@@ -195,7 +197,13 @@ impl Clocks {
     fn own_word(&self, now: Now) -> Word {
         let time = self.own(now);
         let you_agreed = self.own.is_steady() && time == now.wall;
-        Word { time, jump_ms: now.wall.0 - time.0, you_agreed, asks_ns: None, answers_ns: None }
+        Word {
+            time,
+            jump_ms: self.own.later_time(now).0 - time.0,
+            you_agreed,
+            asks_ns: None,
+            answers_ns: None,
+        }
     }
 
     pub fn hear(&mut self, from: PublicKey, word: Word, at: Now, out: &mut Outbox) {
@@ -279,7 +287,8 @@ impl Clocks {
         }
     }
 
-    /// The latest time that a majority's wall clocks show, believed or not. Hosts that were paused together step
+    /// The latest time that a majority's wall clocks show, believed or not, or showed before they stepped back.
+    /// Hosts that were paused together step
     /// forward together, and nothing tells that from a wrong jump.
     fn shown(&self, config: &Config<Member>, now: Now) -> Time {
         let shown_by = |node| self.word(node, now).map_or(0, |word| word.time.plus_ms(word.jump_ms).0);

@@ -276,6 +276,10 @@ impl Faults {
                 world.nodes().for_each(|node| world.cut_power(node));
                 return world.nodes().map(Cure::Start).collect();
             }
+            Fault::Freeze if self.dice.chance(0.4) => {
+                world.pause(node);
+                return vec![Cure::Thaw(node), Cure::SetClocks];
+            }
             Fault::Freeze => {
                 world.freeze(node);
                 return vec![Cure::Thaw(node)];

@@ -56,6 +56,7 @@ pub struct Host {
     lives: u32,
     /// The origin of its monotonic clock.
     started_at: Duration,
+    paused_at: Option<Duration>,
 }
 
 impl Host {
@@ -92,6 +93,7 @@ impl Host {
             held,
             lives,
             started_at: Duration::ZERO,
+            paused_at: None,
         }
     }
 }
@@ -117,7 +119,7 @@ impl World {
             self.wipe(node);
         }
         self.churn.disturb();
-        self.hosts[node].started_at = self.now;
+        (self.hosts[node].started_at, self.hosts[node].paused_at) = (self.now, None);
         self.truth.see_clock(node, self.hosts[node].clock_ms, true);
         let (now, host) = (self.clock(node), &mut self.hosts[node]);
         let mut tuning = self.plan.tuning.clone();
@@ -223,12 +225,10 @@ impl World {
         }
     }
 
-    /// Takes so long off all the clocks of a frozen node's host, as if its virtual machine had been paused.
-    pub fn lose_time(&mut self, node: usize, span: Duration) {
-        say!(self, Story, "n{node}'s clocks have stood still for {span:?}");
-        let host = &mut self.hosts[node];
-        host.started_at += span;
-        host.clock_ms -= span.as_millis() as i64;
+    /// Freezes the node with all its host's clocks, as the pause of a virtual machine does.
+    pub fn pause(&mut self, node: usize) {
+        self.freeze(node);
+        self.hosts[node].paused_at.get_or_insert(self.now);
     }
 
     pub fn thaw(&mut self, node: usize) {
@@ -236,6 +236,11 @@ impl World {
             return;
         };
         say!(self, Story, "n{node} thaws");
+        if let Some(lost) = self.hosts[node].paused_at.take().map(|at| self.now - at) {
+            say!(self, Story, "n{node}'s clocks have stood still for {lost:?}");
+            self.hosts[node].started_at += lost;
+            self.hosts[node].clock_ms -= lost.as_millis() as i64;
+        }
         if self.dice.chance(0.5) {
             self.poll(node);
         }

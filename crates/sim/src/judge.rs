@@ -36,6 +36,8 @@ impl World {
                 .into_iter()
                 .for_each(|cure| cure.apply(self));
         }
+        // A host that was paused has only now shown its slow clock.
+        Cure::SetClocks.apply(self);
         self.is_healed = true;
         self.vouch_if_needed();
     }

@@ -7,7 +7,7 @@ use keelway_core::Session;
 use keelway_format::challenge::is_challenge;
 use keelway_format::wire::{Reply, Request, Tag};
 use keelway_format::{Action, Change, Decline, NsId, Refusal, Retention, Seq, Time, Verdict, Write};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// A node may believe a step of its clock that is no longer than this.
 const SMALL_STEP_MS: i64 = 1_000;
@@ -36,7 +36,8 @@ pub(crate) struct Truth {
     queries: BTreeMap<(Session, Tag), (NsId, Seq)>,
     /// The most that each node has had cause to believe its clock to be ahead by.
     ahead_ms: BTreeMap<usize, i64>,
-    has_had_slow_clock: bool,
+    /// The nodes whose clocks have been slow.
+    slow: BTreeSet<usize>,
 }
 
 impl Truth {
@@ -46,7 +47,7 @@ impl Truth {
         if is_start || clock_ms <= *believed + SMALL_STEP_MS {
             *believed = clock_ms.max(*believed);
         }
-        self.has_had_slow_clock |= clock_ms < -SMALL_STEP_MS;
+        self.slow.extend((clock_ms < -SMALL_STEP_MS).then_some(node));
     }
 
     pub fn see_request(&mut self, session: Session, request: &Request, now: Time) {
@@ -123,7 +124,10 @@ impl World {
         if matches!(reply, Reply::Declined { .. }) {
             let namespace = self.truth.namespaces.entry(ns).or_default();
             namespace.floor = namespace.floor.max(lowest);
-            let sent_at = namespace.sent_at.get(&(lowest - 1)).filter(|_| !self.truth.has_had_slow_clock);
+            let sent_at = namespace
+                .sent_at
+                .get(&(lowest - 1))
+                .filter(|_| self.truth.slow.len() <= self.plan.members() / 2);
             let is_old = |age_ms| sent_at.is_none_or(|at| at.plus_ms(age_ms) < latest.plus_ms(STAMP_LAG_MS));
             let allows = |change: &Change| match *change {
                 Change::Trim { floor } => lowest <= floor,

@@ -89,6 +89,12 @@ impl OwnClock {
         if self.steady.agrees_with(now) { now.wall } else { now.wall.min(self.steady.time(now.elapsed)) }
     }
 
+    /// The later of the two candidates.
+    pub fn later_time(&self, now: Now) -> Time {
+        let is_one = self.steady.agrees_with(now) || !rule("core.steps_back_may_be_wrong");
+        if is_one { now.wall } else { now.wall.max(self.steady.time(now.elapsed)) }
+    }
+
     /// When the wall clock jumped ahead, if it has and that is not believed yet.
     pub fn ahead_since(&self, now: Now) -> Option<Duration> {
         self.jump.filter(|_| self.time(now) < now.wall).map(|jump| jump.to.at)

@@ -132,7 +132,7 @@ impl Awaited {
                         (head.item.time..latest).contains(&expires)
                             && rule("core.reads_heed_the_signers_clocks")
                     });
-                    if may_have_expired && shows_entries && query != Query::TIME && !stated.is_public {
+                    if may_have_expired && shows_entries && query != Query::TIME {
                         mark("core.token_may_have_expired_in_flight");
                         host.out.answer_busy(to);
                         continue;

@@ -62,7 +62,7 @@ pub(crate) enum Answer {
     Query {
         section: u32,
         query: Query,
-        /// The token's key and expiry.
+        /// The token's key, and until when it may read.
         reader: Box<Option<(PublicKey, Time)>>,
     },
 }

@@ -15,8 +15,8 @@ use crate::replica::Replica;
 use crate::spaces::{Tip, WARM_WRITES};
 use keelway_format::wire::Query;
 use keelway_format::{
-    Decline, Hash, Hashed, Item, ItemTree, NotYet, NsId, Placement, Prefix, Receipt, Retention, Seq, Verdict,
-    challenge,
+    Decline, Hash, Hashed, Item, ItemTree, NotYet, NsId, Placement, Prefix, Receipt, Retention, Seq, Time,
+    Token, Verdict, challenge,
 };
 use keelway_log::Decision;
 use keelway_marks::{mark, rule};
@@ -151,7 +151,10 @@ impl Lead {
             self.queues.put_back(ns, queue, is_blocked);
         }
 
-        for op in self.take_ops() {
+        // It comes before any carve-out, whose child takes the batch's entries along.
+        let is_unsure = stamp.doubt().is_some();
+        draft.header.ops.extend((is_unsure && !draft.growths.is_empty()).then_some(Op::Unsure));
+        for op in self.take_ops().into_iter().filter(|op| !(is_unsure && matches!(op, Op::Sure))) {
             if matches!(op, Op::Trim { ns, retention, .. } if retention_at_tip(ns, host) != retention)
                 && rule("core.lifted_retention_drops_nothing")
             {
@@ -300,7 +303,9 @@ impl Lead {
                 }
                 permit => (question.query, permit),
             };
-            let reader = Box::new(question.token.map(|token| (token.key, token.expires)));
+            let is_public = tip.log.policy().is_none_or(|policy| policy.may_read(None));
+            let until = |token: Token| if is_public { Time(u64::MAX) } else { token.expires };
+            let reader = Box::new(question.token.map(|token| (token.key, until(token))));
             let allowed = Answer::Query { section: draft.header.sections.len() as u32, query, reader };
             if let (Ok(()), Query::Follow, Some(follower)) = (permit, query, ask.asker.via) {
                 self.followed.insert((ns, follower), draft.index);

@@ -226,6 +226,7 @@ impl Lead {
         self.resume_bulk(&host.tuning);
         self.ask_for_floors(replica, host);
         self.release_checked(replica, host);
+        self.end_doubt(replica, host);
         self.propose_all(replica, host);
         self.ask_for_clocks(replica, host);
         if self.flights.is_empty() || !self.pacing.is_busy(now) {

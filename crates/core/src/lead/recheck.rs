@@ -5,6 +5,7 @@
 use super::Lead;
 use super::queue::Queue;
 use super::time::{Stamp, ends};
+use crate::batch::Op;
 use crate::clocks::ASK_AGAIN;
 use crate::host::Host;
 use crate::replica::Replica;
@@ -14,6 +15,9 @@ use keelway_marks::mark;
 use keelway_peer::{Ask, What};
 use std::time::Duration;
 
+/// How often a leader whose log has a doubt about the time looks whether that is over.
+const DOUBT_REVIEW: Duration = Duration::from_secs(2);
+
 #[derive(Default)]
 pub(super) struct Recheck {
     /// The clocks must be read after this.
@@ -21,6 +25,9 @@ pub(super) struct Recheck {
     waiting: Vec<Waiting>,
     /// How long the last write waited for the clocks.
     pub took: Duration,
+    /// Since when the log's doubt has seemed to be over, and when to look again.
+    seems_sure_since: Option<Duration>,
+    review_at: Duration,
 }
 
 /// A namespace that is out of the rota.
@@ -65,7 +72,7 @@ impl Recheck {
 
 impl Lead {
     pub(super) fn release_checked(&mut self, replica: &Replica, host: &Host) {
-        let Recheck { wanted, waiting, took } = &mut self.recheck;
+        let Recheck { wanted, waiting, took, .. } = &mut self.recheck;
         if wanted.is_none() {
             return;
         }
@@ -77,6 +84,28 @@ impl Lead {
             }
             self.queues.unblock(one.ns);
         }
+    }
+
+    /// Proposes the end of the log's doubt about the time, once fresh readings leave none.
+    pub(super) fn end_doubt(&mut self, replica: &mut Replica, host: &Host) {
+        let (now, recheck) = (host.now.elapsed, &mut self.recheck);
+        if !replica.ledger.early.is_open() {
+            recheck.seems_sure_since = None;
+            return;
+        }
+        if recheck.review_at <= now {
+            let stamp = Stamp::now(replica, host);
+            let since = *recheck.seems_sure_since.get_or_insert(now);
+            if stamp.doubt().is_none() && stamp.checked_at < since {
+                return recheck.want(Some(since));
+            }
+            if stamp.doubt().is_none() && !self.ops.iter().any(|op| matches!(op, Op::Sure)) {
+                mark("core.doubt_ends");
+                self.ops.push(Op::Sure);
+            }
+            (recheck.seems_sure_since, recheck.review_at) = (None, now + DOUBT_REVIEW);
+        }
+        replica.wake_by(recheck.review_at);
     }
 
     pub(super) fn ask_for_clocks(&mut self, replica: &mut Replica, host: &mut Host) {

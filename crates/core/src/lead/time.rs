@@ -33,7 +33,8 @@ pub(super) struct Stamp {
     pub checked_at: Duration,
 }
 
-/// The times after which a write with this action would be too late.
+/// The times after which a write with this action would be too late. One that a retention will drop by its stamp needs
+/// as sure a time, and so has an end that never comes.
 pub(super) fn ends(action: &Action, policy: Option<&Policy>) -> impl Iterator<Item = Time> + use<> {
     let is_barred_by_closing = match action {
         Action::Data { .. } => true,
@@ -41,7 +42,13 @@ pub(super) fn ends(action: &Action, policy: Option<&Policy>) -> impl Iterator<It
         Action::Create(_) => false,
     };
     let closing = policy.and_then(Policy::closing_time).filter(|_| is_barred_by_closing);
-    closing.into_iter().chain(action.invitation().map(|invitation| invitation.expires.time()))
+    let max_age_ms = policy
+        .and_then(|policy| policy.retention().max_age_ms)
+        .filter(|_| rule("core.ageing_writes_wait_for_clocks"));
+    closing
+        .into_iter()
+        .chain(max_age_ms.map(|_| Time(u64::MAX)))
+        .chain(action.invitation().map(|invitation| invitation.expires.time()))
 }
 
 impl Stamp {

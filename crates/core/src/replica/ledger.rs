@@ -2,18 +2,22 @@
 
 use super::Replica;
 use crate::batch::Op;
+use crate::clocks::EarlyStamps;
 use crate::host::{Host, Notice};
 use crate::message::MemberMessage;
 use crate::record::Origin;
-use borsh::{BorshDeserialize, BorshSerialize};
-use keelway_format::{Charter, Hash, Item, Member, NsId, Prefix, PrefixMap, Seq, Statement, Time, limits};
+use borsh::{BorshDeserialize, BorshSerialize, io};
+use keelway_format::{
+    Charter, Hash, Item, Member, NsId, Prefix, PrefixMap, Retention, Seq, Statement, Time, limits,
+};
 use keelway_marks::{mark, rule};
 use keelway_raft::{Base, Config, Index, Proven};
 use std::collections::BTreeMap;
 
-#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Ledger {
     pub time: Time,
+    pub early: EarlyStamps,
     /// The members that it works toward. Empty if it has never been asked to move.
     pub aim: Vec<Member>,
     /// Whether an operator chose that aim.
@@ -25,7 +29,33 @@ pub(crate) struct Ledger {
     pub births: BTreeMap<Prefix, Birth>,
 }
 
+impl BorshSerialize for Ledger {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { time, early, aim, pinned, next_number, births } = self;
+        early.write_with(*time, writer)?;
+        (aim, pinned, next_number, births).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Ledger {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (early, time) = EarlyStamps::read_with_time(reader)?;
+        let (aim, pinned, next_number, births) = BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Self { time, early, aim, pinned, next_number, births })
+    }
+}
+
 impl Ledger {
+    /// The time by which to judge a retention, when a majority's clocks have reached `now`. An entry whose stamp may
+    /// be early, or that is not applied yet, is not found too old by it.
+    pub fn time_for(&self, retention: Retention, now: Time) -> Time {
+        let Some(age_ms) = retention.max_age_ms.filter(|_| rule("core.early_stamps_age_nothing")) else {
+            return now;
+        };
+        let oldest = self.early.surely_before(Time(now.0.saturating_sub(age_ms))).min(self.time.plus_ms(1));
+        now.min(oldest.plus_ms(age_ms))
+    }
+
     /// The version that a newcomer needs in order to understand this state.
     pub fn version(&self) -> u16 {
         if self.pinned { Op::Pin.since() } else { 1 }
@@ -33,20 +63,40 @@ impl Ledger {
 }
 
 /// What a child starts from.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug)]
 pub(crate) struct Birth {
     /// The parent's at the carve-out. Its rejoins carry each member's gate over.
     pub config: Config<Member>,
     pub time: Time,
+    pub early: EarlyStamps,
     pub next_number: u32,
     pub carved: Vec<Prefix>,
+}
+
+impl BorshSerialize for Birth {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { config, time, early, next_number, carved } = self;
+        config.serialize(writer)?;
+        early.write_with(*time, writer)?;
+        (next_number, carved).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Birth {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (config, (early, time)) =
+            (Config::deserialize_reader(reader)?, EarlyStamps::read_with_time(reader)?);
+        let (next_number, carved) = BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Self { config, time, early, next_number, carved })
+    }
 }
 
 impl Birth {
     /// Logs start after index 1, so that an empty replica, at 0, always has to catch up.
     pub fn origin(self) -> Origin {
         let config = Config { generation: 0, learners: Vec::new(), ..self.config };
-        let ledger = Ledger { time: self.time, next_number: self.next_number, ..Ledger::default() };
+        let ledger =
+            Ledger { time: self.time, early: self.early, next_number: self.next_number, ..Ledger::default() };
         Origin { base: Base { index: 1, term: 0, config }, ledger, carved: self.carved }
     }
 }
@@ -201,6 +251,7 @@ impl Replica {
             {
                 Ok(Some(stated.leaf()))
             }
+            Op::Unsure | Op::Sure => Ok(None),
             Op::Trim { ns, .. } if self.owns(*ns) => Ok(None),
             Op::Record(_) | Op::Pin | Op::Ticket(_) | Op::OldThrough { seq: 0, .. } => Ok(None),
             _ => Err("it makes a change that the committee cannot make"),
@@ -218,6 +269,7 @@ impl Replica {
                 let birth = Birth {
                     config: self.raft.config_at(self.applied).clone(),
                     time: self.ledger.time,
+                    early: self.ledger.early.clone(),
                     next_number: self.ledger.next_number,
                     carved: under.collect(),
                 };
@@ -229,6 +281,8 @@ impl Replica {
                 (self.ledger.aim, self.ledger.pinned) = (members.clone(), false);
             }
             Op::Pin => self.ledger.pinned = true,
+            Op::Unsure => self.ledger.early.open(self.ledger.time),
+            Op::Sure => self.ledger.early.close(self.ledger.time),
             Op::Ticket(ticket) => _ = host.apps.keep(**ticket, &mut host.storage),
             Op::Trim { ns, floor, .. } => host.upkeep.trim_to_agreed(*ns, *floor, &mut host.storage),
             Op::Certify(_) | Op::OldThrough { .. } => {}

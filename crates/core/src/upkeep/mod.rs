@@ -339,7 +339,9 @@ fn retain(committees: &mut Committees, host: &mut Host) -> Option<Chore> {
         Some(*times.entry(replica.committee).or_insert_with(agreed))
     })?;
     seatless.into_iter().for_each(|ns| upkeep.retention.park(ns, &mut host.storage));
-    Some(Chore::Retain(namespaces, host.storage.indexed))
+    let judged =
+        |(ns, retention, time)| Some((ns, retention, committees.owner(ns)?.ledger.time_for(retention, time)));
+    Some(Chore::Retain(namespaces.into_iter().filter_map(judged).collect(), host.storage.indexed))
 }
 
 fn clean(host: &mut Host) -> Option<Chore> {

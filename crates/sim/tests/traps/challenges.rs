@@ -3,7 +3,7 @@
 use crate::bare::LEAKED;
 use crate::stage::*;
 use keelway_format::wire::{Query, Request};
-use keelway_format::{Decline, Time, Token, challenge};
+use keelway_format::{Change, Decline, Time, Token, challenge};
 use keelway_protocol::{Command, Read};
 use keelway_sim::{Detail, Failure, World, ms};
 
@@ -86,6 +86,17 @@ fn a_follow_outlasts_the_doubt_of_a_fast_member_and_an_absent_one() {
         }
         stage.hosts[A].clock_ms = 0;
         stage.end()
+    });
+}
+
+#[test]
+fn a_doubt_holds_up_no_read_of_a_public_namespace_that_is_deleted() {
+    holds(|| {
+        let mut stage = in_doubt(A)?;
+        stage.change(Change::SetPublic(true))?;
+        stage.change(Change::Delete)?;
+        let date = stage.time().plus_ms(60_000);
+        expect(ask(&mut stage, 1, date, Query::Policy { from: 1 })?.is_none(), "its policy is read")
     });
 }
 

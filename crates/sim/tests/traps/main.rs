@@ -19,6 +19,7 @@ mod clocks;
 mod credit;
 mod crowds;
 mod damage;
+mod early_stamps;
 mod elections;
 mod false_floors;
 mod floods;

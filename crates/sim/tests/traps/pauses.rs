@@ -11,7 +11,7 @@ const WAITS: &str = "core.timed_writes_wait_for_clocks";
 const NOT_SAVED: &str = "the bid is not saved";
 
 /// An auction whose members notice no pause of a few seconds, and where `member` serves D.
-fn quiet(member: usize) -> Result<Stage, Failure> {
+pub fn quiet(member: usize) -> Result<Stage, Failure> {
     let mut plan = plan().near(member, [D]);
     plan.tuning.ping_idle = ms(20_000);
     Stage::with(plan)
@@ -21,9 +21,8 @@ fn quiet(member: usize) -> Result<Stage, Failure> {
 fn pause(stage: &mut Stage) -> Verdict {
     let term = stage.term(A);
     stage.run_for(ms(3_000))?;
-    stage.freeze(A);
+    stage.pause(A);
     stage.run_for(ms(4_000))?;
-    stage.lose_time(A, ms(4_000));
     stage.thaw(A);
     expect(stage.term(B) == term, "nobody has noticed")
 }

@@ -1,0 +1,97 @@
+//! The stretches of a committee's log time whose stamps may be early.
+//!
+//! An early stamp ends nothing too soon, but it makes its entries look old. So the log says where a doubt about the
+//! time began and ended, and a retention counts the age of the entries in between from its end.
+
+use borsh::io::{Read, Result, Write};
+use borsh::{BorshDeserialize, BorshSerialize};
+use keelway_format::Time;
+
+/// Past this many, two neighbours become one.
+const MOST: usize = 32;
+/// The end of a doubt that goes on.
+const OPEN: Time = Time(u64::MAX);
+/// What is stored ahead of a time that has stretches with it. It is no time, and a time alone is stored as it is.
+const MARK: Time = Time(u64::MAX);
+
+/// Each first stamp in doubt, with the next that was sure. Oldest first.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) struct EarlyStamps(Vec<(Time, Time)>);
+
+impl EarlyStamps {
+    pub fn is_open(&self) -> bool {
+        self.0.last().is_some_and(|(_, to)| *to == OPEN)
+    }
+
+    /// A batch with this stamp may have been made later.
+    pub fn open(&mut self, time: Time) {
+        if self.is_open() {
+            return;
+        }
+        if self.0.len() >= MOST {
+            // That keeps some entries longer, and by the smallest part of their age that it can.
+            let part = |at: usize| {
+                let from = self.0[at].0.0;
+                self.0[at + 1].1.0.saturating_sub(from) as f64 / (time.0.saturating_sub(from) + 1) as f64
+            };
+            let at =
+                (0..self.0.len() - 1).min_by(|one, other| part(*one).total_cmp(&part(*other))).unwrap_or(0);
+            self.0[at].1 = self.0.remove(at + 1).1;
+        }
+        self.0.push((time, OPEN));
+    }
+
+    /// Every earlier batch was surely made by this time.
+    pub fn close(&mut self, time: Time) {
+        self.0.last_mut().filter(|(_, to)| *to == OPEN).into_iter().for_each(|(_, to)| *to = time);
+    }
+
+    /// Whatever is stamped before the result was surely written before `time`.
+    pub fn surely_before(&self, time: Time) -> Time {
+        self.0.iter().find(|(_, to)| time <= *to).map_or(time, |(from, _)| time.min(*from))
+    }
+
+    pub fn write_with(&self, time: Time, writer: &mut impl Write) -> Result<()> {
+        if self.0.is_empty() { time.serialize(writer) } else { (MARK, &self.0, time).serialize(writer) }
+    }
+
+    pub fn read_with_time(reader: &mut impl Read) -> Result<(Self, Time)> {
+        match Time::deserialize_reader(reader)? {
+            MARK => Ok((Self(Vec::deserialize_reader(reader)?), Time::deserialize_reader(reader)?)),
+            time => Ok((Self::default(), time)),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn joining_stretches_never_makes_an_entry_look_older() {
+        let mut early = EarlyStamps::default();
+        for start in (1..=1000).map(|doubt| 1000 * doubt) {
+            early.open(Time(start));
+            early.open(Time(start + 5));
+            assert_eq!(early.surely_before(Time(2 * start)), Time(start));
+            early.close(Time(start + 10));
+        }
+        assert_eq!(early.0.len(), MOST);
+        for start in (1..=1000).map(|doubt| 1000 * doubt) {
+            let before = early.surely_before(Time(start + 10)).0;
+            assert!(before <= start && start - before <= 1_000_000 - start, "{start} counts as {before}");
+        }
+        assert_eq!(early.surely_before(Time(999)), Time(999));
+        assert_eq!(early.surely_before(Time(1_000_011)), Time(1_000_011));
+    }
+
+    #[test]
+    fn a_time_with_no_stretches_is_stored_as_a_bare_one() {
+        for early in [EarlyStamps::default(), EarlyStamps(vec![(Time(1), Time(2)), (Time(3), OPEN)])] {
+            let mut bytes = Vec::new();
+            early.write_with(Time(7), &mut bytes).unwrap();
+            assert_eq!(bytes == keelway_format::encode(&Time(7)), early.0.is_empty());
+            assert_eq!(EarlyStamps::read_with_time(&mut &bytes[..]).unwrap(), (early, Time(7)));
+        }
+    }
+}

@@ -1,0 +1,102 @@
+//! Entries whose stamps are early, and a retention that must not take them for old.
+
+use crate::pauses::quiet;
+use crate::stage::*;
+use keelway_format::{Change, Prefix, Retention, Seq};
+use keelway_sim::{Failure, ms};
+
+const HOLDS: &str = "core.early_stamps_age_nothing";
+const KEPT: &str = "the bid is kept for its time";
+const UNTIMELY: &str = "before its true time";
+const AGE_MS: u64 = 30_000;
+const HOUR_MS: i64 = 3_600_000;
+
+/// An auction that keeps its entries for 30 s, and has been quiet for longer.
+fn idle_auction(mut stage: Stage) -> Result<Stage, Failure> {
+    stage.change(Change::SetRetention(Retention { max_age_ms: Some(AGE_MS), max_bytes: None }))?;
+    stage.run_for(ms(3 * AGE_MS))?;
+    Ok(stage)
+}
+
+fn is_kept_and_then_dropped(mut stage: Stage, bid: Seq) -> Verdict {
+    let (user, app) = (stage.via(D), stage.app.clone());
+    stage.run_for(ms(AGE_MS / 2))?;
+    expect(stage.floor(user, &app)? <= bid, KEPT)?;
+    stage.run_for(ms(3 * AGE_MS / 2))?;
+    expect(stage.floor(user, &app)? > bid, "the bid goes in the end")?;
+    stage.end()
+}
+
+/// A bid lands while C is away, and A and B have restarted, B with a clock that is an hour slow.
+fn bid_in_doubt() -> Result<(Stage, Seq), Failure> {
+    let mut stage = idle_auction(Stage::new()?)?;
+    [A, B, C].into_iter().for_each(|node| stage.kill(node));
+    stage.hosts[B].clock_ms = -HOUR_MS;
+    [A, B].into_iter().for_each(|node| stage.start(node));
+    stage.make_leader(root(), A)?;
+    let bid = stage.bid(A, "fresh")?;
+    Ok((stage, bid))
+}
+
+#[test]
+fn a_slow_clock_and_an_absent_member_make_no_entry_look_old() {
+    needs(HOLDS, UNTIMELY, || {
+        let (mut stage, bid) = bid_in_doubt()?;
+        stage.start(C);
+        is_kept_and_then_dropped(stage, bid)
+    });
+}
+
+#[test]
+fn that_holds_after_a_checkpoint_and_a_restart() {
+    needs(HOLDS, UNTIMELY, || {
+        let (mut stage, bid) = bid_in_doubt()?;
+        stage.run_for(ms(3_000))?;
+        [A, B].into_iter().for_each(|node| stage.checkpoint(node));
+        stage.restart_with_clocks(0)?;
+        is_kept_and_then_dropped(stage, bid)
+    });
+}
+
+#[test]
+fn that_holds_in_a_child_committee_on_other_members() {
+    needs(HOLDS, UNTIMELY, || {
+        let (mut stage, bid) = bid_in_doubt()?;
+        let child = Prefix::whole(stage.app.ns);
+        stage.carve(root(), child)?;
+        stage.move_to(child, &[E, F, G])?;
+        stage.start(C);
+        is_kept_and_then_dropped(stage, bid)
+    });
+}
+
+#[test]
+fn a_brief_step_back_of_every_clock_makes_no_entry_look_old() {
+    needs("core.steps_back_may_be_wrong", KEPT, || {
+        let mut stage = idle_auction(Stage::new()?)?;
+        stage.restart_with_clocks(0)?;
+        stage.hosts.iter_mut().for_each(|host| host.clock_ms = -HOUR_MS);
+        let bid = stage.bid(A, "fresh")?;
+        stage.hosts.iter_mut().for_each(|host| host.clock_ms = 0);
+        is_kept_and_then_dropped(stage, bid)
+    });
+}
+
+#[test]
+fn a_pause_of_the_leader_makes_no_entry_look_old() {
+    needs("core.ageing_writes_wait_for_clocks", UNTIMELY, || {
+        let mut stage = idle_auction(quiet(A)?)?;
+        stage.kill(C);
+        stage.pause(A);
+        stage.run_for(ms(2 * AGE_MS))?;
+        let write = stage.signed_bid("fresh", 100_000);
+        stage.lose_waiting();
+        stage.plant(A, &write);
+        stage.thaw(A);
+        stage.run_for(ms(100))?;
+        stage.start(C);
+        expect(stage.offer(B, &write)? == keelway_protocol::Outcome::Saved(4), "the bid is saved")?;
+        stage.restart_with_clocks(0)?;
+        is_kept_and_then_dropped(stage, 4)
+    });
+}
