@@ -22,7 +22,7 @@ A jump on a majority passed at once. A member that was 25 s ahead was also given
 
 - A node tells its time to a peer that talks to it, once in 10 s, and ahead of each vote. So a new leader knows a majority's clocks when it wins, with no further round trip. The cost is for each pair of nodes, not for each committee.
 - The leader carries each reading forward by its own monotonic clock. Delay only makes a reading early, and an early time closes nothing too soon.
-- The stamp is the majority's time, or else the last stamp carried forward. That loses one part in 1,024, so a monotonic clock that runs fast cannot ratchet log time ahead.
+- The stamp is the majority's time, or else the last stamp carried forward. That loses one part in 1,024, and one in 8 past what a majority's clocks bear out, so a monotonic clock that drifts or [is slewed](bugs/slewed-clock-closes-lot-early.md) cannot ratchet log time ahead.
 - A node believes a forward step of over a second only once that very step has lasted 10 minutes. This is what keeps a majority's brief jump out. A step back is believed at once for the stamp, but for as long it leaves the time in doubt.
 - The host's uptime, which nobody can set, carries that across a restart of the process: a note in memory holds the time of the boot. It also counts a sleep, which is therefore no jump.
 - Nodes remember whose clocks have agreed with their own, and say so. If a member comes back with a clock that has left a steady one behind, the leader stamps by the steady one for 10 minutes. That never settles a doubt, since a steady clock may have drifted.
@@ -52,7 +52,7 @@ Seeds 2,010,000 to 2,011,000, judged by true time. All pass with every rule in p
 ## What is left
 
 - Time goes ahead with a majority that stays ahead for 10 minutes, or whose hosts all *boot* with clocks ahead while no member that stayed up is heard. That cannot be told from a long outage.
-  `status` and `doctor` then fail and name the committee, and retention still goes by the clocks.
+  `status` and `doctor` then fail and name the committee, and retention still goes by the clocks. Once the clocks are right, log time loses an eighth until they have caught up.
 - A true step forward that the hosts' uptimes do not show, as after a majority's virtual machines were paused together, cannot be told from a brief wrong jump. For 10 minutes what it would end gets `busy`, and is not yet refused.
   Nothing shows such a pause until most wall clocks have been put right.
 - With one member down, another's clock slow, and a leader that has just restarted, stamps are early until the third returns. Writes' own deadlines go by the stamps.

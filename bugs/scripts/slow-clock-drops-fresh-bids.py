@@ -53,7 +53,10 @@ def scene(net):
     while time.time() < began + AGE - 5:
         status, answer = call(a.port, f"/v1/ns/{ns}/entries?from={saved[0]}&timeout=1s")
         if answer.get("code") == "trimmed":
-            return True, f"FAULT: bids {saved} were to be kept for {AGE} s. {time.time() - began:.0f} s after they were signed: {answer}"
+            return (
+                True,
+                f"FAULT: bids {saved} were to be kept for {AGE} s. {time.time() - began:.0f} s after they were signed: {answer}",
+            )
         time.sleep(0.3)
     assert status == 200 and len(answer["entries"]) == 5, answer
     return False, f"ok: bids {saved} are still served after {AGE - 5} s"

@@ -1,10 +1,10 @@
 # Private reads waited 10 minutes after slow clocks were put right
 
-Scripts: none
+Scripts: `fast-clock-stops-private-reads`
 State: fixed
 
 The simulator found it (seeds 81040516, 81052621, 81098539, 81039046, 101007037 and 101129459). Most members had started with clocks a year slow, which were then put right. Private reads got `busy` until the step was believed.
-The same happened for as long as one member of three was away and another had booted with a fast clock.
+A model that tested clocks found the same on real nodes, where it also stopped open follows, for as long as one member of three was away and another had booted with a fast clock.
 
 [Deciding nothing at a doubtful time](slow-minority-late-bid.md) caused it. A token must end after the latest possible time, which nobody certifies.
 A client signs nothing past both its own clock and a certified time, or a gateway could get tokens for any date. So a client whose clock is behind the latest possible time has no date to sign.

@@ -152,7 +152,8 @@ impl Client {
     }
 
     /// The network's time for a namespace, for deadlines and expiries that the caller signs itself.
-    /// If the node and the local clock disagree on it, the committee is asked.
+    /// If the node and the local clock disagree on it, the committee is asked. If that is unsure, the local clock
+    /// decides among the times that it holds possible.
     pub async fn time(&self, ns: NsId) -> Result<Time, ConnectError> {
         self.ready().await?;
         let (answer, time) = oneshot::channel();
@@ -161,8 +162,12 @@ impl Client {
             return Ok(time);
         }
         let url = self.url().unwrap_or_default();
-        match self.ask(ns, Access::Public, Question::Time).await {
-            Ok(Answer::Head(head)) => Ok(head.item.time),
+        let (mut answer, mut possible) = (self.ask(ns, Access::Public, Question::Doubt).await, Time(0));
+        if let Ok(Answer::Doubt(time)) = answer {
+            (answer, possible) = (self.ask(ns, Access::Public, Question::Time).await, time);
+        }
+        match answer {
+            Ok(Answer::Head(head)) => Ok(head.item.time.max(possible)),
             Err(ReadError::Stopped) => Err(ConnectError::Stopped),
             _ => Err(ConnectError::Failed { url, why: Fault::TimeInDoubt }),
         }

@@ -7,6 +7,7 @@
 
 mod early;
 mod fresh;
+mod log;
 mod own;
 
 use crate::Now;
@@ -21,6 +22,7 @@ use keelway_format::{Member, Prefix, PublicKey, Time};
 use keelway_marks::rule;
 use keelway_raft::Config;
 use keelway_store::{ClockNote, Disk, StoreError, Uptime};
+pub(crate) use log::LogClock;
 use own::OwnClock;
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -37,8 +39,6 @@ pub(crate) const TELL_EVERY: Duration = Duration::from_secs(10);
 const TELL_EARLY_EVERY: Duration = Duration::from_millis(500);
 /// How long what a peer has told counts as its clock.
 const READING_LIFE: Duration = Duration::from_secs(30);
-/// Log time that runs on by itself loses one part in this many, which is more than any monotonic clock gains.
-const RUN_ON_LOSS: u64 = 1024;
 
 /// A time, and the moment at which it was that time by this node's monotonic clock.
 #[derive(Clone, Copy)]
@@ -287,6 +287,18 @@ impl Clocks {
         }
     }
 
+    /// How far log time may run on by this node's monotonic clock, as far as a majority's clocks bear out its pace.
+    /// One that has always been behind says nothing against that, and one that has fallen behind does.
+    pub fn paced(&self, config: &Config<Member>, now: Now) -> Time {
+        let paced_by = |node: PublicKey| {
+            let shown = self.word(node, now).map(|word| word.time.plus_ms(word.jump_ms))?;
+            let has_agreed = self.peers.get(&node).is_some_and(|peer| peer.has_agreed);
+            Some(if has_agreed { shown } else { shown.max(self.own(now)) })
+        };
+        let paced = config.quorum_index(|voter| (paced_by(voter.node).map_or(0, |time| time.0), true));
+        Time(paced).min(self.latest(config, now))
+    }
+
     /// The latest time that a majority's wall clocks show, believed or not, or showed before they stepped back.
     /// Hosts that were paused together step
     /// forward together, and nothing tells that from a wrong jump.
@@ -305,55 +317,4 @@ impl Clocks {
 
 pub(crate) fn ahead_ms(time: Time, of: Time) -> i64 {
     (i128::from(time.0) - i128::from(of.0)).clamp(i64::MIN.into(), i64::MAX.into()) as i64
-}
-
-/// One committee's log time. It never goes back, and it runs on by the monotonic clock when the members'
-/// clocks are behind it, so deadlines still pass.
-pub(crate) struct LogClock {
-    /// The time of the last checked batch.
-    pub tip: Time,
-    /// The latest time that the committee is known to have reached, by its checked batches and by its committed ones.
-    reached: Reading,
-    settled: Reading,
-}
-
-fn run_on(from: Reading, now: Duration) -> Time {
-    let age_ms = if rule("core.log_time_runs_on") { from.age_ms(now) } else { 0 };
-    from.time.plus_ms(age_ms - age_ms / RUN_ON_LOSS)
-}
-
-impl LogClock {
-    pub fn new(tip: Time, now: Duration) -> Self {
-        let reached = Reading { time: tip, at: now };
-        Self { tip, reached, settled: reached }
-    }
-
-    /// The time that a batch made now would carry.
-    pub fn read(&self, now: Duration) -> Time {
-        run_on(self.reached, now)
-    }
-
-    /// A batch with this time is now the last checked one.
-    pub fn set(&mut self, time: Time, now: Duration) {
-        if time > self.read(now) {
-            self.reached = Reading { time, at: now };
-        }
-        self.tip = time;
-    }
-
-    /// A batch with this time is committed.
-    pub fn settle(&mut self, time: Time, now: Duration) {
-        if time > run_on(self.settled, now) {
-            self.settled = Reading { time, at: now };
-        }
-    }
-
-    /// Forgets the batches after the last committed one, whose time is `tip`, but not the time that has passed since.
-    pub fn rewind(&mut self, tip: Time, now: Duration) {
-        if !rule("core.rewinds_keep_the_time") {
-            *self = Self::new(tip, now);
-        }
-        self.settle(tip, now);
-        (self.tip, self.reached) = (tip, self.settled);
-    }
 }

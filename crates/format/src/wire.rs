@@ -75,6 +75,10 @@ impl Query {
     /// time learns that time from it. The number is the largest that JavaScript holds exactly.
     pub const TIME: Self = Self::Policy { from: (1 << 53) - 1 };
 
+    /// Asks for the head of a namespace that does not exist. A committee that is unsure of the time answers with
+    /// [`Decline::TokenTime`] instead, and names the latest that it may be.
+    pub const DOUBT: Self = Self::Read { from: (1 << 53) - 1, limit: 0 };
+
     /// Whether a [`Reply::Located`] answers it.
     pub fn locates(&self) -> bool {
         matches!(self, Self::Locate | Self::LocateAfter(_))

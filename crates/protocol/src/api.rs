@@ -195,6 +195,8 @@ pub enum Question {
     Locate,
     /// Answered by a fresh head of a namespace that does not exist, whose time is that of the one asked about.
     Time,
+    /// The same, but a committee that is unsure of the time answers with [`Answer::Doubt`].
+    Doubt,
 }
 
 #[derive(Clone, Debug)]
@@ -204,6 +206,8 @@ pub enum Answer {
     /// All the policy entries, as one page. Their running hash is the head's.
     Policy(PolicyPage),
     Location(Box<Location>),
+    /// The local clock, or the latest that it may be if that is earlier. The heads' times may be earlier than either.
+    Doubt(Time),
 }
 
 #[derive(Debug)]

@@ -214,7 +214,8 @@ impl Client {
                     Question::Head => about(HEAD),
                     Question::Policy => about(Query::Policy { from: 1 }),
                     Question::Locate => about(Query::Locate),
-                    Question::Time => Open::fresh_time(Asker::Caller(id), ns, link),
+                    Question::Time => Open::fresh_time(Asker::Caller(id), ns, HEAD, link),
+                    Question::Doubt => Open::fresh_time(Asker::Caller(id), ns, Query::DOUBT, link),
                 };
                 let give_up = link.after(timeout);
                 let tag = self.reads.queries.ask(link, open, give_up);

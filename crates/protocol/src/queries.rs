@@ -1,7 +1,7 @@
 //! Open queries: sending them with tokens, checking that each answer fits its question, and asking
 //! again when a node turns one away.
 
-use crate::api::Id;
+use crate::api::{Answer, Event, Id};
 use crate::calls::{Calls, NEVER, Stage};
 use crate::link::{Fault, Link};
 use crate::outcome::Doubt;
@@ -83,10 +83,10 @@ impl Open {
 
     /// Asks for the head of a random neighbour of `ns`. It needs no token, and no earlier answer fits it, so
     /// the time in it is both certified and fresh.
-    pub fn fresh_time(asker: Asker, mut ns: NsId, link: &mut Link) -> Self {
+    pub fn fresh_time(asker: Asker, mut ns: NsId, query: Query, link: &mut Link) -> Self {
         ns.0[16..24].copy_from_slice(&link.random().to_le_bytes());
         ns.0[24..].copy_from_slice(&link.random().to_le_bytes());
-        Self::new(asker, ns, HEAD, Access::Public)
+        Self::new(asker, ns, query, Access::Public)
     }
 
     /// Checks that a head is for this namespace, and no lower than the client knows it to be. One node that
@@ -176,6 +176,11 @@ impl Queries {
     /// Asks again later, or gives the error that the query ends with.
     pub fn declined(&mut self, link: &mut Link, tag: Tag, why: Decline) -> Result<Option<ReadError>, Fault> {
         let Some(open) = self.expecting(tag) else { return Ok(None) };
+        if let (Decline::TokenTime { now }, Query::DOUBT, Asker::Caller(id)) = (why, open.query, open.asker) {
+            self.calls.remove(tag);
+            link.emit(Event::Answered(id, Ok(Answer::Doubt(now.min(link.now.wall)))));
+            return Ok(None);
+        }
         let (doubt, hint_ms) = match (why, &open.access) {
             (challenge::WANTED, Access::Key(_)) if rule("protocol.doubts_get_a_challenge") => {
                 mark("protocol.challenge-asked");

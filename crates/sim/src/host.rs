@@ -57,6 +57,8 @@ pub struct Host {
     /// The origin of its monotonic clock.
     started_at: Duration,
     paused_at: Option<Duration>,
+    /// What slewing has added to that clock.
+    gained: Duration,
 }
 
 impl Host {
@@ -94,6 +96,7 @@ impl Host {
             lives,
             started_at: Duration::ZERO,
             paused_at: None,
+            gained: Duration::ZERO,
         }
     }
 }
@@ -225,6 +228,12 @@ impl World {
         }
     }
 
+    /// Puts all the clocks of the node's host forward by a little, as slewing does.
+    pub fn slew(&mut self, node: usize, gain: Duration) {
+        self.hosts[node].gained += gain;
+        self.hosts[node].clock_ms += gain.as_millis() as i64;
+    }
+
     /// Freezes the node with all its host's clocks, as the pause of a virtual machine does.
     pub fn pause(&mut self, node: usize) {
         self.freeze(node);
@@ -289,7 +298,7 @@ impl World {
 
     pub fn clock(&self, node: usize) -> Now {
         Now {
-            elapsed: self.now - self.hosts[node].started_at,
+            elapsed: self.now - self.hosts[node].started_at + self.hosts[node].gained,
             wall: Time(self.time().0.saturating_add_signed(self.hosts[node].clock_ms)),
         }
     }

@@ -70,6 +70,7 @@ export class Clock {
   private reached = -Infinity;
   private readonly certified = new Offsets();
   private readonly said = new Offsets();
+  private readonly possible = new Offsets();
 
   constructor(private readonly network: string) {}
 
@@ -86,17 +87,25 @@ export class Clock {
     this.said.set(committee, time);
   }
 
+  /** A node says that a committee is unsure of the time, which may be this late. It holds until the next certificate. */
+  allow(committee: string, latest: number): void {
+    this.now();
+    this.possible.set(committee, latest);
+  }
+
   certify(committee: string, time: number): void {
     this.say(committee, time);
     this.certified.set(committee, time);
+    this.possible.set(committee, -Infinity);
     this.believe();
   }
 
-  /** The best guess at the network's time. */
+  /** The best guess at the network's time. Where the committee is unsure, the local clock decides. */
   time(): number {
     const now = this.now();
     const earliest = (this.certified.of(this.network) ?? -Infinity) - BELIEVED_MS;
-    return Math.floor(now + Math.max(earliest, this.bounded(this.estimate, this.network)));
+    const possible = Math.min(this.local, this.possible.of(this.network) ?? -Infinity);
+    return Math.floor(now + Math.max(earliest, possible, this.bounded(this.estimate, this.network)));
   }
 
   /**
@@ -153,6 +162,7 @@ export class Clock {
       this.local = local;
       this.certified.clear();
       this.said.clear();
+      this.possible.clear();
     }
     return now;
   }

@@ -35,6 +35,8 @@ const PAUSES = 3;
 const FOLLOWS_ASKED = 2048;
 /** Asks for a head and no entries, and needs no token. */
 const TIME = { kind: "policy", from: Number.MAX_SAFE_INTEGER } as const;
+/** Asks for the head of a namespace that does not exist, or if the committee is unsure of the time, the latest that it may be. */
+const DOUBT = { kind: "read", from: Number.MAX_SAFE_INTEGER, limit: 0 } as const;
 
 /** The right to read. With neither, only a public namespace can be. */
 export interface Access {
@@ -64,6 +66,8 @@ export interface Question<Q extends Query = Query> {
   isBackground?: boolean;
   /** Called when the namespace's committee is reported to lack a majority. The question stays open. */
   stalled?(): void;
+  /** Called with the time that a node names as it turns the question away. */
+  told?: ((time: number) => void) | undefined;
   /** Called once, or for a follow with each head and live page. */
   answer(answer: Answers[Q["kind"]]): void;
   fail(error: Error): void;
@@ -143,7 +147,12 @@ export class Queries {
   }
 
   /** Asks a question that nobody waits for. It gives nothing if it fails. */
-  inquire<Q extends Query>(ns: string, query: Q, timeoutMs: number): Promise<Answers[Q["kind"]] | undefined> {
+  inquire<Q extends Query>(
+    ns: string,
+    query: Q,
+    timeoutMs: number,
+    told?: Question["told"],
+  ): Promise<Answers[Q["kind"]] | undefined> {
     return new Promise((answer) => {
       this.start({
         ns,
@@ -151,6 +160,7 @@ export class Queries {
         access: {},
         timeoutMs,
         isBackground: true,
+        told,
         answer,
         fail: () => answer(undefined),
       });
@@ -161,11 +171,15 @@ export class Queries {
    * Learns a certified time from the committee near `ns`. It asks for the head of a random ID, which
    * needs no token, and which no node can have had certified in advance.
    */
-  probe(ns: string): Promise<void> {
+  async probe(ns: string): Promise<void> {
     const nearby = ns.slice(0, 32) + bytesToHex(randomBytes(16));
-    return this.learnTime(nearby, async () => {
-      return (await this.inquire(nearby, { kind: "read", from: 1, limit: 0 }, PROBE_WITHIN_MS))?.head.time;
+    let latest: number | undefined;
+    await this.learnTime(nearby, async () => {
+      let page = await this.inquire(nearby, DOUBT, PROBE_WITHIN_MS, (time) => (latest = time));
+      if (latest !== undefined) page = await this.inquire(nearby, { ...DOUBT, from: 1 }, PROBE_WITHIN_MS);
+      return page?.head.time;
     });
+    if (latest !== undefined) this.clock.allow(this.link.directory.committee(nearby), latest);
   }
 
   /** Learns a certified time from the very committee that judges tokens for `ns`. A replay only makes them early. */
@@ -338,6 +352,7 @@ export class Queries {
     }
     if (why.kind === "trimmed" || why.kind === "deleted") return end(why.kind, why);
     if (why.kind !== "token_time") return end("not_reader");
+    open.question.told?.(why.now);
     if (access.token || !access.key) return end("token_expired");
     if (why.now >= FIRST_CHALLENGE) {
       this.challenges.set(committee, Math.min(why.now, Number.MAX_SAFE_INTEGER));

@@ -60,6 +60,20 @@ test("a committee that is unsure of the time gets an answer to its challenge, an
   assert.deepEqual(left, []);
 });
 
+test("where a committee is unsure of the time, the local clock decides", async (t) => {
+  // To this client, the nodes are a day slow, and say that it may be 23 hours later.
+  t.mock.method(Date, "now", () => now() + DAY_MS);
+  const { bus } = await behind(t, {
+    request(request, answer) {
+      if (request.kind !== "query" || request.query.kind !== "read" || request.query.from < 2 ** 52)
+        return [request];
+      answer({ kind: "declined", tag: request.tag, why: { kind: "token_time", now: now() + 23 * HOUR_MS } });
+      return [];
+    },
+  });
+  assert.equal(minutesAhead(bus.time()), 23 * 60);
+});
+
 for (const skewMs of [DAY_MS, -DAY_MS]) {
   test(`a client that starts with its clock ${skewMs} ms off learns the time`, async (t) => {
     t.mock.method(Date, "now", () => now() + skewMs);

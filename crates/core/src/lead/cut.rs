@@ -372,10 +372,12 @@ fn permit(
     stamp: Stamp,
 ) -> Result<(), Decline> {
     let Some(policy) = tip.log.policy() else {
-        return if question.query == Query::Follow {
-            Err(Decline::NotYet(NotYet::NoNamespace))
-        } else {
-            Ok(())
+        return match (question.query, stamp.doubt()) {
+            (Query::Follow, _) => Err(Decline::NotYet(NotYet::NoNamespace)),
+            (Query::DOUBT, Some(now)) if question.token.is_none() && rule("core.doubts_are_told") => {
+                Err(Decline::TokenTime { now })
+            }
+            _ => Ok(()),
         };
     };
     if question.query.locates()

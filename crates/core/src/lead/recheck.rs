@@ -100,7 +100,7 @@ impl Lead {
                 return recheck.want(Some(since));
             }
             if stamp.doubt().is_none() && !self.ops.iter().any(|op| matches!(op, Op::Sure)) {
-                mark("core.doubt_ends");
+                mark("core.time_is_sure_again");
                 self.ops.push(Op::Sure);
             }
             (recheck.seems_sure_since, recheck.review_at) = (None, now + DOUBT_REVIEW);

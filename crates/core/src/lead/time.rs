@@ -55,7 +55,7 @@ impl Stamp {
     /// By the clocks that are known now, with no challenge.
     pub fn now(replica: &Replica, Host { clocks, now, .. }: &Host) -> Self {
         let (now, config) = (*now, replica.raft.config());
-        let (agreed, run_on) = (clocks.agreed(config, now), replica.clock.read(now.elapsed));
+        let (agreed, run_on) = (clocks.agreed(config, now), replica.run_on(clocks, now));
         let time =
             agreed.filter(|agreed| *agreed > run_on || !rule("core.log_time_never_falls")).unwrap_or(run_on);
         let (latest, tolerated) = (clocks.latest(config, now), time.plus_ms(TOLERANCE_MS));
@@ -110,7 +110,7 @@ impl Lead {
         let (now, config, stamp) = (host.now, replica.raft.config(), Stamp::now(replica, host));
         if !self.has_stamped {
             let (time, agreed, run_on) =
-                (stamp.time, host.clocks.agreed(config, now), replica.clock.read(now.elapsed));
+                (stamp.time, host.clocks.agreed(config, now), replica.run_on(&host.clocks, now));
             let is_ahead = |node| host.clocks.of(node, now) > Some(time.plus_ms(TOLERANCE_MS));
             // After a reboot, only a member that has stayed up can tell a wrong clock from a long outage.
             let is_leap = time > run_on.plus_ms(LEAP_MS)
@@ -140,6 +140,11 @@ impl Lead {
 }
 
 impl Replica {
+    /// The time that a batch made now would carry if the members' clocks were no later.
+    fn run_on(&self, clocks: &Clocks, now: Now) -> Time {
+        self.clock.read_within(clocks.paced(self.raft.config(), now), now.elapsed)
+    }
+
     /// What is wrong with the committee's clocks. Only its leader hears them all.
     pub fn clock_faults(&self, clocks: &Clocks, now: Now) -> Vec<ClockFault> {
         let config = self.raft.config();
@@ -150,7 +155,7 @@ impl Replica {
         let members = config.all_voters().filter_map(|voter| {
             Some(ClockFault::Differs { node: voter.node, ahead_ms: off(clocks.of(voter.node, now)?)? })
         });
-        let log = off(self.clock.read(now.elapsed).max(agreed))
+        let log = off(self.run_on(clocks, now).max(agreed))
             .map(|ahead_ms| ClockFault::LogAhead { committee: self.committee, ahead_ms });
         members.chain(log).collect()
     }

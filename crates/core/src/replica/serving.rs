@@ -48,8 +48,12 @@ impl Replica {
             let Some(certificate) = certificate else { break };
             self.raft.learn_commit(certificate.statement.index, certificate.statement.term);
             self.apply(host);
-            let awaited =
-                self.frontend.deliver(&certificate, self.latest_time(host), self.is_link_full(host), host);
+            let awaited = self.frontend.deliver(
+                &certificate,
+                self.time_at_certificate(host),
+                self.is_link_full(host),
+                host,
+            );
             if let Some(lead) = &mut self.lead {
                 lead.certified(&certificate, &awaited, host);
             }
@@ -60,10 +64,11 @@ impl Replica {
 
     /// A leader whose host has been paused stamps too early. Another member's log time has run on meanwhile, and the
     /// signers' clocks seem to have leapt to a member that was paused too.
-    fn latest_time(&self, host: &Host) -> Time {
+    fn time_at_certificate(&self, host: &Host) -> Time {
         let (now, config) = (host.now, self.raft.config());
         let has_leapt = host.clocks.leapt_at(config).is_some_and(|at| now.elapsed < at + CERTIFICATE_WAIT);
-        let run_on = rule("core.answers_heed_the_members_log_time").then(|| self.clock.read(now.elapsed));
+        let run_on = rule("core.answers_heed_the_members_log_time")
+            .then(|| self.clock.read_within(host.clocks.own(now), now.elapsed));
         run_on.max(has_leapt.then(|| host.clocks.latest(config, now))).unwrap_or_default()
     }
 

@@ -380,3 +380,33 @@ fn a_clock_that_has_drifted_slow_lets_no_bid_land_after_the_close() {
         });
     }
 }
+
+#[test]
+fn a_clock_that_is_slewed_takes_no_log_time_ahead() {
+    let cases = [(A, 8_000, false, UNTIMELY), (B, 8_000, true, "the bid is saved"), (A, 0, true, UNTIMELY)];
+    for (slewed, slow_ms, is_c_away, broken) in cases {
+        needs("core.log_time_keeps_the_majoritys_pace", broken, || {
+            let mut stage = Stage::new()?;
+            start_with_clock(&mut stage, slewed, -slow_ms);
+            stage.make_leader(root(), A)?;
+            let closes_at = stage.time().plus_ms(105_000);
+            stage.change(Change::CloseAt(Some(closes_at)))?;
+            if is_c_away {
+                stage.kill(C);
+            }
+            for _ in 0..80 {
+                stage.slew(slewed, ms(100));
+                stage.run_for(ms(1_200))?;
+                stage.change(Change::SetOpen(false))?;
+            }
+            stage.make_leader(root(), slewed)?;
+            let left_ms = closes_at.0 - stage.time().0;
+            stage.run_for(ms(left_ms - 2_000))?;
+            let (user, bid) = (stage.via(A), stage.signed_bid("in time", 60_000));
+            let bid = stage.submit(user, &bid, ms(1_000));
+            let outcome = stage.await_outcome(bid)?;
+            // A clock that has left the only other one behind may be the right one.
+            expect(slow_ms == 0 || matches!(outcome, Outcome::Saved(_)), "the bid is saved")
+        });
+    }
+}

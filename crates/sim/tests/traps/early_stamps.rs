@@ -3,6 +3,7 @@
 use crate::pauses::quiet;
 use crate::stage::*;
 use keelway_format::{Change, Prefix, Retention, Seq};
+use keelway_protocol::{Access, Answer, Command, Outcome, Question};
 use keelway_sim::{Failure, ms};
 
 const HOLDS: &str = "core.early_stamps_age_nothing";
@@ -95,8 +96,31 @@ fn a_pause_of_the_leader_makes_no_entry_look_old() {
         stage.thaw(A);
         stage.run_for(ms(100))?;
         stage.start(C);
-        expect(stage.offer(B, &write)? == keelway_protocol::Outcome::Saved(4), "the bid is saved")?;
+        expect(stage.offer(B, &write)? == Outcome::Saved(4), "the bid is saved")?;
         stage.restart_with_clocks(0)?;
         is_kept_and_then_dropped(stage, 4)
+    });
+}
+
+#[test]
+fn a_client_that_asks_for_the_time_learns_that_its_own_clock_may_be_right() {
+    needs("core.doubts_are_told", "it goes by its clock", || {
+        let (mut stage, _) = bid_in_doubt()?;
+        let (user, app) = (stage.via(B), stage.app.clone());
+        let ask = |stage: &mut Stage| {
+            let (ns, access, question) = (app.ns, Access::Public, Question::Doubt);
+            let id = stage.call(user, Command::Ask { ns, access, question, timeout: ms(1_000) });
+            stage.run_for(ms(100)).map(|()| stage.answer(id).cloned())
+        };
+        for ahead_ms in [0, HOUR_MS] {
+            stage.set_user_clock(user, ahead_ms);
+            let answer = ask(&mut stage)?;
+            let is_true =
+                matches!(answer, Some(Ok(Answer::Doubt(time))) if time.0.abs_diff(stage.time().0) < 200);
+            expect(is_true, "it goes by its clock, as far as that is possible")?;
+        }
+        stage.start(C);
+        stage.run_for(ms(1_000))?;
+        expect(matches!(ask(&mut stage)?, Some(Ok(Answer::Head(_)))), "the doubt is over")
     });
 }
