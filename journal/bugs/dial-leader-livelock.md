@@ -11,4 +11,4 @@ Models that tested the clients, and one that ran them in the field, found three 
 
 The tests are in `crates/protocol/tests/client/blame.rs`, `crates/client/src/tcp.rs` and `sdk/typescript/test/patience.test.ts`.
 
-A client with several URLs, on a link where a dial takes over 1.5 s, needs up to 4.5 s longer to connect. Dials between nodes still start at a name's first address.
+A client with several URLs, on a link where a dial takes over 1.5 s, needs up to 4.5 s longer to connect. A client's first dial starts at a name's first address, so each command loses one dial's time to a frozen node there. Dials between nodes [had the same flaw](peer-name-first-address.md).

@@ -69,7 +69,12 @@ pub async fn accept(listener: &TcpListener, patience: Patience) -> (TcpStream, S
 
 /// Dials the peer port at `host:port`.
 pub async fn connect(address: &str, from: Option<IpAddr>) -> io::Result<TcpStream> {
-    let stream = keelway_client::tcp::connect(address, from).await?;
+    connect_in_turn(address, from, 0).await
+}
+
+/// As [`connect`]. `turn` picks the one of the host's addresses that is tried first.
+pub async fn connect_in_turn(address: &str, from: Option<IpAddr>, turn: usize) -> io::Result<TcpStream> {
+    let stream = keelway_client::tcp::connect_in_turn(address, from, turn).await?;
     Patience::PEER.apply(&stream).map(|()| stream)
 }
 

@@ -86,6 +86,8 @@ struct Table {
     links: HashMap<PublicKey, Arc<Link>>,
     /// The last wait, and when it is over.
     backoffs: HashMap<PublicKey, (Duration, Instant)>,
+    /// Which of its name's addresses to dial first.
+    turns: HashMap<PublicKey, usize>,
 }
 
 struct Link {
@@ -172,6 +174,7 @@ impl Peers {
             table.links.values().filter(|link| !book.contains_key(&link.peer)).cloned().collect();
         gone.iter().for_each(|link| _ = table.end(inbox, link));
         table.backoffs.retain(|peer, _| book.contains_key(peer));
+        table.turns.retain(|peer, _| book.contains_key(peer));
         *self.book.write() = book;
     }
 
@@ -193,13 +196,17 @@ impl Peers {
     /// The first of the node's addresses at which it proves its key.
     async fn connect(&self, node: &NodeInfo) -> Result<tls::Stream> {
         let hint = self.hints.read().get(&node.key).filter(|hint| **hint != node.address).cloned();
+        // Something else may accept connections at one of a name's addresses, so a turn is kept only if it works.
+        let turn = self.table.lock().turns.insert(node.key, rand::random::<u16>().into()).unwrap_or(0);
         let attempt = async |address: String| {
-            let stream = tcp::connect(&address, self.dial_from).await.with_context(|| address.clone())?;
-            self.tls.connect(stream, node.key).await.context(address)
+            let stream = tcp::connect_in_turn(&address, self.dial_from, turn).await;
+            self.tls.connect(stream.with_context(|| address.clone())?, node.key).await.context(address)
         };
         let attempts =
             hint.into_iter().chain([node.address.clone()]).map(|address| Box::pin(attempt(address)));
-        Ok(futures::future::select_ok(attempts).await?.0)
+        let stream = futures::future::select_ok(attempts).await?.0;
+        self.table.lock().turns.insert(node.key, turn);
+        Ok(stream)
     }
 
     pub fn link_count(&self) -> usize {

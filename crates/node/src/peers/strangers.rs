@@ -9,7 +9,6 @@ use super::tls::Stream;
 use super::{Channel, LinkId};
 use crate::driver::Driver;
 use crate::inbox::Source;
-use crate::tcp;
 use anyhow::{Context, Result};
 use borsh::BorshDeserialize;
 use keelway_core::{Input, Introduction};
@@ -40,8 +39,7 @@ pub(super) async fn hear(driver: &Arc<Driver>, peer: PublicKey, mut stream: Stre
 pub(super) async fn introduce(driver: &Arc<Driver>, peer: PublicKey) -> Result<()> {
     let introduction = driver.introduction(peer).context("this node is not in the roster")?;
     let node = driver.peers.node(peer).context("it has left the roster")?;
-    let stream = tcp::connect(&node.address, driver.peers.dial_from).await?;
-    let mut stream = driver.peers.tls.connect(stream, peer).await?;
+    let mut stream = driver.peers.connect(&node).await?;
     Greeting { link: NOBODY, channel: Channel::Main }.write(&mut stream).await?;
     stream.write_all(&encode(&introduction)).await?;
     stream.shutdown().await?;
