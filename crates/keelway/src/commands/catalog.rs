@@ -19,7 +19,7 @@ pub struct Listing {
 }
 
 pub struct Catalog {
-    ns: NsId,
+    pub ns: NsId,
     /// The last entry that has been trimmed, or 0. A key that may only write cannot learn it.
     trimmed: Seq,
 }
@@ -38,14 +38,24 @@ impl Catalog {
         let payload =
             serde_json::to_vec(&Listing { ns, name: name.into(), seq: None }).expect("a listing is JSON");
         let draft = Draft::shared(self.ns, signer.key.clone(), Action::data(payload));
-        let mut id = format!("catalog/{ns}");
+        let mut id = Self::first_id(ns);
         loop {
             let written = client.send(draft.clone().id(id)).await;
-            match written.saved() {
-                Ok(seq) if seq <= self.trimmed => id = format!("catalog/{ns}/after-{seq}"),
-                _ => return written,
-            }
+            let Some(next) = written.saved().ok().and_then(|seq| self.next_id(ns, seq)) else {
+                return written;
+            };
+            id = next;
         }
+    }
+
+    /// The name under which a namespace is listed.
+    pub fn first_id(ns: NsId) -> String {
+        format!("catalog/{ns}")
+    }
+
+    /// The name under which it is listed again, if its listing at `seq` has been trimmed.
+    pub fn next_id(&self, ns: NsId, seq: Seq) -> Option<String> {
+        (seq <= self.trimmed).then(|| format!("{}/after-{seq}", Self::first_id(ns)))
     }
 }
 

@@ -5,7 +5,7 @@
 
 use super::change::Proposing;
 use super::ns::{self, Settings};
-use super::{catalog::Catalog, lines, proposal, setter::Setter, sweep, ticket};
+use super::{catalog::Catalog, lines, proposal, setter::Setter, steps, sweep, ticket};
 use crate::context::{Context, Signer};
 use crate::exit::{Exit, unknown_if_unheard};
 use crate::{print, print::Escaped, print::Out, report::Report, signals, values};
@@ -145,7 +145,7 @@ impl Args {
 }
 
 fn step_id(setting: &Change) -> String {
-    format!("create/{}", Action::change(setting.clone()).kind())
+    steps::setting_id(Action::change(setting.clone()).kind())
 }
 
 impl Creator<'_> {
@@ -179,8 +179,6 @@ impl Creator<'_> {
     /// Adds it to the app's catalog, if there is one, and reports.
     async fn list(&self, Made { name, ns, mut written, mut step }: Made) -> (NsId, Report) {
         let Self { client, signer, .. } = self;
-        // Only the last setting's ID speaks for them all.
-        let last_id = self.settings.last().filter(|_| written.saved().is_err()).map(step_id);
         if let (Some(catalog), Ok(_)) = (&self.catalog, written.saved()) {
             let listed = catalog.add(client, signer, ns, &name).await;
             if listed.saved().is_err() {
@@ -189,7 +187,9 @@ impl Creator<'_> {
         }
         let mut report = Report::new(&written, None, Some(&signer.name)).about(ns, &name).without_flag();
         // A repeated creation has another ID each time, and prints the same.
-        report.id = last_id.or(report.id).filter(|_| written.saved().is_err());
+        let catalog = self.catalog.as_ref().map(|catalog| catalog.ns);
+        let whole = || steps::id(&self.settings, self.flags.closing_wait(), catalog);
+        report.id = written.saved().err().and_then(|_| whole().or(report.id.take()));
         report.message = match (written.outcome, report.message, step) {
             (Outcome::Refused(Refusal::Conflict { at }), ..) => {
                 Some(format!("it exists, and entry {at} gave it another setting: use `keelway ns set`"))

@@ -7,7 +7,8 @@
 //! The owners, acting together, have IDs of their own. One owner of several cannot ask in their name,
 //! so its share in a write is looked for in the log. A proposal's ID is looked for in the policy, whoever signed it.
 
-use super::proposed;
+use super::steps::{self, Step};
+use super::{catalog::Catalog, proposed};
 use crate::{context::Context, exit::Exit, print::Out};
 use anyhow::Result;
 use futures::TryStreamExt;
@@ -38,14 +39,10 @@ enum Fate {
 
 impl Args {
     pub async fn run(self, context: &Context, out: &mut Out) -> Result<Exit> {
-        let (ns, id) = (context.ns(&self.ns)?, WriteId::from_text(&self.id, Time(0)));
-        let deadline = matches!(id, WriteId::Auto { .. }).then(|| id.deadline());
-        let fate = match &self.signer {
-            Some(key) => search(context, ns, id, context.home.public_key(key)?).await?,
-            None => match ask(context, ns, &self.id, deadline).await? {
-                Fate::Saved(seq) => Fate::Saved(seq),
-                own => as_owner(context, ns, id).await?.unwrap_or(own),
-            },
+        let (ns, deadline) = (context.ns(&self.ns)?, deadline_of(WriteId::from_text(&self.id, Time(0))));
+        let fate = match steps::parse(&self.id) {
+            Some(steps) => self.of_creation(context, ns, &steps).await?,
+            None => self.of_write(context, ns, &self.id).await?,
         };
         let (exit, outcome, seq, message) = match (fate, deadline) {
             (Fate::Saved(seq), _) => (Exit::Done, "saved", Some(seq), format!("saved at {seq}")),
@@ -68,6 +65,54 @@ impl Args {
         out.result(&json!({"outcome": outcome, "seq": seq, "id": self.id, "message": message}), &message)?;
         Ok(exit)
     }
+
+    async fn of_write(&self, context: &Context, ns: NsId, text: &str) -> Result<Fate> {
+        let id = WriteId::from_text(text, Time(0));
+        Ok(match &self.signer {
+            Some(key) => search(context, ns, id, context.home.public_key(key)?).await?,
+            None => match ask(context, ns, text, deadline_of(id)).await? {
+                Fate::Saved(seq) => Fate::Saved(seq),
+                own => as_owner(context, ns, id).await?.unwrap_or(own),
+            },
+        })
+    }
+
+    /// That of its first step that is not saved, or else the number of its last setting.
+    async fn of_creation(&self, context: &Context, ns: NsId, steps: &[Step<'_>]) -> Result<Fate> {
+        let mut last = 1;
+        for step in steps {
+            let fate = match *step {
+                Step::Setting { kind, .. } => self.of_write(context, ns, &steps::setting_id(kind)).await?,
+                Step::Listing { catalog } => self.of_listing(context, ns, catalog).await?,
+            };
+            let Fate::Saved(seq) = fate else { return Ok(fate) };
+            if let Step::Setting { mark, .. } = step {
+                let fits = |entry: &Entry| entry.seq == seq && steps::fits(entry, mark);
+                if !context.trail(ns).await.is_ok_and(|trail| trail.entries().iter().any(fits)) {
+                    return Err(Exit::Unknown.because(format!(
+                        "cannot tell, since entry {seq} may be from a run with other flags: repeat the `ns create`"
+                    )));
+                }
+                last = last.max(seq);
+            }
+        }
+        Ok(Fate::Saved(last))
+    }
+
+    async fn of_listing(&self, context: &Context, ns: NsId, catalog: NsId) -> Result<Fate> {
+        let (catalog, mut id) = (Catalog::open(context, catalog).await?, Catalog::first_id(ns));
+        loop {
+            match self.of_write(context, catalog.ns, &id).await? {
+                Fate::Saved(seq) if let Some(next) = catalog.next_id(ns, seq) => id = next,
+                fate => return Ok(fate),
+            }
+        }
+    }
+}
+
+/// A name has none, since it can be signed again.
+fn deadline_of(id: WriteId) -> Option<Time> {
+    matches!(id, WriteId::Auto { .. }).then(|| id.deadline())
 }
 
 async fn ask(context: &Context, ns: NsId, id: &str, deadline: Option<Time>) -> Result<Fate> {
@@ -155,7 +200,7 @@ async fn search(context: &Context, ns: NsId, id: WriteId, signer: PublicKey) -> 
     let cannot_tell = |why: String| {
         Exit::Unknown.because(format!("cannot tell, since {why}: ask with the keys that signed the write"))
     };
-    let deadline = matches!(id, WriteId::Auto { .. }).then(|| id.deadline());
+    let deadline = deadline_of(id);
     let gone = match client
         .read(Read { access: access.clone(), from: Start::Earliest, ..Read::new(ns) })
         .await

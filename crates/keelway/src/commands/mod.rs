@@ -19,6 +19,7 @@ mod read;
 mod revocable;
 mod rights;
 mod setter;
+mod steps;
 mod sweep;
 pub mod ticket;
 mod write;

@@ -184,6 +184,32 @@ fn a_creation_that_stops_short_prints_the_id_of_its_last_setting() {
 }
 
 #[test]
+fn the_id_of_a_creation_that_stops_short_is_saved_only_with_every_step() {
+    let shell = Shell::with_network(3);
+    shell.ok("keelway ns create lot --public; keelway ns create shop");
+    let turn_away = |request: &Request| match request {
+        Request::Write { tag, write } if !matches!(&write.body.action, Action::Create(first) if first.name == "shop") => {
+            Some(Reply::Declined { tag: *tag, why: Decline::NotYet(NotYet::DiskFull) })
+        }
+        _ => None,
+    };
+    let fate_of_stopped = |create: &str| {
+        let stopped = relayed(&shell, turn_away, |flags| shell.json(5, &format!("{create} {flags}")));
+        format!("keelway fate lot --id {}", text(&stopped["id"]))
+    };
+    for more in ["--public --max-age 1d", "--public --app shop"] {
+        let create = format!("keelway ns create lot {more}");
+        let fate = fate_of_stopped(&create);
+        shell.exits(5, &fate);
+        shell.ok(&format!("{create}; {fate}"));
+    }
+    shell.fails(4, &fate_of_stopped("keelway ns create lot --max-age 2d"), "repeat");
+    let relisting = fate_of_stopped("keelway ns create lot --app shop");
+    shell.ok(&format!("{relisting}; keelway ns trim shop --below 3"));
+    shell.exits(5, &relisting);
+}
+
+#[test]
 fn a_guests_second_line_may_reach_the_leader_before_its_first() {
     let shell = Shell::with_network(3);
     shell.ok(

@@ -1,0 +1,62 @@
+//! The ID that an unfinished `ns create` prints.
+//!
+//! No one write can speak for the whole, since a run with other flags may have saved any of its steps. So the ID
+//! lists them, as in `creation:set_public=MARK,listing=CATALOG`, and `fate` asks about each.
+
+use super::closing;
+use crate::values;
+use keelway_format::{Action, Change, Entry, NsId};
+use std::time::Duration;
+
+const PREFIX: &str = "creation:";
+const LISTING: &str = "listing";
+
+pub enum Step<'a> {
+    /// `mark` tells the value that was asked for from others.
+    Setting {
+        kind: &'a str,
+        mark: &'a str,
+    },
+    Listing {
+        catalog: NsId,
+    },
+}
+
+/// The name under which a creation writes its setting of this kind.
+pub fn setting_id(kind: &str) -> String {
+    format!("create/{kind}")
+}
+
+/// None if the creation is a single write. `wait` is its closing time, if that was given as one.
+pub fn id(settings: &[Change], wait: Option<Duration>, catalog: Option<NsId>) -> Option<String> {
+    let setting = |change: &Change| {
+        let action = Action::change(change.clone());
+        match (change, wait) {
+            (Change::CloseAt(_), Some(wait)) => format!("{}=in{}", action.kind(), values::millis(wait)),
+            _ => format!("{}={}", action.kind(), mark_of(&action)),
+        }
+    };
+    let steps =
+        Vec::from_iter(settings.iter().map(setting).chain(catalog.map(|ns| format!("{LISTING}={ns}"))));
+    (!steps.is_empty()).then(|| format!("{PREFIX}{}", steps.join(",")))
+}
+
+pub fn parse(id: &str) -> Option<Vec<Step<'_>>> {
+    let steps = id.strip_prefix(PREFIX)?.split(',').map(|step| match step.split_once('=')? {
+        (LISTING, catalog) => Some(Step::Listing { catalog: catalog.parse().ok()? }),
+        (kind, mark) => Some(Step::Setting { kind, mark }),
+    });
+    steps.collect()
+}
+
+/// Whether the entry has the value that `mark` stands for.
+pub fn fits(entry: &Entry, mark: &str) -> bool {
+    match mark.strip_prefix("in").and_then(|ms| ms.parse().ok()) {
+        Some(ms) => closing::closing_after(entry, Duration::from_millis(ms)).is_some(),
+        None => mark_of(&entry.write.body.action) == mark,
+    }
+}
+
+fn mark_of(action: &Action) -> String {
+    format!("{:.12}", action.content())
+}
