@@ -3,7 +3,7 @@
 //! Writes go through the page cache, so that readers who are catching up find them there. Space is
 //! reserved a little ahead, so that most flushes do not change the file's length.
 
-use crate::{Lock, Result, at, locked, sync_folder, unless_missing};
+use crate::{Lock, Result, at, locked, read_at, sync_folder, unless_missing};
 use bytes::Bytes;
 use keelway_store::{Files, SEGMENT_BYTES, Segment, Uptime};
 use rustix::fs::FallocateFlags;
@@ -130,7 +130,7 @@ impl Files for Folder {
             segments.sort_unstable();
             Ok(segments)
         };
-        list().map_err(at(&self.path))
+        list().map_err(read_at(&self.path))
     }
 
     fn create(&self, segment: Segment, bytes: &[u8]) -> Result<()> {
@@ -153,9 +153,9 @@ impl Files for Folder {
 
     fn read(&self, segment: Segment, offset: u32, len: u32) -> Result<Option<Bytes>> {
         match unless_missing(self.segment(segment)) {
-            Ok(Some(open)) => open.read(offset.into(), len as usize).map_err(at(&open.path)),
+            Ok(Some(open)) => open.read(offset.into(), len as usize).map_err(read_at(&open.path)),
             Ok(None) => Ok(None),
-            Err(error) => Err(at(&self.path_of(segment))(error)),
+            Err(error) => Err(read_at(&self.path_of(segment))(error)),
         }
     }
 

@@ -12,6 +12,7 @@ mod files;
 mod migration;
 
 use keelway_store::{Disk, StoreError, Tree};
+use rustix::io::Errno;
 use std::fs::{self, File, TryLockError};
 use std::io;
 use std::path::{Path, PathBuf};
@@ -100,5 +101,21 @@ fn unless_missing<T>(result: io::Result<T>) -> io::Result<Option<T>> {
 
 /// Names the file in an error.
 fn at(path: &Path) -> impl FnOnce(io::Error) -> StoreError {
-    move |error| io::Error::new(error.kind(), format!("{}: {error}", path.display())).into()
+    // This is how a file system says that its own records fail their checks.
+    damaged_by(&[Errno::BADMSG, Errno::UCLEAN], path)
+}
+
+/// As [`at`], for a read. A bad sector, or rot under a file system's checksum, is damage too.
+fn read_at(path: &Path) -> impl FnOnce(io::Error) -> StoreError {
+    damaged_by(&[Errno::BADMSG, Errno::UCLEAN, Errno::IO], path)
+}
+
+fn damaged_by(codes: &'static [Errno], path: &Path) -> impl FnOnce(io::Error) -> StoreError {
+    move |error| {
+        let text = format!("{}: {error}", path.display());
+        match Errno::from_io_error(&error) {
+            Some(code) if codes.contains(&code) => StoreError::Damaged(text),
+            _ => io::Error::new(error.kind(), text).into(),
+        }
+    }
 }

@@ -212,3 +212,23 @@ fn a_view_never_shows_half_a_write() {
     index.view().unwrap().scan(&key(5)[..]..=&key(9)[..], &mut count).unwrap();
     assert_eq!(seen, 5);
 }
+
+#[test]
+fn a_segment_that_the_kernel_cannot_read_is_damage() {
+    let folder = tempfile::tempdir().unwrap();
+    let disk = disk(folder.path());
+    let (mut journal, mut twin) = (start(&disk), Twin::new(0));
+    let growths = vec![twin.grow(&mut journal, 3, 10)];
+    file(&disk, &mut journal, Update { growths, sync: true, ..Update::default() });
+    drop(disk);
+    // Nothing is mapped at the start of this process's memory, so a read there fails as one of a bad sector does.
+    for path in files_under(&folder.path().join("data/journal")) {
+        fs::remove_file(&path).unwrap();
+        std::os::unix::fs::symlink("/proc/self/mem", path).unwrap();
+    }
+    let disk = self::disk(folder.path());
+    let error = read_runs(&disk, twin.ns, 1, 3, usize::MAX).unwrap_err();
+    assert!(matches!(&error, StoreError::Damaged(why) if why.contains("os error 5")), "{error}");
+    Scrubber::remember(&disk, &error);
+    assert_eq!(disk.files.is_suspect(), Ok(true));
+}
