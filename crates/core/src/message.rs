@@ -47,7 +47,7 @@ impl PeerMessage {
 
     /// What may go in place of a query's answer, or a catch-up's entries, when the link has no room for it.
     pub fn busy_instead(&self) -> Option<Self> {
-        if let Message::Member(envelope, MemberMessage::Fetched { token, got: Got::Entries(_) }) = self.0 {
+        if let Message::Member(envelope, MemberMessage::Fetched { token, got: Got::Entries(..) }) = self.0 {
             return Some(Self(Message::Member(
                 envelope,
                 MemberMessage::Fetched { token, got: Got::Withdrawn },
@@ -326,9 +326,10 @@ pub(crate) enum Got {
         sizes: Vec<(NsId, Seq)>,
         next: Option<NsId>,
     },
-    /// The start of the spans, in order, as an encoded [`crate::Batch`].
-    Entries(Bytes),
-    /// In place of the start of the first span, which is trimmed.
+    /// The start of the spans, in order: the whole remains of those that begin with trimmed entries, and all the other
+    /// entries as an encoded [`crate::Batch`].
+    Entries(Vec<Remains>, Bytes),
+    /// In place of the start of the first span, which is trimmed, and whose remains take several parts.
     Remains(Box<Remains>),
     Tickets {
         tickets: Vec<Ticket>,

@@ -13,7 +13,7 @@ use keelway_format::{Certified, Decline, Frontier, Head, NsId, Page, PolicyPage,
 use keelway_log::Policy;
 use keelway_marks::rule;
 use keelway_peer::Question;
-use keelway_store::{self as store, Disk, RemainsCursor, StoreError};
+use keelway_store::{self as store, Disk, FirstParts, Remains, RemainsCursor, StoreError};
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -293,18 +293,43 @@ impl Reading {
     }
 }
 
-/// The start of `spans` as one batch, with a section for each run.
-fn entries(disk: &Disk, spans: Vec<Span>, max_bytes: usize) -> Result<Got, StoreError> {
+/// The start of `spans`: the remains of what is trimmed, and one batch with a section for each run.
+fn entries(disk: &Disk, spans: Vec<Span>, mut max_bytes: usize) -> Result<Got, StoreError> {
     let (mut header, mut writes) = (Header::default(), Writes::default());
-    for Span { ns, mut from, to } in spans {
+    let (mut gaps, mut parts) = (Vec::<Remains>::new(), FirstParts::default());
+    let mut spans = VecDeque::from(spans);
+    while let Some(Span { ns, mut from, to }) = spans.pop_front() {
         if from == 0 || from > to || to > store::size(disk, ns)? {
             return Ok(Got::Withdrawn);
         }
+        let gap = gaps.last().filter(|gap| gap.ns == ns);
+        from = gap.map_or(from, |gap| from.max(gap.tree.size() + 1));
+        if from > to {
+            continue;
+        }
         let runs = match store::read_runs(disk, ns, from, to, max_bytes - writes.len()) {
-            Err(StoreError::Trimmed { .. }) if header.sections.is_empty() => {
-                return Ok(Got::Remains(Box::new(store::read_remains(disk, ns, from, None)?)));
+            // A namespace's remains are filed before any of its entries.
+            Err(StoreError::Trimmed { .. })
+                if gap.is_some() || header.sections.last().is_some_and(|last| last.ns == ns) =>
+            {
+                break;
             }
-            Err(StoreError::Trimmed { .. }) => break,
+            Err(StoreError::Trimmed { .. }) => {
+                let (part, is_first) =
+                    (parts.read(disk, ns, from)?, gaps.is_empty() && header.sections.is_empty());
+                let is_whole = part.next.is_none() && rule("core.gaps_are_copied_together");
+                match (is_whole, is_first) {
+                    (true, _) => max_bytes = max_bytes.saturating_sub(part.encoded_len()),
+                    (false, true) => return Ok(Got::Remains(Box::new(part))),
+                    (false, false) => break,
+                }
+                gaps.push(part);
+                if writes.len() >= max_bytes {
+                    break;
+                }
+                spans.push_front(Span { ns, from, to });
+                continue;
+            }
             runs => runs?,
         };
         let first = from;
@@ -320,5 +345,5 @@ fn entries(disk: &Disk, spans: Vec<Span>, max_bytes: usize) -> Result<Got, Store
             break;
         }
     }
-    Ok(Got::Entries(Batch::new(header, writes).data))
+    Ok(Got::Entries(gaps, Batch::new(header, writes).data))
 }

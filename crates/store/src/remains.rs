@@ -43,7 +43,25 @@ pub struct RemainsCursor {
 /// A part of the remains of the entries from `from` on. Call it when a read has answered
 /// [`StoreError::Trimmed`], and again with each part's `next`.
 pub fn read_remains(disk: &Disk, ns: NsId, from: Seq, cursor: Option<RemainsCursor>) -> Result<Remains> {
-    extent::with_view(disk, |view| read_part(disk, view, ns, from, cursor.clone()))
+    extent::with_view(disk, |view| read_part(disk, view, ns, from, cursor.clone(), &mut 0))
+}
+
+/// Reads the first parts of several namespaces' remains for no more work than one part takes.
+#[derive(Default)]
+pub struct FirstParts {
+    spent: usize,
+}
+
+impl FirstParts {
+    /// As [`read_remains`] with no cursor.
+    pub fn read(&mut self, disk: &Disk, ns: NsId, from: Seq) -> Result<Remains> {
+        let (part, spent) = extent::with_view(disk, |view| {
+            let mut spent = self.spent;
+            read_part(disk, view, ns, from, None, &mut spent).map(|part| (part, spent))
+        })?;
+        self.spent = spent;
+        Ok(part)
+    }
 }
 
 fn read_part(
@@ -52,6 +70,7 @@ fn read_part(
     ns: NsId,
     from: Seq,
     cursor: Option<RemainsCursor>,
+    bytes: &mut usize,
 ) -> Result<Remains> {
     let Summary { time, trimmed, shelf, ids, shelved_until, .. } = Summary::read(view, ns)?;
     let mut part = Remains { ns, tree: trimmed, time, policy: Vec::new(), ids, next: None };
@@ -65,7 +84,7 @@ fn read_part(
     }
     if let Some(shelf) = shelf {
         let page_bytes = PAGE_BYTES.min(disk.files.segment_bytes() as usize);
-        let (seqs, mut bytes) = (from..=part.tree.size(), 0);
+        let seqs = from..=part.tree.size();
         for kind in [Kind::Annexed, Kind::Policy, Kind::Automatic, Kind::Named] {
             let all = Key::shelf(shelf, kind);
             let last =
@@ -79,18 +98,18 @@ fn read_part(
                 _ => all.number(first_bucket(disk, view, (shelf, kind), from, shelved_until)?.0),
             };
             rows::scan(view, first, last, |key, row| {
-                if bytes >= page_bytes * READ_PER_SENT {
+                if *bytes >= page_bytes * READ_PER_SENT {
                     part.next = Some(RemainsCursor { tree: part.tree.clone(), shelf, key: key.into() });
                     return Ok(go_on_if(false));
                 }
                 if kind == Kind::Policy {
-                    bytes += (key.len() + row.len()) * READ_PER_SENT;
+                    *bytes += (key.len() + row.len()) * READ_PER_SENT;
                     part.policy.push(decode(row)?);
                     return Ok(go_on_if(true));
                 }
                 for id in ids::in_row(disk, kind, key, row)? {
                     let is_wanted = seqs.contains(&id.1.seq);
-                    bytes += SENT_ID_BYTES * if is_wanted { READ_PER_SENT } else { 1 };
+                    *bytes += SENT_ID_BYTES * if is_wanted { READ_PER_SENT } else { 1 };
                     part.ids.extend(is_wanted.then_some(id));
                 }
                 Ok(go_on_if(true))
@@ -129,6 +148,10 @@ fn first_bucket(
 }
 
 impl Remains {
+    pub fn encoded_len(&self) -> usize {
+        borsh::object_length(self).expect("a part has a length")
+    }
+
     fn keep_from(&mut self, from: Seq) {
         let seqs = from..=self.tree.size();
         self.policy.retain(|entry| seqs.contains(&entry.seq));

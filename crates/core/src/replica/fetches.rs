@@ -8,8 +8,8 @@ use crate::batch::Batch;
 use crate::message::{Got, Span, Want};
 use keelway_format::{NsId, Seq};
 use keelway_marks::{mark, rule};
-use keelway_store::RemainsCursor;
-use std::collections::VecDeque;
+use keelway_store::{Remains, RemainsCursor};
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 /// Fewer steps are kept out while answers take longer than this.
@@ -66,7 +66,7 @@ impl Fetches {
     }
 
     /// The namespaces that it has yet to copy, in order. One may come several times in a row.
-    pub fn namespaces(&self) -> impl Iterator<Item = NsId> {
+    pub fn namespaces(&self) -> impl Iterator<Item = NsId> + Clone {
         self.steps.iter().flat_map(|step| &step.spans).chain(&self.unasked).map(|span| span.ns)
     }
 
@@ -119,11 +119,27 @@ impl Fetches {
         Some(got)
     }
 
-    /// Takes the batch's entries off the first step. False if they are not the start of it.
-    pub fn tick_off(&mut self, batch: &Batch, lookahead: &mut Lookahead, tuning: &Tuning) -> bool {
+    /// Where the first step begins in `ns`, if it has any of it.
+    pub fn start_in(&self, ns: NsId) -> Option<Seq> {
+        self.steps.front()?.spans.iter().find(|span| span.ns == ns).map(|span| span.from)
+    }
+
+    /// Takes these gaps, and then the batch's entries, off the first step. False if the entries are not the start of it.
+    pub fn tick_off(
+        &mut self,
+        (gaps, batch): (&[Remains], &Batch),
+        lookahead: &mut Lookahead,
+        tuning: &Tuning,
+    ) -> bool {
+        let passed = |gap: &Remains| Some((gap.tree.size() + 1).saturating_sub(self.start_in(gap.ns)?));
+        let passed = gaps.iter().filter_map(passed).fold(0, u64::saturating_add);
         let (sections, spans) = (&batch.header.sections, &mut self.steps[0].spans);
+        if !gaps.is_empty() {
+            let sizes = BTreeMap::from_iter(gaps.iter().map(|gap| (gap.ns, gap.tree.size())));
+            [&mut *spans, &mut self.unasked].into_iter().for_each(|spans| pass_over(spans, &sizes));
+        }
         let wanted = entries(spans);
-        let fits = !sections.is_empty()
+        let fits = !(sections.is_empty() && gaps.is_empty())
             && sections.iter().all(|section| {
                 let Some(span) = spans.front_mut() else { return false };
                 let fits = (span.ns, span.from) == (section.ns, section.first) && section.accepted.count > 0;
@@ -132,7 +148,9 @@ impl Fetches {
                 fits
             });
         let left = entries(spans);
-        self.entry_bytes = Some(batch.data.len().div_ceil(wanted.saturating_sub(left).max(1) as usize));
+        let bytes = batch.data.len() + gaps.iter().map(Remains::encoded_len).sum::<usize>();
+        let count = wanted.saturating_sub(left).saturating_add(passed);
+        self.entry_bytes = Some(bytes.div_ceil(count.max(1) as usize));
         if left == 0 {
             let is_late = self.steps.pop_front().is_some_and(|step| step.is_late);
             self.ahead =
@@ -149,10 +167,7 @@ impl Fetches {
         self.recall(lookahead);
         self.ahead = 0;
         if cursor.is_none() {
-            while self.unasked.pop_front_if(|span| span.ns == ns && span.to <= size).is_some() {}
-            if let Some(span) = self.unasked.front_mut().filter(|span| span.ns == ns) {
-                span.from = span.from.max(size + 1);
-            }
+            pass_over(&mut self.unasked, &[(ns, size)].into());
         }
         self.cursor = cursor;
     }
@@ -187,6 +202,14 @@ impl Lookahead {
         let asked = step.asked.take().map(|(token, _)| token);
         self.0.retain(|(token, _)| Some(*token) != asked);
     }
+}
+
+/// Leaves out each namespace's entries up to its size.
+fn pass_over(spans: &mut VecDeque<Span>, sizes: &BTreeMap<NsId, Seq>) {
+    spans.retain_mut(|span| {
+        span.from = sizes.get(&span.ns).map_or(span.from, |size| span.from.max(size + 1));
+        span.from <= span.to
+    });
 }
 
 fn entries(spans: &VecDeque<Span>) -> u64 {

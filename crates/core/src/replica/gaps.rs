@@ -8,7 +8,6 @@
 //! Each question is about the namespaces that come next too, so a distant voter is not waited for at every gap.
 
 use super::Replica;
-use super::fetches::Fetches;
 use super::witness::{ASK_EVERY, VOTER_WAITS};
 use crate::host::Host;
 use crate::message::{Got, MemberMessage, Offer, Span, Want};
@@ -77,7 +76,7 @@ impl Gaps {
         &mut self,
         (ns, last, since): (NsId, Seq, Time),
         (source, offer): (Member, &Offer),
-        fetches: &Fetches,
+        coming: impl Iterator<Item = NsId> + Clone,
         replica: &Replica,
         host: &mut Host,
     ) -> Gap {
@@ -102,7 +101,7 @@ impl Gaps {
         });
         let most =
             if rule("core.gaps_are_asked_about_together") { host.tuning.catch_up_namespaces } else { 1 };
-        let namespaces = || Vec::from_iter(fetches.namespaces().take(most));
+        let namespaces = || Vec::from_iter(coming.clone().take(most));
         if is_needed && !std::mem::replace(&mut inquiry.has_asked_for_grounds, true) {
             let (token, mut namespaces) = (*self.asked.insert(host.out.token()), namespaces());
             namespaces.dedup();

@@ -56,7 +56,9 @@ pub(super) struct Import {
     speed_up: usize,
     pub batches: VecDeque<Candidate>,
     /// What is left of trimmed entries, to be filed after the batches.
-    remains: Option<Box<Remains>>,
+    remains: VecDeque<Remains>,
+    /// The entries that came with them, to be checked once they are filed. None if they came as a part of a long copy.
+    after_remains: Option<Candidate>,
     tally: Tally,
     /// The latest entry in that copy that bears on retention.
     retention: Option<Entry>,
@@ -125,7 +127,8 @@ impl Replica {
             not_before: now,
             speed_up: self.rounds.begin(now),
             batches: VecDeque::new(),
-            remains: None,
+            remains: VecDeque::new(),
+            after_remains: None,
             tally: Tally::default(),
             retention: None,
             weighing: None,
@@ -194,7 +197,7 @@ impl Replica {
         }
         let now = host.now.elapsed;
         if import.asked.take_if(|asked| *asked == (token, true)).is_none() {
-            let bytes = if let Got::Entries(data) = &got { data.len() } else { 0 };
+            let bytes = if let Got::Entries(_, data) = &got { data.len() } else { 0 };
             if let Some(paid) = import.fetches.answer(token, got, now) {
                 import.heard = now;
                 import.pay(bytes.saturating_sub(paid), host);
@@ -259,6 +262,7 @@ impl Replica {
                 return host.out.event(Event::Rejected { committee: self.committee, why });
             }
             match import.batches.is_empty().then(|| import.file_remains(self, host)) {
+                Some(Gap::MayPass) if !import.batches.is_empty() => continue,
                 Some(Gap::Waits) => self.wake_by(now + CONTENTION_WAIT),
                 Some(Gap::Unconfirmed) => return mark("core.gap_unconfirmed"),
                 Some(Gap::MayPass) | None => {}
@@ -267,12 +271,12 @@ impl Replica {
             else {
                 break;
             };
-            if !import.queue(got, host) {
-                return mark("core.offer_withdrawn");
-            }
-            if !import.counts_every_id() && rule("core.copies_bring_every_id") {
+            if !import.counts_every_id(&got) && rule("core.copies_bring_every_id") {
                 let why = "its copy of trimmed entries lacks some of their IDs";
                 return host.out.event(Event::Rejected { committee: self.committee, why });
+            }
+            if !import.queue(got, self.committee, host) {
+                return mark("core.offer_withdrawn");
             }
         }
         if !import.is_owed_an_answer() {
@@ -433,7 +437,7 @@ impl Replica {
 
 impl Import {
     fn has_room(&self) -> bool {
-        self.remains.is_none() && self.batches.len() < BATCHES_AHEAD
+        self.remains.is_empty() && self.batches.len() < BATCHES_AHEAD
     }
 
     fn is_owed_an_answer(&self) -> bool {
@@ -441,7 +445,7 @@ impl Import {
     }
 
     fn is_idle(&self) -> bool {
-        let holds_nothing = self.batches.is_empty() && self.remains.is_none();
+        let holds_nothing = self.batches.is_empty() && self.remains.is_empty();
         let is_ending = self.weighing.is_some() || self.sync.is_some();
         holds_nothing && self.asked.is_none() && self.fetches.is_done() && !is_ending
     }
@@ -461,33 +465,63 @@ impl Import {
     }
 
     /// Takes the answer to the first step. False if it is not the start of what was asked for.
-    fn queue(&mut self, got: Got, host: &mut Host) -> bool {
+    fn queue(&mut self, got: Got, committee: Prefix, host: &mut Host) -> bool {
         match got {
-            Got::Entries(data) => {
+            Got::Entries(gaps, data) => {
                 let candidate = Candidate::copied(data);
-                let fits = self.fetches.tick_off(&candidate.batch, &mut host.lookahead, &host.tuning);
-                self.batches.push_back(candidate);
+                let is_wanted = |gap: &Remains| {
+                    gap.next.is_none()
+                        && self.fetches.start_in(gap.ns).is_some_and(|from| from <= gap.tree.size())
+                };
+                let fits = gaps.iter().all(is_wanted)
+                    && self.fetches.tick_off((&gaps, &candidate.batch), &mut host.lookahead, &host.tuning);
+                if gaps.is_empty() {
+                    self.batches.push_back(candidate);
+                } else if fits {
+                    for gap in &gaps {
+                        host.spaces.want(gap.ns, committee, gap.time, host.now.elapsed, &mut host.storage);
+                    }
+                    (self.remains, self.after_remains) = (gaps.into(), Some(candidate));
+                }
                 fits
             }
             Got::Remains(remains) => {
                 let is_for = |span: &Span| span.ns == remains.ns && span.from <= remains.tree.size();
                 let fits = self.fetches.first().is_some_and(is_for);
-                self.remains = Some(remains);
+                self.remains.push_back(*remains);
                 fits
             }
             _ => false,
         }
     }
 
-    /// Tallies the remains that have just been queued, if any. False if their copy is incomplete.
-    fn counts_every_id(&mut self) -> bool {
-        let part = self.remains.as_ref().zip(self.fetches.first());
-        part.is_none_or(|(remains, span)| self.tally.add(span.from, remains))
+    /// Tallies the remains in the first step's answer. False if a copy is incomplete.
+    fn counts_every_id(&mut self, got: &Got) -> bool {
+        let parts = match got {
+            Got::Entries(gaps, _) => &gaps[..],
+            Got::Remains(part) => std::slice::from_ref(&**part),
+            _ => &[],
+        };
+        parts.iter().all(|part| {
+            let from = self.fetches.start_in(part.ns).filter(|from| *from <= part.tree.size());
+            from.is_none_or(|from| self.tally.add(from, part))
+        })
+    }
+
+    /// Files as many remains as it can, and after the last queues the entries that came with them.
+    fn file_remains(&mut self, replica: &Replica, host: &mut Host) -> Gap {
+        while let Some(remains) = self.remains.pop_front() {
+            let gap = self.file(remains, replica, host);
+            if gap != Gap::MayPass {
+                return gap;
+            }
+        }
+        self.batches.extend(self.after_remains.take().filter(|after| after.batch.write_count() > 0));
+        Gap::MayPass
     }
 
     /// What the trimmed entries were, the source is believed.
-    fn file_remains(&mut self, replica: &Replica, host: &mut Host) -> Gap {
-        let Some(remains) = self.remains.take() else { return Gap::MayPass };
+    fn file(&mut self, remains: Remains, replica: &Replica, host: &mut Host) -> Gap {
         let (ns, size, committee) = (remains.ns, remains.tree.size(), replica.committee);
         // The list was compared with the index, which the tip may be well ahead of.
         let tip = host.spaces.want(ns, committee, remains.time, host.now.elapsed, &mut host.storage);
@@ -497,7 +531,8 @@ impl Import {
         let ends_a_gap = is_news == Some(true) && remains.next.is_none();
         let source = (self.source, &self.survey.offer);
         let gap = if ends_a_gap {
-            self.gaps.judge((ns, size, since), source, &self.fetches, replica, host)
+            let coming = [ns].into_iter().chain(self.remains.iter().map(|later| later.ns));
+            self.gaps.judge((ns, size, since), source, coming.chain(self.fetches.namespaces()), replica, host)
         } else {
             Gap::MayPass
         };
@@ -512,11 +547,13 @@ impl Import {
             || host.storage.is_backlogged(&host.tuning)
             || (ends_a_gap && !host.spaces.skip_to(ns, size, host.now.elapsed))
         {
-            self.remains = Some(remains);
+            self.remains.push_front(remains);
             return Gap::Waits;
         }
         mark("core.import_of_trimmed");
-        self.fetches.skip(ns, size, remains.next.clone(), &mut host.lookahead);
+        if self.after_remains.is_none() {
+            self.fetches.skip(ns, size, remains.next.clone(), &mut host.lookahead);
+        }
         if let Some(latest) = remains.policy.iter().rfind(|entry| upkeep::sets_retention(entry)) {
             self.retention = Some(latest.clone());
         }
@@ -526,7 +563,7 @@ impl Import {
         }
         if let Some((applied, app)) = held.filter(|_| is_news == Some(true)) {
             host.apps.charge_remains(app, applied, &remains);
-            host.storage.file(*remains);
+            host.storage.file(remains);
         }
         Gap::MayPass
     }

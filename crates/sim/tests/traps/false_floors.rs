@@ -191,27 +191,36 @@ fn a_member_that_hears_only_a_sound_leader_takes_the_floor_of_a_lifted_retention
     }
 }
 
+const PROMPT: &str = "C catches up in a few round trips";
+
+/// C returns to a hundred namespaces with gaps, 100 ms from `far`.
+fn meets_many_gaps(far: &[usize]) -> Verdict {
+    let mut stage = auction(10)?;
+    let (user, mut apps) = (stage.via(A), vec![stage.app.clone()]);
+    for _ in 0..100 {
+        let app = stage.app_under(root());
+        stage.create(A, &app)?;
+        let brief = Change::SetRetention(Retention { max_age_ms: Some(1), max_bytes: None });
+        stage.save(user, app.ns, &app.owner, Action::change(brief))?;
+        apps.push(app);
+    }
+    stage.run_for(ms(7_000))?;
+    for (from, to) in far.iter().flat_map(|far| [(*far, C), (C, *far)]) {
+        stage.slow_down(from, to, ms(50));
+    }
+    stage.start(C);
+    let applied = stage.replica(A, root()).map(|a| a.applied);
+    let is_level = |world: &World| world.replica(C, root()).map(|c| c.applied) >= applied;
+    expect(stage.run_until(ms(5_000), is_level)?, PROMPT)?;
+    stage.judge(&apps).map(drop)
+}
+
 #[test]
 fn a_distant_voter_is_not_waited_for_at_every_gap() {
-    const PROMPT: &str = "C catches up in a few round trips";
-    needs("core.gaps_are_asked_about_together", PROMPT, || {
-        let mut stage = auction(10)?;
-        let (user, mut apps) = (stage.via(A), vec![stage.app.clone()]);
-        for _ in 0..100 {
-            let app = stage.app_under(root());
-            stage.create(A, &app)?;
-            let brief = Change::SetRetention(Retention { max_age_ms: Some(1), max_bytes: None });
-            stage.save(user, app.ns, &app.owner, Action::change(brief))?;
-            apps.push(app);
-        }
-        stage.run_for(ms(7_000))?;
-        for (from, to) in [(B, C), (C, B)] {
-            stage.slow_down(from, to, ms(50));
-        }
-        stage.start(C);
-        let applied = stage.replica(A, root()).map(|a| a.applied);
-        let is_level = |world: &World| world.replica(C, root()).map(|c| c.applied) >= applied;
-        expect(stage.run_until(ms(5_000), is_level)?, PROMPT)?;
-        stage.judge(&apps).map(drop)
-    });
+    needs("core.gaps_are_asked_about_together", PROMPT, || meets_many_gaps(&[B]));
+}
+
+#[test]
+fn a_distant_member_takes_no_round_trip_for_each_gap() {
+    needs("core.gaps_are_copied_together", PROMPT, || meets_many_gaps(&[A, B]));
 }
