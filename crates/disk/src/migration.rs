@@ -3,10 +3,11 @@
 //! The new index is built beside the old one. Renaming the old one is the single step that commits the
 //! migration: a start that finds it under its own name begins again, and one that does not only tidies up.
 
-use crate::{Result, TABLES, at, sync_folder, unless_missing};
+use crate::{Result, TABLES, at, read_at, sync_folder, unless_missing};
 use fjall::{Database, Keyspace, KeyspaceCreateOptions};
 use keelway_store::{Disk, StoreError, View, Visit};
 use std::fs;
+use std::io::{self, ErrorKind};
 use std::ops::RangeInclusive;
 use std::path::Path;
 
@@ -52,14 +53,44 @@ struct Old {
 
 fn failure(path: &Path, error: fjall::Error) -> StoreError {
     match error {
-        fjall::Error::Io(error) | fjall::Error::Storage(fjall::LsmError::Io(error)) => at(path)(error),
-        error => StoreError::Damaged(format!("the index in {} reports {error:?}", path.display())),
+        fjall::Error::Io(error) | fjall::Error::Storage(fjall::LsmError::Io(error)) => {
+            io_failure(path, error)
+        }
+        error => damage(path, error),
     }
+}
+
+/// The old index reports wrong lengths, names and offsets in its own files as I/O errors.
+fn io_failure(path: &Path, error: io::Error) -> StoreError {
+    let is_about_contents = error.raw_os_error().is_none()
+        || matches!(error.kind(), ErrorKind::NotFound | ErrorKind::AlreadyExists | ErrorKind::InvalidInput);
+    if is_about_contents { damage(path, error) } else { read_at(path)(error) }
+}
+
+fn damage(path: &Path, error: impl std::fmt::Debug) -> StoreError {
+    StoreError::Damaged(format!("the index in {} reports {error:?}", path.display()))
+}
+
+/// Each keyspace's file `current` has the number and the checksum of its list of tables. The library never compares
+/// that checksum, and panics on some wrong lists.
+fn check_lists(index: &Path) -> io::Result<()> {
+    for keyspace in unless_missing(fs::read_dir(index.join("keyspaces")))?.into_iter().flatten() {
+        let folder = keyspace?.path();
+        let current = folder.is_dir().then(|| unless_missing(fs::read(folder.join("current"))));
+        let Some(current) = current.transpose()?.flatten() else { continue };
+        let (number, rest) = current.split_first_chunk().ok_or(ErrorKind::UnexpectedEof)?;
+        let list = fs::read(folder.join(format!("v{}", u64::from_le_bytes(*number))))?;
+        if !rest.starts_with(&xxhash_rust::xxh3::xxh3_128(&list).to_le_bytes()) {
+            return Err(io::Error::other("a list of tables fails its checksum"));
+        }
+    }
+    Ok(())
 }
 
 impl Old {
     /// None if it holds no rows.
     fn open(path: &Path) -> Result<Option<Self>> {
+        check_lists(path).map_err(|error| io_failure(path, error))?;
         let open = || {
             let database = Database::builder(path).worker_threads(1).open()?;
             let rows = database.keyspace(KEYSPACE, KeyspaceCreateOptions::default)?;

@@ -114,3 +114,26 @@ fn an_old_index_that_has_lost_a_row_is_refused_and_kept() {
         }
     }
 }
+
+#[test]
+fn any_harm_to_an_old_index_that_keeps_it_from_opening_is_called_damage() {
+    let lists = ["keyspaces/0/current", "keyspaces/0/v2", "keyspaces/1/current", "keyspaces/1/v2"];
+    for name in lists.into_iter().chain(["version", "keyspaces/0/tables/0", "keyspaces/1/tables/0"]) {
+        let sound = fs::read(Folder::old().part("index").join(name)).unwrap();
+        let flipped = |at: usize| {
+            let mut bytes = sound.clone();
+            bytes[at % sound.len()] ^= 1;
+            Some(bytes)
+        };
+        let flips = [0, 3, 8, sound.len() / 2, sound.len() - 2].map(flipped);
+        for bytes in flips.into_iter().chain([Some(sound[..sound.len() / 2].to_vec()), None]) {
+            let folder = Folder::old();
+            let path = folder.part("index").join(name);
+            bytes.map_or_else(|| fs::remove_file(&path), |bytes| fs::write(&path, bytes)).unwrap();
+            match folder.open().and_then(|disk| disk_id(&disk)) {
+                Ok(_) => folder.assert_opens_whole(),
+                Err(error) => assert!(matches!(error, StoreError::Damaged(_)), "{name}: {error}"),
+            }
+        }
+    }
+}

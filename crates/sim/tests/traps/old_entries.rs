@@ -3,7 +3,9 @@
 use crate::overload::counters;
 use crate::stage::*;
 use keelway_core::Command;
-use keelway_format::{Action, Change, Expiry, Invitation, Placement, Purpose, Retention, SecretKey, encode};
+use keelway_format::{
+    Action, Change, Expiry, Invitation, Placement, Purpose, Refusal, Retention, SecretKey, Time, encode,
+};
 use keelway_marks::without_rule;
 use keelway_protocol::{Draft, Outcome};
 use keelway_sim::ms;
@@ -114,6 +116,20 @@ fn an_unused_invitation_of_9_999_years_is_good() {
 #[ignore = "fails: its bytes are also those of an invitation of 0.3.0 that has expired"]
 fn an_unused_invitation_of_8_900_years_is_good() {
     holds(|| use_long_invitation(&mut Stage::new()?, 8_900));
+}
+
+#[test]
+fn an_expired_invitation_of_0_3_0_has_those_very_bytes_and_is_refused() {
+    holds(|| {
+        let mut stage = Stage::new()?;
+        let ((long, guest), user) = (long_invitation(&mut stage, 8_900), stage.via(A));
+        let ended = Time(long.expires.0 - Expiry::at(Time(0)).0);
+        let expired = Invitation::sign(&stage.app.owner, stage.app.ns, guest.public(), false, ended);
+        expect(ended < stage.time() && expired == long, "they are the same")?;
+        let draft = Draft::data(stage.app.ns, &guest, "late").invitation(expired);
+        let bid = stage.send(user, draft, ms(10_000));
+        expect(stage.await_outcome(bid)? == Outcome::Refused(Refusal::InvitationExpired), "it is refused")
+    });
 }
 
 #[test]
