@@ -1,7 +1,7 @@
 # A very long invitation of 0.2.0 was read as one of 0.3.0
 
-Scripts: `old-long-invitation`, `old-use-lost-at-upgrade`, `old-use-splits-members`, `old-use-via-0.3.0-stalls`
-State: open for lack of time
+Scripts: `old-long-invitation`, `old-use-lost-at-upgrade`, `old-use-splits-members`, `old-use-via-0.3.0-stalls`, `old-use-split-by-0.3.0`
+State: open after a failed attempt
 
 A model that tested the operator's tools found it. A guest had used an invitation made with `--expires 9999y` under 0.2.0. After the upgrade honest exports failed, the guest of a small namespace lost its rights,
 and a member with a new disk got another policy hash than the rest, which stalled the committee once that member was needed.
@@ -27,12 +27,19 @@ If its first entry is trimmed the use cannot be found. The members then agree wi
 The tests are `what_an_older_release_numbered_with_a_very_long_invitation_still_verifies`, `a_new_member_copies_an_old_use_of_an_invitation_as_it_was_hashed`,
 and `a_very_long_invitation_of_0_2_0_outlasts_the_upgrade`, which opens a folder that 0.2.0 wrote. Two more open it after 0.3.0 has migrated it, and after it has grown there.
 
+## Members that 0.3.0 left at odds
+
+A member that replayed or copied such a use under 0.3.0 stored a redemption, exactly as it would for an invitation of 0.3.0. If the others had stored the use under 0.2.0, its signatures for that namespace counted for nothing.
+`old-use-split-by-0.3.0` shows that on the three releases. A new disk cured it, as that script shows with `--new-disk`, but nothing told the operator.
+
+Nothing on that member's disk shows the difference, but the others' disks do, and only 0.2.0 and earlier made old uses. So a member that holds one says so once a second while the namespace is in use (`core/replica/old_uses.rs`).
+One that lacks it fetches it, holds it against its own entry, mends its policy, and checks its open batches again. If the entry is trimmed, it believes the sender, as catch-up does.
+
+The first write that needs that member waits a second or two. `members_that_read_an_old_use_in_two_ways_come_to_agree` fails without this.
+
 ## What cannot be cured
 
-This is argued, and no cure was tried in code.
+An unused invitation of 0.2.0 that ends between about 8,860 and 8,920 years ahead is refused as expired (`an_unused_invitation_of_8_900_years_is_good`). The guest needs a new one. Longer ones, `9999y` among them, work.
 
-A member that replayed or copied such a use under 0.3.0 stored a redemption, exactly as it would for an invitation of 0.3.0. Nothing on its disk shows the difference, so no rule can mend the one and leave the other.
-If the other members had stored the use under 0.2.0, its signatures for that namespace count for nothing (`members_that_read_an_old_use_in_two_ways_come_to_agree`). Starting it with `--new-disk` should copy their version, which was not tried.
-
-An unused invitation of 0.2.0 that ends between about 8,860 and 8,920 years ahead is refused as expired (`an_unused_invitation_of_8_900_years_is_good`). Its bytes are those of an invitation of 0.3.0 that has expired.
-Taking it would revive those, and let writes land that have been refused for good. The guest needs a new one. Longer ones, `9999y` among them, work.
+Reading every expiry before 2027 as one of 0.2.0 was tried. That test then passes, and `an_expired_invitation_of_0_3_0_has_those_very_bytes_and_is_refused` fails: an invitation that was dated in the past is good for millennia.
+The two tests offer the same signed bytes to the same log, and ask for opposite answers, so no rule passes both. Refusing is the one that lets no forbidden write in.
