@@ -97,7 +97,7 @@ async fn give_notice(
 /// The fellow members for which there is a notice, or that have stopped or restarted since the survey.
 async fn stopping_fellows(http: &Http, survey: &Survey, nodes: &[PublicKey]) -> Vec<PublicKey> {
     let fellows = fellows(survey, nodes);
-    let ask = async |node: &&Node| {
+    let ask = async |node: &Node| {
         let Some(before) = &node.seats else { return Vec::new() };
         match http.get::<Seats>(&node.url, "/v1/seats?limit=0").await {
             Ok(now) if (now.node, now.process) == (node.key, before.process) => {
@@ -106,6 +106,8 @@ async fn stopping_fellows(http: &Http, survey: &Survey, nodes: &[PublicKey]) -> 
             _ => vec![node.key],
         }
     };
-    let found = futures::stream::iter(&fellows).map(ask).buffered(CALLS_AT_ONCE).concat().await;
+    // One of `nodes` may be the last to hold a notice about another.
+    let asked = fellows.iter().copied().chain(nodes.iter().filter_map(|node| survey.nodes.get(node)));
+    let found = futures::stream::iter(asked).map(ask).buffered(CALLS_AT_ONCE).concat().await;
     fellows.iter().map(|node| node.key).filter(|key| found.contains(key)).collect()
 }

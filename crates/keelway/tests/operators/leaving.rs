@@ -164,8 +164,10 @@ fn a_yes_for_a_node_that_does_not_answer_the_asker_holds_too() {
     shell.ok("keelway ns create room");
     kill(&shell, "node3");
     eventually(&shell, "keelway node ok-to-stop node3");
-    // The asker could not tell a dead node from one that only others reach.
+    // The asker could not tell a dead node from one that only others reach. One of the two that it told forgets.
     shell.ok("keelway dev start node3");
+    kill(&shell, "node1");
+    shell.ok("keelway dev start node1");
     eventually(&shell, "keelway status | grep ' 0 lack a member'");
     assert_eq!(shell.json(5, "keelway node ok-to-stop node2")["stopping"], serde_json::json!(["node3"]));
 }
