@@ -18,6 +18,6 @@ The carve-out was in the lost part of the parent's log, and a leader went by its
 
 ## What is left
 
-A parent that is confirmed while no node that knows of the child reaches it cannot tell that from a history with no child. The manual says not to confirm while a node with later data is off or cut off.
+A parent that is confirmed while no node that knows of the child reaches it cannot tell that from a history with no child. It [gives way](lost-charter-erases-restored-committee.md) once the child's leader reaches it. The manual says not to confirm while a node with later data is off or cut off.
 
 The tests are the last five in `traps/adoptions.rs`. A new leader of a shared committee looks through its directory once.

@@ -90,6 +90,8 @@ pub enum Command {
         root: Option<keelway_format::Hash>,
         handovers: Vec<Handover>,
     },
+    /// The whole roster and its root, which the driver has read because this node's copy is of a lost history.
+    ReplaceRoster(Vec<Entry>, Option<keelway_format::Hash>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -50,14 +50,25 @@ impl Host {
     }
 
     fn try_learn(&mut self, handovers: &[Handover]) -> Result<(), ProofError> {
-        for handover in handovers {
-            if self.directory.learn(handover).inspect_err(|_| mark("core.handover_refused"))? {
-                let charter = &handover.item;
-                self.storage.put(Row::handover(charter), handover);
-                self.viable.remove(&charter.committee);
-                self.learned.insert(charter.committee);
-                self.folded.news = true;
+        for (at, handover) in handovers.iter().enumerate() {
+            let is_news =
+                self.directory.charter(&handover.item.committee, handover.item.generation).is_none();
+            if is_news && self.eras.holds_back(&handovers[at..]) {
+                break;
             }
+            self.learn_one(handover)?;
+        }
+        Ok(())
+    }
+
+    /// Adds a handover that checks, whichever history it is of.
+    pub fn learn_one(&mut self, handover: &Handover) -> Result<(), ProofError> {
+        if self.directory.learn(handover).inspect_err(|_| mark("core.handover_refused"))? {
+            let charter = &handover.item;
+            self.storage.put(Row::handover(charter), handover);
+            self.viable.remove(&charter.committee);
+            self.learned.insert(charter.committee);
+            self.folded.news = true;
         }
         Ok(())
     }

@@ -13,7 +13,7 @@ use crate::replica::{Replica, Saved};
 use bytes::Bytes;
 use keelway_format::{DiskId, Handover, Member, NsId, Prefix, PrefixMap, PublicKey};
 use keelway_marks::{mark, rule};
-use keelway_raft::Message::{Ack, Doubt, Miss, PreVote, Resign};
+use keelway_raft::Message::{Ack, Append, Doubt, Miss, PreVote, Resign};
 use keelway_raft::Vote;
 use rand::Rng;
 use std::collections::{BTreeMap, BTreeSet};
@@ -52,7 +52,11 @@ impl Committees {
             host.upkeep.leave(*committee, host.storage.sync());
         }
         let dirty: BTreeSet<Prefix> = saved.keys().copied().collect();
-        let replica = |(committee, saved)| (committee, Box::new(Replica::new(committee, saved, host)));
+        let replica = |(committee, saved)| {
+            let replica = Box::new(Replica::new(committee, saved, host));
+            note_era(&replica, host);
+            (committee, replica)
+        };
         Self {
             disk,
             backlog: Backlog::default(),
@@ -173,6 +177,7 @@ impl Committees {
     fn retire(&mut self, committee: Prefix, host: &mut Host) {
         let Some(replica) = self.replicas.remove(&committee) else { return };
         mark("core.retired");
+        host.eras.set(committee, None, 0);
         self.backlog.set(committee, 0);
         self.tombstones.insert(committee, replica.seat.member.number);
         if let Some(at) = replica.timer {
@@ -227,12 +232,7 @@ impl Committees {
             MemberMessage::Raft(_) | MemberMessage::Offer(_) | MemberMessage::BareOffer(_) => {
                 if let Some(parent) = self.bearer(committee) {
                     let is_unborn = self.unborn.contains_key(&committee);
-                    // A restored parent may have lost the carve-out.
-                    if host.is_restore_confirmed || self.replicas[&parent].raft.gated() {
-                        let is_news =
-                            host.directory.latest(&committee).is_none() && self.has_missed(committee);
-                        is_news.then(|| host.ask_for_part(from.node, committee));
-                    }
+                    self.ask_if_missed(parent, envelope, &message, host);
                     if self.is_stranded(parent, committee, host) {
                         host.out.post(envelope.back(), MemberMessage::Missing);
                     }
@@ -250,6 +250,26 @@ impl Committees {
                 }
             }
             _ => {}
+        }
+    }
+
+    /// A child has written to its seat here, and a restored `parent` may have lost the carve-out.
+    fn ask_if_missed(&self, parent: Prefix, envelope: Envelope, message: &MemberMessage, host: &mut Host) {
+        let child = envelope.committee;
+        let may_be_restored = host.eras.covers(child) || self.replicas[&parent].raft.gated();
+        if may_be_restored && host.directory.latest(&child).is_none() && self.has_missed(child) {
+            if matches!(message, MemberMessage::Raft(Append { .. })) {
+                host.eras.hear_leader(child);
+            }
+            host.ask_for_part(envelope.from.node, child);
+        }
+    }
+
+    /// `gateway` seeks a committee that a restored parent here lacks, and may be able to bear again.
+    pub fn ask_if_lost(&self, child: Prefix, gateway: PublicKey, host: &mut Host) {
+        let is_news = host.eras.covers(child) && host.directory.latest(&child).is_none();
+        if is_news && self.has_missed(child) && rule("core.sought_children_are_fetched") {
+            host.ask_for_part(gateway, child);
         }
     }
 
@@ -350,6 +370,7 @@ impl Committees {
         while let Some(committee) = self.dirty.pop_first() {
             let Some(replica) = self.replicas.get_mut(&committee) else { continue };
             replica.drive(host);
+            note_era(replica, host);
             self.backlog.set(committee, replica.raft.spare_bytes(replica.applied));
             self.unsaved.insert(committee);
             if replica.awaits_disk() {
@@ -368,6 +389,7 @@ impl Committees {
             }
             self.conceive(committee, host);
         }
+        crate::eras::judge_births(self, host);
         while let Some((committee, excess)) = self.backlog.excess(host.tuning.log_window_bytes)
             && rule("core.backlog_has_one_bound")
         {
@@ -401,9 +423,11 @@ impl Committees {
         for (child, (_, seat, origin)) in due {
             mark("core.child_born");
             let parent = self.ancestors(child).first().and_then(|parent| self.replicas.get_mut(parent));
+            let era = parent.as_ref().and_then(|parent| parent.raft.era());
             let (leads, early) =
                 parent.map_or((false, None), |parent| (parent.lead.is_some(), parent.early.remove(&child)));
             let Some(replica) = self.create(child, seat, origin, host) else { continue };
+            era.into_iter().for_each(|era| replica.raft.inherit(host.now.elapsed, era));
             if leads {
                 replica.raft.campaign(host.now.elapsed);
             }
@@ -433,4 +457,8 @@ impl Committees {
     pub fn deadline(&self) -> Option<Duration> {
         self.timers.first().map(|(at, _)| *at)
     }
+}
+
+fn note_era(replica: &Replica, host: &mut Host) {
+    host.eras.set(replica.committee, replica.raft.era(), replica.raft.config().generation);
 }

@@ -51,6 +51,7 @@ pub(crate) struct Host {
     pub draining: bool,
     pub vouched: bool,
     pub is_restore_confirmed: bool,
+    pub eras: crate::eras::Eras,
     /// See [`crate::inquiry`].
     pub is_inquiring: bool,
     pub out: Outbox,

@@ -87,7 +87,7 @@ impl Inquiry {
             let before = std::mem::replace(&mut self.told, former_members(committees, host));
             let is_round = self.round_at <= now;
             for (node, known) in self.told.iter().filter(|(node, _)| is_round || !before.contains_key(node)) {
-                send(*node, known, host);
+                send(*node, known, true, host);
             }
             if is_round {
                 self.round_at = now + period;
@@ -98,7 +98,7 @@ impl Inquiry {
         }
         if self.recall_at.take_if(|at| *at <= now).is_some() {
             for node in std::mem::take(&mut self.lost) {
-                self.told.get(&node).into_iter().for_each(|known| send(node, known, host));
+                self.told.get(&node).into_iter().for_each(|known| send(node, known, true, host));
             }
         }
     }
@@ -113,7 +113,7 @@ fn ask_around(committees: &Committees, host: &mut Host) {
     }
     let others = host.nodes.keys().copied().filter(|node| *node != host.out.me);
     for node in others.sample(&mut host.random, NODES_ASKED) {
-        send(node, &known, host);
+        send(node, &known, false, host);
     }
 }
 
@@ -133,14 +133,20 @@ fn former_members(committees: &Committees, host: &Host) -> BTreeMap<PublicKey, G
     former
 }
 
-fn send(to: PublicKey, known: &[(Prefix, u64)], host: &mut Host) {
+fn send(to: PublicKey, known: &[(Prefix, u64)], leads: bool, host: &mut Host) {
     known
         .chunks(COMMITTEES_PER_MESSAGE)
-        .for_each(|part| host.out.send(to, Message::Generations(part.to_vec())));
+        .for_each(|part| host.out.send(to, Message::Generations(part.to_vec(), leads)));
 }
 
 /// Sends `from` the chains that it lacks, and asks it for those that a replica here lacks, or whose births it has missed.
-pub(crate) fn compare(from: PublicKey, known: &[(Prefix, u64)], committees: &Committees, host: &mut Host) {
+pub(crate) fn compare(
+    from: PublicKey,
+    known: &[(Prefix, u64)],
+    leads: bool,
+    committees: &Committees,
+    host: &mut Host,
+) {
     let mut chains = 0;
     for (committee, theirs) in known {
         let ours = host.directory.latest(committee).map(|charter| charter.generation);
@@ -151,6 +157,9 @@ pub(crate) fn compare(from: PublicKey, known: &[(Prefix, u64)], committees: &Com
             && (committees.get(committee).is_some() || committees.has_missed(*committee))
         {
             mark("core.former_member_told");
+            if leads {
+                host.eras.hear_leader(*committee);
+            }
             host.ask_for_part(from, *committee);
         } else {
             continue;

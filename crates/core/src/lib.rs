@@ -29,6 +29,7 @@ mod chains;
 mod clocks;
 mod committees;
 mod doubts;
+mod eras;
 mod favours;
 mod frontend;
 mod host;

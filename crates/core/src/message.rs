@@ -152,7 +152,8 @@ pub(crate) enum Message {
     /// To a leader that has sent entries: the sender's disk is nearly full, whatever it last reported.
     NearlyFull,
     /// The latest generation that the sender knows of each committee. Whichever node knows less is sent the chain.
-    Generations(Vec<(Prefix, u64)>),
+    /// It also says whether the sender leads them.
+    Generations(Vec<(Prefix, u64)>, bool),
     /// Answered by `Marked`, with the same number. See [`crate::windows`].
     Mark(u64),
     Marked(u64),

@@ -8,7 +8,7 @@ use crate::driver::Driver;
 use crate::durable::{self, Readers};
 use crate::{Http, founding};
 use anyhow::{Context, Result, ensure};
-use keelway_client::{Client, Cursor, Options, Read, Start, Trust};
+use keelway_client::{Client, Cursor, Options, Read, ReadError, Start, Trust};
 use keelway_core::Command;
 use keelway_format::{Directory, FirstPolicy, PublicKey, encode};
 use std::{sync::Arc, time::Duration};
@@ -88,6 +88,22 @@ pub async fn addresses(driver: Arc<Driver>, urls: Vec<String>, trust: Trust) {
 
 async fn read(driver: &Arc<Driver>, urls: &[String], founding: &Arc<FirstPolicy>) -> Result<()> {
     let client = Client::start(Options::with_trust(urls.to_vec(), Trust::founded(founding.clone())?))?;
+    let read = read_on(driver, &client).await;
+    let error = read.as_ref().err().and_then(|error| error.downcast_ref());
+    let is_lost = matches!(error, Some(ReadError::Diverged { .. } | ReadError::Behind { .. }));
+    // A listed node finds that out through its peers.
+    if !is_lost || driver.status().listed {
+        return read;
+    }
+    let (mut reader, mut entries) = (client.read(Read::new(client.network())).await?, Vec::new());
+    while let Some(batch) = reader.next_batch().await {
+        entries.extend(batch?.entries);
+    }
+    driver.command(Command::ReplaceRoster(entries, reader.cursor().root))?;
+    read_on(driver, &client).await
+}
+
+async fn read_on(driver: &Arc<Driver>, client: &Client) -> Result<()> {
     let mut status = driver.status();
     let cursor = Cursor { ns: client.network(), seq: status.roster_size, root: status.roster_root };
     let mut reader = client.read(Read::new(cursor.ns).start(Start::After(cursor)).follow()).await?;

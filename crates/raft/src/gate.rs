@@ -81,6 +81,9 @@ impl<M: Member> Raft<M> {
 
     /// The operator says that the committee has gone no further than its members' data shows. It is not saved.
     pub fn confirm_copy(&mut self, now: Duration) {
+        if self.is_unconfirmed_copy() {
+            self.leap(now);
+        }
         self.is_confirmed = true;
         self.standing_rose(now);
     }

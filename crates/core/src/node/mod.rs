@@ -94,7 +94,7 @@ impl Node {
                 host.oblige(from, Message::ChainPart(committee, known, host.chain_after(&committee, known)))
             }
             Message::ChainPart(committee, asked, part) => host.learn_part(from, committee, asked, &part),
-            Message::Generations(known) => inquiry::compare(from, &known, committees, host),
+            Message::Generations(known, leads) => inquiry::compare(from, &known, leads, committees, host),
             Message::Mark(total) => host.out.send(from, Message::Marked(total)),
             Message::Marked(total) => {
                 host.windows.arrived(from, total).iter().for_each(|committee| _ = committees.touch(committee))

@@ -67,6 +67,7 @@ impl Node {
             // Trap 18: a matching note keeps each gate as it was, open or closed.
             vouched: is_plain_restart && !rule("core.note_lifts_no_gate"),
             is_restore_confirmed: false,
+            eras: Default::default(),
             is_inquiring: rule("core.rebooted_members_inquire"),
             storage: Storage::new(opened.journal, opened.epoch),
             spaces: Default::default(),

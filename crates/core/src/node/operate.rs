@@ -141,6 +141,10 @@ impl Node {
                 host.take_roster(entries, *root);
                 return Ok(());
             }
+            Command::ReplaceRoster(entries, root) => {
+                host.replace_roster(entries, *root);
+                return Ok(());
+            }
             Command::Block { app, blocked } => {
                 host.apps.block(*app, *blocked, &mut host.storage);
                 return Ok(());
@@ -175,6 +179,7 @@ impl Node {
             | Command::ConfirmRestore
             | Command::JoinAnswered
             | Command::Join { .. }
+            | Command::ReplaceRoster(..)
             | Command::Block { .. } => Ok(()),
         };
         replica.lead = Some(lead);

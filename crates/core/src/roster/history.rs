@@ -71,6 +71,13 @@ impl Host {
         }
     }
 
+    /// Takes the whole roster in place of a copy that is of a lost history.
+    pub fn replace_roster(&mut self, entries: &[Entry], root: Option<Hash>) {
+        self.folded.start_over();
+        self.take_roster(entries, root);
+        self.finish_roster();
+    }
+
     /// The whole roster has been read. If the copy is of a lost history, it is replaced in one update of the index.
     pub(super) fn finish_roster(&mut self) {
         self.folded.history.is_doubted = false;

@@ -86,6 +86,30 @@ fn members_that_a_restored_roster_has_lost_go_on_and_can_be_listed_again() {
 }
 
 #[test]
+fn a_node_that_waits_to_be_added_joins_a_roster_that_was_restored_meanwhile() {
+    let shell = Shell::offline();
+    shell.ok("keelway dev --detach --nodes 1; cp home/dev/keys/*.key home/keys");
+    let (network, first) = (text(&shell.json(0, "keelway status")["network"]), shell.nodes().remove(0));
+    shell.ok("keelway dev stop; cp -a home/dev/node1/data backup; keelway dev --detach
+         for at in 1 2 3 4 5; do keelway operator admit $(keelway key new lost$at) --key steward; done");
+    let [_, _, high, low] = std::process::id().to_be_bytes();
+    let ip = format!("127.{}.{low}.77", high | 0x80);
+    shell.ok(&format!(
+        "keelway node init --name late --site here --operator operator1 --notes notes --network {network} --join {} \
+             --clients-listen {ip}:9400 --peers-listen {ip}:9401 --admin-listen {ip}:9402",
+        text(&first["url"])
+    ));
+    let _node = shell.start("keelway node run --config node.toml 2>log");
+    let says = |what: &str| eventually(&shell, &format!("curl -sf http://{ip}:9402/status | jq -e '{what}'"));
+    says(".operators | length == 6");
+    shell.ok(
+        "keelway dev stop; rm -r home/dev/node1/data; mv backup home/dev/node1/data; keelway dev --detach
+         keelway node add card.toml --key operator1",
+    );
+    says(".listed and (.operators | length == 1)");
+}
+
+#[test]
 fn the_node_of_a_fallen_operator_is_not_said_to_be_retired() {
     let shell = Shell::with_network(3);
     let network = text(&shell.json(0, "keelway status")["network"]);

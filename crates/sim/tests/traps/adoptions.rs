@@ -205,7 +205,7 @@ fn a_child_that_was_lost_with_its_parents_log_is_born_again() {
         restore(&mut stage, &backups, &ALL);
         let birth: Vec<keelway_format::Handover> = keelway_format::decode(&birth.body).expect("a chain");
         [A, B, C].into_iter().for_each(|node| stage.say(G, node, "Chain", &birth));
-        // It goes no further, since the checker remembers the lost child's terms.
-        stage.demand("the child is back", |world| world.replica(A, child).is_some_and(|a| !a.catching_up))
+        stage.demand("the child is back", |world| world.leader(child).is_some())?;
+        both_are_asked(stage)
     });
 }

@@ -1,0 +1,85 @@
+//! Keeps out the handovers of a history that a confirmed restore has lost.
+//!
+//! A node that was off during the restore still holds them. To learn one would be to give up a seat or a child's
+//! namespaces, with all that has been saved there since. Only a leader of that history shows that it is not lost after
+//! all, and the restored members then give way.
+
+use crate::committees::Committees;
+use crate::host::Host;
+use keelway_format::{Handover, Prefix, PrefixMap};
+use keelway_marks::{mark, rule};
+use keelway_raft::Era;
+use std::collections::BTreeSet;
+
+/// Any peer can claim to lead. A true leader says so again in each round.
+const MOST_LED: usize = 4096;
+
+#[derive(Default)]
+pub(crate) struct Eras {
+    /// The committees here that have gone on from a restore, and the generation of each.
+    restored: PrefixMap<(Era, u64)>,
+    /// Those for which a node that knows more than this one has spoken as the leader.
+    led_elsewhere: BTreeSet<Prefix>,
+    /// Chains that begin with a birth which only the parent's replica can judge.
+    doubted: Vec<Vec<Handover>>,
+}
+
+impl Eras {
+    pub fn set(&mut self, committee: Prefix, era: Option<Era>, generation: u64) {
+        match era {
+            Some(era) => _ = self.restored.insert(committee, (era, generation)),
+            None if self.restored.contains_key(&committee) => _ = self.restored.remove(&committee),
+            None => {}
+        }
+    }
+
+    pub fn covers(&self, committee: Prefix) -> bool {
+        self.restored.longest(*committee.ids().start()).is_some()
+    }
+
+    pub fn hear_leader(&mut self, committee: Prefix) {
+        if self.covers(committee) && rule("core.living_histories_prevail") {
+            if self.led_elsewhere.len() >= MOST_LED {
+                self.led_elsewhere.clear();
+            }
+            self.led_elsewhere.insert(committee);
+        }
+    }
+
+    /// Whether to stop short of `chain`, whose first handover is news.
+    pub fn holds_back(&mut self, chain: &[Handover]) -> bool {
+        let (charter, term) = (&chain[0].item, chain[0].certificate.statement.term);
+        let committee = charter.committee;
+        if self.restored.is_empty() || self.led_elsewhere.contains(&committee) {
+            return false;
+        }
+        if charter.generation > 0 {
+            let is_lost =
+                |(era, generation): &(Era, u64)| era.is_after(term) && charter.generation > *generation;
+            let is_lost = self.restored.get(&committee).is_some_and(is_lost);
+            return is_lost.then(|| mark("core.lost_charter_ignored")).is_some();
+        }
+        let is_doubtful =
+            self.restored.covering(*committee.ids().start()).any(|(_, (era, _))| era.is_after(term))
+                && rule("core.lost_births_are_ignored");
+        is_doubtful.then(|| self.doubted.push(chain.to_vec())).is_some()
+    }
+}
+
+/// Learns the doubted births that the parent's log holds, or whose children it can bear again.
+pub(crate) fn judge_births(committees: &Committees, host: &mut Host) {
+    for chain in std::mem::take(&mut host.eras.doubted) {
+        let (child, term) = (&chain[0].item, chain[0].certificate.statement.term);
+        let parent = committees.ancestors(child.committee).first().and_then(|parent| committees.get(parent));
+        let era = parent.and_then(|parent| parent.raft.era()).filter(|era| era.is_after(term));
+        let lacking = parent.filter(|parent| era.is_some() && !parent.carved.has(&child.committee));
+        if lacking.is_some_and(|parent| parent.raft.config().voters != child.members) {
+            mark("core.lost_birth_ignored");
+        } else if host.learn_one(&chain[0]).is_ok() {
+            if lacking.is_some() {
+                host.eras.set(child.committee, era, 0);
+            }
+            host.learn(&chain[1..]);
+        }
+    }
+}

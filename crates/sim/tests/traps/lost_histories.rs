@@ -1,0 +1,114 @@
+//! Handovers of a history that a confirmed restore has lost, which turn up after it.
+
+use crate::stage::*;
+use keelway_core::Command;
+use keelway_format::{Handover, decode};
+use keelway_sim::{Failure, ms};
+
+const KEPT: &str = "the restored members keep their seats";
+
+/// A, B and C come back from before `lose`, apart from all others, and save a bid. Returns the lost chain.
+fn go_on_without(
+    stage: &mut Stage,
+    lose: impl FnOnce(&mut Stage) -> Verdict,
+) -> Result<Vec<Handover>, Failure> {
+    stage.run_for(ms(6_000))?;
+    let backups = [A, B, C].map(|node| stage.hosts[node].memory.backup());
+    lose(stage)?;
+    stage.run_for(ms(1_000))?;
+    stage.take_letters();
+    let (user, app) = (stage.via(G), stage.app.clone());
+    stage.floor(user, &app)?;
+    let chains = stage.take_letters().into_iter().filter(|one| one.kind == "Chain" && one.to == G);
+    let chain = chains.max_by_key(|one| one.body.len()).expect("G is told");
+    stage.isolate(&[A, B, C]);
+    [A, B, C].into_iter().for_each(|node| stage.restore(node, &backups[node]));
+    stage.lose_waiting();
+    for node in [A, B, C] {
+        stage.start(node);
+        stage.command(node, Command::ConfirmRestore);
+    }
+    stage.bid(A, "after the restore")?;
+    Ok(decode(&chain.body).expect("it is a chain"))
+}
+
+fn still_serves(stage: &mut Stage, chain: &[Handover]) -> Verdict {
+    for _ in 0..2 {
+        [A, B, C].into_iter().for_each(|node| stage.say(G, node, "Chain", chain));
+        stage.run_for(ms(5_000))?;
+        [A, B, C].into_iter().for_each(|node| stage.cut_power(node));
+        [A, B, C].into_iter().for_each(|node| stage.start(node));
+    }
+    expect(stage.try_bid(B, "after the chain")? == keelway_protocol::Outcome::Saved(4), KEPT)
+}
+
+#[test]
+fn a_lost_charter_unseats_no_restored_member() {
+    for members in [[D, E, F], [A, B, D]] {
+        needs("raft.confirmed_terms_leap", KEPT, || {
+            let mut stage = Stage::new()?;
+            let chain = go_on_without(&mut stage, |stage| stage.move_to(root(), &members))?;
+            still_serves(&mut stage, &chain)
+        });
+    }
+}
+
+fn carve_and_move(stage: &mut Stage) -> Verdict {
+    let child = stage.child();
+    stage.carve(root(), child)?;
+    stage.move_to(child, &[D, E, F])
+}
+
+#[test]
+fn a_lost_child_takes_no_namespace_from_a_restored_parent() {
+    for rule in ["core.lost_births_are_ignored", "raft.children_inherit_the_era"] {
+        needs(rule, KEPT, || {
+            let mut stage = Stage::new()?;
+            let chain = go_on_without(&mut stage, carve_and_move)?;
+            still_serves(&mut stage, &chain)
+        });
+    }
+}
+
+#[test]
+fn a_gateway_that_knows_a_lost_child_has_it_born_again() {
+    needs("core.sought_children_are_fetched", STUCK, || {
+        let mut stage = Stage::with(plan().near(B, [G]))?;
+        let child = stage.child();
+        go_on_without(&mut stage, |stage| stage.carve(root(), child))?;
+        stage.make_leader(root(), A)?;
+        stage.isolate_instead(&[]);
+        stage.restart(G);
+        stage.try_bid(G, "through the gateway")?;
+        stage.demand("the child is back", |world| world.leader(child).is_some())?;
+        stage.end()
+    });
+}
+
+#[test]
+#[ignore = "fails: a node that has learned a lost charter never drops it"]
+fn a_gateway_that_knows_a_lost_move_finds_the_restored_members() {
+    holds(|| {
+        let mut stage = Stage::new()?;
+        go_on_without(&mut stage, |stage| stage.move_to(root(), &[D, E, F]))?;
+        [D, E, F].into_iter().for_each(|node| stage.kill(node));
+        stage.isolate_instead(&[]);
+        stage.bid(G, "through the gateway").map(drop)
+    });
+}
+
+#[test]
+fn restored_members_give_way_to_a_history_that_has_a_leader() {
+    for lose in [|stage: &mut Stage| stage.move_to(root(), &[D, E, F]), carve_and_move] {
+        needs("core.living_histories_prevail", "one history", || {
+            let mut stage = Stage::new()?;
+            go_on_without(&mut stage, lose)?;
+            stage.tell("the confirmation was false, and the fork ends with the partition");
+            stage.isolate_instead(&[]);
+            stage.run_for(ms(30_000))?;
+            stage.bid(D, "on the living members")?;
+            let last = stage.bid(D, "and again")?;
+            expect(stage.bid(A, "through a restored one")? == last + 1, "one history is left")
+        });
+    }
+}
