@@ -163,8 +163,12 @@ impl Config {
 
     /// Paths in the file start from the file's folder.
     pub fn read(path: &Path) -> Result<Self> {
-        let mut config: Self = read_toml(path)?;
-        let Self { key_file, network_file, data, notes, clients, .. } = &mut config;
+        read_toml::<Self>(path)?.beside(path)
+    }
+
+    /// The same settings, with their paths starting from the folder of `path`.
+    pub(crate) fn beside(mut self, path: &Path) -> Result<Self> {
+        let Self { key_file, network_file, data, notes, clients, .. } = &mut self;
         let tls = clients.tls.iter_mut().flat_map(|tls| [&mut tls.certificate, &mut tls.key]);
         for named in [key_file, network_file, data, notes].into_iter().chain(tls) {
             ensure!(
@@ -174,7 +178,7 @@ impl Config {
             );
             *named = path.with_file_name("").join(&named);
         }
-        Ok(config)
+        Ok(self)
     }
 
     pub fn tuning(&self) -> Result<Tuning> {

@@ -9,7 +9,7 @@ use std::{net::SocketAddr, path::PathBuf};
 /// The flags that override the file.
 #[derive(Debug, clap::Args)]
 pub struct Flags {
-    /// The node's settings, in TOML
+    /// The node's settings, in TOML [default: node.toml, if there is one]
     #[arg(long, value_name = "FILE", env = "KEELWAY_NODE_CONFIG")]
     config: Option<PathBuf>,
     /// The node's secret key [default: node.key]
@@ -52,7 +52,9 @@ pub struct Flags {
 
 impl Flags {
     pub fn load(self) -> Result<Config> {
-        let config = self.config.as_deref().map(Config::read).transpose()?.unwrap_or_default();
+        let file = self.file();
+        let config =
+            if self.config.is_some() || file.exists() { Config::read(&file)? } else { Config::default() };
         self.over(config)
     }
 
@@ -61,8 +63,8 @@ impl Flags {
         self.config.clone().unwrap_or(Config::FILE.into())
     }
 
-    /// Puts the flags and `network` in the file, and returns what it then says. It is rewritten only if they change it.
-    pub fn save(mut self, network: Option<NsId>) -> Result<Config> {
+    /// Puts the flags and `network` in the file, once `accept` has taken the result. It is rewritten only if they change it.
+    pub fn save<T>(mut self, network: Option<NsId>, accept: impl FnOnce(&Config) -> Result<T>) -> Result<T> {
         let file = self.file();
         for path in [&mut self.key_file, &mut self.network_file, &mut self.data, &mut self.notes]
             .into_iter()
@@ -74,12 +76,13 @@ impl Flags {
         let mut config = self.over(old.clone().unwrap_or_default())?;
         config.network = network.or(config.network);
         let text = toml::to_string(&config)?;
+        durable::create_folder(&file.with_file_name(""), Readers::Anybody)
+            .with_context(|| format!("cannot write {}", file.display()))?;
+        let accepted = accept(&config.beside(&file)?)?;
         if old.map(|old| toml::to_string(&old)).transpose()?.as_ref() != Some(&text) {
-            durable::create_folder(&file.with_file_name(""), Readers::Anybody)
-                .with_context(|| format!("cannot write {}", file.display()))?;
             durable::replace(&file, Readers::Anybody, text)?;
         }
-        Config::read(&file)
+        Ok(accepted)
     }
 
     fn over(self, mut config: Config) -> Result<Config> {

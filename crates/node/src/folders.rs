@@ -27,6 +27,23 @@ pub fn prepare_data(data: &Path) -> Result<()> {
     Ok(())
 }
 
+/// The identity of the data that `node` has already, if it has any. A node that has no key yet can have none.
+pub fn disk_of(config: &Config, node: Option<PublicKey>) -> Result<Option<DiskId>> {
+    let (data, label) = (&config.data, config.data.join("label"));
+    if !fs::read_dir(data.join("journal")).is_ok_and(|mut segments| segments.next().is_some()) {
+        return Ok(None);
+    }
+    let is_named =
+        |node| fs::read_to_string(&label).is_ok_and(|text| text.starts_with(&format!("node {node} ")));
+    let node = node.filter(|node| !label.exists() || is_named(*node));
+    let node = node.with_context(|| {
+        format!("{} already holds another node's data. Choose an empty folder", data.display())
+    })?;
+    let notes = prepare_notes(config, node)?;
+    let read = || keelway_store::disk_id(&keelway_disk::open(data, &notes)?);
+    read().map(Some).with_context(|| data.display().to_string())
+}
+
 /// Finds or makes the folder of this node's restart note.
 ///
 /// Any user can make a folder in `/dev/shm`, and a node's key is public. So a folder counts only if this user owns

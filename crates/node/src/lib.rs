@@ -39,6 +39,7 @@ pub use caller::{AdminPort, Http};
 pub use command::{Command, RunArgs, run};
 pub use config::Config;
 pub use flags::Flags;
+pub use folders::disk_of;
 pub use keelway_core::AppStatus;
 pub use panics::{abort_on_panic, contain};
 pub use process::{Host, init_disk, run_with};

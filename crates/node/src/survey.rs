@@ -173,13 +173,21 @@ impl Survey {
                 }
                 committee.aims.extend((!seat.aim.is_empty()).then(|| seat.aim.clone()));
                 committee.present.insert(*node, seat.gated);
-                committee.copied.extend(seat.copied.then_some(*node));
                 committee.unheard.extend(&seat.waits_for);
                 // A deposed leader may not know it yet. Its successor has stored more.
                 if seat.leads && seat.stored.values().max() >= committee.stored.values().max() {
                     (committee.leader, committee.stored) = (Some(*node), seat.stored.clone());
                 }
                 committee.last_index = committee.last_index.max(seat.last_index);
+            }
+        }
+        // An empty replica does not know that it is a voter.
+        for Seats { node, seats, .. } in nodes.iter().filter_map(|node| node.seats.as_ref()) {
+            for seat in seats.iter().filter(|seat| seat.copied) {
+                let committee = committees.get_mut(&seat.committee);
+                if let Some(committee) = committee.filter(|one| one.everyone().any(|member| member == node)) {
+                    committee.copied.insert(*node);
+                }
             }
         }
         let mut names = BTreeSet::new();
@@ -296,7 +304,9 @@ impl Survey {
                 aims.filter(|aim| !committee.is_quorate(aim, coming_state))
             };
             let has_quorum = |if_vouched: bool| {
-                committee.has_quorum(|member| state(member).map(|gated| gated && !if_vouched))
+                committee.has_quorum(|member| {
+                    state(member).map(|gated| gated && (!if_vouched || committee.copied.contains(member)))
+                })
             };
             let names = |wanted: Option<bool>| {
                 let members = committee.everyone().chain(short_aims().flatten());
@@ -308,7 +318,8 @@ impl Survey {
                 || committee.outrun.iter().filter(|_| is_outrun).map(|member| self.name(member)).collect();
             let vouch = || {
                 if !is_outrun && has_quorum(true) && !has_quorum(false) && copied().is_empty() {
-                    names(Some(true))
+                    let is_copy = |name: &String| committee.copied.iter().any(|one| self.name(one) == *name);
+                    names(Some(true)).into_iter().filter(|name| !is_copy(name)).collect()
                 } else {
                     Vec::new()
                 }

@@ -73,3 +73,25 @@ fn a_committee_must_keep_its_quorum_among_the_members_that_it_moves_to() {
     assert_eq!(stall.waits_for, [first.to_string(), newcomer.to_string()]);
     assert!(survey.committees[&stall.committee].concerns(&[newcomer]));
 }
+
+#[test]
+fn a_copy_whose_replica_is_empty_is_named_for_confirmation() {
+    let mut nodes = MEMBERS.map(|key| member(key, 1));
+    for (at, node) in nodes.iter_mut().enumerate() {
+        let seat = &mut node.seats.as_mut().unwrap().seats[0];
+        (seat.gated, seat.copied, seat.votes) = (true, at < 2, at > 0);
+    }
+    assert_eq!(Survey::new(nodes.into(), [].iter(), None).stalls(&[])[0].copied.len(), 2);
+}
+
+#[test]
+fn nobody_is_told_to_vouch_for_a_copy() {
+    let vouch = |is_copy| {
+        let mut nodes = MEMBERS.map(|key| member(key, 1));
+        let seat = &mut nodes[0].seats.as_mut().unwrap().seats[0];
+        (seat.gated, seat.copied) = (true, is_copy);
+        nodes[2].seats = None;
+        Survey::new(nodes.into(), [].iter(), None).stalls(&[]).remove(0).vouch.len()
+    };
+    assert_eq!([false, true].map(vouch), [1, 0]);
+}

@@ -29,15 +29,19 @@ impl Card {
     pub const FILE: &str = "card.toml";
 
     /// Gives the node with these settings a key and a data folder, and saves its card in `file`.
-    /// A node that has a card there keeps both, and only the card changes.
+    /// A node that has both keeps them, and only the card changes. Without its old card, it must be stopped.
     pub fn issue(file: &Path, config: &Config, name: &str, site: &str, operator: &Operator) -> Result<Self> {
         let address = config.address()?;
         // Bad settings are refused before a key is made.
         config.url()?;
         let old = file.exists().then(|| Self::read(file)).transpose()?;
         let is_new = old.is_none() && !config.key_file.exists();
-        let key = if is_new { keyfile::create(&config.key_file) } else { keyfile::read(&config.key_file) }?
-            .public();
+        let key = (!is_new).then(|| keyfile::read(&config.key_file)).transpose()?.map(|key| key.public());
+        let disk = match &old {
+            Some(old) => Some(old.disk),
+            None => keelway_node::disk_of(config, key)?,
+        };
+        let key = key.map_or_else(|| keyfile::create(&config.key_file).map(|key| key.public()), Ok)?;
         ensure!(
             old.as_ref().is_none_or(|old| old.key == key),
             "{} is another node's card: give each node a folder of its own",
@@ -49,12 +53,12 @@ impl Card {
             operator_name: operator.name.clone(),
             operator: operator.key,
             key,
-            disk: old.as_ref().map_or_else(|| DiskId(rand::random()), |old| old.disk),
+            disk: disk.unwrap_or_else(|| DiskId(rand::random())),
             address,
             url: config.listed_url(key)?,
         };
         card.check(&Roster { operators: [(operator.key, String::new())].into(), ..Roster::default() })?;
-        if old.is_none() {
+        if disk.is_none() {
             keelway_node::init_disk(config, key, card.disk)?;
         }
         durable::replace(file, Readers::Anybody, toml::to_string(&card)?)?;

@@ -12,6 +12,7 @@ mod logs;
 mod repair;
 mod restores;
 mod rosters;
+mod settings;
 #[allow(dead_code, reason = "the client commands' tests use the rest")]
 #[path = "../cli/shell.rs"]
 mod shell;

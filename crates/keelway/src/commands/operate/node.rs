@@ -201,10 +201,11 @@ impl Init {
         let operator =
             Operator { key, name: need(called, |old| old.operator_name.clone(), "--operator-name")? };
 
-        let config = self.flags.save(context.global.network)?;
-        let lacks_id = !config.join.is_empty() && config.network.is_none();
-        ensure!(!lacks_id, Exit::Usage.because("--join needs the network's ID: add --network ID"));
-        let card = Card::issue(&file, &config, &name, &site, &operator)?;
+        let card = self.flags.save(context.global.network, |config| {
+            let lacks_id = !config.join.is_empty() && config.network.is_none();
+            ensure!(!lacks_id, Exit::Usage.because("--join needs the network's ID: add --network ID"));
+            Card::issue(&file, config, &name, &site, &operator)
+        })?;
         print::note(format_args!(
             "{} holds no secret: give it to `keelway network found` or `keelway node add`. \
              Start the node with `keelway node run --config {}`.",

@@ -127,8 +127,8 @@ pub fn list_stalls(out: &mut Out, survey: &Survey, stalls: &[Stall], has: &str) 
             ))?;
         } else if !copied.is_empty() {
             out.text(format_args!(
-                "  {} run on copies of their data. If the committee has moved to other nodes since, start those. Only if \
-                 no other node holds later data than its members, run `keelway node confirm-restore` on each",
+                "  {} run on copies of their data. If the committee has moved to other nodes since, start those. Only once \
+                 every node that holds later data runs, run `keelway node confirm-restore` on each",
                 copied.join(", ")
             ))?;
         }

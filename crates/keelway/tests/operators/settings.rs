@@ -1,0 +1,41 @@
+//! A node's settings and card, as `node init` leaves them and other commands find them.
+
+use crate::shell::Shell;
+
+const INIT: &str = "keelway node init --name one --site here --operator acme";
+
+fn with_node() -> Shell {
+    let shell = Shell::offline();
+    shell.ok(&format!("keelway key new acme; {INIT} --notes notes --peers-advertise 127.0.0.1:1"));
+    shell
+}
+
+#[test]
+fn flags_that_init_refuses_are_not_saved() {
+    let shell = with_node();
+    let saved = shell.ok("cat node.toml");
+    shell.fails(1, "keelway node init --peers-advertise 127.0.0.1", "host:port");
+    shell.fails(2, "keelway node init --join http://127.0.0.1:1", "--network");
+    assert_eq!(shell.ok("cat node.toml"), saved);
+}
+
+#[test]
+fn init_makes_a_lost_card_again_but_none_for_another_nodes_data() {
+    let shell = with_node();
+    let card = shell.ok("cat card.toml; rm card.toml");
+    shell.ok(INIT);
+    assert_eq!(shell.ok("cat card.toml"), card);
+    let other =
+        format!("{INIT} --config other/node.toml --data data --notes notes --peers-advertise 127.0.0.1:2");
+    for _ in 0..2 {
+        shell.fails(1, &other, "already holds");
+    }
+}
+
+#[test]
+fn commands_read_the_settings_in_the_working_folder() {
+    let shell = Shell::offline();
+    shell.ok(r#"keelway dev --detach --nodes 1
+           sed "s|^data = .*|data = '$PWD/home/dev/node1/data'|" home/dev/node1/node.toml >node.toml
+           keelway node vouch; keelway node apps"#);
+}
