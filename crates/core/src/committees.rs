@@ -412,6 +412,7 @@ impl Committees {
                     origin.base.config.rejoins.retain(|(member, _)| *member != seat.member);
                     origin.base.config.rejoins.push((seat.member, host.start));
                 }
+                host.eras.set(*child, parent.raft.era_at(parent.applied), 0);
                 self.unborn.insert(*child, (host.storage.sync(), seat, origin));
             }
         }
@@ -423,11 +424,10 @@ impl Committees {
         for (child, (_, seat, origin)) in due {
             mark("core.child_born");
             let parent = self.ancestors(child).first().and_then(|parent| self.replicas.get_mut(parent));
-            let era = parent.as_ref().and_then(|parent| parent.raft.era());
             let (leads, early) =
                 parent.map_or((false, None), |parent| (parent.lead.is_some(), parent.early.remove(&child)));
             let Some(replica) = self.create(child, seat, origin, host) else { continue };
-            era.into_iter().for_each(|era| replica.raft.inherit(host.now.elapsed, era));
+            host.eras.of(child).into_iter().for_each(|era| replica.raft.inherit(host.now.elapsed, era));
             if leads {
                 replica.raft.campaign(host.now.elapsed);
             }
@@ -459,6 +459,9 @@ impl Committees {
     }
 }
 
+/// A newborn child keeps its parent's era until it has an entry of its own.
 fn note_era(replica: &Replica, host: &mut Host) {
-    host.eras.set(replica.committee, replica.raft.era(), replica.raft.config().generation);
+    if replica.raft.last_index() != 1 {
+        host.eras.set(replica.committee, replica.raft.era(), replica.raft.config().generation);
+    }
 }

@@ -4,6 +4,7 @@
 //! namespaces, with all that has been saved there since. Only a leader of that history shows that it is not lost after
 //! all, and the restored members then give way.
 
+use crate::batch::Op;
 use crate::committees::Committees;
 use crate::host::Host;
 use keelway_format::{Handover, Prefix, PrefixMap};
@@ -31,6 +32,10 @@ impl Eras {
             None if self.restored.contains_key(&committee) => _ = self.restored.remove(&committee),
             None => {}
         }
+    }
+
+    pub fn of(&self, committee: Prefix) -> Option<Era> {
+        self.restored.get(&committee).map(|(era, _)| *era)
     }
 
     pub fn covers(&self, committee: Prefix) -> bool {
@@ -72,7 +77,10 @@ pub(crate) fn judge_births(committees: &Committees, host: &mut Host) {
         let (child, term) = (&chain[0].item, chain[0].certificate.statement.term);
         let parent = committees.ancestors(child.committee).first().and_then(|parent| committees.get(parent));
         let era = parent.and_then(|parent| parent.raft.era()).filter(|era| era.is_after(term));
-        let lacking = parent.filter(|parent| era.is_some() && !parent.carved.has(&child.committee));
+        let carves = |op: &Op| matches!(op, Op::Carve(one) if *one == child.committee || one.is_above(&child.committee));
+        let lacking = parent.filter(|parent| {
+            era.is_some() && !parent.carved.has(&child.committee) && !parent.unapplied_ops().any(carves)
+        });
         if lacking.is_some_and(|parent| parent.raft.config().voters != child.members) {
             mark("core.lost_birth_ignored");
         } else if host.learn_one(&chain[0]).is_ok() {

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use keelway_marks::rule;
 
-use crate::{Member, Raft, Term};
+use crate::{Index, Member, Raft, Term};
 
 /// No committee gets this far by elections.
 const LEAP: Term = 1 << 20;
@@ -29,9 +29,12 @@ impl Era {
 impl<M: Member> Raft<M> {
     /// None unless the committee has elected a leader since a confirmed restore, or was born of one that had.
     pub fn era(&self) -> Option<Era> {
-        let is_newborn = self.log.last_index() == 1;
-        let term = if is_newborn { self.vote.term } else { self.log.last_term() };
-        (term >= LEAP).then_some(Era(term))
+        self.era_at(self.log.last_index())
+    }
+
+    /// The same as of the entry at `index`.
+    pub fn era_at(&self, index: Index) -> Option<Era> {
+        self.log.term(index).filter(|term| *term >= LEAP).map(Era)
     }
 
     /// Starts a newborn child in its parent's era, since the lost history may have had the same child.
