@@ -6,6 +6,7 @@
 
 use crate::ids::Time;
 use crate::outcome::Decline;
+use borsh::{BorshDeserialize, BorshSerialize};
 
 /// The lowest challenge. A reader that knows none signs this one, and is told the right one.
 pub const FIRST: Time = Time(1 << 52);
@@ -26,7 +27,7 @@ pub fn from_random(bits: u64) -> Time {
 }
 
 /// A challenge holds until the earliest or the latest that it may be passes a multiple of 10 minutes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Period([u64; 2]);
 
 impl Period {

@@ -8,11 +8,14 @@
 
 use crate::sessions::{Call, Open};
 use keelway_format::PublicKey;
+use keelway_marks::rule;
 use keelway_peer::What;
 use std::time::Duration;
 
 /// A request that was dropped by a member which is no longer asked must not keep its place for ever.
 const WATCH_FOR: Duration = Duration::from_secs(30);
+/// After its batch a range waits for the member's index, which slow disks hold up for as long as several batches.
+const BATCHES_PER_RANGE: u32 = 4;
 
 #[derive(Clone, Copy)]
 struct Canary {
@@ -54,8 +57,10 @@ impl Canaries {
     /// Whether the member that has just answered has had a request for `give_up`, half of that before the answered one.
     /// A range does not count while others `are_coming`.
     pub fn are_passed_by(&self, answered: &Open, are_coming: bool, give_up: Duration, now: Duration) -> bool {
+        let took = answered.sent_at.map_or(Duration::ZERO, |sent_at| now.saturating_sub(sent_at));
         self.0.iter().flatten().any(|canary| {
-            canary.sent_at + give_up <= now
+            let reads_disk = canary.brings_entries && rule("gateway.ranges_wait_for_slow_disks");
+            canary.sent_at + give_up + took * u32::from(reads_disk) * BATCHES_PER_RANGE <= now
                 && answered.sent_to == Some(canary.sent_to)
                 && answered.sent_at >= Some(canary.sent_at + give_up / 2)
                 && !(are_coming && canary.brings_entries)

@@ -135,7 +135,7 @@ impl Follows {
             self.expiries.range((ns, challenge::FIRST, FIRST_CALL)..=(ns, Time(u64::MAX), LAST_CALL));
         let period = Period::of(time, latest);
         let have_lapsed = answers.clone().next().is_some()
-            && self.periods.insert(ns, period) != Some(period)
+            && self.periods.insert(ns, period).is_some_and(|last| last != period)
             && rule("gateway.follows_end_with_their_challenge");
         let lapsed = have_lapsed.then_some(answers).into_iter().flatten();
         Vec::from_iter(BTreeSet::from_iter(dated.chain(lapsed).map(|(.., call)| *call)))

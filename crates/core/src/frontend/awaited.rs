@@ -7,6 +7,7 @@ use crate::host::{Host, Recipient};
 use crate::message::Message;
 use crate::reads::{Range, Reading};
 use keelway_feed::{Feed, Publication, Section};
+use keelway_format::challenge::is_challenge;
 use keelway_format::wire::{Judged, Query, Reply};
 use keelway_format::{
     Action, Certificate, Certified, Charter, Frontier, Head, ItemTree, Page, PublicKey, Statement, Time,
@@ -112,6 +113,7 @@ impl Awaited {
         for group in answers.chunk_by(|a, b| a.gateway == b.gateway) {
             self.send_receipts(group, certificate, outlook, host);
         }
+        let mut challenged = BTreeSet::new();
         for Routed { gateway, session, tag, answer } in answers {
             let to = Recipient { committee: self.statement.committee, gateway, session, tag };
             match answer {
@@ -137,10 +139,23 @@ impl Awaited {
                         host.out.answer_busy(to);
                         continue;
                     }
+                    if query == Query::Follow
+                        && !stated.is_public
+                        && reader.is_some_and(|(_, until)| is_challenge(until))
+                    {
+                        challenged.insert((gateway, section));
+                    }
                     let reader = reader.map(|(key, _)| key);
                     answer_query(to, (query, reader), head.clone(), &stated.tree, locator, host);
                 }
             }
+        }
+        // A grant does not say in which period its challenge holds, and a page does.
+        for (gateway, section) in challenged.into_iter().filter(|_| rule("core.grants_tell_their_period")) {
+            let (head, left) = (heads[&section].clone(), self.heads[&section].tree.clone());
+            let page = Arc::new(Page { left, runs: Vec::new(), right: Vec::new(), head });
+            let page = ToGateway::Page { page, is_public: false, latest: self.latest, outlook };
+            host.out.send(gateway, Message::Gateway(page));
         }
     }
 

@@ -1,6 +1,7 @@
 //! What a leader tells its followers of a batch just before it sends the batch.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use keelway_format::challenge::Period;
 use keelway_format::wire::{Query, Tag};
 use keelway_format::{Decline, PublicKey, Time, Verdict};
 use keelway_peer::{Session, Throttle};
@@ -19,6 +20,8 @@ pub(crate) struct Manifest {
     pub throttle: Throttle,
     /// The latest that the time may be, if the batch's stamp may be early.
     pub latest: Option<Time>,
+    /// The challenge of that doubt, so that the next leader takes the same answers.
+    pub challenge: Option<(Period, Time)>,
     /// For the requests that the receiver forwarded.
     pub answers: Vec<Routed<ShortKey>>,
 }

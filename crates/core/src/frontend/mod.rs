@@ -25,6 +25,7 @@ use crate::parked::Parked;
 use crate::replica::charter;
 use forwarder::Forwarder;
 use keelway_feed::{Feed, Watchers};
+use keelway_format::challenge::Period;
 use keelway_format::wire::{Query, Reply, Request};
 use keelway_format::{Certificate, ItemTree, Member, NsId, Prefix, PublicKey, Statement, Time};
 use keelway_marks::{mark, rule};
@@ -53,6 +54,8 @@ pub(crate) struct Frontend {
     throttle: Throttle,
     /// The last batch whose stamp may be early, and the latest that the time may then have been.
     latest: Option<(Index, Time)>,
+    /// What readers last had to sign in place of an expiry. It outlasts a term.
+    pub challenge: Option<(Period, Time)>,
     /// The gateways that have asked something since the last reset, and whether each has been told of this lag.
     gateways: BTreeMap<PublicKey, bool>,
     /// The gateways that wait to hear that this member serves.
@@ -89,6 +92,7 @@ impl Frontend {
             doubted: None,
             throttle: Throttle::default(),
             latest: None,
+            challenge: None,
             gateways: BTreeMap::new(),
             seekers: BTreeSet::new(),
             askers: BTreeSet::new(),
@@ -220,11 +224,11 @@ impl Frontend {
 
     /// Takes the leader's manifest for a batch that comes after `checked`.
     pub fn expect(&mut self, manifest: Manifest, checked: Index, host: &mut Host) {
-        let Manifest { term, index, throttle, latest, answers, .. } = manifest;
+        let Manifest { term, index, throttle, latest, challenge, answers, .. } = manifest;
         if self.serving.is_none_or(|(serving, _)| serving != term) {
             return;
         }
-        self.throttle = throttle;
+        (self.throttle, self.challenge) = (throttle, challenge.or(self.challenge));
         self.latest = latest.map(|latest| (index, latest)).or(self.latest);
         let is_later = self.manifests.back().map_or(checked, |(_, last, _)| *last) < index;
         match self.manifests.back_mut() {

@@ -70,11 +70,20 @@ impl Lead {
         let pace_us = self.pacing.senders_pace_us(self.care.quickest, &host.tuning, host.now.elapsed);
         let credit_bytes = u32::try_from(self.pool.credit(host.tuning.credit())).unwrap_or(u32::MAX);
         let throttle = Throttle { pace_us, credit_bytes };
-        let manifest =
-            |answers| Manifest { term, index, assemblers: numbers.clone(), throttle, latest, answers };
+        let challenge =
+            replica.frontend.challenge.filter(|_| latest.is_some() && rule("core.challenges_outlast_a_term"));
+        let manifest = |answers| Manifest {
+            term,
+            index,
+            assemblers: numbers.clone(),
+            throttle,
+            latest,
+            challenge,
+            answers,
+        };
         self.send_certificates(host);
         answers.by_member.iter().for_each(|(via, routed)| self.distances.count_writes(*via, routed.len()));
-        for follower in followers.into_iter().filter(|_| !numbers.is_empty()) {
+        for follower in followers.into_iter().filter(|_| !numbers.is_empty() || challenge.is_some()) {
             let mut rest = std::mem::take(answers.of(Some(follower.node)));
             loop {
                 let later = rest.split_off(rest.len().min(ANSWERS_PER_MANIFEST));
@@ -129,7 +138,11 @@ impl Lead {
 
     /// Gives up the batches that have waited too long, and returns when the next will have.
     pub(super) fn expire_flights(&mut self, now: Duration) -> Option<Duration> {
-        self.give_up(|flight| flight.proposed_at + CERTIFICATE_WAIT <= now);
+        let is_overdue = |flight: &Flight| flight.proposed_at + CERTIFICATE_WAIT <= now;
+        if self.flights.front().is_some_and(is_overdue) && rule("core.overdue_batches_count_as_slow") {
+            self.care.slowest_flight.note(CERTIFICATE_WAIT, now);
+        }
+        self.give_up(is_overdue);
         self.flights.front().map(|flight| flight.proposed_at + CERTIFICATE_WAIT)
     }
 

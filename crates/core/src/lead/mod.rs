@@ -28,8 +28,7 @@ use crate::spaces::Woken;
 use distances::Distances;
 use flight::Flight;
 use keelway_flow::{Budget, Pool};
-use keelway_format::challenge::Period;
-use keelway_format::{Certificate, Decline, Member, NsId, Prefix, PublicKey, Retention, Seq, Time};
+use keelway_format::{Certificate, Decline, Member, NsId, Prefix, PublicKey, Retention, Seq};
 use keelway_marks::{mark, rule};
 use keelway_peer::Ask;
 use keelway_raft::{Index, Term};
@@ -68,8 +67,6 @@ pub(crate) struct Lead {
     followed: BTreeMap<(NsId, PublicKey), Index>,
     /// Whether it has heard enough of the members' clocks in this term to stamp a batch.
     has_stamped: bool,
-    /// What readers sign in place of an expiry, while the time is in doubt.
-    challenge: Option<(Period, Time)>,
     recheck: recheck::Recheck,
     duplicates: Budget,
     refusals: Budget,
@@ -106,7 +103,6 @@ impl Lead {
             unsent: Vec::new(),
             followed: BTreeMap::new(),
             has_stamped: false,
-            challenge: None,
             recheck: Default::default(),
             duplicates: Budget::default(),
             refusals: Budget::default(),

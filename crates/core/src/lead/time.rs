@@ -129,17 +129,18 @@ impl Lead {
         }
         // The voters that have not spoken since another's time leapt may settle the doubt.
         self.recheck.want(stamp.doubt().and_then(|_| host.clocks.leapt_at(replica.raft.config())));
-        let challenge = stamp.doubt().map(|latest| self.challenge(Period::of(stamp.time, latest), host));
+        let challenge = stamp.doubt().map(|latest| replica.challenge(Period::of(stamp.time, latest), host));
         self.has_stamped.then_some(Stamp { challenge, ..stamp })
-    }
-
-    fn challenge(&mut self, period: Period, host: &mut Host) -> Time {
-        self.challenge.take_if(|(drawn_in, _)| *drawn_in != period && rule("core.challenges_lapse"));
-        self.challenge.get_or_insert_with(|| (period, challenge::from_random(host.random.random()))).1
     }
 }
 
 impl Replica {
+    fn challenge(&mut self, period: Period, host: &mut Host) -> Time {
+        let known = &mut self.frontend.challenge;
+        known.take_if(|(drawn_in, _)| *drawn_in != period && rule("core.challenges_lapse"));
+        known.get_or_insert_with(|| (period, challenge::from_random(host.random.random()))).1
+    }
+
     /// The time that a batch made now would carry if the members' clocks were no later.
     fn run_on(&self, clocks: &Clocks, now: Now) -> Time {
         self.clock.read_within(clocks.paced(self.raft.config(), now), now.elapsed)

@@ -130,7 +130,7 @@ pub(crate) struct Care {
     pub slow_since: Option<Duration>,
     /// A committed index that this leader has yet to flush, and since when.
     pub(super) outpaced: Option<(Index, Duration)>,
-    pub(super) slowest_flight: Peak,
+    pub slowest_flight: Peak,
     /// The batches certified in this period and the last. Enough of them make every member's flush time fresh.
     certified: [u32; 2],
     /// Drawn anew each period, so that leaders which see the same unevenness do not all act on it.

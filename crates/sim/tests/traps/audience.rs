@@ -30,7 +30,10 @@ pub fn follow(stage: &mut Stage, node: usize, key: &SecretKey) -> Id {
 
 /// The owner follows on each of these nodes, and they have all had pages.
 pub fn audience(plan: Plan, nodes: impl IntoIterator<Item = usize>) -> Result<(Stage, Vec<Id>), Failure> {
-    let mut stage = Stage::with(plan)?;
+    gather(Stage::with(plan)?, nodes)
+}
+
+pub fn gather(mut stage: Stage, nodes: impl IntoIterator<Item = usize>) -> Result<(Stage, Vec<Id>), Failure> {
     let owner = stage.app.owner.clone();
     let readers = nodes.into_iter().map(|node| follow(&mut stage, node, &owner)).collect();
     keep_bidding(&mut stage, ms(200))?;

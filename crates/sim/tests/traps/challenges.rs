@@ -1,11 +1,12 @@
 //! Private reads while a committee is unsure of the time.
 
+use crate::audience::follow;
 use crate::bare::LEAKED;
 use crate::stage::*;
 use keelway_format::wire::{Query, Request};
-use keelway_format::{Change, Decline, Time, Token, challenge};
-use keelway_protocol::{Command, Read};
-use keelway_sim::{Detail, Failure, World, ms};
+use keelway_format::{Action, Change, Decline, Grants, Role, Time, Token, challenge};
+use keelway_protocol::{Command, Read, ReadError};
+use keelway_sim::{Detail, Failure, Party, World, ms};
 
 const DAY_MS: i64 = 86_400_000;
 const ASKS: &str = "protocol.doubts_get_a_challenge";
@@ -135,5 +136,48 @@ fn a_follow_ends_with_the_challenge_that_it_answered() {
         stage.bid(A, "too late")?;
         stage.run_for(ms(100))?;
         expect(stage.live_pages_on_bare_connection() == pages, LEAKED)
+    });
+}
+
+#[test]
+fn it_does_so_though_no_entry_came_while_the_challenge_held() {
+    needs_at_each_member("core.grants_tell_their_period", LEAKED, |member| {
+        let mut stage = in_doubt(member)?;
+        let expires = present_challenge(&mut stage)?;
+        ask(&mut stage, 2, expires, Query::Follow)?;
+        let pages = stage.live_pages_on_bare_connection();
+        stage.run_for(ms(600_000))?;
+        stage.bid(A, "too late")?;
+        stage.run_for(ms(100))?;
+        expect(stage.live_pages_on_bare_connection() == pages, LEAKED)
+    });
+}
+
+/// A live reader is revoked just after a bid, and perhaps just after a handover.
+fn is_revoked_in_a_doubt(member: usize, hands_over: bool) -> Verdict {
+    let mut stage = in_doubt(member)?;
+    let (key, ns, user) = (stage.new_key(), stage.app.ns, stage.via(B));
+    stage.change(Change::Grant { role: Role::Reader, keys: vec![key.public()] })?;
+    let reader = follow(&mut stage, D, &key);
+    stage.run_for(ms(1_000))?;
+    stage.tell("whatever D asks from now on comes after the revocation");
+    [A, B].into_iter().for_each(|node| stage.cut_one_way(Party::Node(D), Party::Node(node)));
+    if hands_over {
+        stage.make_leader(root(), B)?;
+    }
+    stage.world.save(user, ns, &stage.bidder, Action::data("the last"))?;
+    let revocation = Action::change(Change::Revoke { keys: vec![key.public()], grants: Grants::Stand });
+    let revoked = stage.world.save(user, ns, &stage.app.owner, revocation)?;
+    stage.mend();
+    stage.run_for(ms(3_000))?;
+    expect(stage.reading(reader).end == Some(Err(ReadError::NotReader)), "the reader is told")?;
+    expect(stage.reading(reader).at + 1 == revoked, "it gets every earlier entry")
+}
+
+#[test]
+fn a_reader_that_answered_a_challenge_gets_every_entry_before_its_revocation() {
+    holds_at_each_member(|member| is_revoked_in_a_doubt(member, false));
+    needs_at_each_member("core.challenges_outlast_a_term", "it gets every earlier entry", |member| {
+        is_revoked_in_a_doubt(member, true)
     });
 }

@@ -150,29 +150,45 @@ fn a_member_whose_disk_hangs_is_left() {
     }
 }
 
+fn slow_disks(stage: &mut Stage) {
+    [A, B, C].into_iter().for_each(|node| stage.hosts[node].flush = ms(700));
+}
+
 fn whole_committee_is_slow(plan: &Plan) -> Verdict {
-    let slow_disks =
-        |stage: &mut Stage| [A, B, C].into_iter().for_each(|node| stage.hosts[node].flush = ms(700));
     let slow_checks = |stage: &mut Stage| stage.plan.cpu = ms(50);
-    [slow_disks, slow_checks].into_iter().try_for_each(|slow_down| {
-        let (mut stage, readers) = audience(plan.clone(), GATEWAYS)?;
-        let (users, mut bids) = (Vec::from_iter(GATEWAYS.map(|node| stage.via(node))), Vec::new());
-        let upsets = |stage: &Stage| total(stage, |all| all.members_left + all.requests_resent);
-        let before = upsets(&stage);
-        slow_down(&mut stage);
-        for user in users.into_iter().cycle().take(100) {
-            bids.push(send_bid(&mut stage, user, "a price"));
-            stage.run_for(ms(50))?;
-        }
-        let bids = outcomes(&mut stage, bids)?;
-        expect(bids.iter().all(|bid| matches!(bid, Outcome::Saved(_))), "all are saved")?;
-        expect(upsets(&stage) == before, "nobody moves, and nothing is sent again")?;
-        stage.hosts.iter_mut().for_each(|host| host.flush = plan.flush);
-        stage.plan.cpu = plan.cpu;
-        stage.run_for(ms(2_000))?;
-        expect(is_live(&mut stage, &readers)?, "every reader is live")?;
-        stage.end()
-    })
+    [slow_disks, slow_checks]
+        .into_iter()
+        .try_for_each(|slow_down| nobody_moves(audience(plan.clone(), GATEWAYS)?, slow_down))
+}
+
+fn nobody_moves((mut stage, readers): (Stage, Vec<Id>), slow_down: fn(&mut Stage)) -> Verdict {
+    let plan = stage.plan.clone();
+    let (users, mut bids) = (Vec::from_iter(GATEWAYS.map(|node| stage.via(node))), Vec::new());
+    let upsets = |stage: &Stage| total(stage, |all| all.members_left + all.requests_resent);
+    let before = upsets(&stage);
+    slow_down(&mut stage);
+    for user in users.into_iter().cycle().take(100) {
+        bids.push(send_bid(&mut stage, user, "a price"));
+        stage.run_for(ms(50))?;
+    }
+    let bids = outcomes(&mut stage, bids)?;
+    expect(bids.iter().all(|bid| matches!(bid, Outcome::Saved(_))), "all are saved")?;
+    expect(upsets(&stage) == before, "nobody moves, and nothing is sent again")?;
+    stage.hosts.iter_mut().for_each(|host| host.flush = plan.flush);
+    stage.plan.cpu = plan.cpu;
+    stage.run_for(ms(2_000))?;
+    expect(is_live(&mut stage, &readers)?, "every reader is live")?;
+    stage.end()
+}
+
+/// In about one run of eight, a reader's range waits for its member's disk for longer than a request may.
+#[test]
+fn a_range_that_waits_for_slow_disks_is_not_taken_for_one_that_was_dropped() {
+    needs("gateway.ranges_wait_for_slow_disks", "nobody moves", || {
+        (0..64).try_for_each(|seed| {
+            nobody_moves(gather(Stage::seeded(three_sites(), seed)?, GATEWAYS)?, slow_disks)
+        })
+    });
 }
 
 #[test]

@@ -113,10 +113,14 @@ impl Stage {
     }
 
     pub fn with(plan: Plan) -> Result<Self, Failure> {
+        Self::seeded(plan, std::env::var("STAGE_SEED").map_or(0, |seed| seed.parse().expect("a number")))
+    }
+
+    pub fn seeded(plan: Plan, seed: u64) -> Result<Self, Failure> {
         let first = Prefix::nth(0, plan.committees.len().ilog2() as u16);
         let detail =
             if std::env::var_os("TRACE_MESSAGES").is_some() { Detail::Messages } else { Detail::Story };
-        let mut world = World::new(plan, 0, detail);
+        let mut world = World::new(plan, seed, detail);
         let (app, bidder) = (world.app_under(first), world.new_key());
         let mut stage = Self { world, app, bidder };
         stage.make_leader(first, A)?;

@@ -1,5 +1,6 @@
 //! Overload must not look like death: slow nodes and disks keep their leaders, and failed ones still lose them.
 
+use crate::audience::send_bid;
 use crate::overload::counters;
 use crate::stage::*;
 use keelway_core::Lane;
@@ -16,7 +17,10 @@ fn term(stage: &Stage, committee: Prefix) -> u64 {
 
 /// Runs `story`, and demands that it raises the term by `rise`.
 fn terms_rise(rise: u64, plan: Plan, story: impl Fn(&mut Stage) -> Verdict) -> Verdict {
-    let mut stage = Stage::with(plan)?;
+    terms_rise_on(Stage::with(plan)?, rise, story)
+}
+
+fn terms_rise_on(mut stage: Stage, rise: u64, story: impl Fn(&mut Stage) -> Verdict) -> Verdict {
     let before = term(&stage, root());
     story(&mut stage)?;
     stage.bid(D, "afterwards")?;
@@ -99,6 +103,25 @@ fn a_leader_stays_when_no_other_disk_is_quicker() {
             })
         });
     }
+}
+
+/// Batches take so long here that none has a certificate for a while.
+#[test]
+fn a_leader_stays_when_every_disk_is_too_slow_for_a_certificate() {
+    needs("core.overdue_batches_count_as_slow", "the term", || {
+        (0..8).try_for_each(|seed| {
+            terms_rise_on(Stage::seeded(plan(), seed)?, 0, |stage| {
+                slow_down_disks(stage, 2500);
+                let user = stage.via(D);
+                (0..40).try_for_each(|_| {
+                    send_bid(stage, user, "slow");
+                    stage.run_for(ms(500))
+                })?;
+                slow_down_disks(stage, 1);
+                Ok(())
+            })
+        })
+    });
 }
 
 #[test]
