@@ -18,7 +18,7 @@ A gateway talks to its nearest member. That member forwards bundles of writes to
 |---|---|---|
 | Who holds a request until it is answered | The gateway alone. The member keeps nothing and checks nothing that it forwards | A member that resends needs its own table of open requests, and the gateway must have one anyway. A check there would be a third for each write |
 | How a member learns who waits for what | A manifest from the leader, just before each batch | Routes inside the batch would be journalled, signed and kept for ever. A manifest after the batch comes too late: the member must subscribe a reader before it checks a later batch that revokes it |
-| How a manifest names a gateway | By 8 bytes of its key | Whole keys were a large part of the manifest. A collision sends an answer to a gateway that did not ask, which drops it |
+| How a manifest names a gateway | By 16 bytes of its key | Whole keys were a large part of the manifest. With 8, a node could have searched for a key that got another's answers |
 | Where a quiet committee's writes go | Straight to the leader. Only above 2,000 writes a second do they take the member | The detour costs a lone write two more messages and gains nothing, since there is nothing to bundle |
 | A follower that cannot hear the others | The leader sends its own certificate too, with the next batch | Without it, one broken link between two followers stalls a site |
 | A member that lags | It tells its gateways, and only new requests and follows move | Sending everything again doubles the load on a committee that is already slow |

@@ -54,7 +54,6 @@ member that asked for what was not its own, and nothing said that every kind of 
 
 - Members are trusted. One can introduce any node, claim short round trips to draw the lead, or give a full member floors that are too high.
 - A parent's member can still list the IDs, sizes and floors of a child's namespaces at a node that sits on both.
-- A manifest names a gateway by the first 8 bytes of its key. A node whose key starts the same, and that uses the same follower, could be sent the other's answers. Finding such a key takes 2^64 tries, divided by the number of gateways.
 - A token is good in any hands until it expires, so a gateway or follower that has carried one can read with it.
 
 ## The test

@@ -26,13 +26,14 @@ pub(crate) struct Manifest {
     pub answers: Vec<Routed<ShortKey>>,
 }
 
-/// The start of a gateway's key, by which the member that forwarded its requests finds it.
+/// The start of a gateway's key, by which the member that forwarded its requests finds it. It is too long for anybody
+/// to make a key that starts the same, and so be sent that gateway's answers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-pub(crate) struct ShortKey(u64);
+pub(crate) struct ShortKey(u128);
 
 impl ShortKey {
     pub fn of(key: PublicKey) -> Self {
-        Self(u64::from_be_bytes(std::array::from_fn(|at| key.0[at])))
+        Self(u128::from_be_bytes(std::array::from_fn(|at| key.0[at])))
     }
 
     /// All the keys that start so.
@@ -68,4 +69,17 @@ pub(crate) enum Answer {
         /// The token's key, and until when it may read.
         reader: Box<Option<(PublicKey, Time)>>,
     },
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_key_that_shares_fifteen_bytes_with_a_gateways_is_not_taken_for_it() {
+        let (gateway, rival) =
+            (PublicKey([7; 32]), PublicKey(std::array::from_fn(|at| 7 - u8::from(at == 15))));
+        let keys = ShortKey::of(gateway).keys();
+        assert!(keys.contains(&gateway) && !keys.contains(&rival));
+    }
 }
