@@ -45,27 +45,33 @@ fn a_birth_is_recorded_though_the_parents_leader_cannot_follow_the_child() {
     }
 }
 
+/// The auction's child waits for E, while `outer` is born above it and moves to `members`.
+fn delay_a_birth_under(stage: &mut Stage, outer: Prefix, members: &[usize]) -> Verdict {
+    let inner = stage.child();
+    stage.tell("E misses a bid and a carve-out. C and D reboot before the child starts, so it needs E");
+    stage.kill(E);
+    stage.bid(A, "which E lacks")?;
+    [C, D].into_iter().for_each(|node| stage.hold(node, Lane::Index));
+    stage.command(A, Command::Carve { prefix: inner });
+    for node in [C, D] {
+        stage.run_for(ms(500))?;
+        stage.cut_power(node);
+        stage.release(node);
+        stage.start(node);
+        stage.insist("a rejoin", |world| world.replica(node, root()).is_some_and(|one| !one.gated))?;
+    }
+    stage.tell("a child above it is born, and moves away from E");
+    stage.carve(root(), outer)?;
+    stage.move_to(outer, members)?;
+    expect(stage.leader(inner).is_none(), "the inner child waits")
+}
+
 #[test]
 fn catch_up_serves_an_unborn_child_under_one_that_has_moved_away() {
     needs("core.unborn_children_are_served", STUCK, || {
         let mut stage = Stage::with(five_members())?;
-        let (inner, outer) = (stage.child(), Prefix::of(stage.app.ns, 1));
-        stage.tell("E misses a bid and a carve-out. C and D reboot before the child starts, so it needs E");
-        stage.kill(E);
-        stage.bid(A, "which E lacks")?;
-        [C, D].into_iter().for_each(|node| stage.hold(node, Lane::Index));
-        stage.command(A, Command::Carve { prefix: inner });
-        for node in [C, D] {
-            stage.run_for(ms(500))?;
-            stage.cut_power(node);
-            stage.release(node);
-            stage.start(node);
-            stage.insist("a rejoin", |world| world.replica(node, root()).is_some_and(|one| !one.gated))?;
-        }
-        stage.tell("a child above it is born, and moves away from E");
-        stage.carve(root(), outer)?;
-        stage.move_to(outer, &[A, B, C, D, F])?;
-        expect(stage.leader(inner).is_none(), "the inner child waits")?;
+        let outer = Prefix::of(stage.app.ns, 1);
+        delay_a_birth_under(&mut stage, outer, &[A, B, C, D, F])?;
         stage.start(E);
         stage.bid(A, "in the inner child")?;
         stage.end()
@@ -85,6 +91,23 @@ fn a_member_joins_a_child_though_it_missed_the_birth_and_the_parent_is_down() {
         [A, B].into_iter().for_each(|node| stage.kill(node));
         stage.start(C);
         stage.bid(D, "on C, D and E")?;
+        stage.end()
+    });
+}
+
+#[test]
+fn a_child_that_is_born_late_is_found_through_one_above_it_that_has_moved_away() {
+    holds(|| {
+        let mut plan = Plan::calm(11, &[&[A, B, C, D, E]]);
+        plan.tuning.log_window_bytes = 0;
+        let mut stage = Stage::with(plan)?;
+        let (outer, far) = (Prefix::of(stage.app.ns, 1), Vec::from_iter(F..F + 5));
+        delay_a_birth_under(&mut stage, outer, &far)?;
+        stage.start(E);
+        stage.bid(A, "in the inner child")?;
+        for gateway in [F, F + 5] {
+            stage.bid(gateway, "through a node that never sat on the parent")?;
+        }
         stage.end()
     });
 }
