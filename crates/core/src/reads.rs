@@ -14,13 +14,15 @@ use keelway_log::Policy;
 use keelway_marks::rule;
 use keelway_peer::Question;
 use keelway_store::{self as store, Disk, FirstParts, Remains, RemainsCursor, StoreError};
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
 const RUNNING: usize = 4;
 const WAITING: usize = 4096;
+/// A namespace with fewer ranges waiting than this finds room when the others do not.
+const SHORT_LINE: usize = 16;
 /// How many steps of catch-up may follow each other at once after a pause.
 const BURST_STEPS: u32 = 4;
 /// A gateway changes members in seconds. With no bound, a node and a revoked key could read all that came before.
@@ -128,11 +130,37 @@ pub(crate) enum Served {
     Member(Fetcher, Got),
 }
 
+/// Each namespace's readers have a line, and the lines take turns. All of catch-up is one line.
 #[derive(Default)]
 struct Queue {
-    /// Each with the epoch that the index must have reached.
-    waiting: VecDeque<(u64, Reading)>,
+    /// Each reading with the epoch that the index must have reached.
+    lines: BTreeMap<Option<NsId>, VecDeque<(u64, Reading)>>,
+    rota: VecDeque<Option<NsId>>,
+    waiting: usize,
     running: usize,
+}
+
+impl Queue {
+    fn push(&mut self, line: Option<NsId>, epoch: u64, reading: Reading) {
+        let readings = self.lines.entry(line).or_default();
+        self.rota.extend(readings.is_empty().then_some(line));
+        readings.push_back((epoch, reading));
+        self.waiting += 1;
+    }
+
+    fn start_next(&mut self, indexed: u64) -> Option<Reading> {
+        let line = *self.rota.front().filter(|_| self.running < RUNNING)?;
+        let readings = self.lines.get_mut(&line).expect("the rota lists the lines");
+        let (_, reading) = readings.pop_front_if(|(epoch, _)| *epoch <= indexed)?;
+        self.rota.pop_front();
+        if readings.is_empty() {
+            self.lines.remove(&line);
+        } else {
+            self.rota.push_back(line);
+        }
+        (self.waiting, self.running) = (self.waiting - 1, self.running + 1);
+        Some(reading)
+    }
 }
 
 #[derive(Default)]
@@ -145,11 +173,12 @@ pub(crate) struct Reads {
 
 impl Reads {
     pub fn has_room(&self) -> bool {
-        self.members.waiting.len() < WAITING
+        self.members.waiting < WAITING
     }
 
-    pub fn has_room_for_readers(&self) -> bool {
-        self.readers.waiting.len() < WAITING
+    pub fn has_room_for_reader(&self, ns: NsId) -> bool {
+        let is_short = self.readers.lines.get(&Some(ns)).is_none_or(|line| line.len() < SHORT_LINE);
+        self.readers.waiting < if is_short { WAITING + WAITING / 4 } else { WAITING }
     }
 
     fn queue(&mut self, is_for_reader: bool) -> &mut Queue {
@@ -161,17 +190,19 @@ impl Reads {
     }
 
     pub fn push(&mut self, epoch: u64, reading: Reading) {
-        self.queue(matches!(reading, Reading::Page { .. } | Reading::Policy { .. }))
-            .waiting
-            .push_back((epoch, reading));
+        let ns = match &reading {
+            Reading::Page { range: Range { head, .. }, .. } | Reading::Policy { head, .. } => {
+                Some(head.item.ns)
+            }
+            _ => None,
+        };
+        let takes_turns = rule("core.ranges_take_turns") && rule("core.catch_up_has_its_own_reads");
+        self.queue(ns.is_some()).push(ns.filter(|_| takes_turns), epoch, reading);
     }
 
     pub fn dispatch(&mut self, indexed: u64, out: &mut Outbox) {
-        for Queue { waiting, running } in [&mut self.members, &mut self.readers] {
-            while let Some((_, reading)) =
-                waiting.pop_front_if(|(epoch, _)| *running < RUNNING && *epoch <= indexed)
-            {
-                *running += 1;
+        for queue in [&mut self.members, &mut self.readers] {
+            while let Some(reading) = queue.start_next(indexed) {
                 out.job(Work::Read(Box::new(reading)));
             }
         }

@@ -247,7 +247,7 @@ fn answer_query(
         }
         Query::Locate | Query::LocateAfter(_) => return locator.push(to, query, &head, host),
     };
-    if !host.reads.has_room_for_readers() {
+    if !host.reads.has_room_for_reader(stated.ns) {
         return host.out.answer_busy(to);
     }
     let epoch = host.epoch_of(&stated);

@@ -259,8 +259,31 @@ impl Queues {
         Ok(())
     }
 
-    /// Gives their places to the changes that came while `ns` was asleep.
+    /// Has a queue that waited for `ns` to wake take its app's turns from now on.
+    fn rehome(&mut self, ns: NsId, spaces: &Spaces) {
+        let is_due = |queue: &&mut Queue| {
+            queue.blocked && rule("core.apps_take_turns") && rule("core.woken_namespaces_join_their_app")
+        };
+        let Some((queue, policy)) = self.queues.get_mut(&ns).filter(is_due).zip(spaces.policy(ns)) else {
+            return;
+        };
+        let before = std::mem::replace(&mut queue.app, policy.creator());
+        self.apps.entry(queue.app).or_default().queues += 1;
+        self.leave(before);
+    }
+
+    /// The app has one queue fewer.
+    fn leave(&mut self, key: PublicKey) {
+        let app = self.apps.get_mut(&key).expect("an app stays while it has queues");
+        app.queues -= 1;
+        if app.queues == 0 {
+            self.apps.remove(&key);
+        }
+    }
+
+    /// Gives their places to the queue and the changes that came while `ns` was asleep.
     pub fn rejudge(&mut self, ns: NsId, spaces: &Spaces, now: Now) {
+        self.rehome(ns, spaces);
         let time = self.log_time(now);
         let queue = self.queues.get_mut(&ns).filter(|queue| queue.has_unjudged);
         let Some((queue, tip)) = queue.zip(spaces.awake(ns)) else { return };
@@ -315,10 +338,8 @@ impl Queues {
         let app = self.apps.get_mut(&key).expect("the rota lists apps");
         let ns = app.ready.pop_front().expect("the rota lists apps with a queue ready");
         self.rota.extend((!app.ready.is_empty()).then_some(key));
-        (app.queues, self.ready) = (app.queues - 1, self.ready - 1);
-        if app.queues == 0 {
-            self.apps.remove(&key);
-        }
+        self.ready -= 1;
+        self.leave(key);
         let queue = self.queues.remove(&ns).expect("the rota lists queues");
         self.bytes -= queue.bytes;
         Some((ns, queue))

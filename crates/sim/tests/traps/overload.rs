@@ -2,7 +2,7 @@
 
 use crate::stage::*;
 use keelway_core::{Counters, Rate};
-use keelway_format::{Action, Change, FirstPolicy, Grants, Refusal, SecretKey, Signers, Write};
+use keelway_format::{Action, Change, FirstPolicy, Grants, Refusal, Role, SecretKey, Signers, Write};
 use keelway_protocol::{Draft, Id, Outcome};
 use keelway_sim::{App, Failure, Plan, ms};
 
@@ -181,6 +181,35 @@ fn an_app_with_many_namespaces_gets_one_apps_share() {
         apps.push(stage.app.clone());
         stage.judge(&apps).map(drop)
     });
+}
+
+#[test]
+fn an_app_that_wakes_many_namespaces_with_as_many_keys_gets_one_apps_share() {
+    let script = || {
+        let mut plan = plan();
+        (plan.tuning.batch_bytes, plan.tuning.batches_in_flight) = (1 << 10, 1);
+        let mut stage = Stage::with(plan)?;
+        let (owner, user, mut lots) = (stage.new_key(), stage.via(A), Vec::new());
+        for n in 0..60 {
+            let first = FirstPolicy::plain(stage.network(), owner.public(), &format!("{n}"));
+            let (app, key) = (App::new(owner.clone(), first), stage.new_key());
+            stage.create(A, &app)?;
+            let grant = Change::Grant { role: Role::Writer, keys: vec![key.public()] };
+            stage.save(user, app.ns, &owner, Action::change(grant))?;
+            lots.push((app.ns, key));
+        }
+        stage.run_for(ms(60_000))?;
+        let mut writes = Vec::new();
+        for (ns, key) in lots.iter().cycle().take(600) {
+            writes.push(stage.send(user, Draft::data(*ns, key, "a write"), ms(20_000)));
+        }
+        stage.run_for(ms(20))?;
+        let other = stage.via(A);
+        let bids = flood(&mut stage, other, 20);
+        outcomes(&mut stage, bids)?;
+        expect(unanswered(&stage, &writes) > 300, "the bids overtake most of the other app's writes")
+    };
+    needs("core.woken_namespaces_join_their_app", "the bids overtake", || heedless(script));
 }
 
 /// Another app's namespace, in the auction's committee.

@@ -2,7 +2,7 @@
 
 use crate::audience::*;
 use crate::bare::{LEAKED, bare_reader, followed_at_d};
-use crate::overload::counters;
+use crate::overload::{counters, neighbour};
 use crate::stage::*;
 use keelway_core::Lane;
 use keelway_format::wire::{Query, Request};
@@ -454,6 +454,24 @@ fn catch_up_keeps_its_share_of_the_disk_beside_readers() {
         expect(c.applied == a.commit && counters(&stage, C).catch_up_bytes > 0, "C catches up")?;
         expect((100..500).contains(&stage.entries_on_bare_connection()), "the readers are served too")?;
         stage.end()
+    });
+}
+
+#[test]
+fn a_range_does_not_wait_behind_another_namespaces_ranges() {
+    needs("core.ranges_take_turns", "the neighbour is read at once", || {
+        let mut plan = plan();
+        (plan.read, plan.tuning.session_bytes) = (ms(20), 1 << 31);
+        let mut stage = Stage::with(plan)?;
+        let (quiet, user, ns) = (neighbour(&mut stage)?, stage.via(A), stage.app.ns);
+        let token = Some(Token::sign(&stage.app.owner, ns, stage.time().plus_ms(60_000)));
+        for tag in 0..5_000 {
+            stage.request(A, Request::Query { tag, ns, token, query: Query::Read { from: 1, limit: 1 } });
+        }
+        stage.run_for(ms(500))?;
+        let asked_at = stage.time();
+        stage.floor(user, &quiet)?;
+        expect(stage.time() < asked_at.plus_ms(500), "the neighbour is read at once")
     });
 }
 
