@@ -223,7 +223,8 @@ impl Files for Folder {
     fn uptime(&self) -> Option<Uptime> {
         let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
         let boot = u128::from_str_radix(&boot.trim().replace('-', ""), 16).ok()?.to_be_bytes();
-        let seconds: f64 = fs::read_to_string("/proc/uptime").ok()?.split(' ').next()?.parse().ok()?;
-        Some(Uptime { boot, ms: (seconds * 1000.0) as i64 })
+        // A container may have a /proc/uptime of its own, which starts afresh under the same boot ID.
+        let since = rustix::time::clock_gettime(rustix::time::ClockId::Boottime);
+        Some(Uptime { boot, ms: since.tv_sec * 1000 + since.tv_nsec / 1_000_000 })
     }
 }
