@@ -10,7 +10,7 @@ A model that tested clocks found the same on real nodes, where it also stopped o
 A client signs nothing past both its own clock and a certified time, or a gateway could get tokens for any date. So a client whose clock is behind the latest possible time has no date to sign.
 
 Now it signs no date. While the time is in doubt the leader draws a challenge of 52 bits, too large to be a date, and takes a token with that number as its expiry. Nobody could know the number before, so the token is fresh whatever the time is.
-A gateway that names a false one gets a token that is never good. The challenge lapses with the doubt, and when the earliest or the latest time passes a multiple of 10 minutes. Gateways ask again for its follows at those multiples.
+A gateway that names a false one gets a token that is never good. The challenge counts only while there is a doubt, and lapses when the earliest or the latest time passes a multiple of 10 minutes. Gateways ask again for its follows at those multiples.
 No message changed: the challenge travels in `TokenTime`, and `Busy` with a wait of 251 ms tells a client to ask for it. A token with a date may also reach an hour past the latest possible time, so one that is signed by a right clock is good.
 
 The scripts of `traps/challenges.rs` and `private_reads_go_on_after_most_clocks_started_slow_and_were_put_right` each fail without their rule.

@@ -185,7 +185,7 @@ impl Replica {
             return;
         }
         if let Got::Witness(stamp) = got
-            && import.witnesses.take(from)
+            && import.witnesses.take(from, token)
         {
             mark("core.witness_found");
             self.rounds.end(host.now.elapsed);
@@ -345,8 +345,9 @@ impl Replica {
             }
             Search::Wait(until) => self.wake_by(until),
             Search::Ask(until) => {
+                let token = *import.witnesses.token.get_or_insert_with(|| host.out.token());
                 for member in &import.witnesses.candidates {
-                    let (token, want) = (host.out.token(), Want::Witness(import.survey.offer.base.index));
+                    let want = Want::Witness(import.survey.offer.base.index);
                     host.out.post(self.envelope(*member), MemberMessage::Fetch { stamp: 0, token, want });
                 }
                 self.wake_by(until);

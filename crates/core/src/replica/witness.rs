@@ -29,6 +29,8 @@ pub(super) struct Witnesses {
     pub is_missed: bool,
     /// When they were first asked, and when they are next.
     asking: Option<(Duration, Duration)>,
+    /// Of all its questions. An answer to an earlier catch-up is about an earlier position.
+    pub token: Option<u64>,
 }
 
 pub(super) enum Search {
@@ -47,8 +49,10 @@ impl Witnesses {
     }
 
     /// Whether `member` is the first to agree.
-    pub fn take(&mut self, member: Member) -> bool {
-        let is_taken = self.asking.is_some() && self.candidates.contains(&member);
+    pub fn take(&mut self, member: Member, token: u64) -> bool {
+        let is_asked =
+            self.token.is_some_and(|asked| asked == token || !rule("core.witnesses_answer_this_catch_up"));
+        let is_taken = is_asked && self.candidates.contains(&member);
         if is_taken {
             self.candidates.clear();
         }

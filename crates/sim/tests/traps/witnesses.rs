@@ -3,7 +3,7 @@
 use crate::damage::lose_rows;
 use crate::stage::*;
 use keelway_core::Lane;
-use keelway_format::{Action, encode};
+use keelway_format::{Action, Change, Retention, encode};
 use keelway_protocol::Outcome;
 use keelway_sim::{Failure, Party, Plan, ms};
 
@@ -85,5 +85,42 @@ fn a_voter_that_had_no_witness_gets_what_its_leader_had_lost_once_one_returns() 
             stage.run_for(ms(100))?;
         }
         expect(size(&stage) == Ok(last), "B holds the auction")
+    });
+}
+
+#[test]
+fn a_late_answer_to_an_earlier_catch_up_makes_no_witness() {
+    needs("core.witnesses_answer_this_catch_up", "the floor fell", || {
+        let mut plan = Plan::calm(7, &[&[A, B, C, D, E]]);
+        plan.tuning.log_window_bytes = 0;
+        let mut stage = Stage::with(plan)?;
+        let keep = |max_bytes| Change::SetRetention(Retention { max_age_ms: None, max_bytes });
+        stage.change(keep(Some(4_000)))?;
+        (0..30).try_for_each(|_| stage.bid(A, "a bid").map(drop))?;
+        stage.run_for(ms(7_000))?;
+        stage.tell("C asks for a witness, and only B hears, whose answer waits for its disk");
+        stage.kill(C);
+        stage.bid(A, "which C lacks")?;
+        stage.run_for(ms(100))?;
+        stage.cut(&[C], &[D, E]);
+        stage.hold(B, Lane::Read);
+        stage.start(C);
+        stage.run_for(ms(300))?;
+        stage.tell("B and C miss a floor, and that answer comes during C's next catch-up");
+        stage.kill(C);
+        stage.cut(&[B], &[A, D, E]);
+        stage.change(keep(Some(2_000)))?;
+        stage.run_for(ms(7_000))?;
+        stage.change(keep(None))?;
+        let (user, app) = (stage.via(A), stage.app.clone());
+        let floor = stage.floor(user, &app)?;
+        stage.start(C);
+        stage.run_for(ms(300))?;
+        stage.release(B);
+        stage.run_for(ms(2_000))?;
+        stage.isolate_instead(&[]);
+        stage.make_leader(root(), C)?;
+        expect(floor > 10 && stage.floor(user, &app)? == floor, "C has the floor")?;
+        stage.end()
     });
 }
