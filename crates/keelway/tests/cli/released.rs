@@ -1,6 +1,6 @@
 //! Data that a release has written opens, whole, in every later one.
 //!
-//! The archives are unpacked with `-m`, so that they stand for data that is upgraded in place, and not for backups.
+//! An archive that is unpacked with `-m` stands for data that is upgraded in place, and any other for a backup.
 
 use crate::shell::{Running, Shell};
 use std::net::TcpListener;
@@ -36,14 +36,17 @@ fn a_very_long_invitation_of_0_2_0_outlasts_an_upgrade_by_way_of_0_3_0() {
 }
 
 #[test]
-fn a_backup_of_0_3_0_waits_for_its_operators_word() {
-    let shell = Shell::offline();
-    shell.ok(&format!("tar -xzf '{}/tests/released/0.3.0.tar.gz'", env!("CARGO_MANIFEST_DIR")));
-    let _node = shell.start(
-        "keelway node run --config home/dev/node1/node.toml --notes \"$PWD/notes\" 2>log \
-         --clients-listen 127.0.0.1:0 --peers-listen 127.0.0.1:0 --admin-listen 127.0.0.1:0",
-    );
-    shell.ok("for try in $(seq 200); do grep -q 'data is a copy' log && exit; sleep 0.3; done; false");
+fn a_backup_of_each_release_waits_for_its_operators_word_and_then_opens_whole() {
+    for release in ["0.1.0", "0.2.0", "0.3.0", "0.4.0"] {
+        let shell = Shell::offline();
+        shell.ok(&format!("tar -xzf '{}/tests/released/{release}.tar.gz'", env!("CARGO_MANIFEST_DIR")));
+        let (_node, url) = start(&shell);
+        shell.ok("for try in $(seq 200); do grep -q 'data is a copy' log && exit; sleep 0.3; done; false");
+        shell.fails(4, "keelway write auction early --key bob --timeout 1s --expect-seq 1", "");
+        shell.ok("keelway node confirm-restore --config home/dev/node1/node.toml");
+        await_ready(&shell, &url);
+        is_whole(&shell);
+    }
 }
 
 #[test]
@@ -65,20 +68,39 @@ fn open(shell: &Shell, release: &str) -> Running {
     shell.ok(&format!("tar -xzmf '{}/tests/released/{release}.tar.gz'", env!("CARGO_MANIFEST_DIR")));
     // The archive stands for a folder that is upgraded in place. With its mark it would be a backup.
     shell.ok("rm -f home/dev/node1/data/origin");
-    // An address that nothing else here uses, so the port stays free.
-    let address = TcpListener::bind("127.0.1.1:0").unwrap().local_addr().unwrap();
-    shell.ok(&format!("sed -i 's|^nodes = .*|nodes = [\"http://{address}\"]|' home/profiles/dev.toml"));
-    let node = shell.start(&format!(
-        "keelway node run --config home/dev/node1/node.toml --notes \"$PWD/notes\" --log-level warn \
-         --clients-listen {address} --peers-listen 127.0.0.1:0 --admin-listen 127.0.0.1:0"
-    ));
-    shell.ok(&format!("curl -sf --retry 60 --retry-delay 1 --retry-all-errors http://{address}/readyz"));
+    let (node, url) = start(shell);
+    await_ready(shell, &url);
     node
+}
+
+/// Runs the unpacked node, and gives its URL.
+fn start(shell: &Shell) -> (Running, String) {
+    // Addresses that nothing else here uses, so the ports stay free.
+    let listeners = [(); 2].map(|()| TcpListener::bind("127.0.1.1:0").unwrap());
+    let [clients, admin] = listeners.map(|listener| listener.local_addr().unwrap());
+    shell.ok(&format!("sed -i 's|^nodes = .*|nodes = [\"http://{clients}\"]|' home/profiles/dev.toml"));
+    shell.ok(&format!(
+        r#"sed -i '/^\[admin]/,/^listen/s/^listen = .*/listen = "{admin}"/' home/dev/node1/node.toml"#
+    ));
+    let node = shell.start(&format!(
+        "keelway node run --config home/dev/node1/node.toml --notes \"$PWD/notes\" --log-level warn 2>log \
+         --clients-listen {clients} --peers-listen 127.0.0.1:0 --admin-listen {admin}"
+    ));
+    (node, format!("http://{clients}"))
+}
+
+fn await_ready(shell: &Shell, url: &str) {
+    shell
+        .ok(&format!("curl -sf --retry 60 --retry-delay 1 --retry-all-errors {url}/readyz || ! cat log >&2"));
 }
 
 fn opens_whole(release: &str) {
     let shell = Shell::offline();
     let _node = open(&shell, release);
+    is_whole(&shell);
+}
+
+fn is_whole(shell: &Shell) {
     let read = r#"for read in auction "trimmed --from 80" own; do keelway read $read --json; done"#;
     assert_eq!(shell.ok(read), shell.ok("cat entries.json"));
     shell.fails(5, "keelway read trimmed --from 2", "80");
