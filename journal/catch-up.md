@@ -38,14 +38,16 @@ never the new leader.
 
 ## Several steps at once
 A member fetched 512 KiB, waited a round trip, and asked again. That is 12 MiB/s at 30 ms, about what the auction writes, so a distant newcomer might never finish.
-The simulator gave these times for 48 MiB, in simulated time, with no limit on the links and checks that cost nothing
+The simulator gave these times for 48 MiB, in simulated time, with no jitter, no limit on the links and checks that cost nothing
 (`cargo test -p keelway-sim --test traps copying_speed -- --nocapture`):
 
 | Round trip | One step at a time | With up to 16 more out |
 |---|---|---|
-| 2 ms | 0.32 s, which is the limit of 150 MiB/s | 0.32 s |
-| 30 ms | 4.0 s | 0.56 s |
-| 100 ms | 13.7 s | 1.8 s |
+| 2 ms | 0.39 s | 0.40 s |
+| 30 ms | 4.0 s | 0.62 s |
+| 100 ms | 13.2 s | 1.8 s |
+
+At 2 ms the limit of 150 MiB/s sets the time: 0.32 s for the leader's copy. The rest goes on the second member's word, and on fetching from it the entries that were not yet in the index when its list came.
 
 | Option | Verdict |
 |---|---|

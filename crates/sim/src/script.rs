@@ -120,6 +120,11 @@ impl World {
         Ok(())
     }
 
+    /// From now on every job and message takes just its usual time, so that the times of two runs can be compared.
+    pub fn remove_jitter(&mut self) {
+        self.dice.is_steady = true;
+    }
+
     /// Gives a command to whoever leads `committee`, and returns whether it was taken.
     pub fn command_leader(&mut self, committee: Prefix, command: Command) -> bool {
         self.leader(committee).is_some_and(|leader| self.command(leader, command))

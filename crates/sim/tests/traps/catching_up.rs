@@ -330,11 +330,15 @@ fn a_bad_batch_in_an_overtaken_tail_does_not_block_an_election_that_needs_everyo
     });
 }
 
-/// How long D, a round trip of `round_trip_ms` away, takes to copy an auction of entries of these sizes.
-fn time_to_copy(round_trip_ms: u64, step_bytes: usize, sizes: &[usize]) -> Result<u64, Failure> {
+fn with_steps_of(step_bytes: usize) -> Result<Stage, Failure> {
     let mut plan = plan();
     (plan.tuning.log_window_bytes, plan.tuning.catch_up_bytes) = (0, step_bytes);
-    let mut stage = Stage::with(plan)?;
+    Stage::with(plan)
+}
+
+/// How long D, a round trip of `round_trip_ms` away, takes to fetch an auction of entries of these sizes, and how long
+/// to catch up. That includes a second member's word, and the entries that D's index still lacks when it comes.
+fn time_to_copy(mut stage: Stage, round_trip_ms: u64, sizes: &[usize]) -> Result<[u64; 2], Failure> {
     let (user, app) = (stage.via(A), stage.app.clone());
     for size in sizes {
         stage.save(user, app.ns, &app.owner, Action::data(vec![7; *size]))?;
@@ -345,18 +349,22 @@ fn time_to_copy(round_trip_ms: u64, step_bytes: usize, sizes: &[usize]) -> Resul
     }
     let nodes = [A, B, D].map(|node| stage.key_of(node)).to_vec();
     stage.command(A, Command::Move { committee: root(), nodes });
-    stage.insist("D is admitted", |world| world.replica(D, root()).is_some())?;
-    let began = stage.time();
-    stage.insist("D catches up", |world| world.replica(D, root()).is_some_and(|d| !d.catching_up))?;
+    stage.demand("D is admitted", |world| world.replica(D, root()).is_some())?;
+    let (began, bytes) = (stage.time(), sizes.iter().sum::<usize>() as u64);
+    stage.demand("D fetches it all", |world| {
+        world.status(D).is_some_and(|d| d.counters.catch_up_bytes >= bytes)
+    })?;
+    let fetched_ms = stage.time().0 - began.0;
+    stage.demand("D catches up", |world| world.replica(D, root()).is_some_and(|d| !d.catching_up))?;
     let took_ms = stage.time().0 - began.0;
     stage.tell(&format!("D, {round_trip_ms} ms away, took {took_ms} ms"));
-    stage.end().map(|()| took_ms)
+    stage.end().map(|()| [fetched_ms, took_ms])
 }
 
 #[test]
 fn a_distant_member_does_not_wait_a_round_trip_for_each_step() {
     needs("core.steps_overlap", "far fewer round trips", || {
-        let took_ms = time_to_copy(40, 8 << 10, &[1_000; 1_000])?;
+        let [_, took_ms] = time_to_copy(with_steps_of(8 << 10)?, 40, &[1_000; 1_000])?;
         expect(took_ms < 30 * 40, "140 steps take far fewer round trips")
     });
 }
@@ -364,16 +372,25 @@ fn a_distant_member_does_not_wait_a_round_trip_for_each_step() {
 #[test]
 fn steps_that_were_cut_for_entries_of_another_size_lose_none() {
     let sizes = Vec::from_iter((0..600).map(|n| [10, 3_000, 10, 600, 700, 20_000][n / 50 % 6]));
-    holds(|| time_to_copy(40, 8 << 10, &sizes).map(drop));
+    holds(|| time_to_copy(with_steps_of(8 << 10)?, 40, &sizes).map(drop));
 }
 
 #[test]
 fn copying_speed() {
     for round_trip_ms in [2, 30, 100] {
-        let copy = || time_to_copy(round_trip_ms, 512 << 10, &[64 << 10; 768]).expect("it holds");
+        let copy = || {
+            let mut stage = with_steps_of(512 << 10).expect("it starts");
+            stage.remove_jitter();
+            time_to_copy(stage, round_trip_ms, &[64 << 10; 768]).expect("it holds")
+        };
         let (overlapping, singly) = (copy(), keelway_marks::without_rule("core.steps_overlap", copy));
-        eprintln!("48 MiB over {round_trip_ms} ms: {overlapping} ms, and {singly} ms one step at a time");
-        assert!(overlapping <= singly && (round_trip_ms < 30 || 2 * overlapping < singly));
+        eprintln!("48 MiB over {round_trip_ms} ms: {overlapping:?} ms, and {singly:?} ms one step at a time");
+        if round_trip_ms < 30 {
+            // The throttle sets both times: 48 MiB take 320 ms. Steps ahead are paid for in advance, so they end a little later.
+            assert!(overlapping[0] <= 330 && overlapping[1] < singly[1] + 20);
+        } else {
+            assert!(2 * overlapping[1] < singly[1]);
+        }
     }
 }
 
