@@ -20,7 +20,7 @@ async def play(stage: Stage, extras: Sequence[str], disturb: Disturbance) -> Non
     async def direct(client: Client) -> None:
         async with asyncio.timeout(PROGRESS_LIMIT_S):
             directory = await _prepare(client)
-        writers, followers = ([_spawn(stage, part) for part in parts] for parts in cast.parts(extras))
+        writers, followers = ([_spawn(stage, part) for part in parts] for parts in cast.parts(extras, len(stage.seats)))
         try:
             for _ in (*writers, *followers):
                 if not await asyncio.to_thread(stage.arrivals.acquire, timeout=PROGRESS_LIMIT_S):

@@ -68,12 +68,15 @@ def ushers(client: Client) -> list[Awaitable[None]]:
     return [hall.ushers(client), hall.roll_call(client)]
 
 
-def seats(client: Client) -> list[Awaitable[None]]:
-    ns, places = client.stage.ns("hall"), [Place() for _ in client.stage.urls]
-    return [
-        client.follow_to_end(ns, f"reader on {client.stage.urls[node]}", hall.seated(client, node, at), at)
-        for node, at in enumerate(places)
-    ]
+class Seat:
+    """The hall's reader on one node. Each has a process, since all of them together need most of a core."""
+
+    def __init__(self, node: int) -> None:
+        self.node, self.__name__ = node, f"seat-{node}"
+
+    def __call__(self, client: Client) -> list[Awaitable[None]]:
+        ns, url, at = client.stage.ns("hall"), client.stage.urls[self.node], Place()
+        return [client.follow_to_end(ns, f"reader on {url}", hall.seated(client, self.node, at), at)]
 
 
 def odd_writers(client: Client) -> list[Awaitable[None]]:
@@ -111,15 +114,16 @@ SDKS: dict[str, Parts] = {
     "typescript": ([typescript_writers], [typescript_followers]),
 }
 SIDESHOWS: dict[str, Parts] = {
-    "hall": ([hall_writers, ushers], [seats]),
+    "hall": ([hall_writers, ushers], []),
     "oddities": ([odd_writers], []),
     "councils": ([governors], []),
     "surges": ([auction_surge, hall_surge], []),
 }
 
 
-def parts(extras: Sequence[str]) -> Parts:
+def parts(extras: Sequence[str], seats: int) -> Parts:
     chosen: list[Parts] = [([bids, rooms, races], [followers]), *((SDKS | SIDESHOWS)[name] for name in extras)]
+    chosen.append(([], [Seat(node) for node in range(seats)]))
     return [part for first, _ in chosen for part in first], [part for _, last in chosen for part in last]
 
 

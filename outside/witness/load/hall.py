@@ -13,6 +13,7 @@ SHARE_OF_RATE = 0.4
 RANGES_AT_ONCE = 10
 """Of 1 MiB each."""
 SHORT_TOKEN_MS = 1200
+VANISHED_AFTER_S = 10.0
 
 
 def seat_key(stage: Stage, node: int) -> Key:
@@ -33,10 +34,15 @@ async def speakers(client: Client) -> None:
 
 
 async def seated(client: Client, node: int, at: Place) -> None:
-    """Stays with one node, and asks only for what a pushed page shows it to lack. So it stops if pushes do."""
+    """Stays with one node, and asks only for what a pushed page shows it to lack. So it stops if pushes do.
+
+    It repeats no request that is still open. So it stops if one is dropped, and a late answer is not wasted.
+    """
     stage, ns = client.stage, client.stage.ns("hall")
     while True:
         socket, token = client.dial(stage.urls[node]), client.token(seat_key(stage, node), ns)
+        # Another machine can vanish without closing its connections.
+        socket.answer_wait_s = VANISHED_AFTER_S if stage.pings else None
         async for page in socket.follow(ns, token):
             if page.entries and page.entries[0].seq <= at.last + 1:
                 at.last = max(at.last, page.entries[-1].seq)

@@ -79,6 +79,8 @@ class Socket:
 
     def __init__(self, http: aiohttp.ClientSession, url: str, record: Recorder, name: str, pings: bool) -> None:
         self.http, self.url, self.record, self.name, self.pings = http, url, record, name, pings
+        self.answer_wait_s: float | None = ANSWER_WAIT_S
+        """With None, a request waits for as long as its connection lasts."""
         self._tags = itertools.count()
         self._waiting: dict[int, asyncio.Future[Reply]] = {}
         self._writes: dict[int, tuple[Write, float]] = {}
@@ -161,7 +163,9 @@ class Socket:
         future: asyncio.Future[Reply] = loop.create_future()
         self._waiting[tag] = future
         self._outbox.put_nowait(request)
-        timer = loop.call_later(ANSWER_WAIT_S, self._answer, tag, SILENCE)
+        if self.answer_wait_s is None:
+            return await future
+        timer = loop.call_later(self.answer_wait_s, self._answer, tag, SILENCE)
         try:
             return await future
         finally:
