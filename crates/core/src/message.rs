@@ -38,6 +38,7 @@ impl PeerMessage {
                 !page.runs.is_empty()
             }
             Message::Gateway(ToGateway::Answer { reply: Reply::Policy { .. }, .. }) => true,
+            Message::Sound(sounding) => sounding.follows_range,
             Message::Gateway(ToGateway::Answer { reply: Reply::Located { location, .. }, .. }) => {
                 location.chain.len() > SHORT_CHAIN
             }

@@ -88,6 +88,8 @@ pub struct Net {
     tripwires: Vec<Tripwire>,
     /// Links with a delay of their own.
     pub(crate) slow: BTreeMap<(Party, Party), Duration>,
+    /// Senders and receivers whose messages do not take the sender's link.
+    neighbours: BTreeSet<(usize, usize)>,
 }
 
 impl World {
@@ -172,6 +174,11 @@ impl World {
         self.net.slow.insert((Party::Node(from), Party::Node(to)), by);
     }
 
+    /// What these two send each other does not count against their hosts' `link_rate`.
+    pub fn join_locally(&mut self, one: usize, other: usize) {
+        self.net.neighbours.extend([(one, other), (other, one)]);
+    }
+
     /// Whether `to` hears nothing from `from`.
     pub fn is_cut(&self, from: usize, to: usize) -> bool {
         self.net.cuts.contains(&(Party::Node(from), Party::Node(to)))
@@ -230,7 +237,8 @@ impl World {
         {
             let host = &mut self.hosts[sender];
             host.sent_bytes += bytes.len() as u64;
-            if let Some(rate) = host.link_rate {
+            if let Some(rate) = host.link_rate.filter(|_| !self.net.neighbours.contains(&(sender, receiver)))
+            {
                 let takes = Duration::from_nanos(bytes.len() as u64 * 1_000_000_000 / rate);
                 host.link_free_at = host.link_free_at.max(self.now) + takes;
                 wait += host.link_free_at - self.now;

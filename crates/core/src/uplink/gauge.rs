@@ -1,8 +1,10 @@
 //! How much of a sounding's round trip is the fault of readers.
 //!
 //! Distance, slow peers and the writers' own traffic delay it too. So each round trip is held against that of a bare
-//! sounding, which had no reader's bytes before it, or against any shorter one since.
+//! sounding, which had no reader's bytes before it, or against any shorter one since. Other nodes' readers can delay a bare
+//! one as well. So it raises the usual no higher than the shortest round trip since the delay began.
 
+use super::CLEAR;
 use borsh::{BorshDeserialize, BorshSerialize};
 use keelway_format::PublicKey;
 use std::collections::BTreeMap;
@@ -18,17 +20,25 @@ pub(crate) struct Sounding {
     /// By the sender's own clock.
     sent_us: u64,
     pub is_bare: bool,
+    /// It takes the connection that ranges take, to a gateway.
+    pub follows_range: bool,
 }
 
 impl Sounding {
     pub fn new(now: Duration, is_bare: bool) -> Self {
-        Self { sent_us: now.as_micros() as u64, is_bare }
+        Self { sent_us: now.as_micros() as u64, is_bare, follows_range: false }
+    }
+
+    pub fn behind_range(now: Duration) -> Self {
+        Self { follows_range: true, ..Self::new(now, false) }
     }
 }
 
 #[derive(Default)]
 struct Peer {
     usual: Option<Duration>,
+    /// The shortest round trip since the last that was bare or had not waited.
+    least_slow: Option<Duration>,
     sounded_at: Duration,
     renew_at: Duration,
 }
@@ -67,7 +77,28 @@ impl Gauge {
         let (peer, took) =
             (self.0.get_mut(&from)?, now.checked_sub(Duration::from_micros(sounding.sent_us))?);
         let usual = peer.usual.map_or(took, |usual| usual.min(took));
-        peer.usual = Some(if sounding.is_bare { took } else { usual });
-        Some(took.saturating_sub(2 * usual))
+        let waited = took.saturating_sub(2 * usual);
+        let least = peer.least_slow.map_or(took, |least| least.min(took));
+        peer.usual = Some(if sounding.is_bare { least } else { usual });
+        peer.least_slow = (!sounding.is_bare && waited > CLEAR).then_some(least);
+        Some(waited)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_bare_sounding_that_met_a_queue_raises_the_usual_only_to_the_least_of_late() {
+        let (mut gauge, peer, mut now) = (Gauge::default(), PublicKey([1; 32]), Duration::ZERO);
+        gauge.expect(peer, now);
+        let trips = [(1, true), (300, false), (40, false), (400, true), (400, false)];
+        let waits = trips.map(|(took_ms, is_bare)| {
+            let sounding = Sounding::new(now, is_bare);
+            now += Duration::from_millis(took_ms);
+            gauge.measure(peer, sounding, now).unwrap().as_millis()
+        });
+        assert_eq!(waits[4], 400 - 2 * 40);
     }
 }

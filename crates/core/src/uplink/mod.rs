@@ -1,19 +1,24 @@
 //! Makes what a node sends for readers give way to what it sends for writers.
 //!
 //! Pages and ranges share the node's link with its batches and signatures. So only a window of them may be on that link.
-//! A sounding follows them to the node's fellow members, and its first answer frees their part of the window. The window
+//! A sounding follows them to the node's fellow members, and frees their part of the window once a majority has it. The window
 //! halves when a sounding has waited, and grows when it has not. What finds no room waits here, where it delays nobody else.
+//! A few small ranges pass a full window, so that a look at a policy does not wait for other readers' pages.
 
+mod flight;
 mod gauge;
+mod turns;
 mod waiting;
 
 pub(crate) use gauge::Sounding;
 
 use crate::message::{MemberMessage, Message};
 use crate::{Output, PeerMessage};
+use flight::Flight;
 use gauge::Gauge;
 use keelway_format::{Directory, Prefix, PublicKey};
 use keelway_marks::{mark, rule};
+use std::collections::BTreeMap;
 use std::time::Duration;
 use waiting::{Parcel, Waiting};
 
@@ -56,6 +61,11 @@ pub(crate) struct Uplink {
     /// The bytes that the sounding which is out follows.
     sounded_bytes: Option<usize>,
     sounded_at: Duration,
+    /// How many answers it needs, and how long each that it has had waited.
+    answers_needed: usize,
+    answers: BTreeMap<PublicKey, Duration>,
+    /// The bytes of small ranges that have passed a full window since the last sounding ended.
+    passed_bytes: usize,
     /// Until when the link counts as not clear.
     slow_until: Duration,
     wary_until: Duration,
@@ -65,6 +75,7 @@ pub(crate) struct Uplink {
     /// The committee for which this node has lately sent the most, and by how many bytes. Its members are sounded.
     busiest: Option<(Prefix, usize)>,
     gauge: Gauge,
+    flight: Flight,
     waiting: Waiting,
 }
 
@@ -74,6 +85,7 @@ impl Uplink {
         if self.sounded_bytes.is_some() && self.sounded_at + LOST_AFTER <= cx.now {
             self.end_sounding(LOST_AFTER, cx.patience, cx.now);
         }
+        self.flight.lapse(cx.now);
         for output in outputs.drain(..) {
             let Output::Peer(to, message) = output else {
                 sent.push(output);
@@ -81,16 +93,27 @@ impl Uplink {
             };
             self.note_committee(&message.0);
             match Parcel::of(to, message, cx.now) {
-                Ok(parcel) if self.waiting.is_empty() && self.has_room() => self.send(parcel, sent, cx),
+                Ok(parcel) if self.waiting.is_empty() && self.has_room() && !parcel.is_large_range() => {
+                    self.send(parcel, sent, cx)
+                }
                 Ok(parcel) => self.waiting.push(parcel),
                 Err(message) => sent.push(Output::Peer(to, message)),
             }
         }
         while self.has_room()
-            && let Some(parcel) = self.waiting.pop()
+            && let Some(parcel) = self.waiting.pop(self.has_flight_room())
         {
-            mark("core.readers_gave_way");
+            if parcel.since < cx.now {
+                mark("core.readers_gave_way");
+            }
             self.send(parcel, sent, cx);
+        }
+        while self.passed_bytes < LEAST_WINDOW_BYTES
+            && rule("core.small_ranges_pass")
+            && let Some(parcel) = self.waiting.pop_small_range()
+        {
+            self.passed_bytes += parcel.bytes;
+            sent.push(Output::Peer(parcel.to, parcel.message));
         }
         self.waiting.thin(cx.now, sent);
         let is_due = self.sounded_at + SOUND_EVERY <= cx.now;
@@ -99,6 +122,9 @@ impl Uplink {
             let bytes = self.unsounded_bytes.min(self.window().max(self.unsounded_bytes / 4));
             self.unsounded_bytes -= bytes;
             (self.sounded_bytes, self.sounded_at) = (Some(bytes), cx.now);
+            // The first answer may be a neighbour's, which has not crossed the link that a certificate must.
+            let fellows = if rule("core.soundings_need_a_majority") { self.fellows(cx).count() } else { 1 };
+            (self.answers_needed, self.answers) = (fellows.div_ceil(2), BTreeMap::new());
             self.sound(Sounding::new(cx.now, false), sent, cx);
             self.busiest = self.busiest.map(|(committee, lead)| (committee, lead / 2));
         }
@@ -106,18 +132,26 @@ impl Uplink {
 
     /// `from` has answered a sounding.
     pub fn sounded(&mut self, from: PublicKey, sounding: Sounding, patience: Duration, now: Duration) {
+        if sounding.follows_range {
+            return self.flight.arrived(from, sounding, !self.is_slow(now));
+        }
         let Some(waited) = self.gauge.measure(from, sounding, now) else { return };
         if sounding.is_bare && waited > CLEAR {
             // The delay was not the readers' doing.
             self.wary_until = now;
         } else if self.sounded_bytes.is_some() && sounding == Sounding::new(self.sounded_at, false) {
-            self.end_sounding(waited, patience, now);
+            self.answers.entry(from).or_insert(waited);
+            if self.answers.len() >= self.answers_needed {
+                let longest = self.answers.values().copied().fold(waited, Duration::max);
+                self.end_sounding(longest, patience, now);
+            }
         }
     }
 
     /// What waits for `node` must not outlive a message before it, which may have ended a reader.
     pub fn link_broke(&mut self, node: PublicKey) {
         self.waiting.forget(node);
+        self.flight.forget(node);
     }
 
     /// Whether the last sounding had to wait for the link.
@@ -132,7 +166,8 @@ impl Uplink {
 
     pub fn deadline(&self) -> Option<Duration> {
         let step = self.sounded_at + if self.sounded_bytes.is_some() { LOST_AFTER } else { SOUND_EVERY };
-        self.waiting.deadline().into_iter().chain((!self.has_room()).then_some(step)).min()
+        let deadlines = [self.waiting.deadline(), self.flight.deadline(), (!self.has_room()).then_some(step)];
+        deadlines.into_iter().flatten().min()
     }
 
     fn window(&self) -> usize {
@@ -145,6 +180,10 @@ impl Uplink {
 
     fn has_room(&self) -> bool {
         self.out_bytes() < self.window() || !rule("core.strained_leaders_shed_readers")
+    }
+
+    fn has_flight_room(&self) -> bool {
+        self.flight.has_room() || !rule("core.strained_leaders_shed_readers")
     }
 
     fn fellows<'a>(&self, cx: Context<'a>) -> impl Iterator<Item = PublicKey> + use<'a> {
@@ -162,7 +201,10 @@ impl Uplink {
             self.sound(Sounding::new(cx.now, true), sent, cx);
         }
         self.unsounded_bytes += bytes;
+        let trailer =
+            (bytes > 0 && parcel.is_large_range()).then(|| self.flight.send(parcel.to, bytes, cx.now));
         sent.push(Output::Peer(parcel.to, parcel.message));
+        sent.extend(trailer.map(|sounding| Output::Peer(parcel.to, PeerMessage(Message::Sound(sounding)))));
     }
 
     fn sound(&mut self, sounding: Sounding, sent: &mut Vec<Output>, cx: Context<'_>) {
@@ -182,6 +224,7 @@ impl Uplink {
             true if used >= window / 4 => window + if now < self.wary_until { window / 4 } else { window },
             false if has_lasted || waited > FULL.max(patience) => {
                 self.wary_until = now + WARY_FOR;
+                self.flight.halve();
                 used.min(window) / 2
             }
             _ => window,
@@ -189,7 +232,7 @@ impl Uplink {
         self.window_bytes = Some(window.clamp(LEAST_WINDOW_BYTES, MOST_WINDOW_BYTES));
         let is_pinched = !is_clear && window <= LEAST_WINDOW_BYTES;
         self.pinched_since = self.pinched_since.or(Some(now)).filter(|_| is_pinched);
-        self.sounded_bytes = None;
+        (self.sounded_bytes, self.passed_bytes) = (None, 0);
         self.slow_until = if is_clear { now } else { now + LOST_AFTER };
     }
 

@@ -3,6 +3,7 @@
 //! Live pages keep their order, with each other and with the news that a reader has ended. Any other message may pass
 //! them: a gateway hands a page only to the follows that stand granted when it comes.
 
+use super::turns::Turns;
 use crate::message::Message;
 use crate::{Output, PeerMessage};
 use keelway_format::PublicKey;
@@ -24,7 +25,7 @@ pub(super) struct Parcel {
     pub to: PublicKey,
     pub message: PeerMessage,
     pub bytes: usize,
-    since: Duration,
+    pub since: Duration,
 }
 
 impl Parcel {
@@ -44,13 +45,16 @@ impl Parcel {
         let bytes = borsh::object_length(&message).expect("a message has a length");
         Ok(Self { to, message, bytes, since: now })
     }
+
+    pub fn is_large_range(&self) -> bool {
+        self.message.is_bulk() && self.bytes > super::LEAST_WINDOW_BYTES
+    }
 }
 
 #[derive(Default)]
 pub(super) struct Waiting {
     pages: VecDeque<Parcel>,
-    ranges: VecDeque<Parcel>,
-    range_bytes: usize,
+    ranges: Turns,
     /// How many more bytes of pages than of ranges have gone while both waited. They share the link evenly, since a
     /// reader that has missed a page has no use for the next until it has the range.
     pages_lead: isize,
@@ -64,49 +68,54 @@ impl Waiting {
 
     pub fn push(&mut self, parcel: Parcel) {
         if parcel.message.is_bulk() {
-            self.range_bytes += parcel.bytes;
-            self.ranges.push_back(parcel);
+            self.ranges.push(parcel);
         } else {
             self.pages.push_back(parcel);
         }
     }
 
-    pub fn pop(&mut self) -> Option<Parcel> {
-        let is_shared = !(self.pages.is_empty() || self.ranges.is_empty());
-        let is_range = if is_shared { self.pages_lead > 0 } else { self.pages.is_empty() };
-        let parcel = if is_range { self.ranges.pop_front() } else { self.pages.pop_front() }?;
-        self.range_bytes -= if is_range { parcel.bytes } else { 0 };
+    /// `may_be_large` concerns only ranges.
+    pub fn pop(&mut self, may_be_large: bool) -> Option<Parcel> {
+        let has_range = if may_be_large { !self.ranges.is_empty() } else { self.ranges.has_small() };
+        let is_shared = has_range && !self.pages.is_empty();
+        let parcel = match if is_shared { self.pages_lead > 0 } else { has_range } {
+            true if may_be_large => self.ranges.pop(),
+            true => self.ranges.pop_small(),
+            false => self.pages.pop_front(),
+        }?;
         if is_shared {
-            self.pages_lead += parcel.bytes as isize * if is_range { -1 } else { 1 };
+            self.pages_lead += parcel.bytes as isize * if parcel.message.is_bulk() { -1 } else { 1 };
         }
         Some(parcel)
     }
 
+    pub fn pop_small_range(&mut self) -> Option<Parcel> {
+        self.ranges.pop_small()
+    }
+
     pub fn forget(&mut self, node: PublicKey) {
         self.pages.retain(|parcel| parcel.to != node);
-        self.ranges.retain(|parcel| parcel.to != node);
-        self.range_bytes = self.ranges.iter().map(|parcel| parcel.bytes).sum();
+        self.ranges.forget(node);
     }
 
     /// When the oldest came.
     pub fn since(&self) -> Option<Duration> {
-        self.pages.front().into_iter().chain(self.ranges.front()).map(|parcel| parcel.since).min()
+        self.pages.front().into_iter().chain(self.ranges.oldest()).map(|parcel| parcel.since).min()
     }
 
     /// When to call [`Waiting::thin`]. None if nothing waits.
     pub fn deadline(&self) -> Option<Duration> {
         let pages = self.pages.front().map(|parcel| self.thin_at.max(parcel.since + MOST_WAIT));
-        pages.into_iter().chain(self.ranges.front().map(|parcel| parcel.since + MOST_WAIT)).min()
+        pages.into_iter().chain(self.ranges.oldest().map(|parcel| parcel.since + MOST_WAIT)).min()
     }
 
     /// Gives up what has waited too long. What goes in its place is added to `sent`.
     pub fn thin(&mut self, now: Duration, sent: &mut Vec<Output>) {
         let is_overdue = |parcel: &Parcel| parcel.since + MOST_WAIT <= now;
-        while let Some(range) =
-            self.ranges.pop_front_if(|range| is_overdue(range) || self.range_bytes > MOST_RANGE_BYTES)
+        while (self.ranges.oldest().is_some_and(is_overdue) || self.ranges.bytes() > MOST_RANGE_BYTES)
+            && let Some(range) = self.ranges.pop_oldest()
         {
             mark("core.range_gave_up");
-            self.range_bytes -= range.bytes;
             sent.extend(range.message.busy_instead().map(|busy| Output::Peer(range.to, busy)));
         }
         if self.thin_at > now || !self.pages.front().is_some_and(is_overdue) {

@@ -2,11 +2,14 @@
 
 use crate::audience::*;
 use crate::stage::*;
-use keelway_protocol::{Id, Outcome, ReadError};
+use keelway_format::Action;
+use keelway_protocol::{Command, Id, Outcome, Question, Read, ReadError};
 use keelway_sim::{Failure, Plan, ms};
 
 const GIVES_WAY: &str = "core.strained_leaders_shed_readers";
 const PROMPT: &str = "each bid is saved within half a second";
+const IN_TURN: &str = "the other namespace is read promptly";
+const FEW: &str = "little more is sent than the link has carried";
 /// Four copies of a large bid in each 50 ms.
 const THIN: Option<u64> = Some(4 * 20 * LARGE as u64);
 
@@ -91,5 +94,88 @@ fn distance_alone_holds_no_reader_back() {
         stage.run_for(ms(20))?;
         expect(readers.iter().all(|reader| stage.reading(*reader).at == last), "every reader is live")?;
         stage.end()
+    });
+}
+
+/// Gateways that can reach only A, whose link is thin, are about to read this many large bids in pages of five.
+fn archive(members: &[usize], bids: usize) -> Result<Stage, Failure> {
+    let gateways = members.len()..GATEWAYS.end;
+    let mut plan = busy(Plan::calm(GATEWAYS.end, &[members]).near(A, gateways.clone()));
+    plan.client.page_entries = 5;
+    let (mut stage, _) = audience(plan, [])?;
+    large_bids(&mut stage, bids)?;
+    stage.cut(&members[1..], &Vec::from_iter(gateways));
+    stage.hosts[A].link_rate = THIN;
+    Ok(stage)
+}
+
+#[test]
+fn a_neighbours_quick_answer_does_not_pass_for_a_clear_link() {
+    needs("core.soundings_need_a_majority", PROMPT, || {
+        let mut stage = archive(&[A, B, C, D, E], 40)?;
+        stage.join_locally(A, B);
+        (5..GATEWAYS.end).for_each(|node| _ = start_read(&mut stage, node));
+        bids_are_prompt(&mut stage, 10)?;
+        stage.end()
+    });
+}
+
+#[test]
+fn soundings_that_pass_the_ranges_let_no_more_of_them_out() {
+    needs("core.ranges_must_arrive", FEW, || {
+        let mut stage = archive(&[A, B, C], 40)?;
+        stage.tell("A's ranges wait where its soundings do not");
+        [B, C].into_iter().for_each(|node| stage.join_locally(A, node));
+        GATEWAYS.for_each(|node| _ = start_read(&mut stage, node));
+        let before = stage.hosts[A].sent_bytes;
+        stage.run_for(ms(250))?;
+        expect(stage.hosts[A].sent_bytes - before < 1_100_000, FEW)?;
+        stage.end()
+    });
+}
+
+#[test]
+fn a_gateway_that_is_slow_to_take_its_ranges_holds_up_no_other() {
+    holds(|| {
+        let mut stage = archive(&[A, B, C], 200)?;
+        stage.hosts[A].link_rate = None;
+        stage.hosts[D].withholds = vec!["Sounded"];
+        (0..10).for_each(|_| _ = start_read(&mut stage, D));
+        stage.run_for(ms(100))?;
+        expect(reads_within(&mut stage, E, ms(5_000))?, "another gateway reads it all")?;
+        stage.end()
+    });
+}
+
+/// Another namespace has one entry of this size, and is read while many read the auction.
+fn reads_beside_an_archive(mut stage: Stage, bytes: usize) -> Verdict {
+    let (lot, user) = (stage.app_under(root()), stage.via(D));
+    stage.create(A, &lot)?;
+    stage.save(user, lot.ns, &lot.owner, Action::data(vec![7; bytes]))?;
+    GATEWAYS.cycle().take(24).for_each(|node| _ = start_read(&mut stage, node));
+    stage.run_for(ms(2_000))?;
+    for _ in 0..10 {
+        let read = stage.call(user, Command::Read(Read::new(lot.ns).key(&lot.owner)));
+        expect(stage.run_until(ms(900), |world| world.reading(read).end == Some(Ok(())))?, IN_TURN)?;
+        expect(stage.ask(user, &lot, Question::Policy, ms(900))?.is_ok(), IN_TURN)?;
+    }
+    let apps = [stage.app.clone(), lot];
+    stage.hosts[A].link_rate = None;
+    stage.mend();
+    stage.judge(&apps).map(drop)
+}
+
+#[test]
+fn readers_of_one_namespace_do_not_shut_out_those_of_another() {
+    needs("core.ranges_take_turns", IN_TURN, || reads_beside_an_archive(archive(&[A, B, C], 200)?, LARGE));
+}
+
+#[test]
+fn a_small_range_or_policy_does_not_wait_for_the_window() {
+    needs("core.small_ranges_pass", IN_TURN, || {
+        let mut stage = archive(&[A, B, C], 200)?;
+        stage.tell("no sounding is answered, so the window stays shut for seconds");
+        [B, C].into_iter().for_each(|node| stage.hosts[node].withholds = vec!["Sounded"]);
+        reads_beside_an_archive(stage, 10)
     });
 }
