@@ -25,7 +25,7 @@ The tests are in `crates/sim/tests/traps/tickets.rs`.
 Taking whatever ticket a node was shown let a rival stop the app, and so would one former member's word.
 
 A leader that has a write of such an app now asks the committee's present and former members (`core/admission/recall.rs`). It takes the tickets of the latest charter in which most members hold one, and the largest counts.
-It takes none while a later charter has not answered, since an old, smaller ticket would stop an app that has a newer one.
+It takes none while a later charter has not answered, since an old, smaller ticket would stop an app that has a newer one. A model that read this fix saw that a member with a new disk must count as silent (`new_disks_do_not_bring_back_an_older_ticket`).
 
 The app's first write under such a leader gets `busy` for a round trip, or for half a second if too few answer. If most of those members are gone for good, the ticket is nowhere but with the app, which has no limit until it repeats a creation.
 `an_app_whose_committee_moved_under_0_3_0_keeps_its_quota` and `one_members_ticket_does_not_stand_in_for_a_lost_one` fail without their rules.

@@ -165,7 +165,7 @@ pub(crate) enum Message {
     Sounded(Sounding),
     /// Asks for the first ticket that the receiver holds for this app. Answered by `ThisTicket`.
     WhichTicket(PublicKey),
-    ThisTicket(PublicKey, Option<Box<Ticket>>),
+    ThisTicket(PublicKey, keelway_format::DiskId, Option<Box<Ticket>>),
 }
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]

@@ -5,7 +5,7 @@
 
 use crate::host::Host;
 use crate::message::Message;
-use keelway_format::{Charter, Directory, NsId, PublicKey, Ticket};
+use keelway_format::{Charter, Directory, DiskId, Member, NsId, PublicKey, Ticket};
 use keelway_marks::{mark, rule};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -24,8 +24,8 @@ struct Recall {
     waits_until: Duration,
     ask_at: Duration,
     /// The members of each charter, latest first.
-    charters: Vec<Vec<PublicKey>>,
-    answers: BTreeMap<PublicKey, Option<Ticket>>,
+    charters: Vec<Vec<Member>>,
+    answers: BTreeMap<PublicKey, (DiskId, Option<Ticket>)>,
 }
 
 impl Recalls {
@@ -53,14 +53,19 @@ impl Recall {
     /// None while a later charter may hold a later ticket.
     fn found(&self) -> Option<Vec<Ticket>> {
         for members in &self.charters {
-            let answers = Vec::from_iter(members.iter().filter_map(|node| self.answers.get(node)));
-            let tickets = Vec::from_iter(answers.iter().copied().flatten().copied());
+            let answers =
+                || members.iter().filter_map(|member| Some((member, self.answers.get(&member.node)?)));
+            let tickets = Vec::from_iter(answers().filter_map(|(_, (_, ticket))| *ticket));
+            // A new disk says nothing of what the member held.
+            let had_none = answers().filter(|(member, (disk, ticket))| {
+                ticket.is_none() && (member.disk == *disk || !rule("core.new_disks_deny_no_ticket"))
+            });
             if 2 * tickets.len() > members.len()
                 || (!tickets.is_empty() && !rule("core.tickets_need_a_majority"))
             {
                 return Some(tickets);
             }
-            if 2 * (answers.len() - tickets.len()) < members.len() {
+            if 2 * had_none.count() < members.len() {
                 return None;
             }
         }
@@ -80,10 +85,9 @@ impl Host {
     pub fn ask_for_tickets(&mut self) {
         for (app, ns) in std::mem::take(&mut self.apps.recalls.unasked) {
             let Some(recall) = self.apps.recalls.open.get_mut(&app) else { continue };
-            let members = |charter: &Charter| charter.members.iter().map(|member| member.node).collect();
-            recall.charters = lineage(&self.directory, ns).map(members).collect();
+            recall.charters = lineage(&self.directory, ns).map(|charter| charter.members.clone()).collect();
             recall.answers.clear();
-            let nodes = BTreeSet::from_iter(recall.charters.iter().flatten());
+            let nodes = BTreeSet::from_iter(recall.charters.iter().flatten().map(|member| &member.node));
             for node in nodes.into_iter().filter(|node| self.nodes.contains_key(node)) {
                 self.out.send(*node, Message::WhichTicket(app));
             }
@@ -91,10 +95,16 @@ impl Host {
     }
 
     /// Takes a node's answer.
-    pub fn recall_ticket(&mut self, from: PublicKey, app: PublicKey, ticket: Option<Ticket>) {
-        let is_asked = |recall: &&mut Recall| recall.charters.iter().flatten().any(|node| *node == from);
+    pub fn recall_ticket(
+        &mut self,
+        (from, disk): (PublicKey, DiskId),
+        app: PublicKey,
+        ticket: Option<Ticket>,
+    ) {
+        let is_asked =
+            |recall: &&mut Recall| recall.charters.iter().flatten().any(|member| member.node == from);
         let Some(recall) = self.apps.recalls.open.get_mut(&app).filter(is_asked) else { return };
-        recall.answers.insert(from, ticket.filter(|ticket| ticket.app == app));
+        recall.answers.insert(from, (disk, ticket.filter(|ticket| ticket.app == app)));
         let Some(mut tickets) = recall.found() else { return };
         recall.waits_until = Duration::ZERO;
         tickets.sort_by_key(|ticket| std::cmp::Reverse(ticket.max_bytes));

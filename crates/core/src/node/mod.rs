@@ -115,9 +115,11 @@ impl Node {
             Message::Listed(listed) => host.take_word(from, listed),
             Message::WhichTicket(app) => {
                 let ticket = host.apps.first_ticket(app).map(Box::new);
-                host.oblige(from, Message::ThisTicket(app, ticket));
+                host.oblige(from, Message::ThisTicket(app, committees.disk, ticket));
             }
-            Message::ThisTicket(app, ticket) => host.recall_ticket(from, app, ticket.map(|ticket| *ticket)),
+            Message::ThisTicket(app, disk, ticket) => {
+                host.recall_ticket((from, disk), app, ticket.map(|ticket| *ticket))
+            }
             Message::Report(report) => host.reports.heard(from, report, host.now.elapsed),
             Message::ToMember(message) => self.on_gateway_message(from, message),
             Message::Gateway(message) => gateway.receive(from, message, host.context()),

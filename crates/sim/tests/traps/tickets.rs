@@ -225,16 +225,36 @@ fn one_members_ticket_does_not_stand_in_for_a_lost_one() {
     });
 }
 
+/// A and B hold the app's first ticket. C, D and E hold a larger one. F leads E and G, and holds none.
+fn renewed_between_moves() -> Result<(World, App), Failure> {
+    let (mut world, app) = small_app()?;
+    move_as_0_3_0_did(&mut world, &[C, D, E])?;
+    world.make_leader(root(), C)?;
+    show(&mut world, C, A, &app, 8_000)?;
+    expect(create(&mut world, &app)? == Outcome::Saved(1), "the creation is repeated")?;
+    move_as_0_3_0_did(&mut world, &[E, F, G])?;
+    world.make_leader(root(), F).map(|()| (world, app))
+}
+
 #[test]
 fn a_lost_ticket_comes_from_the_latest_members_that_had_one() {
     holds(|| {
-        let (mut world, app) = small_app()?;
-        move_as_0_3_0_did(&mut world, &[C, D, E])?;
-        show(&mut world, A, A, &app, 8_000)?;
-        expect(create(&mut world, &app)? == Outcome::Saved(1), "the creation is repeated")?;
-        move_as_0_3_0_did(&mut world, &[E, F, G])?;
-        world.make_leader(root(), F)?;
+        let (mut world, app) = renewed_between_moves()?;
         expect(write_3000(&mut world, &app)? == Outcome::Saved(3), "the larger ticket counts")?;
         expect(write_3000(&mut world, &app)? == OVER_QUOTA, "the quota holds")
+    });
+}
+
+#[test]
+fn new_disks_do_not_bring_back_an_older_ticket() {
+    needs("core.new_disks_deny_no_ticket", "the app goes on", || {
+        let (mut world, app) = renewed_between_moves()?;
+        for node in [C, D] {
+            world.kill(node);
+            world.wipe(node);
+            world.start(node);
+        }
+        world.run_for(ms(3_000))?;
+        expect(write_3000(&mut world, &app)? == Outcome::Saved(3), "the app goes on")
     });
 }
