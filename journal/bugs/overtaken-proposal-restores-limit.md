@@ -15,4 +15,4 @@ As a rule of the accept function it would have given a certified refusal, but wo
 It costs 16 bytes for each awake namespace, and one more reason on the wire. A leader of 0.3.0 does not make the check, and a `submit` of 0.3.0 does not know the reason, and says `unknown`.
 `ns set` without `--propose` cannot use the mark, since its ID is the user's. It [asks for the very next number](retried-set-restores-retention.md) whenever its copy holds a limit.
 
-The test is `a_proposal_that_is_overtaken_on_its_way_puts_back_nothing`.
+That [let a proposal land by half](stale-proposal-lands-by-half.md) at first. The test is `a_proposal_that_is_overtaken_on_its_way_puts_back_nothing`.

@@ -7,31 +7,51 @@
 use crate::Policy;
 use keelway_format::{Action, Body, Change, Seq, WriteId};
 
-/// It is followed by the log's size at the copy, in six bytes.
-const MARK: [u8; 4] = *b"copy";
+/// It is followed by a [`Guard`], and the log's size at the copy in six bytes.
+const MARK: [u8; 3] = *b"cop";
 
-/// A random name, marked as that of a change whose copy was made when the log had this size.
-pub fn name_of_copy(mut name: [u8; 16], size: Seq) -> [u8; 16] {
-    name[..4].copy_from_slice(&MARK);
+/// What must not have changed since the copy. The first of several changes guards the copies of them all, so
+/// that none lands if a later one cannot.
+#[derive(Clone, Copy, PartialEq, Eq)]
+#[repr(u8)]
+pub enum Guard {
+    /// The setting that the change replaces, unless the change would leave it as it is.
+    Own = b'y',
+    Retention = b'r',
+    Placement = b'p',
+    Both = b'b',
+}
+
+/// A random name, marked as that of a change that rests on a copy from when the log had this size.
+pub fn name_of_copy(mut name: [u8; 16], guard: Guard, size: Seq) -> [u8; 16] {
+    name[..3].copy_from_slice(&MARK);
+    name[3] = guard as u8;
     name[4..10].copy_from_slice(&size.to_be_bytes()[2..]);
     name
 }
 
-/// The size that [`name_of_copy`] put in this ID.
-pub fn copied_at(id: WriteId) -> Option<Seq> {
+/// What [`name_of_copy`] put in this ID.
+pub fn copied_at(id: WriteId) -> Option<(Guard, Seq)> {
     let WriteId::Named { name, .. } = id else { return None };
-    Some(name.strip_prefix(&MARK)?[..6].iter().fold(0, |size, byte| size << 8 | Seq::from(*byte)))
+    let rest = name.strip_prefix(&MARK)?;
+    let guards = [Guard::Own, Guard::Retention, Guard::Placement, Guard::Both];
+    let guard = guards.into_iter().find(|guard| *guard as u8 == rest[0])?;
+    Some((guard, rest[1..7].iter().fold(0, |size, byte| size << 8 | Seq::from(*byte))))
 }
 
 impl Policy {
-    /// The entry that this write could undo with its copy, if it landed next.
+    /// The entry that this write, or one that follows it, could undo with its copy.
     pub fn undone_by(&self, body: &Body) -> Option<Seq> {
         let Action::Change(change) = &body.action else { return None };
-        let changed_at = match &**change {
-            Change::SetRetention(retention) if *retention != self.retention() => self.retention_changed_at,
-            Change::SetPlacement(placement) if placement != self.placement() => self.placement_changed_at,
-            _ => return None,
+        let (guard, size) = copied_at(body.id)?;
+        let changed_at = match (guard, &**change) {
+            (Guard::Own, Change::SetRetention(new)) if *new != self.retention() => self.retention_changed_at,
+            (Guard::Own, Change::SetPlacement(new)) if new != self.placement() => self.placement_changed_at,
+            (Guard::Own, _) => return None,
+            (Guard::Retention, _) => self.retention_changed_at,
+            (Guard::Placement, _) => self.placement_changed_at,
+            (Guard::Both, _) => self.retention_changed_at.max(self.placement_changed_at),
         };
-        (copied_at(body.id)? < changed_at).then_some(changed_at)
+        (size < changed_at).then_some(changed_at)
     }
 }

@@ -110,11 +110,13 @@ pub fn propose(
 ) -> Result<Exit> {
     ensure!(!path.exists(), "{} exists and may hold signatures: pick another file", path.display());
     let deadline = expires.time(values::local_time());
-    let unsigned = |(step, Step { action, copied_at }): (u64, Step)| {
-        let body = Body::new(ns, proposed::new_id(deadline, copied_at), action);
-        Body { expect_seq: expect_seq.map(|seq| seq.saturating_add(step)), ..body }.with_shares(Vec::new())
+    let steps = Vec::from_iter(steps.into_iter().map(Into::into));
+    let unsigned = |(at, step): (usize, &Step)| {
+        let body = Body::new(ns, proposed::new_id(deadline, &steps, at), step.action.clone());
+        Body { expect_seq: expect_seq.map(|seq| seq.saturating_add(at as u64)), ..body }
+            .with_shares(Vec::new())
     };
-    let proposal = Proposal((0..).zip(steps.into_iter().map(Into::into)).map(unsigned).collect());
+    let proposal = Proposal(steps.iter().enumerate().map(unsigned).collect());
     closing::refuse_past(proposal.actions())?;
     proposal.save(path)?;
     let path = path.display();

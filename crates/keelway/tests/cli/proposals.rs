@@ -122,3 +122,19 @@ fn whoever_may_read_learns_the_fate_of_a_proposal_that_others_signed() {
         shell.exits(5, &format!("keelway fate lot --id {open} --key {key}"));
     }
 }
+
+#[test]
+fn no_part_of_a_stale_proposal_lands_whoever_submits_it() {
+    let shell = owned_jointly();
+    propose(&shell, "closing", "ns set lot --close-at 1h --max-size 1GB", "ann ben");
+    propose(&shell, "both", "ns set lot --max-size 1GB --own-committee=false", "ann ben");
+    propose(&shell, "seats", "ns set lot --members 3", "ann ben");
+    propose(&shell, "whole", "ns set lot --open=false --max-size 2GB", "ann ben");
+    shell.ok("keelway submit seats --key dan");
+    assert_eq!(shell.json(5, "keelway submit both --key dan")["reason"], "stale_copy");
+    for key in ["dan", "dan", "ann"] {
+        assert_eq!(shell.json(0, &format!("keelway submit whole --key {key}"))["seq"], 4);
+    }
+    assert_eq!(shell.json(5, "keelway submit closing --key dan")["reason"], "stale_copy");
+    assert_eq!(shell.json(0, "keelway ns policy lot --key ann")["last_seq"], 4);
+}
