@@ -321,6 +321,7 @@ impl Client {
         }
         let parked = self.parked.entry(committee).or_insert_with(|| {
             self.reads.queries.ask(&mut self.link, locate(Asker::Charters(committee), ns), NEVER);
+            self.link.wait_out_backlog();
             Vec::new()
         });
         parked.push((reply, parkings));

@@ -100,6 +100,16 @@ enum State {
     },
 }
 
+/// What was on the link, either way, in front of a request on which all else waits. A ping marks its end.
+#[derive(Default)]
+struct Backlog {
+    began: Option<Duration>,
+    /// How many `Hello`s come before it has crossed.
+    hellos: u32,
+    /// When it had crossed, or at the latest will have.
+    until: Duration,
+}
+
 pub(crate) struct Link {
     pub now: Now,
     pub slept: Duration,
@@ -130,6 +140,9 @@ pub(crate) struct Link {
     carried_at: Duration,
     /// When the dial or the ping went out that the next `Hello` answers.
     hello_asked_at: Option<Duration>,
+    /// How many pings have had no `Hello`.
+    open_pings: u32,
+    backlog: Backlog,
     lag: Duration,
     stall_check_at: Duration,
     /// The oldest open request at the last check for a stall, and since when it has been the oldest.
@@ -162,6 +175,8 @@ impl Link {
             pinged_at: None,
             carried_at: Duration::ZERO,
             hello_asked_at: None,
+            open_pings: 0,
+            backlog: Backlog::default(),
             lag: Duration::ZERO,
             stall_check_at: NEVER,
             front: (0, Duration::ZERO),
@@ -245,6 +260,30 @@ impl Link {
         self.pinged_at.is_some_and(|at| at < self.carried_at) && self.now.elapsed < self.ping_deadline()
     }
 
+    /// What is on the link now is not held against the node, though nothing that it brings can be proved.
+    /// A node gets that once more only after it has proved something.
+    pub fn wait_out_backlog(&mut self) {
+        if self.backlog.hellos == 0 && self.backlog.began.is_none_or(|at| at < self.progress_at) {
+            self.ping();
+            self.backlog = Backlog {
+                began: Some(self.now.elapsed),
+                hellos: self.open_pings,
+                until: self.after(LONGEST_CROSSING),
+            };
+        }
+    }
+
+    /// Whether such a backlog is crossing, or was within this time.
+    pub fn had_backlog(&self, within: Duration) -> bool {
+        self.backlog.began.is_some() && self.now.elapsed < self.backlog.until + within
+    }
+
+    fn ping(&mut self) {
+        self.open_pings = self.open_pings.saturating_add(1);
+        self.hello_asked_at.get_or_insert(self.now.elapsed);
+        self.send(Request::Ping);
+    }
+
     pub fn is_thin(&self) -> bool {
         self.lag >= THIN_LAG
     }
@@ -265,6 +304,11 @@ impl Link {
         } else if network != self.trust.network() {
             return Err(Fault::WrongNetwork(network));
         }
+        if self.backlog.hellos == 1 {
+            self.backlog.until = self.backlog.until.min(self.now.elapsed);
+        }
+        self.backlog.hellos = self.backlog.hellos.saturating_sub(1);
+        self.open_pings = self.open_pings.saturating_sub(1);
         if let Some(asked_at) = self.hello_asked_at.take() {
             self.clock.hear(self.now, time, self.now.elapsed.saturating_sub(asked_at));
         }
@@ -320,6 +364,7 @@ impl Link {
             self.nodes.try_another();
         }
         self.emit(Event::Disconnected { url, why });
+        (self.open_pings, self.backlog) = (0, Backlog::default());
         (self.state, self.pinged_at, self.stall_check_at) = (State::Down { until }, None, NEVER);
     }
 
@@ -387,7 +432,10 @@ impl Link {
                 if tag != self.front.0 {
                     self.front = (tag, since.max(self.progress_at));
                 }
-                if self.front.1.max(since) + allowed <= now && !self.is_carrying() {
+                if self.front.1.max(since) + allowed <= now
+                    && !self.is_carrying()
+                    && !self.had_backlog(patience)
+                {
                     return Err(Fault::Stalled);
                 }
                 self.stall_check_at = self.after(self.tuning.patience / 4);
@@ -395,8 +443,7 @@ impl Link {
             State::Up { .. } if self.pinged_at.is_some() => return Err(Fault::Silent),
             State::Up { .. } => {
                 self.pinged_at = Some(now);
-                self.hello_asked_at.get_or_insert(now);
-                self.send(Request::Ping);
+                self.ping();
             }
         }
         Ok(())

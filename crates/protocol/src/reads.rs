@@ -175,7 +175,9 @@ impl Reads {
     }
 
     fn is_fetching(&self, link: &Link) -> bool {
-        link.is_carrying() || self.fetched_at.is_some_and(|at| link.now.elapsed < at + FETCHING)
+        link.is_carrying()
+            || link.had_backlog(FETCHING)
+            || self.fetched_at.is_some_and(|at| link.now.elapsed < at + FETCHING)
     }
 
     /// As [`Queries::declined`]. A node that turns some queries away while it sends pages is busy, not broken.

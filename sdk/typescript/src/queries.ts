@@ -13,7 +13,7 @@ import type { Signer } from "./format/write.js";
 import { parseToken, token } from "./key.js";
 import type { Link } from "./link.js";
 import { type Doubt, ReadError } from "./outcome.js";
-import { backoffMs } from "./pace.js";
+import { backoffMs, BULK_BYTES } from "./pace.js";
 import type { View } from "./view.js";
 import type { Owed } from "./watch.js";
 
@@ -92,6 +92,8 @@ interface OpenQuery {
   /** For a follow: whether a node's word that the namespace is absent is being checked. */
   isChecking?: boolean;
   heardAt: number;
+  /** When the last page came that it had to wait for. */
+  turnAt?: number;
   timer?: ReturnType<typeof setTimeout>;
   tries: number;
   pauses: number;
@@ -110,6 +112,8 @@ export class Queries {
   private readonly challenges = new Map<string, number>();
   /** The last page that came, and when it had been asked for. */
   private lastPage = { sentAt: Infinity, cameAt: 0 };
+  /** When the last large one came. */
+  private bulkCameAt = -Infinity;
   private grantedAt = -Infinity;
   private auditAt = performance.now() + AUDIT_EVERY_MS;
   private audited: { open: OpenQuery; size: number } | undefined;
@@ -224,8 +228,11 @@ export class Queries {
     }
   }
 
-  /** Gives up on the queries that are out of time, and lists those for which an answer is owed. */
-  tick(owed: Owed): void {
+  /**
+   * Gives up on the queries that are out of time, and lists those for which an answer is owed. No page is out of
+   * time while some wait for a charter, which is behind the others.
+   */
+  tick(owed: Owed, arePagesAside: boolean): void {
     const now = performance.now();
     let quietest: OpenQuery | undefined;
     owed.isFollowing = this.follows.size > 0;
@@ -234,13 +241,20 @@ export class Queries {
       // Time that is spent behind pages that were asked for earlier does not count.
       if (sentAt !== undefined && sentAt >= this.lastPage.sentAt) {
         open.giveUpAt = Math.max(open.giveUpAt, this.lastPage.cameAt + question.timeoutMs);
+        if (isPage(question.query)) open.turnAt = this.lastPage.cameAt;
+      } else if (sentAt === undefined && open.doubt === "busy" && isPage(question.query)) {
+        // A node turns pages away while others fill a link.
+        open.giveUpAt = Math.max(open.giveUpAt, this.bulkCameAt + question.timeoutMs);
       }
       if (open.tries === 0 && this.waiting.has(open)) {
         open.giveUpAt = Math.max(open.giveUpAt, this.grantedAt + question.timeoutMs);
       }
-      if (open.giveUpAt <= now) this.end(open, new ReadError(open.doubt, question.ns));
-      else if (sentAt !== undefined && !question.isBackground) owed.query(sentAt, isPage(question.query));
-      if (!question.isBackground) owed.declined(open.declinedAt);
+      const turnAt = open.turnAt ?? 0;
+      if (open.giveUpAt <= now && !(arePagesAside && isPage(question.query)))
+        this.end(open, new ReadError(open.doubt, question.ns));
+      else if (sentAt !== undefined && !question.isBackground)
+        owed.query(sentAt, isPage(question.query), turnAt);
+      if (!question.isBackground) owed.declined(open.declinedAt && Math.max(open.declinedAt, turnAt));
       if (open.isGranted && open.heardAt < (quietest?.heardAt ?? now - AUDIT_EVERY_MS)) quietest = open;
     }
     if (quietest && now >= this.auditAt) {
@@ -305,6 +319,7 @@ export class Queries {
     const answer = reply.kind === "policy" ? reply.page : new OpenPage(reply.page);
     this.link.progressed();
     if (isPage(query)) this.lastPage = { sentAt: open.sentAt ?? Infinity, cameAt: performance.now() };
+    if (answer instanceof OpenPage && answer.bytes >= BULK_BYTES) this.bulkCameAt = performance.now();
     if (!this.view.witness(head)) return this.end(open, new ReadError("broken_promise", ns));
     const wasWithheld = this.audited?.open === open && head.size > this.audited.size;
     if (this.audited?.open === open) this.audited = undefined;

@@ -23,6 +23,8 @@ const WAITING_BYTES = 128 << 20;
 /** About what a waiting reply takes beside its encoding. */
 const OVERHEAD_BYTES = 512;
 const LOCATE_WITHIN_MS = 10_000;
+/** A charter may wait behind all that is on a slow link. Pings show much sooner if the node keeps it back. */
+const CHARTER_WITHIN_MS = 300_000;
 /** How often the client asks which nodes there are. After a change of node it asks within the shorter time. */
 const DISCOVER_MS = { always: 300_000, reconnected: 5000 };
 /** How often a node's doubtful time is checked against a certified one. */
@@ -43,7 +45,9 @@ export class Session implements Party {
   private inTurn = Promise.resolve();
   private waitingBytes = 0;
   /** The charters that are being fetched, by committee and generation. */
-  private readonly fetching = new Map<string, Promise<unknown>>();
+  private readonly fetching = new Map<string, { fetched: Promise<unknown>; withdraw: () => void }>();
+  /** The pages that have stepped aside for one. */
+  private pagesAside = 0;
 
   constructor(
     urls: string[],
@@ -72,6 +76,7 @@ export class Session implements Party {
 
   status(status: Status): void {
     for (const ticket of this.options.tickets) this.link.send({ kind: "ticket", ticket });
+    if (!status.connected) for (const { withdraw } of this.fetching.values()) withdraw();
     for (const side of [this.writes, this.queries]) {
       if (status.connected) side.connected();
       else side.disconnected();
@@ -84,7 +89,7 @@ export class Session implements Party {
 
   tick(owed: Owed): void {
     this.writes.tick(owed);
-    this.queries.tick(owed);
+    this.queries.tick(owed, this.pagesAside > 0);
     this.discover();
   }
 
@@ -126,12 +131,20 @@ export class Session implements Party {
         : reply.kind === "verdicts"
           ? reply.certificate
           : undefined;
-    if (certificate && !directory.knows(certificate)) {
-      const ns = this.subject(reply);
-      if (ns === undefined) return;
+    if (!certificate || directory.knows(certificate)) return this.verify(reply, certificate, epoch);
+    const [ns, pages] = [this.subject(reply), Number(reply.kind === "page" || reply.kind === "policy")];
+    if (ns === undefined) return;
+    this.pagesAside += pages;
+    try {
       await this.fetchCharter(certificate, ns);
+      await this.verify(reply, certificate, epoch);
+    } finally {
+      this.pagesAside -= pages;
     }
-    const verified = certificate && directory.verify(certificate);
+  }
+
+  private async verify(reply: Reply, certificate: Certificate | undefined, epoch: number): Promise<void> {
+    const verified = certificate && this.link.directory.verify(certificate);
     const taken = Promise.all([verified, this.inTurn]).then(() =>
       epoch === this.link.epoch ? this.take(reply) : undefined,
     );
@@ -149,14 +162,18 @@ export class Session implements Party {
 
   private fetchCharter({ statement }: Certificate, ns: string): Promise<unknown> {
     const name = `${statement.committee}/${statement.generation}`;
-    let fetched = this.fetching.get(name);
-    if (!fetched) {
-      fetched = this.queries
-        .ask(ns, { kind: "locate" }, {}, LOCATE_WITHIN_MS)
-        .finally(() => this.fetching.delete(name));
-      this.fetching.set(name, fetched);
+    let fetch = this.fetching.get(name);
+    if (!fetch) {
+      const question = { ns, query: { kind: "locate" }, access: {}, timeoutMs: CHARTER_WITHIN_MS } as const;
+      let withdraw = () => {};
+      const fetched = new Promise((answer, fail) => {
+        const stop = this.queries.start({ ...question, answer, fail });
+        // The later parts of a long chain are other queries.
+        withdraw = () => (stop(), answer(undefined));
+      }).finally(() => this.fetching.delete(name));
+      this.fetching.set(name, (fetch = { fetched, withdraw }));
     }
-    return fetched;
+    return fetch.fetched;
   }
 
   private async take(reply: Reply): Promise<void> {

@@ -32,8 +32,10 @@ export class Owed {
     if (bytes >= BULK_BYTES) this.largestWrite = Math.max(this.largestWrite, bytes);
   }
 
-  query(sentAt: number, isPage: boolean): void {
-    this.add(sentAt, isPage);
+  /** Until `turnAt` it waited behind other pages. */
+  query(sentAt: number, isPage: boolean, turnAt: number): void {
+    this.add(Math.max(sentAt, turnAt), false);
+    if (isPage) this.bulkSince = Math.min(this.bulkSince, sentAt);
     this.hasPage ||= isPage;
   }
 

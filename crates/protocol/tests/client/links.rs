@@ -5,7 +5,7 @@ use crate::world::{TIMEOUT, World};
 use keelway_format::wire::{Query, Reply, Request};
 use keelway_format::*;
 use keelway_protocol::*;
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 const fn secs(count: u64) -> Duration {
     Duration::from_secs(count)
@@ -44,6 +44,39 @@ fn a_page_does_not_time_out_behind_the_clients_other_pages() {
     world.run_for(secs(200));
     assert!(ids.iter().all(|id| world.entries(*id) == world.log()));
     assert_eq!(world.faults(), []);
+}
+
+#[test]
+fn a_charter_that_waits_behind_the_clients_own_pages_costs_no_connection() {
+    let mut world = World::new(&["one", "other"]);
+    world.crossing = Duration::from_millis(500);
+    world.committee.replace_members();
+    world.others_write(6);
+    let ids: Vec<Id> = (0..100).map(|_| world.command(Command::Read(world.all()))).collect();
+    world.run_for(secs(200));
+    assert_eq!(world.faults(), []);
+    assert!(ids.iter().all(|id| world.entries(*id) == world.log()));
+}
+
+#[test]
+fn a_node_that_keeps_naming_unknown_committees_is_left() {
+    let mut world = World::new(&["bad", "other"]);
+    world.intercept = Box::new(|request| matches!(request, Request::Query { .. }).then(Vec::new));
+    world.command(Command::Read(world.all()));
+    world.run_for(Duration::from_millis(100));
+    let Some(&Request::Query { tag, ns, token, query }) = world.requests.last() else { panic!("it asks") };
+    for number in 0..10 {
+        let Reply::Page { tag, mut page } = world.committee.answer(tag, ns, token, query) else {
+            panic!("a page")
+        };
+        let certificate = &mut Arc::make_mut(&mut page).head.certificate;
+        Arc::make_mut(certificate).statement.committee = Prefix::whole(NsId([number; 32]));
+        if world.url == "bad" {
+            world.reply(Reply::Page { tag, page });
+        }
+        world.run_for(secs(1));
+    }
+    assert_eq!(world.faults(), [Fault::Stalled]);
 }
 
 #[test]

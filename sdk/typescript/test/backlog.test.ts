@@ -1,0 +1,54 @@
+/** A client's own pages, waiting on a link, are not held against its node. */
+
+import assert from "node:assert/strict";
+import { test, type TestContext } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { type Client, saved, type Status } from "keelway";
+import type { Reply } from "../src/format/types.js";
+import { cli, client, dev, gateway, numbers, texts } from "./network.js";
+import { Wire } from "./wire.js";
+
+/** A namespace with one large entry, and a committee that no new client knows. */
+async function lot(t: TestContext): Promise<string> {
+  const bus = await client(t);
+  const ns = await bus.create(t.name);
+  saved(await bus.change(ns, { kind: "set_placement", ownCommittee: true, members: null, sites: [] }));
+  saved(await bus.write(ns, "bid".padEnd(200_000)));
+  while (!cli("ns", "show", ns, "--json").includes('"own_committee":true')) await sleep(50);
+  return ns;
+}
+
+/** How many of that many reads end well, and why the client left nodes. */
+async function readAll(
+  t: TestContext,
+  urls: string,
+  ns: string,
+  count: number,
+  first?: (bus: Client) => Promise<unknown>,
+) {
+  const left: string[] = [];
+  const onStatus = (status: Status) => void (status.connected || left.push(status.why));
+  const bus = await client(t, { urls, discover: false, onStatus });
+  await first?.(bus);
+  const reads = await Promise.allSettled(numbers(count).map(() => texts(bus.read(ns, { timeoutMs: 8000 }))));
+  return [reads.filter(({ status }) => status === "fulfilled").length, left];
+}
+
+test("a charter that waits behind the client's own pages costs no read", async (t) => {
+  const wire = await Wire.to(t, dev.urls[0]!, { downBytesPerS: 500_000 });
+  assert.deepEqual(await readAll(t, wire.url, await lot(t), 30), [30, []]);
+});
+
+test("a node that answers pings at once, and brings pages over a thin link, is kept", async (t) => {
+  let [queue, answer] = [Promise.resolve(), (reply: Reply): void => void reply];
+  const urls = await gateway(t, {
+    request: (request, speak) => ((answer = speak), [request]),
+    reply(reply) {
+      if (reply.kind !== "page") return [reply];
+      queue = queue.then(() => sleep(500)).then(() => answer(reply));
+      return [];
+    },
+  });
+  const ns = await lot(t);
+  assert.deepEqual(await readAll(t, urls, ns, 20, (bus) => bus.head(ns)), [20, []]);
+});
