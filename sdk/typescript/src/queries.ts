@@ -31,6 +31,8 @@ const SHORT_HEADS = 3;
 const PROBE_WITHIN_MS = 10_000;
 /** How many long pauses of the program a query is given its time again for. In a hidden tab they never end. */
 const PAUSES = 3;
+/** Pages that are asked for this close together may come in any order. */
+const REORDERED_MS = 1000;
 /** The most follows that a node owes grants for. They must fit its buffer for one connection. */
 const FOLLOWS_ASKED = 2048;
 /** Asks for a head and no entries, and needs no token. */
@@ -239,7 +241,7 @@ export class Queries {
     for (const open of this.open.values()) {
       const { sentAt, question } = open;
       // Time that is spent behind pages that were asked for earlier does not count.
-      if (sentAt !== undefined && sentAt >= this.lastPage.sentAt) {
+      if (sentAt !== undefined && sentAt + REORDERED_MS >= this.lastPage.sentAt) {
         open.giveUpAt = Math.max(open.giveUpAt, this.lastPage.cameAt + question.timeoutMs);
         if (isPage(question.query)) open.turnAt = this.lastPage.cameAt;
       } else if (sentAt === undefined && open.doubt === "busy" && isPage(question.query)) {

@@ -50,6 +50,10 @@ export interface Left {
 
 /** A store that has finished nothing for this long is taken to hang. */
 const STORE_PATIENCE_MS = 5_000;
+/** A timer that is later than this shows a pause of the program. */
+const LATE_MS = 1000;
+/** How many of those are allowed for. In a hidden tab they never end. */
+const PAUSES = 3;
 
 /** Signed writes whose fate nobody has been told. Sending them again is always safe. */
 export class Outbox {
@@ -84,8 +88,11 @@ export class Outbox {
   /** Waits for `storing` until `at`, and after that for as long as the store keeps taking writes. */
   async awaitStoring(storing: Promise<unknown>, at: number): Promise<void> {
     const done = storing.then(() => true);
+    // A store that has been idle, or whose program has been paused, has had no chance to finish anything.
+    let [wokeAt, pauses] = [performance.now(), 0];
     while (!(await settledBy(done, at))) {
-      at = this.storedAt + STORE_PATIENCE_MS;
+      if (performance.now() - at > LATE_MS && pauses++ < PAUSES) wokeAt = performance.now();
+      at = Math.max(this.storedAt, wokeAt) + STORE_PATIENCE_MS;
       if (at <= performance.now()) return;
     }
   }

@@ -40,14 +40,14 @@ test("a charter that waits behind the client's own pages costs no read", async (
 });
 
 test("a node that answers pings at once, and brings pages over a thin link, is kept", async (t) => {
-  let [queue, answer] = [Promise.resolve(), (reply: Reply): void => void reply];
+  let answer: (reply: Reply) => void;
+  // The pages come last first, as a member's workers may finish them.
+  const queue: (Reply & { tag: number })[] = [];
+  const link = setInterval(() => queue.length > 0 && answer(queue.sort((a, b) => a.tag - b.tag).pop()!), 500);
+  t.after(() => clearInterval(link));
   const urls = await gateway(t, {
     request: (request, speak) => ((answer = speak), [request]),
-    reply(reply) {
-      if (reply.kind !== "page") return [reply];
-      queue = queue.then(() => sleep(500)).then(() => answer(reply));
-      return [];
-    },
+    reply: (reply) => (reply.kind === "page" ? (queue.push(reply), []) : [reply]),
   });
   const ns = await lot(t);
   assert.deepEqual(await readAll(t, urls, ns, 20, (bus) => bus.head(ns)), [20, []]);

@@ -16,7 +16,10 @@ import { type FileHandle, open } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join, relative } from "node:path";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { folderStore } from "keelway/node";
+import { Outbox } from "../src/store.js";
+import { memoryStore } from "./memory.js";
 
 const skip = process.platform !== "linux" && "it finds a descriptor's path in /proc";
 
@@ -90,4 +93,12 @@ test("processes that share a folder undo none of each other's updates, also afte
   await Promise.all([count(), count(), count()]);
   assert.deepEqual([...(await folderStore(root).get("count"))!], [80]);
   assert.deepEqual(readdirSync(root), ["count.keelway"]);
+});
+
+test("an outcome waits for a store that was idle before it", async () => {
+  let isStored = false;
+  const slow = { ...memoryStore(), set: () => sleep(100).then(() => void (isStored = true)) };
+  const outbox = new Outbox(slow, "network");
+  await outbox.awaitStoring(outbox.keep(1, 1, new Uint8Array()).stored, performance.now());
+  assert.ok(isStored);
 });
