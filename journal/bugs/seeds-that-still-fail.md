@@ -11,6 +11,7 @@ The simulator found these. None lost, doubled or reordered a write. A seed belon
 |---|---|---|
 | 81040516, 81052621, 81098539, 81039046, 92013471, 92063104, 94011385, 101007037, 101129459, and 4352 on `63996fd` | A private read stays `busy`, or a first entry is never read | [No token suited a doubtful time](private-reads-wait-for-clocks.md) |
 | 81067380, 97041405, 97058722 | The terms keep growing | [A link that stalls, or a needed member that rejects every batch](stalling-link-passes-terms.md) |
+| 103026322 | Three members never catch up | [A witness's late answer lost a floor](late-witness-loses-floor.md) |
 | 97014758 | A creation stays `busy` | [A second ticket](second-ticket-bars-creation.md) |
 | 3181873, on 0.3.0 | A first entry is never read | [The parent's leader was too full to follow the child](full-leader-hides-child.md) |
 | 3622757, on 0.3.0 | Writes get `disk_full` after healing | [A newcomer got room during its catch-up, and told nobody](restless-leads.md) |
@@ -32,5 +33,6 @@ No later seed has had an idle network flush. A search for growing terms let the 
 | 99000000..99020000 | With those fixed | None |
 | 100000000..100160000 | `26573a0` | 100035861, 100108859 |
 | 101000000..101160000 | `a084f99`, whose nodes are the same | 101007037, 101129459 |
+| 103000000..103060000 | With challenges, fresh readings and hosts that pause | 103026322 |
 
 In 100035861 and 100108859 a reader stays at 0 after several clocks were a year slow, as in the two that follow them, which were traced.

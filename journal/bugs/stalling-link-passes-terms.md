@@ -14,4 +14,5 @@ That showed five members who took turns, each with its own wait (seeds 97041405 
 `a_leader_comes_to_wait_for_a_quorum_whose_link_keeps_stalling` and `a_member_that_keeps_rejecting_one_leader_elects_it_less_and_less_often` fail without the rule.
 `a_leader_waits_for_a_slow_catch_up_that_its_quorum_needs` now passes with any of these rules or its own, so it takes them all away.
 
-A leader that is cut off again within minutes says so later. Its followers go by their own pings, so it is replaced as soon as before. A committee that can commit nothing still holds an election about every 15 s, in case another leader does better.
+A leader that is cut off again within minutes says so later. Followers that lose it go by their own pings, so it is replaced as soon as before if they are a majority.
+If they need the vote of one that it still reaches, they wait until it steps down: a model that repeated such a cut on five members saw 3.0, 4.4 and then 12.1 s. A committee that can commit nothing still holds an election about every 15 s, in case another leader does better.
