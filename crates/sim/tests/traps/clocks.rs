@@ -48,7 +48,7 @@ fn start_with_clock(stage: &mut Stage, node: usize, clock_ms: i64) {
 fn a_leaders_wrong_clock_ends_nothing_though_its_batch_outlives_its_term() {
     let script = |is_restarted: bool, is_rebooted: bool| {
         let mut stage = timed_auction()?;
-        if !is_rebooted {
+        if is_restarted && !is_rebooted {
             set_uptimes(&stage, 0);
             stage.restart_with_clocks(0)?;
             set_uptimes(&stage, 0);
@@ -99,6 +99,19 @@ fn a_brief_jump_of_every_clock_ends_nothing_and_is_reported() {
         expect(faults(&stage).iter().any(is_near), "the jump is reported")?;
         stage.hosts.iter_mut().for_each(|host| host.clock_ms = 0);
         expect(matches!(stage.await_outcome(bid)?, Outcome::Saved(_)), "the bid lands")?;
+        is_unharmed(stage)
+    });
+}
+
+#[test]
+fn a_brief_jump_of_every_clock_holds_up_no_bid_where_nothing_closes() {
+    holds(|| {
+        let mut stage = timed_auction()?;
+        stage.change(Change::CloseAt(None))?;
+        stage.hosts.iter_mut().for_each(|host| host.clock_ms = DAY_MS);
+        stage.run_for(ms(120_000))?;
+        stage.bid(D, "during the jump")?;
+        stage.hosts.iter_mut().for_each(|host| host.clock_ms = 0);
         is_unharmed(stage)
     });
 }
