@@ -25,7 +25,9 @@ with Network(9, found=("--no-tickets", "--members", "3")) as net:
     read_bytes, stop = [], []
 
     def read(node):
-        request = urllib.request.Request(f"{node.url}/v1/ns/{archive}/entries?to=200", headers={"Accept": "text/event-stream"})
+        request = urllib.request.Request(
+            f"{node.url}/v1/ns/{archive}/entries?to=200", headers={"Accept": "text/event-stream"}
+        )
         while not stop:
             with contextlib.suppress(OSError, http.client.HTTPException):
                 for line in HTTP.open(request, timeout=60):

@@ -22,7 +22,9 @@ with Network(13, found=("--no-tickets", "--members", "5")) as net:
     net.ok("write", "auction", "--lines", stdin=("x" * 100_000 + "\n") * 200)
     shape({named[name]: 20 for name in ("n1", "n3", "n5")})
     for one, other in PAIRS:
-        sh(f"iptables -t mangle -A OUTPUT -s {named[other].ip} -d 127.0.1.0/24 -j CLASSIFY --set-class 1:{named[one].number}")
+        sh(
+            f"iptables -t mangle -A OUTPUT -s {named[other].ip} -d 127.0.1.0/24 -j CLASSIFY --set-class 1:{named[one].number}"
+        )
     for one, other in [] if "--no-lan" in sys.argv else PAIRS + [pair[::-1] for pair in PAIRS]:
         sh(f"iptables -t mangle -I OUTPUT -s {named[one].ip} -d {named[other].ip} -j ACCEPT")
     print("the leader is", net.leader("auction").name)

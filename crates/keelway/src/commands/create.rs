@@ -118,7 +118,17 @@ impl Args {
             if catalog == creator.client.namespace(creator.signer.key.public(), app) {
                 let written = creator.client.create(&creator.signer.key, checked_name(app)?).1.await;
                 if written.saved().is_err() {
-                    return Report::new(&written, None, None).about(catalog, app).without_flag().show(out);
+                    let mut report = Report::new(&written, None, None).about(catalog, app).without_flag();
+                    if self.name != "-" {
+                        report = report.about(
+                            creator.client.namespace(creator.signer.key.public(), &self.name),
+                            &self.name,
+                        );
+                        report.id = steps::id(&creator.settings, self.settings.closing_wait(), Some(catalog));
+                        report.message =
+                            report.message.map(|why| format!("the catalog {app} comes first: {why}"));
+                    }
+                    return report.show(out);
                 }
             }
             creator.catalog = Some(Catalog::open(context, catalog).await?);

@@ -1,14 +1,14 @@
 //! The ID that an unfinished `ns create` prints.
 //!
 //! No one write can speak for the whole, since a run with other flags may have saved any of its steps. So the ID
-//! lists them, as in `creation:set_public=MARK,listing=CATALOG`, and `fate` asks about each.
+//! lists them, as in `creation-SUM:set_public=MARK,listing=CATALOG`, and `fate` asks about each. Any text can be a
+//! write's name, so SUM is a hash of the rest, which no name has by chance.
 
 use super::closing;
 use crate::values;
 use keelway_format::{Action, Change, Entry, NsId};
 use std::time::Duration;
 
-const PREFIX: &str = "creation:";
 const LISTING: &str = "listing";
 
 pub enum Step<'a> {
@@ -38,11 +38,16 @@ pub fn id(settings: &[Change], wait: Option<Duration>, catalog: Option<NsId>) ->
     };
     let steps =
         Vec::from_iter(settings.iter().map(setting).chain(catalog.map(|ns| format!("{LISTING}={ns}"))));
-    (!steps.is_empty()).then(|| format!("{PREFIX}{}", steps.join(",")))
+    (!steps.is_empty()).then(|| sealed(&steps.join(",")))
+}
+
+fn sealed(steps: &str) -> String {
+    format!("creation-{}:{steps}", mark_of(&Action::data(steps.to_owned())))
 }
 
 pub fn parse(id: &str) -> Option<Vec<Step<'_>>> {
-    let steps = id.strip_prefix(PREFIX)?.split(',').map(|step| match step.split_once('=')? {
+    let (_, steps) = id.split_once(':').filter(|(_, steps)| sealed(steps) == id)?;
+    let steps = steps.split(',').map(|step| match step.split_once('=')? {
         (LISTING, catalog) => Some(Step::Listing { catalog: catalog.parse().ok()? }),
         (kind, mark) => Some(Step::Setting { kind, mark }),
     });

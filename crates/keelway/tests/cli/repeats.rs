@@ -210,6 +210,31 @@ fn the_id_of_a_creation_that_stops_short_is_saved_only_with_every_step() {
 }
 
 #[test]
+fn a_creation_that_stops_at_its_catalog_prints_an_id_for_its_own_namespace() {
+    let shell = Shell::with_network(3);
+    let create = "keelway ns create lot --app shop";
+    let turn_away = |request: &Request| match *request {
+        Request::Write { tag, .. } => Some(Reply::Declined { tag, why: Decline::NotYet(NotYet::DiskFull) }),
+        _ => None,
+    };
+    let stopped = relayed(&shell, turn_away, |flags| shell.json(5, &format!("{create} {flags}")));
+    let fate = format!("keelway fate {} --id {}", text(&stopped["ns"]), text(&stopped["id"]));
+    shell.exits(5, &format!("keelway ns create shop; {fate}"));
+    assert_eq!(shell.ok(create), text(&stopped["ns"]));
+    shell.ok(&fate);
+}
+
+#[test]
+fn a_name_that_looks_like_a_creations_id_is_a_name() {
+    let shell = Shell::with_network(3);
+    shell.ok("keelway ns create lot --public");
+    for id in ["creation:lot=17", "creation:set_public=1", "creation-000000000000:set_public=1"] {
+        shell.exits(5, &format!("keelway fate lot --id {id}"));
+        shell.ok(&format!("keelway write lot bid --id {id}; keelway fate lot --id {id}"));
+    }
+}
+
+#[test]
 fn a_guests_second_line_may_reach_the_leader_before_its_first() {
     let shell = Shell::with_network(3);
     shell.ok(
