@@ -1,13 +1,19 @@
-/** A lock between Node's processes, which have no `flock`. It is a file that names its holder. */
+/**
+ * A lock between Node's processes, which have no `flock`.
+ *
+ * It is a folder. Whoever wants it makes a file there that is named after itself, and holds the lock if it then sees
+ * no other. So a kill at any moment leaves nothing whose owner is unknown.
+ */
 
-import { type FileHandle, open, rm } from "node:fs/promises";
+import { mkdir, readdir, rm, rmdir, stat, writeFile } from "node:fs/promises";
+import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { threadId } from "node:worker_threads";
+import { backoffMs } from "./pace.js";
 
-const RETRY_MS = 5;
-/** A lock this old is from before a reboot, or its holder is stuck. */
+/** A claim this old is from before a reboot, or its holder is stuck. */
 const LIFE_MS = 30_000;
-const ME = `${process.pid} ${threadId}`;
+const ME = `${process.pid}-${threadId}`;
 
 const hasCode = (error: unknown, code: string): boolean => (error as NodeJS.ErrnoException).code === code;
 
@@ -15,46 +21,41 @@ function isRunning(pid: number): boolean {
   try {
     return process.kill(pid, 0);
   } catch (error) {
-    return !hasCode(error, "ESRCH");
+    return hasCode(error, "EPERM");
   }
 }
 
-/** Deletes the lock if its holder is gone. A container's program may have the same number at each start. */
-async function clearIfLeft(path: string): Promise<void> {
-  const file = await open(path);
+/** Whether another's claim stands. One that was left behind is deleted. */
+async function stands(folder: string, claim: string): Promise<boolean> {
+  const path = join(folder, claim);
+  if (isRunning(parseInt(claim)) && Math.abs(Date.now() - (await stat(path)).mtimeMs) < LIFE_MS) return true;
+  await rm(path, { force: true });
+  return false;
+}
+
+async function claim(folder: string): Promise<boolean> {
   try {
-    const holder = await file.readFile("utf8");
-    const isGone = holder === ME || (holder !== "" && !isRunning(parseInt(holder)));
-    // A holder that has just ended has deleted this file, and the one at `path` is another's.
-    const { nlink, mtimeMs } = await file.stat();
-    if (nlink > 0 && (isGone || Math.abs(Date.now() - mtimeMs) > LIFE_MS)) await rm(path);
-  } finally {
-    await file.close();
-  }
-}
-
-const unless =
-  (code: string) =>
-  (error: unknown): undefined => {
-    if (!hasCode(error, code)) throw error;
-  };
-
-async function create(path: string): Promise<FileHandle> {
-  for (;;) {
-    const file = await open(path, "wx", 0o600).catch(unless("EEXIST"));
-    if (file) return file;
-    await clearIfLeft(path).catch(unless("ENOENT"));
-    await sleep(RETRY_MS);
+    await mkdir(folder, { recursive: true, mode: 0o700 });
+    await writeFile(join(folder, ME), "");
+    for (const other of await readdir(folder))
+      if (other !== ME && (await stands(folder, other))) return false;
+    return true;
+  } catch (error) {
+    // A holder has just deleted its claim, or the folder.
+    if (hasCode(error, "ENOENT")) return false;
+    throw error;
   }
 }
 
 /** One thread must not ask for a lock that it holds. */
-export async function withLock(path: string, work: () => Promise<void>): Promise<void> {
-  const file = await create(path);
-  try {
-    await file.writeFile(ME).finally(() => file.close());
-    await work();
-  } finally {
-    await rm(path, { force: true });
+export async function withLock(folder: string, work: () => Promise<void>): Promise<void> {
+  for (let tries = 0; ; tries++) {
+    try {
+      if (await claim(folder)) return await work();
+    } finally {
+      await rm(join(folder, ME), { force: true });
+      await rmdir(folder).catch(() => undefined);
+    }
+    await sleep(backoffMs(Math.min(tries, 2)));
   }
 }

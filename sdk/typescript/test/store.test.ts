@@ -102,3 +102,25 @@ test("an outcome waits for a store that was idle before it", async () => {
   await outbox.awaitStoring(outbox.keep(1, 1, new Uint8Array()).stored, performance.now());
   assert.ok(isStored);
 });
+
+test("a process that is killed after any step of taking a lock holds nobody up", async (t) => {
+  const root = mkdtempSync(join(tmpdir(), "keelway-store-"));
+  t.after(() => rmSync(root, { recursive: true }));
+  const program = `import files from "node:fs/promises";
+    import { syncBuiltinESMExports } from "node:module";
+    const { folderStore } = await import("${new URL("../src/node.js", import.meta.url).href}");
+    let steps = Number(process.argv[2]);
+    for (const call of ["mkdir", "open", "writeFile", "readdir"]) {
+      const real = files[call];
+      files[call] = (...args) => real(...args).finally(() => --steps || process.kill(process.pid, "SIGKILL"));
+    }
+    syncBuiltinESMExports();
+    await folderStore(process.argv[1]).lock("cursor", async () => {});`;
+  for (const steps of ["2", "3", "4"]) {
+    const { signal } = spawnSync(process.execPath, ["--input-type=module", "-e", program, root, steps]);
+    assert.equal(signal, "SIGKILL");
+    const began = performance.now();
+    await folderStore(root).lock!("cursor", () => Promise.resolve());
+    assert.ok(performance.now() - began < 20_000, "it waited for the lock to grow old");
+  }
+});
