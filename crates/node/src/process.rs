@@ -96,8 +96,9 @@ fn run(config: Config, new_disk: bool, host: Host) -> Result<()> {
         Ok((Node::open(config, &disk, rand::random(), clock.now())?, disk))
     };
     if new_disk {
-        let opened = open(origin::is_copy(&config.data)?);
-        replace_disk(&config, node, opened.and_then(|(_, disk)| Scrubber::check_all(&disk)))?;
+        let is_copy = origin::is_copy(&config.data)?;
+        let check = || open(is_copy).and_then(|(_, disk)| Scrubber::check_all(&disk));
+        replace_disk(&config, node, confirm_damage(check))?;
     }
     let is_copy = origin::is_copy(&config.data)?;
     let (core, disk) = open(is_copy).with_context(|| config.data.display().to_string())?;
@@ -138,6 +139,17 @@ fn run(config: Config, new_disk: bool, host: Host) -> Result<()> {
     let (peers, clients, admin) = (config.peers.listen, config.clients.listen, config.admin.listen);
     tracing::info!(%node, %network, %peers, %clients, %admin, verifier = keelway_format::backend(), "started");
     driver.stand_by()
+}
+
+/// A read can fail once on a sound disk, so damage counts only if it is met again after a pause.
+fn confirm_damage(mut check: impl FnMut() -> Result<(), StoreError>) -> Result<(), StoreError> {
+    match check() {
+        Err(StoreError::Damaged(_)) => {
+            std::thread::sleep(Duration::from_secs(1));
+            check()
+        }
+        checked => checked,
+    }
 }
 
 /// Never replaces sound data, so a flag left in a service file cannot unseat a healthy node. Damaged
@@ -183,4 +195,18 @@ async fn stop_on([mut terminate, mut interrupt]: [Signal; 2], driver: Arc<Driver
         ),
     }
     logs::exit(0);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_damage_that_is_met_twice_costs_a_disk() {
+        let damage = Err(StoreError::Damaged("a read failed".into()));
+        for second in [Ok(()), damage.clone()] {
+            let mut checks = [damage.clone(), second.clone()].into_iter();
+            assert_eq!(confirm_damage(|| checks.next().unwrap()), second);
+        }
+    }
 }
