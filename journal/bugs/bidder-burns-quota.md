@@ -10,6 +10,6 @@ Retention and deletion are trims too.
 
 What stays on disk stays in the count: 48 bytes of each entry for its ID, and a second copy of each policy entry, which is now charged when it is written.
 
-A bidder can still fill the ticket until it is revoked, since there is no limit for each key. What was freed before this release is not given back, and neither is what a move frees.
+A bidder can still fill the ticket until it is revoked, since there is no limit for each key. What was freed before this release is not given back.
 
 The test is `what_a_trim_frees_counts_for_the_app_again_and_only_once`.

@@ -1,40 +1,72 @@
-//! What trims have freed, by the creators of their namespaces.
+//! What trims and moves have freed, by the creators of their namespaces.
 //!
 //! The cleaner notes a refund in the step that frees the space. The caller takes it in an update, beside its own
 //! count. So no stop loses one or counts it twice.
 
 use crate::rows::{self, Key, Kind, Shelf, Step, go_on_if};
-use crate::{Disk, Result};
-use keelway_format::{Entry, NsId, PublicKey, Seq, decode};
+use crate::summary::Summary;
+use crate::{Disk, Result, load};
+use keelway_format::{Bucket, Entry, NsId, PublicKey, Seq, decode};
 
 /// About what an entry's ID takes, which stays for ever.
 pub const ID_BYTES: u64 = 48;
 const REFUNDS_PER_READ: usize = 4096;
 
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Refund {
+    /// It can be negative after a trim of small entries.
+    pub bytes: i64,
+    pub namespaces: i64,
+}
+
+impl Refund {
+    /// A row leaves out the namespaces if they are none.
+    fn read(row: &[u8]) -> Result<Self> {
+        let (bytes, namespaces) = if row.len() == 8 { (decode(row)?, 0) } else { decode(row)? };
+        Ok(Self { bytes, namespaces })
+    }
+}
+
+/// The namespace is about to be forgotten, so all that it counts for is free.
+pub(crate) fn note_all(step: &mut Step, ns: NsId, summary: &Summary) -> Result<()> {
+    let policy = load(step.disk, ns, Bucket(u64::MAX))?.policy;
+    let kept: u64 = policy.iter().map(|entry| entry.write.encoded_len() as u64).sum();
+    let ids = summary.trimmed.size().saturating_mul(ID_BYTES);
+    let bytes = i64::try_from(summary.bytes.saturating_add(kept).saturating_add(ids)).unwrap_or(i64::MAX);
+    let app = policy.first().and_then(|first| first.write.signatures().next());
+    app.map_or(Ok(()), |(app, _)| add(step, app, Refund { bytes, namespaces: 1 }))
+}
+
 /// `bytes` of the namespace on `shelf` are free, and `entries` more are trimmed. The bytes can come in a later step.
 pub(crate) fn note(step: &mut Step, shelf: Shelf, bytes: u64, entries: Seq) -> Result<()> {
     let change = bytes.cast_signed().saturating_sub_unsigned(entries.saturating_mul(ID_BYTES));
     let first: Option<Entry> = step.get(Key::shelf(shelf, Kind::Policy).number(1))?;
-    first.and_then(|first| first.write.signatures().next()).map_or(Ok(()), |(app, _)| add(step, app, change))
+    first
+        .and_then(|first| first.write.signatures().next())
+        .map_or(Ok(()), |(app, _)| add(step, app, Refund { bytes: change, namespaces: 0 }))
 }
 
-pub(crate) fn add(step: &mut Step, app: PublicKey, change: i64) -> Result<()> {
-    if change != 0 {
-        match step.get::<i64>(Key::refund(app))?.unwrap_or(0).saturating_add(change) {
-            0 => step.delete(Key::refund(app)),
-            bytes => step.put(Key::refund(app), &bytes),
+pub(crate) fn add(step: &mut Step, app: PublicKey, change: Refund) -> Result<()> {
+    if change != Refund::default() {
+        let key = Key::refund(app);
+        let row = step.changes.get(&key.0).cloned().map_or_else(|| step.view.get(&key.0), Ok)?;
+        let held = row.as_deref().map(Refund::read).transpose()?.unwrap_or_default();
+        match (held.bytes.saturating_add(change.bytes), held.namespaces.saturating_add(change.namespaces)) {
+            (0, 0) => step.delete(key),
+            (bytes, 0) => step.put(key, &bytes),
+            both => step.put(key, &both),
         }
     }
     Ok(())
 }
 
-/// Some of the refunds that no [`crate::Removal::Refund`] has taken. A small one can be negative.
-pub fn refunds(disk: &Disk) -> Result<Vec<(PublicKey, i64)>> {
+/// Some of the refunds that no [`crate::Removal::Refund`] has taken.
+pub fn refunds(disk: &Disk) -> Result<Vec<(PublicKey, Refund)>> {
     let (mut refunds, [first, last]) =
         (Vec::new(), [0, u8::MAX].map(|byte| Key::refund(PublicKey([byte; 32]))));
     rows::scan(&*disk.index.view()?, first, last, |key, row| {
         let NsId(app) = Key::ns_in(key)?;
-        refunds.push((PublicKey(app), decode(row)?));
+        refunds.push((PublicKey(app), Refund::read(row)?));
         Ok(go_on_if(refunds.len() < REFUNDS_PER_READ))
     })?;
     Ok(refunds)

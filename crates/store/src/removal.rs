@@ -8,12 +8,14 @@ use crate::page::Reader;
 use crate::rows::{self, Budget, Key, Kind, Shelf, Step, go_on_if};
 use crate::summary::Summary;
 use crate::walk::Listed;
-use crate::{Disk, Extent, Result, StoreError, extent};
+use crate::{Disk, Extent, Refund, Result, StoreError, extent};
 use keelway_format::{NsId, Prefix, Retention, Seq, Time, decode};
 use std::ops::RangeInclusive;
 
 /// The most namespaces that [`forget_some`] looks at.
 const FORGET_NAMESPACES: usize = 4096;
+/// One whose policy it must read counts as this many.
+const REFUND_COST: usize = 8;
 /// The most extents that [`retention_floor`] looks at.
 const RETENTION_EXTENTS: usize = 1 << 18;
 
@@ -25,12 +27,15 @@ pub enum Removal {
     /// that prove later entries. They can be read until the cleaner gets to them.
     Trim { ns: NsId, floor: Seq },
     /// The caller has counted this much of what [`crate::refunds`] gave.
-    Refund { app: keelway_format::PublicKey, bytes: i64 },
+    Refund { app: keelway_format::PublicKey, refund: Refund },
 }
 
 pub(crate) fn apply(step: &mut Step, removal: Removal) -> Result<()> {
     match removal {
-        Removal::Refund { app, bytes } => crate::refunds::add(step, app, bytes.saturating_neg())?,
+        Removal::Refund { app, refund: Refund { bytes, namespaces } } => {
+            let taken = Refund { bytes: bytes.saturating_neg(), namespaces: namespaces.saturating_neg() };
+            crate::refunds::add(step, app, taken)?;
+        }
         Removal::Forget(ns) => {
             let summary = step.get(Key::summary(ns))?;
             forget(step, ns, &summary.unwrap_or_default())?;
@@ -61,12 +66,18 @@ pub fn forget_some(
     disk: &Disk,
     ids: RangeInclusive<NsId>,
     kept: &[Prefix],
+    notes_refunds: bool,
 ) -> Result<(Vec<NsId>, Option<NsId>)> {
     let (mut step, mut gone) = (Step::next(disk)?, Vec::new());
     let next = scan_summaries(&*step.view.clone(), ids, FORGET_NAMESPACES, |ns, row| {
         if !kept.iter().any(|prefix| prefix.covers(ns)) {
             gone.push(ns);
-            forget(&mut step, ns, &decode(row)?)?;
+            let summary = decode(row)?;
+            forget(&mut step, ns, &summary)?;
+            if notes_refunds {
+                crate::refunds::note_all(&mut step, ns, &summary)?;
+                return Ok(REFUND_COST);
+            }
         }
         Ok(1)
     })?;

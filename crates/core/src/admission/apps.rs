@@ -17,7 +17,7 @@ use keelway_format::{Action, Change, NotYet, NsId, PublicKey, Seq, Ticket, Time,
 use keelway_log::{Log, Policy, guard};
 use keelway_marks::{mark, rule};
 use keelway_roster::Roster;
-use keelway_store::{Growth, ID_BYTES, Remains, Removal};
+use keelway_store::{Growth, ID_BYTES, Refund, Remains, Removal};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -53,9 +53,9 @@ struct App {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AppStatus {
     pub app: PublicKey,
-    /// Created on this node, or copied to it. This count never falls.
+    /// Created on this node, or copied to it. Only a move away lowers this count.
     pub namespaces: u64,
-    /// Less what trims, retention and deletions have freed.
+    /// Less what trims, retention, deletions and moves have freed.
     pub bytes: u64,
     /// From the ticket that allows the most bytes.
     pub max_namespaces: Option<u64>,
@@ -353,15 +353,16 @@ impl Apps {
         self.refunded_at <= indexed && std::mem::take(&mut self.has_refunds)
     }
 
-    /// Counts space that trims have freed.
-    pub fn refund(&mut self, refunds: Vec<(PublicKey, i64)>, storage: &mut Storage) {
-        for (app, bytes) in refunds {
+    /// Counts space that trims and moves have freed.
+    pub fn refund(&mut self, refunds: Vec<(PublicKey, Refund)>, storage: &mut Storage) {
+        for (app, refund) in refunds {
             self.change(app);
             let App { standing, promised, .. } = &mut self.apps[self.last];
-            for count in [&mut standing.used.bytes, &mut promised.0.bytes] {
-                *count = count.saturating_sub_signed(bytes);
+            for Use { namespaces, bytes } in [&mut standing.used, &mut promised.0] {
+                *namespaces = namespaces.saturating_sub_signed(refund.namespaces);
+                *bytes = bytes.saturating_sub_signed(refund.bytes);
             }
-            (self.refunded_at, self.has_refunds) = (storage.remove(Removal::Refund { app, bytes }), true);
+            (self.refunded_at, self.has_refunds) = (storage.remove(Removal::Refund { app, refund }), true);
         }
     }
 

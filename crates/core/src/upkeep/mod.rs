@@ -41,6 +41,7 @@ pub(crate) enum Chore {
         committee: Prefix,
         from: NsId,
         kept: Vec<Prefix>,
+        notes_refunds: bool,
     },
     /// With the epoch that the index has reached.
     Retain(Vec<(NsId, Retention, Time)>, u64),
@@ -60,7 +61,7 @@ pub(crate) enum Finished {
     Floors(Vec<(NsId, Retention, Time, Expiry)>, u64),
     Cleaned { cleaner: Cleaner, more: bool, free_bytes: u64, needs_tending: bool },
     Mended(NsId),
-    Refunds(Vec<(keelway_format::PublicKey, i64)>),
+    Refunds(Vec<(keelway_format::PublicKey, store::Refund)>),
     Scrubbed(Scrubber, bool),
     FreeBytes(u64),
     Strays(Vec<Prefix>),
@@ -75,8 +76,9 @@ impl Chore {
 
     pub fn run(self, disk: &Disk) -> Result<Finished, StoreError> {
         Ok(match self {
-            Self::Forget { committee, from, kept } => {
-                let (gone, next) = store::forget_some(disk, from..=*committee.ids().end(), &kept)?;
+            Self::Forget { committee, from, kept, notes_refunds } => {
+                let (gone, next) =
+                    store::forget_some(disk, from..=*committee.ids().end(), &kept, notes_refunds)?;
                 Finished::Forgot { committee, gone, next }
             }
             Self::Retain(namespaces, epoch) => {
@@ -322,7 +324,8 @@ fn forget(committees: &Committees, host: &mut Host) -> Option<Chore> {
     };
     mark("core.namespaces_forgotten");
     host.upkeep.forgetting = Some(committee);
-    Some(Chore::Forget { committee, from, kept })
+    let notes_refunds = host.apps.has_tickets() && rule("core.moves_are_refunded");
+    Some(Chore::Forget { committee, from, kept, notes_refunds })
 }
 
 /// Age is judged by the time that a majority's clocks have reached, even where log time is ahead of that.
@@ -365,6 +368,7 @@ pub(crate) fn finished(finished: Finished, committees: &mut Committees, host: &m
     upkeep.resume_at = Some(now.elapsed + tuning.chore_gap);
     match finished {
         Finished::Forgot { committee, gone, next } => {
+            apps.expect_refunds();
             gone.into_iter().for_each(|ns| upkeep.retention.forget(ns, storage));
             if let Some(next) = next {
                 upkeep.left.entry(committee).and_modify(|(_, from)| *from = next);

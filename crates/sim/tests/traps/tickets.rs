@@ -258,3 +258,25 @@ fn new_disks_do_not_bring_back_an_older_ticket() {
         expect(write_3000(&mut world, &app)? == Outcome::Saved(3), "the app goes on")
     });
 }
+
+#[test]
+fn a_seat_that_returns_is_counted_once() {
+    for is_trimmed in [false, true] {
+        needs("core.moves_are_refunded", "C counts as A does", || {
+            let (mut world, app) = small_app()?;
+            if is_trimmed {
+                let user = world.user(&[A], false);
+                world.save(user, app.ns, &app.owner, Action::change(Change::Trim { floor: u64::MAX }))?;
+            }
+            for third in [D, C, D, C] {
+                world.move_to(root(), &[A, B, third])?;
+                world.run_for(ms(10_000))?;
+            }
+            let [on_a, on_c, on_d] = [A, C, D].map(|node| {
+                let counted = world.app_counts(node).into_iter().find(|one| one.app == app.owner.public());
+                counted.map(|one| (one.namespaces, one.bytes))
+            });
+            expect(on_c == on_a && on_d == Some((0, 0)), "C counts as A does")
+        });
+    }
+}
