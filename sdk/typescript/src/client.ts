@@ -317,8 +317,9 @@ export class Client {
   }
 
   private send(ns: string, action: Action, options: WriteOptions, lane?: Lane): Promise<Written> {
-    const draft = { ...this.terms(ns, options), action, expectSeq: options.expectSeq ?? null };
-    return this.session.writes.draft(this.id(ns), draft, this.timeout(options), lane);
+    const id = this.id(ns);
+    const draft = { ...this.terms(id, options), action, expectSeq: options.expectSeq ?? null };
+    return this.session.writes.draft(id, draft, this.timeout(options), lane);
   }
 
   private async inParts(

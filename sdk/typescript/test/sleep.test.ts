@@ -60,3 +60,14 @@ test("a bid is not signed again after a sleep, though the machine and its gatewa
   const written = await bus.write(ns, "bid");
   assert.equal(written.outcome === "refused" && written.reason, "expired");
 });
+
+test("a write to a name is timed by the committee of the ID that it stands for", async (t) => {
+  const bus = await client(t);
+  const ns = await bus.create(t.name);
+  const moment = t.mock.method(Clock.prototype, "moment");
+  await bus.write(t.name, "bid");
+  assert.deepEqual(
+    moment.mock.calls.map((call) => call.arguments),
+    [[ns]],
+  );
+});
