@@ -155,6 +155,7 @@ impl<M: Member> Raft<M> {
             Message::TakeOver { .. } if current && from_leader => {
                 self.stand(now);
                 self.vacancy = Vacancy::Handover;
+                self.patience.end();
             }
             Message::VoteGranted { .. }
             | Message::Stale { .. }

@@ -86,6 +86,13 @@ impl Patience {
         }
     }
 
+    /// Another has led well enough to hand over, so stepping down was no mistake.
+    pub fn end(&mut self) {
+        if rule("raft.handovers_end_patience") {
+            *self = Self::default();
+        }
+    }
+
     /// `failed_terms` counts the leaders just before this one that committed nothing, whichever members they were.
     pub fn stretch(self, wait: Duration, failed_terms: u64, now: Duration) -> Duration {
         let shared = if rule("raft.failed_terms_make_all_patient") { failed_terms } else { 0 };

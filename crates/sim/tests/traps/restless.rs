@@ -291,3 +291,24 @@ fn leaders_that_one_needed_member_rejects_in_turn_hold_few_elections() {
         stage.end()
     });
 }
+
+#[test]
+fn a_leader_that_is_handed_the_lead_again_and_cut_off_in_part_is_replaced_as_soon_as_before() {
+    needs("raft.handovers_end_patience", "it is replaced", || {
+        let mut stage = Stage::with(Plan::calm(7, &[&[A, B, C, D, E]]))?;
+        stage.kill(E);
+        for _ in 0..4 {
+            stage.bid(A, "before")?;
+            stage.tell("only B still hears A, and the others need its vote");
+            stage.cut(&[A], &[C, D]);
+            let (began, bid) = (stage.time(), stage.signed_bid("meanwhile", 60_000));
+            stage.plant(A, &bid);
+            stage.demand("another leads", |world| world.leader(root()).is_some_and(|leader| leader != A))?;
+            expect(stage.time() < began.plus_ms(2_500), "it is replaced within 2.5 s")?;
+            stage.mend();
+            stage.run_for(ms(2_000))?;
+            stage.make_leader(root(), A)?;
+        }
+        stage.end()
+    });
+}
