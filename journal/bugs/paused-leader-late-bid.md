@@ -13,6 +13,9 @@ A member's reading counts as absent if its link has broken, if it has not answer
 
 A read leaves nothing behind, so it is judged afterwards. A member that finds a stamp over a second early tells the time before it signs. Whoever makes the certificate then ends the follows, and turns away the ranges, whose tokens may have expired.
 
+At first a whole quorum had to answer with a time within the bound. Of four members, or in a move, one that was down and one with a fast clock then held such writes up for good. It is enough that the others are no quorum.
+
 Each script of `traps/pauses.rs` fails without its rule, and random runs now pause hosts.
 
-Such writes take one more round trip from the leader to its nearest majority, with no flush in it. Other writes, and reads, take no longer. A pause of under a second still passes, as a step of that size does.
+Such writes take one more round trip from the leader to its nearest majority, with no flush in it. A writer that is bound by round trips therefore saves fewer. In the simulator, 20,000 ordered writes took 1.8 to 2.6 times as long with round trips of 40 to 300 ms,
+and a model that tested real nodes saw 2 to 4 times fewer saved. Other writes, and reads, take no longer. A pause of under a second still passes, as a step of that size does.

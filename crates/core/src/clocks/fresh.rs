@@ -86,7 +86,7 @@ impl Clocks {
         std::mem::take(&mut self.waiting)
     }
 
-    /// The last moment since which a majority of the voters have surely read their clocks, and found them no later
+    /// The last moment since which some voter of every quorum has surely read its clock, and found it no later
     /// than `bound`. If most clocks are right, nothing that had come by then came after `bound`.
     pub fn checked_at(&self, config: &Config<Member>, bound: Time, now: Now) -> Duration {
         let read_since = |voter: Member| {
@@ -98,7 +98,12 @@ impl Clocks {
                 |voter: &Member| self.word(voter.node, now).is_some_and(|word| shown(word) <= bound);
             let ns =
                 |voter| Some(voter).filter(is_within).map_or(0, |voter| read_since(voter).as_nanos() as u64);
-            Duration::from_nanos(config.quorum_index(|voter| (ns(voter), true)))
+            Duration::from_nanos(if rule("core.half_the_clocks_are_enough") {
+                // Those that are left out must be no quorum. Of an even number, or in a move, that takes fewer.
+                u64::MAX - config.quorum_index(|voter| (u64::MAX - ns(voter), true))
+            } else {
+                config.quorum_index(|voter| (ns(voter), true))
+            })
         };
         // A wall clock that has jumped may be the first of many, so it counts only once all that answer have done so.
         let is_present =

@@ -113,3 +113,18 @@ fn nor_does_it_in_the_first_batch_after_the_pause() {
         stage.end()
     });
 }
+
+#[test]
+fn a_bid_lands_among_four_members_of_which_one_is_down_and_one_has_a_fast_clock() {
+    needs("core.half_the_clocks_are_enough", "the bid is saved", || {
+        let mut stage = Stage::new()?;
+        stage.change(Change::CloseAt(Some(stage.time().plus_ms(100_000))))?;
+        stage.move_to(root(), &[A, B, C, D])?;
+        stage.hosts[C].clock_ms = 3_600_000;
+        stage.restart(C);
+        stage.run_for(ms(2_000))?;
+        stage.kill(D);
+        expect(matches!(stage.try_bid(A, "in time")?, Outcome::Saved(_)), "the bid is saved")?;
+        stage.end()
+    });
+}
