@@ -34,5 +34,6 @@ No later seed has had an idle network flush. A search for growing terms let the 
 | 100000000..100160000 | `26573a0` | 100035861, 100108859 |
 | 101000000..101160000 | `a084f99`, whose nodes are the same | 101007037, 101129459 |
 | 103000000..103060000 | With challenges, fresh readings and hosts that pause | 103026322 |
+| 103100000..103140000 | `211e63a` | None |
 
 In 100035861 and 100108859 a reader stays at 0 after several clocks were a year slow, as in the two that follow them, which were traced.
