@@ -14,7 +14,11 @@ const MOST_BYTES: usize = 1 << 30;
 /// After this long a range no longer counts, and nor do its gateway's next until it has arrived. So a gateway that is
 /// slow or silent stops no other.
 const LAPSES_AFTER: Duration = Duration::from_secs(1);
-/// So many of those are remembered.
+/// The node's own link may be the slow part. So a range counts for up to this long while that link is not clear, or if
+/// the quickest of the last few took a third as long.
+const LAPSES_AT_LAST: Duration = Duration::from_secs(10);
+const TRIPS_KEPT: usize = 4;
+/// So many lapsed ranges are remembered.
 const MOST_LAPSED: usize = 256;
 
 struct Range {
@@ -31,6 +35,10 @@ pub(super) struct Flight {
     bytes: usize,
     /// How much more than the least may be out.
     earned_bytes: usize,
+    /// How long the last few took to arrive.
+    trips: VecDeque<Duration>,
+    /// Until when the link counts as not clear.
+    pub slow_until: Duration,
 }
 
 impl Flight {
@@ -51,16 +59,17 @@ impl Flight {
         sounding
     }
 
-    pub fn arrived(&mut self, from: PublicKey, sounding: Sounding, is_link_clear: bool) {
+    pub fn arrived(&mut self, from: PublicKey, sounding: Sounding, now: Duration) {
         let take = |ranges: &mut VecDeque<Range>| {
             ranges.remove(ranges.iter().position(|range| (range.to, range.sounding) == (from, sounding))?)
         };
         let is_used = self.bytes >= self.most_bytes() / 2;
         let counted = take(&mut self.ranges).inspect(|range| self.bytes -= range.bytes);
-        if let Some(range) = counted.or_else(|| take(&mut self.lapsed))
-            && is_used
-            && is_link_clear
-        {
+        let Some(range) = counted.or_else(|| take(&mut self.lapsed)) else { return };
+        let took = now - range.sent_at;
+        self.trips.push_front(took);
+        self.trips.truncate(TRIPS_KEPT);
+        if is_used && self.slow_until <= now && took < LAPSES_AFTER {
             self.earned_bytes = MOST_BYTES.min(self.earned_bytes + range.bytes);
         }
     }
@@ -71,7 +80,9 @@ impl Flight {
     }
 
     pub fn lapse(&mut self, now: Duration) {
-        while let Some(range) = self.ranges.pop_front_if(|range| range.sent_at + LAPSES_AFTER <= now) {
+        while self.next_lapse().is_some_and(|at| at <= now)
+            && let Some(range) = self.ranges.pop_front()
+        {
             self.bytes -= range.bytes;
             self.lapsed.push_back(range);
         }
@@ -86,10 +97,38 @@ impl Flight {
 
     /// When there may be room again. None if there is now.
     pub fn deadline(&self) -> Option<Duration> {
-        self.ranges.front().filter(|_| !self.has_room()).map(|range| range.sent_at + LAPSES_AFTER)
+        self.next_lapse().filter(|_| !self.has_room())
+    }
+
+    fn next_lapse(&self) -> Option<Duration> {
+        let sent_at = self.ranges.front()?.sent_at;
+        let usual = self.trips.iter().min().map_or(Duration::ZERO, |quickest| 3 * *quickest);
+        let at = (sent_at + usual).max(self.slow_until + LAPSES_AFTER);
+        Some(at.clamp(sent_at + LAPSES_AFTER, sent_at + LAPSES_AT_LAST))
     }
 
     fn most_bytes(&self) -> usize {
         LEAST_BYTES + self.earned_bytes
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn pages_that_take_seconds_on_a_thin_link_go_one_at_a_time() {
+        let (gateway, s) = (PublicKey([1; 32]), Duration::from_secs);
+        // The soundings show the first page's delay, and miss the later ones'.
+        let mut flight = Flight { slow_until: s(4), ..Flight::default() };
+        for sent_at in [0, 4, 8].map(s) {
+            assert!(flight.has_room());
+            let sounding = flight.send(gateway, 1 << 20, sent_at);
+            flight.lapse(sent_at + s(3));
+            assert!(!flight.has_room());
+            flight.arrived(gateway, sounding, sent_at + s(4));
+        }
+        flight.send(gateway, 1 << 20, s(12));
+        assert_eq!(flight.deadline(), Some(s(12) + LAPSES_AT_LAST));
     }
 }

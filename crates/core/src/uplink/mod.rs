@@ -66,8 +66,6 @@ pub(crate) struct Uplink {
     answers: BTreeMap<PublicKey, Duration>,
     /// The bytes of small ranges that have passed a full window since the last sounding ended.
     passed_bytes: usize,
-    /// Until when the link counts as not clear.
-    slow_until: Duration,
     wary_until: Duration,
     /// Since when no sounding has found the link clear, and since when that has held with the least window.
     slow_since: Option<Duration>,
@@ -133,7 +131,7 @@ impl Uplink {
     /// `from` has answered a sounding.
     pub fn sounded(&mut self, from: PublicKey, sounding: Sounding, patience: Duration, now: Duration) {
         if sounding.follows_range {
-            return self.flight.arrived(from, sounding, !self.is_slow(now));
+            return self.flight.arrived(from, sounding, now);
         }
         let Some(waited) = self.gauge.measure(from, sounding, now) else { return };
         if sounding.is_bare && waited > CLEAR {
@@ -156,7 +154,7 @@ impl Uplink {
 
     /// Whether the last sounding had to wait for the link.
     pub fn is_slow(&self, now: Duration) -> bool {
-        now < self.slow_until
+        now < self.flight.slow_until
     }
 
     /// How long readers have been waiting here.
@@ -233,7 +231,7 @@ impl Uplink {
         let is_pinched = !is_clear && window <= LEAST_WINDOW_BYTES;
         self.pinched_since = self.pinched_since.or(Some(now)).filter(|_| is_pinched);
         (self.sounded_bytes, self.passed_bytes) = (None, 0);
-        self.slow_until = if is_clear { now } else { now + LOST_AFTER };
+        self.flight.slow_until = if is_clear { now.min(self.flight.slow_until) } else { now + LOST_AFTER };
     }
 
     /// Keeps [`Uplink::busiest`] by a running majority vote.

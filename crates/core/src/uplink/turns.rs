@@ -1,4 +1,5 @@
-//! The ranges that wait for the link. Namespaces take turns, and so do each one's policy, small ranges and large ones.
+//! The ranges that wait for the link. Small ones, large pages of policies and other large ones take turns, and so do the
+//! namespaces within each kind.
 
 use super::waiting::Parcel;
 use crate::message::Message;
@@ -7,12 +8,17 @@ use keelway_format::{NsId, PublicKey};
 use keelway_marks::rule;
 use keelway_peer::ToGateway;
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Bound::{Excluded, Unbounded};
+use std::ops::Bound::{Excluded, Included, Unbounded};
 
-/// Ranges of one lane go in their order of arrival. Small lanes sort first.
+const SMALL: usize = 0;
+const POLICY: usize = 1;
+const ENTRIES: usize = 2;
+const KINDS: usize = 3;
+
+/// Ranges of one lane go in their order of arrival.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Lane {
-    is_large: bool,
+    kind: usize,
     /// The namespace, and whether these are pages of its policy.
     subject: Option<(NsId, bool)>,
 }
@@ -29,7 +35,12 @@ impl Lane {
             }
             _ => None,
         };
-        Self { is_large: parcel.is_large_range(), subject }
+        let kind = match subject {
+            _ if !parcel.is_large_range() => SMALL,
+            Some((_, true)) if rule("core.policies_have_their_own_turn") => POLICY,
+            _ => ENTRIES,
+        };
+        Self { kind, subject }
     }
 }
 
@@ -40,9 +51,9 @@ pub(super) struct Turns {
     lanes: BTreeSet<(Lane, u64)>,
     arrivals: u64,
     bytes: usize,
-    /// The lanes that [`Turns::pop`] and [`Turns::pop_small`] last took from.
-    last: Option<Lane>,
-    last_small: Option<Lane>,
+    /// The kind whose turn it is, and the lane of each kind that was last taken from.
+    turn: usize,
+    last: [Option<Lane>; KINDS],
 }
 
 impl Turns {
@@ -51,7 +62,7 @@ impl Turns {
     }
 
     pub fn has_small(&self) -> bool {
-        self.lanes.first().is_some_and(|(lane, _)| !lane.is_large)
+        self.lanes.first().is_some_and(|(lane, _)| lane.kind == SMALL)
     }
 
     pub fn bytes(&self) -> usize {
@@ -70,16 +81,15 @@ impl Turns {
     }
 
     pub fn pop(&mut self) -> Option<Parcel> {
-        let (lane, place) = *self.after(self.last).or(self.lanes.first())?;
-        self.last = Some(lane);
-        self.remove(place)
+        (0..KINDS).find_map(|_| {
+            let kind = self.turn;
+            self.turn = (kind + 1) % KINDS;
+            self.pop_kind(kind)
+        })
     }
 
     pub fn pop_small(&mut self) -> Option<Parcel> {
-        let next = [self.after(self.last_small), self.lanes.first()];
-        let (lane, place) = *next.into_iter().flatten().find(|(lane, _)| !lane.is_large)?;
-        self.last_small = Some(lane);
-        self.remove(place)
+        self.pop_kind(SMALL)
     }
 
     pub fn pop_oldest(&mut self) -> Option<Parcel> {
@@ -93,8 +103,13 @@ impl Turns {
             .for_each(|place| drop(self.remove(place)));
     }
 
-    fn after(&self, lane: Option<Lane>) -> Option<&(Lane, u64)> {
-        self.lanes.range((Excluded((lane?, u64::MAX)), Unbounded)).next()
+    fn pop_kind(&mut self, kind: usize) -> Option<Parcel> {
+        let after_last = self.last[kind].map(|lane| Excluded((lane, u64::MAX)));
+        let starts = after_last.into_iter().chain([Included((Lane { kind, subject: None }, 0))]);
+        let mut next = starts.filter_map(|start| self.lanes.range((start, Unbounded)).next());
+        let (lane, place) = *next.find(|(lane, _)| lane.kind == kind)?;
+        self.last[kind] = Some(lane);
+        self.remove(place)
     }
 
     fn remove(&mut self, place: u64) -> Option<Parcel> {

@@ -2,7 +2,7 @@
 
 use crate::audience::*;
 use crate::stage::*;
-use keelway_format::Action;
+use keelway_format::{Action, Change, Role};
 use keelway_protocol::{Command, Id, Outcome, Question, Read, ReadError};
 use keelway_sim::{Failure, Plan, ms};
 
@@ -177,5 +177,37 @@ fn a_small_range_or_policy_does_not_wait_for_the_window() {
         stage.tell("no sounding is answered, so the window stays shut for seconds");
         [B, C].into_iter().for_each(|node| stage.hosts[node].withholds = vec!["Sounded"]);
         reads_beside_an_archive(stage, 10)
+    });
+}
+
+#[test]
+fn a_large_policy_does_not_wait_for_a_page_of_every_other_namespace() {
+    needs("core.policies_have_their_own_turn", IN_TURN, || {
+        let mut stage = archive(&[A, B, C], 0)?;
+        stage.hosts[A].link_rate = None;
+        let keys = Vec::from_iter((0..600).map(|_| stage.new_key().public()));
+        stage.change(Change::Grant { role: Role::Writer, keys })?;
+        let (user, mut apps) = (stage.via(A), vec![stage.app.clone()]);
+        for _ in 0..24 {
+            let app = stage.app_under(root());
+            stage.create(A, &app)?;
+            for _ in 0..8 {
+                stage.save(user, app.ns, &app.owner, Action::data(vec![7; 5 * LARGE / 2]))?;
+            }
+            apps.push(app);
+        }
+        stage.hosts[A].link_rate = THIN;
+        for (app, node) in apps[1..].iter().zip(GATEWAYS.cycle()) {
+            let user = stage.via(node);
+            stage.call(user, Command::Read(Read::new(app.ns).key(&app.owner)));
+        }
+        let user = stage.via(D);
+        stage.run_for(ms(1_000))?;
+        for _ in 0..3 {
+            expect(stage.ask(user, &apps[0], Question::Policy, ms(900))?.is_ok(), IN_TURN)?;
+        }
+        stage.hosts[A].link_rate = None;
+        stage.mend();
+        stage.judge(&apps).map(drop)
     });
 }
