@@ -1,7 +1,7 @@
 # Handovers of a lost history erased a restored committee
 
-Scripts: `lost-charter-erases-restored-committee`, `gateway-keeps-lost-child`
-State: fixed
+Scripts: `lost-charter-erases-restored-committee`, `gateway-keeps-lost-child`, `lost-grandchild-takes-namespaces`, `second-restore-leaps-short`
+State: open after a failed attempt
 
 A model that tested restores found both. Three members were restored from before a move, were confirmed, and saved new writes. A gateway that had been off still held the move's charters. When a member rebooted and asked around, all three learned them, gave up their seats and erased their data.
 With a lost birth in place of a move, the gateway and then a member routed the namespace for ever to a committee that nobody held.
@@ -12,16 +12,26 @@ A certified charter outranked any log that lacked it. A restored log could not t
 
 ## The fix
 
-- **A confirmation makes the term leap,** by 2²⁰, or to half the clock's seconds if that is more, so that a later restore of the same backups leaps further. Children inherit the term.
+- **A confirmation makes the term leap,** to 64 times the clock's seconds, so that a later restore leaps further, whichever backups it is from. If the log is already past that, it leaps by 2²⁰. Children inherit the term.
 - A log holds all that was committed in terms before its last. So a member whose log has leapt ignores a later generation that was certified before the leap. Committees that were never restored judge as before.
 - It ignores such a birth too, unless the child has the parent's members. That child is born again, which gives the gateways that know of it somebody to talk to. Members fetch the birth from a gateway that seeks the child.
 - If a leader of the other history speaks to the restored members, the confirmation was false and two committees are at work. They then give way, as they did before.
 
+## What the first form missed
+
+A model that tested the fix found two more ways to the same loss.
+
+- **A second restore did not leap past the first.** The leap was by at least 2²⁰, at half a term a second, so each restore put the terms 24 days ahead of the clock, and two restores of one backup reached the same term. The clock alone now sets the term, and restores 5 s apart are told apart. The largest step that a member accepts grew from 2³² to 2³⁸ terms for that.
+- **A lost grandchild was taken for a living one,** which the first form brought in. While its parent was being born again, the grandparent's log seemed to hold its carve-out, so its lost moves were learned. A birth now waits until its own parent can judge it.
+
 ## What is left
+
+If one member's clock was fast at an earlier restore, the history that began then has terms which a later restore of older backups does not pass, until the clocks do. Its moves can then still unseat the restored members. No backup shows how far those terms went.
+`second-restore-leaps-short --fast` and the ignored `a_restore_leaps_past_one_that_had_a_fast_clock` show this. Leaping by the clock that most members agree on was not tried: a node is often confirmed before it has met the others.
 
 A node with no seat that has learned a lost move keeps it, and finds no member for that committee, so the manual has it started on an empty folder. It can pass the move on to other such nodes, and cannot take a seat in that committee.
 To drop a charter on the word of earlier members would let any majority of former members take a committee's gateways from it. `a_gateway_that_knows_a_lost_move_finds_the_restored_members` is ignored, and shows this.
 
 ## The tests and the cost
 
-`traps/lost_histories.rs` has a script for each rule, which fails without it. The model has no charters to ignore, and to it a leap is one more term. Terms are about 900 million after a restore, and a confirmation on a node that has not found its leader yet can cost its committee one election.
+`traps/lost_histories.rs` has a script for each rule, which fails without it, and `each_restore_leaps_past_the_one_before_it_from_any_backup` tests the leap's size. The model has no charters to ignore, and to it a leap is one more term. Terms are about 115 billion after a restore, and a confirmation on a node that has not found its leader yet can cost its committee one election.

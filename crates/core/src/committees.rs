@@ -459,9 +459,9 @@ impl Committees {
     }
 }
 
-/// A newborn child keeps its parent's era until it has an entry of its own.
+/// A newborn child, or an empty replica of one, keeps its parent's era until it has an entry of its own.
 fn note_era(replica: &Replica, host: &mut Host) {
-    if replica.raft.last_index() != 1 {
+    if replica.raft.last_index() > 1 {
         host.eras.set(replica.committee, replica.raft.era(), replica.raft.config().generation);
     }
 }

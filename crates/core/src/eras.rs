@@ -71,21 +71,28 @@ impl Eras {
     }
 }
 
-/// Learns the doubted births that the parent's log holds, or whose children it can bear again.
+/// Learns the doubted births that the parent's log holds, or whose children it can bear again. Those that cannot be
+/// judged yet are dropped, and come again.
 pub(crate) fn judge_births(committees: &Committees, host: &mut Host) {
     for chain in std::mem::take(&mut host.eras.doubted) {
-        let (child, term) = (&chain[0].item, chain[0].certificate.statement.term);
-        let parent = committees.ancestors(child.committee).first().and_then(|parent| committees.get(parent));
-        let era = parent.and_then(|parent| parent.raft.era()).filter(|era| era.is_after(term));
+        let (child, birth) = (&chain[0].item, &chain[0].certificate.statement);
+        let era_of = |committee| host.eras.of(committee).filter(|era| era.is_after(birth.term));
+        let nearest = committees.ancestors(child.committee).first().and_then(|parent| committees.get(parent));
+        let restored = nearest.and_then(|parent| Some((parent, era_of(parent.committee)?)));
         let carves = |op: &Op| matches!(op, Op::Carve(one) if *one == child.committee || one.is_above(&child.committee));
-        let lacking = parent.filter(|parent| {
-            era.is_some() && !parent.carved.has(&child.committee) && !parent.unapplied_ops().any(carves)
-        });
-        if lacking.is_some_and(|parent| parent.raft.config().voters != child.members) {
+        let is_carving = restored.is_some_and(|(parent, _)| parent.unapplied_ops().any(carves));
+        let lacking = restored.filter(|(parent, _)| !is_carving && !parent.carved.has(&child.committee));
+        // Its own parent is lost too, and has yet to be born again here.
+        let is_orphan = committees.get(&birth.committee).is_none()
+            && (lacking.is_some() || era_of(birth.committee).is_some())
+            && !host.eras.led_elsewhere.contains(&birth.committee);
+        if (is_carving || is_orphan) && rule("core.lost_births_wait_for_their_parents") {
+            mark("core.lost_birth_waits");
+        } else if lacking.is_some_and(|(parent, _)| parent.raft.config().voters != child.members) {
             mark("core.lost_birth_ignored");
         } else if host.learn_one(&chain[0]).is_ok() {
-            if lacking.is_some() {
-                host.eras.set(child.committee, era, 0);
+            if let Some((_, era)) = lacking {
+                host.eras.set(child.committee, Some(era), 0);
             }
             host.learn(&chain[1..]);
         }

@@ -3,7 +3,7 @@
 //! A disk that is put back from a block-level image looks to its node like a power cut. Only other nodes can tell it
 //! that its committees have since changed their members. So a node with gated replicas asks around, and for its first
 //! moments helps no gated members to a quorum. It may know none of the present members, so leaders also tell their
-//! committees' former members, and call them again whenever a link breaks.
+//! committees' former members, and call them again whenever a link breaks. Members that have no leader do so themselves.
 
 use crate::committees::Committees;
 use crate::host::{Host, Notice};
@@ -24,6 +24,20 @@ const CHAINS_PER_MESSAGE: usize = 256;
 
 type Generations = Vec<(Prefix, u64)>;
 
+/// Of the committees that this node speaks for.
+#[derive(Default)]
+struct News {
+    led: Generations,
+    leaderless: Generations,
+}
+
+impl News {
+    fn send(&self, to: PublicKey, host: &mut Host) {
+        send(to, &self.led, true, host);
+        send(to, &self.leaderless, false, host);
+    }
+}
+
 pub(crate) struct Inquiry {
     /// None until the first poll, since a node hears nothing while it recovers.
     ends_at: Option<Duration>,
@@ -31,8 +45,8 @@ pub(crate) struct Inquiry {
     /// When to list the former members again and tell the new ones, and when to tell them all.
     tell_at: Duration,
     round_at: Duration,
-    /// What each former member of a committee that is led here was last told.
-    told: BTreeMap<PublicKey, Generations>,
+    /// What each former member was last told.
+    told: BTreeMap<PublicKey, News>,
     /// Those among them whose links have broken since, and when to call them.
     lost: BTreeSet<PublicKey>,
     recall_at: Option<Duration>,
@@ -86,8 +100,8 @@ impl Inquiry {
         if self.tell_at <= now {
             let before = std::mem::replace(&mut self.told, former_members(committees, host));
             let is_round = self.round_at <= now;
-            for (node, known) in self.told.iter().filter(|(node, _)| is_round || !before.contains_key(node)) {
-                send(*node, known, true, host);
+            for (node, news) in self.told.iter().filter(|(node, _)| is_round || !before.contains_key(node)) {
+                news.send(*node, host);
             }
             if is_round {
                 self.round_at = now + period;
@@ -98,7 +112,7 @@ impl Inquiry {
         }
         if self.recall_at.take_if(|at| *at <= now).is_some() {
             for node in std::mem::take(&mut self.lost) {
-                self.told.get(&node).into_iter().for_each(|known| send(node, known, true, host));
+                self.told.get(&node).into_iter().for_each(|news| news.send(node, host));
             }
         }
     }
@@ -117,17 +131,21 @@ fn ask_around(committees: &Committees, host: &mut Host) {
     }
 }
 
-fn former_members(committees: &Committees, host: &Host) -> BTreeMap<PublicKey, Generations> {
-    let mut former = BTreeMap::<PublicKey, Generations>::new();
-    let led =
-        committees.iter().filter(|replica| replica.lead.is_some() && rule("core.former_members_are_told"));
-    for latest in led.filter_map(|replica| host.directory.latest(&replica.committee)) {
+fn former_members(committees: &Committees, host: &Host) -> BTreeMap<PublicKey, News> {
+    let mut former = BTreeMap::<PublicKey, News>::new();
+    for replica in committees.iter().filter(|_| rule("core.former_members_are_told")) {
+        let leads = replica.lead.is_some();
+        let speaks = leads || (replica.raft.leader().is_none() && rule("core.leaderless_members_tell"));
+        let Some(latest) = speaks.then(|| host.directory.latest(&replica.committee)).flatten() else {
+            continue;
+        };
         let earlier = (0..latest.generation).filter_map(|at| host.directory.charter(&latest.committee, at));
         let mut nodes: BTreeSet<_> =
             earlier.flat_map(|charter| &charter.members).map(|one| one.node).collect();
         nodes.retain(|node| host.nodes.contains_key(node) && latest.everyone().all(|one| one.node != *node));
         for node in nodes {
-            former.entry(node).or_default().push((latest.committee, latest.generation));
+            let News { led, leaderless } = former.entry(node).or_default();
+            if leads { led } else { leaderless }.push((latest.committee, latest.generation));
         }
     }
     former

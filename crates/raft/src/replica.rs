@@ -16,7 +16,7 @@ use crate::{
 };
 
 /// No honest member is this far ahead. Ignoring such terms keeps one bad message from using them all up.
-const MAX_TERM_JUMP: Term = 1 << 32;
+pub(crate) const MAX_TERM_JUMP: Term = 1 << 38;
 
 #[derive(Clone, Debug)]
 pub(crate) enum Role<M> {

@@ -64,7 +64,7 @@ impl World {
         };
         let entry = |term, config| Entry { term, config, data: Default::default() };
         match self.dice.below(4) {
-            0 => *term = self.dice.pick(&[*term + (1 << 33), u64::MAX]),
+            0 => *term = self.dice.pick(&[*term + (1 << 39), u64::MAX]),
             1 => entries.push(entry(*term + 1, None)),
             2 => entries.push(entry(*term, Some(Box::new(Config::default())))),
             _ => {

@@ -161,6 +161,32 @@ fn a_restored_parent_orders_nothing_for_a_child_that_was_born_after_its_backups(
 }
 
 #[test]
+fn nor_if_the_child_has_one_member_left_and_no_leader() {
+    needs("core.leaderless_members_tell", WAITS, || {
+        let mut stage = Stage::new()?;
+        let (backups, child) = (back_up(&mut stage)?, stage.child());
+        stage.carve(root(), child)?;
+        stage.move_to(child, &[D, E, F])?;
+        stage.make_leader(child, E)?;
+        stage.bid(D, "in the child")?;
+        stage.run_for(ms(2_000))?;
+        [A, B, C, E, F].into_iter().for_each(|node| stage.kill(node));
+        stage.run_for(ms(30_000))?;
+        [A, B, C].into_iter().for_each(|node| stage.restore(node, &backups[node]));
+        stage.lose_waiting();
+        for node in [A, B, C] {
+            stage.start(node);
+            stage.command(node, Command::ConfirmRestore);
+        }
+        stage.demand("a leader", |world| world.leader(root()).is_some())?;
+        let outcome = stage.try_bid(A, "while the child has no majority");
+        expect(outcome.is_ok_and(|outcome| !matches!(outcome, keelway_protocol::Outcome::Saved(_))), WAITS)?;
+        [E, F].into_iter().for_each(|node| stage.start(node));
+        both_are_asked(stage)
+    });
+}
+
+#[test]
 fn nor_if_the_child_sits_on_nodes_that_it_has_never_heard_of() {
     holds(|| {
         let mut stage = parent_comes_back(Plan { latecomers: vec![D, E, F], ..plan() }, &[D, E, F])?;

@@ -2,7 +2,7 @@
 
 use crate::stage::*;
 use keelway_core::Command;
-use keelway_format::{Handover, decode};
+use keelway_format::{Handover, Prefix, decode};
 use keelway_sim::{Failure, ms};
 
 const KEPT: &str = "the restored members keep their seats";
@@ -68,6 +68,26 @@ fn a_lost_child_takes_no_namespace_from_a_restored_parent() {
             still_serves(&mut stage, &chain)
         });
     }
+}
+
+#[test]
+fn nor_does_a_lost_grandchild_while_its_parent_is_born_again() {
+    needs("core.lost_births_wait_for_their_parents", KEPT, || {
+        let mut stage = Stage::new()?;
+        let chain = go_on_without(&mut stage, |stage| {
+            let grandchild = stage.child();
+            let child =
+                [0, 1].map(|n| Prefix::nth(n, 1)).into_iter().find(|one| one.is_above(&grandchild)).unwrap();
+            stage.carve(root(), child)?;
+            stage.carve(child, grandchild)?;
+            stage.move_to(grandchild, &[D, E, F])
+        })?;
+        for _ in 0..200 {
+            [A, B, C].into_iter().for_each(|node| stage.say(G, node, "Chain", &chain));
+            stage.run_for(ms(2))?;
+        }
+        still_serves(&mut stage, &chain)
+    });
 }
 
 #[test]
