@@ -112,8 +112,8 @@ pub(crate) enum Op {
     OldThrough { ns: NsId, seq: Seq },
     /// Gives every member this ticket to keep, for when it leads.
     Ticket(Box<keelway_format::Ticket>),
-    /// This batch's stamp may be early, and so may every later one until `Sure`.
-    Unsure,
+    /// This batch's stamp may be early by so much, and so may every later one until `Sure`.
+    Unsure { width_ms: u64 },
     /// A majority's clocks bear this batch's stamp out.
     Sure,
 }

@@ -1,11 +1,13 @@
 //! The stretches of a committee's log time whose stamps may be early.
 //!
 //! An early stamp ends nothing too soon, but it makes its entries look old. So the log says where a doubt about the
-//! time began and ended, and a retention counts the age of the entries in between from its end.
+//! time began and ended, and how wide it was. A retention counts the age of an entry in between from the latest that
+//! it can have been written.
 
 use borsh::io::{Read, Result, Write};
 use borsh::{BorshDeserialize, BorshSerialize};
 use keelway_format::Time;
+use keelway_marks::rule;
 
 /// Past this many, two neighbours become one.
 const MOST: usize = 32;
@@ -14,18 +16,19 @@ const OPEN: Time = Time(u64::MAX);
 /// What is stored ahead of a time that has stretches with it. It is no time, and a time alone is stored as it is.
 const MARK: Time = Time(u64::MAX);
 
-/// Each first stamp in doubt, with the next that was sure. Oldest first.
+/// Each first stamp in doubt, the next that was sure, and the most that any between is early by. Oldest first.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub(crate) struct EarlyStamps(Vec<(Time, Time)>);
+pub(crate) struct EarlyStamps(Vec<(Time, Time, u64)>);
 
 impl EarlyStamps {
     pub fn is_open(&self) -> bool {
-        self.0.last().is_some_and(|(_, to)| *to == OPEN)
+        self.0.last().is_some_and(|(_, to, _)| *to == OPEN)
     }
 
-    /// A batch with this stamp may have been made later.
-    pub fn open(&mut self, time: Time) {
-        if self.is_open() {
+    /// A batch with this stamp may have been made up to `width_ms` later.
+    pub fn open(&mut self, time: Time, width_ms: u64) {
+        if let Some((_, OPEN, widest_ms)) = self.0.last_mut() {
+            *widest_ms = width_ms.max(*widest_ms);
             return;
         }
         if self.0.len() >= MOST {
@@ -36,19 +39,22 @@ impl EarlyStamps {
             };
             let at =
                 (0..self.0.len() - 1).min_by(|one, other| part(*one).total_cmp(&part(*other))).unwrap_or(0);
-            self.0[at].1 = self.0.remove(at + 1).1;
+            let ((_, to, later_ms), (from, _, earlier_ms)) = (self.0.remove(at + 1), self.0[at]);
+            self.0[at] = (from, to, earlier_ms.max(later_ms));
         }
-        self.0.push((time, OPEN));
+        self.0.push((time, OPEN, width_ms));
     }
 
     /// Every earlier batch was surely made by this time.
     pub fn close(&mut self, time: Time) {
-        self.0.last_mut().filter(|(_, to)| *to == OPEN).into_iter().for_each(|(_, to)| *to = time);
+        self.0.last_mut().filter(|(_, to, _)| *to == OPEN).into_iter().for_each(|(_, to, _)| *to = time);
     }
 
     /// Whatever is stamped before the result was surely written before `time`.
     pub fn surely_before(&self, time: Time) -> Time {
-        self.0.iter().find(|(_, to)| time <= *to).map_or(time, |(from, _)| time.min(*from))
+        let Some((from, _, width_ms)) = self.0.iter().find(|(_, to, _)| time <= *to) else { return time };
+        let by_width = rule("core.doubts_have_a_width").then_some(Time(time.0.saturating_sub(*width_ms)));
+        time.min(*from).max(by_width.unwrap_or_default())
     }
 
     pub fn write_with(&self, time: Time, writer: &mut impl Write) -> Result<()> {
@@ -71,8 +77,8 @@ mod tests {
     fn joining_stretches_never_makes_an_entry_look_older() {
         let mut early = EarlyStamps::default();
         for start in (1..=1000).map(|doubt| 1000 * doubt) {
-            early.open(Time(start));
-            early.open(Time(start + 5));
+            early.open(Time(start), 1);
+            early.open(Time(start + 5), u64::MAX);
             assert_eq!(early.surely_before(Time(2 * start)), Time(start));
             early.close(Time(start + 10));
         }
@@ -87,7 +93,7 @@ mod tests {
 
     #[test]
     fn a_time_with_no_stretches_is_stored_as_a_bare_one() {
-        for early in [EarlyStamps::default(), EarlyStamps(vec![(Time(1), Time(2)), (Time(3), OPEN)])] {
+        for early in [EarlyStamps::default(), EarlyStamps(vec![(Time(1), Time(2), 5), (Time(3), OPEN, 6)])] {
             let mut bytes = Vec::new();
             early.write_with(Time(7), &mut bytes).unwrap();
             assert_eq!(bytes == keelway_format::encode(&Time(7)), early.0.is_empty());

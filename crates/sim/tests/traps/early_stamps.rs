@@ -124,3 +124,16 @@ fn a_client_that_asks_for_the_time_learns_that_its_own_clock_may_be_right() {
         expect(matches!(ask(&mut stage)?, Some(Ok(Answer::Head(_)))), "the doubt is over")
     });
 }
+
+#[test]
+fn a_doubt_that_goes_on_keeps_an_entry_only_as_much_longer_as_it_is_wide() {
+    needs("core.doubts_have_a_width", "the bid goes in the end", || {
+        let mut stage = idle_auction(Stage::new()?)?;
+        stage.kill(C);
+        stage.hosts[B].clock_ms = 3_000;
+        stage.restart(B);
+        stage.make_leader(root(), A)?;
+        let bid = stage.bid(A, "fresh")?;
+        is_kept_and_then_dropped(stage, bid)
+    });
+}
