@@ -82,6 +82,8 @@ interface OpenQuery {
   readonly tag: number;
   readonly question: Question;
   giveUpAt: number;
+  /** What that was when its committee was first called unavailable. No other page has kept it waiting since. */
+  lastChanceAt?: number | undefined;
   /** What the client had seen when it first sent the query to this node, whose answer may meet a later sending. */
   floor?: number | undefined;
   shortHeads: number;
@@ -226,7 +228,8 @@ export class Queries {
     const now = performance.now();
     for (const open of this.open.values()) {
       const { timeoutMs } = open.question;
-      if (now - from > timeoutMs / 4 && open.pauses++ < PAUSES) open.giveUpAt = now + timeoutMs;
+      if (now - from > timeoutMs / 4 && open.pauses++ < PAUSES)
+        [open.giveUpAt, open.lastChanceAt] = [now + timeoutMs, undefined];
     }
   }
 
@@ -241,7 +244,11 @@ export class Queries {
     for (const open of this.open.values()) {
       const { sentAt, question } = open;
       // Time that is spent behind pages that were asked for earlier does not count.
-      if (sentAt !== undefined && sentAt + REORDERED_MS >= this.lastPage.sentAt) {
+      if (
+        sentAt !== undefined &&
+        sentAt + REORDERED_MS >= this.lastPage.sentAt &&
+        sentAt < this.lastPage.cameAt
+      ) {
         open.giveUpAt = Math.max(open.giveUpAt, this.lastPage.cameAt + question.timeoutMs);
         if (isPage(question.query)) open.turnAt = this.lastPage.cameAt;
       } else if (sentAt === undefined && open.doubt === "busy" && isPage(question.query)) {
@@ -256,7 +263,8 @@ export class Queries {
         this.end(open, new ReadError(open.doubt, question.ns));
       else if (sentAt !== undefined && !question.isBackground)
         owed.query(sentAt, isPage(question.query), turnAt);
-      if (!question.isBackground) owed.declined(open.declinedAt && Math.max(open.declinedAt, turnAt));
+      const excusedUntil = open.doubt === "unavailable" ? 0 : turnAt;
+      if (!question.isBackground) owed.declined(open.declinedAt && Math.max(open.declinedAt, excusedUntil));
       if (open.isGranted && open.heardAt < (quietest?.heardAt ?? now - AUDIT_EVERY_MS)) quietest = open;
     }
     if (quietest && now >= this.auditAt) {
@@ -362,6 +370,8 @@ export class Queries {
     if (why.kind === "unavailable" || why.kind === "not_yet") {
       if (why.kind === "not_yet" && query.kind === "follow") this.checkAbsence(open);
       open.question.stalled?.();
+      open.giveUpAt = open.lastChanceAt ??= open.giveUpAt;
+      if (open.giveUpAt <= performance.now()) return end("unavailable");
       return this.retry(open, "unavailable");
     }
     if (query.kind.startsWith("locate") || (why.kind === "invalid" && !access.token)) {
@@ -457,6 +467,7 @@ export class Queries {
         isGranted: true,
         heardAt: performance.now(),
         giveUpAt: Infinity,
+        lastChanceAt: undefined,
         tries: 0,
         shortHeads: 0,
       });

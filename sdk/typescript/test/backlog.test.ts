@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { type Client, saved, type Status } from "keelway";
+import { type Client, type ReadError, saved, type Status } from "keelway";
 import type { Reply } from "../src/format/types.js";
 import { cli, client, dev, gateway, numbers, texts } from "./network.js";
 import { Wire } from "./wire.js";
@@ -51,4 +51,34 @@ test("a node that answers pings at once, and brings pages over a thin link, is k
   });
   const ns = await lot(t);
   assert.deepEqual(await readAll(t, urls, ns, 20, (bus) => bus.head(ns)), [20, []]);
+});
+
+/** Reads a namespace that the first node only calls unavailable, while another is polled through that node. */
+async function readBesidePolls(t: TestContext, others: string[], timeoutMs: number): Promise<unknown> {
+  const owner = await client(t);
+  const [polled, lost] = [await owner.create(`${t.name} polled`), await owner.create(`${t.name} lost`)];
+  const url = await gateway(t, {
+    request: (request, answer) => {
+      if (request.kind !== "query" || request.ns !== lost) return [request];
+      setTimeout(() => answer({ kind: "declined", tag: request.tag, why: { kind: "unavailable" } }), 1000);
+      return [];
+    },
+  });
+  const bus = await client(t, { urls: [url, ...others], discover: false });
+  let result: unknown;
+  void texts(bus.read(lost, { timeoutMs })).then(
+    (entries) => (result = entries),
+    (error: ReadError) => (result = error.code),
+  );
+  for (let poll = 0; poll < 300 && result === undefined; poll++)
+    await texts(bus.read(polled)).then(() => sleep(100));
+  return result;
+}
+
+test("pages of one namespace do not excuse a node that cannot reach another", async (t) => {
+  assert.deepEqual(await readBesidePolls(t, [dev.urls[1]!], 60_000), []);
+});
+
+test("nor do they keep a read of a committee that is down from timing out", async (t) => {
+  assert.equal(await readBesidePolls(t, [], 3000), "unavailable");
 });
