@@ -7,20 +7,18 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | Bug | Scripts |
 |---|---|
 | [Deleted namespaces keep their own committees](deleted-keep-seats.md) | `deleted-keep-seats` |
-| [Tickets were in no log, and any operator's replaced any other's](kill-forgets-ticket.md) | `kill-forgets-ticket`, `old-ticket-stops-bids-after-failover`, `any-operator-stops-any-app`, `removed-operators-tickets-live`, `slow-leader-drops-tickets`, `rivals-ticket-comes-first`, `rival-stops-app-after-upgrade` |
-| [A very long invitation of 0.2.0 was read as one of 0.3.0](old-long-invitation.md) | `old-long-invitation`, `old-use-lost-at-upgrade`, `old-use-splits-members`, `old-use-via-0.3.0-stalls` |
+| [A very distant member trails a hot namespace that has a retention](far-member-trails-trimmed-ids.md) | `far-member-trails-trimmed-ids` |
+| [A reader that is revoked just after a handover misses the last bids](handover-hides-last-bids.md) | `handover-hides-last-bids` |
 | [Overload deposes a leader at its first long stall](overload-deposes-a-stalled-leader.md) |  |
-| [Readers fill their gaps slowly on a starved host](readers-behind-on-a-starved-host.md) |  |
-| [A key that cannot read learns nothing by repeating a proposal with a copied setting](saved-proposal-told-not-yet.md) | `saved-proposal-told-not-yet` |
-| [A network is not restored whole if a seat moved between two nodes' backups](staggered-backups-never-restore.md) | `staggered-backups-never-restore` |
 
 ## Open after a failed attempt
 
 | Bug | Scripts |
 |---|---|
-| [Members dropped entries on one member's word](floors-on-one-members-word.md) | `far-voter-stalls-catch-up` |
-| [Seeds that still fail](seeds-that-still-fail.md) |  |
-| [A client of a dark site may know no other node](silent-nodes-double-dials.md) | `silent-nodes-double-dials` |
+| [Members that all boot with fast clocks take log time ahead](all-clocks-fast-at-boot.md) |  |
+| [Handovers of a lost history erased a restored committee](lost-charter-erases-restored-committee.md) | `lost-charter-erases-restored-committee`, `gateway-keeps-lost-child`, `lost-grandchild-takes-namespaces`, `second-restore-leaps-short` |
+| [A very long invitation of 0.2.0 was read as one of 0.3.0](old-long-invitation.md) | `old-long-invitation`, `old-use-lost-at-upgrade`, `old-use-splits-members`, `old-use-via-0.3.0-stalls`, `old-use-split-by-0.3.0` |
+| [Another process's write under the same name lets an ordered write pass an earlier one](two-writers-cross-names.md) | `two-writers-cross-names` |
 | [An old secret key or a mistyped key can pass for a public one](wrong-key-passes.md) |  |
 
 ## Fixed
@@ -38,9 +36,11 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [A majority that restarted with fast clocks took log time ahead for good](clock-jump.md) | `clock-jump` |
 | [TypeScript's outbox and store lost writes and cursors](close-skips-outbox.md) | `close-skips-outbox`, `resigning-empties-outbox`, `full-disk-truncates-store` |
 | [After a retention, `first_seq` was wrong and the console's page was blank](console-blank-after-retention.md) | `console-blank-after-retention` |
+| [A container's own uptime made a right clock look as if it had jumped](container-uptime-looks-like-a-jump.md) | `container-uptime-looks-like-a-jump` |
 | [A member that copied a trimmed namespace did not count it](copied-namespaces-not-counted.md) | `copied-namespaces-not-counted` |
 | [A ticket could not be used while the roster's committee was down](create-needs-the-roster.md) | `create-needs-the-roster` |
 | [`ns create` on a lot that existed wiped settings that it was not given](create-wipes-other-limit.md) | `create-wipes-other-limit` |
+| [`fate` called the ID of an unfinished `ns create` saved](creation-id-says-saved.md) | `creation-id-says-saved`, `app-creation-id-says-saved`, `fate-misreads-named-id` |
 | [A test of Ctrl-C waited for ever in a background job](ctrl-c-test-hangs.md) |  |
 | [A reader's cursor outlasted the entries that it had passed](cursor-outlasts-output.md) | `cursor-outlasts-output` |
 | [The test of a damaged disk failed now and then](damaged-disk-test.md) |  |
@@ -49,19 +49,26 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [A test's ports were taken while its nodes were down](dev-ports-taken.md) |  |
 | [A client never settled on the nodes that worked](dial-leader-livelock.md) | `dial-leader-livelock`, `one-name-first-address` |
 | [A move hung on a dismissed learner](dismissed-learner-hangs-move.md) | `dismissed-learner-hangs-move` |
+| [`doctor` blamed a right clock](doctor-blames-right-clock.md) | `doctor-blames-right-clock` |
 | [One clock that had drifted slow let a bid land after the close](drifting-clock-late-bid.md) | `drifting-clock-late-bid` |
 | [TypeScript's connect failed at once with a very long time-out](endless-timeout-fails-at-once.md) | `endless-timeout-fails-at-once` |
 | [A follow got private entries after its token had expired](expired-follow-gets-entries.md) | `expired-follow-gets-entries` |
 | [`export` gave up while a large lot was trimmed steadily](export-fails-under-steady-trims.md) | `export-fails-under-steady-trims` |
 | [An export with its first bids cut out verified](export-without-its-first-bids-verifies.md) | `export-without-its-first-bids-verifies` |
+| [A mark that could not be renewed hid a restore](failed-mark-hides-a-restore.md) |  |
 | [The roster's list of operators disagreed with its policy](fallen-operator-stays.md) | `fallen-operator-stays`, `former-steward-retires-all-founders`, `fallen-founders-lose-seats`, `operator-bars-fallen-founder`, `trimmed-roster-freezes-fold` |
 | [An interrupted `fallocate` was taken for a failed disk](fallocate-interrupted.md) | `fallocate-interrupted` |
 | [Rows that were wrong under sound checksums caused overflows and loops](false-rows-panic.md) |  |
+| [A distant member never caught up with namespaces under a retention](far-member-never-catches-up.md) | `far-member-never-catches-up` |
 | [Two distant members never elected a leader](far-members-never-elect.md) | `far-members-never-elect` |
+| [A time that had once been too fast let TypeScript revive a bid after a sleep](fast-time-hides-sleep.md) | `typescript-name-hides-sleep` |
 | [`fate` said "never will be" of a saved change that a former owner had signed](fate-denies-former-owners-change.md) | `fate-denies-former-owners-change` |
+| [`fate` denied a saved proposal to a key that had not signed it](fate-denies-others-proposal.md) | `fate-denies-second-signer` |
 | [`fate` said "saved" of a proposal that had stopped half way](fate-of-half-a-proposal.md) | `fate-of-half-a-proposal` |
 | [`fate` denied saved writes](fate-signer-after-trim.md) | `fate-signer-after-trim`, `fate-never-of-owners-write` |
+| [A new client's first pages buried the charter that they needed](first-pages-bury-their-charter.md) | `first-pages-bury-their-charter`, `python-pages-bury-their-charter` |
 | [After an upgrade from 0.2.0 the floor went backward](floors-fall-after-upgrade.md) |  |
+| [Members dropped entries on one member's word](floors-on-one-members-word.md) | `far-voter-stalls-catch-up` |
 | [An open follow outlasted its token after the members were paused](follow-outlasts-token-after-pause.md) |  |
 | [Sixteen connections took all the room for follows](follow-room-taken.md) | `follow-room-taken` |
 | [Python dropped writes that a call had taken, or exited 0 after they failed](forkserver-drops-writes.md) | `forkserver-drops-writes`, `async-write-not-taken` |
@@ -76,8 +83,10 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [A read through the proxy in HTTP/1.0 looked whole when it was cut short](http-1-0-read-looks-whole.md) |  |
 | [An HTTP reader of large entries got nothing through a slow gateway](http-large-entries-starve.md) | `http-large-entries-starve` |
 | [HTTP never answered `predecessor_missing`](http-predecessor-missing.md) | `http-predecessor-missing` |
+| [Tickets were in no log, and any operator's replaced any other's](kill-forgets-ticket.md) | `kill-forgets-ticket`, `old-ticket-stops-bids-after-failover`, `any-operator-stops-any-app`, `removed-operators-tickets-live`, `slow-leader-drops-tickets`, `rivals-ticket-comes-first`, `rival-stops-app-after-upgrade` |
 | [After a kill, TypeScript's outbox let a later ordered write land without an earlier one](killed-outbox-breaks-order.md) | `killed-outbox-breaks-order` |
 | [One large write set off a storm of elections](large-write-deposes.md) | `large-write-deposes` |
+| [A late answer from a witness cost two members their floor](late-witness-loses-floor.md) |  |
 | [A full link was taken for distance](lead-circles-under-load.md) | `lead-circles-under-load` |
 | [Folders that were left on old hosts formed a second committee](left-behind-folders-fork.md) | `left-behind-folders-fork`, `unheard-old-folders-fork` |
 | [A guest's second line could be told `not_writer`](lines-lose-their-invitation.md) |  |
@@ -87,6 +96,8 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [A stalled reader of the log froze the node](log-reader-stalls.md) | `log-reader-stalls` |
 | [Each read of a namespace with a long policy stalled its committee](long-policy-wakes.md) | `long-policy-wakes` |
 | [A change of several entries had no true outcome or ID](long-revocation-half-done.md) | `long-revocation-half-done`, `fate-of-half-a-change`, `long-grant-ids-differ`, `old-set-repeat-lands-again` |
+| [A new node could not join a roster that was restored while it waited](lost-roster-bars-a-new-node.md) |  |
+| [A node could have searched for a key that got another gateway's answers](manifest-names-too-short.md) |  |
 | [One connection's follows froze a node](many-follows-freeze-node.md) | `many-follows-freeze-node` |
 | [A client with very many follows never resumed](many-follows-never-resume.md) | `many-follows-never-resume`, `dead-committee-holds-up-list` |
 | [A reader of many namespaces passed the memory budget](many-lots-pass-budget.md) | `many-lots-pass-budget` |
@@ -99,10 +110,12 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [A joined node with a new disk never got its seats back](new-disk-never-replaced.md) | `new-disk-never-replaced` |
 | [A new disk scattered a moved namespace](new-disk-scatters-moved-namespace.md) | `new-disk-scatters-moved-namespace` |
 | [Cursors from before the first entry were wrong](next-cursor-has-no-root.md) | `next-cursor-has-no-root`, `future-start-false-alarm`, `earliest-cursor-trimmed`, `earliest-follow-fails-on-trim` |
+| [`node init` saved settings that it refused, and other commands did not read them](node-commands-and-their-settings.md) |  |
 | [`ns set --max-size` put back an age that had just been lifted](ns-set-restores-lifted-retention.md) | `ns-set-restores-lifted-retention`, `three-sets-restore-retention` |
 | [Three commands reported a sent change as never sent, or not at all](null-id-lands.md) | `null-id-lands`, `submit-ignores-first-signal` |
 | [A proposal with a later number put back a lifted age](numbered-proposal-restores-retention.md) | `numbered-proposal-restores-retention` |
 | [Every numeric ID was the same ID in TypeScript](numeric-ids-collide.md) | `numeric-ids-collide` |
+| [Two operators were still both told that they may stop](ok-to-stop-ignores-newcomer.md) | `ok-to-stop-ignores-newcomer`, `ok-to-stop-unreached-node`, `ok-to-stop-forgets-notice` |
 | [`ok-to-stop` approved an outage in four ways](ok-to-stop-namesake.md) | `ok-to-stop-namesake`, `ok-to-stop-many-seats`, `ok-to-stop-only-bridge`, `ok-to-stop-mixed-releases`, `ok-to-stop-silent-leader` |
 | [The folder on a moved node's old host ran as a duplicate for ever](old-host-twin-never-exits.md) | `old-host-twin-never-exits` |
 | [A note on a node's old host made a known copy count at once](old-hosts-note-hides-copy.md) | `old-hosts-note-hides-copy` |
@@ -112,13 +125,18 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [One inviter, or plain trims, used up a policy for everybody](operator-freezes-roster.md) | `operator-freezes-roster`, `inviter-locks-out-owner`, `trims-run-out` |
 | [An operator could list another's address and pose as its node](operator-poses-as-another.md) |  |
 | [An ordered write was unknown, and the next one saved](ordered-saved-after-unknown.md) | `ordered-saved-after-unknown` |
+| [A proposal that was overtaken on its way put back a lifted limit](overtaken-proposal-restores-limit.md) |  |
 | [A change of leader forgot the namespaces that waited for a committee](own-committee-forgotten.md) | `own-committee-forgotten`, `placement-forgotten-at-handover` |
 | [A member of a parent could list the namespaces of a child that had moved away from it](parent-lists-childs-namespaces.md) |  |
+| [A paused TypeScript client made a spare dial for each slow answer](paused-client-dials-again.md) |  |
+| [One paused host let a bid land after the close](paused-leader-late-bid.md) | `paused-leader-late-bid` |
 | [Bids landed after a close that had passed while the members were paused](paused-members-take-late-bids.md) |  |
 | [A node of the roster could ask costly questions without limit](peer-floods.md) |  |
+| [Nodes never got past the first address of a peer's name](peer-name-first-address.md) | `peer-name-first-address` |
 | [A long move set off the alert for gated replicas](plain-move-pages-gated.md) | `plain-move-pages-gated` |
 | [A tag that was used again made an honest node a liar](policy-page-comes-twice.md) | `policy-page-comes-twice`, `policy-fetch-one-timeout` |
-| [Private reads waited 10 minutes after slow clocks were put right](private-reads-wait-for-clocks.md) |  |
+| [A TypeScript client that polled one lot waited for ever for another](polling-keeps-cut-off-node.md) | `polling-keeps-cut-off-node` |
+| [Private reads waited 10 minutes after slow clocks were put right](private-reads-wait-for-clocks.md) | `fast-clock-stops-private-reads`, `challenge-hides-last-entries` |
 | [A `problem` event erased the reader's place](problem-event-forgets-place.md) | `problem-event-forgets-place` |
 | [A proposed `ns set --max-size` put back an age that had been lifted](proposal-restores-lifted-retention.md) | `proposal-restores-lifted-retention` |
 | [Many reads of large entries through one client overflowed its node](proxy-reads-overflow-node.md) | `proxy-reads-overflow-node` |
@@ -127,7 +145,10 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [Writes made by exit handlers were dropped in Python](python-exit-handlers-drop-writes.md) | `python-exit-handlers-drop-writes`, `worker-thread-drops-writes`, `destructor-write-panics` |
 | [A round of catch-up took as long as the committee was large or old](quiet-namespaces-stall-catch-up.md) | `quiet-namespaces-stall-catch-up`, `old-ids-stall-catch-up` |
 | [A new leader copied a quiet namespace to sites that it did not ask for](quiet-placement-ignored.md) | `quiet-placement-ignored` |
+| [One namespace's readers, or one app's sleeping namespaces, took everybody's turns](ranges-wait-behind-others.md) |  |
+| [The outside check's own readers fell behind on a starved host](readers-behind-on-a-starved-host.md) |  |
 | [Readers held up writes on a member's link](readers-hold-up-writes.md) | `readers-hold-up-writes` |
+| [Readers of one namespace shut out `revoke`, and small reads, in another](readers-shut-out-revoke.md) | `readers-shut-out-revoke`, `large-policy-shuts-out-revoke` |
 | [An idle leader with no majority stayed ready](ready-without-majority.md) | `ready-without-majority` |
 | [A refused `ns set` made a private lot public](refused-set-makes-public.md) | `refused-set-makes-public` |
 | [Honest relays were taken for forgers after a move](relays-shunned-after-a-move.md) |  |
@@ -138,30 +159,44 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [The lead went round without a fault to cause it](restless-leads.md) |  |
 | [Former members that were restored in place did not know that they were copies](restore-in-place-forks.md) | `restore-in-place-forks` |
 | [Restored former members revived their committee](restored-ex-members-fork.md) | `restored-ex-members-fork`, `two-restores-fork`, `restored-founder-forks` |
+| [A restored committee gave numbers in a namespace whose own committee lived elsewhere](restored-parent-forks-living-child.md) | `restored-parent-forks-living-child`, `leaderless-child-is-forked` |
+| [Restoring the roster stopped a committee that had lost nothing](restored-roster-stops-intact-committee.md) | `restored-roster-stops-intact-committee` |
 | [`write` exited 1 with writes saved and not reported](results-lost-exit-1.md) | `results-lost-exit-1` |
 | [`node retire` of a fallen operator's node recorded nothing](retire-of-fallen-node-is-undone.md) | `retire-of-fallen-node-is-undone` |
 | [`retire --wait` returned while the node still voted](retire-wait-returns-early.md) | `retire-wait-returns-early` |
 | [A retired founder's key stayed good at its first address](retired-founder-believed.md) |  |
 | [An `ns set` that lost an answer left a lifted age in force](retried-set-restores-retention.md) | `retried-set-restores-retention` |
+| [A seat that returned to a node was counted again](returning-seat-doubles-quota.md) | `returning-seat-doubles-quota` |
 | [A revoked reader missed entries from before its revocation](revoked-reader-misses.md) | `revoked-reader-misses` |
 | [A Python reader gave each entry twice](same-namespace-read-twice.md) | `same-namespace-read-twice` |
 | [A saved closing time was told refused a day later](saved-close-at-refused.md) | `saved-close-at-refused` |
 | [Saved names behind a refused write were told `predecessor_lost`](saved-names-told-predecessor-lost.md) |  |
+| [A key that could not read learnt nothing by repeating a proposal with a copied setting](saved-proposal-told-not-yet.md) | `saved-proposal-told-not-yet` |
 | [A saved proposal was told `refused` when it was submitted again](saved-proposal-told-refused.md) | `saved-proposal-told-refused` |
 | [A script of a bug hung until its time limit](script-pool-hangs.md) | `stranger-chokes-hot-namespace` |
 | [The scrubber began again at every restart](scrubber-loses-its-place.md) |  |
 | [A second ticket kept a creation from being forwarded](second-ticket-bars-creation.md) |  |
+| [Seeds that still fail](seeds-that-still-fail.md) |  |
 | [A cursor that was saved from a shorter list erased the other namespaces' places](short-cursor-erases-places.md) |  |
 | [A committee shrank onto its dead members](shrink-onto-dead.md) | `shrink-onto-dead` |
+| [A client of a dark site knew no other node](silent-nodes-double-dials.md) | `silent-nodes-double-dials` |
 | [Committees kept a majority at one site](site-keeps-majority.md) | `site-keeps-majority` |
+| [Readers still held up writes, where a sounding missed their bytes](site-link-holds-up-writes.md) | `site-link-holds-up-writes`, `thin-site-link-stops-writer`, `readers-hold-up-writes` |
 | [A bid was signed afresh after a sleep](sleep-revives-old-bid.md) | `sleep-revives-old-bid`, `clock-step-expires-write` |
+| [A clock that was being slewed took log time ahead](slewed-clock-closes-lot-early.md) | `slewed-clock-closes-lot-early` |
+| [One slow clock made `--close-at 60s` close a lot at once](slow-clock-closes-lot-early.md) | `slow-clock-closes-lot-early` |
+| [One slow clock made a retention drop bids that were seconds old](slow-clock-drops-fresh-bids.md) | `slow-clock-drops-fresh-bids`, `small-doubt-stops-retention` |
 | [With a slow local clock, a repeat of `--close-at 1h` was refused](slow-clock-refuses-repeat.md) | `slow-clock-refuses-repeat` |
 | [A TypeScript read timed out because its consumer blocked](slow-consumer-times-out.md) | `slow-consumer-times-out` |
+| [Disks that were all slow made gateways move and leaders hand over](slow-disks-upset-a-committee.md) |  |
 | [One slow clock let a bid land after the close](slow-minority-late-bid.md) | `slow-minority-late-bid`, `rewind-turns-clock-back` |
 | [Clients that read nothing held far more memory than was counted](small-reads-pin-batches.md) | `small-reads-pin-batches`, `live-pages-pin-batches`, `http-unread-answers` |
 | [Four small slips of the command line and TypeScript](small-slips-of-the-clients.md) |  |
+| [A network was not restored whole if a seat moved between two nodes' backups](staggered-backups-never-restore.md) | `staggered-backups-never-restore` |
 | [A child stalled because its parent had no quorum](stale-parent-blocks-child.md) | `stale-parent-blocks-child` |
+| [A stale proposal landed by half if its submitter could not read](stale-proposal-lands-by-half.md) | `stale-proposal-lands-by-half` |
 | [One leader stepped down and was elected again without end](stalling-link-passes-terms.md) |  |
+| [`status` gave the wrong advice about copies](status-misadvises-on-copies.md) |  |
 | [`status` missed a dead committee, and `drain --wait` took another node's word](status-misses-unmoved-committee.md) |  |
 | [HTTP readers that never stalled were disconnected](steady-http-readers-dropped.md) | `steady-http-readers-dropped` |
 | [A stranger's refused revocations choked a hot namespace](stranger-chokes-hot-namespace.md) | `stranger-chokes-hot-namespace` |
@@ -171,7 +206,10 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [A TLS URL with a space or capitals let a client move to clear text](tls-url-spelling-falls-back.md) | `tls-url-spelling-falls-back` |
 | [A trickle widened a TypeScript writer's window](trickle-widens-window.md) | `trickle-widens-window` |
 | [After a trim of the catalog, `app revoke` never worked again](trimmed-catalog-stops-revoke.md) | `trimmed-catalog-stops-revoke` |
+| [Two readers that saved under one name erased each other's places](two-readers-undo-saves.md) | `two-readers-undo-saves`, `killed-saver-stalls-restart` |
 | [Two operators who asked `ok-to-stop` at once were both told yes](two-told-ok-to-stop.md) |  |
+| [TypeScript left a node that was delivering pages](typescript-leaves-busy-node.md) | `typescript-leaves-busy-node` |
+| [A disk that failed a read was not called damaged](unreadable-block-forgotten.md) | `unreadable-block-forgotten`, `damaged-old-index-bars-new-disk`, `passing-error-costs-disk` |
 | [A gateway's word that an ID was unused could cut a writer's order](unused-on-a-nodes-word.md) |  |
 | [A voter that had no witness kept its leader's loss for ever](voter-copies-a-loss.md) |  |
 | [A true vouch turned the restart gate off for good](vouch-outlives-rejoin.md) | `vouch-outlives-rejoin` |
