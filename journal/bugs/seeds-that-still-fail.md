@@ -16,7 +16,14 @@ The simulator found these. None lost, doubled or reordered a write. A seed belon
 | 3181873, on 0.3.0 | A first entry is never read | [The parent's leader was too full to follow the child](full-leader-hides-child.md) |
 | 3622757, on 0.3.0 | Writes get `disk_full` after healing | [A newcomer got room during its catch-up, and told nobody](restless-leads.md) |
 
+## Traced, and outside the promise
+
+In seed 103349245 a first entry is never read while all disks are nearly full. One member of three found its disk damaged and got a new one, and a second was too full to follow a newborn committee.
+So no majority could store a batch, which a read needs. The judge still demands the read in that phase, and was left as it is.
+
 ## Not repeated
+
+Seed 102107728 (a policy read stays `busy`) was reported once. It passes on `96343d9`, the nearest commit, and was not traced. Seed 90009082 looked the same.
 
 Seeds 4422, 5668 and 7115662 (the terms keep growing) and 7114382 (an idle network keeps flushing) failed on builds that were not kept. They pass on `5867eda` and `f64c484`, the nearest commits, which shows nothing, and they were never traced in full.
 No later seed has had an idle network flush. A search for growing terms let the faults of 20,000 seeds linger, ten times as many as usual, and allowed 9 terms in place of 12. It found none.
@@ -35,5 +42,6 @@ No later seed has had an idle network flush. A search for growing terms let the 
 | 101000000..101160000 | `a084f99`, whose nodes are the same | 101007037, 101129459 |
 | 103000000..103060000 | With challenges, fresh readings and hosts that pause | 103026322 |
 | 103100000..103140000 | `211e63a` | None |
+| 103300000..103310000, 103320000..103360000 | `dd7ea27`, or just before it | 103349245 |
 
 In 100035861 and 100108859 a reader stays at 0 after several clocks were a year slow, as in the two that follow them, which were traced.
