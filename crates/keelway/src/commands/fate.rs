@@ -40,9 +40,9 @@ enum Fate {
 impl Args {
     pub async fn run(self, context: &Context, out: &mut Out) -> Result<Exit> {
         let (ns, deadline) = (context.ns(&self.ns)?, deadline_of(WriteId::from_text(&self.id, Time(0))));
-        let fate = match steps::parse(&self.id) {
-            Some(steps) => self.of_creation(context, ns, &steps).await?,
-            None => self.of_write(context, ns, &self.id).await?,
+        let (fate, retry) = match steps::parse(&self.id) {
+            Some(steps) => (self.of_creation(context, ns, &steps).await?, "repeating the `ns create`"),
+            None => (self.of_write(context, ns, &self.id).await?, "writing again under this ID"),
         };
         let (exit, outcome, seq, message) = match (fate, deadline) {
             (Fate::Saved(seq), _) => (Exit::Done, "saved", Some(seq), format!("saved at {seq}")),
@@ -55,12 +55,9 @@ impl Args {
                 None,
                 format!("not saved so far, but a copy could land until {deadline}"),
             ),
-            (Fate::NotSoFar, None) => (
-                Exit::NotYet,
-                "not_yet",
-                None,
-                "not saved so far; writing again under this ID is safe".into(),
-            ),
+            (Fate::NotSoFar, None) => {
+                (Exit::NotYet, "not_yet", None, format!("not saved so far; {retry} is safe"))
+            }
         };
         out.result(&json!({"outcome": outcome, "seq": seq, "id": self.id, "message": message}), &message)?;
         Ok(exit)

@@ -200,7 +200,7 @@ fn the_id_of_a_creation_that_stops_short_is_saved_only_with_every_step() {
     for more in ["--public --max-age 1d", "--public --app shop"] {
         let create = format!("keelway ns create lot {more}");
         let fate = fate_of_stopped(&create);
-        shell.exits(5, &fate);
+        assert!(text(&shell.json(5, &fate)["message"]).contains("repeating the `ns create`"));
         shell.ok(&format!("{create}; {fate}"));
     }
     shell.fails(4, &fate_of_stopped("keelway ns create lot --max-age 2d"), "repeat");
