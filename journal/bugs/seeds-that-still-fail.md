@@ -23,7 +23,7 @@ So no majority could store a batch, which a read needs. The judge still demands 
 
 ## Not repeated
 
-Seed 102107728 (a policy read stays `busy`) failed on a stale binary from before `612dc4d`, since Cargo builds the simulator only with `--features marks`. It passes on `96343d9`, and was not traced. Seed 90009082 looked the same.
+Seed 102107728 (a policy read stays `busy`) failed on a stale binary whose commit is not known, since Cargo builds the simulator only with `--features marks`. It passes on `96343d9`, and was not traced. Seed 90009082 looked the same.
 
 Seeds 4422, 5668 and 7115662 (the terms keep growing) and 7114382 (an idle network keeps flushing) failed on builds that were not kept. They pass on `5867eda` and `f64c484`, the nearest commits, which shows nothing, and they were never traced in full.
 No later seed has had an idle network flush. A search for growing terms let the faults of 20,000 seeds linger, ten times as many as usual, and allowed 9 terms in place of 12. It found none.
