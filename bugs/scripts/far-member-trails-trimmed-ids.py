@@ -1,4 +1,4 @@
-"""A member 500 ms from the others copies a namespace's trimmed entries more slowly than an auction writes them, 40,000 a second.
+"""A member 700 ms from the others copies a namespace's trimmed entries more slowly than an auction writes them, 40,000 a second.
 Their IDs come one page, about 18,000, for each round trip. With --control the member is 20 ms away."""
 
 from concurrent.futures import ThreadPoolExecutor
@@ -10,7 +10,7 @@ ENTRIES = 1_500_000
 
 def scene(net):
     far = set()
-    leader, member, _ = nodes = found_with_delays(net, far, 0.01 if CONTROL else 0.25)
+    leader, member, _ = nodes = found_with_delays(net, far, 0.01 if CONTROL else 0.35)
     committee = net.place(net.run("ns", "create", "hot", "--max-size", "1MB")["ns"], nodes)
     member.stop()
 

@@ -43,5 +43,7 @@ No later seed has had an idle network flush. A search for growing terms let the 
 | 103000000..103060000 | With challenges, fresh readings and hosts that pause | 103026322 |
 | 103100000..103140000 | `211e63a` | None |
 | 103300000..103310000, 103320000..103360000 | `dd7ea27`, or just before it | 103349245 |
+| 107000000..107060000 | `96343d9` | None |
+| 107200000..107500000 | `af3eb1c` | None |
 
 In 100035861 and 100108859 a reader stays at 0 after several clocks were a year slow, as in the two that follow them, which were traced.
