@@ -9,7 +9,7 @@
 //! - `scrutiny`, `canaries` and `witnesses` find a member that keeps answers or pages back, or forges them.
 //! - `credit` keeps a crowd of writes from swamping a leader, and `barred` slows keys that have no right to write.
 //! - `follows`, `pages` and `relay` hand live pages to readers, and `digest` joins those for a crowd.
-//! - `arrears` completes the stream of a reader that was revoked during a change of members.
+//! - `arrears` completes the stream of a reader that was revoked during or just after a change of members.
 
 mod api;
 mod arrears;
@@ -31,7 +31,6 @@ mod witnesses;
 pub use api::{Context, Counters, Limits, Output};
 pub use credit::Stock;
 
-use arrears::Arrears;
 use barred::Barred;
 use follows::{Follows, SCOUT};
 use keelway_flow::Budget;
@@ -400,9 +399,14 @@ impl Gateway {
         &mut self,
         from: (Prefix, PublicKey),
         session: Session,
-        reply: Reply,
+        mut reply: Reply,
         cx: Context<'_>,
     ) -> bool {
+        if let Reply::Declined { tag, why: why @ Decline::NotReader } = &mut reply
+            && self.overtakes_arrears((session, *tag), cx.now)
+        {
+            *why = Decline::Busy { retry_ms: BUSY_RETRY_MS };
+        }
         let is_wanted = match &reply {
             Reply::Verdicts(batch) => {
                 let verdicts = batch.verdicts.iter();
@@ -456,9 +460,9 @@ impl Gateway {
         }
         if matches!(answer, Answer::Page) && open.follower().is_some() {
             route.waiting -= usize::from(!std::mem::replace(&mut open.is_granted, true));
-            open.arrears = None;
-            self.follows.set(open, true);
             let ns = open.ask.ns();
+            open.arrears.take_if(|arrears| !arrears.end_gap(self.follows.size(ns).unwrap_or(0), cx.now));
+            self.follows.set(open, true);
             self.cut_arrears_short(ns, call.0);
             return true;
         }
@@ -509,8 +513,9 @@ impl Gateway {
         for call in &calls {
             if let Some(open) =
                 self.sessions.get_mut(*call).filter(|open| open.is_granted && open.token().is_some())
+                && let Some(had) = self.follows.size(open.ask.ns())
             {
-                open.arrears = self.follows.size(open.ask.ns()).map(|had| Box::new(Arrears::after(had)));
+                open.arrears.get_or_insert_default().begin_gap(had);
             }
         }
         self.resend(calls, cx);

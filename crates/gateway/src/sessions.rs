@@ -37,7 +37,7 @@ pub(crate) struct Open {
     /// Whether it is a follow that has been granted.
     pub is_granted: bool,
     pub has_pass: bool,
-    /// Some while a follow with a token has lost its grant to a change of members.
+    /// What changes of members have cut out of a follow that has a token.
     pub arrears: Option<Box<Arrears>>,
 }
 

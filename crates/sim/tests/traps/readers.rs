@@ -8,7 +8,7 @@ use keelway_core::Lane;
 use keelway_format::wire::{Query, Request};
 use keelway_format::{Change, Role, Token};
 use keelway_protocol::{Access, Command, Read, ReadError, Start};
-use keelway_sim::{Failure, ms};
+use keelway_sim::{Failure, Plan, ms, us};
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -112,6 +112,30 @@ fn a_reader_that_is_revoked_during_a_change_of_members_gets_every_entry_before()
         )?;
         stage.end()
     });
+}
+
+#[test]
+fn so_does_one_that_is_revoked_just_after_its_follow_is_granted_again() {
+    for rule in ["gateway.arrears_outlast_a_grant", "gateway.refused_ranges_wait_for_arrears"] {
+        needs(rule, "every entry before", || {
+            (0..16).try_for_each(|step| {
+                let (mut stage, _) = audience(Plan { read: ms(5), ..three_sites() }, [])?;
+                let (key, reader) = new_reader(&mut stage, E)?;
+                stage.tell("E's member freezes, bids land, and the revocation follows E to the next member");
+                stage.freeze(B);
+                large_bids(&mut stage, 5)?;
+                stage.demand("E leaves B", |world| {
+                    world.status(E).is_some_and(|status| status.counters.requests_resent > 0)
+                })?;
+                stage.run_for(us(500) * step)?;
+                let revoked = revoke(&mut stage, &key)?;
+                stage.run_for(ms(3_000))?;
+                expect(stage.reading(reader).end == Some(Err(ReadError::NotReader)), "the reader is told")?;
+                expect(stage.reading(reader).at == revoked - 1, "it has every entry before its revocation")?;
+                stage.end()
+            })
+        });
+    }
 }
 
 #[test]
