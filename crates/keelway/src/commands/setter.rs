@@ -3,19 +3,24 @@
 //! The flags alone do not fix a change. A closing time may be a wait, and a retention or a placement is
 //! replaced whole, so the part that was not given is copied from the policy. A repeat may therefore differ from
 //! its first run, and a copy may be out of date by the time that it lands. So a copy asks for the very next number.
-//! A busy namespace never gives it that. There it goes with no condition, unless it could drop data.
+//! A busy namespace never gives it that. There a copy that could drop data is refused, and any other goes under an
+//! ID that has the leader guard it. One whose ID is not free for that goes with no condition, and is mended afterward.
 
 use super::{closing, ns::Settings};
 use crate::{context::Context, print};
 use anyhow::{Context as _, Result};
 use keelway_client::{Changes, Outcome, Written};
-use keelway_format::{Action, Change, Entry, NsId, Placement, Refusal, Retention, SecretKey, Seq};
-use keelway_log::Policy;
+use keelway_format::{
+    Action, Change, Entry, NotYet, NsId, Placement, Refusal, Retention, SecretKey, Seq, Time, WriteId,
+};
+use keelway_log::{Guard, Policy, name_of_copy};
 use std::mem::discriminant;
 use std::sync::Arc;
 
 /// How often a change asks for the very next number, before its namespace is taken to be too busy for that.
 const EXACT_TRIES: usize = 8;
+/// How often a guarded change is sent. Only another change of the same setting makes it fail.
+const GUARDED_TRIES: usize = 8;
 
 pub struct Setter<'a> {
     pub context: &'a Context,
@@ -35,12 +40,23 @@ impl Setter<'_> {
         for _ in 1..EXACT_TRIES + changes.list().len() {
             let next = |change: &Change| self.settings.copies_into(change).then_some(copied_at + 1);
             let written = self.repeat(changes.clone().each_expecting(next)).await?;
+            if is_stale(&written) {
+                print::note("Nothing can be saved under this ID any more: repeat the command without --id.");
+            }
             if !has_passed(&written) {
                 return Ok(written);
             }
-            let trail = self.context.trail(self.ns).await?;
-            let (policy, head) = trail.policy().zip(trail.head()).context("the namespace has no policy")?;
-            (changes, copied_at) = (changes.map(|change| self.over(policy, change)), head.size);
+            (changes, copied_at) = self.copy_again(changes).await?;
+        }
+        let mut tries = 1..GUARDED_TRIES;
+        while let (None, [change]) = (changes.id(), changes.list())
+            && !self.settings.copies_a_limit_into(change)
+        {
+            let written = self.send_guarded(change.clone(), copied_at).await?;
+            if !is_stale(&written) || tries.next().is_none() {
+                return Ok(written);
+            }
+            (changes, copied_at) = self.copy_again(changes).await?;
         }
         let next = |change: &Change| self.settings.copies_a_limit_into(change).then_some(copied_at + 1);
         let written = self.repeat(changes.clone().each_expecting(next)).await?;
@@ -60,9 +76,19 @@ impl Setter<'_> {
         Ok(written)
     }
 
-    /// `change`, with the parts that were not given taken from `policy`.
-    fn over(&self, policy: &Policy, change: &Change) -> Change {
-        self.applied_to(&in_force(policy, change))
+    /// The changes, with the parts that were not given taken from the policy of now, and the log's size at that.
+    async fn copy_again(&self, changes: Changes) -> Result<(Changes, Seq)> {
+        let trail = self.context.trail(self.ns).await?;
+        let (policy, head) = trail.policy().zip(trail.head()).context("the namespace has no policy")?;
+        Ok((changes.map(|change| self.applied_to(&in_force(policy, change))), head.size))
+    }
+
+    /// The leader turns it away if its setting has changed since the log had this size.
+    async fn send_guarded(&self, change: Change, copied_at: Seq) -> Result<Written> {
+        let name = name_of_copy(rand::random(), Guard::Own, copied_at);
+        let id = WriteId::Named { deadline: Time(0), name }.to_string();
+        let changes = Changes::new(vec![change]).named(Some(id));
+        Ok(self.context.client()?.change_all(self.ns, self.key, &changes).await)
     }
 
     fn applied_to(&self, change: &Change) -> Change {
@@ -77,7 +103,7 @@ impl Setter<'_> {
     /// stale copies, before or after this one's, hold the same old value, and so hide nothing.
     async fn mend(&self, sent: &[Change], copied_at: Seq, last: Seq) -> Result<()> {
         let trail = self.context.trail(self.ns).await?;
-        let policy = trail.policy().context("the namespace has no policy")?;
+        let (policy, head) = trail.policy().zip(trail.head()).context("the namespace has no policy")?;
         let meanwhile = trail.entries().iter().filter(|entry| copied_at < entry.seq && entry.seq <= last);
         let meanwhile = Vec::from_iter(meanwhile.filter_map(change_of));
         for stale in sent.iter().filter(|change| self.settings.copies_into(change)) {
@@ -96,7 +122,7 @@ impl Setter<'_> {
                 );
             }
             if safe != now {
-                self.context.client()?.change(self.ns, self.key, safe).await.saved()?;
+                self.send_guarded(safe, head.size).await?.saved()?;
             }
         }
         Ok(())
@@ -137,6 +163,10 @@ impl Setter<'_> {
             _ => false,
         }
     }
+}
+
+fn is_stale(written: &Written) -> bool {
+    written.outcome == Outcome::NotYet(NotYet::StaleCopy)
 }
 
 fn change_of(entry: &Entry) -> Option<&Change> {

@@ -167,6 +167,46 @@ fn a_lifted_limit_is_never_back_in_force_even_for_a_moment() {
     }
 }
 
+/// Sets part of a busy lot's placement, which another command changes just before. Returns whether that was ever undone.
+fn undoes_a_placement(flags: &str) -> bool {
+    let shell = Shell::with_network(3);
+    shell.ok("keelway ns create busy");
+    let mut rival_at = None;
+    let overtake = |request: &Request| {
+        let Request::Write { write, .. } = request else { return None };
+        if write.body.expect_seq.is_some() {
+            shell.ok("keelway write busy bid");
+        } else if rival_at.is_none() {
+            rival_at = shell.json(0, "keelway ns set busy --members 3")["seq"].as_u64();
+        }
+        None
+    };
+    let set = format!("keelway ns set busy --own-committee {flags}");
+    let saved = relayed(&shell, overtake, |relay| shell.json(0, &format!("{set} {relay}")));
+    let policy = shell.json(0, "keelway ns policy busy");
+    assert_eq!((policy["own_committee"].as_bool(), policy["members"].as_u64()), (Some(true), Some(3)));
+    let again = format!("keelway ns set busy --own-committee --id {}", text(&saved["id"]));
+    assert_eq!(shell.json(0, &again)["seq"], saved["seq"]);
+    // A second entry has put back what the first undid.
+    shell.json_lines(0, "keelway read busy").last().unwrap()["seq"].as_u64() > rival_at.map(|seq| seq + 1)
+}
+
+#[test]
+fn a_placement_in_a_busy_namespace_undoes_no_other_even_for_a_moment() {
+    assert!(!undoes_a_placement(""));
+}
+
+#[test]
+#[ignore = "fails: an ID that the user gave cannot carry the guard, so the other change is undone until it is mended"]
+fn a_named_placement_in_a_busy_namespace_undoes_no_other() {
+    assert!(!undoes_a_placement("--id move"));
+}
+
+#[test]
+fn a_named_placement_in_a_busy_namespace_mends_what_it_undid() {
+    undoes_a_placement("--id move");
+}
+
 #[test]
 fn a_creation_that_stops_short_prints_the_id_of_its_last_setting() {
     let shell = Shell::with_network(3);
@@ -229,7 +269,8 @@ fn a_name_that_looks_like_a_creations_id_is_a_name() {
     let shell = Shell::with_network(3);
     shell.ok("keelway ns create lot --public");
     for id in ["creation:lot=17", "creation:set_public=1", "creation-000000000000:set_public=1"] {
-        shell.exits(5, &format!("keelway fate lot --id {id}"));
+        let fate = shell.json(5, &format!("keelway fate lot --id {id}"));
+        assert!(text(&fate["message"]).contains("writing again under this ID"));
         shell.ok(&format!("keelway write lot bid --id {id}; keelway fate lot --id {id}"));
     }
 }
