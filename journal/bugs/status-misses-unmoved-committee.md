@@ -10,4 +10,4 @@ It now asks a member of each shared committee for the children in which that nod
 
 `drain --wait` and `retire --wait` asked whatever answered at the node's URL for its seats. Another node there, with no seat, ended the wait at once. They now check the key in the answer.
 
-The tests are `status_misses_no_committee_of_which_only_its_parent_knows` and `a_wait_for_a_drain_takes_no_other_nodes_word`.
+The tests are `neither_status_nor_the_console_misses_a_committee_of_which_only_its_parent_knows` and `a_wait_for_a_drain_takes_no_other_nodes_word`.

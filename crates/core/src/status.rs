@@ -218,6 +218,11 @@ pub struct Children {
     pub next: Option<keelway_format::Prefix>,
 }
 
+impl Children {
+    /// How many children one call looks at.
+    pub const MOST: usize = 2048;
+}
+
 /// A committee, by the latest charter that the node knows.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Charted {

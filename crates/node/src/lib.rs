@@ -5,6 +5,7 @@
 
 mod admin;
 mod caller;
+pub mod children;
 mod command;
 pub mod config;
 mod console;

@@ -6,7 +6,6 @@
 use crate::peers::PROTOCOL;
 use crate::seats::Seats;
 use anyhow::{Result, ensure};
-pub use keelway_core::Children;
 use keelway_core::{Charted, ClockFault};
 use keelway_format::{Charter, Member, Prefix, PublicKey};
 use keelway_roster::Roster;

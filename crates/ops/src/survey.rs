@@ -5,10 +5,7 @@ use anyhow::{Context, Result, ensure};
 use futures::StreamExt;
 use keelway_client::{Client, ReadError};
 use keelway_format::{NodeInfo, NsId, Prefix, PrefixMap, PublicKey};
-use keelway_node::{
-    seats::Seats,
-    survey::{Children, Trial},
-};
+use keelway_node::{children, seats::Seats, survey::Trial};
 use serde::Deserialize;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
@@ -58,23 +55,15 @@ pub async fn take(client: &Client, http: &Http) -> Result<Survey> {
     Ok(survey)
 }
 
-/// Adds the committees that only their parents know of, since they have never moved and none of their members answers.
 async fn add_children(http: &Http, survey: &mut Survey) {
-    let ask = async |(parent, url): (Prefix, &str)| {
-        let (mut found, mut next) = (Vec::new(), Some(parent));
-        while let Some(from) = next {
-            let path = format!("/v1/children?of={parent}&from={from}");
-            let page: Children = http.get(url, &path).await.unwrap_or_default();
-            found.extend(page.children);
-            next = page.next.filter(|next| *next > from);
-        }
-        found
+    let ask = async |(parent, node): (Prefix, &Node)| {
+        let page = |from| async move {
+            http.get(&node.url, &children::path(parent, from)).await.unwrap_or_default()
+        };
+        children::list(parent, usize::MAX, page).await
     };
-    let parents = survey.committees.iter().filter(|(prefix, _)| prefix.bit_len() < Prefix::WHOLE_ID_BITS);
-    let asked =
-        parents.filter_map(|(prefix, one)| Some((*prefix, &*survey.nodes.get(one.spokesman()?)?.url)));
-    let children = futures::stream::iter(asked).map(ask).buffer_unordered(CALLS_AT_ONCE).concat().await;
-    children.into_iter().for_each(|child| survey.add(child));
+    let lists = futures::stream::iter(children::parents(survey)).map(ask).buffer_unordered(CALLS_AT_ONCE);
+    lists.concat().await.into_iter().for_each(|child| survey.add(child));
 }
 
 /// Has each chosen committee that claims a quorum make a batch, and returns a survey in which a member

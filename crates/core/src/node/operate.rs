@@ -5,9 +5,6 @@ use crate::replica::Replica;
 use crate::{AppStatus, Charted, Children, Command, CommandError, Counters, Now, Status};
 use keelway_format::{Prefix, PublicKey};
 
-/// How many children one call looks at.
-const CHILDREN_PER_CALL: usize = 2048;
-
 impl Node {
     pub fn status(&self, now: Now) -> Status {
         let host = &self.host;
@@ -91,7 +88,7 @@ impl Node {
     pub fn children_elsewhere(&self, parent: Prefix, from: Prefix) -> Children {
         let mut carved = self.committees.get(&parent).into_iter().flat_map(|parent| parent.carved.from(from));
         let elsewhere =
-            carved.by_ref().take(CHILDREN_PER_CALL).filter(|child| self.committees.get(child).is_none());
+            carved.by_ref().take(Children::MOST).filter(|child| self.committees.get(child).is_none());
         let children = elsewhere.filter_map(|child| self.host.directory.latest(&child)).map(Charted::from);
         Children { children: children.collect(), next: carved.next() }
     }

@@ -195,7 +195,7 @@ fn a_wait_for_a_drain_takes_no_other_nodes_word() {
 }
 
 #[test]
-fn status_misses_no_committee_of_which_only_its_parent_knows() {
+fn neither_status_nor_the_console_misses_a_committee_of_which_only_its_parent_knows() {
     let shell = Shell::with_network(3);
     shell.ok("keelway ns create orders --own-committee");
     eventually(&shell, "keelway ns show orders --json | jq -e .own_committee");
@@ -210,4 +210,11 @@ fn status_misses_no_committee_of_which_only_its_parent_knows() {
     let status =
         shell.json(4, &format!("KEELWAY_HOME=new keelway status --network {network} --node {gateway}"));
     assert_eq!(status["stalled"][0]["committee"], format!("{ns}/256"));
+    for node in &shell.nodes()[3..] {
+        let shows = format!(r#".committees[0] | .prefix == "{ns}/256" and .health == "no_quorum""#);
+        eventually(
+            &shell,
+            &format!("curl -s {}/console/overview.json | jq -e '{shows}'", text(&node["url"])),
+        );
+    }
 }

@@ -4,6 +4,7 @@
 //! namespaces through the HTTP API with the token that its user pastes.
 
 mod overview;
+mod unseen;
 mod watcher;
 
 use crate::http::Api;

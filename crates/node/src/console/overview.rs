@@ -1,10 +1,12 @@
 //! What the nodes have said, as the one document that the page draws. Nothing in it is certified.
 
+use super::unseen::Parents;
 use super::watcher::Answers;
+use crate::children;
 use crate::http::Api;
 use crate::survey::{Committee, Node, Stall, Survey};
 use bytes::Bytes;
-use keelway_core::Hot;
+use keelway_core::{Charted, Hot};
 use keelway_format::{NodeInfo, Prefix, PublicKey};
 use serde::Serialize;
 use serde_json::{Value, json};
@@ -37,7 +39,13 @@ pub fn hottest(answers: &Answers) -> Vec<(PublicKey, &Hot)> {
     all.into_iter().filter(|(_, hot)| seen.insert(&hot.id)).take(HOTTEST).collect()
 }
 
-pub fn render(api: &Api, book: &[Arc<NodeInfo>], mut answers: Answers) -> Bytes {
+/// Also returns whom to ask for the next `unseen` committees.
+pub fn render(
+    api: &Api,
+    book: &[Arc<NodeInfo>],
+    mut answers: Answers,
+    unseen: &[Charted],
+) -> (Bytes, Parents) {
     let glance = api.glance();
     let name = |key| api.driver.peers.node(key).map_or_else(|| format!("{key:.8}"), |node| node.name.clone());
     let describe_hot = |(leader, hot): (PublicKey, &Hot)| {
@@ -68,13 +76,16 @@ pub fn render(api: &Api, book: &[Arc<NodeInfo>], mut answers: Answers) -> Bytes 
         let NodeInfo { name, key, operator, site, url, .. } = NodeInfo::clone(node);
         Some(Node { name, key, operator, site, url, seats: answers.remove(&key)? })
     };
+    let mut parents = Parents::new();
     if let Some((nodes, directory)) =
         book.iter().map(answered).collect::<Option<_>>().zip(api.trust.directory())
     {
-        (overview["health"], overview["committees"]) =
-            committees(&Survey::new(nodes, directory.charters(), None));
+        let mut survey = Survey::new(nodes, directory.charters(), None);
+        parents.extend(children::parents(&survey).map(|(parent, node)| (parent, node.key)));
+        unseen.iter().for_each(|child| survey.add(child.clone()));
+        (overview["health"], overview["committees"]) = committees(&survey);
     }
-    overview.to_string().into()
+    (overview.to_string().into(), parents)
 }
 
 /// How many committees are in each state of health, and a list that starts with those in trouble.

@@ -3,7 +3,7 @@
 //! All who look share one overview, so the calls that this node makes depend on the network's size and not
 //! on theirs. With nobody looking it makes none and keeps nothing. No round waits for a slow node.
 
-use super::overview;
+use super::{overview, unseen::Unseen};
 use crate::http::Api;
 use crate::seats::{LISTED_SEATS, Seats};
 use crate::{Http, contain};
@@ -16,19 +16,19 @@ use tokio::sync::{Notify, Semaphore, watch};
 use tokio::task::JoinSet;
 use tokio::time::{self, MissedTickBehavior};
 
-const ROUND: Duration = Duration::from_secs(1);
+pub const ROUND: Duration = Duration::from_secs(1);
 /// How long a round gathers answers. Later ones count in the next.
 const GATHER: Duration = Duration::from_millis(300);
 const UNWATCHED_ROUNDS: usize = 10;
 /// A larger network is asked in turns, though the leaders of the hottest namespaces are asked every round.
-const CALLS_PER_ROUND: usize = 128;
+pub const CALLS_PER_ROUND: usize = 128;
 /// Each call holds a file while it lasts.
 const CALLS_AT_ONCE: usize = 24;
 const PATIENCE: Duration = Duration::from_secs(2);
 /// The seats that are kept in all, shared out among the nodes.
-const SEATS: usize = 32_768;
+pub const SEATS: usize = 32_768;
 /// The most that an answer may take for each seat, and beyond its seats.
-const SEAT_BYTES: usize = 2 << 10;
+pub const SEAT_BYTES: usize = 2 << 10;
 const OTHER_BYTES: usize = 16 << 10;
 
 /// Each node's latest answer, or `None` if it gave none. One that has not been asked yet is left out.
@@ -68,6 +68,7 @@ async fn watch(api: &Arc<Api>, wanted: &Notify, publish: &watch::Sender<Option<B
     let turns = Arc::new(Semaphore::new(CALLS_AT_ONCE));
     let (mut answers, mut calls, mut calling) = (Answers::new(), JoinSet::new(), BTreeSet::new());
     let (mut rounds, mut last_wanted, mut hot) = (time::interval(ROUND), 0, BTreeSet::new());
+    let mut unseen = Unseen::default();
     rounds.set_missed_tick_behavior(MissedTickBehavior::Delay);
     for round in 0.. {
         rounds.tick().await;
@@ -98,8 +99,10 @@ async fn watch(api: &Arc<Api>, wanted: &Notify, publish: &watch::Sender<Option<B
             answers.insert(key, answer);
         }
         hot = overview::hottest(&answers).into_iter().map(|(leader, _)| leader).collect();
-        let (api, answers) = (api.clone(), answers.clone());
-        publish.send_replace(Some(blocking(move || overview::render(&api, &book, answers)).await));
+        let (node, said, children) = (api.clone(), answers.clone(), unseen.latest());
+        let (overview, parents) = blocking(move || overview::render(&node, &book, said, &children)).await;
+        publish.send_replace(Some(overview));
+        unseen.seek(api, &http, parents, &answers);
     }
 }
 
