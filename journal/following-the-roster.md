@@ -36,4 +36,4 @@ A new node, or a wiped one whose founders have all gone, has no peer to ask, and
 as an outside client from the `join` URLs and hands the entries to the core. That keeps the peer port closed to strangers, with no second protocol on it.
 
 ## Not done
-The roster only grows, by one entry for each move, and a new node reads all of it. Operators are trusted not to flood it.
+The roster only grows, by one entry for each move, and a new node reads all of it. Each operator has [an allowance](bugs/operator-floods-roster.md).

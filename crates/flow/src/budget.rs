@@ -59,6 +59,20 @@ impl Budget {
         }
         has_some
     }
+
+    /// Pays for `count`, if that leaves no debt.
+    pub fn take_many(&mut self, count: u32, rate: Rate, now: Duration) -> bool {
+        let has_enough = self.full_at.max(now) + rate.gap * count <= now + rate.burst + rate.gap;
+        if has_enough {
+            self.spend_many(count, rate, now);
+        }
+        has_enough
+    }
+
+    /// It never holds more than a burst.
+    pub fn give_back(&mut self, count: u32, rate: Rate) {
+        self.full_at = self.full_at.saturating_sub(rate.gap * count);
+    }
 }
 
 #[cfg(test)]

@@ -2,8 +2,8 @@
 
 use crate::Card;
 use anyhow::{Context, Result, ensure};
-use keelway_client::{Client, Draft, ReadError};
-use keelway_format::{PublicKey, Role, SecretKey};
+use keelway_client::{Client, Draft, Outcome, ReadError};
+use keelway_format::{NotYet, PublicKey, Role, SecretKey, Seq};
 use keelway_roster::{Ignored, Listing, Record, Roster, Standing};
 
 /// The roster as it is now. The client's trust learns the handovers in it.
@@ -31,7 +31,7 @@ pub async fn add(client: &Client, operator: &SecretKey, roster: &Roster, card: &
     }
     card.check(roster)?;
     // A node posts its own new disks, and its committees' handovers. A listed one's grant may have fallen.
-    client.grant(client.network(), operator, Role::Writer, &[card.key]).await.saved()?;
+    saved(client.grant(client.network(), operator, Role::Writer, &[card.key]).await.saved())?;
     let [node, name] = card.records();
     if roster.operators.get(&card.operator) != Some(&card.operator_name) {
         publish(client, operator, &name).await?;
@@ -60,8 +60,16 @@ pub async fn set_standing(
 }
 
 async fn publish(client: &Client, key: &SecretKey, record: &Record) -> Result<()> {
-    client.send(Draft::new(client.network(), key, record.action())).await.saved()?;
-    Ok(())
+    saved(client.send(Draft::new(client.network(), key, record.action())).await.saved())
+}
+
+fn saved(result: Result<Seq, Outcome>) -> Result<()> {
+    match result {
+        Err(outcome @ Outcome::NotYet(NotYet::OverQuota)) => Err(outcome).context(
+            "this operator has added all that it may to the roster for now: repeat this in a minute",
+        ),
+        result => Ok(result.map(drop)?),
+    }
 }
 
 /// The roster, for a check that a command can do without. None if it cannot be read in a third of `timeout`,

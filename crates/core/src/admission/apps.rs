@@ -7,6 +7,7 @@
 //! A leader puts an app's tickets in the first batch of its term that concerns the app, and again when they change.
 //! A member that skips batches by catching up copies its source's tickets.
 
+use super::allowances::Allowances;
 use super::recall::Recalls;
 use super::tickets::{Standing, Use};
 use crate::record::Row;
@@ -89,6 +90,7 @@ pub(crate) struct Apps {
     pub copied: HashMap<PublicKey, TicketCursor>,
     arriving: HashMap<NsId, Arriving>,
     pub(super) recalls: Recalls,
+    pub allowances: Allowances,
 }
 
 /// The parts so far of a copy of trimmed entries.
@@ -279,6 +281,9 @@ impl Apps {
         if !log.has_room_for(write, self.policy_items) {
             mark("core.policy_full");
             return Err(NotYet::OverQuota);
+        }
+        if let Some(policy) = log.policy().filter(|_| write.body.ns == self.network) {
+            self.allowances.charge(write, policy, roster, now)?;
         }
         if (!self.has_tickets && self.apps.is_empty())
             || (self.has_tickets && write.body.ns == self.network)

@@ -1,6 +1,7 @@
 //! Decides what a node takes on. None of it bears on what a namespace accepts: followers never repeat
 //! it, and its answers are "busy" or "not yet", never a refusal. `docs/limits.md` lists the limits.
 
+mod allowances;
 mod apps;
 mod deferred;
 mod lines;

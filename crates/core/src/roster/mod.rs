@@ -207,6 +207,7 @@ impl Host {
                 if is_later && self.directory.charter(&item.committee, item.generation) == Some(item) {
                     self.folded.posted.insert(item.committee, item.generation);
                     self.storage.put(Row::Posted(item.committee), &item.generation);
+                    self.apps.allowances.reward(&entry.write, &self.folded.roster);
                 }
             }
         }

@@ -2,10 +2,10 @@
 
 use crate::damage::lose_rows;
 use crate::stage::*;
-use keelway_format::{Action, Change, Grants, NotYet, Owners, SecretKey, Ticket, encode};
+use keelway_format::{Action, Change, Grants, NotYet, Owners, Prefix, Role, SecretKey, Ticket, encode};
 use keelway_marks::without_rule;
 use keelway_protocol::{Command, Draft, Outcome};
-use keelway_roster::admission;
+use keelway_roster::{Record, Standing, admission};
 use keelway_sim::{Detail, Failure, Plan, World, ms};
 
 /// A network with tickets, whose roster is open.
@@ -83,9 +83,69 @@ fn an_operator_cannot_bar_a_founder_whose_grant_has_fallen() {
         govern(&mut world, &heir, Change::Revoke { keys: vec![steward.public()], grants: Grants::Fall })?;
         govern(&mut world, &heir, admission(rogue.public()))?;
         let keys = vec![world.operator_keys[G].public()];
-        govern(&mut world, &rogue, Change::Grant { role: keelway_format::Role::Writer, keys: keys.clone() })?;
+        govern(&mut world, &rogue, Change::Grant { role: Role::Writer, keys: keys.clone() })?;
         let outcome = govern(&mut world, &rogue, Change::Revoke { keys, grants: Grants::Stand })?;
         expect(outcome == Outcome::NotYet(NotYet::NotEntitled), "the founder is safe")
+    });
+}
+
+/// Writes to the roster until `key` is refused even 3,000 bytes. Returns how many it has added, which is 8 MB at most.
+fn flood(world: &mut World, key: &SecretKey) -> Result<usize, Failure> {
+    let (user, mut added) = (world.user(&[A], false), 0);
+    for bytes in [1_000_000, 50_000, 3_000] {
+        while added < 8_000_000 {
+            let write = world.send(user, Draft::data(world.network(), key, vec![0xff; bytes]), ms(10_000));
+            match world.await_outcome(write)? {
+                Outcome::Saved(_) => added += bytes,
+                Outcome::NotYet(NotYet::OverQuota) => break,
+                _ => return Err(Failure::Unexpected("a flood is saved or over its quota")),
+            }
+        }
+    }
+    Ok(added)
+}
+
+#[test]
+fn an_operator_cannot_flood_the_roster_by_itself_or_through_other_keys() {
+    needs("core.the_roster_is_metered", "the flood is bounded", || {
+        let mut world = opened()?;
+        let (rogue, guests) = (world.operator_keys[G].clone(), [(); 2].map(|()| world.new_key()));
+        let keys = Vec::from(guests.each_ref().map(SecretKey::public));
+        govern(&mut world, &rogue, Change::Grant { role: Role::Writer, keys: keys.clone() })?;
+        for key in [&rogue, &world.hosts[F].key.clone(), &guests[0]] {
+            expect((4_000_000..4_300_000).contains(&flood(&mut world, key)?), "the flood is bounded")?;
+        }
+        expect(flood(&mut world, &guests[1])? < 10_000, "another key brings no new allowance")?;
+        let (user, roster, operator) =
+            (world.user(&[A], false), world.roster.clone(), world.operator_keys[F].clone());
+        world.save(
+            user,
+            roster.ns,
+            &operator,
+            Record::Standing(world.key_of(F), Standing::Retired).action(),
+        )?;
+        world.save(user, roster.ns, &rogue, Action::change(Change::Revoke { keys, grants: Grants::Fall }))?;
+        expect(flood(&mut world, &roster.owner)? >= 8_000_000, "the stewards have no limit")
+    });
+}
+
+#[test]
+fn new_handovers_are_posted_faster_than_an_allowance_grows() {
+    needs("core.new_handovers_are_free", "each move is posted", || {
+        let mut world = opened()?;
+        let (child, leader) = (Prefix::whole(world.app_under(root()).ns), world.hosts[A].key.clone());
+        world.carve(root(), child)?;
+        world.make_leader(child, A)?;
+        flood(&mut world, &leader)?;
+        world.run_for(ms(200_000))?;
+        let size = |world: &World| world.status(A).map(|status| status.roster_size);
+        for third in [D, C].repeat(6) {
+            let before = size(&world);
+            world.move_to(child, &[A, B, third])?;
+            world.run_until(ms(15_000), |world| size(world) > before)?;
+            expect(size(&world) > before, "each move is posted")?;
+        }
+        Ok(())
     });
 }
 
