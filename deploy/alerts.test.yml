@@ -43,3 +43,15 @@ tests:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
         eval_time: 5m
         exp_samples: [{ labels: '{alertname="KeelwayCertificateExpired", instance="expired"}', value: 1 }]
+
+  - name: a crash loop pages, and a restart does not
+    interval: 1m
+    input_series:
+      - { series: 'up{job="keelway", instance="looping"}', values: 1 0 1 0 1 0 1 0 1 }
+      - { series: 'keelway_start_timestamp_seconds{instance="looping"}', values: 0 stale 110 stale 230 stale 350 stale 470 }
+      - { series: 'up{job="keelway", instance="upgraded"}', values: 1 1 1 0 1 1 1 1 1 }
+      - { series: 'keelway_start_timestamp_seconds{instance="upgraded"}', values: 0 0 0 stale 230 230 230 230 230 }
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 7m30s
+        exp_samples: [{ labels: '{alertname="KeelwayRestarting", instance="looping"}', value: 1 }]

@@ -10,6 +10,14 @@ groups:
           summary: "{{ $labels.instance }}: The node does not answer"
           action: "Read its log and run `keelway node doctor`. Its seats go to other nodes after repair.dead_after."
 
+      # Each start ends the waits of the other rules, so they may never fire for such a node.
+      - alert: KeelwayRestarting
+        expr: changes(keelway_start_timestamp_seconds[30m]) >= 3
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }}: It has restarted {{ $value }} times in half an hour"
+          action: "Read the lines before each start in its log, and look for the kernel's out-of-memory killer."
+
       # A scraper on the node's own host dies with it, and then `up` is missing, and not 0.
       - alert: KeelwayHostGone
         expr: last_over_time(up{job="keelway"}[1d]) unless up{job="keelway"}

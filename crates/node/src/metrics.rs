@@ -7,9 +7,11 @@ use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 pub struct Metrics {
+    /// Since the Unix epoch.
+    started: Duration,
     pub turn_seconds: Histogram,
     flush_seconds: Histogram,
     index_seconds: Histogram,
@@ -33,6 +35,7 @@ impl Default for Metrics {
         // From 16 µs to 2 s.
         let seconds = || Histogram::new(exponential_buckets(16e-6, 2.0, 18));
         Self {
+            started: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default(),
             turn_seconds: seconds(),
             flush_seconds: seconds(),
             index_seconds: seconds(),
@@ -73,6 +76,8 @@ impl Metrics {
     }
 
     fn register(&self, registry: &mut Registry) {
+        let started = ConstGauge::new(self.started.as_secs_f64());
+        registry.register("start_timestamp_seconds", "When this process started, as Unix time", started);
         if let Some(certificate) = self.certificate.get() {
             let (help, expires) =
                 ("When the clients' certificate expires, as Unix time", certificate.expires());
