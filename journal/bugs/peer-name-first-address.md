@@ -9,4 +9,4 @@ A dial took the first address that accepted a connection, and began at the same 
 
 A node now keeps, for each peer, the address to start at. It draws another unless the peer proves its key. The search for a twin of the node itself still starts at the first.
 
-The script is the test, since it needs an `/etc/hosts` of its own.
+The test is `peers_get_past_a_names_first_address`, which has an `/etc/hosts` of its own.

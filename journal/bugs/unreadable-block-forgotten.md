@@ -10,6 +10,6 @@ Only a wrong checksum counted as damage, and only damage is remembered or lets `
 
 A read that fails with `EIO` is now damage, and so is any call for which the file system reports its own records as corrupt. A failed write is still only a failed disk. The migration calls the library's errors about contents damage, and checks those lists first.
 
-A model that tested this fix failed a single read, and `--new-disk` then set a sound folder aside. It now does so only if it meets damage again a second later (`only_damage_that_is_met_twice_costs_a_disk`).
+A model that tested this fix failed a single read, and `--new-disk` then set a sound folder aside. It now does so only if it meets damage again a second later (`only_damage_that_is_met_twice_costs_a_disk`, and on a real node `one_failed_read_does_not_cost_a_node_its_disk`).
 
 After a passing read error, the next start reads all the data once. The tests are `a_segment_that_the_kernel_cannot_read_is_damage` and `any_harm_to_an_old_index_that_keeps_it_from_opening_is_called_damage`.

@@ -16,5 +16,6 @@ mod settings;
 #[allow(dead_code, reason = "the client commands' tests use the rest")]
 #[path = "../cli/shell.rs"]
 mod shell;
+mod surroundings;
 mod tls;
 mod twins;
