@@ -1,10 +1,10 @@
 //! What an earlier release has committed stands, though a leader would not take it now.
 
 use crate::overload::counters;
+use crate::placements::{wish_held_up, wish_is_met};
 use crate::stage::*;
-use keelway_core::Command;
 use keelway_format::{
-    Action, Change, Expiry, Invitation, Placement, Purpose, Refusal, Retention, SecretKey, Time, encode,
+    Action, Change, Expiry, Invitation, Purpose, Refusal, Retention, SecretKey, Time, encode,
 };
 use keelway_marks::without_rule;
 use keelway_protocol::{Draft, Outcome};
@@ -67,13 +67,7 @@ fn a_new_member_copies_an_old_use_of_an_invitation_as_it_was_hashed() {
 #[test]
 fn a_wish_for_a_committee_that_only_an_older_leader_knew_of_is_met() {
     needs("core.wishes_are_inherited", STUCK, || {
-        let mut stage = Stage::new()?;
-        stage.tell("no birth starts while a move waits for D");
-        stage.kill(D);
-        let [to_d, back] = [D, C].map(|third| [A, B, third].map(|node| stage.key_of(node)).to_vec());
-        stage.command(A, Command::Move { committee: root(), nodes: to_d });
-        stage.run_for(ms(100))?;
-        stage.change(Change::SetPlacement(Placement { own_committee: true, ..Placement::default() }))?;
+        let mut stage = wish_held_up()?;
         stage.run_for(ms(10_000))?;
         stage.tell("the members start on disks that lack the rows of this release");
         let rows = [encode(&(b'm', 12u8)), encode(&(b'm', 16u8, stage.app.ns))];
@@ -83,10 +77,7 @@ fn a_wish_for_a_committee_that_only_an_older_leader_knew_of_is_met() {
             index.write(rows.iter().map(|key| (key.clone(), None)).collect(), true).expect("the disk works");
         }
         [A, B, C].into_iter().for_each(|node| stage.start(node));
-        let (child, back) = (stage.child(), Command::Move { committee: root(), nodes: back });
-        stage.insist("the move is called off", |world| world.command_leader(root(), back.clone()))?;
-        stage.insist("a birth", |world| world.leader(child).is_some())?;
-        stage.end()
+        wish_is_met(stage)
     });
 }
 

@@ -5,7 +5,7 @@ use crate::stage::*;
 use keelway_core::{Command, Lane};
 use keelway_format::{Change, Placement};
 use keelway_roster::Standing;
-use keelway_sim::{Plan, ms};
+use keelway_sim::{Failure, Plan, ms};
 
 #[test]
 fn a_new_leader_plans_nothing_until_it_has_read_the_placement() {
@@ -31,23 +31,34 @@ fn a_new_leader_plans_nothing_until_it_has_read_the_placement() {
     });
 }
 
+/// The auction asks for a committee of its own, while its present one is in a move that cannot end.
+pub fn wish_held_up() -> Result<Stage, Failure> {
+    let mut stage = Stage::new()?;
+    stage.tell("no birth starts while a move waits for D");
+    stage.kill(D);
+    let to_d = [A, B, D].map(|node| stage.key_of(node)).to_vec();
+    stage.command(A, Command::Move { committee: root(), nodes: to_d });
+    stage.run_for(ms(100))?;
+    stage.change(Change::SetPlacement(Placement { own_committee: true, ..Placement::default() }))?;
+    Ok(stage)
+}
+
+pub fn wish_is_met(mut stage: Stage) -> Verdict {
+    let back = [A, B, C].map(|node| stage.key_of(node)).to_vec();
+    let (child, back) = (stage.child(), Command::Move { committee: root(), nodes: back });
+    stage.insist("the move is called off", |world| world.command_leader(root(), back.clone()))?;
+    stage.insist("a birth", |world| world.leader(child).is_some())?;
+    stage.end()
+}
+
 #[test]
 fn a_wish_for_a_committee_outlasts_the_leader_and_a_restart_of_all() {
     needs("core.wishes_outlast_a_term", STUCK, || {
-        let mut stage = Stage::new()?;
-        stage.tell("no birth starts while a move waits for D");
-        stage.kill(D);
-        let [to_d, back] = [D, C].map(|third| [A, B, third].map(|node| stage.key_of(node)).to_vec());
-        stage.command(A, Command::Move { committee: root(), nodes: to_d });
-        stage.run_for(ms(100))?;
-        stage.change(Change::SetPlacement(Placement { own_committee: true, ..Placement::default() }))?;
+        let mut stage = wish_held_up()?;
         stage.run_for(ms(1_000))?;
         [A, B, C].into_iter().for_each(|node| stage.checkpoint(node));
         [A, B, C].into_iter().for_each(|node| stage.restart(node));
-        let (child, back) = (stage.child(), Command::Move { committee: root(), nodes: back });
-        stage.insist("the move is called off", |world| world.command_leader(root(), back.clone()))?;
-        stage.insist("a birth", |world| world.leader(child).is_some())?;
-        stage.end()
+        wish_is_met(stage)
     });
 }
 
