@@ -1,10 +1,10 @@
-# `doctor` blamed a right clock
+# `node doctor` blamed a right clock in a tie
 
 Scripts: `doctor-blames-right-clock`
 State: fixed
 
-A model that tested the operator's tools found it. In a network of three, one node booted an hour ahead, and `doctor` told both of the others to run NTP.
+A model that tested the operator's tools suspected it, and the script showed it. With one other node running, whose clock was 4 s fast, the doctor said that its own machine was wrong.
 
-It took the upper median of the differences from the other nodes, which of two is the larger. The machine's own clock now has a vote, so it is blamed only if no majority of the clocks agrees with it.
+It blamed any clock that no majority agreed with, also when no majority disagreed. In a tie it now names the other side, and says to check both. The finding still counts as wrong.
 
-The test is `a_clock_is_blamed_only_if_no_majority_agrees_with_it`. It costs nothing.
+The test is `a_tie_between_clocks_names_both_sides`.

@@ -24,6 +24,7 @@ type Result<T, E = StoreError> = std::result::Result<T, E>;
 const PARTS: [&str; 4] = [migration::OLD_INDEX, migration::RETIRED_INDEX, TABLES, JOURNAL];
 const JOURNAL: &str = "journal";
 const TABLES: &str = "tables";
+const SET_ASIDE: &str = "set-aside-";
 /// How many files of each stay open.
 const OPEN_SEGMENTS: usize = 64;
 const OPEN_TABLES: usize = 256;
@@ -52,7 +53,7 @@ pub fn open(data: &Path, notes: &Path) -> Result<Disk> {
 /// while a process uses the folder.
 pub fn set_aside(data: &Path) -> Result<PathBuf> {
     let _lock = lock(data)?;
-    let mut names = (1u32..).map(|number| data.join(format!("set-aside-{number}")));
+    let mut names = (1u32..).map(|number| data.join(format!("{SET_ASIDE}{number}")));
     let aside = names.find(|aside| !aside.exists()).expect("the numbers do not end");
     fs::create_dir(&aside).map_err(at(&aside))?;
     for name in PARTS {
@@ -61,6 +62,15 @@ pub fn set_aside(data: &Path) -> Result<PathBuf> {
     sync_folder(&aside)?;
     sync_folder(data)?;
     Ok(aside)
+}
+
+/// One of the folders that [`set_aside`] has made, if any is left.
+pub fn find_set_aside(data: &Path) -> Option<PathBuf> {
+    let entries = fs::read_dir(data).ok()?.flatten();
+    entries
+        .filter(|entry| entry.file_name().to_string_lossy().starts_with(SET_ASIDE))
+        .map(|one| one.path())
+        .min()
 }
 
 /// Unlocks on drop. Closing the file is not enough, since a child process that another thread is

@@ -78,7 +78,9 @@ impl Flags {
         let text = toml::to_string(&config)?;
         durable::create_folder(&file.with_file_name(""), Readers::Anybody)
             .with_context(|| format!("cannot write {}", file.display()))?;
-        let accepted = accept(&config.beside(&file)?)?;
+        let config = config.beside(&file)?;
+        crate::slips::check(&config, old.clone().map(|old| old.beside(&file)).transpose()?.as_ref())?;
+        let accepted = accept(&config)?;
         if old.map(|old| toml::to_string(&old)).transpose()?.as_ref() != Some(&text) {
             durable::replace(&file, Readers::Anybody, text)?;
         }

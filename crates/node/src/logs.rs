@@ -9,7 +9,8 @@ use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::time::Duration;
-use tracing_subscriber::{Layer, filter::Targets, layer::SubscriberExt, util::SubscriberInitExt};
+use tracing_subscriber::filter::{LevelFilter, Targets};
+use tracing_subscriber::{Layer, layer::SubscriberExt, util::SubscriberInitExt};
 
 const QUEUED_LINES: usize = 16_384;
 /// How long a process that is ending waits for its last lines to be taken.
@@ -38,8 +39,18 @@ impl Write for Queued {
     }
 }
 
+pub(crate) fn levels(log: &config::Log) -> Result<Targets> {
+    let cure =
+        || format!("log.level is {:?}: write error, warn, info, debug or trace, or MODULE=LEVEL", log.level);
+    // The library takes a mistyped level for a module's name, and then logs nothing.
+    for part in log.level.split(',').filter(|part| !part.contains('=')) {
+        part.parse::<LevelFilter>().ok().with_context(cure)?;
+    }
+    log.level.parse().ok().with_context(cure)
+}
+
 pub fn start(log: &config::Log) -> Result<()> {
-    let levels: Targets = log.level.parse().with_context(|| format!("log.level is {:?}", log.level))?;
+    let levels = levels(log)?;
     let (queue, items) = sync_channel(QUEUED_LINES);
     std::thread::Builder::new().name("log".into()).spawn(|| write_out(items))?;
     QUEUE.get_or_init(|| queue);

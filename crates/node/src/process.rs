@@ -21,6 +21,10 @@ const MAX_WORKERS: usize = 8;
 const DRAIN: Duration = Duration::from_secs(2);
 const DRAIN_CHECK: Duration = Duration::from_millis(10);
 
+/// A node whose disk cannot hold its data twice is not healthy until that folder has gone.
+pub const SET_ASIDE_CURE: &str = "The node needs room for a new copy beside it. Move it to another disk, or delete it \
+                                  while `keelway status` shows that every committee has a quorum without this node";
+
 /// The disk and the wall clock that a node gets. A benchmark supplies faulty ones.
 pub struct Host {
     pub wrap_disk: Box<dyn Fn(Disk) -> Disk>,
@@ -160,7 +164,7 @@ fn replace_disk(config: &Config, node: PublicKey, checked: Result<(), StoreError
         Err(StoreError::Empty) => {}
         Err(StoreError::Damaged(damage)) => {
             let aside = keelway_disk::set_aside(&config.data)?;
-            tracing::warn!(%damage, folder = %aside.display(), "set the damaged data aside: delete it once `keelway status` is healthy");
+            tracing::warn!(%damage, folder = %aside.display(), "set the damaged data aside. {SET_ASIDE_CURE}");
         }
         Err(error) => return Err(error).context(data.to_string()),
         Ok(()) => bail!(

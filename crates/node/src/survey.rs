@@ -137,6 +137,9 @@ pub struct Stall {
     /// The members that run on copies of their data, if they are too many to go on without an operator's word.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub copied: Vec<String>,
+    /// The members that run on copies, if they would count once the absent members were back, with no operator's word.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub restored: Vec<String>,
     /// The members that answer, if all their logs end before a change of members that is known to have happened.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub outrun: Vec<String>,
@@ -323,6 +326,11 @@ impl Survey {
                     Vec::new()
                 }
             };
+            let restored = || {
+                let waits = !has_quorum(true) && !names(None).is_empty() && copied().is_empty();
+                let copies = committee.copied.iter().filter(|member| waits && state(member) == Some(true));
+                copies.map(|member| self.name(member)).collect()
+            };
             let serves = has_quorum(false) && committee.trial.is_none_or(|trial| trial.certified);
             (!serves || short_aims().next().is_some()).then(|| Stall {
                 committee: *prefix,
@@ -330,6 +338,7 @@ impl Survey {
                 vouch: vouch(),
                 apart: Vec::new(),
                 copied: copied(),
+                restored: restored(),
                 outrun: outrun(),
             })
         };
@@ -367,6 +376,7 @@ impl Survey {
                     vouch: Vec::new(),
                     apart,
                     copied: Vec::new(),
+                    restored: Vec::new(),
                     outrun: Vec::new(),
                 }
             })

@@ -95,3 +95,13 @@ fn nobody_is_told_to_vouch_for_a_copy() {
     };
     assert_eq!([false, true].map(vouch), [1, 0]);
 }
+
+#[test]
+fn a_copy_that_waits_for_an_absent_member_is_named() {
+    let mut nodes = MEMBERS.map(|key| member(key, 1));
+    let seat = &mut nodes[0].seats.as_mut().unwrap().seats[0];
+    (seat.gated, seat.copied) = (true, true);
+    nodes[2].seats = None;
+    let stall = Survey::new(nodes.into(), [].iter(), None).stalls(&[]).remove(0);
+    assert_eq!(json!(stall)["restored"], json!([MEMBERS[0].to_string()]));
+}

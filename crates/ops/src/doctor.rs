@@ -9,6 +9,7 @@ use keelway_node::{Config, founding, keyfile, seats::Seats};
 use keelway_roster::{Ignored, Standing};
 use serde::Serialize;
 use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
 use std::time::{Duration, SystemTime};
 
 /// `statfs`'s numbers for tmpfs and ramfs.
@@ -82,8 +83,15 @@ fn disk(config: &Config) -> Result<((), String)> {
     let data = config.data.display();
     let space =
         rustix::fs::statvfs(&config.data).with_context(|| format!("cannot open {data}: is it mounted?"))?;
-    let free = space.f_bavail * space.f_frsize;
-    ensure!(free >= MIN_FREE_BYTES, "{data} has only {} MiB free: make room, or drain the node", free >> 20);
+    room(&config.data, space.f_bavail * space.f_frsize)
+}
+
+fn room(data: &Path, free: u64) -> Result<((), String)> {
+    let cure = match keelway_node::find_set_aside(data) {
+        Some(aside) => format!("{} holds its former data. {}", aside.display(), keelway_node::SET_ASIDE_CURE),
+        None => "make room, or drain the node".into(),
+    };
+    ensure!(free >= MIN_FREE_BYTES, "{} has only {} MiB free: {cure}", data.display(), free >> 20);
     Ok(((), format!("{} GiB free", free >> 30)))
 }
 
@@ -155,11 +163,25 @@ async fn clock(survey: &Survey, http: &Http, node: PublicKey) -> Result<((), Str
         let before = SystemTime::UNIX_EPOCH.elapsed()?;
         let Ok(Network { time }) = http.get(&other.url, "/v1/network").await else { continue };
         let (theirs, after) = (Duration::from_millis(time), SystemTime::UNIX_EPOCH.elapsed()?);
-        skews.push(before.saturating_sub(theirs).max(theirs.saturating_sub(after)));
+        skews
+            .push((survey.name(&other.key), before.saturating_sub(theirs).max(theirs.saturating_sub(after))));
     }
-    let Some(skew) = skew_from_most(skews) else {
+    judge_clock(&skews)
+}
+
+/// `skews` has how far each other node's clock is from this machine's.
+fn judge_clock(skews: &[(String, Duration)]) -> Result<((), String)> {
+    let Some(skew) = skew_from_most(skews.iter().map(|(_, skew)| *skew).collect()) else {
         return Ok(((), "no other node to compare with".into()));
     };
+    let apart =
+        Vec::from_iter(skews.iter().filter(|(_, skew)| *skew > MAX_CLOCK_SKEW).map(|(name, _)| &**name));
+    ensure!(
+        2 * apart.len() != skews.len() + 1,
+        "this machine is {} ms from {}, and no majority says which is right: check NTP on each",
+        skew.as_millis(),
+        apart.join(", ")
+    );
     ensure!(skew <= MAX_CLOCK_SKEW, "this machine is {} ms from the other nodes: run NTP", skew.as_millis());
     Ok(((), format!("within {} ms of most nodes", skew.as_millis() + 1)))
 }
@@ -214,5 +236,25 @@ mod tests {
         assert_eq!([skew(&[3600, 0]), skew(&[3600, 0, 0, 60])], [Some(0); 2]);
         assert_eq!([skew(&[60]), skew(&[60, 60]), skew(&[60, 0, 60])], [Some(60); 3]);
         assert_eq!(skew(&[]), None);
+    }
+
+    #[test]
+    fn a_tie_between_clocks_names_both_sides() {
+        let fault = |others: &[u64]| {
+            let skews = others.iter().map(|skew| (format!("n{skew}"), Duration::from_secs(*skew)));
+            judge_clock(&Vec::from_iter(skews)).unwrap_err().to_string()
+        };
+        assert!(fault(&[60]).contains("from n60, and no majority"));
+        assert!(fault(&[60, 0, 61]).contains("from n60, n61, and no majority"));
+        assert!(fault(&[60, 61]).contains("from the other nodes"));
+    }
+
+    #[test]
+    fn a_full_disk_is_blamed_on_the_data_that_was_set_aside() {
+        let data = tempfile::tempdir().unwrap();
+        let fault = || room(data.path(), 0).unwrap_err().to_string();
+        assert!(fault().contains("drain the node"));
+        std::fs::create_dir(data.path().join("set-aside-2")).unwrap();
+        assert!(fault().contains("set-aside-2 holds its former data"));
     }
 }

@@ -20,6 +20,30 @@ fn flags_that_init_refuses_are_not_saved() {
 }
 
 #[test]
+fn init_saves_no_flag_that_the_node_could_not_run_on() {
+    let shell = with_node();
+    let saved = shell.ok("cat node.toml card.toml");
+    for (code, flags, cure) in [
+        (1, "--log-level warning", "log.level"),
+        (2, "--join a.example --network $(printf %064d 1)", "`join`"),
+        (1, "--peers-advertise :7401", "host:port"),
+        (1, "--peers-advertise http://a.example:7401", "host:port"),
+        (1, "--peers-advertise 0.0.0.0:7401", "host:port"),
+        (1, "--peers-advertise a.example:0", "host:port"),
+        (1, "--admin-listen 127.0.0.1:7401", "a port of its own"),
+        (1, "--data card.toml/data", "cannot use the folder"),
+        (1, "--notes card.toml", "cannot use the folder"),
+    ] {
+        shell.fails(code, &format!("keelway node init {flags}"), cure);
+    }
+    assert_eq!(shell.ok("cat node.toml card.toml"), saved);
+    shell.ok(
+        "keelway node init --peers-advertise [::1]:7401 --log-level warn,keelway_node::peers=debug --data a/b
+              test ! -e a",
+    );
+}
+
+#[test]
 fn init_makes_a_lost_card_again_but_none_for_another_nodes_data() {
     let shell = with_node();
     let card = shell.ok("cat card.toml; rm card.toml");

@@ -112,7 +112,9 @@ pub fn list_stalls(out: &mut Out, survey: &Survey, stalls: &[Stall], has: &str) 
     for (name, why) in survey.unfit() {
         out.text(format_args!("{name} answers, but {why}"))?;
     }
-    for Stall { committee, waits_for, vouch, apart, copied, outrun } in stalls.iter().take(STALLS_SHOWN) {
+    for Stall { committee, waits_for, vouch, apart, copied, restored, outrun } in
+        stalls.iter().take(STALLS_SHOWN)
+    {
         let why = match waits_for.join(", ") {
             _ if !apart.is_empty() => format!("{} cannot reach each other's peer ports", apart.join(", ")),
             names if names.is_empty() => "its members answer, but have certified nothing".into(),
@@ -130,6 +132,12 @@ pub fn list_stalls(out: &mut Out, survey: &Survey, stalls: &[Stall], has: &str) 
                 "  {} run on copies of their data. If the committee has moved to other nodes since, start those. Only once \
                  every node that holds later data runs, run `keelway node confirm-restore` on each",
                 copied.join(", ")
+            ))?;
+        } else if !restored.is_empty() {
+            out.text(format_args!(
+                "  {} run on copies of their data, and do not count until the committee has met again. Start the members \
+                 that it waits for. If their data is lost, see \"A copy beside a lost member\" in the manual for operators",
+                restored.join(", ")
             ))?;
         }
         if !vouch.is_empty() {
