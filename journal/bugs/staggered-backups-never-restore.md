@@ -23,7 +23,7 @@ A confirmed member could instead have ignored the charter. But then one mistaken
 
 ## What is left
 
-If most members were replaced between the backups, or a child was also born, the committee waits as before, and the manual's way out applies.
+If most members were replaced between the backups, or a child was also born, the committee waits as before, and the manual's way out applies. The ignored `backups_between_which_a_child_was_born_and_a_seat_moved_need_only_confirming` shows the second. In the first, waiting is right: a write from before all backups may be only on members that have left.
 
 ## The tests
 

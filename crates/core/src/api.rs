@@ -108,6 +108,11 @@ pub enum CommandError {
     WrongSize(usize),
     #[error("node {0} is drained or retired: choose another")]
     Drained(PublicKey),
+    #[error(
+        "this node's data is a copy, so the vouch does not count in the committees that have not taken it back ({0}): \
+         bring back their other members, or run `keelway node confirm-restore` first if none of those holds later data"
+    )]
+    Copy(usize),
     #[error("that prefix has a committee already")]
     AlreadyCarved,
     #[error("the committee is changing its members: try again shortly")]
@@ -121,6 +126,8 @@ pub enum Event {
     Leading { committee: Prefix, term: u64, why: &'static str },
     #[error("no longer leading committee {0}")]
     SteppedDown(Prefix),
+    #[error("copying committee {0} afresh: it has been restored since this node's data was written")]
+    Discarded(Prefix),
     #[error("joined committee {0}")]
     Joined(Prefix),
     #[error("left committee {0}")]

@@ -134,7 +134,11 @@ impl Committees {
     /// The committees here under one that this node has left. None while a replica above it may still
     /// need its namespaces, to replay batches from before the carve-out.
     pub fn kept_under(&self, left: Prefix) -> Option<Vec<Prefix>> {
-        let is_past = |above: &Prefix| self.replicas[above].is_past_birth_of(&left);
+        // A discarded replica must not wait for an empty one, which may be a newcomer that nobody wants any more.
+        let is_idle =
+            |above: &Replica| above.applied == 0 && !above.is_importing() && self.get(&left).is_some();
+        let is_past =
+            |above: &Prefix| self.replicas[above].is_past_birth_of(&left) || is_idle(&self.replicas[above]);
         let held = self.replicas.range(left..).map(|(prefix, _)| prefix).take_while(|one| left.is_above(one));
         let kept = held.chain(self.unborn.keys()).copied();
         self.ancestors(left).iter().all(is_past).then(|| kept.collect())
@@ -178,16 +182,47 @@ impl Committees {
         let Some(replica) = self.replicas.remove(&committee) else { return };
         mark("core.retired");
         host.eras.set(committee, None, 0);
+        self.vacate(replica, Step::Retire, host);
+        host.out.event(Event::Left(committee));
+    }
+
+    /// Puts an empty replica in place of one whose history a restore may have lost. To the other members that is one
+    /// more old copy. It takes no offer until the old one's namespaces are forgotten.
+    fn discard(&mut self, committee: Prefix, host: &mut Host) {
+        let Some(mut replica) = self.replicas.remove(&committee) else { return };
+        mark("core.discarded");
+        if replica.applied > 0 {
+            host.eras.set(committee, None, 0);
+        }
+        replica.perform_effects(host);
+        replica.frontend.reset(host);
+        let (seat, vote) = (replica.seat, Vote { lifted: None, ..replica.raft.vote().clone() });
+        self.vacate(replica, Step::Discard, host);
+        host.out.event(Event::Discarded(committee));
+        let saved = Saved { seat, vote, origin: Origin::default(), tail: Vec::new() };
+        let mut replica = Box::new(Replica::new(committee, saved, host));
+        replica.heed_latest_charter(host);
+        self.replicas.insert(committee, replica);
+        self.dirty.insert(committee);
+    }
+
+    /// Whether no replica here has a use for what the index holds of `committee`.
+    pub fn is_vacated(&self, committee: &Prefix) -> bool {
+        let is_discarded = |one: &Replica| one.applied == 0 && self.has_left(committee, one.seat.member);
+        self.get(committee).is_none_or(is_discarded)
+    }
+
+    fn vacate(&mut self, replica: Box<Replica>, step: Step, host: &mut Host) {
+        let committee = replica.committee;
         self.backlog.set(committee, 0);
         self.tombstones.insert(committee, replica.seat.member.number);
         if let Some(at) = replica.timer {
             self.timers.remove(&(at, committee));
         }
         replica.retire(host);
-        host.storage.append(&Record::Replica(committee, Step::Retire), Bytes::new());
+        host.storage.append(&Record::Replica(committee, step), Bytes::new());
         host.storage.touch();
         host.upkeep.leave(committee, host.storage.sync());
-        host.out.event(Event::Left(committee));
         self.unsaved.insert(committee);
         for ancestor in self.ancestors(committee) {
             self.replicas.get_mut(&ancestor).expect("it was listed").stamp = host.random.next_u64();
@@ -212,6 +247,10 @@ impl Committees {
         if !is_for_this_disk {
             return mark("core.message_for_another_disk");
         }
+        let has_sat = self.tombstones.contains_key(&committee);
+        if seated && self.replicas[&committee].is_shown_lost(from, &message, has_sat, host) {
+            self.discard(committee, host);
+        }
         match message {
             MemberMessage::Admit { generation, chain } if !seated => {
                 self.admit(envelope, generation, &chain, host)
@@ -228,6 +267,11 @@ impl Committees {
             MemberMessage::Raft(PreVote(_) | keelway_raft::Message::Vote(_))
                 if seated
                     && host.now.elapsed < self.listens_until.min(self.replicas[&committee].defers_until) => {}
+            MemberMessage::Offer(_) | MemberMessage::BareOffer(_)
+                if seated
+                    && self.is_vacated(&committee)
+                    && host.upkeep.has_yet_to_forget(&committee)
+                    && rule("core.offers_wait_for_forgetting") => {}
             message if seated => self.touch(&committee).expect("it is seated").receive(from, message, host),
             MemberMessage::Raft(_) | MemberMessage::Offer(_) | MemberMessage::BareOffer(_) => {
                 if let Some(parent) = self.bearer(committee) {
@@ -412,7 +456,12 @@ impl Committees {
                     origin.base.config.rejoins.retain(|(member, _)| *member != seat.member);
                     origin.base.config.rejoins.push((seat.member, host.start));
                 }
-                host.eras.set(*child, parent.raft.era_at(parent.applied), 0);
+                let at = if rule("core.older_children_have_no_era") {
+                    parent.applied
+                } else {
+                    parent.raft.last_index()
+                };
+                host.eras.set(*child, parent.raft.era_at(at), 0);
                 self.unborn.insert(*child, (host.storage.sync(), seat, origin));
             }
         }
@@ -429,6 +478,7 @@ impl Committees {
             let Some(replica) = self.create(child, seat, origin, host) else { continue };
             host.eras.of(child).into_iter().for_each(|era| replica.raft.inherit(host.now.elapsed, era));
             if leads {
+                replica.tell_the_time(host);
                 replica.raft.campaign(host.now.elapsed);
             }
             if let Some((envelope, message)) = early {
@@ -461,7 +511,7 @@ impl Committees {
 
 /// A newborn child, or an empty replica of one, keeps its parent's era until it has an entry of its own.
 fn note_era(replica: &Replica, host: &mut Host) {
-    if replica.raft.last_index() > 1 {
+    if replica.raft.last_index() > 1 || replica.applied == 0 && !rule("core.empty_replicas_keep_their_era") {
         host.eras.set(replica.committee, replica.raft.era(), replica.raft.config().generation);
     }
 }

@@ -44,6 +44,8 @@ pub(crate) enum Step {
     /// Catch-up has reached this position.
     Restore(Box<Origin>),
     Retire,
+    /// The replica keeps its seat and its vote, and starts again with nothing.
+    Discard,
 }
 
 /// A node's place on a committee.
@@ -69,7 +71,7 @@ pub(crate) enum Row {
     Replica(Prefix),
     /// The prefixes carved out of a committee. They change seldom and can be many.
     Carved(Prefix),
-    /// The highest member number under which this node has left the committee.
+    /// The highest member number under which this node has left the committee, or has discarded its replica.
     Tombstone(Prefix),
     /// The generation is big-endian, so that handovers are read in order.
     Handover(Prefix, [u8; 8]),

@@ -121,6 +121,12 @@ impl Recovered {
                 self.tombstones.insert(committee, number);
                 self.replicas.remove(&committee);
             }
+            Step::Discard => {
+                let saved = self.replica(&committee)?;
+                (saved.origin, saved.tail, saved.vote.lifted) = Default::default();
+                let number = saved.seat.member.number;
+                self.tombstones.insert(committee, number);
+            }
             Step::Vote(vote) => self.replica(&committee)?.vote = vote,
             Step::Cut { from } => drop(cut(self.replica(&committee)?, from)?),
             Step::Entry { index, term, config } => {

@@ -55,7 +55,7 @@ impl<M: Member> Raft<M> {
     }
 
     /// The configuration under which this replica stands for election.
-    pub(crate) fn electorate(&self) -> &Config<M> {
+    pub fn electorate(&self) -> &Config<M> {
         self.adoption().unwrap_or(self.config())
     }
 }

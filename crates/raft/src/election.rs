@@ -250,7 +250,9 @@ impl<M: Member> Raft<M> {
     /// Starts a real election.
     pub(crate) fn stand(&mut self, now: Duration) {
         if self.may_campaign() && self.next_term() > self.vote.term {
-            self.enter_term_voting(now, self.next_term(), Some((self.me, self.start)));
+            let grants = if let Role::Seeker(seeker) = &self.role { &seeker.grants[..] } else { &[] };
+            let term = self.leap_over(self.next_term(), grants);
+            self.enter_term_voting(now, term, Some((self.me, self.start)));
             self.enter_phase(now, Phase::Flushing);
             self.count_votes(now);
         }

@@ -1,14 +1,14 @@
 //! Tells the history that a confirmed restore has begun from the one that it has lost.
 //!
-//! The lost history's charters stay valid, and may turn up at any time. So a confirmation makes the term leap past any
-//! that the lost history can have reached. A log holds every entry that was committed in terms before its last. If it
-//! lacks a charter from before the leap, that charter is therefore not of its history.
+//! The lost history's charters stay valid, and may turn up at any time. So the election after a confirmation leaps past
+//! any term that the lost history can have reached. A log holds every entry that was committed in terms before its
+//! last. If it lacks a charter from before the leap, that charter is therefore not of its history.
 
 use std::time::Duration;
 
 use keelway_marks::rule;
 
-use crate::{Index, Member, Raft, Term};
+use crate::{Index, Member, Raft, Standing, Term};
 
 /// No committee gets this far by elections.
 const LEAP: Term = 1 << 20;
@@ -20,6 +20,25 @@ const APART: Term = 1 << 8;
 /// The term of a log that has gone on from a confirmed restore.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Era(Term);
+
+/// What the election after a confirmed restore goes by.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Leap {
+    is_owed: bool,
+    from: Term,
+    clock_s: u32,
+}
+
+impl Leap {
+    /// See [`Standing::restored_in`].
+    pub fn restored_in(self) -> Option<Term> {
+        self.is_owed.then_some(self.from)
+    }
+
+    pub fn set_restored_in(&mut self, term: Option<Term>) {
+        (self.is_owed, self.from) = (term.is_some(), term.unwrap_or(0));
+    }
+}
 
 impl Era {
     /// Whether `term` came before the restore, or in a history that the restore has lost.
@@ -39,6 +58,29 @@ impl<M: Member> Raft<M> {
         self.log.term(index).filter(|term| *term >= LEAP).map(Era)
     }
 
+    /// Whether this replica has committed what a leader of `term` cannot have, if its log has an entry at `point`.
+    /// Only a restore makes two histories, so no leader before the first leap is believed in that.
+    pub fn has_lost_history(&self, term: Term, point: (Index, Term)) -> bool {
+        let (index, theirs) = point;
+        let differs = match self.log.term(index) {
+            _ if index > self.commit => self.log.term(self.commit) > Some(theirs),
+            Some(own) => own != theirs,
+            None => self.log.term(self.log.base_index()) < Some(theirs),
+        };
+        differs && term >= self.vote.term.max(LEAP)
+    }
+
+    /// Whether a leader of `term` has committed an entry in `committed` since a leap that this log has not made.
+    /// Nothing then shows whose history the log is of. But a quorum has gone past it, so none of it is needed.
+    pub fn has_missed_a_leap(&self, term: Term, committed: Term) -> bool {
+        has_leapt(self.log.last_term(), committed) && term >= self.vote.term
+    }
+
+    /// Whether `term` is past a leap that this replica has yet to hear of.
+    pub fn would_leap(&self, term: Term) -> bool {
+        has_leapt(self.vote.term, term) && term - self.vote.term <= crate::replica::MAX_TERM_JUMP
+    }
+
     /// Starts a newborn child in its parent's era, since the lost history may have had the same child.
     pub fn inherit(&mut self, now: Duration, Era(term): Era) {
         if term > self.vote.term && rule("raft.children_inherit_the_era") {
@@ -46,18 +88,23 @@ impl<M: Member> Raft<M> {
         }
     }
 
-    /// The other members hear of the term with their next pre-vote.
-    pub(crate) fn leap(&mut self, now: Duration) {
-        let committed = self.log.term(self.commit).unwrap_or(0);
-        let term = leap_from(committed, self.start.ordinal());
-        if self.log.last_index() > 0
-            && self.leader().is_none()
-            && term > self.vote.term
-            && rule("raft.confirmed_terms_leap")
-        {
-            self.enter_term(now, term);
-        }
+    /// The seconds that the clocks of a majority of the [electorate](Self::electorate) have reached. Keep it fresh
+    /// while there is no leader. One member's own would not do: a leap by a fast clock is out of a later one's reach.
+    pub fn set_clock(&mut self, clock_s: u64) {
+        self.leap.clock_s = u32::try_from(clock_s).unwrap_or(u32::MAX);
     }
+
+    /// The term to stand in: `next`, unless this replica or one that has granted its pre-vote is a confirmed copy.
+    pub(crate) fn leap_over(&self, next: Term, grants: &[(M, Standing)]) -> Term {
+        let copies =
+            grants.iter().filter_map(|(_, standing)| standing.restored_in).chain(self.leap.restored_in());
+        let from = copies.max().filter(|_| rule("raft.confirmed_terms_leap"));
+        from.map_or(next, |committed| leap_from(committed.min(next), self.leap.clock_s).max(next))
+    }
+}
+
+fn has_leapt(from: Term, to: Term) -> bool {
+    to >= LEAP && Era(to).is_after(from)
 }
 
 /// A term that is ahead of the clock would be out of a later restore's reach, so only a wrong clock is passed.
@@ -83,12 +130,5 @@ mod tests {
             backups.push(leap_from(backups[restore], clock_s));
         }
         assert!(leap_from(0, u32::MAX) < crate::replica::MAX_TERM_JUMP);
-    }
-
-    #[test]
-    #[ignore = "fails: no backup shows how far a fast clock took the terms of a history that is lost"]
-    fn a_restore_leaps_past_one_that_had_a_fast_clock() {
-        let lost = leap_from(7, NOW_S + 7 * 86_400);
-        assert!(Era(leap_from(7, NOW_S + 86_400)).is_after(lost));
     }
 }

@@ -36,6 +36,8 @@ pub struct Standing {
     pub gate: Gate,
     /// Its data is a copy that has not rejoined, or its host is still asking whether the committee has moved on.
     pub may_be_old: bool,
+    /// If its data is a confirmed copy that has not rejoined, the last term that the copy knew to be committed.
+    pub restored_in: Option<Term>,
 }
 
 /// An entry that the committee is known to have committed, and the generation in which it did.
@@ -66,9 +68,15 @@ impl<M: Member> Raft<M> {
     }
 
     /// The operator vouches for this start, so its answers count as ungated until it has rejoined. It is not saved.
-    pub fn vouch(&mut self, now: Duration) {
+    ///
+    /// Returns false, and does nothing, for an unconfirmed copy, of which the operator's word is known to be untrue.
+    pub fn vouch(&mut self, now: Duration) -> bool {
+        if self.gated() && self.is_unconfirmed_copy() && rule("raft.copies_take_no_vouch") {
+            return false;
+        }
         self.vouched |= self.gated() || !rule("raft.vouches_end");
         self.standing_rose(now);
+        true
     }
 
     /// Whether its data is a copy, of which neither a rejoin nor the operator has said that it may be used.
@@ -81,8 +89,8 @@ impl<M: Member> Raft<M> {
 
     /// The operator says that the committee has gone no further than its members' data shows. It is not saved.
     pub fn confirm_copy(&mut self, now: Duration) {
-        if self.is_unconfirmed_copy() {
-            self.leap(now);
+        if self.is_unconfirmed_copy() && self.log.last_index() > 0 {
+            self.leap.set_restored_in(self.log.term(self.commit));
         }
         self.is_confirmed = true;
         self.standing_rose(now);
@@ -134,7 +142,7 @@ impl<M: Member> Raft<M> {
         };
         let may_be_old =
             !matches!(gate, Gate::Lifted { .. }) && (self.is_inquiring || self.is_unconfirmed_copy());
-        Standing { start: self.start, gate, may_be_old }
+        Standing { start: self.start, gate, may_be_old, restored_in: self.leap.restored_in() }
     }
 
     pub(crate) fn trust(&self, member: M, standing: Standing) -> Trust {
@@ -174,6 +182,7 @@ impl<M: Member> Raft<M> {
         if !named_before && named(self) {
             mark("raft.gate_lifted");
             self.vouched &= !rule("raft.vouches_end");
+            self.leap.set_restored_in(None);
             self.vote.lifted = Some((self.start, self.commit));
             self.save_vote();
         }

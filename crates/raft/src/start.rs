@@ -33,7 +33,7 @@ impl StartId {
     }
 
     /// Higher than that of each start that it descends from, whatever the clocks said.
-    pub(crate) fn ordinal(self) -> u32 {
+    fn ordinal(self) -> u32 {
         let [_, _, _, _, _, _, a, b, c, d, ..] = self.0;
         if self.0.starts_with(&DESCENDED) { u32::from_be_bytes([a, b, c, d]) } else { 0 }
     }

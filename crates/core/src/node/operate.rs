@@ -110,12 +110,17 @@ impl Node {
                 return Ok(());
             }
             Command::Vouch => {
-                host.vouched = true;
+                let mut copies = 0;
                 committees.visit(|replica| {
-                    replica.raft.vouch(now.elapsed);
+                    // A newcomer counts toward nothing, with or without it.
+                    let charter = host.directory.latest(&replica.committee);
+                    let votes =
+                        charter.is_none_or(|one| one.everyone().any(|one| *one == replica.seat.member));
+                    copies += usize::from(!replica.raft.vouch(now.elapsed) && votes);
                     true
                 });
-                return Ok(());
+                host.vouched |= copies == 0;
+                return if copies == 0 { Ok(()) } else { Err(CommandError::Copy(copies)) };
             }
             Command::PingColleagues => {
                 host.liveness.call_roll(committees.colleagues(), now.elapsed, &mut host.out);

@@ -11,6 +11,7 @@ mod fetches;
 mod gaps;
 mod import;
 mod inheritance;
+mod leaps;
 mod ledger;
 mod old_uses;
 mod pipeline;
@@ -122,11 +123,11 @@ impl Replica {
         let seed = host.random.next_u64();
         let mut raft = Raft::new(seat.member, host.start, vote, base, entries, host.tuning.raft, seed, now);
         raft.set_inquiring(now, host.is_inquiring);
-        if host.vouched {
-            raft.vouch(now);
-        }
         if host.is_restore_confirmed {
             raft.confirm_copy(now);
+        }
+        if host.vouched {
+            raft.vouch(now);
         }
         Self {
             committee,
@@ -306,6 +307,7 @@ impl Replica {
             return;
         }
         self.allow_slack(host);
+        self.tell_the_time(host);
         self.raft.step(now, from, message);
         self.dismiss_if_stray(from, host);
     }
@@ -368,6 +370,7 @@ impl Replica {
             }
         }
         self.consider_adoption(host);
+        self.tell_the_time(host);
         if self.defers_until <= now {
             self.raft.tick(now);
         }
@@ -457,6 +460,10 @@ impl Replica {
             let end = if rule("core.flush_before_answer") { host.storage.end() } else { Pos(0) };
             self.tickets.push_back((end, ticket));
         }
+    }
+
+    pub fn is_importing(&self) -> bool {
+        self.import.is_some()
     }
 
     /// Whether the next flush, or a synced update, lets it go on.

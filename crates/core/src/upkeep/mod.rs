@@ -171,6 +171,10 @@ impl Upkeep {
         }
     }
 
+    pub fn has_yet_to_forget(&self, committee: &Prefix) -> bool {
+        self.left.contains_key(committee)
+    }
+
     /// Forgets the committee's namespaces, once the index says that this node has left it.
     pub fn leave(&mut self, committee: Prefix, epoch: u64) {
         self.left.insert(committee, (epoch, *committee.ids().start()));
@@ -309,7 +313,7 @@ fn mend(host: &mut Host) -> Option<Chore> {
 }
 
 fn forget(committees: &Committees, host: &mut Host) -> Option<Chore> {
-    host.upkeep.left.retain(|committee, _| committees.get(committee).is_none());
+    host.upkeep.left.retain(|committee, _| committees.is_vacated(committee));
     if host.upkeep.left.is_empty() || !host.storage.is_index_free() {
         return None;
     }

@@ -42,7 +42,8 @@ impl Nonsense {
         let gate = *[Gate::Closed, Gate::Empty, Gate::Vouched, Gate::Lifted { at: second }]
             .choose(&mut self.0)
             .unwrap();
-        let standing = Standing { start: self.start(), gate, may_be_old: gate == Gate::Empty };
+        let restored_in = (gate == Gate::Vouched).then_some(other_term);
+        let standing = Standing { start: self.start(), gate, may_be_old: gate == Gate::Empty, restored_in };
         let ballot = Ballot {
             term,
             start: self.start(),

@@ -125,6 +125,21 @@ fn a_log_that_lacks_a_known_birth_adopts_nothing() {
     });
 }
 
+#[test]
+#[ignore = "fails: a log that lacks a known birth adopts no charter, so the manual's way out is needed"]
+fn backups_between_which_a_child_was_born_and_a_seat_moved_need_only_confirming() {
+    holds(|| {
+        let mut stage = Stage::new()?;
+        let (mut backups, child) = (back_up(&mut stage)?, stage.child());
+        stage.carve(root(), child)?;
+        move_to(&mut stage, &[A, B, D], &mut backups)?;
+        restore(&mut stage, &backups, &[]);
+        stage.run_for(ms(30_000))?;
+        ALL.into_iter().for_each(|node| _ = stage.command(node, Command::ConfirmRestore));
+        stage.demand("a leader", |world| world.leader(root()).is_some())
+    });
+}
+
 /// A, B and C come back from before a carve-out. The child has moved to `members`, whose other nodes run on.
 fn parent_comes_back(plan: Plan, members: &[usize]) -> Result<Stage, Failure> {
     let mut stage = Stage::with(plan)?;

@@ -1,9 +1,10 @@
 //! Handovers of a history that a confirmed restore has lost, which turn up after it.
 
 use crate::stage::*;
-use keelway_core::Command;
+use keelway_core::{Command, Lane};
 use keelway_format::{Handover, Prefix, decode};
 use keelway_sim::{Failure, ms};
+use keelway_store::memory::Backup;
 
 const KEPT: &str = "the restored members keep their seats";
 
@@ -21,6 +22,12 @@ fn go_on_without(
     stage.floor(user, &app)?;
     let chains = stage.take_letters().into_iter().filter(|one| one.kind == "Chain" && one.to == G);
     let chain = chains.max_by_key(|one| one.body.len()).expect("G is told");
+    restore(stage, &backups)?;
+    stage.bid(A, "after the restore")?;
+    Ok(decode(&chain.body).expect("it is a chain"))
+}
+
+fn restore(stage: &mut Stage, backups: &[Backup]) -> Verdict {
     stage.isolate(&[A, B, C]);
     [A, B, C].into_iter().for_each(|node| stage.restore(node, &backups[node]));
     stage.lose_waiting();
@@ -28,8 +35,7 @@ fn go_on_without(
         stage.start(node);
         stage.command(node, Command::ConfirmRestore);
     }
-    stage.bid(A, "after the restore")?;
-    Ok(decode(&chain.body).expect("it is a chain"))
+    stage.demand("a leader", |world| world.leader(root()).is_some())
 }
 
 fn still_serves(stage: &mut Stage, chain: &[Handover]) -> Verdict {
@@ -51,6 +57,39 @@ fn a_lost_charter_unseats_no_restored_member() {
             still_serves(&mut stage, &chain)
         });
     }
+}
+
+/// The committee is restored while the clocks of `fast` are a week ahead, and moves. A later restore loses all that.
+fn outlives_fast_clocks(fast: &[usize]) -> Verdict {
+    let mut stage = Stage::new()?;
+    let chain = go_on_without(&mut stage, |stage| {
+        let backups = [A, B, C].map(|node| stage.hosts[node].memory.backup());
+        fast.iter().for_each(|node| stage.hosts[*node].clock_ms = 7 * 86_400_000);
+        restore(stage, &backups)?;
+        stage.run_for(ms(1_000))?;
+        for node in fast {
+            stage.hosts[*node].clock_ms = 0;
+            stage.cut_power(*node);
+            stage.start(*node);
+        }
+        stage.isolate_instead(&[]);
+        stage.run_for(ms(10_000))?;
+        stage.move_to(root(), &[D, E, F])
+    })?;
+    still_serves(&mut stage, &chain)
+}
+
+#[test]
+fn a_restore_leaps_past_one_that_had_a_fast_clock() {
+    needs("core.terms_leap_by_most_clocks", KEPT, || {
+        [A, B, C].into_iter().try_for_each(|fast| outlives_fast_clocks(&[fast]))
+    });
+}
+
+#[test]
+#[ignore = "fails: no backup shows how far most members' fast clocks took the terms of a history that is lost"]
+fn a_restore_leaps_past_one_at_which_most_clocks_were_fast() {
+    holds(|| outlives_fast_clocks(&[A, B, C]));
 }
 
 fn carve_and_move(stage: &mut Stage) -> Verdict {
@@ -87,6 +126,58 @@ fn nor_does_a_lost_grandchild_while_its_parent_is_born_again() {
             stage.run_for(ms(2))?;
         }
         still_serves(&mut stage, &chain)
+    });
+}
+
+#[test]
+fn nor_does_it_unseat_a_member_that_has_yet_to_copy_the_reborn_child() {
+    needs("core.empty_replicas_keep_their_era", KEPT, || {
+        let mut stage = Stage::new()?;
+        let (chain, child) = (go_on_without(&mut stage, carve_and_move)?, stage.child());
+        stage.make_leader(root(), A)?;
+        stage.isolate(&[C]);
+        [A, B, C].into_iter().for_each(|node| stage.say(G, node, "Chain", &chain));
+        stage.demand("the child is back", |world| world.leader(child).is_some())?;
+        stage.bid(A, "in the child")?;
+        stage.run_for(ms(1_000))?;
+        stage.isolate_instead(&[D, E, F, G]);
+        stage.demand("C is admitted", |world| world.replica(C, child).is_some())?;
+        expect(stage.replica(C, child).is_some_and(|c| c.applied == 0), "its replica is empty")?;
+        stage.hold(C, Lane::Index);
+        stage.run_for(ms(50))?;
+        stage.say(G, C, "Chain", &chain);
+        stage.run_for(ms(50))?;
+        expect(stage.replica(C, child).is_some(), KEPT)
+    });
+}
+
+#[test]
+fn a_member_that_replays_a_carve_out_from_before_the_leap_heeds_that_childs_charters() {
+    const LEAVES: &str = "C gives up its seat";
+    needs("core.older_children_have_no_era", LEAVES, || {
+        let mut stage = Stage::new()?;
+        let child = stage.child();
+        stage.isolate(&[C]);
+        stage.tell("a write comes between the carve-out and its record, so that C will start the child");
+        stage.hold(B, Lane::Index);
+        stage.command(A, Command::Carve { prefix: child });
+        stage.run_for(ms(50))?;
+        let other = stage.app_under(root());
+        stage.create(A, &other)?;
+        stage.release(B);
+        stage.move_to(child, &[D, E, F])?;
+        stage.make_leader(root(), B)?;
+        stage.run_for(ms(6_000))?;
+        [B, D, E, F].into_iter().for_each(|node| stage.kill(node));
+        let moved = stage.hosts[B].memory.backup();
+        stage.restore(B, &moved);
+        stage.start(B);
+        [Command::ConfirmRestore, Command::Vouch].into_iter().for_each(|word| _ = stage.command(B, word));
+        stage.demand("a leap", |world| world.replica(A, root()).is_some_and(|a| a.term > 1 << 20))?;
+        stage.make_leader(root(), A)?;
+        stage.isolate_instead(&[]);
+        stage.run_for(ms(30_000))?;
+        expect(stage.replica(C, child).is_none(), LEAVES)
     });
 }
 

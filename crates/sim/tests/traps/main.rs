@@ -29,6 +29,7 @@ mod full;
 mod half_served;
 mod idle;
 mod invitations;
+mod lost_backups;
 mod lost_histories;
 mod members;
 mod moves;

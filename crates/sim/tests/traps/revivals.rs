@@ -229,6 +229,45 @@ fn vouched_process_thaws(rejoins_first: bool) -> Verdict {
 }
 
 #[test]
+fn a_known_copy_takes_no_vouch() {
+    needs("raft.copies_take_no_vouch", LOST, || {
+        let mut stage = Stage::new()?;
+        let backup = stage.hosts[B].memory.backup();
+        stage.isolate(&[C]);
+        stage.bid(A, "on A and B")?;
+        stage.restore(B, &backup);
+        stage.isolate_instead(&[A]);
+        stage.start(B);
+        stage.command(B, Command::Vouch);
+        stage.try_bid(C, "on B and C")?;
+        stage.end()
+    });
+}
+
+#[test]
+fn a_copy_takes_a_vouch_once_it_is_confirmed_or_has_rejoined() {
+    holds(|| {
+        let mut stage = Stage::new()?;
+        stage.kill(C);
+        stage.kill(B);
+        let moved = stage.hosts[B].memory.backup();
+        stage.restore(B, &moved);
+        stage.start(B);
+        expect(!stage.command(B, Command::Vouch), "the vouch is refused")?;
+        stage.command(B, Command::ConfirmRestore);
+        expect(stage.replica(B, root()).is_some_and(|b| b.gated), "and is not kept for later")?;
+        expect(stage.command(B, Command::Vouch), "a confirmed copy takes it")?;
+        stage.bid(A, "on A and the copy")?;
+        stage.run_for(ms(1_000))?;
+        stage.cut_power(B);
+        stage.start(B);
+        expect(stage.command(B, Command::Vouch), "and so does one that has rejoined")?;
+        stage.bid(A, "after its reboot")?;
+        stage.end()
+    });
+}
+
+#[test]
 fn a_vouch_ends_with_the_rejoin() {
     needs("raft.vouches_end", LOST, || vouched_process_thaws(true));
 }

@@ -134,7 +134,8 @@ impl Command {
             }
             Self::Vouch(flags) => {
                 let admin = AdminPort::of(&flags.load()?, http(context))?;
-                admin.post("/vouch", json!({})).await.context(NO_ADMIN)?;
+                admin.get::<serde_json::Value>("/status").await.context(NO_ADMIN)?;
+                admin.post("/vouch", json!({})).await.context("the node did not take the vouch")?;
                 out.result(&json!({"vouched": true}), "vouched, until the node has rejoined or next starts")
                     .map(|()| Exit::Done)
             }

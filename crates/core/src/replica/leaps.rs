@@ -1,0 +1,78 @@
+//! The host's part in the leap that a confirmed restore makes the term take.
+
+use super::Replica;
+use crate::host::Host;
+use crate::message::MemberMessage;
+use keelway_format::{Charter, Member};
+use keelway_marks::rule;
+use keelway_raft::{Ballot, Gate, Message};
+
+impl Replica {
+    /// Each voter tells the time before it answers a pre-vote, so the winner has heard all its supporters' clocks.
+    pub fn tell_the_time(&mut self, Host { clocks, now, .. }: &Host) {
+        if self.raft.leader().is_none() {
+            let agreed = clocks.agreed(self.raft.electorate(), *now);
+            let agreed = agreed.filter(|_| rule("core.terms_leap_by_most_clocks"));
+            self.raft.set_clock(agreed.unwrap_or(clocks.own(*now)).0 / 1000);
+        }
+    }
+
+    /// Whether a message shows that what this node holds of the committee may be of a history that a restore has lost.
+    /// `has_sat` says that it has had another seat there, whose namespaces may not be forgotten yet.
+    pub fn is_shown_lost(
+        &self,
+        from: Member,
+        message: &MemberMessage,
+        has_sat: bool,
+        host: &mut Host,
+    ) -> bool {
+        let is_lost = if self.applied == 0 {
+            // It has no log to compare, but may have begun to copy from a leader of its present term.
+            (has_sat || self.raft.term() > 0)
+                && term_entered(message).is_some_and(|term| self.raft.would_leap(term))
+                && rule("core.newcomers_start_afresh")
+        } else {
+            self.raft.commit() > 1 && self.is_log_lost(from, message, host)
+        };
+        is_lost && self.knows(from, host)
+    }
+
+    /// Until it has rejoined, a replica may be any older copy of itself. One that has may be needed by a later
+    /// charter than the leader knows, which a false confirmation has passed over.
+    fn is_log_lost(&self, from: Member, message: &MemberMessage, host: &mut Host) -> bool {
+        let has_rejoined = || matches!(self.raft.standing().gate, Gate::Lifted { .. });
+        match message {
+            MemberMessage::Raft(Message::Append { term, prev_index, prev_term, entries, .. }) => {
+                let terms = [*prev_term].into_iter().chain(entries.iter().map(|entry| entry.term));
+                let mut points = (*prev_index..=self.raft.commit()).zip(terms);
+                let is_named = |charter: &Charter| charter.everyone().any(|one| *one == self.seat.member);
+                points.any(|point| self.raft.has_lost_history(*term, point))
+                    && !(has_rejoined() && host.directory.latest(&self.committee).is_some_and(is_named))
+                    && rule("core.lost_logs_are_discarded")
+            }
+            MemberMessage::Offer(offer) | MemberMessage::BareOffer(offer) => {
+                let (term, base) = (offer.term, &offer.base);
+                let is_latest = |charter: &Charter| charter.generation <= base.config.generation;
+                (self.raft.has_lost_history(term, (base.index, base.term))
+                    || self.raft.has_missed_a_leap(term, base.term))
+                    // The latest charter keeps an empty replica from voting under earlier members.
+                    && (!has_rejoined()
+                        || host.learn_from(from.node, &offer.chain)
+                            && host.directory.latest(&self.committee).is_none_or(is_latest))
+                    && rule("core.no_catch_up_across_a_leap")
+            }
+            _ => false,
+        }
+    }
+}
+
+/// The term that a replica enters on this message, if it is later than its own.
+fn term_entered(message: &MemberMessage) -> Option<u64> {
+    match message {
+        MemberMessage::Raft(
+            Message::Append { term, .. } | Message::Stale { term } | Message::Vote(Ballot { term, .. }),
+        ) => Some(*term),
+        MemberMessage::Offer(offer) | MemberMessage::BareOffer(offer) => Some(offer.term),
+        _ => None,
+    }
+}

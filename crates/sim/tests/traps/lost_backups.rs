@@ -1,0 +1,166 @@
+//! Members that hold entries of a history that a confirmed restore has lost.
+
+use crate::stage::*;
+use keelway_core::{Command, Lane};
+use keelway_protocol::Outcome;
+use keelway_sim::{Failure, World, ms};
+use keelway_store::memory::Backup;
+
+const HOLDS: &str = "it holds the saved entries";
+
+fn back_up(stage: &mut Stage) -> Result<[Backup; 3], Failure> {
+    stage.run_for(ms(60_000))?;
+    Ok([A, B, C].map(|node| {
+        stage.checkpoint(node);
+        stage.hosts[node].memory.backup()
+    }))
+}
+
+fn restore(stage: &mut Stage, backups: &[Backup]) {
+    [A, B, C].into_iter().for_each(|node| stage.restore(node, &backups[node]));
+    stage.lose_waiting();
+    for node in [A, B, C] {
+        stage.start(node);
+        stage.command(node, Command::ConfirmRestore);
+    }
+}
+
+fn bids(stage: &mut Stage, count: u64, text: &'static str) -> Verdict {
+    (0..count).try_for_each(|_| stage.bid(A, text).map(drop))
+}
+
+/// All go back to before `lose` and the `lost` bids, and save others. B's data is then replaced by that from after them.
+fn put_back(lose: impl FnOnce(&mut Stage) -> Verdict, lost: u64, saved: u64) -> Result<Stage, Failure> {
+    let mut stage = Stage::new()?;
+    let earlier = back_up(&mut stage)?;
+    lose(&mut stage)?;
+    bids(&mut stage, lost, "lost")?;
+    let later = back_up(&mut stage)?;
+    restore(&mut stage, &earlier);
+    bids(&mut stage, saved, "saved")?;
+    stage.make_leader(root(), A)?;
+    stage.run_for(ms(1_000))?;
+    stage.restore(B, &later[B]);
+    stage.start(B);
+    Ok(stage)
+}
+
+/// A certificate takes two members that have the same entries.
+fn serves_with_a(mut stage: Stage, saved: u64) -> Verdict {
+    stage.run_for(ms(30_000))?;
+    stage.kill(C);
+    expect(stage.try_bid(A, "on A and B").is_ok_and(|got| got == Outcome::Saved(3 + saved)), HOLDS)
+}
+
+#[test]
+fn a_member_whose_log_contradicts_its_leaders_copies_the_committee_afresh() {
+    needs("core.lost_logs_are_discarded", HOLDS, || {
+        [1, 19, 20].into_iter().try_for_each(|saved| serves_with_a(put_back(|_| Ok(()), 30, saved)?, saved))
+    });
+}
+
+#[test]
+fn so_does_one_that_is_too_far_behind_to_tell() {
+    needs("core.no_catch_up_across_a_leap", HOLDS, || serves_with_a(put_back(|_| Ok(()), 5, 30)?, 30));
+}
+
+#[test]
+fn it_copies_nothing_until_the_lost_entries_are_gone() {
+    needs("core.offers_wait_for_forgetting", HOLDS, || {
+        let mut stage = put_back(|_| Ok(()), 5, 30)?;
+        stage.hold(B, Lane::Index);
+        stage.run_for(ms(3_000))?;
+        stage.release(B);
+        serves_with_a(stage, 30)
+    });
+}
+
+#[test]
+fn a_stop_at_any_moment_leaves_none_of_the_lost_entries() {
+    holds(|| {
+        (0..40).try_for_each(|step| {
+            let mut stage = put_back(|_| Ok(()), 5, 30)?;
+            stage.run_for(ms(step * step))?;
+            if step % 2 == 0 {
+                stage.cut_power(B)
+            } else {
+                stage.kill(B)
+            }
+            stage.start(B);
+            serves_with_a(stage, 30)
+        })
+    });
+}
+
+#[test]
+fn nor_does_a_child_that_only_the_lost_history_had() {
+    holds(|| {
+        [(5, 30), (30, 5)].into_iter().try_for_each(|(lost, saved)| {
+            let carve = |stage: &mut Stage| {
+                let child = stage.child();
+                stage.carve(root(), child)
+            };
+            serves_with_a(put_back(carve, lost, saved)?, saved)
+        })
+    });
+}
+
+/// D has copied lost bids when the members are restored. It is then asked to join again, under the same number.
+fn newcomer_returns(has_caught_up: bool, lost: u64, saved: u64) -> Verdict {
+    let mut stage = Stage::new()?;
+    let earlier = back_up(&mut stage)?;
+    bids(&mut stage, lost, "lost")?;
+    stage.isolate(&[E]);
+    let nodes = [A, D, E].map(|node| stage.key_of(node)).to_vec();
+    stage.command(A, Command::Move { committee: root(), nodes });
+    let has_copied = |world: &World| world.status(D).is_some_and(|d| d.counters.entries_applied > lost);
+    stage.demand("D copies", has_copied)?;
+    if has_caught_up {
+        stage.run_for(ms(2_000))?;
+    }
+    restore(&mut stage, &earlier);
+    stage.isolate_instead(&[]);
+    expect(stage.replica(D, root()).is_some_and(|d| d.catching_up != has_caught_up), "D is so far")?;
+    bids(&mut stage, saved, "saved")?;
+    expect(stage.move_to(root(), &[A, C, D]).is_ok(), HOLDS)?;
+    stage.run_for(ms(5_000))?;
+    stage.kill(C);
+    expect(stage.try_bid(A, "on A and D").is_ok_and(|got| got == Outcome::Saved(3 + saved)), HOLDS)
+}
+
+#[test]
+fn a_newcomer_forgets_what_it_had_begun_to_copy_before_a_restore() {
+    for (lost, saved) in [(30, 5), (5, 30)] {
+        needs("core.newcomers_start_afresh", HOLDS, || newcomer_returns(false, lost, saved));
+    }
+}
+
+#[test]
+fn and_so_does_one_that_had_caught_up() {
+    needs("core.lost_logs_are_discarded", HOLDS, || newcomer_returns(true, 30, 5));
+    needs("core.no_catch_up_across_a_leap", HOLDS, || newcomer_returns(true, 5, 30));
+}
+
+#[test]
+fn and_a_member_that_was_cut_off_while_the_others_were_restored_and_vouched_for() {
+    needs("core.no_catch_up_across_a_leap", HOLDS, || {
+        let mut stage = Stage::new()?;
+        let earlier = back_up(&mut stage)?;
+        bids(&mut stage, 5, "lost")?;
+        stage.run_for(ms(1_000))?;
+        stage.isolate(&[B]);
+        for node in [A, C] {
+            stage.restore(node, &earlier[node]);
+            stage.start(node);
+            stage.command(node, Command::ConfirmRestore);
+            stage.command(node, Command::Vouch);
+        }
+        bids(&mut stage, 30, "saved")?;
+        stage.run_for(ms(1_000))?;
+        [A, C].into_iter().for_each(|node| stage.checkpoint(node));
+        stage.run_for(ms(60_000))?;
+        [A, C].into_iter().for_each(|node| stage.restart(node));
+        stage.isolate_instead(&[]);
+        serves_with_a(stage, 30)
+    });
+}

@@ -1,0 +1,33 @@
+# Entries of a history that a restore had lost replaced saved writes
+
+Scripts: `lost-backup-replaces-saved-writes`, `newcomers-keep-lost-history`
+State: fixed
+
+A model that tested restores found both. A network was restored to Monday and saved new writes. One member was later put back from Tuesday's backup, counted as caught up, and passed the lost entries on to a newcomer.
+In the other, newcomers were copying a namespace when its members were restored. The move was repeated, they copied nothing since they held more than the leader, and the old members dropped the only true copies.
+
+## The cause
+
+Raft takes all that a member has committed to be the leader's too, and catch-up compares only the sizes of namespaces. Both hold within one history, and a confirmed restore begins another.
+
+## The fix
+
+A replica **discards** itself when it may hold a lost history. It keeps its seat and its vote, forgets its namespaces, and only then takes an offer. [The term's leap](lost-charter-erases-restored-committee.md) shows when:
+
+- A leader in a term past a leap sends an entry that contradicts one which the replica has committed.
+- A leader offers state from after a leap that the replica's log has not made. Nothing then shows whether the log is of the same history. But a quorum has committed past it, so it is not needed.
+- An empty replica hears of a leap, and has had a leader or an earlier seat, so that the index may hold a part of a copy.
+
+A member that has rejoined does so only for an offer under the latest charter that it knows, or while no charter names it. So a leader that a false confirmation has made cannot erase a committee that has moved on.
+One journal record does it, and leaves a tombstone. An empty replica that has one forgets again at each start, so a stop at any moment leaves nothing behind.
+
+Comparing each namespace's root would spare the copying, but would still need a way to drop one. Recording each leap's index would tell the histories apart exactly, at the price of a new format for every committee's state.
+
+## What is left
+
+A voter that kept its disk, and was in the middle of a catch-up when the others were lost, can have entries in its index that no restored log has. Its log shows nothing of those. The same goes for a child that was born in the lost history and had applied no entry of its own when it was backed up. Both are known from the code alone.
+
+## The tests and the cost
+
+`traps/lost_backups.rs` has a script for each rule, which fails without it, and the model `Eras` loses a write without either of the first two.
+A member whose data is older than the last restore copies the whole committee, unless the leader still has its log. A folder whose journal holds the new record does not open in 0.3.0.
