@@ -60,12 +60,13 @@ a child commits only after its carve-out, and that somebody can be elected. No s
 | change | 2 terms, one voter replaced | 66,463 |
 | change and restore | 1 term, one voter replaced, 1 restore | 13,084 |
 | carve-out | 1 parent term, 2 child terms, 1 restore | 984,806 |
-| restore of files | 2 terms, 1 restore that the member can tell, 1 reboot | 121,827 |
+| restore of files | 2 terms, 1 restore that the member can tell, 1 reboot | 125,864 |
 | vouch and pause | As vouch, with a process that is paused while a snapshot runs elsewhere | 629,477 |
+| vouch for a copy | As vouch, with a restore that the member can tell, and an operator who vouches all the same | 138,624 |
 | shrink | 5 members of which 2 are dead, and a change onto those | 1,279 |
-| former members | 1 term, all 3 replaced by 1, and all 3 restored | 205,348 |
-| two restores | The same with 2 terms and 2 restored | 1,887,079 |
-| lone founder | 1 member that grows to 3, 1 restore, 1 reboot | 293,383 |
+| former members | 1 term, all 3 replaced by 1, and all 3 restored | 123,405 |
+| two restores | The same with 2 terms and 2 restored | 1,665,843 |
+| lone founder | 1 member that grows to 3, 1 restore, 1 reboot | 279,266 |
 | adoption | 1 term, one voter replaced, and any of the new members restored and [confirmed](bugs/staggered-backups-never-restore.md) | 1,368,024 |
 | lone adopter | The same with 1 of 3 voters left | 4,456 |
 | restore, 3 terms | With lost answers | 1,384,890 |
@@ -75,18 +76,21 @@ a child commits only after its carve-out, and that somebody can be elected. No s
 | carve-out and change | 1 term each, 1 restore | 9,020,413 |
 | five, 2 terms | 1 restore | 9,878,602 |
 
-`cargo test -p keelway-model` runs the first eighteen, and then removes each of 21 rules and demands a counterexample (4 to 14 steps).
+`cargo test -p keelway-model` runs the first nineteen, and then removes each of 22 rules and demands a counterexample (4 to 14 steps).
 It took 30 s on four cores of a busy machine. `cargo run --release -p keelway-model` runs them all.
 
 The bounds are small, and a restore without a backup goes to the founding state. A request and its answer are one step, flushes are instant, and certificates
 and the contents of namespaces are left out. Two carve-out rules are obeyed but not shown to be needed: none during a joint configuration, and no change of
 members until the child has committed. They concern certificates and the deletion of removed replicas, which the model lacks.
 
+A second, coarser model, `Eras`, has the histories that [confirmed restores](bugs/lost-charter-erases-restored-committee.md) begin: three restores from any of two backups, with one wrong clock, a move in each history, and a member that is put back.
+An entry commits there in one step, and it has no carve-outs and no newcomers. It finds no loss and no fork in 41,100 states, and one without each of its 8 rules.
+
 ## What the gate does not cover
 
 - If every member that held an entry is restored to before it, the entry is gone, and "every member" goes on without it: at an operator's word if files were restored, and by itself if images were.
 - When reboots and dead members together leave no ungated majority, the committee waits for an operator to vouch.
-- A false vouching loses writes: the model shows it in 6 steps.
+- A false vouching for an image loses writes: the model shows it in 6 steps. A known copy [takes no vouch](bugs/vouch-for-a-copy.md) until it is confirmed.
 - A removed member that is created again under its old identity, even empty, can complete an "every member" quorum with a
   stale one (trap 29). Tombstones are the host's duty.
 - A snapshot of a whole running machine restores the note along with the disk, and cannot be detected.

@@ -22,7 +22,7 @@ pub enum Rule {
     LatestRejoinOnly,
     /// And only if no other start has rejoined since its gate lifted.
     NoOtherStartSince,
-    /// The operator vouches only for a disk with no other history.
+    /// The operator vouches only for a disk with no other history, unless its member can tell that it has.
     VouchIsTrue,
     /// A joint quorum is a quorum of each half (trap 11).
     BothHalves,
@@ -46,6 +46,24 @@ pub enum Rule {
     AdoptionNeedsEveryMember,
     /// And only if they meet every majority of the adopting log's voters.
     AdoptersMeetEveryMajority,
+    /// A known copy that has not rejoined takes no vouch.
+    CopiesTakeNoVouch,
+    /// The election after a confirmed restore leaps past the terms of the lost history.
+    TermsLeap,
+    /// It leaps to a term that goes by the clock, so that a later restore leaps further.
+    LeapsGoByTheClock,
+    /// By the time that a majority's clocks have reached.
+    LeapsGoByMostClocks,
+    /// A log that has leapt ignores the charters that it lacks from before the leap.
+    EarlierChartersAreIgnored,
+    /// But no others.
+    LaterChartersAreHeeded,
+    /// Nor one whose committee's leader speaks to it.
+    LivingLeadersPrevail,
+    /// A copy whose log contradicts its leader's starts afresh.
+    LostLogsAreDiscarded,
+    /// So does one that is offered state from after a leap that it has not made.
+    NoCatchUpAcrossALeap,
 }
 
 /// One search. Members are numbered from 0.

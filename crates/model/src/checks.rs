@@ -20,6 +20,7 @@ pub const CHANGE: Bounds = Bounds { new_voters: MOVE, ..Bounds::CALM };
 pub const CHANGE_AND_RESTORE: Bounds = Bounds { new_voters: MOVE, terms: [1, 0], ..ONE_RESTORE };
 pub const CARVE_OUT: Bounds = Bounds { terms: [1, 2], ..ONE_RESTORE };
 pub const VOUCH_AND_PAUSE: Bounds = Bounds { pauses: true, ..VOUCH };
+pub const VOUCH_FOR_A_COPY: Bounds = Bounds { restores_show: true, ..VOUCH };
 pub const SHRINK: Bounds = Bounds {
     voters: Members::of(&[0, 1, 2, 3, 4]),
     new_voters: Some(Members::of(&[0, 3, 4])),
@@ -88,6 +89,7 @@ const QUICK: &[(&str, Bounds)] = &[
     ("carve-out", CARVE_OUT),
     ("restore of files", Bounds { restores_show: true, reboots: 1, writes: 0, ..RESTORE }),
     ("vouch and pause", VOUCH_AND_PAUSE),
+    ("vouch for a copy", VOUCH_FOR_A_COPY),
     ("shrink", SHRINK),
 ];
 

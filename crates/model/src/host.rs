@@ -11,7 +11,12 @@ impl Bounds {
         let (restorable, not_taken) = (self.restorable.has(member), *copy == OldCopy::NotTaken);
         let one_history =
             matches!(copy, OldCopy::NotTaken | OldCopy::Backup(_)) || !self.has(Rule::VouchIsTrue);
-        let may_vouch = one_history && state.node(member).start > 0 && !state.node(member).vouched;
+        let is_refused =
+            state.answer(self, Committee::Parent, member, 0).is_copy && self.has(Rule::CopiesTakeNoVouch);
+        let may_vouch = (one_history || self.restores_show)
+            && !is_refused
+            && state.node(member).start > 0
+            && !state.node(member).vouched;
         let possible = [
             (Action::Replay(member), self.terms[1] > 0),
             (Action::HearOfBirth(member), state.is_carved_out()),

@@ -1,6 +1,7 @@
 //! A model of the restart gate, changes of members and carve-outs, checked exhaustively within small [`Bounds`].
 //!
 //! It shares no code with `keelway-raft`. Each [`Rule`] can be removed, and the tests demand a counterexample.
+//! [`Eras`] is a second, coarser model, of the histories that confirmed restores begin.
 //!
 //! # What it leaves out
 //! - A request and its answer are one step. An answer may be lost, and stays on record while its sender restarts
@@ -13,11 +14,13 @@ mod adoption;
 mod bounds;
 pub mod checks;
 mod consensus;
+mod eras;
 mod host;
 mod replica;
 mod state;
 
 pub use bounds::{Bounds, Rule};
+pub use eras::{Eras, NO_FORK};
 use state::{Broken, Committee, State};
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
@@ -148,18 +151,21 @@ impl Model for Bounds {
 
 /// The outcome of a search.
 #[derive(Debug)]
-pub struct Search {
+pub struct Search<Step> {
     pub states: usize,
     /// A broken promise, and the steps that break it.
-    pub counterexample: Option<(&'static str, Vec<Action>)>,
+    pub counterexample: Option<(&'static str, Vec<Step>)>,
 }
 
-impl Bounds {
-    /// Visits every reachable state, breadth first, until one breaks any of `promises`.
-    pub fn search(self, promises: &[&'static str], threads: usize) -> Search {
-        let finish = HasDiscoveries::AnyOf(promises.iter().copied().collect());
-        let checker = self.checker().threads(threads).finish_when(finish).spawn_bfs().join();
-        let broken = |promise: &&'static str| Some((*promise, checker.discovery(promise)?.into_actions()));
-        Search { states: checker.unique_state_count(), counterexample: promises.iter().find_map(broken) }
-    }
+/// Visits every reachable state, breadth first, until one breaks any of `promises`.
+pub fn search<M>(model: M, promises: &[&'static str], threads: usize) -> Search<M::Action>
+where
+    M: Model + Send + Sync + 'static,
+    M::State: Clone + PartialEq + std::hash::Hash + Send + Sync,
+    M::Action: Clone + PartialEq,
+{
+    let finish = HasDiscoveries::AnyOf(promises.iter().copied().collect());
+    let checker = model.checker().threads(threads).finish_when(finish).spawn_bfs().join();
+    let broken = |promise: &&'static str| Some((*promise, checker.discovery(promise)?.into_actions()));
+    Search { states: checker.unique_state_count(), counterexample: promises.iter().find_map(broken) }
 }

@@ -11,7 +11,7 @@ fn main() -> ExitCode {
     let wide = WIDE.iter().map(|(name, bounds)| (*name, *bounds, PROMISES));
     for (name, bounds, promises) in quick().chain(wide).filter(|(name, ..)| name.contains(&wanted)) {
         let began = Instant::now();
-        let search = bounds.search(promises, threads);
+        let search = keelway_model::search(bounds, promises, threads);
         println!("{name}: {} states in {:.1?}", search.states, began.elapsed());
         if let Some((promise, steps)) = search.counterexample {
             println!("broken: {promise}");

@@ -1,14 +1,14 @@
 //! Every promise holds within the quick bounds, and every rule is needed for one of them.
 
 use keelway_model::checks::*;
-use keelway_model::{Bounds, ELECTABLE, NO_LOSS, ONE_LEADER, ONE_OWNER, Rule};
+use keelway_model::{Bounds, ELECTABLE, Eras, NO_FORK, NO_LOSS, ONE_LEADER, ONE_OWNER, Rule, search};
 
 const THREADS: usize = 2;
 
 #[test]
 fn every_promise_holds() {
     for (name, bounds, promises) in quick() {
-        let search = bounds.search(promises, THREADS);
+        let search = search(bounds, promises, THREADS);
         println!("{name}: {} states", search.states);
         assert_eq!(search.counterexample, None, "{name}");
         assert!(search.states > 1000, "{name} explores next to nothing");
@@ -39,15 +39,38 @@ fn every_rule_is_needed() {
         (Rule::CopiesMakeNoQuorum, TWO_RESTORES, NO_LOSS),
         (Rule::CopiesMakeNoQuorum, LONE_FOUNDER, NO_LOSS),
         (Rule::VouchesEnd, VOUCH_AND_PAUSE, NO_LOSS),
+        (Rule::CopiesTakeNoVouch, VOUCH_FOR_A_COPY, NO_LOSS),
         (Rule::NewVotersAreMustered, SHRINK, ELECTABLE),
         (Rule::AdoptionNeedsEveryMember, ADOPTION, NO_LOSS),
         (Rule::AdoptersMeetEveryMajority, LONE_ADOPTER, NO_LOSS),
     ];
     let unneeded = needs.into_iter().filter(|(rule, bounds, promise)| {
-        let search = Bounds { without: Some(*rule), ..*bounds }.search(&[promise], THREADS);
+        let search = search(Bounds { without: Some(*rule), ..*bounds }, &[promise], THREADS);
         let steps = search.counterexample.map(|(_, steps)| steps.len());
         println!("without {rule:?}: {steps:?} steps, {} states", search.states);
         steps.is_none()
     });
     assert_eq!(unneeded.map(|(rule, ..)| rule).collect::<Vec<_>>(), []);
+}
+
+#[test]
+fn histories_are_told_apart_and_each_rule_for_that_is_needed() {
+    let whole = search(Eras::default(), &[NO_LOSS, NO_FORK], THREADS);
+    println!("eras: {} states", whole.states);
+    assert_eq!(whole.counterexample, None);
+    assert!(whole.states > 1000, "it explores next to nothing");
+    for (rule, promise) in [
+        (Rule::TermsLeap, NO_LOSS),
+        (Rule::LeapsGoByTheClock, NO_LOSS),
+        (Rule::LeapsGoByMostClocks, NO_LOSS),
+        (Rule::EarlierChartersAreIgnored, NO_LOSS),
+        (Rule::LaterChartersAreHeeded, NO_FORK),
+        (Rule::LivingLeadersPrevail, NO_FORK),
+        (Rule::LostLogsAreDiscarded, NO_LOSS),
+        (Rule::NoCatchUpAcrossALeap, NO_LOSS),
+    ] {
+        let found = search(Eras { without: Some(rule) }, &[promise], THREADS).counterexample;
+        println!("without {rule:?}: {found:?}");
+        assert!(found.is_some(), "{rule:?} is not needed");
+    }
 }
