@@ -412,6 +412,7 @@ impl Committees {
     pub fn drive(&mut self, host: &mut Host) {
         self.bear(host);
         while let Some(committee) = self.dirty.pop_first() {
+            self.sift_births(committee, host);
             let Some(replica) = self.replicas.get_mut(&committee) else { continue };
             replica.drive(host);
             note_era(replica, host);
@@ -427,11 +428,11 @@ impl Committees {
                 }
                 self.timers.insert((at, committee));
             }
-            let newborn = host.directory.latest(&committee).is_none();
-            if newborn && replica.is_viable(host) && host.viable.insert(committee) {
+            if replica.is_viable(host) && self.is_newborn(committee, host) && host.viable.insert(committee) {
                 self.dirty.extend(self.ancestors(committee));
             }
             self.conceive(committee, host);
+            self.sift_births(committee, host);
         }
         crate::eras::judge_births(self, host);
         while let Some((committee, excess)) = self.backlog.excess(host.tuning.log_window_bytes)
@@ -441,6 +442,25 @@ impl Committees {
             let replica = self.replicas.get_mut(&committee).expect("a retired replica keeps nothing");
             replica.raft.release(replica.applied, excess);
             self.backlog.set(committee, replica.raft.spare_bytes(replica.applied));
+        }
+    }
+
+    /// Whether its parent waits to hear that it has committed.
+    fn is_newborn(&self, child: Prefix, host: &Host) -> bool {
+        let awaits = |parent: &Prefix| self.replicas[parent].ledger.births.contains_key(&child);
+        host.directory.latest(&child).is_none()
+            || (crate::eras::is_born_again(child, host) && self.ancestors(child).iter().any(awaits))
+    }
+
+    /// Runs once for each replica, as soon as it has applied an entry from after a restore.
+    fn sift_births(&mut self, committee: Prefix, host: &mut Host) {
+        let Some(replica) = self.replicas.get_mut(&committee) else { return };
+        if !replica.has_sifted_births
+            && !replica.is_importing()
+            && replica.raft.era_at(replica.applied).is_some()
+        {
+            replica.has_sifted_births = true;
+            crate::eras::forget_lost_births(self, &self.replicas[&committee], host);
         }
     }
 

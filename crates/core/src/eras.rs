@@ -7,6 +7,8 @@
 use crate::batch::Op;
 use crate::committees::Committees;
 use crate::host::Host;
+use crate::record::Row;
+use crate::replica::Replica;
 use keelway_format::{Handover, Prefix, PrefixMap};
 use keelway_marks::{mark, rule};
 use keelway_raft::Era;
@@ -96,5 +98,55 @@ pub(crate) fn judge_births(committees: &Committees, host: &mut Host) {
             }
             host.learn(&chain[1..]);
         }
+    }
+}
+
+/// Whether the certificate of this child's birth is from before a restore, and so shows nothing of who holds it now.
+pub(crate) fn is_born_again(child: Prefix, host: &Host) -> bool {
+    let Some(birth) = host.directory.handover(&child, 0).map(|birth| birth.certificate.statement) else {
+        return false;
+    };
+    host.eras.of(birth.committee).is_some_and(|era| era.is_after(birth.term))
+        && host.directory.charter(&child, 1).is_none()
+        && rule("core.reborn_children_commit_first")
+}
+
+/// Has a newcomer that has caught up forget the children that it knew of and its committee has lost. They are then
+/// news to it, as to the other members. As the leader it would hand them their namespaces.
+pub(crate) fn forget_lost_births(committees: &Committees, parent: &Replica, host: &mut Host) {
+    let (directory, seat) = (&host.directory, parent.seat);
+    let mut charters = (seat.generation..).map_while(|one| directory.charter(&parent.committee, one));
+    let first = charters.find(|charter| charter.everyone().any(|member| *member == seat.member));
+    // Whoever sat through the restore has its births from before the confirmation, or from living children.
+    let seated_in = match first.map(|charter| charter.generation) {
+        None => parent.raft.era_at(parent.applied),
+        Some(0) => None,
+        Some(generation) => directory
+            .handover(&parent.committee, generation)
+            .and_then(|handover| Era::of(handover.certificate.statement.term)),
+    };
+    let Some(era) = seated_in.filter(|_| rule("core.newcomers_forget_lost_births")) else { return };
+    let is_carved_later = |child: &Prefix| {
+        parent.unapplied_ops().any(|op| matches!(op, Op::Carve(one) if one == child || one.is_above(child)))
+    };
+    let (mut lost, mut verdict) = (Vec::new(), None::<(Prefix, bool)>);
+    for birth in directory.births_under(parent.committee) {
+        let child = birth.item.committee;
+        if verdict.is_none_or(|(eldest, _)| !eldest.is_above(&child)) {
+            let mut family = directory.births_under(child).map(|one| one.item.committee).chain([child]);
+            let is_lost = era.is_after(birth.certificate.statement.term)
+                && !parent.carved.has(&child)
+                && !is_carved_later(&child)
+                && !family
+                    .any(|one| committees.get(&one).is_some() || host.eras.led_elsewhere.contains(&one));
+            verdict = Some((child, is_lost));
+        }
+        lost.extend(verdict.filter(|(_, is_lost)| *is_lost).map(|_| child));
+    }
+    for child in lost {
+        mark("core.lost_birth_forgotten");
+        host.directory.forget(&child).iter().for_each(|charter| host.storage.delete(Row::handover(charter)));
+        host.storage.touch();
+        host.learned.insert(child);
     }
 }

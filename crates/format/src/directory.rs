@@ -225,6 +225,18 @@ impl Directory {
         }
     }
 
+    /// The births of the committees under `parent`, each before its own children's.
+    pub fn births_under(&self, parent: Prefix) -> impl Iterator<Item = &Handover> {
+        let under =
+            self.committees.range(parent..).map(|(one, _)| one).skip_while(move |one| **one == parent);
+        under.take_while(move |one| parent.is_above(one)).filter_map(|child| self.handover(child, 0))
+    }
+
+    /// Drops a committee that is not of this history, and returns its charters. Drop its children too.
+    pub fn forget(&mut self, committee: &Prefix) -> Vec<Charter> {
+        self.committees.remove(committee).iter().flatten().map(Link::charter).cloned().collect()
+    }
+
     fn known(&self, committee: Prefix, generation: u64) -> Result<&Charter, ProofError> {
         self.charter(&committee, generation).ok_or(ProofError::UnknownCharter { committee, generation })
     }

@@ -41,6 +41,11 @@ impl Leap {
 }
 
 impl Era {
+    /// None if no restore came before `term`.
+    pub fn of(term: Term) -> Option<Self> {
+        (term >= LEAP).then_some(Self(term))
+    }
+
     /// Whether `term` came before the restore, or in a history that the restore has lost.
     pub fn is_after(self, term: Term) -> bool {
         term.saturating_add(APART) <= self.0
@@ -55,7 +60,7 @@ impl<M: Member> Raft<M> {
 
     /// The same as of the entry at `index`.
     pub fn era_at(&self, index: Index) -> Option<Era> {
-        self.log.term(index).filter(|term| *term >= LEAP).map(Era)
+        self.log.term(index).and_then(Era::of)
     }
 
     /// Whether this replica has committed what a leader of `term` cannot have, if its log has an entry at `point`.

@@ -7,6 +7,7 @@
 use super::Lead;
 use crate::CommandError;
 use crate::batch::Op;
+use crate::eras::is_born_again;
 use crate::host::Host;
 use crate::message::MemberMessage;
 use crate::replica::{Replica, charter};
@@ -167,6 +168,7 @@ impl Lead {
         self.certifying.retain(|one| *one != committee && replica.ledger.births.contains_key(one));
         for child in replica.ledger.births.keys() {
             match host.directory.handover(child, 0) {
+                Some(_) if is_born_again(*child, host) && !host.viable.contains(child) => {}
                 Some(_) if self.certifying.insert(*child) => {
                     self.ops.push(Op::Record(host.directory.chain_end(child, limits::CHAIN_BYTES)))
                 }

@@ -290,6 +290,7 @@ impl Replica {
                 host.learn(handovers);
                 for handover in handovers {
                     self.ledger.births.remove(&handover.item.committee);
+                    host.viable.remove(&handover.item.committee);
                 }
                 self.tell_the_removed(host);
             }

@@ -99,6 +99,7 @@ pub(crate) struct Replica {
     /// Since when it has been in touch with a majority, as far as it can tell.
     pub steady_since: Duration,
     is_said_to_be_viable: bool,
+    pub has_sifted_births: bool,
     watched: Option<PublicKey>,
     /// When to be driven again, for reasons other than Raft's.
     wake_at: Option<Duration>,
@@ -159,6 +160,7 @@ impl Replica {
             leaderless_since: Some(now),
             steady_since: now,
             is_said_to_be_viable: false,
+            has_sifted_births: false,
             watched: None,
             wake_at: None,
             timer: None,

@@ -209,6 +209,47 @@ fn a_gateway_that_knows_a_lost_move_finds_the_restored_members() {
 }
 
 #[test]
+fn a_power_cut_while_a_child_is_born_again_loses_nothing() {
+    needs("core.reborn_children_commit_first", STUCK, || {
+        let mut stage = Stage::new()?;
+        let child = stage.child();
+        let chain = go_on_without(&mut stage, |stage| stage.carve(root(), child))?;
+        [A, B, C].into_iter().for_each(|node| stage.hold(node, Lane::Index));
+        [A, B, C].into_iter().for_each(|node| stage.say(G, node, "Chain", &chain));
+        stage.run_for(ms(1_000))?;
+        [A, B, C].into_iter().for_each(|node| stage.cut_power(node));
+        [A, B, C].into_iter().for_each(|node| stage.release(node));
+        [A, B, C].into_iter().for_each(|node| stage.start(node));
+        expect(stage.bid(B, "after the cut")? == 4, KEPT)?;
+        stage.isolate_instead(&[]);
+        stage.move_to(root(), &[B, C, D])
+    });
+}
+
+#[test]
+fn a_newcomer_that_knows_a_lost_child_hands_it_no_namespace() {
+    for moved in [false, true] {
+        needs("core.newcomers_forget_lost_births", STUCK, || {
+            let mut stage = Stage::new()?;
+            let child = stage.child();
+            go_on_without(&mut stage, |stage| {
+                stage.carve(root(), child)?;
+                if moved { stage.move_to(child, &[D, E, F]) } else { Ok(()) }
+            })?;
+            [D, E, F].into_iter().for_each(|node| stage.kill(node));
+            stage.isolate_instead(&[]);
+            stage.move_to(root(), &[B, C, G])?;
+            stage.make_leader(root(), G)?;
+            stage.run_for(ms(2_000))?;
+            let last = stage.bid(B, "under the newcomer")?;
+            stage.restart(G);
+            stage.make_leader(root(), G)?;
+            expect(stage.bid(G, "through the newcomer")? == last + 1, KEPT)
+        });
+    }
+}
+
+#[test]
 fn restored_members_give_way_to_a_history_that_has_a_leader() {
     for lose in [|stage: &mut Stage| stage.move_to(root(), &[D, E, F]), carve_and_move] {
         needs("core.living_histories_prevail", "one history", || {
