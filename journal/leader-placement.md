@@ -16,7 +16,7 @@ Elections pick a leader without regard to it, so the same build's median moved b
 
 The first round trip on a link includes its dial, which is why the first surveys come quickly and only the shortest trip counts.
 
-A path is half the round trip to the farthest member with writers, and the round trip to a majority. A member that is alone in its site counts 15% longer, because it would send its site's pages on the link that carries its batches.
+A path is half the round trip to the farthest member with writers, and the round trip to a majority. Only [writers in a member's own site](bugs/lead-chases-writers.md) count. A member that is alone in its site counts 15% longer, because it would send its site's pages on the link that carries its batches.
 That figure is a guess, and was not tuned. A handover holds writes up for about 135 ms, so the path must shrink by a tenth and by 3 ms.
 
 ## What it gained

@@ -1,5 +1,6 @@
 //! A checked batch that somebody here is waiting for, and the answers that go out once it is certified.
 
+use super::SignaturesDue;
 use super::locate::Locator;
 use super::manifest::{Answer, Routed};
 use crate::batch::Batch;
@@ -17,7 +18,6 @@ use keelway_peer::{Outlook, Reader, ToGateway};
 use keelway_store::Growth;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
 
 pub(crate) struct Awaited {
     pub statement: Statement,
@@ -25,7 +25,7 @@ pub(crate) struct Awaited {
     pub signers: Charter,
     pub tree: ItemTree,
     pub batch: Batch,
-    pub(super) since: Duration,
+    pub(super) due: SignaturesDue,
     /// See [`super::Manifest::latest`].
     pub(super) latest: Option<Time>,
     pub(super) answers: Vec<Routed>,

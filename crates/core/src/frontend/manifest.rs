@@ -37,7 +37,7 @@ impl ShortKey {
     }
 
     /// All the keys that start so.
-    pub(super) fn keys(self) -> RangeInclusive<PublicKey> {
+    pub fn keys(self) -> RangeInclusive<PublicKey> {
         let filled =
             |with| PublicKey(std::array::from_fn(|at| self.0.to_be_bytes().get(at).copied().unwrap_or(with)));
         filled(0)..=filled(0xff)

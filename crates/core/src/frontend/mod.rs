@@ -38,7 +38,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-/// Signatures are sent once. If too few come in this time, the requests are asked again and found to be duplicates.
+/// Signatures are sent once. If too few come within this time of their batch's commit, the requests are asked again and
+/// found to be duplicates.
 pub(crate) const CERTIFICATE_WAIT: Duration = Duration::from_secs(2);
 /// A leader with no more copies of a page to send than this never sends its readers away.
 const OWN_COPIES: usize = 3;
@@ -81,6 +82,23 @@ pub(crate) struct Frontend {
 pub(crate) struct Progress {
     pub checked: Index,
     pub signed: Index,
+    pub committed: Index,
+}
+
+/// When a batch's signatures count as lost. None is owed before its commit, since each waits for a flush.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct SignaturesDue(pub Option<Duration>);
+
+impl SignaturesDue {
+    pub fn start_if(&mut self, is_committed: bool, now: Duration) {
+        if is_committed || !rule("core.signatures_are_owed_from_the_commit") {
+            self.0.get_or_insert(now + CERTIFICATE_WAIT);
+        }
+    }
+
+    pub fn is_past(self, now: Duration) -> bool {
+        self.0.is_some_and(|due| due <= now)
+    }
 }
 
 impl Frontend {
@@ -262,13 +280,13 @@ impl Frontend {
             },
         );
         let answers = answers.collect();
-        let (batch, since, heads) = (batch.clone(), host.now.elapsed, BTreeMap::new());
+        let (batch, due, heads) = (batch.clone(), SignaturesDue::default(), BTreeMap::new());
         let mut awaited = Awaited {
             statement,
             signers: charter(self.committee, config),
             tree,
             batch,
-            since,
+            due,
             latest: self.latest.filter(|(last, _)| statement.index <= *last).map(|(_, latest)| latest),
             answers,
             heads,
@@ -356,7 +374,10 @@ impl Frontend {
         host: &mut Host,
     ) -> Option<Duration> {
         let (now, (term, leader)) = (host.now.elapsed, self.serving?);
-        self.give_up(|awaited| awaited.since + CERTIFICATE_WAIT <= now, host);
+        for Awaited { statement, due, .. } in &mut self.awaited {
+            due.start_if(statement.index <= progress.committed, now);
+        }
+        self.give_up(|awaited| awaited.due.is_past(now), host);
         if self.manifests.front().is_some_and(|(since, ..)| *since + CERTIFICATE_WAIT <= now) {
             mark("core.batch_never_checked");
             self.reset(host);
@@ -375,15 +396,14 @@ impl Frontend {
         let pulse_at = self.feed.pulse(now, host.tuning.pulse_every, &mut send);
         let report_at = self.watchers.report(now, send);
 
-        let oldest = self.awaited.front().map(|awaited| awaited.since).into_iter();
-        let expiry =
-            oldest.chain(self.manifests.front().map(|(since, ..)| *since)).map(|at| at + CERTIFICATE_WAIT);
+        let oldest = self.awaited.front().and_then(|awaited| awaited.due.0).into_iter();
+        let expiry = oldest.chain(self.manifests.front().map(|(since, ..)| *since + CERTIFICATE_WAIT));
         let overdue_at = self.lag.deadline().filter(|at| now < *at && !self.gateways.is_empty());
         expiry.chain(pulse_at).chain(report_at).chain(overdue_at).chain(self.forwarder.deadline()).min()
     }
 
     /// Sends the gateways away while this member lags, and offers to serve while it does not.
-    fn watch_lag(&mut self, Progress { checked, signed }: Progress, host: &mut Host) {
+    fn watch_lag(&mut self, Progress { checked, signed, .. }: Progress, host: &mut Host) {
         let now = host.now.elapsed;
         let is_hung = host.watchdog.is_hung() && rule("core.hung_members_send_gateways_away");
         self.lag.measure(checked, signed, is_hung, host.tuning.member_lag, now);

@@ -2,6 +2,8 @@
 //!
 //! A write goes from its member to the leader, and is certified about one round trip to a majority later. So the
 //! longest path under a leader is half its round trip to the farthest writers, plus its round trip to a majority.
+//!
+//! Only writers in a member's own site count. Others leave whichever member leads, so the lead would chase them for ever.
 
 use keelway_format::{Member, PublicKey};
 use keelway_marks::rule;
@@ -25,7 +27,7 @@ const LEAST_GAIN: Duration = Duration::from_millis(3);
 pub(super) struct Distances {
     /// The two shortest seen in this term, by the members' numbers, lower first.
     round_trips: BTreeMap<(u32, u32), (Duration, Option<Duration>)>,
-    /// Since the last survey, by the follower that forwarded them.
+    /// Since the last survey, by the member that took them, or None if they came from another site than its own.
     writes: Vec<(Option<PublicKey>, u64)>,
     surveys: u32,
     next_at: Duration,
@@ -73,11 +75,10 @@ impl Distances {
         let writes = std::mem::take(&mut self.writes);
         let all: u64 = writes.iter().map(|(_, count)| count).sum();
         let has_writers = |voter: &Member| {
-            let is_its = |via: Option<PublicKey>| via.unwrap_or(me.node) == voter.node;
-            writes.iter().any(|(via, count)| is_its(*via) && count * WRITERS_SHARE > all)
+            writes.iter().any(|(via, count)| *via == Some(voter.node) && count * WRITERS_SHARE > all)
         };
         let writers: Vec<Member> = voters.iter().copied().filter(has_writers).collect();
-        let own = self.path(me, me, voters, &writers).filter(|_| self.surveys > FIRST_SURVEYS)?;
+        let own = self.path(me, me, voters, &writers).filter(|_| self.surveys > FIRST_SURVEYS && all > 0)?;
         let others = voters.iter().copied().filter(|voter| *voter != me && may_lead(*voter));
         let (path, best) =
             others.filter_map(|voter| Some((self.path(me, voter, voters, &writers)?, voter))).min()?;
@@ -95,7 +96,8 @@ impl Distances {
                 if leader == me || !rule("core.jitter_moves_no_leader") { Some(first) } else { second }
             }
         };
-        let farthest = writers.iter().map(to).collect::<Option<Vec<_>>>()?.into_iter().max()?;
+        let farthest =
+            writers.iter().map(to).collect::<Option<Vec<_>>>()?.into_iter().max().unwrap_or_default();
         let mut trips: Vec<Duration> = voters.iter().filter_map(to).collect();
         trips.sort_unstable();
         let path = farthest / 2 + *trips.get(voters.len() / 2)?;

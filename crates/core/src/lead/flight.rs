@@ -2,7 +2,7 @@
 
 use super::Lead;
 use crate::batch::Op;
-use crate::frontend::{ANSWERS_PER_MANIFEST, Answer, Awaited, CERTIFICATE_WAIT, Manifest, Routed, ShortKey};
+use crate::frontend::{ANSWERS_PER_MANIFEST, Answer, Awaited, Manifest, Routed, ShortKey, SignaturesDue};
 use crate::host::Host;
 use crate::message::{Envelope, MemberMessage};
 use crate::replica::Replica;
@@ -43,11 +43,18 @@ impl Answers {
 pub(super) struct Flight {
     index: Index,
     pub proposed_at: Duration,
+    due: SignaturesDue,
     /// The followers that have somebody waiting.
     assemblers: Vec<Envelope>,
     gateway: Option<PublicKey>,
     charters: Vec<(u32, Charter)>,
     pub bulk_bytes: usize,
+}
+
+fn shares_site(gateway: ShortKey, member: PublicKey, host: &Host) -> bool {
+    let nodes = host.context().nodes;
+    let site = nodes.range(gateway.keys()).next().map(|(_, info)| &info.site);
+    site == nodes.get(&member).map(|info| &info.site)
 }
 
 impl Lead {
@@ -82,7 +89,13 @@ impl Lead {
             answers,
         };
         self.send_certificates(host);
-        answers.by_member.iter().for_each(|(via, routed)| self.distances.count_writes(*via, routed.len()));
+        for (via, routed) in &answers.by_member {
+            // One gateway stands for all of this member's in the batch.
+            let member = via.unwrap_or(me.node);
+            let is_local = routed.first().is_some_and(|first| shares_site(first.gateway, member, host));
+            let draws = is_local || !rule("core.only_local_writers_draw_the_lead");
+            self.distances.count_writes(draws.then_some(member), routed.len());
+        }
         for follower in followers.into_iter().filter(|_| !numbers.is_empty() || challenge.is_some()) {
             let mut rest = std::mem::take(answers.of(Some(follower.node)));
             loop {
@@ -99,6 +112,7 @@ impl Lead {
         self.flights.push_back(Flight {
             index,
             proposed_at: host.now.elapsed,
+            due: SignaturesDue::default(),
             assemblers,
             gateway,
             charters,
@@ -137,13 +151,10 @@ impl Lead {
     }
 
     /// Gives up the batches that have waited too long, and returns when the next will have.
-    pub(super) fn expire_flights(&mut self, now: Duration) -> Option<Duration> {
-        let is_overdue = |flight: &Flight| flight.proposed_at + CERTIFICATE_WAIT <= now;
-        if self.flights.front().is_some_and(is_overdue) && rule("core.overdue_batches_count_as_slow") {
-            self.care.slowest_flight.note(CERTIFICATE_WAIT, now);
-        }
-        self.give_up(is_overdue);
-        self.flights.front().map(|flight| flight.proposed_at + CERTIFICATE_WAIT)
+    pub(super) fn expire_flights(&mut self, commit: Index, now: Duration) -> Option<Duration> {
+        self.flights.iter_mut().for_each(|flight| flight.due.start_if(flight.index <= commit, now));
+        self.give_up(|flight| flight.due.is_past(now));
+        self.flights.front()?.due.0
     }
 
     fn give_up(&mut self, is_hopeless: impl Fn(&Flight) -> bool) {

@@ -211,7 +211,7 @@ impl Lead {
 
     pub fn drive(&mut self, replica: &mut Replica, host: &mut Host) {
         let now = host.now.elapsed;
-        self.expire_flights(now);
+        self.expire_flights(replica.raft.commit(), now);
         self.care.make_way_if_unfit(replica, host);
         while let Some((_, ns)) = self.warming.pop_front_if(|(at, _)| *at <= now) {
             self.queues.unblock(ns);
@@ -229,7 +229,7 @@ impl Lead {
             self.send_certificates(host);
         }
         let warmed_at = self.warming.front().map(|(at, _)| *at);
-        for at in warmed_at.into_iter().chain(self.expire_flights(now)) {
+        for at in warmed_at.into_iter().chain(self.expire_flights(replica.raft.commit(), now)) {
             replica.wake_by(at);
         }
     }

@@ -109,8 +109,8 @@ impl Replica {
 
     pub(super) fn drive_frontend(&mut self, host: &mut Host) {
         self.update_frontend(host);
-        let progress =
-            Progress { checked: self.checked_index(), signed: self.certifier.signed.max(self.raft.commit()) };
+        let (checked, committed) = (self.checked_index(), self.raft.commit());
+        let progress = Progress { checked, signed: self.certifier.signed.max(committed), committed };
         if let Some(at) = self.frontend.drive(progress, self.raft.config(), host) {
             self.wake_by(at);
         }

@@ -1,14 +1,15 @@
 //! Overload must not look like death: slow nodes and disks keep their leaders, and failed ones still lose them.
 
-use crate::audience::send_bid;
+use crate::audience::{busy, send_bid};
 use crate::overload::counters;
 use crate::stage::*;
 use keelway_core::Lane;
 use keelway_format::{Action, Prefix};
-use keelway_protocol::{Command, Draft, Read};
+use keelway_protocol::{Command, Draft, Outcome, Read};
 use keelway_sim::{Failure, Plan, ms};
 
 const SAME: &str = "the term stays";
+const FROM_THE_COMMIT: &str = "core.signatures_are_owed_from_the_commit";
 const ONE_ROUND: &str = "one round elects";
 
 fn term(stage: &Stage, committee: Prefix) -> u64 {
@@ -105,10 +106,9 @@ fn a_leader_stays_when_no_other_disk_is_quicker() {
     }
 }
 
-/// Batches take so long here that none has a certificate for a while.
 #[test]
-fn a_leader_stays_when_every_disk_is_too_slow_for_a_certificate() {
-    needs("core.overdue_batches_count_as_slow", "the term", || {
+fn a_leader_stays_when_every_disk_takes_seconds() {
+    needs(FROM_THE_COMMIT, "the term", || {
         (0..8).try_for_each(|seed| {
             terms_rise_on(Stage::seeded(plan(), seed)?, 0, |stage| {
                 slow_down_disks(stage, 2500);
@@ -122,6 +122,32 @@ fn a_leader_stays_when_every_disk_is_too_slow_for_a_certificate() {
             })
         })
     });
+}
+
+/// Every flush takes just so long. A lone bid, a read and then a stream of bids must all be answered.
+fn serves_with_flushes_of(flush_ms: u64, member: usize) -> Verdict {
+    let mut stage = Stage::with(busy(plan()).near(member, [D]))?;
+    stage.remove_jitter();
+    slow_down_disks(&mut stage, flush_ms);
+    let (seq, user, app) = (stage.bid(D, "alone")?, stage.user(&[D, E, F], false), stage.app.clone());
+    expect(stage.floor(user, &app)? == 1, "the log is read")?;
+    let mut bids = Vec::new();
+    for _ in 0..40 {
+        bids.push(send_bid(&mut stage, user, "one of many"));
+        stage.run_for(ms(500))?;
+    }
+    for bid in bids {
+        expect(matches!(stage.await_outcome(bid)?, Outcome::Saved(at) if at > seq), "each bid is saved")?;
+    }
+    slow_down_disks(&mut stage, 1);
+    stage.end()
+}
+
+#[test]
+fn disks_whose_every_flush_takes_seconds_still_save_writes() {
+    for flush_ms in [2_200, 3_200, 4_500] {
+        needs_at_each_member(FROM_THE_COMMIT, STUCK, |member| serves_with_flushes_of(flush_ms, member));
+    }
 }
 
 #[test]
