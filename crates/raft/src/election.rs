@@ -314,6 +314,7 @@ impl<M: Member> Raft<M> {
             Role::Follower(follower) if rule("raft.followers_ask_their_leader") => follower.owe_answer(),
             _ => {}
         }
+        self.count_leaderless(from);
     }
 
     pub(crate) fn on_pre_vote(&mut self, now: Duration, from: M, ballot: Ballot) {

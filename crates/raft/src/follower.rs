@@ -29,6 +29,9 @@ enum Owed {
 pub(crate) struct Follower<M> {
     pub leader: M,
     pub denied: Option<Box<Denied<M>>>,
+    /// The voters that have said that they have no leader, since this member last told its own. Each has the bit of its
+    /// place among the voters, so a change of members can cause one needless roll call.
+    leaderless: u32,
     owed: Owed,
     acked_sent: Index,
 }
@@ -76,8 +79,30 @@ impl<M: Member> Raft<M> {
         if self.dispute == Dispute::Won {
             self.dispute = Dispute::None;
         }
-        self.role = Role::Follower(Follower { leader, denied: None, owed: Owed::Nothing, acked_sent: 0 });
+        self.role = Role::Follower(Follower {
+            leader,
+            denied: None,
+            leaderless: 0,
+            owed: Owed::Nothing,
+            acked_sent: 0,
+        });
         true
+    }
+
+    /// `voter` has no leader. If those that have none need only this member for an election, its leader must show at once
+    /// that it has a quorum, unless the two of them are one.
+    pub(crate) fn count_leaderless(&mut self, voter: M) {
+        let (me, config) = (self.me, self.log.config());
+        let Role::Follower(Follower { leader, leaderless, .. }) = &mut self.role else { return };
+        let place = |member: M| config.all_voters().position(|one| one == member);
+        let bit = |member: M| place(member).and_then(|at| 1u32.checked_shl(at as u32)).unwrap_or(0);
+        let are_enough = |others: u32| config.has_quorum(|one| (one == me || others & bit(one) != 0, true));
+        *leaderless |= bit(voter);
+        if are_enough(*leaderless) && !are_enough(bit(*leader)) && rule("raft.rivals_end_patience") {
+            mark("raft.rivals_could_elect");
+            *leaderless = 0;
+            self.effects.push(Effect::Send { to: *leader, message: Message::Doubt { term: self.vote.term } });
+        }
     }
 
     /// The entry at `index` failed the host's check. Cuts it and all after it, and distrusts the leader.

@@ -242,9 +242,13 @@ impl<M: Member> Raft<M> {
 
     /// Asks every member, and steps down unless a quorum answers in time.
     pub fn verify_quorum(&mut self, now: Duration) {
-        let wait = self.wait_for_answers(now);
+        self.verify_quorum_within(now, self.wait_for_answers(now));
+    }
+
+    /// Patience is for a quorum that nobody else could lead better, so a leader that has rivals goes without it.
+    pub(crate) fn verify_quorum_within(&mut self, now: Duration, wait: Duration) {
         if let Role::Leader(leader) = &mut self.role
-            && leader.verify_by.is_none()
+            && leader.verify_by.is_none_or(|by| by > now + wait)
         {
             leader.verify_by = Some(now + wait);
             leader.peers.iter_mut().for_each(Peer::call_roll);

@@ -68,7 +68,8 @@ pub enum Message<M> {
     },
     /// The sender has no leader and cannot campaign. A leader answers with a probe.
     Seek,
-    /// A non-member claims a later term. The leader makes sure that it still has a quorum.
+    /// A non-member claims a later term, or the members that have no leader could elect one with the sender's vote.
+    /// The leader makes sure that it still has a quorum.
     Doubt {
         term: Term,
     },

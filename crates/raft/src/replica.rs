@@ -148,7 +148,7 @@ impl<M: Member> Raft<M> {
             Message::Miss { standing, prev_index, hint_index, hint_term, .. } => {
                 self.on_miss(now, from, standing, prev_index, (hint_index, hint_term));
             }
-            Message::Doubt { .. } => self.verify_quorum(now),
+            Message::Doubt { .. } => self.verify_quorum_within(now, self.timing.step_down),
             Message::Stale { term } if term > self.vote.term && self.config().is_member(from) => {
                 self.enter_term(now, term);
             }

@@ -9,6 +9,7 @@ use keelway_marks::without_rule;
 use keelway_roster::Standing;
 use keelway_sim::{Party, Plan, ms};
 
+const RIVALS: &str = "raft.rivals_end_patience";
 const SHARED: &str = "raft.failed_terms_make_all_patient";
 
 #[test]
@@ -294,7 +295,7 @@ fn leaders_that_one_needed_member_rejects_in_turn_hold_few_elections() {
 
 #[test]
 fn a_leader_that_is_handed_the_lead_again_and_cut_off_in_part_is_replaced_as_soon_as_before() {
-    needs("raft.handovers_end_patience", "it is replaced", || {
+    let script = || {
         let mut stage = Stage::with(Plan::calm(7, &[&[A, B, C, D, E]]))?;
         stage.kill(E);
         for _ in 0..4 {
@@ -309,6 +310,53 @@ fn a_leader_that_is_handed_the_lead_again_and_cut_off_in_part_is_replaced_as_soo
             stage.run_for(ms(2_000))?;
             stage.make_leader(root(), A)?;
         }
+        stage.end()
+    };
+    holds(script);
+    needs("raft.handovers_end_patience", "it is replaced", || without_rule(RIVALS, script));
+}
+
+#[test]
+fn a_leader_that_has_grown_patient_and_is_cut_off_in_part_is_replaced_as_soon_as_any() {
+    needs(RIVALS, "it is replaced", || {
+        let mut stage = Stage::with(Plan::calm(7, &[&[A, B, C, D, E]]))?;
+        stage.kill(E);
+        stage.tell("A steps down three times for want of answers, and alone has the log to win again");
+        for _ in 0..3 {
+            stage.cut(&[A], &[B, C, D]);
+            stage.cut(&[B], &[C, D]);
+            let bid = stage.signed_bid("which only A has", 60_000);
+            stage.plant(A, &bid);
+            stage.demand("A steps down", |world| world.leader(root()).is_none())?;
+            stage.lose_waiting();
+            stage.mend();
+            stage.cut(&[B], &[C, D]);
+            stage.bid(A, "between")?;
+            stage.mend();
+            expect(stage.leader(root()) == Some(A), "A leads again")?;
+        }
+        stage.tell("only B still hears A, and the others need its vote");
+        stage.cut(&[A], &[C, D]);
+        let (began, bid) = (stage.time(), stage.signed_bid("meanwhile", 60_000));
+        stage.plant(A, &bid);
+        stage.demand("another leads", |world| world.leader(root()).is_some_and(|leader| leader != A))?;
+        println!("It took {} ms.", stage.time().0 - began.0);
+        expect(stage.time() < began.plus_ms(2_500), "it is replaced within 2.5 s")?;
+        stage.end()
+    });
+}
+
+#[test]
+fn a_leader_that_has_a_quorum_stays_though_the_rest_could_elect_with_one_follower() {
+    holds(|| {
+        let mut stage = Stage::with(Plan::calm(7, &[&[A, B, C, D, E]]))?;
+        let term = stage.term(A);
+        stage.cut(&[A], &[C, D]);
+        for pause_ms in [100, 10_000, 100, 20_000] {
+            stage.bid(A, "on A, B and E")?;
+            stage.run_for(ms(pause_ms))?;
+        }
+        expect(stage.term(B) == term && stage.leader(root()) == Some(A), "the leader stays")?;
         stage.end()
     });
 }

@@ -66,7 +66,10 @@ fn miss_a_handover(learns_the_charter: bool) -> Verdict {
 
 #[test]
 fn a_member_that_missed_a_handover_does_not_stay_with_a_leader_that_has_left() {
-    needs("raft.followers_ask_their_leader", STUCK, || miss_a_handover(false));
+    // A doubt is a question to the leader too.
+    keelway_marks::without_rule("raft.rivals_end_patience", || {
+        needs("raft.followers_ask_their_leader", STUCK, || miss_a_handover(false))
+    });
     needs("core.empty_seats_resign", STUCK, || miss_a_handover(false));
 }
 

@@ -1,0 +1,15 @@
+# After repeated partial cuts, a failover took 12 s
+
+Scripts: none
+State: fixed
+
+A model that tested [the fix for a stalling link](stalling-link-passes-terms.md) found it, and that fix had caused it. Of five members one was down, and two could not reach the leader. They needed the vote of the follower that still could, and it gave none until the leader stepped down.
+
+A leader that has had to step down waits up to 12 s for answers, in case its only quorum is slow. It could not know that another quorum was waiting for it to go.
+
+A follower now notes the voters that tell it that they have no leader. Once they would be a quorum with its own vote, it sends its leader `Doubt`, and the leader steps down unless a quorum answers in the plain 1.5 s.
+A follower that is a quorum together with its leader sends none, so committees of three are as before.
+
+`a_leader_that_has_grown_patient_and_is_cut_off_in_part_is_replaced_as_soon_as_any` took 12.0 s without the rule, and takes 1.9 s. Another script shows that a leader which does have a quorum stays.
+
+While such a cut lasts, the leader asks its members once more for each round of pre-votes. I rejected ending a leader's patience once another has led: it would not help one that wins the lead straight back.
