@@ -66,6 +66,8 @@ impl Flight {
         let is_used = self.bytes >= self.most_bytes() / 2;
         let counted = take(&mut self.ranges).inspect(|range| self.bytes -= range.bytes);
         let Some(range) = counted.or_else(|| take(&mut self.lapsed)) else { return };
+        // Soundings come back in order, so any earlier one is lost. It would leave this gateway's ranges uncounted for good.
+        self.lapsed.retain(|late| late.to != from || late.sent_at >= range.sent_at);
         let took = now - range.sent_at;
         self.trips.push_front(took);
         self.trips.truncate(TRIPS_KEPT);
@@ -130,5 +132,17 @@ mod tests {
         }
         flight.send(gateway, 1 << 20, s(12));
         assert_eq!(flight.deadline(), Some(s(12) + LAPSES_AT_LAST));
+    }
+
+    #[test]
+    fn a_gateways_ranges_count_again_though_one_sounding_never_came_back() {
+        let (mut flight, gateway, s) = (Flight::default(), PublicKey([1; 32]), Duration::from_secs);
+        flight.send(gateway, 1 << 20, s(0));
+        flight.lapse(s(20));
+        let next = flight.send(gateway, 1 << 20, s(20));
+        assert!(flight.has_room());
+        flight.arrived(gateway, next, s(21));
+        flight.send(gateway, 1 << 20, s(22));
+        assert!(!flight.has_room());
     }
 }
