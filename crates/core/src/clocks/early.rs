@@ -92,6 +92,23 @@ mod tests {
     }
 
     #[test]
+    fn joined_stretches_keep_the_greatest_width_wherever_it_was() {
+        const WIDE_MS: u64 = 1 << 30;
+        for wide in 1..=2 * MOST as u64 {
+            let mut early = EarlyStamps::default();
+            for doubt in 1..=4 * MOST as u64 {
+                // A doubt's width can grow and shrink while it lasts.
+                for width_ms in [1, if doubt == wide { WIDE_MS } else { 2 }, 1] {
+                    early.open(Time(1000 * doubt), width_ms);
+                }
+                early.close(Time(1000 * doubt + 500));
+            }
+            let before = early.surely_before(Time(1000 * wide + 400));
+            assert!(before <= Time(1000 * wide), "an entry of doubt {wide} counts as older than {before:?}");
+        }
+    }
+
+    #[test]
     fn a_time_with_no_stretches_is_stored_as_a_bare_one() {
         for early in [EarlyStamps::default(), EarlyStamps(vec![(Time(1), Time(2), 5), (Time(3), OPEN, 6)])] {
             let mut bytes = Vec::new();
