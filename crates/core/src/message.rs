@@ -48,7 +48,11 @@ impl PeerMessage {
 
     /// What may go in place of a query's answer, or a catch-up's entries, when the link has no room for it.
     pub fn busy_instead(&self) -> Option<Self> {
-        if let Message::Member(envelope, MemberMessage::Fetched { token, got: Got::Entries(..) }) = self.0 {
+        if let Message::Member(
+            envelope,
+            MemberMessage::Fetched { token, got: Got::Entries(..) | Got::Remains(_) },
+        ) = self.0
+        {
             return Some(Self(Message::Member(
                 envelope,
                 MemberMessage::Fetched { token, got: Got::Withdrawn },
@@ -282,8 +286,8 @@ pub(crate) enum Want {
         changed_since: Time,
     },
     Entries(Vec<Span>),
-    /// The next part of a [`Got::Remains`].
-    Remains(Span, RemainsCursor),
+    /// The next part of a [`Got::Remains`], and one more for each of these tokens, as far as there are any.
+    Remains(Span, RemainsCursor, Vec<u64>),
     /// The prefixes that had been carved out at this index, from this prefix on.
     Carved(Index, Prefix),
     /// Leave to fetch from a voter that has applied this index. It needs no stamp.

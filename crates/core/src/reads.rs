@@ -112,6 +112,8 @@ pub(crate) enum Reading {
         fetch: Fetcher,
         span: Span,
         cursor: RemainsCursor,
+        /// The tokens of the parts to read after this one.
+        further: Vec<u64>,
     },
     /// It reads nothing, but waits as a list does, so a member with a slow disk does not become the witness.
     Witness(Fetcher),
@@ -128,6 +130,8 @@ pub(crate) struct Fetcher {
 pub(crate) enum Served {
     Reader(Recipient, Reply),
     Member(Fetcher, Got),
+    /// A part of some remains, and the tokens under which the next ones are wanted.
+    Part(Fetcher, Got, Span, Vec<u64>),
 }
 
 /// Each namespace's readers have a line, and the lines take turns. All of catch-up is one line.
@@ -218,6 +222,12 @@ impl Reads {
 
     pub fn done(&mut self, served: &Served) {
         self.queue(matches!(served, Served::Reader(..))).running -= 1;
+        if let Served::Part(fetch, Got::Remains(part), span, further) = served
+            && let Some((cursor, (token, further))) = part.next.clone().zip(further.split_first())
+        {
+            let fetch = Fetcher { token: *token, ..*fetch };
+            self.push(0, Reading::Remains { fetch, span: *span, cursor, further: further.to_vec() });
+        }
     }
 }
 
@@ -250,9 +260,9 @@ impl Reading {
 
     fn read(self, disk: &Disk) -> Result<Served, StoreError> {
         Ok(match self {
-            Self::Remains { fetch, span, cursor } => {
+            Self::Remains { fetch, span, cursor, further } => {
                 let remains = store::read_remains(disk, span.ns, span.from, Some(cursor))?;
-                Served::Member(fetch, Got::Remains(Box::new(remains)))
+                Served::Part(fetch, Got::Remains(Box::new(remains)), span, further)
             }
             Self::Page { to, range } => {
                 let (is_arrears, page) = (range.is_arrears, range.read(disk)?);

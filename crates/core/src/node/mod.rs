@@ -194,7 +194,7 @@ impl Node {
                 host.reads.done(&served);
                 match *served {
                     Served::Reader(to, reply) => host.out.answer(to, reply),
-                    Served::Member(fetch, got) => {
+                    Served::Member(fetch, got) | Served::Part(fetch, got, ..) => {
                         let source =
                             committees.get(&fetch.envelope.committee).filter(|one| one.stamp == fetch.stamp);
                         let got = source.map_or(Got::Withdrawn, |one| {

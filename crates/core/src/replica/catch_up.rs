@@ -169,7 +169,10 @@ impl Replica {
             Want::Entries(spans) if spans.iter().all(|span| may_copy(span.ns)) => {
                 Reading::Entries { fetch, spans, max_bytes: host.tuning.catch_up_bytes }
             }
-            Want::Remains(span, cursor) if may_copy(span.ns) => Reading::Remains { fetch, span, cursor },
+            Want::Remains(span, cursor, mut further) if may_copy(span.ns) => {
+                further.truncate(host.tuning.catch_up_steps_ahead);
+                Reading::Remains { fetch, span, cursor, further }
+            }
             _ => return answer(Got::Withdrawn),
         };
         // What is listed is in the index already, and the list must hold all that the offer covers.

@@ -2,9 +2,13 @@
 //!
 //! A source answers with as much of the start of a step as one message takes. So a step is sized from
 //! the answers so far to come whole, and what is left over is asked for again. Answers are taken in order.
+//!
+//! The remains of trimmed entries cannot be cut beforehand, since each part says where the next begins. So one question
+//! asks for several parts, which the source reads and sends one after another.
 
 use crate::Tuning;
 use crate::batch::Batch;
+use crate::host::Outbox;
 use crate::message::{Got, Span, Want};
 use keelway_format::{NsId, Seq};
 use keelway_marks::{mark, rule};
@@ -12,7 +16,7 @@ use keelway_store::{Remains, RemainsCursor};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-/// Fewer steps are kept out while answers take longer than this.
+/// Fewer steps are kept out while answers take this much longer than the quickest.
 const PROMPT: Duration = Duration::from_millis(500);
 /// The place of a step that is never taken, as when its catch-up breaks off, is free again after this.
 const PLACE_LAPSES: Duration = Duration::from_secs(5);
@@ -32,8 +36,15 @@ pub(super) struct Fetches {
     entry_bytes: Option<usize>,
     /// Where the copy of what is left of the first span's trimmed entries goes on.
     cursor: Option<RemainsCursor>,
+    /// The parts that were asked for after the first step's, with no spans of their own. The source may have fewer.
+    parts: VecDeque<Step>,
+    /// How many such parts the next question may ask for.
+    parts_ahead: usize,
+    /// The quickest answer to a question of the survey, which is mostly distance.
+    round_trip: Option<Duration>,
 }
 
+#[derive(Default)]
 struct Step {
     spans: VecDeque<Span>,
     /// The token, and when it was sent.
@@ -70,12 +81,16 @@ impl Fetches {
         self.steps.iter().flat_map(|step| &step.spans).chain(&self.unasked).map(|span| span.ns)
     }
 
+    pub fn measured(&mut self, round_trip: Duration) {
+        self.round_trip = Some(self.round_trip.map_or(round_trip, |known| known.min(round_trip)));
+    }
+
     /// The next question that there is room for, and the bytes to count for it now.
     pub fn ask(
         &mut self,
         token: u64,
         now: Duration,
-        lookahead: &mut Lookahead,
+        (lookahead, out): (&mut Lookahead, &mut Outbox),
         tuning: &Tuning,
     ) -> Option<(Want, usize)> {
         if self.steps.front().is_none_or(|first| first.asked.is_some()) {
@@ -90,14 +105,21 @@ impl Fetches {
                 lookahead.0.push((token, now));
             }
             let spans = self.cut(self.step_entries(tuning));
-            self.steps.push_back(Step { spans, asked: None, paid: 0, answer: None, is_late: false });
+            self.steps.push_back(Step { spans, ..Step::default() });
         }
         let (at, step) = self.steps.iter_mut().enumerate().find(|(_, step)| step.asked.is_none())?;
         step.asked = Some((token, now));
         step.paid =
             self.entry_bytes.filter(|_| at > 0).map_or(0, |bytes| bytes * entries(&step.spans) as usize);
         let want = match &self.cursor {
-            Some(cursor) => Want::Remains(step.spans[0], cursor.clone()),
+            Some(cursor) => {
+                let room = tuning.catch_up_steps_ahead.saturating_sub(lookahead.0.len());
+                let further = Vec::from_iter((0..self.parts_ahead.min(room)).map(|_| out.token()));
+                lookahead.0.extend(further.iter().map(|token| (*token, now)));
+                let part = |token: &u64| Step { asked: Some((*token, now)), ..Step::default() };
+                self.parts = further.iter().map(part).collect();
+                Want::Remains(step.spans[0], cursor.clone(), further)
+            }
             None => Want::Entries(step.spans.iter().copied().collect()),
         };
         Some((want, step.paid))
@@ -105,9 +127,11 @@ impl Fetches {
 
     /// Keeps an answer for its turn, and returns the bytes that were counted for it. None if no step awaits it.
     pub fn answer(&mut self, token: u64, got: Got, now: Duration) -> Option<usize> {
-        let step = self.steps.iter_mut().find(|step| step.asked.is_some_and(|(asked, _)| asked == token))?;
+        let mut steps = self.steps.iter_mut().chain(&mut self.parts);
+        let step = steps.find(|step| step.asked.is_some_and(|(asked, _)| asked == token))?;
+        let distance = self.round_trip.filter(|_| rule("core.distance_is_not_lateness")).unwrap_or_default();
         step.answer = Some(got);
-        step.is_late = step.asked.is_some_and(|(_, since)| now > since + PROMPT);
+        step.is_late = step.asked.is_some_and(|(_, since)| now > since + distance + PROMPT);
         Some(step.paid)
     }
 
@@ -163,13 +187,31 @@ impl Fetches {
     }
 
     /// A part of what is left of trimmed entries has been filed. With no `cursor` it was the last, and `ns` has `size` entries.
-    pub fn skip(&mut self, ns: NsId, size: Seq, cursor: Option<RemainsCursor>, lookahead: &mut Lookahead) {
+    pub fn skip(
+        &mut self,
+        (ns, size): (NsId, Seq),
+        cursor: Option<RemainsCursor>,
+        lookahead: &mut Lookahead,
+        tuning: &Tuning,
+    ) {
+        self.cursor = cursor;
+        let first = &mut self.steps[0];
+        if let Some(part) = self.parts.pop_front_if(|_| self.cursor.is_some()) {
+            mark("core.part_ahead");
+            *first = Step { spans: std::mem::take(&mut first.spans), ..part };
+            return;
+        }
+        let may_grow = !first.is_late && rule("core.parts_come_together");
+        self.parts_ahead = if may_grow {
+            (2 * self.parts_ahead + 1).min(tuning.catch_up_steps_ahead)
+        } else {
+            self.parts_ahead / 2
+        };
         self.recall(lookahead);
         self.ahead = 0;
-        if cursor.is_none() {
+        if self.cursor.is_none() {
             pass_over(&mut self.unasked, &[(ns, size)].into());
         }
-        self.cursor = cursor;
     }
 
     fn step_entries(&self, tuning: &Tuning) -> u64 {
@@ -190,7 +232,7 @@ impl Fetches {
 
     /// Gives up every step, and any answer to it.
     fn recall(&mut self, lookahead: &mut Lookahead) {
-        for mut step in self.steps.drain(..).rev() {
+        for mut step in self.steps.drain(..).chain(self.parts.drain(..)).rev() {
             lookahead.free(&mut step);
             step.spans.into_iter().rev().for_each(|span| self.unasked.push_front(span));
         }

@@ -47,6 +47,7 @@ pub(super) struct Import {
     survey: Survey,
     /// The survey's question that is out, and whether it is the source that has it, and not this node's index.
     asked: Option<(u64, bool)>,
+    asked_at: Duration,
     fetches: Fetches,
     /// When the source last answered, or came to owe an answer.
     heard: Duration,
@@ -122,6 +123,7 @@ impl Replica {
             late_since,
             survey,
             asked: None,
+            asked_at: now,
             fetches: Fetches::default(),
             heard: now,
             not_before: now,
@@ -206,6 +208,7 @@ impl Replica {
             return;
         }
         import.heard = now;
+        import.fetches.measured(now - import.asked_at);
         let got = match got {
             Got::Screened { sizes, next, withheld }
                 if withheld.iter().all(|child| import.survey.leaves_out(child)) =>
@@ -363,7 +366,8 @@ impl Replica {
                 break;
             }
             let token = host.out.token();
-            let Some((want, bytes)) = import.fetches.ask(token, now, &mut host.lookahead, &host.tuning)
+            let Some((want, bytes)) =
+                import.fetches.ask(token, now, (&mut host.lookahead, &mut host.out), &host.tuning)
             else {
                 break;
             };
@@ -380,7 +384,7 @@ impl Replica {
 
     fn survey(&self, import: &mut Import, want: Want, host: &mut Host) {
         let token = host.out.token();
-        import.asked = Some((token, true));
+        (import.asked, import.asked_at) = (Some((token, true)), host.now.elapsed);
         self.ask(import, token, want, host);
     }
 
@@ -553,7 +557,7 @@ impl Import {
         }
         mark("core.import_of_trimmed");
         if self.after_remains.is_none() {
-            self.fetches.skip(ns, size, remains.next.clone(), &mut host.lookahead);
+            self.fetches.skip((ns, size), remains.next.clone(), &mut host.lookahead, &host.tuning);
         }
         if let Some(latest) = remains.policy.iter().rfind(|entry| upkeep::sets_retention(entry)) {
             self.retention = Some(latest.clone());

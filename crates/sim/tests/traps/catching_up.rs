@@ -370,6 +370,41 @@ fn a_distant_member_does_not_wait_a_round_trip_for_each_step() {
 }
 
 #[test]
+fn a_member_that_is_most_of_a_second_away_overlaps_its_steps_too() {
+    needs("core.distance_is_not_lateness", "far fewer round trips", || {
+        let [fetched_ms, _] = time_to_copy(with_steps_of(8 << 10)?, 700, &[1_000; 400])?;
+        expect(fetched_ms < 25 * 700, "56 steps take far fewer round trips")
+    });
+}
+
+#[test]
+fn a_distant_member_does_not_wait_a_round_trip_for_each_part_of_the_trimmed_ids() {
+    needs("core.parts_come_together", "far fewer round trips", || {
+        let mut stage = Stage::with(Plan { segment_bytes: 2 << 10, ..plan() })?;
+        let early = stage.signed_bid("which is trimmed", 60_000);
+        stage.offer(A, &early)?;
+        bids(&mut stage, 3_000)?;
+        stage.change(Change::Trim { floor: u64::MAX })?;
+        stage.run_for(ms(2_000))?;
+        [(A, D), (D, A)].into_iter().for_each(|(from, to)| stage.slow_down(from, to, ms(50)));
+        let nodes = [A, B, D].map(|node| stage.key_of(node)).to_vec();
+        stage.take_letters();
+        stage.command(A, Command::Move { committee: root(), nodes });
+        let began = stage.time();
+        stage.demand("D catches up", |world| world.replica(D, root()).is_some_and(|d| !d.catching_up))?;
+        let (took_ms, letters) = (stage.time().0 - began.0, stage.take_letters());
+        let answers =
+            letters.iter().filter(|one| (one.from, one.to) == (A, D) && one.kind == "Fetched").count();
+        println!("{answers} answers took {took_ms} ms.");
+        expect(took_ms < answers as u64 * 100 / 2, "the parts take far fewer round trips")?;
+        stage.run_for(ms(2_000))?;
+        stage.make_leader(root(), D)?;
+        expect(stage.offer(D, &early)? == keelway_protocol::Outcome::Saved(3), "D knows the trimmed ID")?;
+        stage.end()
+    });
+}
+
+#[test]
 fn steps_that_were_cut_for_entries_of_another_size_lose_none() {
     let sizes = Vec::from_iter((0..600).map(|n| [10, 3_000, 10, 600, 700, 20_000][n / 50 % 6]));
     holds(|| time_to_copy(with_steps_of(8 << 10)?, 40, &sizes).map(drop));
