@@ -11,6 +11,6 @@ A node now keeps the listings that the roster has lost, in rows of their own, an
 
 The test is `members_that_a_restored_roster_has_lost_go_on_and_can_be_listed_again`, which also restarts the members. The cost is one row for each lost listing.
 
-A model that tested this fix saw that a restored roster also gives nodes their old addresses back, so that they lose each other at their next restarts until `node add` is repeated. A restore loses those entries as it does any others, and the manual now lists them. That was left as it is.
+A model that tested this fix saw that a restored roster also gives nodes their old addresses back, so that they lose each other at their next restarts until `node add` is repeated. That has [its own entry](restored-roster-undoes-new-addresses.md).
 
 Storing the lost nodes as retired was considered. It would have been less code, but a retired node can never be added again, and only some nodes' copies would have said so.

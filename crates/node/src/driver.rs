@@ -239,6 +239,9 @@ impl Driver {
         if outputs.iter().any(|output| matches!(output, Output::Job(job) if job.lane() == Lane::Journal)) {
             self.marker.flush_begins(core.member_changes());
         }
+        if outputs.iter().any(|output| matches!(output, Output::Nodes(_))) {
+            *self.peers.lost_addresses.write() = core.lost_addresses().collect();
+        }
         let deadline = core.deadline();
         drop(core);
         let mut errands = Errands::default();

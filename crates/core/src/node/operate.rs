@@ -65,6 +65,12 @@ impl Node {
         self.host.nodes.get(&self.host.out.me).map(|node| &*node.address)
     }
 
+    /// The addresses that a restore has taken from the roster, where those nodes may still be. They change only with
+    /// the address book.
+    pub fn lost_addresses(&self) -> impl Iterator<Item = (PublicKey, String)> {
+        self.host.folded.lost_addresses()
+    }
+
     /// Rises with each record that may change a committee's members. The flush that a poll hands out holds them all.
     pub fn member_changes(&self) -> u64 {
         self.host.storage.member_changes

@@ -4,6 +4,7 @@
 //! their numbers are given again. So each read resumes from a cursor, and a node reads whenever a neighbour's copy
 //! cannot be the same as its own. If the roster turns out shorter or different, it is folded again from entry 1.
 //! A node that the roster has lost is still a peer for as long as it holds a seat, as a retired one is.
+//! One whose new address it has lost is dialled there too.
 
 use super::Folded;
 use crate::host::Host;
@@ -23,7 +24,7 @@ pub(super) struct History {
     shorter: BTreeMap<PublicKey, Seq>,
     /// The real roster so far, while the copy in use is of a lost history.
     pub replacement: Option<Vec<Entry>>,
-    /// The nodes that only a lost history lists.
+    /// The nodes that only a lost history lists, or that it lists at another address.
     pub lost: BTreeMap<PublicKey, NodeInfo>,
 }
 
@@ -51,6 +52,12 @@ impl Folded {
             Ordering::Equal => differs,
             Ordering::Greater => false,
         };
+    }
+
+    /// Where a lost history has the nodes that the roster has elsewhere.
+    pub fn lost_addresses(&self) -> impl Iterator<Item = (PublicKey, String)> {
+        let moved = self.history.lost.values().filter(|info| self.roster.nodes.contains_key(&info.key));
+        moved.map(|info| (info.key, info.address.clone()))
     }
 
     pub(super) fn start_over(&mut self) {
@@ -91,7 +98,8 @@ impl Host {
         (self.folded.history, self.folded.newcomers) = (lost.history, lost.newcomers);
         self.fold_roster(&entries);
         for (node, listing) in lost.roster.nodes {
-            if !self.folded.roster.nodes.contains_key(&node) {
+            if self.folded.roster.nodes.get(&node).is_none_or(|new| new.info.address != listing.info.address)
+            {
                 self.storage.put(Row::LostListing(node), &listing.info);
                 self.folded.history.lost.insert(node, listing.info);
             }

@@ -133,7 +133,8 @@ fn seated(directory: &Directory) -> impl Iterator<Item = PublicKey> {
 /// The nodes that are peers only while they hold a seat.
 fn former<'a>(roster: &'a Roster, history: &'a History) -> impl Iterator<Item = &'a NodeInfo> {
     let retired = roster.nodes.values().filter(|listing| listing.standing == Standing::Retired);
-    retired.map(|listing| &listing.info).chain(history.lost.values())
+    let lost = history.lost.values().filter(|info| !roster.nodes.contains_key(&info.key));
+    retired.map(|listing| &listing.info).chain(lost)
 }
 
 impl Host {
@@ -190,7 +191,11 @@ impl Host {
             for node in folded.nodes {
                 let listing = &self.folded.roster.nodes[&node];
                 self.storage.put(Row::Listing(node), listing);
-                if self.folded.history.lost.remove(&node).is_some() {
+                // A drain or a new disk says nothing of where the node is.
+                let is_at = |info: &NodeInfo| info.address == listing.info.address;
+                let is_placed = !self.nodes.get(&node).is_some_and(is_at)
+                    || self.folded.history.lost.get(&node).is_some_and(is_at);
+                if is_placed && self.folded.history.lost.remove(&node).is_some() {
                     self.storage.delete(Row::LostListing(node));
                 }
                 if self.nodes.get(&node).is_some_and(|known| known.disk != listing.info.disk) {

@@ -86,6 +86,38 @@ fn members_that_a_restored_roster_has_lost_go_on_and_can_be_listed_again() {
 }
 
 #[test]
+fn members_find_each_other_at_addresses_that_a_restored_roster_has_lost() {
+    let shell = Shell::offline();
+    shell.ok("keelway dev --detach --nodes 1; keelway dev add 3; cp home/dev/keys/*.key home/keys");
+    keep_still(&shell);
+    shell.ok("keelway ns create room --own-committee; keelway ns move room --to node2,node3,node4; keelway write room first");
+    let nodes = shell.nodes();
+    let agree = || {
+        let [one, two, three, four] = [0, 1, 2, 3]
+            .map(|at| format!("$(curl -sf {}/status | jq -e .roster_size)", text(&nodes[at]["admin"])));
+        eventually(
+            &shell,
+            &format!(r#"[ "{one}" = "{two}" ] && [ "{one}" = "{three}" ] && [ "{one}" = "{four}" ]"#),
+        );
+    };
+    shell.ok(r#"keelway dev stop; cp -a home/dev/node1/data backup; keelway dev start node1
+         for at in 2 3 4; do
+           settings=home/dev/node$at/node.toml
+           sed -i '/^\[peers\]/,/^listen/s/127\.0\.0\.1:/127.0.0.2:/' $settings
+           keelway node init --config $settings --name node$at --site here --operator operator$at
+           keelway node add home/dev/node$at/card.toml --key operator$at
+         done
+         keelway dev --detach"#);
+    agree();
+    shell.ok(
+        "keelway dev stop; rm -r home/dev/node1/data; mv backup home/dev/node1/data; keelway dev --detach",
+    );
+    agree();
+    shell.ok("keelway dev stop; keelway dev --detach");
+    shell.ok(&format!("keelway write room second --node {}", text(&nodes[1]["url"])));
+}
+
+#[test]
 fn a_node_that_waits_to_be_added_joins_a_roster_that_was_restored_meanwhile() {
     let shell = Shell::offline();
     shell.ok("keelway dev --detach --nodes 1; cp home/dev/keys/*.key home/keys");

@@ -31,6 +31,7 @@ use foldhash::HashMap;
 use keelway_core::{Input, PeerMessage};
 use keelway_format::{NodeInfo, NsId, PublicKey, SecretKey};
 use parking_lot::{Mutex, RwLock};
+use std::collections::BTreeSet;
 use std::net::IpAddr;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
@@ -74,6 +75,8 @@ pub struct Peers {
     pub advertised: Option<String>,
     /// What the `join` nodes say of their own addresses. A wrong one costs a dial, since the handshake checks the key.
     hints: RwLock<HashMap<PublicKey, String>>,
+    /// Those that a restore has taken from the roster. They are tried likewise.
+    pub lost_addresses: RwLock<HashMap<PublicKey, String>>,
     /// Who may talk as a peer, and where to dial them.
     book: RwLock<HashMap<PublicKey, Arc<NodeInfo>>>,
     table: Mutex<Table>,
@@ -138,6 +141,7 @@ impl Peers {
             dial_from: config.peers.dial_from,
             advertised: config.address().ok(),
             hints: RwLock::default(),
+            lost_addresses: RwLock::default(),
             book: RwLock::default(),
             table: Mutex::default(),
             mismatch_logged_at: Mutex::default(),
@@ -195,15 +199,15 @@ impl Peers {
 
     /// The first of the node's addresses at which it proves its key.
     async fn connect(&self, node: &NodeInfo) -> Result<tls::Stream> {
-        let hint = self.hints.read().get(&node.key).filter(|hint| **hint != node.address).cloned();
+        let hints = [&self.hints, &self.lost_addresses].map(|hints| hints.read().get(&node.key).cloned());
+        let addresses: BTreeSet<String> = hints.into_iter().flatten().chain([node.address.clone()]).collect();
         // Something else may accept connections at one of a name's addresses, so a turn is kept only if it works.
         let turn = self.table.lock().turns.insert(node.key, rand::random::<u16>().into()).unwrap_or(0);
         let attempt = async |address: String| {
             let stream = tcp::connect_in_turn(&address, self.dial_from, turn).await;
             self.tls.connect(stream.with_context(|| address.clone())?, node.key).await.context(address)
         };
-        let attempts =
-            hint.into_iter().chain([node.address.clone()]).map(|address| Box::pin(attempt(address)));
+        let attempts = addresses.into_iter().map(|address| Box::pin(attempt(address)));
         let stream = futures::future::select_ok(attempts).await?.0;
         self.table.lock().turns.insert(node.key, turn);
         Ok(stream)
