@@ -14,7 +14,8 @@ with Network(before_start=repair(review_every="2s", balance=False)) as net:
 
     def settle(why):
         is_whole = lambda: all(
-            len(seat["members"]) == 3 and not (seat["gated"] or seat["catching_up"] or seat["learners"] or seat["outgoing"])
+            len(seat["members"]) == 3
+            and not (seat["gated"] or seat["catching_up"] or seat["learners"] or seat["outgoing"])
             for node in net.nodes
             for seat in node.status()["replicas"] or [{"members": []}]
         )

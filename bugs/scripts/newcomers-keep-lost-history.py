@@ -23,7 +23,9 @@ with Network(before_start=repair(review_every="2s", balance=False)) as net:
         node.start()
     wait(lambda: net.text("status")[0] == 0, 30) or setup_failed("no quorum after the backup")
 
-    net.ok("write", "orders", "--lines", "--timeout", "60s", stdin="".join(f"lost {i:<1000000}\n" for i in range(LARGE)))
+    net.ok(
+        "write", "orders", "--lines", "--timeout", "60s", stdin="".join(f"lost {i:<1000000}\n" for i in range(LARGE))
+    )
     if not CONTROL:
         mover = net.spawn(*move, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
         copied = lambda node: node.status()["counters"]["catch_up_bytes"]

@@ -1,10 +1,11 @@
 # Entries of a history that a restore had lost replaced saved writes
 
-Scripts: `lost-backup-replaces-saved-writes`, `newcomers-keep-lost-history`
+Scripts: `lost-backup-replaces-saved-writes`, `newcomers-keep-lost-history`, `vouching-in-turn-splits-members`
 State: fixed
 
-A model that tested restores found both. A network was restored to Monday and saved new writes. One member was later put back from Tuesday's backup, counted as caught up, and passed the lost entries on to a newcomer.
-In the other, newcomers were copying a namespace when its members were restored. The move was repeated, they copied nothing since they held more than the leader, and the old members dropped the only true copies.
+A model that tested restores found all three. A network was restored to Monday and saved new writes. One member was later put back from Tuesday's backup, counted as caught up, and passed the lost entries on to a newcomer.
+In the second, newcomers were copying a namespace when its members were restored. The move was repeated, they copied nothing since they held more than the leader, and the old members dropped the only true copies.
+In the third, two vouched members elected a shorter log than the third had applied, and the members then rejected each other's batches.
 
 ## The cause
 
@@ -19,6 +20,7 @@ A replica **discards** itself when it may hold a lost history. It keeps its seat
 - An empty replica hears of a leap, and has had a leader or an earlier seat, so that the index may hold a part of a copy.
 
 A member that has rejoined does so only for an offer under the latest charter that it knows, or while no charter names it. So a leader that a false confirmation has made cannot erase a committee that has moved on.
+Until a member has made the leap it is no witness either, since a catch-up also copies what its witness holds beyond the leader.
 One journal record does it, and leaves a tombstone. An empty replica that has one forgets again at each start, so a stop at any moment leaves nothing behind.
 
 Comparing each namespace's root would spare the copying, but would still need a way to drop one. Recording each leap's index would tell the histories apart exactly, at the price of a new format for every committee's state.

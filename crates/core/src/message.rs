@@ -290,8 +290,8 @@ pub(crate) enum Want {
     Remains(Span, RemainsCursor, Vec<u64>),
     /// The prefixes that had been carved out at this index, from this prefix on.
     Carved(Index, Prefix),
-    /// Leave to fetch from a voter that has applied this index. It needs no stamp.
-    Witness(Index),
+    /// Leave to fetch from a voter that has applied this index, in the history of this term. It needs no stamp.
+    Witness(Index, u64),
     /// The tickets that the source has taken since this.
     Tickets(TicketCursor),
     /// The floors that retention has raised, from this namespace on.

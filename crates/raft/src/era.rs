@@ -78,7 +78,12 @@ impl<M: Member> Raft<M> {
     /// Whether a leader of `term` has committed an entry in `committed` since a leap that this log has not made.
     /// Nothing then shows whose history the log is of. But a quorum has gone past it, so none of it is needed.
     pub fn has_missed_a_leap(&self, term: Term, committed: Term) -> bool {
-        has_leapt(self.log.last_term(), committed) && term >= self.vote.term
+        self.ends_before_leap(committed) && term >= self.vote.term
+    }
+
+    /// Whether `term` is past a leap that this log has not made.
+    pub fn ends_before_leap(&self, term: Term) -> bool {
+        has_leapt(self.log.last_term(), term)
     }
 
     /// Whether `term` is past a leap that this replica has yet to hear of.

@@ -103,7 +103,7 @@ impl Replica {
         let stands = stamp == self.stamp
             || matches!(
                 want,
-                Want::Witness(_)
+                Want::Witness(..)
                     | Want::Dropped(_)
                     | Want::Expired(_)
                     | Want::Held(..)
@@ -114,7 +114,7 @@ impl Replica {
             return answer(Got::Withdrawn);
         }
         let reading = match want {
-            Want::Witness(index) if index <= self.applied => Reading::Witness(fetch),
+            Want::Witness(index, term) if self.may_witness(index, term) => Reading::Witness(fetch),
             Want::Carved(index, start) => {
                 let Some(mut children) = self.carved.as_of(index, start) else {
                     return answer(Got::Withdrawn);

@@ -350,7 +350,7 @@ impl Replica {
             Search::Ask(until) => {
                 let token = *import.witnesses.token.get_or_insert_with(|| host.out.token());
                 for member in &import.witnesses.candidates {
-                    let want = Want::Witness(import.survey.offer.base.index);
+                    let want = Want::Witness(import.survey.offer.base.index, self.raft.term());
                     host.out.post(self.envelope(*member), MemberMessage::Fetch { stamp: 0, token, want });
                 }
                 self.wake_by(until);

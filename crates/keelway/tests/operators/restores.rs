@@ -22,6 +22,7 @@ fn a_network_that_is_restored_whole_waits_for_its_operators_word() {
         "waits"
     );
     assert!(shell.ok("keelway status || true").contains("keelway node confirm-restore"));
+    shell.fails(1, "keelway node vouch --config home/dev/node1/node.toml", "data is a copy");
     shell.ok("keelway node confirm-restore --config home/dev/node1/node.toml; keelway write room after");
     assert!(shell.ok("keelway read room").contains("kept"));
 }

@@ -164,3 +164,28 @@ fn and_a_member_that_was_cut_off_while_the_others_were_restored_and_vouched_for(
         serves_with_a(stage, 30)
     });
 }
+
+#[test]
+fn a_member_that_its_leader_has_not_reached_passes_no_lost_entries_on_as_a_witness() {
+    needs("core.witnesses_share_the_history", HOLDS, || {
+        let mut stage = Stage::new()?;
+        let earlier = back_up(&mut stage)?;
+        bids(&mut stage, 30, "lost")?;
+        let lost = back_up(&mut stage)?;
+        restore(&mut stage, &earlier);
+        bids(&mut stage, 5, "saved")?;
+        stage.make_leader(root(), A)?;
+        stage.run_for(ms(1_000))?;
+        stage.cut(&[A], &[B]);
+        for (node, backup) in [(B, &lost[B]), (C, &earlier[C])] {
+            stage.restore(node, backup);
+            stage.start(node);
+        }
+        stage.run_for(ms(3_000))?;
+        stage.isolate_instead(&[]);
+        [B, C].into_iter().for_each(|node| _ = stage.command(node, Command::ConfirmRestore));
+        stage.run_for(ms(30_000))?;
+        stage.kill(B);
+        expect(stage.try_bid(A, "on A and C").is_ok_and(|got| got == Outcome::Saved(8)), HOLDS)
+    });
+}
