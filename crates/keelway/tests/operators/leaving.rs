@@ -210,11 +210,14 @@ fn neither_status_nor_the_console_misses_a_committee_of_which_only_its_parent_kn
     let status =
         shell.json(4, &format!("KEELWAY_HOME=new keelway status --network {network} --node {gateway}"));
     assert_eq!(status["stalled"][0]["committee"], format!("{ns}/256"));
-    for node in &shell.nodes()[3..] {
-        let shows = format!(r#".committees[0] | .prefix == "{ns}/256" and .health == "no_quorum""#);
-        eventually(
-            &shell,
-            &format!("curl -s {}/console/overview.json | jq -e '{shows}'", text(&node["url"])),
+    let console_shows = |node: usize, up: usize| {
+        let shows = format!(
+            r#"(.nodes | map(select(.up)) | length) == {up} and (.committees[0] | .prefix == "{ns}/256" and .health == "no_quorum")"#
         );
-    }
+        let url = text(&shell.nodes()[node]["url"]);
+        eventually(&shell, &format!("curl -s {url}/console/overview.json | jq -e '{shows}'"));
+    };
+    (3..5).for_each(|node| console_shows(node, 3));
+    shell.ok("keelway dev start node1 --new-disk");
+    console_shows(5, 4);
 }

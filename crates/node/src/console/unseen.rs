@@ -1,4 +1,4 @@
-//! Keeps the console's list of the committees none of whose members answers.
+//! Keeps the console's list of the committees for which no member answers.
 
 use super::watcher::{Answers, CALLS_PER_ROUND, ROUND, SEAT_BYTES, SEATS};
 use crate::http::Api;
@@ -27,19 +27,38 @@ impl Unseen {
         self.found.clone()
     }
 
-    /// Begins a pass, unless one is under way or every node answers.
+    /// Begins a pass, unless one is under way.
     pub fn seek(&mut self, api: &Arc<Api>, http: &Http, parents: Parents, answers: &Answers) {
-        if answers.values().all(Option::is_some) {
-            *self = Self::default();
-        } else if self.pass.is_empty() {
-            let up = answers.values().flatten().map(|seats| seats.node).collect();
+        if self.pass.is_empty() && !parents.is_empty() {
             let http = http.clone().reading_at_most(Children::MOST * SEAT_BYTES);
-            self.pass.spawn(pass(api.clone(), http, parents, up));
+            self.pass.spawn(pass(api.clone(), http, parents, Seen::in_these(answers)));
         }
     }
 }
 
-async fn pass(api: Arc<Api>, http: Http, parents: Parents, up: BTreeSet<PublicKey>) -> Vec<Charted> {
+struct Seen {
+    committees: BTreeSet<Prefix>,
+    /// The nodes with more seats than they list. They list first those that are in trouble.
+    crowded: BTreeSet<PublicKey>,
+}
+
+impl Seen {
+    fn in_these(answers: &Answers) -> Self {
+        let answers = || answers.values().flatten();
+        let votes = answers().flat_map(|one| &one.seats).filter(|seat| seat.votes);
+        Self {
+            committees: votes.map(|seat| seat.committee).collect(),
+            crowded: answers().filter(|one| one.total > one.seats.len()).map(|one| one.node).collect(),
+        }
+    }
+
+    fn lacks(&self, child: &Charted) -> bool {
+        !self.committees.contains(&child.committee)
+            && !child.members.iter().any(|one| self.crowded.contains(one))
+    }
+}
+
+async fn pass(api: Arc<Api>, http: Http, parents: Parents, seen: Seen) -> Vec<Charted> {
     let (api, http, mut found) = (&api, &http, Vec::new());
     for (parent, member) in parents {
         let page = |from| async move {
@@ -51,8 +70,7 @@ async fn pass(api: Arc<Api>, http: Http, parents: Parents, up: BTreeSet<PublicKe
             }
         };
         let listed = children::list(parent, SEATS / Children::MOST, page).await;
-        let is_unseen = |child: &Charted| !child.members.iter().any(|member| up.contains(member));
-        found.extend(listed.into_iter().filter(is_unseen).take(SEATS - found.len()));
+        found.extend(listed.into_iter().filter(|child| seen.lacks(child)).take(SEATS - found.len()));
     }
     found
 }
