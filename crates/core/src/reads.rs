@@ -14,7 +14,7 @@ use keelway_log::Policy;
 use keelway_marks::rule;
 use keelway_peer::Question;
 use keelway_store::{self as store, Disk, FirstParts, Remains, RemainsCursor, StoreError};
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
@@ -140,6 +140,8 @@ struct Queue {
     /// Each reading with the epoch that the index must have reached.
     lines: BTreeMap<Option<NsId>, VecDeque<(u64, Reading)>>,
     rota: VecDeque<Option<NsId>>,
+    /// The lines that have left the rota until the index reaches the epoch of their first reading.
+    early: BTreeSet<(u64, Option<NsId>)>,
     waiting: usize,
     running: usize,
 }
@@ -153,10 +155,18 @@ impl Queue {
     }
 
     fn start_next(&mut self, indexed: u64) -> Option<Reading> {
-        let line = *self.rota.front().filter(|_| self.running < RUNNING)?;
-        let readings = self.lines.get_mut(&line).expect("the rota lists the lines");
-        let (_, reading) = readings.pop_front_if(|(epoch, _)| *epoch <= indexed)?;
-        self.rota.pop_front();
+        while let Some(&(_, line)) = self.early.first().filter(|(epoch, _)| *epoch <= indexed) {
+            self.early.pop_first();
+            self.rota.push_back(line);
+        }
+        let (line, readings, reading) = loop {
+            let line = self.rota.pop_front_if(|_| self.running < RUNNING)?;
+            let readings = self.lines.get_mut(&line).expect("the rota lists the lines");
+            match readings.pop_front_if(|(epoch, _)| *epoch <= indexed) {
+                Some((_, reading)) => break (line, readings, reading),
+                None => _ = self.early.insert((readings[0].0, line)),
+            }
+        };
         if readings.is_empty() {
             self.lines.remove(&line);
         } else {
@@ -387,4 +397,28 @@ fn entries(disk: &Disk, spans: Vec<Span>, mut max_bytes: usize) -> Result<Got, S
         }
     }
     Ok(Got::Entries(gaps, Batch::new(header, writes).data))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use keelway_format::{DiskId, Member, Prefix, PublicKey};
+
+    #[test]
+    fn a_line_that_waits_for_the_index_holds_up_no_other_and_keeps_its_order() {
+        let member = Member { number: 0, node: PublicKey([0; 32]), disk: DiskId(Default::default()) };
+        let envelope = Envelope { committee: Prefix::default(), from: member, to: member };
+        let mut queue = Queue::default();
+        for (token, (ns, epoch)) in (0..).zip([(1, 5), (1, 0), (2, 0), (2, 0), (3, 6)]) {
+            queue.push(Some(NsId([ns; 32])), epoch, Reading::Witness(Fetcher { envelope, stamp: 0, token }));
+        }
+        let mut start_all = |indexed| {
+            queue.running = 0;
+            Vec::from_iter(std::iter::from_fn(|| match queue.start_next(indexed)? {
+                Reading::Witness(fetch) => Some(fetch.token),
+                _ => None,
+            }))
+        };
+        assert_eq!([4, 5, 6].map(&mut start_all), [vec![2, 3], vec![0, 1], vec![4]]);
+    }
 }
