@@ -12,14 +12,10 @@ The simulator found these. None lost, doubled or reordered a write. A seed belon
 | 81040516, 81052621, 81098539, 81039046, 92013471, 92063104, 94011385, 101007037, 101129459, and 4352 on `63996fd` | A private read stays `busy`, or a first entry is never read | [No token suited a doubtful time](private-reads-wait-for-clocks.md) |
 | 81067380, 97041405, 97058722 | The terms keep growing | [A link that stalls, or a needed member that rejects every batch](stalling-link-passes-terms.md) |
 | 103026322 | Three members never catch up | [A witness's late answer lost a floor](late-witness-loses-floor.md) |
+| 103349245 | A first entry is never read while all disks are nearly full | [A full member turned down a catch-up that held no data](full-member-stays-behind.md) |
 | 97014758 | A creation stays `busy` | [A second ticket](second-ticket-bars-creation.md) |
 | 3181873, on 0.3.0 | A first entry is never read | [The parent's leader was too full to follow the child](full-leader-hides-child.md) |
 | 3622757, on 0.3.0 | Writes get `disk_full` after healing | [A newcomer got room during its catch-up, and told nobody](restless-leads.md) |
-
-## Traced, and outside the promise
-
-In seed 103349245 a first entry is never read while all disks are nearly full. One member of three found its disk damaged and got a new one, and a second was too full to follow a newborn committee.
-So no majority could store a batch, which a read needs. The judge still demands the read in that phase, and was left as it is.
 
 ## Not repeated
 

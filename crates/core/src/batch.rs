@@ -6,7 +6,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use keelway_format::{
-    Charter, DecodeError, Handover, Member, NsId, Prefix, Retention, Run, Seq, Time, Write, encode,
+    Action, Charter, DecodeError, Handover, Member, NsId, Prefix, Retention, Run, Seq, Time, Write, encode,
     encode_into,
 };
 use std::ops::Range;
@@ -200,6 +200,12 @@ impl Batch {
     /// Every write, in order.
     pub fn decode_writes(&self) -> Result<Vec<Write>, DecodeError> {
         self.decode_pieces(0..usize::MAX)
+    }
+
+    /// Whether it has a write that a full disk turns away.
+    pub fn has_data(&self) -> bool {
+        let is_data = |write: &Write| !write.is_stripped() && !matches!(write.body.action, Action::Change(_));
+        self.decode_writes().is_ok_and(|writes| writes.iter().any(is_data))
     }
 
     /// The writes of the pieces that start at these places, counted in writes from 0.

@@ -6,7 +6,7 @@
 
 use crate::rows::{self, Key, Kind, Shelf, Step, go_on_if};
 use crate::summary::Summary;
-use crate::{Disk, Removal, Result, StoreError, View, extent, ids, removal};
+use crate::{Disk, Removal, Result, StoreError, View, extent, ids, refunds, removal};
 use borsh::{BorshDeserialize, BorshSerialize};
 use keelway_format::limits::{DEADLINE_AHEAD_MS, PAGE_BYTES};
 use keelway_format::{Bucket, Entry, Frontier, IdKey, NsId, Seen, Seq, Time, decode};
@@ -159,7 +159,13 @@ impl Remains {
     }
 
     /// Adds what lies above `size`, and returns the new size.
-    pub(crate) fn file(mut self, step: &mut Step, summary: &mut Summary, size: Seq) -> Result<Seq> {
+    pub(crate) fn file(
+        mut self,
+        step: &mut Step,
+        summary: &mut Summary,
+        size: Seq,
+        notes_refunds: bool,
+    ) -> Result<Seq> {
         if self.tree.size() <= size {
             return Ok(size);
         }
@@ -173,6 +179,10 @@ impl Remains {
             return Ok(size);
         }
         mark("store.remains_filed");
+        if notes_refunds {
+            // The cleaner will refund the bytes of the entries that were here, and find their IDs trimmed already.
+            refunds::note(step, shelf, 0, size - summary.trimmed.size())?;
+        }
         removal::apply(step, Removal::Trim { ns: self.ns, floor: self.tree.size() + 1 })?;
         (summary.time, summary.trimmed, summary.tree) = (self.time, self.tree.clone(), self.tree);
         Ok(summary.tree.size())

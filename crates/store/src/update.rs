@@ -39,6 +39,8 @@ pub struct Update {
     /// Stand-ins for entries that another node has trimmed, in the order in which they were read.
     /// They fill the gap between a namespace's growths.
     pub remains: Vec<Remains>,
+    /// Whether to note the IDs of the entries that those put below the floor, as [`crate::Cleaner::notes_refunds`] does.
+    pub notes_refunds: bool,
     /// These take effect before the growths.
     pub removals: Vec<Removal>,
     /// The caller's own rows, to put or with None to delete. The last for a key counts.
@@ -73,7 +75,7 @@ impl Update {
         }
         for ((key, row), (growths, remains)) in keys.into_iter().zip(rows).zip(news.into_values()) {
             let mut summary = row.as_deref().map(decode).transpose()?.unwrap_or_default();
-            file(&mut step, &mut summary, growths, remains)?;
+            file(&mut step, &mut summary, growths, remains, self.notes_refunds)?;
             step.put(key, &summary);
         }
         step.changes.extend(self.meta.into_iter().map(|(key, value)| (Key::meta(&key).0, value)));
@@ -88,6 +90,7 @@ fn file(
     summary: &mut Summary,
     growths: Vec<Growth>,
     mut remains: Vec<Remains>,
+    notes_refunds: bool,
 ) -> Result<()> {
     if !summary.stays_tiny(&growths) {
         summary.shelve(step)?;
@@ -95,11 +98,13 @@ fn file(
     let (mut size, mut tiles) = (summary.tree.size(), Vec::new());
     for growth in growths {
         if growth.extent.first > size + 1 {
-            size = remains.drain(..).try_fold(size, |size, part| part.file(step, summary, size))?;
+            size = remains
+                .drain(..)
+                .try_fold(size, |size, part| part.file(step, summary, size, notes_refunds))?;
         }
         size = grow(step, summary, size, growth, &mut tiles)?;
     }
-    size = remains.into_iter().try_fold(size, |size, part| part.file(step, summary, size))?;
+    size = remains.into_iter().try_fold(size, |size, part| part.file(step, summary, size, notes_refunds))?;
     assert_eq!(summary.tree.size(), size, "a namespace's last growth has the tree after it");
 
     if let Some(shelf) = summary.shelf {

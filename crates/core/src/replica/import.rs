@@ -80,7 +80,8 @@ impl Replica {
         if offer.base.index <= self.raft.commit() {
             return self.raft.restore(now, offer.base);
         }
-        if host.is_full() {
+        let may_try = offer.voters.contains(&self.seat.member) && !self.is_left_behind(host);
+        if host.is_full() && !(may_try && rule("core.full_members_copy_changes")) {
             return self.fall_behind(from, host);
         }
         // The log that follows holds only the end of a long chain.
@@ -258,9 +259,18 @@ impl Replica {
 
     pub(super) fn drive_import(&mut self, host: &mut Host) {
         self.seek_late_witness(host);
-        let Some(mut import) = self.import.take().filter(|_| !host.is_full()) else { return };
+        let Some(mut import) = self.import.take() else { return };
         let now = host.now.elapsed;
+        if host.is_full()
+            && (import.late_since.is_some() || !import.survey.offer.voters.contains(&self.seat.member))
+        {
+            return;
+        }
         loop {
+            // As from the log, a full voter takes all but data.
+            if host.is_full() && import.holds_data() {
+                return self.fall_behind(import.leader, host);
+            }
             if let Err(why) = self.take_batches(&mut import, host) {
                 return host.out.event(Event::Rejected { committee: self.committee, why });
             }
@@ -445,6 +455,10 @@ impl Import {
         self.remains.is_empty() && self.batches.len() < BATCHES_AHEAD
     }
 
+    fn holds_data(&self) -> bool {
+        !self.remains.is_empty() || self.batches.iter().any(|candidate| candidate.batch.has_data())
+    }
+
     fn is_owed_an_answer(&self) -> bool {
         matches!(self.asked, Some((_, true))) || self.fetches.is_owed_an_answer()
     }
@@ -568,7 +582,7 @@ impl Import {
         }
         if let Some((applied, app)) = held.filter(|_| is_news == Some(true)) {
             host.apps.charge_remains(app, applied, &remains);
-            host.storage.file(remains);
+            host.storage.file(remains, host.apps.has_tickets() && rule("core.overtaken_ids_are_counted"));
         }
         Gap::MayPass
     }

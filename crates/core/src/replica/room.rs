@@ -9,7 +9,7 @@ use crate::Event;
 use crate::batch::Batch;
 use crate::host::Host;
 use crate::message::{Got, MemberMessage, Want};
-use keelway_format::{Action, Member, NsId, PublicKey, Seq};
+use keelway_format::{Member, NsId, PublicKey, Seq};
 use keelway_marks::{mark, rule};
 use keelway_raft::{Entry, Index, Message};
 use std::collections::{BTreeMap, BTreeSet};
@@ -35,8 +35,7 @@ pub(super) struct Room {
 }
 
 fn has_data(entry: &Entry<Member>) -> bool {
-    let writes = Batch::parse(entry.data.clone()).and_then(|batch| batch.decode_writes()).unwrap_or_default();
-    writes.iter().any(|write| !write.is_stripped() && !matches!(write.body.action, Action::Change(_)))
+    Batch::parse(entry.data.clone()).is_ok_and(|batch| batch.has_data())
 }
 
 impl Replica {

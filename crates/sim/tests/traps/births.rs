@@ -16,7 +16,7 @@ pub fn five_members() -> Plan {
 #[test]
 fn a_birth_is_recorded_though_the_parents_leader_cannot_follow_the_child() {
     for is_full in [true, false] {
-        needs("core.others_vouch_for_a_birth", STUCK, || {
+        let script = || {
             let mut plan = plan();
             (plan.tuning.reserve_bytes, plan.tuning.log_window_bytes) = (RESERVE, 0);
             plan.tuning.retain_every = ms(100);
@@ -41,6 +41,11 @@ fn a_birth_is_recorded_though_the_parents_leader_cannot_follow_the_child() {
             stage.floor(user, &app)?;
             expect(stage.leader(root()) == Some(A), "A still leads the parent")?;
             stage.end()
+        };
+        holds(script);
+        // This child has no data, so a full member could catch up with it.
+        keelway_marks::without_rule("core.full_members_copy_changes", || {
+            needs("core.others_vouch_for_a_birth", STUCK, script)
         });
     }
 }

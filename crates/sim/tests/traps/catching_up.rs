@@ -1,5 +1,6 @@
 //! What a member must end up with after it has caught up, and what it must not accept.
 
+use crate::full::{RESERVE, leave_free};
 use crate::overload::counters;
 use crate::stage::*;
 use keelway_core::{Command, Lane, ReplicaStatus};
@@ -475,5 +476,29 @@ fn a_member_of_the_parent_is_not_told_the_namespaces_of_a_child_that_it_has_left
         expect(!names(&ns.0), "the auction is not named")?;
         let apps = [stage.app.clone(), other];
         stage.judge(&apps).map(drop)
+    });
+}
+
+#[test]
+fn a_full_member_that_has_missed_no_data_catches_up() {
+    needs("core.full_members_copy_changes", STUCK, || {
+        let mut plan = plan();
+        (plan.tuning.reserve_bytes, plan.tuning.log_window_bytes) = (8 * RESERVE, 0);
+        let mut stage = Stage::with(plan)?;
+        let (last, user, app) = (bids(&mut stage, 3)?, stage.via(A), stage.app.clone());
+        [A, B, C].into_iter().for_each(|node| leave_free(&mut stage, node, 3 * RESERVE));
+        stage.floor(user, &app)?;
+        stage.run_for(ms(6_000))?;
+        stage.tell("every disk is full. C misses a read and a revocation, which the log no longer holds");
+        stage.kill(C);
+        stage.floor(user, &app)?;
+        stage.change(Change::Revoke { keys: vec![stage.bidder.public()], grants: Grants::Stand })?;
+        stage.run_for(ms(6_000))?;
+        stage.start(C);
+        stage.run_for(ms(2_000))?;
+        stage.kill(B);
+        stage.change(Change::Trim { floor: last })?;
+        expect(stage.floor(user, &app)? == last, "A and C take a trim and a read")?;
+        stage.end()
     });
 }

@@ -155,6 +155,32 @@ fn a_member_that_copies_a_trimmed_namespace_counts_it_as_the_others_do() {
 }
 
 #[test]
+fn a_member_whose_entries_are_trimmed_while_it_is_away_counts_their_ids() {
+    needs("core.overtaken_ids_are_counted", "C counts as A does", || {
+        let (mut world, app) = small_app()?;
+        let user = world.user(&[A], false);
+        let write = |world: &mut World| world.save(user, app.ns, &app.owner, Action::data("")).map(drop);
+        show(&mut world, A, A, &app, 1 << 20)?;
+        (0..100).try_for_each(|_| write(&mut world))?;
+        world.run_for(ms(2_000))?;
+        world.hosts[C].memory.disk().index.write(Default::default(), true).expect("the disk works");
+        world.kill(C);
+        write(&mut world)?;
+        world.save(user, app.ns, &app.owner, Action::change(Change::Trim { floor: u64::MAX }))?;
+        world.run_for(ms(6_000))?;
+        world.plan.tuning.log_window_bytes = 0;
+        [A, B].into_iter().for_each(|node| world.kill(node));
+        [A, B].into_iter().for_each(|node| world.start(node));
+        world.run_for(ms(6_000))?;
+        world.start(C);
+        world.run_for(ms(20_000))?;
+        let [on_a, on_c] = [A, C].map(|node| world.app_counts(node).iter().map(|one| one.bytes).sum::<u64>());
+        println!("A counts {on_a} bytes, and C {on_c}.");
+        expect(on_c.abs_diff(on_a) < 48, "C counts as A does")
+    });
+}
+
+#[test]
 fn what_a_trim_frees_counts_for_the_app_again_and_only_once() {
     needs("core.trims_are_refunded", "there is room again", || {
         let (mut world, app) = small_app()?;
