@@ -2,10 +2,14 @@
  * A lock between Node's processes, which have no `flock`.
  *
  * It is a folder. Whoever wants it makes a file there that is named after itself, and holds the lock if it then sees
- * no other. So a kill at any moment leaves nothing whose owner is unknown.
+ * no other. So a kill at any moment leaves nothing whose owner is unknown. Another container's processes cannot be
+ * seen, so a holder also keeps its file's time fresh.
  */
 
-import { mkdir, readdir, rm, rmdir, stat, writeFile } from "node:fs/promises";
+import { createHash } from "node:crypto";
+import { readlinkSync } from "node:fs";
+import { mkdir, readdir, rm, rmdir, stat, utimes, writeFile } from "node:fs/promises";
+import { hostname } from "node:os";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { threadId } from "node:worker_threads";
@@ -13,7 +17,23 @@ import { backoffMs } from "./pace.js";
 
 /** A claim this old is from before a reboot, or its holder is stuck. */
 const LIFE_MS = 30_000;
-const ME = `${process.pid}-${threadId}`;
+/** The same for one whose process cannot be seen. A container that was killed with the lock waits so long. */
+const FOREIGN_LIFE_MS = 5000;
+const RENEW_MS = 250;
+
+/** Names the processes whose numbers mean the same as this one's. */
+function scope(): string {
+  const hash = createHash("sha256").update(hostname());
+  try {
+    hash.update(readlinkSync("/proc/self/ns/pid"));
+  } catch {
+    // Only Linux has them.
+  }
+  return hash.digest("hex").slice(0, 16);
+}
+
+const SCOPE = scope();
+const ME = `${process.pid}-${threadId}-${SCOPE}`;
 
 const hasCode = (error: unknown, code: string): boolean => (error as NodeJS.ErrnoException).code === code;
 
@@ -28,7 +48,9 @@ function isRunning(pid: number): boolean {
 /** Whether another's claim stands. One that was left behind is deleted. */
 async function stands(folder: string, claim: string): Promise<boolean> {
   const path = join(folder, claim);
-  if (isRunning(parseInt(claim)) && Math.abs(Date.now() - (await stat(path)).mtimeMs) < LIFE_MS) return true;
+  const ageMs = Math.abs(Date.now() - (await stat(path)).mtimeMs);
+  if (claim.endsWith(SCOPE) ? ageMs < LIFE_MS && isRunning(parseInt(claim)) : ageMs < FOREIGN_LIFE_MS)
+    return true;
   await rm(path, { force: true });
   return false;
 }
@@ -49,11 +71,15 @@ async function claim(folder: string): Promise<boolean> {
 
 /** One thread must not ask for a lock that it holds. */
 export async function withLock(folder: string, work: () => Promise<void>): Promise<void> {
+  const path = join(folder, ME);
+  const renew = () => void utimes(path, new Date(), new Date()).catch(() => undefined);
   for (let tries = 0; ; tries++) {
+    const renewing = setInterval(renew, RENEW_MS).unref();
     try {
       if (await claim(folder)) return await work();
     } finally {
-      await rm(join(folder, ME), { force: true });
+      clearInterval(renewing);
+      await rm(path, { force: true });
       await rmdir(folder).catch(() => undefined);
     }
     await sleep(backoffMs(Math.min(tries, 2)));

@@ -124,3 +124,27 @@ test("a process that is killed after any step of taking a lock holds nobody up",
     assert.ok(performance.now() - began < 20_000, "it waited for the lock to grow old");
   }
 });
+
+test("containers that share a folder undo none of each other's updates, also after a kill", async (t) => {
+  const root = mkdtempSync(join(tmpdir(), "keelway-store-"));
+  t.after(() => rmSync(root, { recursive: true }));
+  const run = (container: string, work: string) => {
+    // Each is process 1 of its own host.
+    const program = `import os from "node:os";
+      import { syncBuiltinESMExports } from "node:module";
+      const { pid } = process;
+      Object.defineProperty(process, "pid", { value: 1 });
+      os.hostname = () => "${container}";
+      syncBuiltinESMExports();
+      const { folderStore } = await import("${new URL("../src/node.js", import.meta.url).href}");
+      const { update } = await import("${new URL("../src/store.js", import.meta.url).href}");
+      for (let count = 0; count < 60; count++) await update(folderStore(process.argv[1]), "count", ${work});`;
+    return once(spawn(process.execPath, ["--input-type=module", "-e", program, root]), "exit");
+  };
+  await run("killed", `() => process.kill(pid, "SIGKILL")`);
+  await Promise.all(
+    ["a", "b", "c"].map((name) => run(name, "(old) => new Uint8Array([(old?.[0] ?? 0) + 1])")),
+  );
+  assert.deepEqual([...(await folderStore(root).get("count"))!], [180]);
+  assert.deepEqual(readdirSync(root), ["count.keelway"]);
+});
