@@ -9,4 +9,4 @@ The test "a round trip that grows to 2 s costs no connection" failed once on a l
 - The test's relay runs in the same program as eight other tests, whose signing blocked it. Its round trip of 2 s took up to 20 s, and the client was right to dial again. The test now runs after the others, with the same steps and limits.
 
 It then passed 14 of 14 such runs. The first cause's test is in `sdk/typescript/test/watch.test.ts`.
-In one of those runs, "a node that froze before a read is not given the time that a page may take" failed. It is among the tests that still share the program.
+In one of those runs, "a node that froze before a read is not given the time that a page may take" failed. [That has its own causes](stale-reply-keeps-frozen-node.md).

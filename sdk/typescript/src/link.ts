@@ -93,7 +93,7 @@ export class Link {
 
   /** Does nothing unless the link is up. A request `isBulk` if it is large or may have a large answer. */
   send(request: Request, isBulk = false): void {
-    if (isBulk) this.current?.watch.ping();
+    if (isBulk) this.current?.watch.ping(true);
     this.current?.connection.send(request);
   }
 
@@ -197,7 +197,7 @@ export class Link {
   private receive(reply: Reply, bytes: number): void {
     const { watch } = this.current!;
     const quietSince = watch.heardAt;
-    watch.heardAt = performance.now();
+    watch.hear(bytes);
     if (reply.kind === "page" || reply.kind === "policy")
       this.pace.down.measure(bytes, watch.heardAt - quietSince);
     if (reply.kind !== "hello") return this.party.reply(reply, bytes);

@@ -89,6 +89,9 @@ interface OpenQuery {
   shortHeads: number;
   /** By `performance.now()`, while the node owes an answer. */
   sentAt?: number | undefined;
+  /** Whether the answer to this sending has come and waits for a charter, and whether any answer has. */
+  isAside?: boolean;
+  wasAside?: boolean;
   /** Since when this node has been turning it away. */
   declinedAt?: number | undefined;
   /** For a follow: whether this node has accepted it, and when it last brought something. */
@@ -234,10 +237,18 @@ export class Queries {
   }
 
   /**
-   * Gives up on the queries that are out of time, and lists those for which an answer is owed. No page is out of
-   * time while some wait for a charter, which is behind the others.
+   * An answer has come that cannot be proved without a charter. That is behind all that has been asked for, so the
+   * query waits as if it were sent now. Only its first such answer gives the others more time, since it may be false.
    */
-  tick(owed: Owed, arePagesAside: boolean): void {
+  steppedAside(tag: number, bytes: number): void {
+    const open = this.open.get(tag);
+    if (open?.sentAt === undefined || open.isAside) return;
+    if (!open.wasAside) this.came(open, bytes);
+    [open.sentAt, open.isAside, open.wasAside] = [performance.now(), true, true];
+  }
+
+  /** Gives up on the queries that are out of time, and lists those for which an answer is owed. */
+  tick(owed: Owed): void {
     const now = performance.now();
     let quietest: OpenQuery | undefined;
     owed.isFollowing = this.follows.size > 0;
@@ -259,10 +270,9 @@ export class Queries {
         open.giveUpAt = Math.max(open.giveUpAt, this.grantedAt + question.timeoutMs);
       }
       const turnAt = open.turnAt ?? 0;
-      if (open.giveUpAt <= now && !(arePagesAside && isPage(question.query)))
-        this.end(open, new ReadError(open.doubt, question.ns));
+      if (open.giveUpAt <= now) this.end(open, new ReadError(open.doubt, question.ns));
       else if (sentAt !== undefined && !question.isBackground)
-        owed.query(sentAt, isPage(question.query), turnAt);
+        owed.query(sentAt, isPage(question.query) && !open.isAside, turnAt);
       const excusedUntil = open.doubt === "unavailable" ? 0 : turnAt;
       if (!question.isBackground) owed.declined(open.declinedAt && Math.max(open.declinedAt, excusedUntil));
       if (open.isGranted && open.heardAt < (quietest?.heardAt ?? now - AUDIT_EVERY_MS)) quietest = open;
@@ -328,8 +338,7 @@ export class Queries {
       throw new ProofError("wrong_answer", "it sent other entries than those asked for");
     const answer = reply.kind === "policy" ? reply.page : new OpenPage(reply.page);
     this.link.progressed();
-    if (isPage(query)) this.lastPage = { sentAt: open.sentAt ?? Infinity, cameAt: performance.now() };
-    if (answer instanceof OpenPage && answer.bytes >= BULK_BYTES) this.bulkCameAt = performance.now();
+    this.came(open, answer instanceof OpenPage ? answer.bytes : 0);
     if (!this.view.witness(head)) return this.end(open, new ReadError("broken_promise", ns));
     const wasWithheld = this.audited?.open === open && head.size > this.audited.size;
     if (this.audited?.open === open) this.audited = undefined;
@@ -411,6 +420,12 @@ export class Queries {
     });
   }
 
+  /** Notes an answer that others may have had to wait for. */
+  private came({ question, sentAt }: OpenQuery, bytes: number): void {
+    if (isPage(question.query)) this.lastPage = { sentAt: sentAt ?? Infinity, cameAt: performance.now() };
+    if (bytes >= BULK_BYTES) this.bulkCameAt = performance.now();
+  }
+
   private expecting(tag: number): OpenQuery | undefined {
     const open = this.open.get(tag);
     return open?.sentAt !== undefined || open?.isGranted ? open : undefined;
@@ -428,7 +443,7 @@ export class Queries {
     open.floor ??= Math.max(this.view.size(ns), question.floor ?? 0);
     const sendWith = (token: Token | null) => {
       if (epoch !== this.link.epoch || !this.open.has(tag)) return;
-      open.sentAt = performance.now();
+      [open.sentAt, open.isAside] = [performance.now(), false];
       this.link.send({ kind: "query", tag, ns, token, query }, isPage(query));
     };
     this.token(question).then(sendWith, (error: Error) => this.end(open, error));

@@ -46,8 +46,6 @@ export class Session implements Party {
   private waitingBytes = 0;
   /** The charters that are being fetched, by committee and generation. */
   private readonly fetching = new Map<string, { fetched: Promise<unknown>; withdraw: () => void }>();
-  /** The pages that have stepped aside for one. */
-  private pagesAside = 0;
 
   constructor(
     urls: string[],
@@ -89,7 +87,7 @@ export class Session implements Party {
 
   tick(owed: Owed): void {
     this.writes.tick(owed);
-    this.queries.tick(owed, this.pagesAside > 0);
+    this.queries.tick(owed);
     this.discover();
   }
 
@@ -111,7 +109,7 @@ export class Session implements Party {
     if (this.waitingBytes + weight > WAITING_BYTES)
       return this.link.leave("replies came faster than they could be checked");
     this.waitingBytes += weight;
-    void this.check(reply, epoch)
+    void this.check(reply, bytes, epoch)
       .catch((error) => this.link.blame(error, epoch))
       .finally(() => (this.waitingBytes -= weight));
   }
@@ -123,7 +121,7 @@ export class Session implements Party {
     void this.queries.inquire(this.link.network, { kind: "locate" }, LOCATE_WITHIN_MS);
   }
 
-  private async check(reply: Reply, epoch: number): Promise<void> {
+  private async check(reply: Reply, bytes: number, epoch: number): Promise<void> {
     const { directory } = this.link;
     const certificate =
       "page" in reply
@@ -132,15 +130,11 @@ export class Session implements Party {
           ? reply.certificate
           : undefined;
     if (!certificate || directory.knows(certificate)) return this.verify(reply, certificate, epoch);
-    const [ns, pages] = [this.subject(reply), Number(reply.kind === "page" || reply.kind === "policy")];
+    const ns = this.subject(reply);
     if (ns === undefined) return;
-    this.pagesAside += pages;
-    try {
-      await this.fetchCharter(certificate, ns);
-      await this.verify(reply, certificate, epoch);
-    } finally {
-      this.pagesAside -= pages;
-    }
+    if (reply.kind === "page" || reply.kind === "policy") this.queries.steppedAside(reply.tag, bytes);
+    await this.fetchCharter(certificate, ns);
+    await this.verify(reply, certificate, epoch);
   }
 
   private async verify(reply: Reply, certificate: Certificate | undefined, epoch: number): Promise<void> {

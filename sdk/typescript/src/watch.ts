@@ -54,9 +54,11 @@ export class Watch {
   heardAt = performance.now();
   /** When the node last gave an answer that was proved. */
   progressAt = -Infinity;
-  /** When the one unanswered ping was sent. */
-  private pingedAt: number | undefined;
-  /** The limit that it has missed, if it has. */
+  /** The unanswered pings. At most one went ahead of a large request, and at most one did not. */
+  private readonly pings: { sentAt: number; isAhead: boolean }[] = [];
+  /** When the node last showed that large messages may be crossing. */
+  private carryingAt = -Infinity;
+  /** The limit that the first ping has missed, if it has. */
   private missedMs = 0;
   /** The last ping that was answered, or the greeting. */
   private last: Reading;
@@ -71,18 +73,24 @@ export class Watch {
     this.last = greeting;
   }
 
-  /** Pings, unless a ping is on its way. */
-  ping(): void {
-    if (this.pingedAt !== undefined) return;
-    this.pingedAt = performance.now();
+  /** Pings, unless a ping is on its way. One that `isAhead` of a large request gives way only to another such. */
+  ping(isAhead = false): void {
+    if (this.pings.some((ping) => ping.isAhead || !isAhead)) return;
+    this.pings.push({ sentAt: performance.now(), isAhead });
     this.sendPing();
+  }
+
+  hear(bytes: number): void {
+    this.heardAt = performance.now();
+    if (bytes >= BULK_BYTES) this.carryingAt = this.heardAt;
   }
 
   /** Takes the answer to a ping. One that nobody asked for gives no reading. */
   hello(time: number): Reading | undefined {
-    if (this.pingedAt === undefined) return undefined;
-    this.last = { time, askedAt: this.pingedAt, heardAt: this.heardAt };
-    this.pingedAt = undefined;
+    const ping = this.pings.shift();
+    if (!ping) return undefined;
+    this.last = { time, askedAt: ping.sentAt, heardAt: this.heardAt };
+    if (ping.isAhead) this.carryingAt = this.heardAt;
     // A round trip that falls in the program's pauses is not measured, but this one was at least so long.
     this.pace.roundTrip(this.missedMs);
     this.missedMs = 0;
@@ -101,12 +109,13 @@ export class Watch {
 
   /** By how long the node's silence has passed its limit. It is negative if it has not. */
   silenceMs(now: number, { bulkSince, largestWrite, hasPage }: Owed): number {
-    if (this.pingedAt === undefined) return -1;
+    const [ping] = this.pings;
+    if (!ping) return -1;
     const { limitMs, up, down } = this.pace;
-    // A ping goes ahead of a large request, so a node that has said nothing since is not merely far away.
-    const isInTransit = this.heardAt > bulkSince;
+    // A ping goes ahead of a large request. Any other small reply may have left before the node froze.
+    const isInTransit = this.carryingAt > bulkSince;
     const bulkMs = isInTransit ? up.limitMs(largestWrite) + down.limitMs(hasPage ? LIMITS.pageBytes : 0) : 0;
-    const pastMs = now - Math.max(this.heardAt, this.pingedAt) - limitMs - bulkMs;
+    const pastMs = now - Math.max(this.heardAt, ping.sentAt) - limitMs - bulkMs;
     if (pastMs > 0) this.missedMs = limitMs;
     return pastMs;
   }

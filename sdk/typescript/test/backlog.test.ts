@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { type Client, type ReadError, saved, type Status } from "keelway";
-import type { Reply } from "../src/format/types.js";
+import type { Reply, Request } from "../src/format/types.js";
 import { cli, client, dev, gateway, numbers, texts } from "./network.js";
 import { Wire } from "./wire.js";
 
@@ -81,4 +81,36 @@ test("pages of one namespace do not excuse a node that cannot reach another", as
 
 test("nor do they keep a read of a committee that is down from timing out", async (t) => {
   assert.equal(await readBesidePolls(t, [], 3000), "unavailable");
+});
+
+/** A gateway that keeps back every request from the first for a charter on, except those that it `stillTakes`. */
+function stopsAtCharter(t: TestContext, stillTakes: (request: Request) => boolean): Promise<string> {
+  let hasStopped = false;
+  return gateway(t, {
+    request: (request) => {
+      hasStopped ||= request.kind === "query" && request.query.kind === "locate";
+      return !hasStopped || stillTakes(request) ? [request] : [];
+    },
+  });
+}
+
+test("a node that freezes between a page and its charter is not given the time that a page may take", async (t) => {
+  const [ns, frozen] = [await lot(t), await stopsAtCharter(t, () => false)];
+  const bus = await client(t, { urls: [frozen, dev.urls[1]!], discover: false });
+  const began = performance.now();
+  assert.deepEqual(await texts(bus.read(ns, { from: 1, to: 1 })), []);
+  assert.ok(performance.now() - began < 15_000, "it waited for a page that had come");
+});
+
+test("pages whose charter does not come time out", async (t) => {
+  const ns = await lot(t);
+  const urls = await stopsAtCharter(
+    t,
+    (request) => request.kind !== "query" || request.query.kind === "read",
+  );
+  const bus = await client(t, { urls, discover: false });
+  const read = () =>
+    texts(bus.read(ns, { from: 1, to: 1, timeoutMs: 3000 })).catch(({ code }: ReadError) => code);
+  const late = sleep(15_000, "late", { ref: false });
+  assert.deepEqual(await Promise.race([Promise.all([read(), read()]), late]), ["timeout", "timeout"]);
 });

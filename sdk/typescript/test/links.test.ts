@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { describe, test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { type Options, saved, type Status } from "keelway";
+import type { Reply } from "../src/format/types.js";
 import { client, dev, gateway, numbers, texts } from "./network.js";
 import { Wire } from "./wire.js";
 
@@ -56,15 +57,6 @@ void describe("links", { concurrency: true }, () => {
     const payloads = numbers(1000).map((text) => text.padEnd(1000));
     await fill(t, ns, payloads);
     assert.deepEqual(await following, payloads);
-  });
-
-  test("a node that froze before a read is not given the time that a page may take", async (t) => {
-    const wire = await Wire.to(t, dev.urls[0]!);
-    const bus = await client(t, { urls: [wire.url, dev.urls[1]!], timeoutMs: 10_000 });
-    const ns = await bus.create(t.name);
-    wire.isMute = true;
-    assert.deepEqual(await texts(bus.read(ns)), []);
-    assert.equal(bus.url, dev.urls[1]);
   });
 
   test("an idle client hears of other nodes, and uses them when its own are gone", async (t) => {
@@ -141,4 +133,36 @@ test("behind a balancer, the given URL comes before members that are out of reac
     walls.map(({ dials }) => dials),
     [0, 0, 0],
   );
+});
+
+// These run alone too: the others' signing would use up their time limits.
+test("a node that froze before a read is not given the time that a page may take", async (t) => {
+  const wire = await Wire.to(t, dev.urls[0]!);
+  const bus = await client(t, { urls: [wire.url, dev.urls[1]!], timeoutMs: 10_000 });
+  const ns = await bus.create(t.name);
+  wire.isMute = true;
+  assert.deepEqual(await texts(bus.read(ns)), []);
+  assert.equal(bus.url, dev.urls[1]);
+});
+
+test("nor is one whose answer to an earlier ping comes after the read was sent", async (t) => {
+  let isFrozen = false;
+  const late: Reply[] = [];
+  const url = await gateway(t, {
+    request: (request, answer) => {
+      if (!isFrozen) return [request];
+      if (request.kind === "query") late.splice(0).forEach(answer);
+      return [];
+    },
+    // The write's receipt waits for a ping, whose answer is kept back.
+    reply: (reply) => {
+      if (reply.kind === "verdicts" && !isFrozen) return (late.push(reply), []);
+      if (reply.kind !== "hello" || late.length === 0) return [reply];
+      isFrozen = true;
+      return late.splice(0, Infinity, reply);
+    },
+  });
+  const bus = await client(t, { urls: [url, dev.urls[1]!], discover: false, timeoutMs: 15_000 });
+  const ns = await bus.create(t.name);
+  assert.deepEqual(await texts(bus.read(ns, { from: 1 })), []);
 });

@@ -79,6 +79,37 @@ fn a_node_that_keeps_naming_unknown_committees_is_left() {
     assert_eq!(world.faults(), [Fault::Stalled]);
 }
 
+fn is_for_a_charter(request: &Request) -> bool {
+    matches!(request, Request::Query { query, .. } if query.locates())
+}
+
+#[test]
+fn a_node_that_freezes_between_a_page_and_its_charter_is_left_at_once() {
+    let mut world = World::new(&["bad", "other"]);
+    world.committee.replace_members();
+    let mut is_frozen = false;
+    world.intercept = Box::new(move |request| {
+        is_frozen |= is_for_a_charter(request);
+        is_frozen.then(Vec::new)
+    });
+    world.command(Command::Read(Read { from: Start::At(1), ..world.all() }));
+    world.run_for(secs(2));
+    assert_eq!(world.faults(), [Fault::Silent]);
+}
+
+#[test]
+fn a_page_whose_charter_does_not_come_times_out() {
+    for limit in [secs(3), TIMEOUT, secs(60)] {
+        let mut world = World::new(&["bad"]);
+        world.committee.replace_members();
+        world.intercept = Box::new(|request| is_for_a_charter(request).then(Vec::new));
+        let id =
+            world.command(Command::Read(Read { from: Start::At(1), timeout: Some(limit), ..world.all() }));
+        world.run_for(limit + secs(10));
+        assert_eq!(world.ended(id), Some(Err(ReadError::Timeout(Doubt::NoAnswer))), "{limit:?}");
+    }
+}
+
 #[test]
 fn a_long_round_trip_is_learned_from_the_dial() {
     let mut world = World::new(&["one"]);
