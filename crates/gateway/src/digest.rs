@@ -15,34 +15,48 @@ const JOINED_BYTES: usize = limits::PAGE_BYTES / 4;
 
 #[derive(Default)]
 pub(crate) struct Digest {
-    held: Option<Arc<Page>>,
+    /// Each leads up to the next. They are joined as they leave, since a new reader gets only the later ones.
+    held: Vec<Arc<Page>>,
+    held_bytes: usize,
     copies: Budget,
 }
 
+/// One page with the entries of all these, of which each leads up to the next. None if there are none.
+pub(crate) fn join(pages: &[Arc<Page>]) -> Option<Arc<Page>> {
+    let [first, .., last] = pages else { return pages.first().cloned() };
+    keelway_marks::mark("gateway.pages_joined");
+    let runs = pages.iter().flat_map(|page| page.runs.iter().cloned()).collect();
+    Some(Arc::new(Page {
+        left: first.left.clone(),
+        runs,
+        right: last.right.clone(),
+        head: last.head.clone(),
+    }))
+}
+
 impl Digest {
-    /// Holds `page`. Returns the page that was held before, if the two cannot be joined, to be sent first.
+    /// Holds `page`. Returns the pages that were held before, if it cannot be joined to them, to be sent first.
     #[must_use]
-    pub fn add(&mut self, page: &Arc<Page>) -> Option<Arc<Page>> {
-        let leads_up = |held: &&mut Arc<Page>| {
+    pub fn add(&mut self, page: &Arc<Page>) -> Vec<Arc<Page>> {
+        let leads_up = |held: &Arc<Page>| {
             held.head.item.size == page.left.size()
                 && held.right.is_empty()
-                && held.payload_bytes() + page.payload_bytes() <= JOINED_BYTES
+                && self.held_bytes + page.payload_bytes() <= JOINED_BYTES
         };
-        let Some(held) = self.held.as_mut().filter(leads_up) else { return self.held.replace(page.clone()) };
-        keelway_marks::mark("gateway.pages_joined");
-        let joined = Arc::make_mut(held);
-        joined.runs.extend_from_slice(&page.runs);
-        (joined.right, joined.head) = (page.right.clone(), page.head.clone());
-        None
+        let earlier = if self.held.last().is_some_and(leads_up) { Vec::new() } else { self.take() };
+        self.held.push(page.clone());
+        self.held_bytes += page.payload_bytes();
+        earlier
     }
 
-    /// When the page that is held may leave.
+    /// When the pages that are held may leave.
     pub fn deadline(&self) -> Option<Duration> {
-        self.held.as_ref().map(|_| self.copies.ready_at(COPIES))
+        self.held.first().map(|_| self.copies.ready_at(COPIES))
     }
 
-    pub fn take(&mut self) -> Option<Arc<Page>> {
-        self.held.take()
+    pub fn take(&mut self) -> Vec<Arc<Page>> {
+        self.held_bytes = 0;
+        std::mem::take(&mut self.held)
     }
 
     pub fn sent(&mut self, copies: usize, now: Duration) {

@@ -5,7 +5,7 @@
 //! was certified after it came: one scout at a time fetches a head for all the riders that are waiting, so a thousand
 //! arrivals cost the committee a few queries.
 
-use crate::digest::Digest;
+use crate::digest::{Digest, join};
 use crate::outbox::Outbox;
 use crate::relay::Relay;
 use crate::sessions::{Call, Open};
@@ -17,7 +17,6 @@ use keelway_format::{NsId, Page, PublicKey, Seq, Time};
 use keelway_marks::rule;
 use keelway_peer::Session;
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Bound::{Excluded, Included};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -47,6 +46,8 @@ struct Scout {
 pub(crate) struct Follows {
     all: BTreeSet<(NsId, Call)>,
     granted: BTreeSet<(NsId, Call)>,
+    /// For each connection with a granted follow, the lowest head at which one started.
+    starts: BTreeMap<(NsId, Session), Seq>,
     /// The granted follows that have tokens, by when those expire.
     expiries: BTreeSet<(NsId, Time, Call)>,
     /// The period of the last private page, for the namespaces that are followed by answers to a challenge.
@@ -73,11 +74,18 @@ impl Follows {
         let (ns, call) = (open.ask.ns(), open.call());
         let expiry = open.token().map(|token| (ns, token.expires, call));
         self.all.insert((ns, call));
-        if is_granted {
+        if let Some(start) = open.start.filter(|_| is_granted) {
             self.granted.insert((ns, call));
+            self.starts
+                .entry((ns, call.0))
+                .and_modify(|lowest| *lowest = start.min(*lowest))
+                .or_insert(start);
             self.expiries.extend(expiry);
         } else {
             self.granted.remove(&(ns, call));
+            if self.granted.range((ns, (call.0, 0))..=(ns, (call.0, Tag::MAX))).next().is_none() {
+                self.starts.remove(&(ns, call.0));
+            }
             expiry.inspect(|expiry| _ = self.expiries.remove(expiry));
         }
     }
@@ -119,13 +127,11 @@ impl Follows {
         self.all.range((ns, (session, 0))..=(ns, (session, Tag::MAX))).map(|(_, call)| *call)
     }
 
-    /// The connections that have a granted follow. It skips over each one's further follows, which may be very many.
-    pub fn audience(&self, ns: NsId) -> impl Iterator<Item = Session> {
-        let first =
-            move |from| self.granted.range((from, Included((ns, LAST_CALL)))).next().map(|(_, call)| call.0);
-        std::iter::successors(first(Included((ns, FIRST_CALL))), move |last| {
-            first(Excluded((ns, (*last, Tag::MAX))))
-        })
+    /// The connections that have a granted follow, each with the head from which it follows.
+    pub fn audience(&self, ns: NsId) -> impl Iterator<Item = (Session, Seq)> {
+        self.starts
+            .range((ns, FIRST_CALL.0)..=(ns, LAST_CALL.0))
+            .map(|((_, session), start)| (*session, *start))
     }
 
     /// The granted follows whose tokens may not hold for a page that was stamped `time`, when it was at most `latest`.
@@ -145,12 +151,11 @@ impl Follows {
     pub fn publish(&mut self, page: &Arc<Page>, out: &mut Outbox, now: Duration) {
         let ns = page.head.item.ns;
         let Some(crowd) = self.crowds.get_mut(&ns) else {
-            self.send(page, out);
+            self.send(std::slice::from_ref(page), out);
             return;
         };
-        if let Some(earlier) = crowd.digest.add(page) {
-            self.send(&earlier, out);
-        }
+        let earlier = crowd.digest.add(page);
+        self.send(&earlier, out);
         self.send_digest(ns, out, now);
     }
 
@@ -177,15 +182,26 @@ impl Follows {
 
     /// Sends the page that is held for a crowd, and returns its copies.
     pub fn flush(&mut self, ns: NsId, out: &mut Outbox) -> usize {
-        let held = self.crowds.get_mut(&ns).and_then(|crowd| crowd.digest.take());
-        held.map_or(0, |page| self.send(&page, out))
+        let held = self.crowds.get_mut(&ns).map(|crowd| crowd.digest.take());
+        held.map_or(0, |pages| self.send(&pages, out))
     }
 
-    fn send(&mut self, page: &Arc<Page>, out: &mut Outbox) -> usize {
-        self.tell(page);
-        self.audience(page.head.item.ns)
-            .inspect(|session| out.reply(*session, Reply::Live(page.clone())))
-            .count()
+    /// Sends these as one page. A grant can pass pages on their way here, whose entries may have been trimmed before
+    /// its reader had any right. So a connection gets none from before its start.
+    fn send(&mut self, pages: &[Arc<Page>], out: &mut Outbox) -> usize {
+        let Some(last) = pages.last() else { return 0 };
+        self.tell(last);
+        let (mut joined, mut copies) = (BTreeMap::new(), 0);
+        for (session, start) in self.audience(last.head.item.ns) {
+            let is_early =
+                |page: &Arc<Page>| page.left.size() < start && rule("gateway.follows_get_no_earlier_pages");
+            let from = pages.partition_point(is_early);
+            if let Some(page) = joined.entry(from).or_insert_with(|| join(&pages[from..])) {
+                out.reply(session, Reply::Live(page.clone()));
+                copies += 1;
+            }
+        }
+        copies
     }
 
     pub fn join_crowd(&mut self, open: &Open) -> Way {

@@ -35,7 +35,7 @@ use barred::Barred;
 use follows::{Follows, SCOUT};
 use keelway_flow::Budget;
 use keelway_format::wire::{Reply, Tag, Verdicts};
-use keelway_format::{Decline, NsId, Prefix, PublicKey, Refusal, Verdict, Write};
+use keelway_format::{Decline, NsId, Prefix, PublicKey, Refusal, Seq, Verdict, Write};
 use keelway_marks::{mark, rule};
 use keelway_peer::{Ask, Asker, NAMESPACES_PER_SEEK, Question, Session, ToGateway, ToMember, What};
 use outbox::Outbox;
@@ -67,7 +67,8 @@ enum Way {
 enum Answer {
     Verdict(Verdict),
     Declined(Decline),
-    Page,
+    /// With the size of its head.
+    Page(Seq),
     Other,
 }
 
@@ -418,7 +419,9 @@ impl Gateway {
             Reply::Page { tag, .. } if self.sessions.get((session, *tag)).is_some_and(Open::has_own_tag) => {
                 false
             }
-            Reply::Page { tag, .. } => self.settle(from, (session, *tag), Answer::Page, cx),
+            Reply::Page { tag, page } => {
+                self.settle(from, (session, *tag), Answer::Page(page.head.item.size), cx)
+            }
             // A leader finds fault only with what this node has passed, so one of the two is broken.
             Reply::Declined { why: Decline::Invalid(Refusal::BadSignature), .. } => false,
             Reply::Declined { tag, why } => self.settle(from, (session, *tag), Answer::Declined(*why), cx),
@@ -458,7 +461,10 @@ impl Gateway {
         {
             self.droppers.insert((committee, from));
         }
-        if matches!(answer, Answer::Page) && open.follower().is_some() {
+        if let Answer::Page(size) = answer
+            && open.follower().is_some()
+        {
+            open.start = Some(open.start.map_or(size, |start| start.min(size)));
             route.waiting -= usize::from(!std::mem::replace(&mut open.is_granted, true));
             let ns = open.ask.ns();
             open.arrears.take_if(|arrears| !arrears.end_gap(self.follows.size(ns).unwrap_or(0), cx.now));
@@ -471,7 +477,7 @@ impl Gateway {
             let is_new_stranger = match answer {
                 Answer::Verdict(verdict) => self.barred.judged(write, verdict, cx.now),
                 Answer::Declined(why) => self.barred.declined(write, why, cx.now),
-                Answer::Page | Answer::Other => false,
+                Answer::Page(_) | Answer::Other => false,
             };
             if is_new_stranger {
                 self.sessions.count_stranger(call.0, cx.now);

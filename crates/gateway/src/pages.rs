@@ -61,9 +61,11 @@ impl Gateway {
         let (Reply::Page { tag, .. } | Reply::Declined { tag, .. }) = &mut reply else { return };
         let Some(&call) = self.follows.sent.get(tag) else { return self.on_scout(from, reply, cx) };
         *tag = call.1;
-        if !matches!(reply, Reply::Page { .. }) {
+        let Reply::Page { page, .. } = &reply else {
             self.on_answer(from, call.0, reply, cx);
-        } else if self.settle(from, call, Answer::Page, cx) {
+            return;
+        };
+        if self.settle(from, call, Answer::Page(page.head.item.size), cx) {
             self.out.reply(call.0, reply);
         }
     }
@@ -79,7 +81,7 @@ impl Gateway {
         for call in self.follows.crowds[&ns].waiting.clone() {
             let open = self.sessions.get(call).expect("a rider leaves its crowd when it is closed");
             let came_before = open.order < tag || !rule("core.riders_get_fresh_heads");
-            if came_before && self.settle(from, call, Answer::Page, cx) {
+            if came_before && self.settle(from, call, Answer::Page(page.head.item.size), cx) {
                 mark("core.rider_granted");
                 self.follows.leave_crowd(ns, call);
                 self.out.reply(call.0, Reply::Page { tag: call.1, page: page.clone() });

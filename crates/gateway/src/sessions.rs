@@ -6,7 +6,7 @@ use crate::{Limits, Way};
 use foldhash::HashMap;
 use keelway_flow::{Budget, Rate};
 use keelway_format::wire::{Query, Tag};
-use keelway_format::{Prefix, PublicKey, Token, limits};
+use keelway_format::{Prefix, PublicKey, Seq, Token, limits};
 use keelway_marks::rule;
 use keelway_peer::{Ask, Reader, Session, What};
 use std::time::Duration;
@@ -36,6 +36,8 @@ pub(crate) struct Open {
     pub way: Way,
     /// Whether it is a follow that has been granted.
     pub is_granted: bool,
+    /// The lowest head at which it has been.
+    pub start: Option<Seq>,
     pub has_pass: bool,
     /// What changes of members have cut out of a follow that has a token.
     pub arrears: Option<Box<Arrears>>,
@@ -51,6 +53,7 @@ impl Open {
             sent_at: None,
             way: Way::Direct,
             is_granted: false,
+            start: None,
             has_pass: false,
             arrears: None,
         }

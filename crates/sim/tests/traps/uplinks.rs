@@ -2,7 +2,8 @@
 
 use crate::audience::*;
 use crate::stage::*;
-use keelway_format::{Action, Change, Role};
+use keelway_format::wire::{Query, Request};
+use keelway_format::{Action, Change, Role, Token};
 use keelway_protocol::{Command, Id, Outcome, Question, Read, ReadError};
 use keelway_sim::{Failure, Plan, ms};
 
@@ -77,6 +78,33 @@ fn a_revocation_does_not_overtake_pages_that_wait_for_the_link() {
         expect(end == (revoked - 1, Some(Err(ReadError::NotReader))), "it has all before, and no more")?;
         stage.end()
     });
+}
+
+#[test]
+fn a_follow_that_starts_after_a_trim_gets_none_of_the_pages_that_wait_for_the_link() {
+    for is_public in [false, true] {
+        needs("gateway.follows_get_no_earlier_pages", "it gets nothing from before", || {
+            let mut stage = Stage::with(busy(Plan::calm(GATEWAYS.end, &[&[A, B, C]]).near(A, GATEWAYS)))?;
+            stage.change(Change::SetPublic(is_public))?;
+            let (mut stage, readers) = gather(stage, GATEWAYS)?;
+            stage.cut(&[B, C], &Vec::from_iter(GATEWAYS));
+            stage.hosts[A].link_rate = THIN;
+            large_bids(&mut stage, 8)?;
+            let floor = stage.bid(A, "a secret")? + 1;
+            stage.change(Change::Trim { floor })?;
+            let (key, ns) = (stage.new_key(), stage.app.ns);
+            stage.change(Change::Grant { role: Role::Reader, keys: vec![key.public()] })?;
+            let token = Some(Token::sign(&key, ns, stage.time().plus_ms(60_000)));
+            stage.request(GATEWAYS.end - 1, Request::Query { tag: 1, ns, token, query: Query::Follow });
+            stage.run_for(ms(5_000))?;
+            expect(stage.live_pages_on_bare_connection() == 0, "it gets nothing from before")?;
+            readers.into_iter().for_each(|reader| stage.cancel(reader));
+            stage.bid(A, "a price")?;
+            stage.run_for(ms(1_000))?;
+            expect(stage.live_pages_on_bare_connection() == 1, "it gets what comes after")?;
+            stage.end()
+        });
+    }
 }
 
 #[test]
