@@ -4,8 +4,9 @@ use crate::api::{Answer, Command, Config, Event, Id, Input, Now, Output, Questio
 use crate::calls::{NEVER, Stage};
 use crate::job::Finished;
 use crate::link::{Fault, Link, Need};
+use crate::outcome::Doubt;
 use crate::policy::PolicyFetch;
-use crate::queries::{Asker, HEAD, Open};
+use crate::queries::{Asker, HEAD, LOW_HEADS, Open};
 use crate::read::{Access, ReadError};
 use crate::reads::Reads;
 use crate::trust::Trust;
@@ -37,6 +38,8 @@ pub struct Client {
     /// Replies from committees whose charters are being asked for, each with its count of waits.
     parked: BTreeMap<Prefix, Vec<(Reply, u8)>>,
     parked_bytes: usize,
+    /// How many nodes have shown another charter than the one that is known, since each committee last proved anything.
+    forks: BTreeMap<Prefix, usize>,
     /// The namespace whose leader to stay with.
     leader_of: Option<NsId>,
     /// The leader's URL that the client last moved to, and until when it will not move there again.
@@ -56,6 +59,7 @@ impl Client {
             policies: BTreeMap::new(),
             parked: BTreeMap::new(),
             parked_bytes: 0,
+            forks: BTreeMap::new(),
             leader_of: None,
             tried_leader: None,
         }
@@ -249,7 +253,14 @@ impl Client {
                 Err(ProofError::UnknownCharter { committee, .. }) if parkings < PARKINGS => {
                     return self.park(committee, ns, reply, parkings + 1);
                 }
+                // The node's chain shows whether it lies, or the committee has other members under this number.
+                Err(ProofError::NoMajority) if parkings == 0 && self.link.trust.is_handed(certificate) => {
+                    return self.park(certificate.statement.committee, ns, reply, 1);
+                }
                 checked => checked.map_err(Fault::lie)?,
+            }
+            if !self.forks.is_empty() {
+                self.forks.remove(&self.link.trust.committee(ns));
             }
         }
         if let Some((tag, error)) = self.check_head(&reply)? {
@@ -346,6 +357,10 @@ impl Client {
             (Err(ProofError::UnknownCharter { .. }), Query::Locate) if rule("long-chains-are-fetched") => {
                 true
             }
+            (Err(error @ ProofError::ForkedCharter { .. }), _) => {
+                self.note_fork(trust.committee(open.ns));
+                return Err(Fault::lie(error));
+            }
             (Err(error), _) => return Err(Fault::lie(error)),
             (Ok(()), Query::LocateAfter(known)) => trust.reach(open.ns) != known,
             (Ok(()), _) => false,
@@ -379,6 +394,18 @@ impl Client {
             Asker::Dialler | Asker::Reader(_) | Asker::Clock(_) | Asker::Scout => {}
         }
         Ok(())
+    }
+
+    /// Ends a committee's requests once several nodes agree against the client. It cannot go over to their charter,
+    /// since a majority of former members could have signed that.
+    fn note_fork(&mut self, committee: Prefix) {
+        let forks = self.forks.entry(committee).or_default();
+        *forks += 1;
+        if *forks >= self.link.nodes.count().clamp(*LOW_HEADS.start(), *LOW_HEADS.end()) {
+            let is_its = |ns| self.link.trust.committee(ns) == committee;
+            self.writes.give_up_on(is_its, Doubt::Diverged);
+            self.reads.queries.calls.give_up_on(|open| is_its(open.ns), Doubt::Diverged);
+        }
     }
 
     fn policy_page(&mut self, tag: Tag, page: &PolicyPage) -> Result<(), Fault> {

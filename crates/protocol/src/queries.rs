@@ -19,7 +19,7 @@ pub(crate) const HEAD: Query = Query::Read { from: 1, limit: 0 };
 /// How long the client waits for a certified time that it needs for its tokens.
 const TIME_WITHIN: Duration = Duration::from_secs(10);
 /// A head that is too low counts as the log's own once each known node has shown it, within these bounds.
-const LOW_HEADS: RangeInclusive<usize> = 2..=3;
+pub(crate) const LOW_HEADS: RangeInclusive<usize> = 2..=3;
 /// The most of the reads' queries that a node owes answers to. Their heads must fit its buffer for one
 /// connection, whatever the link's speed.
 const READS_ASKED: usize = 2048;
@@ -48,6 +48,8 @@ pub(crate) struct Open {
     pub known_size: Seq,
     /// Whether it is open past its time-out, because the link is busy with pages.
     pub is_overdue: bool,
+    /// Whether it was last turned away for its committee's clocks, which no other page explains.
+    pub waits_for_clocks: bool,
     /// What the client had seen of the namespace when it first sent the query on this connection. It is
     /// not raised for a later sending, which the answer to an earlier one may meet.
     floor: Option<Seq>,
@@ -66,6 +68,7 @@ impl Open {
             access,
             known_size: 0,
             is_overdue: false,
+            waits_for_clocks: false,
             floor: None,
             low_heads: 0,
             replaces: None,
@@ -205,6 +208,8 @@ impl Queries {
         };
         if let Some(call) = self.calls.get_mut(tag) {
             call.what.end_replaced(link);
+            call.what.waits_for_clocks =
+                why == challenge::WANTED && !matches!(call.what.access, Access::Key(_));
             if why == Decline::NotYet(NotYet::NoNamespace) && call.what.query == Query::Follow {
                 // Only a head can prove that the namespace does not exist.
                 call.what.query = HEAD;

@@ -150,7 +150,7 @@ pub enum ReadError {
     Trimmed { floor: Seq },
     #[error("the namespace was deleted at {at}")]
     Deleted { at: Seq },
-    #[error("{0}: try again")]
+    #[error("{0}: {cure}", cure = .0.cure())]
     Timeout(Doubt),
     #[error("the committee certified two different histories of the namespace: keep the evidence")]
     Fork(Box<Fork>),

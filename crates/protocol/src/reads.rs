@@ -193,6 +193,7 @@ impl Reads {
         let is_busy = self.is_fetching(link);
         let Some(call) = self.queries.calls.get_mut(tag) else { return false };
         let waits = match call.stage() {
+            Stage::Sent | Stage::Resting(_) if call.what.waits_for_clocks => false,
             Stage::Sent => is_busy && call.what.is_paged(),
             // A node whose queue for this connection is full turns pages away.
             Stage::Resting(_) => is_busy && call.doubt == Doubt::Busy && call.what.is_paged(),

@@ -119,6 +119,13 @@ impl Trust {
         self.read().map(|directory| directory.owner(ns).committee).unwrap_or_default()
     }
 
+    /// Whether the charter that a certificate names came in a handover, which a restore may have undone.
+    pub(crate) fn is_handed(&self, certificate: &Certificate) -> bool {
+        let signed = &certificate.statement;
+        self.read()
+            .is_some_and(|directory| directory.handover(&signed.committee, signed.generation).is_some())
+    }
+
     /// How much is known of the chain that leads to `ns`.
     pub(crate) fn reach(&self, ns: NsId) -> Reach {
         self.read().map(|directory| directory.reach(&Prefix::whole(ns))).unwrap_or_default()

@@ -117,6 +117,15 @@ impl Writes {
         Some(self.calls.get(tag)?.what.signed.as_ref()?.0.body.ns)
     }
 
+    /// The open writes to these namespaces end as unknown at the next poll.
+    pub fn give_up_on(&mut self, pick: impl Fn(NsId) -> bool, doubt: Doubt) {
+        let ns = |open: &Open| {
+            let signed = open.signed.as_ref().map(|(write, _)| write.body.ns);
+            signed.or(open.draft.as_ref().map(|drafted| drafted.draft.ns))
+        };
+        self.calls.give_up_on(|open| ns(open).is_some_and(&pick), doubt);
+    }
+
     /// Takes verdicts whose certificate's signatures are checked.
     pub fn judged(&mut self, link: &mut Link, view: &mut View, reply: Verdicts) -> Result<(), Fault> {
         let Verdicts { verdicts, proof, certificate } = reply;

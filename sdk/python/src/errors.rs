@@ -1,6 +1,6 @@
 //! The client's errors as the exceptions of `keelway._errors`.
 
-use keelway_client::{ConnectError, Outcome, ReadError, Trust, format::NsId};
+use keelway_client::{ConnectError, Doubt, Outcome, ReadError, Trust, format::NsId};
 use pyo3::{exceptions::PyValueError, prelude::*};
 use std::{fmt::Display, str::FromStr};
 
@@ -83,6 +83,7 @@ fn read_error(text: String, error: ReadError, trust: &Trust) -> PyErr {
         ReadError::NotReader | ReadError::TokenExpired => python::NotReader::new_err(text),
         ReadError::Trimmed { floor } => python::Trimmed::new_err((text, floor)),
         ReadError::Deleted { at } => python::Deleted::new_err((text, at)),
+        ReadError::Timeout(Doubt::Diverged) => python::ProofFailed::new_err((text, None::<Vec<u8>>)),
         ReadError::Timeout(_) => python::ReadTimeout::new_err(text),
         ReadError::Fork(fork) => {
             python::ProofFailed::new_err((text, trust.directory().map(|directory| fork.to_file(&directory))))

@@ -6,7 +6,7 @@ import type { NotYet, Refusal } from "./format/types.js";
 type Reason<T> = T extends { kind: infer Kind } ? { reason: Kind } & Omit<T, "kind"> : never;
 
 /** The last thing that stood between a request and its answer. */
-export type Doubt = "timeout" | "busy" | "unavailable";
+export type Doubt = "timeout" | "busy" | "unavailable" | "diverged";
 
 export type Outcome =
   /** In the log at `seq`, for good. */
@@ -63,6 +63,8 @@ const EXPLANATIONS: Record<Exclude<Outcome, { outcome: "saved" }>["reason"], str
   timeout: "no answer came in time: submit the same write to find out",
   busy: "the node or this client has too many open writes: submit the same write to find out",
   unavailable: "the namespace's committee lacks a majority: submit the same write to find out",
+  diverged:
+    "the nodes show another change of members than this client has seen, as after a restore from backups: connect again, and submit the same write to find out",
 };
 
 export class WriteError extends Error {
@@ -85,7 +87,8 @@ const READ_ERRORS = {
   trimmed: "the entries were trimmed: read from `floor`",
   deleted: "the namespace was deleted",
   broken_promise: "the committee certified two different histories",
-  diverged: "the namespace is shorter than, or differs from, what the cursor or this client has seen",
+  diverged:
+    "the namespace is shorter than, or differs from, what the cursor or this client has seen, or has other members: after a restore from backups, connect again",
   timeout: "no answer came in time: check the nodes' URLs",
   busy: "the node stayed busy: try again",
   unavailable: "the namespace's committee lacks a majority: try again later",

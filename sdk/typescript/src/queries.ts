@@ -82,7 +82,7 @@ interface OpenQuery {
   readonly tag: number;
   readonly question: Question;
   giveUpAt: number;
-  /** What that was when its committee was first called unavailable. No other page has kept it waiting since. */
+  /** What that was when its committee was first called unavailable, or unsure of the time. No other page has kept it waiting since. */
   lastChanceAt?: number | undefined;
   /** What the client had seen when it first sent the query to this node, whose answer may meet a later sending. */
   floor?: number | undefined;
@@ -232,7 +232,7 @@ export class Queries {
     for (const open of this.open.values()) {
       const { timeoutMs } = open.question;
       if (now - from > timeoutMs / 4 && open.pauses++ < PAUSES)
-        [open.giveUpAt, open.lastChanceAt] = [now + timeoutMs, undefined];
+        [open.giveUpAt, open.lastChanceAt] = [Math.max(open.giveUpAt, now + timeoutMs), undefined];
     }
   }
 
@@ -290,6 +290,21 @@ export class Queries {
     for (const open of this.open.values()) this.end(open, new ReadError("stopped", open.question.ns));
   }
 
+  /** The namespace of an open query. */
+  ns(tag: number): string | undefined {
+    return this.open.get(tag)?.question.ns;
+  }
+
+  giveUpOn(pick: (ns: string) => boolean, doubt: Doubt): void {
+    for (const open of [...this.open.values()])
+      if (pick(open.question.ns)) this.end(open, new ReadError(doubt, open.question.ns));
+  }
+
+  /** Whether so many nodes' word is more than one node's fault. */
+  areEnough(nodes: number): boolean {
+    return nodes >= Math.min(SHORT_HEADS, Math.max(2, this.link.urls.count));
+  }
+
   /** Checks a location's handovers, and asks for the next part of a long chain. Returns whether that was all. */
   async located(reply: ReplyOf<"located">): Promise<boolean> {
     const open = this.expecting(reply.tag);
@@ -330,8 +345,7 @@ export class Queries {
     const floor = open.floor ?? 0;
     if (reply.kind === "policy" || head.size < floor) checkHead(reply.page.head);
     if (head.size < floor) {
-      const isLost = ++open.shortHeads >= Math.min(SHORT_HEADS, Math.max(2, this.link.urls.count));
-      if (isLost) this.end(open, new ReadError("diverged", ns, { at: floor }));
+      if (this.areEnough(++open.shortHeads)) this.end(open, new ReadError("diverged", ns, { at: floor }));
       throw new ProofError("wrong_answer", `it showed ${head.size} entries where there are ${floor}`);
     }
     if (reply.kind === "page" && !fits(query, reply.page))
@@ -371,7 +385,13 @@ export class Queries {
     const isAwaited = why.kind === "not_yet" && open.question.mayWait;
     open.declinedAt = isAwaited ? undefined : this.link.declinedSince(open.declinedAt, why.kind === "busy");
     const committee = this.link.directory.committee(ns);
-    if (why.kind === "busy" && why.retryMs === CHALLENGE_WANTED_MS && access.key && !access.token) {
+    // No other page explains these waits.
+    const retryInTime = (doubt: Doubt, hintMs?: number) => {
+      open.giveUpAt = open.lastChanceAt ??= open.giveUpAt;
+      return open.giveUpAt <= performance.now() ? end(doubt) : this.retry(open, doubt, hintMs);
+    };
+    if (why.kind === "busy" && why.retryMs === CHALLENGE_WANTED_MS) {
+      if (access.token || !access.key) return retryInTime("busy", why.retryMs);
       this.challenges.set(committee, FIRST_CHALLENGE);
       return this.retry(open, "busy");
     }
@@ -379,9 +399,7 @@ export class Queries {
     if (why.kind === "unavailable" || why.kind === "not_yet") {
       if (why.kind === "not_yet" && query.kind === "follow") this.checkAbsence(open);
       open.question.stalled?.();
-      open.giveUpAt = open.lastChanceAt ??= open.giveUpAt;
-      if (open.giveUpAt <= performance.now()) return end("unavailable");
-      return this.retry(open, "unavailable");
+      return retryInTime("unavailable");
     }
     if (query.kind.startsWith("locate") || (why.kind === "invalid" && !access.token)) {
       throw new ProofError("wrong_answer", "it turned away a valid query");

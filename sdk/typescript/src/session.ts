@@ -9,7 +9,7 @@ import { Budget } from "./budget.js";
 import { Clock } from "./clock.js";
 import type { Reading } from "./connection.js";
 import { ProofError } from "./format/tree.js";
-import type { Certificate, Reply } from "./format/types.js";
+import type { Certificate, Reply, ReplyOf } from "./format/types.js";
 import { Link, type Party, type Status } from "./link.js";
 import { Parts } from "./parts.js";
 import { Queries } from "./queries.js";
@@ -46,6 +46,8 @@ export class Session implements Party {
   private waitingBytes = 0;
   /** The charters that are being fetched, by committee and generation. */
   private readonly fetching = new Map<string, { fetched: Promise<unknown>; withdraw: () => void }>();
+  /** How many nodes have shown another charter than the one that is known, since each committee last proved anything. */
+  private readonly forks = new Map<string, number>();
 
   constructor(
     urls: string[],
@@ -138,12 +140,53 @@ export class Session implements Party {
   }
 
   private async verify(reply: Reply, certificate: Certificate | undefined, epoch: number): Promise<void> {
-    const verified = certificate && this.link.directory.verify(certificate);
-    const taken = Promise.all([verified, this.inTurn]).then(() =>
-      epoch === this.link.epoch ? this.take(reply) : undefined,
+    const verified = !certificate || this.holds(reply, certificate, epoch);
+    const taken = Promise.all([verified, this.inTurn]).then(([holds]) =>
+      holds && epoch === this.link.epoch ? this.take(reply) : undefined,
     );
     this.inTurn = taken.catch((error) => this.link.blame(error, epoch));
     await this.inTurn;
+  }
+
+  private async holds(reply: Reply, certificate: Certificate, epoch: number): Promise<boolean> {
+    const [{ directory }, ns] = [this.link, this.subject(reply)];
+    try {
+      await directory.verify(certificate);
+    } catch (error) {
+      if (ns === undefined || epoch !== this.link.epoch || !directory.isHanded(certificate)) throw error;
+      // The node's chain shows whether it lies, or the committee has other members under this number.
+      const blame = () => this.link.blame(error, epoch);
+      this.fetchCharter(certificate, ns).then(blame, blame);
+      return false;
+    }
+    if (this.forks.size > 0 && ns !== undefined) this.forks.delete(directory.committee(ns));
+    return true;
+  }
+
+  /**
+   * Ends a committee's requests once several nodes agree against the client. It cannot go over to their charter,
+   * since a majority of former members could have signed that.
+   */
+  private noteFork(ns: string): void {
+    const { directory } = this.link;
+    const committee = directory.committee(ns);
+    const forks = (this.forks.get(committee) ?? 0) + 1;
+    this.forks.set(committee, forks);
+    if (!this.queries.areEnough(forks)) return;
+    for (const side of [this.writes, this.queries])
+      side.giveUpOn((other) => directory.committee(other) === committee, "diverged");
+  }
+
+  private async located(reply: ReplyOf<"located">): Promise<void> {
+    const ns = this.queries.ns(reply.tag);
+    try {
+      if ((await this.queries.located(reply)) && this.options.discover)
+        for (const { url } of reply.members) this.link.urls.admit(url);
+    } catch (error) {
+      if (ns !== undefined && error instanceof ProofError && error.code === "forked_charter")
+        this.noteFork(ns);
+      throw error;
+    }
   }
 
   /** The namespace that a certified reply is about, unless nobody waits for it. */
@@ -180,9 +223,7 @@ export class Session implements Party {
       case "live":
         return this.queries.live(reply.page);
       case "located":
-        if ((await this.queries.located(reply)) && this.options.discover)
-          for (const { url } of reply.members) this.link.urls.admit(url);
-        return;
+        return this.located(reply);
       case "page":
       case "policy":
         return this.queries.answered(reply);

@@ -160,7 +160,12 @@ export class Writes {
 
   close(): void {
     this.isClosed = true;
-    for (const write of this.open.values()) this.finish(write, { outcome: "unknown", reason: "timeout" });
+    this.giveUpOn(() => true, "timeout");
+  }
+
+  giveUpOn(pick: (ns: string) => boolean, reason: Doubt): void {
+    for (const write of this.open.values())
+      if (pick(write.ns)) this.finish(write, { outcome: "unknown", reason });
   }
 
   /** Takes verdicts whose certificate's signatures are checked. */

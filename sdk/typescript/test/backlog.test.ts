@@ -3,9 +3,9 @@
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { type Client, type ReadError, saved, type Status } from "keelway";
+import { type Client, type ReadError, saved, type Status, token } from "keelway";
 import type { Reply, Request } from "../src/format/types.js";
-import { cli, client, dev, gateway, numbers, texts } from "./network.js";
+import { cli, client, dev, gateway, numbers, owner, texts } from "./network.js";
 import { Wire } from "./wire.js";
 
 /** A namespace with one large entry, and a committee that no new client knows. */
@@ -81,6 +81,25 @@ test("pages of one namespace do not excuse a node that cannot reach another", as
 
 test("nor do they keep a read of a committee that is down from timing out", async (t) => {
   assert.equal(await readBesidePolls(t, [], 3000), "unavailable");
+});
+
+test("nor one whose token the committee cannot judge, however large they are", async (t) => {
+  const [polled, doubted] = [await lot(t), await (await client(t)).create(`${t.name} doubted`)];
+  const urls = await gateway(t, {
+    request: (request, answer) => {
+      if (request.kind !== "query" || request.ns !== doubted) return [request];
+      answer({ kind: "declined", tag: request.tag, why: { kind: "busy", retryMs: 251 } });
+      return [];
+    },
+  });
+  const bus = await client(t, { urls, discover: false });
+  let code: string | undefined;
+  const pass = await token(owner, doubted, Date.now() + 600_000);
+  bus
+    .read(doubted, { token: pass, from: 1, timeoutMs: 3000 })
+    .catch((error: ReadError) => (code = error.code));
+  for (let poll = 0; poll < 150 && !code; poll++) await texts(bus.read(polled)).then(() => sleep(100));
+  assert.equal(code, "busy");
 });
 
 /** A gateway that keeps back every request from the first for a charter on, except those that it `stillTakes`. */

@@ -8,7 +8,7 @@ import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { saved } from "keelway";
 import type { Request } from "../src/format/types.js";
-import { client, dev, gateway, numbers, owner } from "./network.js";
+import { client, dev, gateway, numbers, owner, texts } from "./network.js";
 import { Wire } from "./wire.js";
 
 test("a consumer that blocks for longer than the time-out loses nothing", async (t) => {
@@ -24,6 +24,16 @@ test("a consumer that blocks for longer than the time-out loses nothing", async 
     count++;
   }
   assert.equal(count, 301);
+});
+
+test("nor does it give a running follow a time-out", async (t) => {
+  const bus = await client(t);
+  const ns = await bus.create(t.name);
+  const following = texts(await bus.read(ns, { follow: true, timeoutMs: 3000 }), 1).catch(String);
+  Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 1000);
+  await sleep(4000);
+  saved(await bus.write(ns, "bid"));
+  assert.deepEqual(await following, ["bid"]);
 });
 
 test("each page of a policy has its own time-out", async (t) => {

@@ -83,12 +83,11 @@ impl From<ReadError> for Problem {
 
 impl From<Doubt> for Problem {
     fn from(doubt: Doubt) -> Self {
-        Self::new(
-            StatusCode::SERVICE_UNAVAILABLE,
-            doubt.code(),
-            doubt,
-            "send the same request again, to this node or any other",
-        )
+        let cure = match doubt {
+            Doubt::Diverged => "restart the proxy, and send the same request again",
+            _ => "send the same request again, to this node or any other",
+        };
+        Self::new(StatusCode::SERVICE_UNAVAILABLE, doubt.code(), doubt, cure)
     }
 }
 

@@ -60,14 +60,26 @@ impl Committee {
 
     /// Hands the committee over to three new members.
     pub fn replace_members(&mut self) {
-        let seat = |old: &Member| Member { number: old.number + 3, node: node(old.number + 3).key, ..*old };
+        self.move_by(3);
+    }
+
+    /// Goes back to the founding members, as a restore does, and hands over to others under the same generations.
+    pub fn move_elsewhere(&mut self) {
+        self.charter = Directory::new(self.founding.clone()).unwrap().owner(NsId::default()).clone();
+        (self.chain, self.leader) = (Vec::new(), 0);
+        self.move_by(6);
+    }
+
+    fn move_by(&mut self, seats: u32) {
+        let seat =
+            |old: &Member| Member { number: old.number + seats, node: node(old.number + seats).key, ..*old };
         let members: Vec<Member> = self.charter.members.iter().map(seat).collect();
         for outgoing in [self.charter.members.clone(), Vec::new()] {
             let generation = self.charter.generation + 1;
             self.charter = Charter { generation, members: members.clone(), outgoing, ..self.charter };
             self.chain.push(self.certified(self.charter.clone()));
         }
-        self.leader += 3;
+        self.leader += seats;
     }
 
     /// One batch: the replies to the writes, and a live page for each namespace that grew.

@@ -79,6 +79,25 @@ fn a_node_that_keeps_naming_unknown_committees_is_left() {
     assert_eq!(world.faults(), [Fault::Stalled]);
 }
 
+#[test]
+fn other_pages_do_not_excuse_a_read_whose_token_cannot_be_judged() {
+    let mut world = World::new(&["bad"]);
+    world.others_write(3);
+    world.intercept = Box::new(|request| match *request {
+        Request::Query { tag, query: Query::Read { from: 2, .. }, .. } => {
+            Some(vec![Reply::Declined { tag, why: challenge::WANTED }])
+        }
+        _ => None,
+    });
+    let access = Access::Token(Token::sign(&world.owner, world.ns, world.log_time.plus_ms(600_000)));
+    let id = world.command(Command::Read(Read { access, from: Start::At(2), ..world.all() }));
+    for _ in 0..60 {
+        world.command(Command::Read(Read { from: Start::At(3), ..world.all() }));
+        world.run_for(secs(1));
+    }
+    assert_eq!(world.ended(id), Some(Err(ReadError::Timeout(Doubt::Busy))));
+}
+
 fn is_for_a_charter(request: &Request) -> bool {
     matches!(request, Request::Query { query, .. } if query.locates())
 }
@@ -108,6 +127,37 @@ fn a_page_whose_charter_does_not_come_times_out() {
         world.run_for(limit + secs(10));
         assert_eq!(world.ended(id), Some(Err(ReadError::Timeout(Doubt::NoAnswer))), "{limit:?}");
     }
+}
+
+#[test]
+fn a_client_that_knows_a_move_which_a_restore_has_undone_says_so_at_once() {
+    for later_moves in 0..2 {
+        let mut world = World::new(&["one", "other", "third"]);
+        world.committee.replace_members();
+        let follow = world.command(Command::Read(world.all().follow()));
+        world.run_for(secs(1));
+        world.committee.move_elsewhere();
+        (0..later_moves).for_each(|_| world.committee.replace_members());
+        let write = world.signed(Action::data("bid"));
+        let write = world.command(Command::Submit { write, timeout: TIMEOUT });
+        world.run_for(secs(2));
+        assert_eq!(world.written(write).outcome, Outcome::Unknown(Doubt::Diverged));
+        assert_eq!(world.ended(follow), Some(Err(ReadError::Timeout(Doubt::Diverged))));
+    }
+}
+
+#[test]
+fn one_node_that_shows_another_move_ends_nothing() {
+    let mut world = World::new(&["bad", "other"]);
+    let mut revived = world.committee.clone();
+    revived.move_elsewhere();
+    world.committee.replace_members();
+    assert!(world.ask(Question::Head).is_ok());
+    world.intercept = Box::new(move |request| match *request {
+        Request::Query { tag, ns, token, query } => Some(vec![revived.answer(tag, ns, token, query)]),
+        _ => None,
+    });
+    assert!(world.ask(Question::Head).is_ok() && world.caught_one_lie());
 }
 
 #[test]

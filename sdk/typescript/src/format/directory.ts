@@ -64,6 +64,11 @@ export class Directory {
     return this.link(statement.committee, statement.generation) !== undefined;
   }
 
+  /** Whether the charter that a certificate names came in a handover, which a restore may have undone. */
+  isHanded({ statement }: Certificate): boolean {
+    return this.link(statement.committee, statement.generation)?.handover !== undefined;
+  }
+
   /** The longest known committee that covers `ns`. */
   committee(ns: string): string {
     let bits = bitsOf(ns, 256);
