@@ -13,3 +13,9 @@ At 50 ms, 1,093 of 1,600 new orders timed out, and `recovered-named-writes-expir
 
 A client cannot have both. Whatever it signs for c must hold once its own b is saved, and the committee keeps only b's number and content, which are the same for the other client's b. An expected number fails as soon as anybody else writes.
 The cure is a predecessor that names one signing of an ID, which changes the format of a write and of the index.
+
+Three more cures were weighed, and none was built.
+
+- **Holding back only once an earlier write is told `busy`** comes too late. In the script c leaves at once, and a is turned away half a second later. Bytes that have left cannot be recalled, and until its answer comes, a write that is held up looks like any other.
+- **Links with automatic IDs between the names** do not help. A chain that passes through b can start at the other client's b, and one that goes round b says nothing about it.
+- **A leader that compares the predecessor's deadline** would tell most signings apart, since a write names that too. But two clients can sign in the same millisecond, and writes that rightly follow an earlier run's name would be turned away. Marking which are which is again a change of format.
