@@ -26,7 +26,11 @@ async function simulate(site: string, name: string, pauseMs: number): Promise<vo
       if (!price || price.leads[0]?.key === key.public) continue;
       const { opening, step } = price.lot;
       const amount = lowestBid(price) + step * randomInt(3);
-      if (amount <= opening + step * budgetSteps) await bidder.bid({ name, amount });
+      if (amount > opening + step * budgetSteps) continue;
+      // Signing up needs the web server. If that fails, the next turn tries again.
+      await bidder
+        .bid({ name, amount })
+        .catch((error) => console.warn(`${name} could not bid: ${String(error)}`));
     }
   };
   await Promise.race([watch(), bid()]).finally(() => client.close());

@@ -18,6 +18,20 @@ test("a lot closes by itself, and the crowd goes home", async (t) => {
   assert.equal((await house.result).closed, true);
 });
 
+test("a bidder whose sign-up fails tries again", async (t) => {
+  const house = await openHouse(options, 600, 0);
+  t.after(house.close);
+  const real = fetch;
+  let signUps = 0;
+  t.mock.method(globalThis, "fetch", (url: string, request?: RequestInit) => {
+    if (!url.endsWith("/signup")) return real(url, request);
+    if (++signUps === 2) void house.hammer();
+    return Promise.reject(new TypeError("fetch failed"));
+  });
+  await simulateCrowd(house.url, 1);
+  assert.equal((await house.result).closed, true);
+});
+
 test("a restarted auctioneer goes on from its last price, and passes over what is no bid", async (t) => {
   const [client, doomed] = [await connect(options), await connect(options)];
   t.after(() => client.close());
