@@ -87,34 +87,34 @@ fn members_that_a_restored_roster_has_lost_go_on_and_can_be_listed_again() {
 
 #[test]
 fn members_find_each_other_at_addresses_that_a_restored_roster_has_lost() {
-    let shell = Shell::offline();
-    shell.ok("keelway dev --detach --nodes 1; keelway dev add 3; cp home/dev/keys/*.key home/keys");
+    let shell = Shell::with_network(3);
     keep_still(&shell);
-    shell.ok("keelway ns create room --own-committee; keelway ns move room --to node2,node3,node4; keelway write room first");
+    shell.ok("keelway ns create room --own-committee; keelway dev add 3; cp home/dev/keys/*.key home/keys
+         keelway ns move room --to node4,node5,node6; keelway write room first");
     let nodes = shell.nodes();
     let agree = || {
-        let [one, two, three, four] = [0, 1, 2, 3]
-            .map(|at| format!("$(curl -sf {}/status | jq -e .roster_size)", text(&nodes[at]["admin"])));
-        eventually(
-            &shell,
-            &format!(r#"[ "{one}" = "{two}" ] && [ "{one}" = "{three}" ] && [ "{one}" = "{four}" ]"#),
-        );
+        let size =
+            |at: usize| format!("$(curl -sf {}/status | jq -e .roster_size)", text(&nodes[at]["admin"]));
+        (3..6).for_each(|at| eventually(&shell, &format!(r#"[ "{}" = "{}" ]"#, size(0), size(at))));
     };
-    shell.ok(r#"keelway dev stop; cp -a home/dev/node1/data backup; keelway dev start node1
-         for at in 2 3 4; do
+    shell.ok(r"keelway dev stop
+         for at in 1 2 3; do cp -a home/dev/node$at/data node$at; keelway dev start node$at; done
+         for at in 4 5 6; do
            settings=home/dev/node$at/node.toml
            sed -i '/^\[peers\]/,/^listen/s/127\.0\.0\.1:/127.0.0.2:/' $settings
            keelway node init --config $settings --name node$at --site here --operator operator$at
            keelway node add home/dev/node$at/card.toml --key operator$at
          done
-         keelway dev --detach"#);
+         keelway dev --detach");
     agree();
-    shell.ok(
-        "keelway dev stop; rm -r home/dev/node1/data; mv backup home/dev/node1/data; keelway dev --detach",
-    );
+    shell.ok("keelway dev stop
+         for at in 1 2 3; do rm -r home/dev/node$at/data; mv node$at home/dev/node$at/data; done
+         keelway dev --detach");
     agree();
+    // A block returns once the index is on disk, and with it the restored roster.
+    shell.ok("for at in 4 5 6; do keelway node block steward --config home/dev/node$at/node.toml; done");
     shell.ok("keelway dev stop; keelway dev --detach");
-    shell.ok(&format!("keelway write room second --node {}", text(&nodes[1]["url"])));
+    shell.ok(&format!("keelway write room second --node {}", text(&nodes[3]["url"])));
 }
 
 #[test]
