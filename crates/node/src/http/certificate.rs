@@ -95,7 +95,41 @@ fn load(files: &config::Tls) -> Result<Loaded> {
     let secret = secret.with_context(|| format!("cannot read a PEM private key from {key}"))?;
     let pair = CertifiedKey::from_der(chain, secret, &default_provider())
         .with_context(|| format!("{key} is not the key of the first certificate in {certificate}"))?;
-    let first = x509_cert::Certificate::from_der(pair.end_entity_cert()?)
+    let expires = expiry(&pair.cert)
         .with_context(|| format!("cannot read the dates of the first certificate in {certificate}"))?;
-    Ok(Loaded { expires: first.tbs_certificate().validity().not_after.to_unix_duration(), pair: pair.into() })
+    Ok(Loaded { expires, pair: pair.into() })
+}
+
+/// The first of its dates at which a chain may fail. An issuer that has expired already may be one that clients pass
+/// over, but nothing here can tell.
+fn expiry(chain: &[CertificateDer]) -> Option<Duration> {
+    let end = |der: &CertificateDer| {
+        Some(
+            x509_cert::Certificate::from_der(der)
+                .ok()?
+                .tbs_certificate()
+                .validity()
+                .not_after
+                .to_unix_duration(),
+        )
+    };
+    let (first, issuers) = chain.split_first()?;
+    Some(issuers.iter().filter_map(end).fold(end(first)?, Duration::min))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_chain_expires_with_the_first_of_its_certificates() {
+        let until = |year| {
+            let mut params = rcgen::CertificateParams::default();
+            params.not_after = rcgen::date_time_ymd(year, 1, 1);
+            params.self_signed(&rcgen::KeyPair::generate().unwrap()).unwrap().der().clone()
+        };
+        let soon = expiry(&[until(2040)]);
+        assert!(soon.is_some() && soon < expiry(&[until(2041)]));
+        assert_eq!([expiry(&[until(2041), until(2040)]), expiry(&[until(2040), until(2041)])], [soon; 2]);
+    }
 }
