@@ -19,7 +19,7 @@ That order was not enough: in 1 seed of 8,000 the heir could not win its electio
 
 ## Following with a full disk
 
-- A member below half its reserve takes every batch without data. It takes data too if that is still uncommitted after 250 ms, since the committee then needs it, and the leader has stopped taking more.
+- A member below half its reserve takes every batch without data. It takes data too if that is still uncommitted after 250 ms, since the committee then needs it, and the leader soon stops taking more. [That has a bound](bugs/absent-member-counts-as-room.md).
 - A member that is left behind asks what the others have dropped, and drops what two of them have. Fetching the trims as entries would mean storing all the data before them.
 - A member that can acknowledge nothing more gives no pre-vote. A leader that needs its vote needs its acknowledgement too, and would step down and be elected again for ever.
 - A leader used to forget after 5 s that a member was nearly full, and then let more data into the reserve. It now remembers until the link breaks or that member reports otherwise, which it does as soon as it has room.

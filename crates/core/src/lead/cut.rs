@@ -91,7 +91,7 @@ impl Lead {
     /// Gives each ready namespace a turn, and proposes what comes of it, if anything does.
     pub(super) fn cut(&mut self, stamp: Stamp, replica: &mut Replica, host: &mut Host) {
         let (now, committee) = (host.now.elapsed, replica.committee);
-        let nearly_full = !has_room(replica, host);
+        let nearly_full = !replica.has_room_for_data(host);
         let mut draft = Draft { index: replica.raft.last_index() + 1, stamp, ..Draft::default() };
         draft.header.time = stamp.time;
         let turns = self.queues.start_round(stamp.time, now).min(MAX_SECTIONS);
@@ -349,14 +349,6 @@ fn shed(committee: Prefix, queue: &mut Queue, host: &mut Host) {
         host.counters.busy_answers += 1;
         host.out.decline(committee, ask.asker, ask.tag, Decline::Busy { retry_ms: BUSY_RETRY_MS });
     }
-}
-
-/// Whether this leader and a majority have disk to spare.
-fn has_room(replica: &Replica, host: &Host) -> bool {
-    let config = replica.raft.config();
-    let has_room = config
-        .has_quorum(|voter| (voter.node == host.out.me || !host.reports.is_nearly_full(&voter.node), true));
-    has_room && !host.is_nearly_full()
 }
 
 /// A namespace that is asleep has no entries that are not applied.

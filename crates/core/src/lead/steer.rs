@@ -121,19 +121,23 @@ impl Lead {
 
     /// Has the latest aim pinned.
     pub fn keep_aim(&mut self, replica: &Replica, host: &mut Host) {
-        self.owes_pin = true;
+        (self.owes_pin, self.care.pin_asked_at) = (true, host.now.elapsed);
         self.pin(replica, host);
     }
 
-    /// Pins the aim, unless a member is held at a version that lacks that kind of entry. A member whose version is
-    /// not known is asked first. If it stays silent, it is taken to run the default.
+    /// Pins the aim, unless a member is held at a version that lacks that kind of entry. A member that may have
+    /// restarted since it gave its version is asked first. If it stays silent, its last word counts, or else the default.
     fn pin(&mut self, replica: &Replica, host: &mut Host) {
         let (me, now, soon) = (host.out.me, host.now.elapsed, host.tuning.repair.soon());
         let version = |node| if node == me { Some(host.tuning.version) } else { host.reports.version(&node) };
         let nodes = || replica.raft.config().members().map(|member| member.node);
-        let is_held_back = nodes().filter_map(version).any(|version| version < Op::Pin.since());
-        let awaited: Vec<_> =
-            nodes().filter(|node| version(*node).is_none() && !host.reports.is_silent(node, host)).collect();
+        let is_awaited = |node: &PublicKey| {
+            let is_current = host.reports.latest(node).is_some()
+                || (version(*node).is_some() && !rule("core.versions_end_with_the_link"));
+            *node != me && !is_current && now < self.care.pin_asked_at + 4 * soon
+        };
+        let (awaited, known): (Vec<_>, Vec<_>) = nodes().partition(is_awaited);
+        let is_held_back = known.into_iter().filter_map(version).any(|version| version < Op::Pin.since());
         if is_held_back && rule("core.new_kinds_wait_for_all") {
             self.owes_pin = false;
         } else if awaited.is_empty() {

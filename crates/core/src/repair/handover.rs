@@ -4,7 +4,7 @@
 //! comes to rest, even when every member has the same reason to be rid of it.
 
 use super::Care;
-use super::reports::Troubles;
+use super::reports::{self, Troubles};
 use crate::Event;
 use crate::host::Host;
 use crate::replica::Replica;
@@ -100,9 +100,16 @@ impl Care {
         }
         let (unfit_for, raft) = (now - *self.unfit_since.get_or_insert(now), &replica.raft);
         let others = || raft.config().voters.iter().copied().filter(|voter| *voter != raft.me());
+        let report = |voter: Member| host.reports.within(&voter.node, unfit_for, now);
+        let has_room =
+            |voter: Member| voter != raft.me() && report(voter).is_some_and(|it| !it.is_nearly_full);
+        let keeps_data_out = reports::stays_full(host)
+            && raft.config().has_quorum(|voter| (has_room(voter), true))
+            && rule("core.full_leaders_yield_to_new_room");
         let heirs = others().filter_map(|voter| {
-            let troubles = host.reports.within(&voter.node, unfit_for, now)?.troubles;
-            let is_fitter = troubles < own || (flush_hangs && troubles == own);
+            let troubles = report(voter)?.troubles;
+            let is_fitter =
+                troubles < own || (troubles == own && (flush_hangs || (keeps_data_out && has_room(voter))));
             let progress = raft.progress(voter).filter(|_| is_fitter && raft.is_caught_up(voter))?;
             Some((troubles, Reverse((progress.matched, progress.heard_at)), voter))
         });

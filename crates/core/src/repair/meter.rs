@@ -6,7 +6,7 @@ use crate::batch::Section;
 use crate::host::Host;
 use crate::replica::Replica;
 use crate::strain::Peak;
-use keelway_format::{NsId, Placement, Prefix, PublicKey};
+use keelway_format::{Member, NsId, Placement, Prefix, PublicKey};
 use keelway_raft::Index;
 use rand::RngExt;
 use std::time::Duration;
@@ -137,6 +137,10 @@ pub(crate) struct Care {
     pub(super) reluctance: u8,
     /// Since when it has had a reason to hand over that cannot wait for a review.
     pub(super) unfit_since: Option<Duration>,
+    /// For each nearly full voter that lacks committed entries, how far it has stored, and since when.
+    pub(super) stuck: Vec<(Member, Index, Duration)>,
+    /// When it began to ask for the members' versions, for the pin that it owes.
+    pub pin_asked_at: Duration,
     /// Why it is handing over.
     pub(super) leaving: Option<&'static str>,
 }

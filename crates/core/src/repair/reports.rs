@@ -18,6 +18,8 @@ use std::time::Duration;
 const PARTITION_PATIENCE: u32 = 6;
 /// A disk may hover at its reserve. So a node wants no lead and no seat until it has had room for this long.
 const ROOM_MUST_LAST: Duration = Duration::from_secs(30);
+/// A leader that has had no room for this long gives way even so, since it turns data away meanwhile.
+const FULL_MUST_LAST: Duration = Duration::from_secs(5);
 
 /// A node's own word. It steers placement, and nothing else.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
@@ -57,6 +59,12 @@ impl Troubles {
             is_short_of_disk: host.is_nearly_full() || (was_full && rule("core.room_must_last")),
         }
     }
+}
+
+/// Whether this node has been nearly full for too long to be hovering.
+pub(super) fn stays_full(host: &Host) -> bool {
+    host.is_nearly_full()
+        && host.reports.crossed_reserve_at.is_none_or(|at| at + FULL_MUST_LAST <= host.now.elapsed)
 }
 
 impl Report {

@@ -42,6 +42,7 @@ impl Review<'_> {
         {
             return true;
         }
+        note_stuck(lead, replica, host);
         let is_calm = is_calm(lead, replica, host);
         let split = placement::next_split(committee, self.prefix_bits, |half| replica.carved.has(half));
         let crowder = host.meter.crowder(repair.lasting).filter(|ns| repair.balance && replica.owns(*ns));
@@ -95,6 +96,11 @@ impl Review<'_> {
                 && !replica.raft.config().is_voter(*member)
                 && !replica.ledger.pinned
         };
+        let stays_full = |member: &Member| {
+            let is_due = |since: Duration| since + host.tuning.repair.dead_after <= host.now.elapsed;
+            lead.care.stuck.iter().any(|(stuck, _, since)| stuck == member && is_due(*since))
+                && !replica.ledger.pinned
+        };
         let must_go = |member: &Member| {
             let listing = roster.nodes.get(&member.node)?;
             // This node's copy of the roster may be older than the one that the member was chosen from.
@@ -105,6 +111,8 @@ impl Review<'_> {
                 Some("a member has a new disk")
             } else if is_full_newcomer(member) && rule("core.full_newcomers_give_way") {
                 Some("a newcomer has no room")
+            } else if stays_full(member) && rule("core.full_members_give_way") {
+                Some("a member stays too full to follow")
             } else {
                 host.reports
                     .is_dead(&member.node, &self.witnesses, steady_since, host)
@@ -251,6 +259,18 @@ impl Review<'_> {
             host.meter.relieved();
         }
     }
+}
+
+/// A member that is too full to follow answers every review, and yet counts toward no majority. It does not even hear
+/// that some of what it holds has moved away.
+fn note_stuck(lead: &mut Lead, replica: &Replica, host: &Host) {
+    let stuck = |voter: &Member| {
+        let matched = replica.raft.progress(*voter)?.matched;
+        let known = lead.care.stuck.iter().find(|(member, at, _)| (member, *at) == (voter, matched));
+        (matched < replica.raft.commit() && host.reports.is_nearly_full(&voter.node))
+            .then(|| known.copied().unwrap_or((*voter, matched, host.now.elapsed)))
+    };
+    lead.care.stuck = replica.raft.config().voters.iter().filter_map(stuck).collect();
 }
 
 /// Whether the committee may be disturbed for the sake of evenness.

@@ -1,6 +1,8 @@
-//! A follower whose disk is full.
+//! Members whose disks are full.
 //!
-//! It takes no data that the committee can commit without it, but it takes every batch that has none. So a
+//! A leader takes data only while a majority that has room keeps up with it.
+//!
+//! A full follower takes no data that the committee can commit without it, but it takes every batch that has none. So a
 //! committee whose members are all full still answers reads, revocations and trims. Once it has been left
 //! behind, no trim reaches it through the log, so it asks the others what they have dropped, and drops what two have.
 
@@ -11,15 +13,23 @@ use crate::host::Host;
 use crate::message::{Got, MemberMessage, Want};
 use keelway_format::{Member, NsId, PublicKey, Seq};
 use keelway_marks::{mark, rule};
-use keelway_raft::{Entry, Index, Message};
+use keelway_raft::{Entry, Index, Message, Term};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 /// Data that is still uncommitted after this long cannot be committed without this member.
 const NEEDED_AFTER: Duration = Duration::from_millis(250);
+/// A member takes only this share of its reserve in such data. That is more than is ever in flight.
+const NEEDED_SHARE: u64 = 16;
+/// A member that has not stored a committed batch after this long is no reason to take more data.
+const ABSENT_AFTER: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct Room {
+    /// As a leader: a committed index that members with room had yet to be seen to store, and since when.
+    owed: Option<(Term, Index, Duration)>,
+    /// The data that it has taken since it has been full.
+    needed_bytes: u64,
     /// The last batch that was refused, and when it first was.
     refused: Option<(Index, Duration)>,
     /// Whether the committee has committed entries that this member had no room for.
@@ -38,17 +48,48 @@ fn has_data(entry: &Entry<Member>) -> bool {
     Batch::parse(entry.data.clone()).is_ok_and(|batch| batch.has_data())
 }
 
+impl Room {
+    /// Members with room that are only slow could else have a full one take data to its last byte.
+    fn affords(&mut self, entries: &[Entry<Member>], host: &Host) -> bool {
+        let affords = self.needed_bytes <= host.tuning.reserve_bytes / NEEDED_SHARE
+            || !rule("core.needed_data_is_bounded");
+        if affords {
+            self.needed_bytes += entries.iter().map(|entry| entry.data.len() as u64).sum::<u64>();
+        }
+        affords
+    }
+}
+
 impl Replica {
     /// Whether this member lacks committed entries, and has no room for them.
     pub fn is_left_behind(&self, host: &Host) -> bool {
         self.room.is_left_behind && host.is_full()
     }
 
+    /// Whether this leader has disk to spare, and so has a majority that stores its batches.
+    pub fn has_room_for_data(&mut self, host: &Host) -> bool {
+        let (raft, now) = (&self.raft, host.now.elapsed);
+        let is_full = |voter: Member| voter != raft.me() && host.reports.is_nearly_full(&voter.node);
+        let is_stored_with_room = |index: Index| {
+            let has =
+                |voter| voter == raft.me() || raft.progress(voter).is_some_and(|it| it.matched >= index);
+            raft.config().has_quorum(|voter| (has(voter) && !is_full(voter), true))
+        };
+        self.room.owed.take_if(|(term, index, _)| *term != raft.term() || is_stored_with_room(*index));
+        let (.., since) = *self.room.owed.get_or_insert((raft.term(), raft.commit(), now));
+        let needs_full_disks = since + ABSENT_AFTER <= now
+            && raft.config().all_voters().any(is_full)
+            && rule("core.absent_members_have_no_room");
+        raft.config().has_quorum(|voter| (!is_full(voter), true))
+            && !needs_full_disks
+            && !host.is_nearly_full()
+    }
+
     /// Whether to let Raft have this message.
     pub(super) fn has_room_for(&mut self, from: Member, message: &Message<Member>, host: &mut Host) -> bool {
         let now = host.now.elapsed;
         if !host.is_full() {
-            (self.room.refused, self.room.is_left_behind) = (None, false);
+            (self.room.refused, self.room.is_left_behind, self.room.needed_bytes) = (None, false, 0);
             self.room.highest.clear();
             return true;
         }
@@ -84,7 +125,9 @@ impl Replica {
                 if index <= commit {
                     self.fall_behind(from, host);
                 }
-                index > commit && since + NEEDED_AFTER <= now && rule("core.full_members_take_changes")
+                let is_needed =
+                    index > commit && since + NEEDED_AFTER <= now && rule("core.full_members_take_changes");
+                is_needed && self.room.affords(&entries[(index - prev_index - 1) as usize..], host)
             }
             _ => true,
         }

@@ -3,6 +3,7 @@
 use crate::stage::*;
 use keelway_core::{Command, Lane};
 use keelway_format::{Action, Change, Grants, NotYet, Role, Seq};
+use keelway_marks::without_rule;
 use keelway_protocol::{Draft, Outcome};
 use keelway_sim::{Failure, Plan, ms};
 
@@ -73,6 +74,88 @@ fn a_leader_with_room_lets_no_data_into_the_reserves_of_a_majority() {
             expect(stage.try_bid(D, "more")? == DISK_FULL, "data is turned away")?;
         }
         recovers_by_a_trim(stage, last)
+    });
+}
+
+#[test]
+fn nor_into_the_reserve_of_a_member_that_stands_in_for_a_dead_one() {
+    needs("core.absent_members_have_no_room", "data is turned away", || {
+        let mut stage = with_small_disks(&[C])?;
+        stage.kill(B);
+        let (last, outcome) = fill(&mut stage, 300)?;
+        expect(outcome == DISK_FULL, "data is turned away")?;
+        recovers_by_a_trim(stage, last)
+    });
+}
+
+#[test]
+fn a_full_member_keeps_its_last_bytes_whatever_its_leader_takes() {
+    needs("core.needed_data_is_bounded", "the disk is full", || {
+        let mut stage = with_small_disks(&[C])?;
+        stage.kill(B);
+        without_rule("core.absent_members_have_no_room", || fill(&mut stage, 300))?;
+        stage.start(B);
+        let key = stage.key_of(B);
+        stage.demand("B stores what it has missed", |world| {
+            world.replica(A, root()).is_some_and(|a| a.stored.get(&key) >= Some(&a.commit))
+        })?;
+        stage.bid(D, "with the member that has room")?;
+        stage.end()
+    });
+}
+
+#[test]
+fn data_goes_on_beside_a_nearly_full_member_though_the_other_is_slower_or_has_been_idle() {
+    holds(|| {
+        let mut stage = with_small_disks(&[])?;
+        leave_free(&mut stage, C, RESERVE / 8 * 7);
+        for _ in 0..5 {
+            stage.hold(B, Lane::Journal);
+            (0..3).try_for_each(|_| stage.bid(D, "before B has stored the last").map(drop))?;
+            stage.run_for(ms(300))?;
+            stage.release(B);
+            stage.run_for(ms(7_000))?;
+        }
+        stage.end()
+    });
+}
+
+#[test]
+fn a_full_leader_makes_way_as_soon_as_a_majority_has_room() {
+    needs("core.full_leaders_yield_to_new_room", "disks are nearly full", || {
+        let mut stage = with_small_disks(&[A, B, C])?;
+        fill(&mut stage, 200)?;
+        [A, B, C].into_iter().for_each(|node| leave_free(&mut stage, node, RESERVE / 8 * 7));
+        stage.run_for(ms(40_000))?;
+        let leader = stage.leader(root());
+        [A, B, C]
+            .into_iter()
+            .filter(|node| leader != Some(*node))
+            .for_each(|node| leave_free(&mut stage, node, 4 * RESERVE));
+        stage.run_for(ms(7_000))?;
+        fill(&mut stage, 1)?;
+        stage.run_for(ms(500))?;
+        stage.bid(D, "a majority has room")?;
+        stage.end()
+    });
+}
+
+#[test]
+fn a_member_that_stays_too_full_is_replaced_and_drops_what_has_moved_away() {
+    needs("core.full_members_give_way", "C has its room back", || {
+        let mut plan = plan();
+        (plan.tuning.reserve_bytes, plan.tuning.log_window_bytes) = (RESERVE, 64 << 10);
+        let mut stage = crate::repair::stage(plan)?;
+        leave_free(&mut stage, C, 2 * RESERVE);
+        while !stage.replica(C, root()).is_some_and(|c| c.too_full) {
+            expect(matches!(fill(&mut stage, 5)?.1, Outcome::Saved(_)), "the majority goes on")?;
+        }
+        let child = stage.child();
+        stage.carve(root(), child)?;
+        stage.move_to(child, &[D, E, F])?;
+        stage.run_for(ms(60_000))?;
+        expect(stage.status(C).is_some_and(|c| !c.disk_full), "C has its room back")?;
+        stage.end()
     });
 }
 

@@ -1,0 +1,12 @@
+# A member that had just been held at `version = 1` was given an entry that it rejects
+
+Scripts: `held-version-is-missed`
+State: fixed
+
+A model that tested the operator's tools found it. A member was restarted with `version = 1`, and `ns move` came before the next review. The member rejected the pin for ever, and stored nothing more.
+
+The leader went by the member's last report, however old. It now asks again any member whose link has broken since, and waits a quarter of a review's period for the answer, even if that member was silent before.
+
+The test is `a_member_that_has_just_been_held_at_an_older_version_is_given_no_pin`.
+
+A chosen move with a member down starts 2.5 s later. A member that is down during the move, and then returns at an older version, still cannot follow until that setting is removed.
