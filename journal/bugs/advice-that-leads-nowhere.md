@@ -1,6 +1,6 @@
 # Two stalls had no advice that could be followed
 
-Scripts: none
+Scripts: `status-cites-missing-section`
 State: fixed
 
 A model that tested the operator's tools suspected both, and three real nodes showed them.

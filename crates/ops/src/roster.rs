@@ -2,8 +2,8 @@
 
 use crate::Card;
 use anyhow::{Context, Result, ensure};
-use keelway_client::{Client, Draft, Outcome, ReadError};
-use keelway_format::{NotYet, PublicKey, Role, SecretKey, Seq};
+use keelway_client::{Access, Client, Draft, Outcome, ReadError};
+use keelway_format::{NodeInfo, NotYet, PublicKey, Role, SecretKey, Seq};
 use keelway_roster::{Ignored, Listing, Record, Roster, Standing};
 
 /// The roster as it is now. The client's trust learns the handovers in it.
@@ -24,19 +24,33 @@ pub fn find<'a>(roster: &'a Roster, text: &str) -> Result<&'a Listing> {
     found.with_context(|| format!("no node is named {text}: `keelway status --nodes` lists them"))
 }
 
-/// Lists a node of `operator`'s, or brings its name, site and addresses up to date.
+/// Lists a node of `operator`'s, or brings its name, site and addresses up to date. It writes nothing that is so already.
 pub async fn add(client: &Client, operator: &SecretKey, roster: &Roster, card: &Card) -> Result<()> {
     if card.operator != operator.public() {
         return Err(Ignored::OtherOperator(card.operator).into());
     }
     card.check(roster)?;
     // A node posts its own new disks, and its committees' handovers. A listed one's grant may have fallen.
-    saved(client.grant(client.network(), operator, Role::Writer, &[card.key]).await.saved())?;
+    let listing = roster.nodes.get(&card.key);
+    if listing.is_none() || !has_granted(client, card).await? {
+        saved(client.grant(client.network(), operator, Role::Writer, &[card.key]).await.saved())?;
+    }
     let [node, name] = card.records();
     if roster.operators.get(&card.operator) != Some(&card.operator_name) {
         publish(client, operator, &name).await?;
     }
+    if listing.is_some_and(|listed| listed.info == NodeInfo { disk: listed.info.disk, ..card.info() }) {
+        return Ok(());
+    }
     publish(client, operator, &node).await
+}
+
+/// Whether the node may write by its own operator's grant.
+async fn has_granted(client: &Client, card: &Card) -> Result<bool> {
+    let trail =
+        client.policy_trail(client.network(), Access::Public).await.context("cannot read the roster")?;
+    let mut rights = trail.policy().into_iter().flat_map(|policy| policy.rights(&card.key));
+    Ok(rights.any(|right| (right.role, right.issuer) == (Role::Writer, Some(card.operator))))
 }
 
 pub async fn set_standing(

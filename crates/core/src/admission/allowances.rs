@@ -8,7 +8,7 @@ use keelway_flow::{Budget, Rate};
 use keelway_format::{Action, Author, Change, NotYet, PublicKey, Write};
 use keelway_log::Policy;
 use keelway_marks::rule;
-use keelway_roster::Roster;
+use keelway_roster::{Listing, Roster, Standing};
 use std::time::Duration;
 
 /// In bytes. The burst is enough to grant and list all the nodes that an operator may have.
@@ -23,15 +23,18 @@ enum Account {
     Operator(PublicKey),
     /// Apart from their operator's, so that it can retire one that floods.
     NodesOf(PublicKey),
-    /// An operator can let in any number of other keys, and none of them has anything to say.
+    /// An operator can let in any number of other keys, and none of them has anything to say. Nor has a retired node.
     Others,
 }
 
 impl Account {
     fn of(write: &Write, roster: &Roster) -> Self {
+        let is_in_service = |node: &&Listing| node.standing != Standing::Retired;
         match write.author() {
             Author::Key(key) if roster.operators.contains_key(&key) => Self::Operator(key),
-            Author::Key(key) if let Some(node) = roster.nodes.get(&key) => Self::NodesOf(node.info.operator),
+            Author::Key(key) if let Some(node) = roster.nodes.get(&key).filter(is_in_service) => {
+                Self::NodesOf(node.info.operator)
+            }
             _ => Self::Others,
         }
     }

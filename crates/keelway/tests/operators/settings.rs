@@ -63,3 +63,19 @@ fn commands_read_the_settings_in_the_working_folder() {
            sed "s|^data = .*|data = '$PWD/home/dev/node1/data'|" home/dev/node1/node.toml >node.toml
            keelway node vouch; keelway node apps"#);
 }
+
+#[test]
+fn adding_a_card_again_writes_only_what_has_changed() {
+    let shell = Shell::offline();
+    shell.ok("keelway dev --detach --nodes 1; cp home/dev/keys/steward.key home/keys
+              keelway operator admit $(keelway key new acme) --key steward
+              keelway node init --name new --site here --operator acme --notes notes --peers-advertise 127.0.0.1:1");
+    let add = || {
+        shell.ok("keelway node add card.toml --key acme");
+        shell.ok("keelway read $(keelway status --json | jq -r .network) --json").lines().count()
+    };
+    let size = add();
+    assert_eq!(add(), size);
+    shell.ok("keelway node init --site there");
+    assert_eq!(add(), size + 1);
+}

@@ -2,7 +2,9 @@
 
 use crate::damage::lose_rows;
 use crate::stage::*;
-use keelway_format::{Action, Change, Grants, NotYet, Owners, Prefix, Role, SecretKey, Ticket, encode};
+use keelway_format::{
+    Action, Change, Grants, NodeInfo, NotYet, Owners, Prefix, Role, SecretKey, Ticket, encode,
+};
 use keelway_marks::without_rule;
 use keelway_protocol::{Command, Draft, Outcome};
 use keelway_roster::{Record, Standing, admission};
@@ -126,6 +128,27 @@ fn an_operator_cannot_flood_the_roster_by_itself_or_through_other_keys() {
         )?;
         world.save(user, roster.ns, &rogue, Action::change(Change::Revoke { keys, grants: Grants::Fall }))?;
         expect(flood(&mut world, &roster.owner)? >= 8_000_000, "the stewards have no limit")
+    });
+}
+
+#[test]
+fn a_retired_node_spends_no_allowance_of_its_operators_nodes() {
+    holds(|| {
+        let mut world = opened()?;
+        let (user, roster, operator) =
+            (world.user(&[A], false), world.network(), world.operator_keys[F].clone());
+        let (retired, other) = (world.hosts[F].key.clone(), world.new_key());
+        let info = NodeInfo { key: other.public(), name: "other".into(), ..world.cards[F].clone() };
+        world.save(user, roster, &operator, Record::Node(Box::new(info)).action())?;
+        world.save(
+            user,
+            roster,
+            &operator,
+            Record::Standing(retired.public(), Standing::Retired).action(),
+        )?;
+        govern(&mut world, &operator, Change::Grant { role: Role::Writer, keys: vec![other.public()] })?;
+        flood(&mut world, &retired)?;
+        expect(flood(&mut world, &other)? >= 4_000_000, "the other node has its allowance")
     });
 }
 
