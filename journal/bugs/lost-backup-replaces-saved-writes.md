@@ -17,13 +17,17 @@ A replica **discards** itself when it may hold a lost history. It keeps its seat
 
 - A leader in a term past a leap sends an entry that contradicts one which the replica has committed.
 - A leader offers state from after a leap that the replica's log has not made. Nothing then shows whether the log is of the same history. But a quorum has committed past it, so it is not needed.
-- An empty replica hears of a leap, and has had a leader or an earlier seat, so that the index may hold a part of a copy.
+- An empty replica hears of a leap, and has had a leader, or its node has had an older seat in that committee or above it. The index may then hold a part of a copy.
 
 A member that has rejoined does so only for an offer under the latest charter that it knows, or while no charter names it. So a leader that a false confirmation has made cannot erase a committee that has moved on.
 Until a member has made the leap it is no witness either, since a catch-up also copies what its witness holds beyond the leader.
 One journal record does it, and leaves a tombstone. An empty replica that has one forgets again at each start, so a stop at any moment leaves nothing behind.
 
 Comparing each namespace's root would spare the copying, but would still need a way to drop one. Recording each leap's index would tell the histories apart exactly, at the price of a new format for every committee's state.
+
+## What the first form broke
+
+A model's random operator found that a discarded parent also forgot the namespaces of its children on that node, which lost saved writes or ended the process. The list of children to keep ended at the parent's own replica, which until then had always been gone.
 
 ## What is left
 

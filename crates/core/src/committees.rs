@@ -139,7 +139,10 @@ impl Committees {
             |above: &Replica| above.applied == 0 && !above.is_importing() && self.get(&left).is_some();
         let is_past =
             |above: &Prefix| self.replicas[above].is_past_birth_of(&left) || is_idle(&self.replicas[above]);
-        let held = self.replicas.range(left..).map(|(prefix, _)| prefix).take_while(|one| left.is_above(one));
+        // A discarded replica is still here.
+        let under = self.replicas.range(left..).map(|(prefix, _)| prefix);
+        let under = under.skip_while(|one| **one == left && rule("core.discarded_parents_spare_children"));
+        let held = under.take_while(|one| left.is_above(one));
         let kept = held.chain(self.unborn.keys()).copied();
         self.ancestors(left).iter().all(is_past).then(|| kept.collect())
     }
@@ -198,12 +201,22 @@ impl Committees {
         replica.frontend.reset(host);
         let (seat, vote) = (replica.seat, Vote { lifted: None, ..replica.raft.vote().clone() });
         self.vacate(replica, Step::Discard, host);
-        host.out.event(Event::Discarded(committee));
+        if vote.term > 0 {
+            host.out.event(Event::Discarded(committee));
+        }
         let saved = Saved { seat, vote, origin: Origin::default(), tail: Vec::new() };
         let mut replica = Box::new(Replica::new(committee, saved, host));
         replica.heed_latest_charter(host);
         self.replicas.insert(committee, replica);
         self.dirty.insert(committee);
+    }
+
+    /// Whether another seat, in `committee` or above it, may have left entries of it here before the leap to `term`.
+    fn may_hold_older(&self, committee: Prefix, term: u64) -> bool {
+        let is_above = |one: &Prefix| one.is_above(&committee) && rule("core.parents_leave_lost_entries");
+        let is_older = |above: &Prefix| is_above(above) && self.replicas[above].raft.ends_before_leap(term);
+        self.tombstones.keys().any(|left| *left == committee || is_above(left))
+            || self.ancestors(committee).iter().any(is_older)
     }
 
     /// Whether no replica here has a use for what the index holds of `committee`.
@@ -247,8 +260,8 @@ impl Committees {
         if !is_for_this_disk {
             return mark("core.message_for_another_disk");
         }
-        let has_sat = self.tombstones.contains_key(&committee);
-        if seated && self.replicas[&committee].is_shown_lost(from, &message, has_sat, host) {
+        let has_leftovers = |term| self.may_hold_older(committee, term);
+        if seated && self.replicas[&committee].is_shown_lost(from, &message, has_leftovers, host) {
             self.discard(committee, host);
         }
         match message {

@@ -18,18 +18,18 @@ impl Replica {
     }
 
     /// Whether a message shows that what this node holds of the committee may be of a history that a restore has lost.
-    /// `has_sat` says that it has had another seat there, whose namespaces may not be forgotten yet.
+    /// `has_leftovers` says whether other seats may have left entries here before the leap to a term.
     pub fn is_shown_lost(
         &self,
         from: Member,
         message: &MemberMessage,
-        has_sat: bool,
+        has_leftovers: impl Fn(u64) -> bool,
         host: &mut Host,
     ) -> bool {
         let is_lost = if self.applied == 0 {
             // It has no log to compare, but may have begun to copy from a leader of its present term.
-            (has_sat || self.raft.term() > 0)
-                && term_entered(message).is_some_and(|term| self.raft.would_leap(term))
+            let leap = term_entered(message).filter(|term| self.raft.would_leap(*term));
+            leap.is_some_and(|term| self.raft.term() > 0 || has_leftovers(term))
                 && rule("core.newcomers_start_afresh")
         } else {
             self.raft.commit() > 1 && self.is_log_lost(from, message, host)

@@ -105,6 +105,65 @@ fn nor_does_a_child_that_only_the_lost_history_had() {
     });
 }
 
+/// The auction gets a committee of its own after the restore, of which B's backup knows nothing.
+fn put_back_before_a_birth(index_hangs_for_ms: u64) -> Verdict {
+    let mut stage = put_back(|_| Ok(()), 5, 30)?;
+    let child = stage.child();
+    stage.isolate(&[B]);
+    stage.carve(root(), child)?;
+    stage.run_for(ms(60_000))?;
+    for node in [A, C] {
+        stage.checkpoint(node);
+        stage.restart(node);
+    }
+    stage.hold(B, Lane::Index);
+    stage.isolate_instead(&[]);
+    stage.run_for(ms(index_hangs_for_ms))?;
+    stage.release(B);
+    serves_with_a(stage, 30)
+}
+
+#[test]
+fn a_child_takes_over_no_lost_entries_from_a_parent_that_is_discarded() {
+    needs("core.parents_leave_lost_entries", HOLDS, || {
+        [0, 1_000, 3_000, 10_000].into_iter().try_for_each(put_back_before_a_birth)
+    });
+}
+
+#[test]
+fn a_parent_that_is_discarded_forgets_nothing_of_a_sound_child() {
+    needs("core.discarded_parents_spare_children", HOLDS, || {
+        let mut stage = Stage::new()?;
+        let child = stage.child();
+        stage.carve(root(), child)?;
+        bids(&mut stage, 5, "in the child")?;
+        stage.tell("only the parent's term leaps, and B's backup is from before that");
+        stage.move_to(child, &[A, B, D])?;
+        stage.move_to(root(), &[B, E, F])?;
+        let backup = back_up(&mut stage)?;
+        stage.kill(B);
+        for node in [E, F] {
+            stage.kill(node);
+            let moved = stage.hosts[node].memory.backup();
+            stage.restore(node, &moved);
+            stage.start(node);
+            [Command::ConfirmRestore, Command::Vouch]
+                .into_iter()
+                .for_each(|word| _ = stage.command(node, word));
+        }
+        stage.run_for(ms(60_000))?;
+        for node in [E, F] {
+            stage.checkpoint(node);
+            stage.restart(node);
+        }
+        stage.restore(B, &backup[B]);
+        stage.start(B);
+        stage.run_for(ms(30_000))?;
+        stage.kill(D);
+        expect(stage.try_bid(A, "on A and B").is_ok_and(|got| got == Outcome::Saved(8)), HOLDS)
+    });
+}
+
 /// D has copied lost bids when the members are restored. It is then asked to join again, under the same number.
 fn newcomer_returns(has_caught_up: bool, lost: u64, saved: u64) -> Verdict {
     let mut stage = Stage::new()?;
