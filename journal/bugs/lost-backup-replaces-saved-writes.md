@@ -23,6 +23,8 @@ A member that has rejoined does so only for an offer under the latest charter th
 Until a member has made the leap it is no witness either, since a catch-up also copies what its witness holds beyond the leader.
 One journal record does it, and leaves a tombstone. An empty replica that has one forgets again at each start, so a stop at any moment leaves nothing behind.
 
+A child that only the lost history had would stay gated for ever, and its parent would be copied onto its entries. The simulator's random restores found that. Such a child is **abandoned**, with no tombstone, once the parent's offer or log from after the leap lacks it. It must be gated and leaderless, and must never have moved.
+
 Comparing each namespace's root would spare the copying, but would still need a way to drop one. Recording each leap's index would tell the histories apart exactly, at the price of a new format for every committee's state.
 
 ## What the first form broke
@@ -31,9 +33,10 @@ A model's random operator found that a discarded parent also forgot the namespac
 
 ## What is left
 
-A voter that kept its disk, and was in the middle of a catch-up when the others were lost, can have entries in its index that no restored log has. Its log shows nothing of those. The same goes for a child that was born in the lost history and had applied no entry of its own when it was backed up. Both are known from the code alone.
+A voter that kept its disk, and was in the middle of a catch-up when the others were lost, can have entries in its index that no restored log has. Its log shows nothing of those.
+A member whose backup holds a lost child that had also moved keeps that child, since it may be alive, and copies the parent onto its entries. So does one whose parent has too many children for one offer. Such a node needs an empty folder. These are known from the code alone.
 
 ## The tests and the cost
 
 `traps/lost_backups.rs` has a script for each rule, which fails without it, and the model `Eras` loses a write without either of the first two.
-A member whose data is older than the last restore copies the whole committee, unless the leader still has its log. A folder whose journal holds the new record does not open in 0.3.0.
+A member whose data is older than the last restore copies the whole committee, unless the leader still has its log. A folder whose journal holds one of the two new records does not open in 0.3.0.

@@ -4,6 +4,8 @@
 //! admission by a member of a verified charter. It never comes from a vote or an append, and never
 //! takes the place of one that is here or that this node has left under that member number.
 
+mod lost;
+
 use crate::Event;
 use crate::backlog::Backlog;
 use crate::host::{Host, Notice};
@@ -189,42 +191,6 @@ impl Committees {
         host.out.event(Event::Left(committee));
     }
 
-    /// Puts an empty replica in place of one whose history a restore may have lost. To the other members that is one
-    /// more old copy. It takes no offer until the old one's namespaces are forgotten.
-    fn discard(&mut self, committee: Prefix, host: &mut Host) {
-        let Some(mut replica) = self.replicas.remove(&committee) else { return };
-        mark("core.discarded");
-        if replica.applied > 0 {
-            host.eras.set(committee, None, 0);
-        }
-        replica.perform_effects(host);
-        replica.frontend.reset(host);
-        let (seat, vote) = (replica.seat, Vote { lifted: None, ..replica.raft.vote().clone() });
-        self.vacate(replica, Step::Discard, host);
-        if vote.term > 0 {
-            host.out.event(Event::Discarded(committee));
-        }
-        let saved = Saved { seat, vote, origin: Origin::default(), tail: Vec::new() };
-        let mut replica = Box::new(Replica::new(committee, saved, host));
-        replica.heed_latest_charter(host);
-        self.replicas.insert(committee, replica);
-        self.dirty.insert(committee);
-    }
-
-    /// Whether another seat, in `committee` or above it, may have left entries of it here before the leap to `term`.
-    fn may_hold_older(&self, committee: Prefix, term: u64) -> bool {
-        let is_above = |one: &Prefix| one.is_above(&committee) && rule("core.parents_leave_lost_entries");
-        let is_older = |above: &Prefix| is_above(above) && self.replicas[above].raft.ends_before_leap(term);
-        self.tombstones.keys().any(|left| *left == committee || is_above(left))
-            || self.ancestors(committee).iter().any(is_older)
-    }
-
-    /// Whether no replica here has a use for what the index holds of `committee`.
-    pub fn is_vacated(&self, committee: &Prefix) -> bool {
-        let is_discarded = |one: &Replica| one.applied == 0 && self.has_left(committee, one.seat.member);
-        self.get(committee).is_none_or(is_discarded)
-    }
-
     fn vacate(&mut self, replica: Box<Replica>, step: Step, host: &mut Host) {
         let committee = replica.committee;
         self.backlog.set(committee, 0);
@@ -263,6 +229,13 @@ impl Committees {
         let has_leftovers = |term| self.may_hold_older(committee, term);
         if seated && self.replicas[&committee].is_shown_lost(from, &message, has_leftovers, host) {
             self.discard(committee, host);
+        }
+        if let MemberMessage::Offer(offer) = &message
+            && seated
+            && self.is_vacated(&committee)
+            && self.replicas[&committee].knows(from, host)
+        {
+            self.abandon_unoffered_children(committee, offer, host);
         }
         match message {
             MemberMessage::Admit { generation, chain } if !seated => {
@@ -445,6 +418,7 @@ impl Committees {
                 self.dirty.extend(self.ancestors(committee));
             }
             self.conceive(committee, host);
+            self.abandon_unborn_children(committee, host);
             self.sift_births(committee, host);
         }
         crate::eras::judge_births(self, host);

@@ -46,6 +46,8 @@ pub(crate) enum Step {
     Retire,
     /// The replica keeps its seat and its vote, and starts again with nothing.
     Discard,
+    /// The replica is of a birth that a restore has lost. It leaves no tombstone, since the child may be born again.
+    Abandon,
 }
 
 /// A node's place on a committee.

@@ -127,6 +127,7 @@ impl Recovered {
                 let number = saved.seat.member.number;
                 self.tombstones.insert(committee, number);
             }
+            Step::Abandon => _ = self.replicas.remove(&committee),
             Step::Vote(vote) => self.replica(&committee)?.vote = vote,
             Step::Cut { from } => drop(cut(self.replica(&committee)?, from)?),
             Step::Entry { index, term, config } => {

@@ -99,6 +99,8 @@ pub(crate) struct Replica {
     /// Since when it has been in touch with a majority, as far as it can tell.
     pub steady_since: Duration,
     is_said_to_be_viable: bool,
+    /// Whether the children here have been held against its log since that made a leap.
+    pub has_sought_lost_children: bool,
     pub has_sifted_births: bool,
     watched: Option<PublicKey>,
     /// When to be driven again, for reasons other than Raft's.
@@ -160,6 +162,7 @@ impl Replica {
             leaderless_since: Some(now),
             steady_since: now,
             is_said_to_be_viable: false,
+            has_sought_lost_children: false,
             has_sifted_births: false,
             watched: None,
             wake_at: None,
@@ -239,7 +242,7 @@ impl Replica {
         }
     }
 
-    fn knows(&self, member: Member, host: &Host) -> bool {
+    pub fn knows(&self, member: Member, host: &Host) -> bool {
         let charter = host.directory.latest(&self.committee);
         member == self.seat.member
             || self.raft.config().is_member(member)
@@ -462,6 +465,10 @@ impl Replica {
             let end = if rule("core.flush_before_answer") { host.storage.end() } else { Pos(0) };
             self.tickets.push_back((end, ticket));
         }
+    }
+
+    pub fn end_import(&mut self) {
+        self.import = None;
     }
 
     pub fn is_importing(&self) -> bool {

@@ -248,3 +248,41 @@ fn a_member_that_its_leader_has_not_reached_passes_no_lost_entries_on_as_a_witne
         expect(stage.try_bid(A, "on A and C").is_ok_and(|got| got == Outcome::Saved(8)), HOLDS)
     });
 }
+
+/// B's backup holds a child that the restored members never come to hear of.
+fn put_back_with_a_lost_child(is_certified: bool, has_checkpoint: bool) -> Verdict {
+    let mut stage = Stage::new()?;
+    let (earlier, child) = (back_up(&mut stage)?, stage.child());
+    bids(&mut stage, 5, "lost")?;
+    stage.command(A, Command::Carve { prefix: child });
+    stage.demand("B starts the child", |world| world.replica(B, child).is_some())?;
+    if is_certified {
+        bids(&mut stage, 2, "lost in the child")?;
+    }
+    stage.isolate(&[B]);
+    stage.run_for(ms(if has_checkpoint { 60_000 } else { 10 }))?;
+    let later = stage.hosts[B].memory.backup();
+    restore(&mut stage, &earlier);
+    stage.isolate_instead(&[]);
+    bids(&mut stage, 30, "saved")?;
+    stage.tell("with other members, the parent cannot bear that child again");
+    stage.move_to(root(), &[A, B, D])?;
+    stage.kill(C);
+    stage.restore(B, &later);
+    stage.start(B);
+    stage.run_for(ms(30_000))?;
+    stage.restart(B);
+    stage.run_for(ms(5_000))?;
+    expect(stage.replica(B, child).is_none(), HOLDS)?;
+    stage.kill(D);
+    serves_with_a(stage, 30)
+}
+
+#[test]
+fn a_member_gives_up_a_child_that_its_parent_has_lost() {
+    for (is_certified, has_checkpoint) in [(false, false), (false, true), (true, false), (true, true)] {
+        needs("core.lost_children_are_abandoned", HOLDS, || {
+            put_back_with_a_lost_child(is_certified, has_checkpoint)
+        });
+    }
+}

@@ -1,0 +1,124 @@
+//! Gives up the replicas that hold a history which a confirmed restore has lost.
+
+use super::Committees;
+use crate::Event;
+use crate::batch::Op;
+use crate::host::Host;
+use crate::message::Offer;
+use crate::record::{Origin, Record, Row, Step};
+use crate::replica::{Replica, Saved};
+use bytes::Bytes;
+use keelway_format::Prefix;
+use keelway_marks::{mark, rule};
+use keelway_raft::Vote;
+
+impl Committees {
+    /// Puts an empty replica in place of one whose history a restore may have lost. To the other members that is one
+    /// more old copy. It takes no offer until the old one's namespaces are forgotten.
+    pub(super) fn discard(&mut self, committee: Prefix, host: &mut Host) {
+        let Some(mut replica) = self.replicas.remove(&committee) else { return };
+        mark("core.discarded");
+        if replica.applied > 0 {
+            host.eras.set(committee, None, 0);
+        }
+        replica.perform_effects(host);
+        replica.frontend.reset(host);
+        let (seat, vote) = (replica.seat, Vote { lifted: None, ..replica.raft.vote().clone() });
+        self.vacate(replica, Step::Discard, host);
+        if vote.term > 0 {
+            host.out.event(Event::Discarded(committee));
+        }
+        let saved = Saved { seat, vote, origin: Origin::default(), tail: Vec::new() };
+        let mut replica = Box::new(Replica::new(committee, saved, host));
+        replica.heed_latest_charter(host);
+        self.replicas.insert(committee, replica);
+        self.dirty.insert(committee);
+    }
+
+    /// Whether another seat, in `committee` or above it, may have left entries of it here before the leap to `term`.
+    pub(super) fn may_hold_older(&self, committee: Prefix, term: u64) -> bool {
+        let is_above = |one: &Prefix| one.is_above(&committee) && rule("core.parents_leave_lost_entries");
+        let is_older = |above: &Prefix| is_above(above) && self.replicas[above].raft.ends_before_leap(term);
+        self.tombstones.keys().any(|left| *left == committee || is_above(left))
+            || self.ancestors(committee).iter().any(is_older)
+    }
+
+    /// Whether no replica here has a use for what the index holds of `committee`.
+    pub fn is_vacated(&self, committee: &Prefix) -> bool {
+        let is_discarded = |one: &Replica| one.applied == 0 && self.has_left(committee, one.seat.member);
+        self.get(committee).is_none_or(is_discarded)
+    }
+
+    /// A discarded parent would copy its namespaces onto what a lost child has left, so that is forgotten first.
+    pub(super) fn abandon_unoffered_children(&mut self, parent: Prefix, offer: &Offer, host: &mut Host) {
+        let raft = &self.replicas[&parent].raft;
+        if offer.term < raft.term() || !rule("core.lost_children_are_abandoned") {
+            return;
+        }
+        let mut lost = self.idle_children(parent, offer.base.term, host);
+        lost.retain(|child| !offer.carved.iter().any(|one| one == child || one.is_above(child)));
+        if !lost.is_empty() {
+            lost.into_iter().for_each(|child| self.abandon(child, host));
+            self.touch(&parent).expect("it is seated").end_import();
+            host.upkeep.leave(parent, host.storage.sync());
+        }
+    }
+
+    /// A child whose birth was never certified has numbered nothing, so its parent may have had no cause to discard.
+    pub(super) fn abandon_unborn_children(&mut self, parent: Prefix, host: &mut Host) {
+        let replica = self.replicas.get_mut(&parent).expect("it was driven");
+        if replica.has_sought_lost_children || replica.raft.era_at(replica.applied).is_none() {
+            return;
+        }
+        replica.has_sought_lost_children = true;
+        let replica = &self.replicas[&parent];
+        let mut lost = self.idle_children(parent, replica.raft.base_at(replica.applied).term, host);
+        lost.retain(|child| {
+            let carves = |op: &Op| matches!(op, Op::Carve(one) if one == child || one.is_above(child));
+            !(replica.carved.has(child) || replica.unapplied_ops().any(carves))
+                && host.directory.latest(child).is_none()
+                && rule("core.lost_children_are_abandoned")
+        });
+        lost.into_iter().for_each(|child| self.abandon(child, host));
+    }
+
+    /// The children here that have not heard of the leap to `term`, and have only ever had their parents' members.
+    /// One that has moved may be alive, whatever its parent's log says.
+    fn idle_children(&self, parent: Prefix, term: u64, host: &Host) -> Vec<Prefix> {
+        let under = self.replicas.range(parent..).skip(1).take_while(|(one, _)| parent.is_above(one));
+        let idle = under.filter(|(child, replica)| {
+            let (raft, directory) = (&replica.raft, &host.directory);
+            let mut family = directory.births_under(**child).map(|one| one.item.committee).chain([**child]);
+            raft.gated()
+                && raft.leader().is_none()
+                && raft.would_leap(term)
+                && raft.config().generation == 0
+                && family.all(|one| directory.charter(&one, 1).is_none())
+        });
+        idle.map(|(child, _)| *child).collect()
+    }
+
+    fn abandon(&mut self, child: Prefix, host: &mut Host) {
+        let Some(replica) = self.replicas.remove(&child) else { return };
+        mark("core.lost_child_abandoned");
+        host.eras.set(child, None, 0);
+        host.viable.remove(&child);
+        self.backlog.set(child, 0);
+        if let Some(at) = replica.timer {
+            self.timers.remove(&(at, child));
+        }
+        replica.retire(host);
+        host.storage.append(&Record::Replica(child, Step::Abandon), Bytes::new());
+        let births = Vec::from_iter(host.directory.births_under(child).map(|one| one.item.committee));
+        for born in births.into_iter().chain([child]) {
+            host.directory
+                .forget(&born)
+                .iter()
+                .for_each(|charter| host.storage.delete(Row::handover(charter)));
+            host.learned.insert(born);
+        }
+        host.storage.touch();
+        host.out.event(Event::Left(child));
+        self.unsaved.insert(child);
+    }
+}
