@@ -103,6 +103,16 @@ test("an outcome waits for a store that was idle before it", async () => {
   assert.ok(isStored);
 });
 
+test("an outcome waits for a store whose program was paused", async (t) => {
+  let isStored = false;
+  const slow = { ...memoryStore(), set: () => sleep(500).then(() => void (isStored = true)) };
+  const [outbox, now] = [new Outbox(slow, "network"), performance.now.bind(performance)];
+  const waiting = outbox.awaitStoring(outbox.keep(1, 1, new Uint8Array()).stored, now() + 10);
+  t.mock.method(performance, "now", () => now() + 60_000);
+  await waiting;
+  assert.ok(isStored);
+});
+
 test("a process that is killed after any step of taking a lock holds nobody up", async (t) => {
   const root = mkdtempSync(join(tmpdir(), "keelway-store-"));
   t.after(() => rmSync(root, { recursive: true }));
