@@ -29,8 +29,8 @@ saved nothing for a minute.
 | A member that has voted waits four times as long before it campaigns | It cannot see its candidate's stalls |
 | A leader's flush hangs only if the committee has committed without it for 500 ms | Otherwise no other disk is doing better |
 | A leader that cannot commit stays for up to 15 s, if a quorum answers | That quorum would be as slow for any leader |
-| A leader that has had to step down, or whose predecessor committed nothing, waits twice as long for answers, up to 12 s. One doubling lapses each minute, and all do when it is handed the lead | If it is elected again, the link to its only quorum is slow, and it would step down without end |
-| A leader gets only the plain wait once a follower says that the members without a leader could elect one with its vote | Then its quorum is not the only one |
+| A leader that has had to step down, or whose predecessor committed nothing, waits twice as long for answers, up to 12 s. One doubling lapses each minute | If it is elected again, the link to its only quorum is slow, and it would step down without end |
+| A leader's own doublings do not count once a follower says that the members without a leader could elect one with its vote | Then its quorum is not the only one |
 | A gateway leaves its requests with a silent leader until it finds another, or a second has passed | It used to send them all again, to the same overloaded node |
 
 A stall counts as 2 s at most, and its weight halves every 2 s. One under 31 ms changes no verdict on a silent peer, so a healthy network keeps its 325 ms.

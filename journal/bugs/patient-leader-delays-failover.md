@@ -12,4 +12,6 @@ A follower that is a quorum together with its leader sends none, so committees o
 
 `a_leader_that_has_grown_patient_and_is_cut_off_in_part_is_replaced_as_soon_as_any` took 12.0 s without the rule, and takes 1.9 s. Another script shows that a leader which does have a quorum stays.
 
+That first made the lead go round every 1.7 s if two needed members rejected every leader's batch (seed 115011655). They had no leader, and could elect none that did better. So the wait still doubles for each failed term before this one, as `two_needed_members_that_reject_every_leader_are_no_reason_to_step_down_soon` demands.
+
 While such a cut lasts, the leader asks its members once more for each round of pre-votes. I rejected ending a leader's patience once another has led: it would not help one that wins the lead straight back.

@@ -16,4 +16,4 @@ That showed five members who took turns, each with its own wait (seeds 97041405 
 
 A leader that is cut off again within minutes says so later. Followers that lose it go by their own pings, so it is replaced as soon as before if they are a majority.
 If they need the vote of one that it still reaches, they wait until it steps down: a model that repeated such a cut on five members saw 3.0, 4.4 and then 12.1 s.
-So a member that is handed the lead starts afresh (`a_leader_that_is_handed_the_lead_again_and_cut_off_in_part_is_replaced_as_soon_as_before`). One that wins it back in an election keeps its longer wait, [unless others could elect without it](patient-leader-delays-failover.md). A committee that can commit nothing still holds an election about every 15 s, in case another leader does better.
+So the longer wait [does not count if others could elect without it](patient-leader-delays-failover.md). For a time a handover ended it instead, which let handovers over a stalling link undo it again and again. A committee that can commit nothing still holds an election about every 15 s, in case another leader does better.

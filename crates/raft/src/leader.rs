@@ -12,7 +12,7 @@ use crate::config::Trust;
 use crate::membership::Transfer;
 use crate::peer::Peer;
 use crate::replica::Role;
-use crate::timing::SLOW_COMMIT_WAITS;
+use crate::timing::{Patience, SLOW_COMMIT_WAITS};
 use crate::{Config, Effect, Entry, Index, Member, Message, Progress, Raft, Standing, Term, Vacancy};
 
 #[derive(Clone, Debug)]
@@ -245,8 +245,14 @@ impl<M: Member> Raft<M> {
         self.verify_quorum_within(now, self.wait_for_answers(now));
     }
 
-    /// Patience is for a quorum that nobody else could lead better, so a leader that has rivals goes without it.
-    pub(crate) fn verify_quorum_within(&mut self, now: Duration, wait: Duration) {
+    /// Its own patience is for a quorum that nobody else could lead, so a leader that has rivals goes without it. What it
+    /// has from failed terms stays, since those were its rivals' turns.
+    pub(crate) fn on_doubt(&mut self, now: Duration) {
+        let failed_terms = if rule("raft.failed_rivals_are_not_heeded") { self.failed_terms() } else { 0 };
+        self.verify_quorum_within(now, Patience::default().stretch(self.timing.step_down, failed_terms, now));
+    }
+
+    fn verify_quorum_within(&mut self, now: Duration, wait: Duration) {
         if let Role::Leader(leader) = &mut self.role
             && leader.verify_by.is_none_or(|by| by > now + wait)
         {
@@ -256,10 +262,13 @@ impl<M: Member> Raft<M> {
     }
 
     fn wait_for_answers(&self, now: Duration) -> Duration {
-        // Each leader appends an entry, so the uncommitted tail has a change of term for each that failed.
+        self.patience.stretch(self.timing.step_down, self.failed_terms(), now)
+    }
+
+    /// Each leader appends an entry, so the uncommitted tail has a change of term for each that failed.
+    fn failed_terms(&self) -> u64 {
         let tail = self.commit + 1..self.log.last_index();
-        let failed_terms = tail.filter(|index| self.log.term(*index) != self.log.term(index + 1)).count();
-        self.patience.stretch(self.timing.step_down, failed_terms as u64, now)
+        tail.filter(|index| self.log.term(*index) != self.log.term(index + 1)).count() as u64
     }
 
     pub(crate) fn tick_leader(&mut self, now: Duration) {

@@ -148,7 +148,7 @@ impl<M: Member> Raft<M> {
             Message::Miss { standing, prev_index, hint_index, hint_term, .. } => {
                 self.on_miss(now, from, standing, prev_index, (hint_index, hint_term));
             }
-            Message::Doubt { .. } => self.verify_quorum_within(now, self.timing.step_down),
+            Message::Doubt { .. } => self.on_doubt(now),
             Message::Stale { term } if term > self.vote.term && self.config().is_member(from) => {
                 self.enter_term(now, term);
             }
@@ -157,7 +157,6 @@ impl<M: Member> Raft<M> {
             Message::TakeOver { .. } if current && from_leader => {
                 self.stand(now);
                 self.vacancy = Vacancy::Handover;
-                self.patience.end();
             }
             Message::VoteGranted { .. }
             | Message::Stale { .. }

@@ -67,8 +67,8 @@ pub(crate) fn backoff(base: Duration, tries: u8) -> Duration {
 /// answers take longer than `step_down` would otherwise elect it and lose it without end.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Patience {
-    doublings: u64,
-    raised_at: Duration,
+    /// When the last doubling lapses.
+    ends_at: Duration,
 }
 
 impl Patience {
@@ -77,19 +77,12 @@ impl Patience {
     const LAPSE: Duration = Duration::from_secs(60);
 
     fn doublings(self, now: Duration) -> u64 {
-        self.doublings.saturating_sub(now.saturating_sub(self.raised_at).as_secs() / Self::LAPSE.as_secs())
+        self.ends_at.saturating_sub(now).as_nanos().div_ceil(Self::LAPSE.as_nanos()) as u64
     }
 
     pub fn raise(&mut self, now: Duration) {
         if rule("raft.unanswered_leaders_grow_patient") {
-            *self = Self { doublings: Self::MAX_DOUBLINGS.min(self.doublings(now) + 1), raised_at: now };
-        }
-    }
-
-    /// Another has led well enough to hand over, so stepping down was no mistake.
-    pub fn end(&mut self) {
-        if rule("raft.handovers_end_patience") {
-            *self = Self::default();
+            self.ends_at = now + Self::LAPSE * Self::MAX_DOUBLINGS.min(self.doublings(now) + 1) as u32;
         }
     }
 

@@ -312,8 +312,7 @@ fn a_leader_that_is_handed_the_lead_again_and_cut_off_in_part_is_replaced_as_soo
         }
         stage.end()
     };
-    holds(script);
-    needs("raft.handovers_end_patience", "it is replaced", || without_rule(RIVALS, script));
+    needs(RIVALS, "it is replaced", script);
 }
 
 #[test]
@@ -357,6 +356,42 @@ fn a_leader_that_has_a_quorum_stays_though_the_rest_could_elect_with_one_followe
             stage.run_for(ms(pause_ms))?;
         }
         expect(stage.term(B) == term && stage.leader(root()) == Some(A), "the leader stays")?;
+        stage.end()
+    });
+}
+
+#[test]
+fn a_leader_whose_link_keeps_stalling_stays_patient_though_it_is_handed_the_lead_again() {
+    holds(|| {
+        let mut stage = Stage::new()?;
+        stage.kill(C);
+        let stall = |stage: &mut Stage| {
+            stage.make_leader(root(), A)?;
+            let (term, bid) = (stage.term(A), stage.signed_bid("over a bad link", 60_000));
+            stage.cut_one_way(Party::Node(B), Party::Node(A));
+            stage.plant(A, &bid);
+            stage.run_for(ms(2_500))?;
+            stage.mend();
+            stage.run_for(ms(1_000)).map(|()| stage.term(A) == term)
+        };
+        expect(!stall(&mut stage)?, "A steps down at the first stall")?;
+        stage.make_leader(root(), B)?;
+        expect(stall(&mut stage)?, "A waits out the next")?;
+        stage.end()
+    });
+}
+
+#[test]
+fn two_needed_members_that_reject_every_leader_are_no_reason_to_step_down_soon() {
+    needs("raft.failed_rivals_are_not_heeded", CHURN, || {
+        let mut stage = Stage::with(Plan::calm(5, &[&[A, B, C, D, E]]))?;
+        stage.hosts[C].lacks = Some("core.policy_at_tip");
+        plant_a_disputed_batch(&mut stage);
+        stage.run_for(ms(50))?;
+        stage.tell("after a power cut every member is needed");
+        (A..=E).for_each(|node| stage.cut_power(node));
+        (A..=E).for_each(|node| stage.start(node));
+        stage.run_for(ms(90_000))?;
         stage.end()
     });
 }

@@ -88,13 +88,10 @@ fn patience_is_bounded_and_fades() {
 
 #[test]
 fn a_leader_stays_when_no_other_disk_is_quicker() {
-    let cases = [
-        ("core.hung_flush_is_judged_by_others", 1500, STUCK),
+    let cases = [("core.hung_flush_is_judged_by_others", 1500), ("raft.slow_quorum_keeps_its_leader", 1)];
+    for (rule, own_flush_ms) in cases {
         // The terms rise. By chance either the script says so, or the check on churn does first.
-        ("raft.slow_quorum_keeps_its_leader", 1, "the term"),
-    ];
-    for (rule, own_flush_ms, broken) in cases {
-        needs(rule, broken, || {
+        needs(rule, "the term", || {
             terms_rise(0, plan(), |stage| {
                 slow_down_disks(stage, 1500);
                 stage.hosts[A].flush = ms(own_flush_ms);
