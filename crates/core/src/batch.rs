@@ -116,6 +116,8 @@ pub(crate) enum Op {
     Unsure { width_ms: u64 },
     /// A majority's clocks bear this batch's stamp out.
     Sure,
+    /// By a majority's clocks, this batch's stamp is early by no more than this.
+    Narrower { width_ms: u64 },
 }
 
 impl Op {

@@ -50,6 +50,19 @@ impl EarlyStamps {
         self.0.last_mut().filter(|(_, to, _)| *to == OPEN).into_iter().for_each(|(_, to, _)| *to = time);
     }
 
+    /// Whether a doubt goes on that has been over twice as wide as this.
+    pub fn is_far_wider_than(&self, width_ms: u64) -> bool {
+        self.0.last().is_some_and(|(_, to, widest_ms)| *to == OPEN && widest_ms / 2 > width_ms)
+    }
+
+    /// The batch with this stamp, and so every earlier one, was surely made within `width_ms` of it.
+    pub fn narrow(&mut self, time: Time, width_ms: u64) {
+        if self.is_far_wider_than(width_ms) {
+            self.close(time.plus_ms(width_ms));
+            self.open(time, width_ms);
+        }
+    }
+
     /// Whatever is stamped before the result was surely written before `time`.
     pub fn surely_before(&self, time: Time) -> Time {
         let Some((from, _, width_ms)) = self.0.iter().find(|(_, to, _)| time <= *to) else { return time };
@@ -106,6 +119,15 @@ mod tests {
             let before = early.surely_before(Time(1000 * wide + 400));
             assert!(before <= Time(1000 * wide), "an entry of doubt {wide} counts as older than {before:?}");
         }
+    }
+
+    #[test]
+    fn a_narrowed_doubt_holds_earlier_entries_until_the_latest_that_they_were_written() {
+        let mut early = EarlyStamps::default();
+        early.open(Time(1_000), 1 << 30);
+        early.narrow(Time(2_000), 100);
+        let before = [2_100, 2_101, 5_000].map(|time| early.surely_before(Time(time)).0);
+        assert_eq!((before, early.is_open()), ([1_000, 2_001, 4_900], true));
     }
 
     #[test]

@@ -8,7 +8,6 @@ use super::time::Stamp;
 use crate::Tuning;
 use crate::admission::Apps;
 use crate::batch::{Batch, Header, Op, Section, Writes};
-use crate::clocks::TOLERANCE_MS;
 use crate::frontend::{Answer, ShortKey};
 use crate::host::{BUSY_RETRY_MS, Host};
 use crate::reads::arrears;
@@ -153,13 +152,12 @@ impl Lead {
         }
 
         // It comes before any carve-out, whose child takes the batch's entries along.
-        let is_unsure = stamp.doubt().is_some();
-        let width_ms = stamp.doubt().map(|latest| latest.plus_ms(TOLERANCE_MS).0 - stamp.time.0);
+        let width_ms = stamp.width_ms();
         draft
             .header
             .ops
             .extend(width_ms.filter(|_| !draft.growths.is_empty()).map(|width_ms| Op::Unsure { width_ms }));
-        for op in self.take_ops().into_iter().filter(|op| !(is_unsure && matches!(op, Op::Sure))) {
+        for op in self.take_ops().into_iter().filter_map(|op| stamp.bear_out(op)) {
             if matches!(op, Op::Trim { ns, retention, .. } if retention_at_tip(ns, host) != retention)
                 && rule("core.lifted_retention_drops_nothing")
             {

@@ -11,7 +11,7 @@ use crate::host::Host;
 use crate::replica::Replica;
 use keelway_format::NsId;
 use keelway_log::Policy;
-use keelway_marks::mark;
+use keelway_marks::{mark, rule};
 use keelway_peer::{Ask, What};
 use std::time::Duration;
 
@@ -86,7 +86,7 @@ impl Lead {
         }
     }
 
-    /// Proposes the end of the log's doubt about the time, once fresh readings leave none.
+    /// Proposes the end of the log's doubt about the time, once fresh readings leave none, or its narrowing.
     pub(super) fn end_doubt(&mut self, replica: &mut Replica, host: &Host) {
         let (now, recheck) = (host.now.elapsed, &mut self.recheck);
         if !replica.ledger.early.is_open() {
@@ -96,12 +96,21 @@ impl Lead {
         if recheck.review_at <= now {
             let stamp = Stamp::now(replica, host);
             let since = *recheck.seems_sure_since.get_or_insert(now);
-            if stamp.doubt().is_none() && stamp.checked_at < since {
+            let op = stamp.width_ms().map_or(Some(Op::Sure), |width_ms| {
+                let has_narrowed = replica.ledger.early.is_far_wider_than(width_ms);
+                (has_narrowed && rule("core.doubts_narrow")).then_some(Op::Narrower { width_ms })
+            });
+            if op.is_some() && stamp.checked_at < since {
                 return recheck.want(Some(since));
             }
-            if stamp.doubt().is_none() && !self.ops.iter().any(|op| matches!(op, Op::Sure)) {
-                mark("core.time_is_sure_again");
-                self.ops.push(Op::Sure);
+            if let Some(op) =
+                op.filter(|_| !self.ops.iter().any(|op| matches!(op, Op::Sure | Op::Narrower { .. })))
+            {
+                match op {
+                    Op::Sure => mark("core.time_is_sure_again"),
+                    _ => mark("core.doubt_narrowed"),
+                }
+                self.ops.push(op);
             }
             (recheck.seems_sure_since, recheck.review_at) = (None, now + DOUBT_REVIEW);
         }

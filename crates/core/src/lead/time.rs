@@ -2,6 +2,7 @@
 
 use super::Lead;
 use crate::Now;
+use crate::batch::Op;
 use crate::clocks::{Clocks, JUMP_BELIEVED_AFTER, REPORTED_MS, TOLERANCE_MS, ahead_ms};
 use crate::host::Host;
 use crate::replica::Replica;
@@ -78,6 +79,20 @@ impl Stamp {
     /// The latest that it may be, if the members' clocks leave that in doubt.
     pub fn doubt(self) -> Option<Time> {
         Some(self.latest).filter(|latest| *latest > self.time)
+    }
+
+    /// The most that it may be early by, if that is in doubt.
+    pub fn width_ms(self) -> Option<u64> {
+        self.doubt().map(|latest| latest.plus_ms(TOLERANCE_MS).0 - self.time.0)
+    }
+
+    /// An op about the time was decided on earlier, and must still hold for this stamp.
+    pub fn bear_out(self, op: Op) -> Option<Op> {
+        match (op, self.width_ms()) {
+            (Op::Sure, Some(_)) | (Op::Narrower { .. }, None) => None,
+            (Op::Narrower { .. }, Some(width_ms)) => Some(Op::Narrower { width_ms }),
+            (op, _) => Some(op),
+        }
     }
 
     /// Whether `end` is still to come by the stamp, but may have passed.

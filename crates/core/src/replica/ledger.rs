@@ -251,7 +251,7 @@ impl Replica {
             {
                 Ok(Some(stated.leaf()))
             }
-            Op::Unsure { .. } | Op::Sure => Ok(None),
+            Op::Unsure { .. } | Op::Sure | Op::Narrower { .. } => Ok(None),
             Op::Trim { ns, .. } if self.owns(*ns) => Ok(None),
             Op::Record(_) | Op::Pin | Op::Ticket(_) | Op::OldThrough { seq: 0, .. } => Ok(None),
             _ => Err("it makes a change that the committee cannot make"),
@@ -283,6 +283,7 @@ impl Replica {
             Op::Pin => self.ledger.pinned = true,
             Op::Unsure { width_ms } => self.ledger.early.open(self.ledger.time, *width_ms),
             Op::Sure => self.ledger.early.close(self.ledger.time),
+            Op::Narrower { width_ms } => self.ledger.early.narrow(self.ledger.time, *width_ms),
             Op::Ticket(ticket) => _ = host.apps.keep(**ticket, &mut host.storage),
             Op::Trim { ns, floor, .. } => host.upkeep.trim_to_agreed(*ns, *floor, &mut host.storage),
             Op::Certify(_) | Op::OldThrough { .. } => {}

@@ -137,3 +137,19 @@ fn a_doubt_that_goes_on_keeps_an_entry_only_as_much_longer_as_it_is_wide() {
         is_kept_and_then_dropped(stage, bid)
     });
 }
+
+#[test]
+fn a_doubt_that_has_narrowed_keeps_entries_only_as_much_longer_as_it_is_now_wide() {
+    needs("core.doubts_narrow", "the bid goes in the end", || {
+        let mut stage = idle_auction(Stage::new()?)?;
+        stage.kill(C);
+        let mut bid = 0;
+        for ahead_ms in [HOUR_MS, 3_000] {
+            stage.hosts[B].clock_ms = ahead_ms;
+            stage.restart(B);
+            stage.make_leader(root(), A)?;
+            bid = stage.bid(A, "fresh")?;
+        }
+        is_kept_and_then_dropped(stage, bid)
+    });
+}
