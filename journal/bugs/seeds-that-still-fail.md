@@ -13,6 +13,8 @@ The simulator found these. None lost, doubled or reordered a write. A seed belon
 | 81067380, 97041405, 97058722 | The terms keep growing | [A link that stalls, or a needed member that rejects every batch](stalling-link-passes-terms.md) |
 | 103026322 | Three members never catch up | [A witness's late answer lost a floor](late-witness-loses-floor.md) |
 | 103349245 | A first entry is never read while all disks are nearly full | [A full member turned down a catch-up that held no data](full-member-stays-behind.md) |
+| 115011655 | The terms keep growing | [A follower doubted each leader for rivals that did no better](patient-leader-delays-failover.md) |
+| 114018658 | One node's messages to another keep growing | The judge was wrong. A member was taking over 3,000 entries through a window of 512 bytes, and gained all the time. It is now excused while its lag shrinks |
 | 97014758 | A creation stays `busy` | [A second ticket](second-ticket-bars-creation.md) |
 | 3181873, on 0.3.0 | A first entry is never read | [The parent's leader was too full to follow the child](full-leader-hides-child.md) |
 | 3622757, on 0.3.0 | Writes get `disk_full` after healing | [A newcomer got room during its catch-up, and told nobody](restless-leads.md) |
@@ -24,6 +26,20 @@ Seed 102107728 (a policy read stays `busy`) failed on a stale binary whose commi
 Seeds 4422, 5668 and 7115662 (the terms keep growing) and 7114382 (an idle network keeps flushing) failed on builds that were not kept. They pass on `5867eda` and `f64c484`, the nearest commits, which shows nothing, and they were never traced in full.
 No later seed has had an idle network flush. A search for growing terms let the faults of 20,000 seeds linger, ten times as many as usual, and allowed 9 terms in place of 12. It found none.
 `traps/restless.rs` has scripts for the loops that were seen in them: a drained leader whose successor cannot win, and indexes that hang while a needed member must catch up.
+
+## Scripts under other seeds
+
+All scripts ran with `STAGE_SEED` from 1 to 9. That showed one bug, [a lead that chased its writers](lead-chases-writers.md). These others failed under some seeds, and lost nothing.
+
+| Script | Why |
+|---|---|
+| `a_vouch_ends_with_the_rejoin`, `a_vouch_yields_to_a_later_start` | They wait 1 s for a rejoin, and a connection from before the power cut can take longer to time out |
+| `a_node_with_a_new_disk_gets_its_seat_back_by_itself` | The answers to the node's first questions went over its old connections, so it had to wait for its next review |
+| `a_lost_charter_unseats_no_restored_member` | It overhears a chain that its gateway is not always sent |
+| `no_kind_of_message_has_an_effect_from_a_node_that_may_not_send_it` | In the run that was read, a node told a member of a link that had broken earlier |
+| `a_gateway_whose_member_was_the_frozen_leader_hears_of_the_next_leader_at_once` | The election took two terms |
+| `a_drained_leader_does_not_hand_over_by_an_old_report` | Without its rule it failed in other words |
+| `a_gateway_checks_a_herd_only_as_fast_as_the_leader_takes_it`, `soundings_that_pass_the_ranges_let_no_more_of_them_out` | A count passed its limit. These were not traced |
 
 ## What has run
 

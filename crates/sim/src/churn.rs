@@ -16,6 +16,8 @@ const MAX_MESSAGES: u32 = 1_000;
 const LOUD_SECONDS: u32 = 3;
 /// The jobs on its index that one node may run while no client is given anything.
 const MAX_INDEX_JOBS: u32 = 20_000;
+/// Two logs that are further apart than this are not just busy.
+const LEAST_LAG: u64 = 32;
 const SECOND: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
@@ -24,6 +26,8 @@ pub(crate) struct Churn {
     /// By sender and receiver: the count in this second, and how many loud seconds came just before it.
     messages: BTreeMap<(usize, usize), (u32, u32)>,
     messages_since: Duration,
+    /// How many entries apart two loud nodes were when they were last excused.
+    lags: BTreeMap<(usize, usize), u64>,
     index_jobs: BTreeMap<usize, u32>,
 }
 
@@ -37,6 +41,7 @@ impl Churn {
     pub fn progress(&mut self) {
         self.index_jobs.clear();
         self.messages.clear();
+        self.lags.clear();
     }
 }
 
@@ -67,8 +72,22 @@ impl World {
         }
         let (count, loud) = self.churn.messages.entry((from, to)).or_default();
         *count += 1;
-        if *count > MAX_MESSAGES && *loud + 1 >= LOUD_SECONDS {
+        if *count > MAX_MESSAGES && *loud + 1 >= LOUD_SECONDS && !self.is_catching_up(from, to) {
             self.fail(Failure::Churn(format!("n{from}'s messages to n{to}")));
         }
+    }
+
+    /// A small window makes a long log take many messages. They are counted afresh for as long as the lag shrinks.
+    fn is_catching_up(&mut self, from: usize, to: usize) -> bool {
+        let [ours, theirs] = [from, to].map(|node| self.status(node).map_or(Vec::new(), |one| one.replicas));
+        let pairs = ours
+            .iter()
+            .filter_map(|one| Some((one, theirs.iter().find(|other| other.committee == one.committee)?)));
+        let lag = pairs.map(|(one, other)| one.last_index.abs_diff(other.last_index)).max().unwrap_or(0);
+        let shrinks = lag > LEAST_LAG && self.churn.lags.insert((from, to), lag).is_none_or(|was| lag < was);
+        if shrinks {
+            self.churn.messages.remove(&(from, to));
+        }
+        shrinks
     }
 }

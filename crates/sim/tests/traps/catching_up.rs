@@ -502,3 +502,17 @@ fn a_full_member_that_has_missed_no_data_catches_up() {
         stage.end()
     });
 }
+
+#[test]
+fn a_long_log_that_comes_through_a_small_window_is_no_loop() {
+    holds(|| {
+        let mut plan = plan();
+        plan.tuning.raft.in_flight_bytes = 512;
+        let mut stage = Stage::with(plan)?;
+        stage.isolate(&[C]);
+        bids(&mut stage, 4_000)?;
+        stage.mend();
+        stage.run_for(ms(20_000))?;
+        stage.end()
+    });
+}
