@@ -7,8 +7,6 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | Bug | Scripts |
 |---|---|
 | [Deleted namespaces keep their own committees](deleted-keep-seats.md) | `deleted-keep-seats` |
-| [A very distant member trails a hot namespace that has a retention](far-member-trails-trimmed-ids.md) | `far-member-trails-trimmed-ids` |
-| [A reader that is revoked just after a handover misses the last bids](handover-hides-last-bids.md) | `handover-hides-last-bids` |
 | [Overload deposes a leader at its first long stall](overload-deposes-a-stalled-leader.md) |  |
 
 ## Open after a failed attempt
@@ -16,6 +14,8 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | Bug | Scripts |
 |---|---|
 | [Members that all boot with fast clocks take log time ahead](all-clocks-fast-at-boot.md) |  |
+| [In a busy namespace, `ns set` undid another command's placement](busy-set-undoes-placement.md) |  |
+| [A running client that knows a move which a restore has undone stops at the next move](client-keeps-lost-move.md) | `client-keeps-lost-move` |
 | [Handovers of a lost history erased a restored committee](lost-charter-erases-restored-committee.md) | `lost-charter-erases-restored-committee`, `gateway-keeps-lost-child`, `lost-grandchild-takes-namespaces`, `second-restore-leaps-short` |
 | [A very long invitation of 0.2.0 was read as one of 0.3.0](old-long-invitation.md) | `old-long-invitation`, `old-use-lost-at-upgrade`, `old-use-splits-members`, `old-use-via-0.3.0-stalls`, `old-use-split-by-0.3.0` |
 | [Another process's write under the same name lets an ordered write pass an earlier one](two-writers-cross-names.md) | `two-writers-cross-names` |
@@ -25,19 +25,26 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 
 | Bug | Scripts |
 |---|---|
+| [With one member down, writes filled another's disk until it exited](absent-member-counts-as-room.md) | `absent-member-counts-as-room`, `slow-member-fills-neighbours-disk` |
 | [A member that missed a move kept the payloads for ever](absent-member-keeps-data.md) | `absent-member-keeps-data` |
+| [Two stalls had no advice that could be followed](advice-that-leads-nowhere.md) | `status-cites-missing-section` |
 | [`app grant` said "saved" of a grant that had fallen](app-grant-says-saved-after-fall.md) | `app-grant-says-saved-after-fall` |
 | [A returning member's backlog overflowed its link](backlog-breaks-link.md) | `backlog-breaks-link` |
 | [Backups that had no mark were taken for originals](backup-before-first-start-forks.md) | `backup-before-first-start-forks` |
 | [Lines that ended in a carriage return alone were saved as one entry](bare-returns-saved-as-one.md) | `bare-returns-saved-as-one` |
 | [One bidder used up an app's ticket for good](bidder-burns-quota.md) | `bidder-burns-quota` |
 | [A block was confirmed before it was on disk](block-is-confirmed-before-it-is-saved.md) | `block-is-confirmed-before-it-is-saved` |
+| [A member that caught up past a trim counted too little for the app](caught-up-member-counts-less.md) |  |
+| [TypeScript kept a node that froze between a page and its charter](charter-wait-keeps-frozen-node.md) |  |
 | [The cleaner filled the disk, or did not empty it](cleaner-fills-disk.md) | `cleaner-fills-disk`, `reserve-eaten-by-garbage`, `trims-starve-cleaner` |
 | [A majority that restarted with fast clocks took log time ahead for good](clock-jump.md) | `clock-jump` |
 | [TypeScript's outbox and store lost writes and cursors](close-skips-outbox.md) | `close-skips-outbox`, `resigning-empties-outbox`, `full-disk-truncates-store` |
 | [After a retention, `first_seq` was wrong and the console's page was blank](console-blank-after-retention.md) | `console-blank-after-retention` |
+| [The console called every committee healthy while one was dead](console-misses-dead-committee.md) | `console-misses-dead-committee`, `console-loses-dead-committee` |
 | [A container's own uptime made a right clock look as if it had jumped](container-uptime-looks-like-a-jump.md) | `container-uptime-looks-like-a-jump` |
+| [Containers that shared a folder erased each other's cursors](containers-undo-saves.md) |  |
 | [A member that copied a trimmed namespace did not count it](copied-namespaces-not-counted.md) | `copied-namespaces-not-counted` |
+| [A node in a crash loop fired no alert](crash-loop-fires-no-alert.md) |  |
 | [A ticket could not be used while the roster's committee was down](create-needs-the-roster.md) | `create-needs-the-roster` |
 | [`ns create` on a lot that existed wiped settings that it was not given](create-wipes-other-limit.md) | `create-wipes-other-limit` |
 | [`fate` called the ID of an unfinished `ns create` saved](creation-id-says-saved.md) | `creation-id-says-saved`, `app-creation-id-says-saved`, `fate-misreads-named-id` |
@@ -49,17 +56,19 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [A test's ports were taken while its nodes were down](dev-ports-taken.md) |  |
 | [A client never settled on the nodes that worked](dial-leader-livelock.md) | `dial-leader-livelock`, `one-name-first-address` |
 | [A move hung on a dismissed learner](dismissed-learner-hangs-move.md) | `dismissed-learner-hangs-move` |
-| [`doctor` blamed a right clock](doctor-blames-right-clock.md) | `doctor-blames-right-clock` |
+| [`node doctor` blamed a right clock in a tie](doctor-blames-right-clock.md) | `doctor-blames-right-clock` |
 | [One clock that had drifted slow let a bid land after the close](drifting-clock-late-bid.md) | `drifting-clock-late-bid` |
 | [TypeScript's connect failed at once with a very long time-out](endless-timeout-fails-at-once.md) | `endless-timeout-fails-at-once` |
 | [A follow got private entries after its token had expired](expired-follow-gets-entries.md) | `expired-follow-gets-entries` |
 | [`export` gave up while a large lot was trimmed steadily](export-fails-under-steady-trims.md) | `export-fails-under-steady-trims` |
 | [An export with its first bids cut out verified](export-without-its-first-bids-verifies.md) | `export-without-its-first-bids-verifies` |
 | [A mark that could not be renewed hid a restore](failed-mark-hides-a-restore.md) |  |
+| [One failed sign-up ended the example auction](failed-sign-up-ends-auction.md) |  |
 | [The roster's list of operators disagreed with its policy](fallen-operator-stays.md) | `fallen-operator-stays`, `former-steward-retires-all-founders`, `fallen-founders-lose-seats`, `operator-bars-fallen-founder`, `trimmed-roster-freezes-fold` |
 | [An interrupted `fallocate` was taken for a failed disk](fallocate-interrupted.md) | `fallocate-interrupted` |
 | [Rows that were wrong under sound checksums caused overflows and loops](false-rows-panic.md) |  |
 | [A distant member never caught up with namespaces under a retention](far-member-never-catches-up.md) | `far-member-never-catches-up` |
+| [A very distant member trailed a hot namespace that has a retention](far-member-trails-trimmed-ids.md) | `far-member-trails-trimmed-ids` |
 | [Two distant members never elected a leader](far-members-never-elect.md) | `far-members-never-elect` |
 | [A time that had once been too fast let TypeScript revive a bid after a sleep](fast-time-hides-sleep.md) | `typescript-name-hides-sleep` |
 | [`fate` said "never will be" of a saved change that a former owner had signed](fate-denies-former-owners-change.md) | `fate-denies-former-owners-change` |
@@ -75,18 +84,27 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [A node that stopped over damage started again, and passed for healthy](found-damage-forgotten.md) | `found-damage-forgotten` |
 | [Two founders could have names that differ only in case](founders-differ-in-case.md) | `founders-differ-in-case` |
 | [A birth was never certified](full-leader-hides-child.md) | `full-leader-hides-child`, `catch-up-refused-for-ever` |
+| [Data got `disk_full` for 37 s after a majority had room](full-leader-outstays-room.md) | `full-leader-outstays-room` |
+| [A member that was too full to follow kept a moved namespace for ever](full-member-keeps-moved-data.md) | `full-member-keeps-moved-data` |
+| [A full member that had missed no data never caught up](full-member-stays-behind.md) |  |
 | [A newcomer whose disk filled held a repair for good](full-newcomer-holds-repair.md) | `full-newcomer-holds-repair` |
 | [Full disks kept operators from adding a node](full-roster-bars-new-disk.md) | `full-roster-bars-new-disk`, `full-disks-bar-the-cure` |
 | [After a restore, a node kept a roster that the network had lost](gateway-keeps-lost-roster.md) | `gateway-keeps-lost-roster` |
 | [A member that half served was never left](half-serving-member-stays.md) |  |
+| [A reader that was revoked just after a handover missed the last bids](handover-hides-last-bids.md) | `handover-hides-last-bids` |
 | [Each look-up of a long policy with few keys stalled its committee](heavy-policy-stalls-neighbours.md) | `heavy-policy-stalls-neighbours` |
+| [A member that had just been held at `version = 1` was given an entry that it rejects](held-version-is-missed.md) | `held-version-is-missed` |
 | [A read through the proxy in HTTP/1.0 looked whole when it was cut short](http-1-0-read-looks-whole.md) |  |
 | [An HTTP reader of large entries got nothing through a slow gateway](http-large-entries-starve.md) | `http-large-entries-starve` |
 | [HTTP never answered `predecessor_missing`](http-predecessor-missing.md) | `http-predecessor-missing` |
+| [`node init` saved flags that the node could not run on](init-saves-useless-flags.md) | `old-log-level-stops-node` |
+| [The certificate's alert missed an issuer that expires first](issuer-expires-unseen.md) |  |
 | [Tickets were in no log, and any operator's replaced any other's](kill-forgets-ticket.md) | `kill-forgets-ticket`, `old-ticket-stops-bids-after-failover`, `any-operator-stops-any-app`, `removed-operators-tickets-live`, `slow-leader-drops-tickets`, `rivals-ticket-comes-first`, `rival-stops-app-after-upgrade` |
 | [After a kill, TypeScript's outbox let a later ordered write land without an earlier one](killed-outbox-breaks-order.md) | `killed-outbox-breaks-order` |
 | [One large write set off a storm of elections](large-write-deposes.md) | `large-write-deposes` |
+| [A follow that began after a trim got the trimmed payloads](late-follow-gets-trimmed-entries.md) | `late-follow-gets-trimmed-entries` |
 | [A late answer from a witness cost two members their floor](late-witness-loses-floor.md) |  |
+| [A busy committee's lead passed back and forth without end](lead-chases-writers.md) |  |
 | [A full link was taken for distance](lead-circles-under-load.md) | `lead-circles-under-load` |
 | [Folders that were left on old hosts formed a second committee](left-behind-folders-fork.md) | `left-behind-folders-fork`, `unheard-old-folders-fork` |
 | [A guest's second line could be told `not_writer`](lines-lose-their-invitation.md) |  |
@@ -96,7 +114,10 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [A stalled reader of the log froze the node](log-reader-stalls.md) | `log-reader-stalls` |
 | [Each read of a namespace with a long policy stalled its committee](long-policy-wakes.md) | `long-policy-wakes` |
 | [A change of several entries had no true outcome or ID](long-revocation-half-done.md) | `long-revocation-half-done`, `fate-of-half-a-change`, `long-grant-ids-differ`, `old-set-repeat-lands-again` |
+| [Entries of a history that a restore had lost replaced saved writes](lost-backup-replaces-saved-writes.md) | `lost-backup-replaces-saved-writes`, `newcomers-keep-lost-history`, `vouching-in-turn-splits-members` |
+| [After a restore, namespaces went to a child that nobody held](lost-birth-strands-namespace.md) | `lost-birth-strands-namespace`, `power-cut-strands-reborn-child` |
 | [A new node could not join a roster that was restored while it waited](lost-roster-bars-a-new-node.md) |  |
+| [One lost sounding left a gateway's ranges uncounted for good](lost-sounding-uncounts-ranges.md) |  |
 | [A node could have searched for a key that got another gateway's answers](manifest-names-too-short.md) |  |
 | [One connection's follows froze a node](many-follows-freeze-node.md) | `many-follows-freeze-node` |
 | [A client with very many follows never resumed](many-follows-never-resume.md) | `many-follows-never-resume`, `dead-committee-holds-up-list` |
@@ -122,13 +143,17 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [An old proposal closed a lot at once](old-proposal-closes-lot-at-once.md) | `old-proposal-closes-lot-at-once` |
 | [A setting that 0.2.0 accepted barred every new member of the roster's committee](old-roster-setting-bars-members.md) | `old-roster-setting-bars-members` |
 | [One anonymous GET aborted any node](one-get-aborts-node.md) | `one-get-aborts-node` |
+| [An operator could fill other operators' disks for good](operator-floods-roster.md) | `operator-floods-roster`, `repeated-add-never-finishes` |
 | [One inviter, or plain trims, used up a policy for everybody](operator-freezes-roster.md) | `operator-freezes-roster`, `inviter-locks-out-owner`, `trims-run-out` |
 | [An operator could list another's address and pose as its node](operator-poses-as-another.md) |  |
 | [An ordered write was unknown, and the next one saved](ordered-saved-after-unknown.md) | `ordered-saved-after-unknown` |
+| [A read with only a token never timed out beside other reads](other-pages-hide-doubt.md) |  |
 | [A proposal that was overtaken on its way put back a lifted limit](overtaken-proposal-restores-limit.md) |  |
 | [A change of leader forgot the namespaces that waited for a committee](own-committee-forgotten.md) | `own-committee-forgotten`, `placement-forgotten-at-handover` |
 | [A member of a parent could list the namespaces of a child that had moved away from it](parent-lists-childs-namespaces.md) |  |
+| [After repeated partial cuts, a failover took 12 s](patient-leader-delays-failover.md) |  |
 | [A paused TypeScript client made a spare dial for each slow answer](paused-client-dials-again.md) |  |
+| [A TypeScript follow timed out 30 s after its program had paused](paused-follow-times-out.md) | `paused-follow-times-out` |
 | [One paused host let a bid land after the close](paused-leader-late-bid.md) | `paused-leader-late-bid` |
 | [Bids landed after a close that had passed while the members were paused](paused-members-take-late-bids.md) |  |
 | [A node of the roster could ask costly questions without limit](peer-floods.md) |  |
@@ -161,6 +186,7 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [Restored former members revived their committee](restored-ex-members-fork.md) | `restored-ex-members-fork`, `two-restores-fork`, `restored-founder-forks` |
 | [A restored committee gave numbers in a namespace whose own committee lived elsewhere](restored-parent-forks-living-child.md) | `restored-parent-forks-living-child`, `leaderless-child-is-forked` |
 | [Restoring the roster stopped a committee that had lost nothing](restored-roster-stops-intact-committee.md) | `restored-roster-stops-intact-committee` |
+| [A restored roster undid new addresses, and stopped a committee that had lost nothing](restored-roster-undoes-new-addresses.md) | `restored-roster-undoes-new-addresses` |
 | [`write` exited 1 with writes saved and not reported](results-lost-exit-1.md) | `results-lost-exit-1` |
 | [`node retire` of a fallen operator's node recorded nothing](retire-of-fallen-node-is-undone.md) | `retire-of-fallen-node-is-undone` |
 | [`retire --wait` returned while the node still voted](retire-wait-returns-early.md) | `retire-wait-returns-early` |
@@ -189,12 +215,14 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [With a slow local clock, a repeat of `--close-at 1h` was refused](slow-clock-refuses-repeat.md) | `slow-clock-refuses-repeat` |
 | [A TypeScript read timed out because its consumer blocked](slow-consumer-times-out.md) | `slow-consumer-times-out` |
 | [Disks that were all slow made gateways move and leaders hand over](slow-disks-upset-a-committee.md) |  |
+| [A committee whose flushes all took over 2 s answered nothing](slow-flushes-save-nothing.md) | `slow-flushes-save-nothing` |
 | [One slow clock let a bid land after the close](slow-minority-late-bid.md) | `slow-minority-late-bid`, `rewind-turns-clock-back` |
 | [Clients that read nothing held far more memory than was counted](small-reads-pin-batches.md) | `small-reads-pin-batches`, `live-pages-pin-batches`, `http-unread-answers` |
 | [Four small slips of the command line and TypeScript](small-slips-of-the-clients.md) |  |
 | [A network was not restored whole if a seat moved between two nodes' backups](staggered-backups-never-restore.md) | `staggered-backups-never-restore` |
 | [A child stalled because its parent had no quorum](stale-parent-blocks-child.md) | `stale-parent-blocks-child` |
 | [A stale proposal landed by half if its submitter could not read](stale-proposal-lands-by-half.md) | `stale-proposal-lands-by-half` |
+| [A late reply made TypeScript wait 23 s for a frozen node](stale-reply-keeps-frozen-node.md) |  |
 | [One leader stepped down and was elected again without end](stalling-link-passes-terms.md) |  |
 | [`status` gave the wrong advice about copies](status-misadvises-on-copies.md) |  |
 | [`status` missed a dead committee, and `drain --wait` took another node's word](status-misses-unmoved-committee.md) |  |
@@ -202,6 +230,7 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [A stranger's refused revocations choked a hot namespace](stranger-chokes-hot-namespace.md) | `stranger-chokes-hot-namespace` |
 | [Anybody could sign as "the owners" and be told what their IDs held](stranger-gets-owners-receipt.md) | `stranger-gets-owners-receipt`, `stranger-confirms-owners-data` |
 | [A node that another did not know got no answer](strangers-get-no-answer.md) |  |
+| [Readers of a busy namespace held up those of a quiet one](tail-reads-starve-old-reads.md) | `tail-reads-starve-old-reads` |
 | [A quiet node aborted when it could not start a thread](thread-shortage-aborts.md) | `thread-shortage-aborts` |
 | [A TLS URL with a space or capitals let a client move to clear text](tls-url-spelling-falls-back.md) | `tls-url-spelling-falls-back` |
 | [A trickle widened a TypeScript writer's window](trickle-widens-window.md) | `trickle-widens-window` |
@@ -212,6 +241,8 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [A disk that failed a read was not called damaged](unreadable-block-forgotten.md) | `unreadable-block-forgotten`, `damaged-old-index-bars-new-disk`, `passing-error-costs-disk` |
 | [A gateway's word that an ID was unused could cut a writer's order](unused-on-a-nodes-word.md) |  |
 | [A voter that had no witness kept its leader's loss for ever](voter-copies-a-loss.md) |  |
+| [A node took a vouch for data that it knew to be a copy](vouch-for-a-copy.md) |  |
 | [A true vouch turned the restart gate off for good](vouch-outlives-rejoin.md) | `vouch-outlives-rejoin` |
+| [One wide doubt about the time stopped retention for as long as a small one lasted](wide-doubt-stops-retention.md) |  |
 | [A member rejected an honest batch after a catch-up](witness-makes-honest-batch-bad.md) | `witness-makes-honest-batch-bad`, `witness-stops-lagging-member` |
 | [A node that started with a wrong clock raised no alert of its own](wrong-clock-pages-others.md) | `wrong-clock-pages-others` |
