@@ -1,9 +1,9 @@
 # Entries of a history that a restore had lost replaced saved writes
 
-Scripts: `lost-backup-replaces-saved-writes`, `newcomers-keep-lost-history`, `vouching-in-turn-splits-members`
+Scripts: `lost-backup-replaces-saved-writes`, `newcomers-keep-lost-history`, `vouching-in-turn-splits-members`, `discard-erases-children`, `lost-backup-brings-lost-child`
 State: fixed
 
-A model that tested restores found all three. A network was restored to Monday and saved new writes. One member was later put back from Tuesday's backup, counted as caught up, and passed the lost entries on to a newcomer.
+A model that tested restores found the first three. A network was restored to Monday and saved new writes. One member was later put back from Tuesday's backup, counted as caught up, and passed the lost entries on to a newcomer.
 In the second, newcomers were copying a namespace when its members were restored. The move was repeated, they copied nothing since they held more than the leader, and the old members dropped the only true copies.
 In the third, two vouched members elected a shorter log than the third had applied, and the members then rejected each other's batches.
 
@@ -24,6 +24,9 @@ Until a member has made the leap it is no witness either, since a catch-up also 
 One journal record does it, and leaves a tombstone. An empty replica that has one forgets again at each start, so a stop at any moment leaves nothing behind.
 
 A child that only the lost history had would stay gated for ever, and its parent would be copied onto its entries. The simulator's random restores found that. Such a child is **abandoned**, with no tombstone, once the parent's offer or log from after the leap lacks it. It must be gated and leaderless, and must never have moved.
+
+A model that tested these fixes put two members back with such a child. They outvoted the child that was born again, or had the third member admitted to theirs, and the lost entries took the place of saved ones.
+So a child that is born after a restore begins its log in the term of its carve-out, which outranks any lost log, and a restored parent's node takes no empty seat in a child that its parent may bear again.
 
 Comparing each namespace's root would spare the copying, but would still need a way to drop one. Recording each leap's index would tell the histories apart exactly, at the price of a new format for every committee's state.
 

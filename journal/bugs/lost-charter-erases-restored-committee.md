@@ -12,7 +12,7 @@ A certified charter outranked any log that lacked it. A restored log could not t
 
 ## The fix
 
-- **The election after a confirmation makes the term leap,** to 64 times the clock's seconds, so that a later restore leaps further, whichever backups it is from. If the log is already past that, it leaps by 2²⁰. Children inherit the term.
+- **The election after a confirmation makes the term leap,** to 64 times the clock's seconds, so that a later restore leaps further, whichever backups it is from. If the log is already past that, it leaps by 2²⁰. A child's log begins in its parent's term.
 - A log holds all that was committed in terms before its last. So a member whose log has leapt ignores a later generation that was certified before the leap. Committees that were never restored judge as before.
 - It ignores such a birth too, unless the child has the parent's members. That child is born again, which gives the gateways that know of it somebody to talk to. Members fetch the birth from a gateway that seeks the child.
 - If a leader of the other history speaks to the restored members, the confirmation was false and two committees are at work. They then give way, as they did before.

@@ -16,7 +16,7 @@ use bytes::Bytes;
 use keelway_format::{DiskId, Handover, Member, NsId, Prefix, PrefixMap, PublicKey};
 use keelway_marks::{mark, rule};
 use keelway_raft::Message::{Ack, Append, Doubt, Miss, PreVote, Resign};
-use keelway_raft::Vote;
+use keelway_raft::{Era, Vote};
 use rand::Rng;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -230,6 +230,7 @@ impl Committees {
         if seated && self.replicas[&committee].is_shown_lost(from, &message, has_leftovers, host) {
             self.discard(committee, host);
         }
+        let seated = seated && self.replicas.contains_key(&committee);
         if let MemberMessage::Offer(offer) = &message
             && seated
             && self.is_vacated(&committee)
@@ -320,6 +321,8 @@ impl Committees {
         let since = self.replicas[&bearer].leaderless_since;
         since.is_some_and(|since| since + STRANDED_AFTER <= host.now.elapsed)
             && !self.is_being_born(child)
+            // With an empty replica's vote, old copies of a lost child would bring it back to life.
+            && !(crate::eras::is_born_again(child, host) && rule("core.lost_children_get_no_votes"))
             && rule("core.children_outlive_their_parents")
     }
 
@@ -463,12 +466,12 @@ impl Committees {
                     origin.base.config.rejoins.retain(|(member, _)| *member != seat.member);
                     origin.base.config.rejoins.push((seat.member, host.start));
                 }
-                let at = if rule("core.older_children_have_no_era") {
-                    parent.applied
+                let era = if rule("core.older_children_have_no_era") {
+                    Era::of(birth.term)
                 } else {
-                    parent.raft.last_index()
+                    parent.raft.era()
                 };
-                host.eras.set(*child, parent.raft.era_at(at), 0);
+                host.eras.set(*child, era, 0);
                 self.unborn.insert(*child, (host.storage.sync(), seat, origin));
             }
         }
@@ -483,7 +486,6 @@ impl Committees {
             let (leads, early) =
                 parent.map_or((false, None), |parent| (parent.lead.is_some(), parent.early.remove(&child)));
             let Some(replica) = self.create(child, seat, origin, host) else { continue };
-            host.eras.of(child).into_iter().for_each(|era| replica.raft.inherit(host.now.elapsed, era));
             if leads {
                 replica.tell_the_time(host);
                 replica.raft.campaign(host.now.elapsed);

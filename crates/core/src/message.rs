@@ -266,6 +266,8 @@ pub(crate) struct Offer {
     /// No batch in the leader's log is stamped later.
     pub time: Time,
     pub carved: Vec<Prefix>,
+    /// The children that the leader's log carves out after `base`.
+    pub carving: Vec<Prefix>,
     pub chain: Vec<Handover>,
 }
 

@@ -4,8 +4,6 @@
 //! any term that the lost history can have reached. A log holds every entry that was committed in terms before its
 //! last. If it lacks a charter from before the leap, that charter is therefore not of its history.
 
-use std::time::Duration;
-
 use keelway_marks::rule;
 
 use crate::{Index, Member, Raft, Standing, Term};
@@ -89,13 +87,6 @@ impl<M: Member> Raft<M> {
     /// Whether `term` is past a leap that this replica has yet to hear of.
     pub fn would_leap(&self, term: Term) -> bool {
         has_leapt(self.vote.term, term) && term - self.vote.term <= crate::replica::MAX_TERM_JUMP
-    }
-
-    /// Starts a newborn child in its parent's era, since the lost history may have had the same child.
-    pub fn inherit(&mut self, now: Duration, Era(term): Era) {
-        if term > self.vote.term && rule("raft.children_inherit_the_era") {
-            self.enter_term(now, term);
-        }
     }
 
     /// The seconds that the clocks of a majority of the [electorate](Self::electorate) have reached. Keep it fresh

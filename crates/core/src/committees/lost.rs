@@ -2,7 +2,6 @@
 
 use super::Committees;
 use crate::Event;
-use crate::batch::Op;
 use crate::host::Host;
 use crate::message::Offer;
 use crate::record::{Origin, Record, Row, Step};
@@ -16,6 +15,14 @@ impl Committees {
     /// Puts an empty replica in place of one whose history a restore may have lost. To the other members that is one
     /// more old copy. It takes no offer until the old one's namespaces are forgotten.
     pub(super) fn discard(&mut self, committee: Prefix, host: &mut Host) {
+        // An empty replica would know no member without a charter. Its parent starts it again, or has it admitted.
+        let is_unchartered = |one: &Prefix| host.directory.latest(one).is_none();
+        if is_unchartered(&committee) {
+            return self.abandon(committee, host);
+        }
+        let unborn = self.children(committee).filter(|child| child.raft.gated()).map(|child| child.committee);
+        let unborn = unborn.filter(|child| is_unchartered(child) && rule("core.lost_children_are_abandoned"));
+        Vec::from_iter(unborn).into_iter().for_each(|child| self.abandon(child, host));
         let Some(mut replica) = self.replicas.remove(&committee) else { return };
         mark("core.discarded");
         if replica.applied > 0 {
@@ -55,8 +62,12 @@ impl Committees {
         if offer.term < raft.term() || !rule("core.lost_children_are_abandoned") {
             return;
         }
-        let mut lost = self.idle_children(parent, offer.base.term, host);
-        lost.retain(|child| !offer.carved.iter().any(|one| one == child || one.is_above(child)));
+        let mut lost = self.idle_children(parent, offer.term, host);
+        lost.retain(|child| {
+            let birth = offer.ledger.births.get(child);
+            birth.is_some_and(|birth| self.replicas[child].raft.would_leap(birth.term))
+                || !offer.carved.iter().chain(&offer.carving).any(|one| one == child || one.is_above(child))
+        });
         if !lost.is_empty() {
             lost.into_iter().for_each(|child| self.abandon(child, host));
             self.touch(&parent).expect("it is seated").end_import();
@@ -74,8 +85,7 @@ impl Committees {
         let replica = &self.replicas[&parent];
         let mut lost = self.idle_children(parent, replica.raft.base_at(replica.applied).term, host);
         lost.retain(|child| {
-            let carves = |op: &Op| matches!(op, Op::Carve(one) if one == child || one.is_above(child));
-            !(replica.carved.has(child) || replica.unapplied_ops().any(carves))
+            !(replica.carved.has(child) || replica.carving().any(|one| one == *child || one.is_above(child)))
                 && host.directory.latest(child).is_none()
                 && rule("core.lost_children_are_abandoned")
         });
@@ -85,17 +95,25 @@ impl Committees {
     /// The children here that have not heard of the leap to `term`, and have only ever had their parents' members.
     /// One that has moved may be alive, whatever its parent's log says.
     fn idle_children(&self, parent: Prefix, term: u64, host: &Host) -> Vec<Prefix> {
-        let under = self.replicas.range(parent..).skip(1).take_while(|(one, _)| parent.is_above(one));
-        let idle = under.filter(|(child, replica)| {
-            let (raft, directory) = (&replica.raft, &host.directory);
-            let mut family = directory.births_under(**child).map(|one| one.item.committee).chain([**child]);
+        let idle = self.children(parent).filter(|child| {
+            let (raft, directory) = (&child.raft, &host.directory);
+            let mut family = directory
+                .births_under(child.committee)
+                .map(|one| one.item.committee)
+                .chain([child.committee]);
             raft.gated()
                 && raft.leader().is_none()
                 && raft.would_leap(term)
                 && raft.config().generation == 0
                 && family.all(|one| directory.charter(&one, 1).is_none())
         });
-        idle.map(|(child, _)| *child).collect()
+        idle.map(|child| child.committee).collect()
+    }
+
+    /// The replicas under `parent`, which is here.
+    fn children(&self, parent: Prefix) -> impl Iterator<Item = &Replica> {
+        let after = self.replicas.range(parent..).skip(1).map(|(_, replica)| &**replica);
+        after.take_while(move |one| parent.is_above(&one.committee))
     }
 
     fn abandon(&mut self, child: Prefix, host: &mut Host) {

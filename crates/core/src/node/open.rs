@@ -123,9 +123,15 @@ impl Node {
             let rejoins = charter.members.iter().map(|member| (*member, StartId(member.disk.0))).collect();
             let next_number = charter.members.len() as u32;
             let config = keelway_raft::Config { voters: charter.members, rejoins, ..Default::default() };
-            let origin =
-                Birth { config, time: Time(0), early: Default::default(), next_number, carved: Vec::new() }
-                    .origin();
+            let origin = Birth {
+                config,
+                term: 0,
+                time: Time(0),
+                early: Default::default(),
+                next_number,
+                carved: Vec::new(),
+            }
+            .origin();
             let replica = committees.create(charter.committee, Seat { member, generation: 0 }, origin, host);
             match replica.filter(|replica| !replica.raft.gated()) {
                 Some(replica) if member.number == 0 => replica.raft.campaign(host.now.elapsed),

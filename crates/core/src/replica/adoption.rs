@@ -1,7 +1,6 @@
 //! The host's part when a restored committee adopts a charter that none of its logs has reached.
 
 use super::Replica;
-use crate::batch::Op;
 use crate::host::Host;
 use keelway_format::Member;
 use keelway_marks::{mark, rule};
@@ -24,10 +23,8 @@ impl Replica {
     /// Whether every known birth is in the log, and every one in the log is certified. A child that the log lacks may
     /// have no other data than the parent's, and one that is still to be certified would be so with the wrong members.
     fn knows_its_children(&self, host: &Host) -> bool {
-        let carves =
-            self.unapplied_ops().filter_map(|op| if let Op::Carve(child) = op { Some(child) } else { None });
-        let mut unrecorded = self.ledger.births.keys().chain(carves);
-        unrecorded.all(|child| host.directory.latest(child).is_some()) && self.missed_child(host).is_none()
+        let mut unrecorded = self.ledger.births.keys().copied().chain(self.carving());
+        unrecorded.all(|child| host.directory.latest(&child).is_some()) && self.missed_child(host).is_none()
             || !rule("core.adopters_know_their_children")
     }
 

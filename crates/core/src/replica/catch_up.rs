@@ -35,6 +35,7 @@ impl Replica {
             ledger,
             time: self.latest_time(host),
             carved: self.carved.committed(),
+            carving: self.carving().collect(),
             chain: host.chain(&self.committee),
         });
         let fits = borsh::object_length(&offer).is_ok_and(|bytes| bytes <= host.tuning.offer_bytes);

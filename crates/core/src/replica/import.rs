@@ -150,7 +150,8 @@ impl Replica {
         ledger.births.retain(|child, _| host.directory.latest(child).is_none());
         let voters = self.raft.config().all_voters().collect();
         let time = self.latest_time(host);
-        let offer = Offer { term, stamp, base, voters, ledger, time, carved, chain: Vec::new() };
+        let offer =
+            Offer { term, stamp, base, voters, ledger, time, carved, carving: Vec::new(), chain: Vec::new() };
         self.begin_import(
             witness,
             Witnesses::default(),

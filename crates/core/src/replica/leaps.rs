@@ -1,9 +1,10 @@
 //! The host's part in the leap that a confirmed restore makes the term take.
 
 use super::Replica;
+use crate::batch::Op;
 use crate::host::Host;
 use crate::message::MemberMessage;
-use keelway_format::{Charter, Member};
+use keelway_format::{Charter, Member, Prefix};
 use keelway_marks::rule;
 use keelway_raft::{Ballot, Gate, Message};
 
@@ -15,6 +16,11 @@ impl Replica {
             let agreed = agreed.filter(|_| rule("core.terms_leap_by_most_clocks"));
             self.raft.set_clock(agreed.unwrap_or(clocks.own(*now)).0 / 1000);
         }
+    }
+
+    /// The children that the entries after `applied` carve out.
+    pub fn carving(&self) -> impl Iterator<Item = Prefix> {
+        self.unapplied_ops().filter_map(|op| if let Op::Carve(child) = op { Some(*child) } else { None })
     }
 
     /// Whether a message shows that what this node holds of the committee may be of a history that a restore has lost.
@@ -32,7 +38,7 @@ impl Replica {
             leap.is_some_and(|term| self.raft.term() > 0 || has_leftovers(term))
                 && rule("core.newcomers_start_afresh")
         } else {
-            self.raft.commit() > 1 && self.is_log_lost(from, message, host)
+            self.is_log_lost(from, message, host)
         };
         is_lost && self.knows(from, host)
     }

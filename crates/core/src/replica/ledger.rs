@@ -11,7 +11,7 @@ use keelway_format::{
     Charter, Hash, Item, Member, NsId, Prefix, PrefixMap, Retention, Seq, Statement, Time, limits,
 };
 use keelway_marks::{mark, rule};
-use keelway_raft::{Base, Config, Index, Proven};
+use keelway_raft::{Base, Config, Era, Index, Proven, Term};
 use std::collections::BTreeMap;
 
 #[derive(Clone, Debug, Default)]
@@ -67,6 +67,9 @@ impl Ledger {
 pub(crate) struct Birth {
     /// The parent's at the carve-out. Its rejoins carry each member's gate over.
     pub config: Config<Member>,
+    /// That of the carve-out, if a restore came before it, and otherwise 0. The child's log begins in it, so that it
+    /// outranks any log which a lost history had for the same child.
+    pub term: Term,
     pub time: Time,
     pub early: EarlyStamps,
     pub next_number: u32,
@@ -75,8 +78,9 @@ pub(crate) struct Birth {
 
 impl BorshSerialize for Birth {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Self { config, time, early, next_number, carved } = self;
-        config.serialize(writer)?;
+        let Self { config, term, time, early, next_number, carved } = self;
+        // The term takes the place of the parent's generation, which is of no use and never as high as an era.
+        Config { generation: *term, ..config.clone() }.serialize(writer)?;
         early.write_with(*time, writer)?;
         (next_number, carved).serialize(writer)
     }
@@ -87,7 +91,8 @@ impl BorshDeserialize for Birth {
         let (config, (early, time)) =
             (Config::deserialize_reader(reader)?, EarlyStamps::read_with_time(reader)?);
         let (next_number, carved) = BorshDeserialize::deserialize_reader(reader)?;
-        Ok(Self { config, time, early, next_number, carved })
+        let term = Era::of(config.generation).map_or(0, |_| config.generation);
+        Ok(Self { config, term, time, early, next_number, carved })
     }
 }
 
@@ -97,7 +102,7 @@ impl Birth {
         let config = Config { generation: 0, learners: Vec::new(), ..self.config };
         let ledger =
             Ledger { time: self.time, early: self.early, next_number: self.next_number, ..Ledger::default() };
-        Origin { base: Base { index: 1, term: 0, config }, ledger, carved: self.carved }
+        Origin { base: Base { index: 1, term: self.term, config }, ledger, carved: self.carved }
     }
 }
 
@@ -266,8 +271,14 @@ impl Replica {
                 self.carved.pending.retain(|pending| pending != prefix);
                 self.carved.changed = true;
                 let under = self.carved.from(*prefix).skip(1).take_while(|longer| prefix.is_above(longer));
+                let Base { term, config, .. } = self.raft.base_at(self.applied);
                 let birth = Birth {
-                    config: self.raft.config_at(self.applied).clone(),
+                    config,
+                    term: if Era::of(term).is_some() && rule("core.children_inherit_the_era") {
+                        term
+                    } else {
+                        0
+                    },
                     time: self.ledger.time,
                     early: self.ledger.early.clone(),
                     next_number: self.ledger.next_number,

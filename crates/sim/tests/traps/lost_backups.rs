@@ -286,3 +286,52 @@ fn a_member_gives_up_a_child_that_its_parent_has_lost() {
         });
     }
 }
+
+/// B and C are put back from when the lost history had carved the auction out, and are confirmed beside A.
+fn two_bring_a_lost_child(has_checkpoint: bool, confirmed_after_ms: u64, is_born_again: bool) -> Verdict {
+    let mut stage = Stage::new()?;
+    let (earlier, child) = (back_up(&mut stage)?, stage.child());
+    stage.carve(root(), child)?;
+    bids(&mut stage, 12, "lost")?;
+    let later = if has_checkpoint {
+        back_up(&mut stage)?
+    } else {
+        [A, B, C].map(|node| stage.hosts[node].memory.backup())
+    };
+    restore(&mut stage, &earlier);
+    bids(&mut stage, 5, "saved")?;
+    stage.make_leader(root(), A)?;
+    stage.run_for(ms(1_000))?;
+    if is_born_again {
+        stage.tell("A starts the child, and is the only one that does");
+        [B, C].into_iter().for_each(|node| stage.hold(node, Lane::Index));
+        stage.command(A, Command::Carve { prefix: child });
+        stage.demand("A starts the child", |world| world.replica(A, child).is_some())?;
+        stage.run_for(ms(100))?;
+    }
+    [B, C].into_iter().for_each(|node| stage.restore(node, &later[node]));
+    [B, C].into_iter().for_each(|node| stage.release(node));
+    stage.tell("the parent has lost its leader by the time that they are back");
+    stage.restart(A);
+    stage.lose_waiting();
+    [B, C].into_iter().for_each(|node| stage.start(node));
+    stage.run_for(ms(confirmed_after_ms))?;
+    [B, C].into_iter().for_each(|node| _ = stage.command(node, Command::ConfirmRestore));
+    serves_with_a(stage, 5)
+}
+
+fn two_bring_a_lost_child_in_every_way(is_born_again: bool) -> Verdict {
+    [(false, 0), (false, 20_000), (true, 0), (true, 20_000)].into_iter().try_for_each(
+        |(has_checkpoint, wait_ms)| two_bring_a_lost_child(has_checkpoint, wait_ms, is_born_again),
+    )
+}
+
+#[test]
+fn two_copies_of_a_lost_child_get_no_third_vote() {
+    needs("core.lost_children_get_no_votes", HOLDS, || two_bring_a_lost_child_in_every_way(false));
+}
+
+#[test]
+fn nor_do_they_outvote_the_child_that_is_born_again() {
+    needs("core.children_inherit_the_era", HOLDS, || two_bring_a_lost_child_in_every_way(true));
+}

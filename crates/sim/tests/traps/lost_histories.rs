@@ -100,7 +100,7 @@ fn carve_and_move(stage: &mut Stage) -> Verdict {
 
 #[test]
 fn a_lost_child_takes_no_namespace_from_a_restored_parent() {
-    for rule in ["core.lost_births_are_ignored", "raft.children_inherit_the_era"] {
+    for rule in ["core.lost_births_are_ignored", "core.children_inherit_the_era"] {
         needs(rule, KEPT, || {
             let mut stage = Stage::new()?;
             let chain = go_on_without(&mut stage, carve_and_move)?;
