@@ -4,7 +4,8 @@
 //! order of every message and job. So a failing seed fails the same way each time.
 //!
 //! [`run`] plays one seed: a storm of writes and faults, then healing, a demand for progress, and
-//! the checker. A test that needs one exact sequence of events scripts a [`World`] itself.
+//! the checker. [`run_restores`] plays an operator's backups and restores instead.
+//! A test that needs one exact sequence of events scripts a [`World`] itself.
 
 #![cfg(feature = "marks")]
 
@@ -20,6 +21,7 @@ mod net;
 mod operators;
 mod plan;
 mod post;
+mod restores;
 mod revival;
 mod rogue;
 mod script;
@@ -43,6 +45,7 @@ pub use liar::Overheard;
 pub use net::Party;
 pub use plan::Plan;
 pub use post::{Envelope, KINDS, Kind, Letter};
+pub use restores::run_restores;
 pub use script::App;
 pub use signer::sign_with_nonce;
 pub use storm::{Summary, run, run_in_full};

@@ -3,7 +3,7 @@
 use anyhow::Context;
 use clap::Parser;
 use indicatif::ProgressBar;
-use keelway_sim::{Detail, Line, Sweep, Tally, run};
+use keelway_sim::{Detail, Line, Sweep, Tally, run, run_restores};
 use std::ops::Range;
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -18,6 +18,9 @@ struct Args {
     /// One seed, or A..B for the seeds from A up to but not including B. The default is 0..1000.
     #[arg(long, value_parser = parse_seeds)]
     seeds: Option<Range<u64>>,
+    /// Plays an operator who backs up and restores, in place of a storm.
+    #[arg(long, conflicts_with = "tally")]
+    restores: bool,
     /// How many seeds run at once. The default is one for each core.
     #[arg(long)]
     threads: Option<usize>,
@@ -47,7 +50,7 @@ fn parse_seeds(text: &str) -> Result<Range<u64>, &'static str> {
 }
 
 fn main() -> anyhow::Result<ExitCode> {
-    let Args { seeds, threads, trace, without, tally, build } = Args::parse();
+    let Args { seeds, restores, threads, trace, without, tally, build } = Args::parse();
     let seeds = seeds.unwrap_or(if tally.is_some() { 0..0 } else { 0..1000 });
     let is_traced = trace != Detail::Nothing;
     let threads = if is_traced { 1 } else { threads.unwrap_or(0) };
@@ -55,6 +58,7 @@ fn main() -> anyhow::Result<ExitCode> {
 
     let progress = if is_traced { ProgressBar::hidden() } else { ProgressBar::new(seeds.end - seeds.start) };
     let without: Option<&'static str> = without.map(|rule| &*rule.leak());
+    let run = if restores { run_restores } else { run };
     let play = |seed| match without {
         Some(rule) => keelway_marks::without_rule(rule, || run(seed, trace)),
         None => run(seed, trace),

@@ -24,6 +24,7 @@ pub struct User {
     poll_at: Option<Duration>,
     pub clock_ms: i64,
     last_write: Tag,
+    is_gone: bool,
     pub(crate) was_lied_to: bool,
     /// The pages that answer its questions are of another history.
     pub(crate) is_shown_forks: bool,
@@ -66,6 +67,7 @@ impl World {
             poll_at: None,
             clock_ms: 0,
             last_write: 0,
+            is_gone: false,
             was_lied_to: false,
             is_shown_forks: false,
         });
@@ -75,6 +77,12 @@ impl World {
             self.call(user, Command::UseTicket(Box::new(ticket)));
         }
         user
+    }
+
+    /// Ends the user's program, with whatever it has open.
+    pub(crate) fn dismiss(&mut self, user: usize) {
+        self.users[user].is_gone = true;
+        self.users[user].link.take().into_iter().for_each(|(_, socket)| self.hang_up(socket));
     }
 
     /// Gives a user's client a command.
@@ -185,7 +193,7 @@ impl World {
 
     pub(crate) fn poll_user(&mut self, user: usize) {
         let (now, mut outputs) = (self.user_clock(user), Vec::new());
-        if self.users[user].poll_at.take_if(|at| *at <= self.now).is_none() {
+        if self.users[user].poll_at.take_if(|at| *at <= self.now).is_none() || self.users[user].is_gone {
             return;
         }
         self.users[user].client.poll(now, &mut outputs);

@@ -36,6 +36,8 @@ pub(crate) const PATIENCE: Duration = ms(60_000);
 pub enum Failure {
     #[error("a promise is broken: {0}")]
     Broken(Report),
+    #[error("entry {seq} of {ns:?} was saved, and {how}")]
+    Lost { ns: NsId, seq: Seq, how: &'static str },
     #[error("n{node} acknowledged a write under {signers} signatures, when it was on {disks} disks")]
     AckBeforeDisk { node: usize, signers: usize, disks: usize },
     #[error("n{node} leads term {term} of {committee}, which was led before")]

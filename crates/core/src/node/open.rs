@@ -23,6 +23,11 @@ use rand::{Rng, RngExt, SeedableRng, rngs::ChaCha8Rng};
 use std::collections::BTreeSet;
 
 impl Node {
+    /// The charters that this node knows.
+    pub fn directory(&self) -> &keelway_format::Directory {
+        &self.host.directory
+    }
+
     /// Recovers from `disk`, blocking while it reads.
     pub fn open(config: Config, disk: &Disk, entropy: [u8; 32], now: Now) -> Result<Self, StoreError> {
         let uptime = disk.files.uptime();
