@@ -226,7 +226,7 @@ impl Committees {
         if !is_for_this_disk {
             return mark("core.message_for_another_disk");
         }
-        let has_leftovers = |term| self.may_hold_older(committee, term);
+        let has_leftovers = |term, host: &Host| self.may_hold_older(committee, term, host);
         if seated && self.replicas[&committee].is_shown_lost(from, &message, has_leftovers, host) {
             self.discard(committee, host);
         }

@@ -42,10 +42,20 @@ impl Committees {
         self.dirty.insert(committee);
     }
 
-    /// Whether another seat, in `committee` or above it, may have left entries of it here before the leap to `term`.
-    pub(super) fn may_hold_older(&self, committee: Prefix, term: u64) -> bool {
+    /// Whether another seat, in `committee` or above it, may have left entries of it here before the leap to `term`,
+    /// or on the other side of a leap from its birth.
+    pub(super) fn may_hold_older(&self, committee: Prefix, term: u64, host: &Host) -> bool {
         let is_above = |one: &Prefix| one.is_above(&committee) && rule("core.parents_leave_lost_entries");
-        let is_older = |above: &Prefix| is_above(above) && self.replicas[above].raft.ends_before_leap(term);
+        // A parent that has leapt since the birth may have gone back to another history than the child's.
+        let born_in = host.directory.handover(&committee, 0).map(|birth| birth.certificate.statement.term);
+        let has_leapt_since = |parent: &Replica| {
+            parent.raft.era().zip(born_in).is_some_and(|(era, born_in)| era.is_after(born_in))
+                && rule("core.restored_parents_leave_other_entries")
+        };
+        let is_older = |above: &Prefix| {
+            let parent = &self.replicas[above];
+            is_above(above) && (parent.raft.ends_before_leap(term) || has_leapt_since(parent))
+        };
         self.tombstones.keys().any(|left| *left == committee || is_above(left))
             || self.ancestors(committee).iter().any(is_older)
     }

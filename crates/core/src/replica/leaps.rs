@@ -29,13 +29,13 @@ impl Replica {
         &self,
         from: Member,
         message: &MemberMessage,
-        has_leftovers: impl Fn(u64) -> bool,
+        has_leftovers: impl Fn(u64, &Host) -> bool,
         host: &mut Host,
     ) -> bool {
         let is_lost = if self.applied == 0 {
             // It has no log to compare, but may have begun to copy from a leader of its present term.
             let leap = term_entered(message).filter(|term| self.raft.would_leap(*term));
-            leap.is_some_and(|term| self.raft.term() > 0 || has_leftovers(term))
+            leap.is_some_and(|term| self.raft.term() > 0 || has_leftovers(term, host))
                 && rule("core.newcomers_start_afresh")
         } else {
             self.is_log_lost(from, message, host)

@@ -16,7 +16,7 @@ fn back_up(stage: &mut Stage) -> Result<[Backup; 3], Failure> {
     }))
 }
 
-fn restore(stage: &mut Stage, backups: &[Backup]) {
+pub fn restore(stage: &mut Stage, backups: &[Backup]) {
     [A, B, C].into_iter().for_each(|node| stage.restore(node, &backups[node]));
     stage.lose_waiting();
     for node in [A, B, C] {

@@ -31,6 +31,7 @@ mod idle;
 mod invitations;
 mod lost_backups;
 mod lost_histories;
+mod lost_parents;
 mod members;
 mod moves;
 mod newcomers;
