@@ -1,12 +1,13 @@
 //! The client's state machine: it routes commands and replies, and lets no certificate by unchecked.
 
+use crate::agreement::Agreement;
 use crate::api::{Answer, Command, Config, Event, Id, Input, Now, Output, Question};
 use crate::calls::{NEVER, Stage};
 use crate::job::Finished;
 use crate::link::{Fault, Link, Need};
 use crate::outcome::Doubt;
 use crate::policy::PolicyFetch;
-use crate::queries::{Asker, HEAD, LOW_HEADS, Open};
+use crate::queries::{Asker, HEAD, Open};
 use crate::read::{Access, ReadError};
 use crate::reads::Reads;
 use crate::trust::Trust;
@@ -38,8 +39,8 @@ pub struct Client {
     /// Replies from committees whose charters are being asked for, each with its count of waits.
     parked: BTreeMap<Prefix, Vec<(Reply, u8)>>,
     parked_bytes: usize,
-    /// How many nodes have shown another charter than the one that is known, since each committee last proved anything.
-    forks: BTreeMap<Prefix, usize>,
+    /// The nodes that have shown another charter than the one that is known, since each committee last proved anything.
+    forks: BTreeMap<Prefix, Agreement>,
     /// The namespace whose leader to stay with.
     leader_of: Option<NsId>,
     /// The leader's URL that the client last moved to, and until when it will not move there again.
@@ -320,7 +321,7 @@ impl Client {
             _ => return Ok(None),
         };
         let Some(call) = self.reads.queries.calls.get_mut(tag) else { return Ok(None) };
-        Ok(call.what.check_head(head, self.link.nodes.count())?.map(|error| (tag, error)))
+        Ok(call.what.check_head(head, &self.link.nodes)?.map(|error| (tag, error)))
     }
 
     /// Keeps a reply until the node has shown how its signers came to be the committee.
@@ -399,9 +400,7 @@ impl Client {
     /// Ends a committee's requests once several nodes agree against the client. It cannot go over to their charter,
     /// since a majority of former members could have signed that.
     fn note_fork(&mut self, committee: Prefix) {
-        let forks = self.forks.entry(committee).or_default();
-        *forks += 1;
-        if *forks >= self.link.nodes.count().clamp(*LOW_HEADS.start(), *LOW_HEADS.end()) {
+        if self.forks.entry(committee).or_default().is_reached_with(&self.link.nodes) {
             let is_its = |ns| self.link.trust.committee(ns) == committee;
             self.writes.give_up_on(is_its, Doubt::Diverged);
             self.reads.queries.calls.give_up_on(|open| is_its(open.ns), Doubt::Diverged);

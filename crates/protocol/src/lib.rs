@@ -10,6 +10,7 @@
 //! A node that is dead, slow or lying costs time: the client moves to the next one and sends its
 //! open requests again, byte for byte.
 
+mod agreement;
 mod api;
 mod calls;
 mod client;

@@ -1,9 +1,11 @@
 //! Open queries: sending them with tokens, checking that each answer fits its question, and asking
 //! again when a node turns one away.
 
+use crate::agreement::Agreement;
 use crate::api::{Answer, Event, Id};
 use crate::calls::{Calls, NEVER, Stage};
 use crate::link::{Fault, Link};
+use crate::nodes::Nodes;
 use crate::outcome::Doubt;
 use crate::read::{Access, ReadError};
 use crate::view::View;
@@ -11,15 +13,13 @@ use keelway_format::wire::{Query, Request, Tag};
 use keelway_format::{Certified, Decline, Head, NotYet, NsId, Page, Prefix, Seq, Time, Token, challenge};
 use keelway_marks::{mark, rule};
 use std::collections::{BTreeSet, VecDeque};
-use std::{ops::RangeInclusive, time::Duration};
+use std::time::Duration;
 
 /// Asks for an empty page at the head.
 pub(crate) const HEAD: Query = Query::Read { from: 1, limit: 0 };
 
 /// How long the client waits for a certified time that it needs for its tokens.
 const TIME_WITHIN: Duration = Duration::from_secs(10);
-/// A head that is too low counts as the log's own once each known node has shown it, within these bounds.
-pub(crate) const LOW_HEADS: RangeInclusive<usize> = 2..=3;
 /// The most of the reads' queries that a node owes answers to. Their heads must fit its buffer for one
 /// connection, whatever the link's speed.
 const READS_ASKED: usize = 2048;
@@ -54,7 +54,7 @@ pub(crate) struct Open {
     /// not raised for a later sending, which the answer to an earlier one may meet.
     floor: Option<Seq>,
     /// How many answers in a row have shown less than that.
-    low_heads: usize,
+    low_heads: Agreement,
     /// The follow whose place this one takes. It runs on at the node until this one has an answer.
     replaces: Option<Tag>,
 }
@@ -70,7 +70,7 @@ impl Open {
             is_overdue: false,
             waits_for_clocks: false,
             floor: None,
-            low_heads: 0,
+            low_heads: Agreement::default(),
             replaces: None,
         }
     }
@@ -94,17 +94,16 @@ impl Open {
 
     /// Checks that a head is for this namespace, and no lower than the client knows it to be. One node that
     /// shows less may be replaying an old answer. If the others agree, the query ends with the error returned.
-    pub fn check_head(&mut self, head: &Certified<Head>, nodes: usize) -> Result<Option<ReadError>, Fault> {
+    pub fn check_head(&mut self, head: &Certified<Head>, nodes: &Nodes) -> Result<Option<ReadError>, Fault> {
         let (size, seen) = (head.item.size, self.floor.unwrap_or(0).max(self.known_size));
         if head.item.ns != self.ns {
             return Err(Fault::lie("it answered for another namespace"));
         } else if size >= seen || !rule("view-never-goes-back") {
-            self.low_heads = 0;
+            self.low_heads = Agreement::default();
             return Ok(None);
         }
         head.check_inclusion().map_err(Fault::lie)?;
-        self.low_heads += 1;
-        if self.low_heads < nodes.clamp(*LOW_HEADS.start(), *LOW_HEADS.end()) {
+        if !self.low_heads.is_reached_with(nodes) {
             return Err(Fault::lie(format!("it showed {size} entries where there are {seen}")));
         }
         Ok(Some(ReadError::Behind { size, seen }))

@@ -4,6 +4,7 @@
  */
 
 import { bytesToHex, randomBytes } from "@noble/hashes/utils.js";
+import { Agreement } from "./agreement.js";
 import type { Clock } from "./clock.js";
 import { checkHead } from "./format/directory.js";
 import { lastOf, OpenPage } from "./format/page.js";
@@ -26,8 +27,6 @@ const FIRST_CHALLENGE = 2 ** 52;
 const TOKEN_STEP_MS = 60_000;
 /** How often one quiet follow is opened afresh, to catch a node that withholds entries. */
 const AUDIT_EVERY_MS = 60_000;
-/** A head below what was seen is one node's fault until this many have shown it, or all, and at least twice. */
-const SHORT_HEADS = 3;
 const PROBE_WITHIN_MS = 10_000;
 /** How many long pauses of the program a query is given its time again for. In a hidden tab they never end. */
 const PAUSES = 3;
@@ -86,7 +85,7 @@ interface OpenQuery {
   lastChanceAt?: number | undefined;
   /** What the client had seen when it first sent the query to this node, whose answer may meet a later sending. */
   floor?: number | undefined;
-  shortHeads: number;
+  shortHeads: Agreement;
   /** By `performance.now()`, while the node owes an answer. */
   sentAt?: number | undefined;
   /** Whether the answer to this sending has come and waits for a charter, and whether any answer has. */
@@ -141,7 +140,7 @@ export class Queries {
       question,
       giveUpAt,
       heardAt: 0,
-      shortHeads: 0,
+      shortHeads: new Agreement(),
       tries: 0,
       pauses: 0,
       doubt: "timeout",
@@ -300,11 +299,6 @@ export class Queries {
       if (pick(open.question.ns)) this.end(open, new ReadError(doubt, open.question.ns));
   }
 
-  /** Whether so many nodes' word is more than one node's fault. */
-  areEnough(nodes: number): boolean {
-    return nodes >= Math.min(SHORT_HEADS, Math.max(2, this.link.urls.count));
-  }
-
   /** Checks a location's handovers, and asks for the next part of a long chain. Returns whether that was all. */
   async located(reply: ReplyOf<"located">): Promise<boolean> {
     const open = this.expecting(reply.tag);
@@ -345,7 +339,8 @@ export class Queries {
     const floor = open.floor ?? 0;
     if (reply.kind === "policy" || head.size < floor) checkHead(reply.page.head);
     if (head.size < floor) {
-      if (this.areEnough(++open.shortHeads)) this.end(open, new ReadError("diverged", ns, { at: floor }));
+      if (open.shortHeads.isReachedWith(this.link.url, this.link.urls.count))
+        this.end(open, new ReadError("diverged", ns, { at: floor }));
       throw new ProofError("wrong_answer", `it showed ${head.size} entries where there are ${floor}`);
     }
     if (reply.kind === "page" && !fits(query, reply.page))
@@ -502,7 +497,7 @@ export class Queries {
         giveUpAt: Infinity,
         lastChanceAt: undefined,
         tries: 0,
-        shortHeads: 0,
+        shortHeads: new Agreement(),
       });
     } else {
       this.open.delete(open.tag);

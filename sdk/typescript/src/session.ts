@@ -5,6 +5,7 @@
  * from an unknown charter steps aside until the node has shown the handovers, so it holds up no other.
  */
 
+import { Agreement } from "./agreement.js";
 import { Budget } from "./budget.js";
 import { Clock } from "./clock.js";
 import type { Reading } from "./connection.js";
@@ -46,8 +47,8 @@ export class Session implements Party {
   private waitingBytes = 0;
   /** The charters that are being fetched, by committee and generation. */
   private readonly fetching = new Map<string, { fetched: Promise<unknown>; withdraw: () => void }>();
-  /** How many nodes have shown another charter than the one that is known, since each committee last proved anything. */
-  private readonly forks = new Map<string, number>();
+  /** The nodes that have shown another charter than the one that is known, since each committee last proved anything. */
+  private readonly forks = new Map<string, Agreement>();
 
   constructor(
     urls: string[],
@@ -170,9 +171,9 @@ export class Session implements Party {
   private noteFork(ns: string): void {
     const { directory } = this.link;
     const committee = directory.committee(ns);
-    const forks = (this.forks.get(committee) ?? 0) + 1;
+    const forks = this.forks.get(committee) ?? new Agreement();
     this.forks.set(committee, forks);
-    if (!this.queries.areEnough(forks)) return;
+    if (!forks.isReachedWith(this.link.url, this.link.urls.count)) return;
     for (const side of [this.writes, this.queries])
       side.giveUpOn((other) => directory.committee(other) === committee, "diverged");
   }

@@ -161,6 +161,29 @@ fn one_node_that_shows_another_move_ends_nothing() {
 }
 
 #[test]
+fn nor_does_one_that_replays_again_and_again_while_the_others_are_down() {
+    for has_moved in [false, true] {
+        let mut world = World::new(&["bad", "other", "third"]);
+        let mut old = world.committee.clone();
+        if has_moved {
+            old.move_elsewhere();
+            world.committee.replace_members();
+        }
+        world.others_write(3);
+        let follow = world.read(world.all().follow());
+        world.intercept = Box::new(move |request| match *request {
+            Request::Query { tag, ns, token, query } => Some(vec![old.answer(tag, ns, token, query)]),
+            _ => None,
+        });
+        world.is_hidden = |url| url != "bad";
+        world.cut_connection();
+        world.run_for(secs(120));
+        assert!(world.dialled.iter().filter(|url| *url == "bad").count() > 3);
+        assert_eq!(world.ended(follow), None, "{has_moved}");
+    }
+}
+
+#[test]
 fn a_long_round_trip_is_learned_from_the_dial() {
     let mut world = World::new(&["one"]);
     world.round_trip = Duration::from_millis(1400);
