@@ -131,10 +131,12 @@ impl Lead {
         let (me, now, soon) = (host.out.me, host.now.elapsed, host.tuning.repair.soon());
         let version = |node| if node == me { Some(host.tuning.version) } else { host.reports.version(&node) };
         let nodes = || replica.raft.config().members().map(|member| member.node);
+        // A new aim ends the old pin, and only this leader knows that another is owed. So they go in one batch.
+        let is_renewal = replica.ledger.pinned && rule("core.pins_are_renewed_at_once");
         let is_awaited = |node: &PublicKey| {
             let is_current = host.reports.latest(node).is_some()
                 || (version(*node).is_some() && !rule("core.versions_end_with_the_link"));
-            *node != me && !is_current && now < self.care.pin_asked_at + 4 * soon
+            !is_renewal && *node != me && !is_current && now < self.care.pin_asked_at + 4 * soon
         };
         let (awaited, known): (Vec<_>, Vec<_>) = nodes().partition(is_awaited);
         let is_held_back = known.into_iter().filter_map(version).any(|version| version < Op::Pin.since());
