@@ -36,8 +36,8 @@ A model's random operator found that a discarded parent also forgot the namespac
 
 ## What is left
 
-A voter that kept its disk, and was in the middle of a catch-up when the others were lost, can have entries in its index that no restored log has. Its log shows nothing of those.
-A member whose backup holds a lost child that had also moved keeps that child, since it may be alive, and copies the parent onto its entries. So does one whose parent has too many children for one offer. Such a node needs an empty folder. These are known from the code alone.
+A voter that kept its disk, and was in the middle of a catch-up when the others were lost, can have entries in its index that no restored log has. Its log shows nothing of those. That is known from the code alone.
+A member whose backup holds a lost child that had also moved keeps that child, since it may be alive. So does one whose parent has too many children for one offer. It then takes no offer for the parent, and its log says that it needs an empty folder.
 
 ## The tests and the cost
 

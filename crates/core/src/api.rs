@@ -128,6 +128,11 @@ pub enum Event {
     SteppedDown(Prefix),
     #[error("copying committee {0} afresh: it has been restored since this node's data was written")]
     Discarded(Prefix),
+    #[error(
+        "cannot copy committee {parent}: this node holds its child {child}, which a restore may have lost. \
+         If that lasts, start the node on an empty data folder, with --new-disk"
+    )]
+    LostChild { parent: Prefix, child: Prefix },
     #[error("joined committee {0}")]
     Joined(Prefix),
     #[error("left committee {0}")]

@@ -231,12 +231,18 @@ impl Committees {
             self.discard(committee, host);
         }
         let seated = seated && self.replicas.contains_key(&committee);
-        if let MemberMessage::Offer(offer) = &message
+        if let MemberMessage::Offer(offer) | MemberMessage::BareOffer(offer) = &message
             && seated
             && self.is_vacated(&committee)
             && self.replicas[&committee].knows(from, host)
         {
-            self.abandon_unoffered_children(committee, offer, host);
+            let is_bare = matches!(message, MemberMessage::BareOffer(_));
+            if !is_bare {
+                self.abandon_unoffered_children(committee, offer, host);
+            }
+            if self.is_blocked_by_a_child(committee, offer, is_bare, host) {
+                return;
+            }
         }
         match message {
             MemberMessage::Admit { generation, chain } if !seated => {

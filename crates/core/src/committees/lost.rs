@@ -76,13 +76,35 @@ impl Committees {
         lost.retain(|child| {
             let birth = offer.ledger.births.get(child);
             birth.is_some_and(|birth| self.replicas[child].raft.would_leap(birth.term))
-                || !offer.carved.iter().chain(&offer.carving).any(|one| one == child || one.is_above(child))
+                || !has_child(offer, child)
         });
         if !lost.is_empty() {
             lost.into_iter().for_each(|child| self.abandon(child, host));
             self.touch(&parent).expect("it is seated").end_import();
             host.upkeep.leave(parent, host.storage.sync());
         }
+    }
+
+    /// Whether a child that is left would have the offer copied onto its entries, which may be lost ones. Nothing shows
+    /// whether it is alive elsewhere, so the parent waits: for its leader to hear of that child, or for the operator.
+    pub(super) fn is_blocked_by_a_child(
+        &mut self,
+        parent: Prefix,
+        offer: &Offer,
+        is_bare: bool,
+        host: &mut Host,
+    ) -> bool {
+        let is_in_the_way = |child: &&Replica| {
+            let may_be_offered = is_bare && !(child.raft.gated() && child.raft.leader().is_none());
+            child.raft.would_leap(offer.term) && !has_child(offer, &child.committee) && !may_be_offered
+        };
+        let child = self.children(parent).find(is_in_the_way).map(|child| child.committee);
+        let Some(child) = child.filter(|_| rule("core.no_copy_onto_a_lost_child")) else { return false };
+        mark("core.lost_child_blocks_its_parent");
+        if !std::mem::replace(&mut self.touch(&parent).expect("it is seated").is_said_to_be_blocked, true) {
+            host.out.event(Event::LostChild { parent, child });
+        }
+        true
     }
 
     /// A child whose birth was never certified has numbered nothing, so its parent may have had no cause to discard.
@@ -149,4 +171,8 @@ impl Committees {
         host.out.event(Event::Left(child));
         self.unsaved.insert(child);
     }
+}
+
+fn has_child(offer: &Offer, child: &Prefix) -> bool {
+    offer.carved.iter().chain(&offer.carving).any(|one| one == child || one.is_above(child))
 }

@@ -101,6 +101,7 @@ pub(crate) struct Replica {
     is_said_to_be_viable: bool,
     /// Whether the children here have been held against its log since that made a leap.
     pub has_sought_lost_children: bool,
+    pub is_said_to_be_blocked: bool,
     pub has_sifted_births: bool,
     watched: Option<PublicKey>,
     /// When to be driven again, for reasons other than Raft's.
@@ -163,6 +164,7 @@ impl Replica {
             steady_since: now,
             is_said_to_be_viable: false,
             has_sought_lost_children: false,
+            is_said_to_be_blocked: false,
             has_sifted_births: false,
             watched: None,
             wake_at: None,

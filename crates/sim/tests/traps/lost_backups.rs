@@ -335,3 +335,28 @@ fn two_copies_of_a_lost_child_get_no_third_vote() {
 fn nor_do_they_outvote_the_child_that_is_born_again() {
     needs("core.children_inherit_the_era", HOLDS, || two_bring_a_lost_child_in_every_way(true));
 }
+
+#[test]
+fn a_parent_is_not_copied_onto_a_lost_child_that_had_moved() {
+    const WAITS: &str = "B takes no offer";
+    needs("core.no_copy_onto_a_lost_child", WAITS, || {
+        let mut stage = Stage::new()?;
+        let earlier = back_up(&mut stage)?;
+        let child = stage.child();
+        stage.carve(root(), child)?;
+        stage.move_to(child, &[A, B, D])?;
+        bids(&mut stage, 5, "lost")?;
+        let later = back_up(&mut stage)?;
+        stage.kill(D);
+        restore(&mut stage, &earlier);
+        bids(&mut stage, 30, "saved")?;
+        stage.tell("with other members, the parent cannot bear that child again");
+        stage.move_to(root(), &[A, B, E])?;
+        stage.make_leader(root(), A)?;
+        stage.restore(B, &later[B]);
+        stage.start(B);
+        stage.run_for(ms(30_000))?;
+        expect(stage.replica(B, root()).is_some_and(|b| b.catching_up), WAITS)?;
+        expect(stage.bid(A, "on A and E")? == 33, "the others go on")
+    });
+}
