@@ -133,6 +133,11 @@ pub enum Event {
          If that lasts, start the node on an empty data folder, with --new-disk"
     )]
     LostChild { parent: Prefix, child: Prefix },
+    #[error(
+        "node {1} holds committee {0} as of a restore that this node's data has missed. If this node does not catch up, \
+         its backup holds a move which that restore undid: put back one from before that move or after the restore"
+    )]
+    Overtaken(Prefix, PublicKey),
     #[error("joined committee {0}")]
     Joined(Prefix),
     #[error("left committee {0}")]

@@ -489,10 +489,14 @@ impl Committees {
         for (child, (_, seat, origin)) in due {
             mark("core.child_born");
             let parent = self.ancestors(child).first().and_then(|parent| self.replicas.get_mut(parent));
+            // The first election has no pre-vote, and so would not hear that the other members are restored copies.
+            let may_owe_a_leap = origin.base.term == 0
+                && parent.as_ref().is_some_and(|parent| parent.raft.era().is_some())
+                && rule("core.replayed_births_leap");
             let (leads, early) =
                 parent.map_or((false, None), |parent| (parent.lead.is_some(), parent.early.remove(&child)));
             let Some(replica) = self.create(child, seat, origin, host) else { continue };
-            if leads {
+            if leads && !may_owe_a_leap {
                 replica.tell_the_time(host);
                 replica.raft.campaign(host.now.elapsed);
             }

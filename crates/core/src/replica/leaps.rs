@@ -1,12 +1,17 @@
 //! The host's part in the leap that a confirmed restore makes the term take.
 
 use super::Replica;
+use crate::Event;
 use crate::batch::Op;
 use crate::host::Host;
 use crate::message::MemberMessage;
 use keelway_format::{Charter, Member, Prefix};
 use keelway_marks::rule;
 use keelway_raft::{Ballot, Gate, Message};
+use std::time::Duration;
+
+/// Longer than any wait between a candidate's tries.
+const OVERTAKEN_FOR: Duration = Duration::from_secs(30);
 
 impl Replica {
     /// Each voter tells the time before it answers a pre-vote, so the winner has heard all its supporters' clocks.
@@ -16,6 +21,34 @@ impl Replica {
             let agreed = agreed.filter(|_| rule("core.terms_leap_by_most_clocks"));
             self.raft.set_clock(agreed.unwrap_or(clocks.own(*now)).0 / 1000);
         }
+    }
+
+    /// A log that holds an undone move knows nobody who has gone on without it, and no charter can introduce them.
+    pub(super) fn note_if_overtaken(&mut self, stranger: Member, message: &MemberMessage, host: &mut Host) {
+        let term = match message {
+            MemberMessage::Raft(Message::PreVote(ballot)) => ballot.last_term,
+            MemberMessage::Raft(Message::Append { term, .. }) => *term,
+            _ => return,
+        };
+        let is_copy = self.raft.is_unconfirmed_copy() || self.raft.standing().restored_in.is_some();
+        if self.applied > 0
+            && is_copy
+            && self.raft.ends_before_leap(term)
+            && rule("core.later_histories_stop_copies")
+        {
+            let until = host.now.elapsed + OVERTAKEN_FOR;
+            if self.overtaken_by.replace((stranger, until)).is_none() {
+                host.out.event(Event::Overtaken(self.committee, stranger.node));
+            }
+        }
+    }
+
+    /// For as long as that stranger speaks, this replica counts as old data, whatever an operator has confirmed.
+    pub(super) fn doubt_while_overtaken(&mut self, host: &Host) {
+        let (now, Some((stranger, until))) = (host.now.elapsed, self.overtaken_by) else { return };
+        let still_is = now < until && !self.knows(stranger, host);
+        self.raft.set_inquiring(now, still_is || host.is_inquiring);
+        if still_is { self.wake_by(until) } else { self.overtaken_by = None }
     }
 
     /// The children that the entries after `applied` carve out.

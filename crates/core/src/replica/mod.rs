@@ -102,6 +102,8 @@ pub(crate) struct Replica {
     /// Whether the children here have been held against its log since that made a leap.
     pub has_sought_lost_children: bool,
     pub is_said_to_be_blocked: bool,
+    /// A stranger whose log has gone on from a restore that this one has missed, and until when that counts.
+    overtaken_by: Option<(Member, Duration)>,
     pub has_sifted_births: bool,
     watched: Option<PublicKey>,
     /// When to be driven again, for reasons other than Raft's.
@@ -165,6 +167,7 @@ impl Replica {
             is_said_to_be_viable: false,
             has_sought_lost_children: false,
             is_said_to_be_blocked: false,
+            overtaken_by: None,
             has_sifted_births: false,
             watched: None,
             wake_at: None,
@@ -183,6 +186,7 @@ impl Replica {
             && rule("core.removed_leaders_resign");
         let is_heard = self.knows(from, host) || (resigns && self.raft.leader() == Some(from));
         if !is_heard && rule("core.strangers_are_not_heard") {
+            self.note_if_overtaken(from, &message, host);
             return self.on_stranger(from, message, host);
         }
         let is_leader = self.raft.leader() == Some(from) || !rule("core.only_the_leader_is_obeyed");
@@ -377,6 +381,7 @@ impl Replica {
             }
         }
         self.consider_adoption(host);
+        self.doubt_while_overtaken(host);
         self.tell_the_time(host);
         if self.defers_until <= now {
             self.raft.tick(now);

@@ -3,7 +3,7 @@
 use crate::stage::*;
 use keelway_core::{Command, Lane};
 use keelway_format::{Handover, Prefix, decode};
-use keelway_sim::{Failure, ms};
+use keelway_sim::{Failure, World, ms};
 use keelway_store::memory::Backup;
 
 const KEPT: &str = "the restored members keep their seats";
@@ -178,6 +178,64 @@ fn a_member_that_replays_a_carve_out_from_before_the_leap_heeds_that_childs_char
         stage.isolate_instead(&[]);
         stage.run_for(ms(30_000))?;
         expect(stage.replica(C, child).is_none(), LEAVES)
+    });
+}
+
+#[test]
+fn a_child_whose_carve_out_is_replayed_after_a_restore_leaps_too() {
+    const LEAPS: &str = "the child's term leaps";
+    needs("core.replayed_births_leap", LEAPS, || {
+        let mut stage = Stage::new()?;
+        stage.run_for(ms(6_000))?;
+        let (backups, child) = ([A, B].map(|node| stage.hosts[node].memory.backup()), stage.child());
+        let last = |world: &World| world.replica(C, root()).map(|c| c.last_index);
+        let before = last(&stage);
+        stage.command(A, Command::Carve { prefix: child });
+        stage.demand("C has the carve-out", |world| last(world) > before)?;
+        stage.isolate(&[C]);
+        stage.run_for(ms(100))?;
+        stage.kill(C);
+        for node in [A, B] {
+            stage.restore(node, &backups[node]);
+            stage.start(node);
+            stage.command(node, Command::ConfirmRestore);
+        }
+        stage.isolate_instead(&[]);
+        stage.start(C);
+        stage.demand("the child has a leader", |world| world.leader(child).is_some())?;
+        expect(stage.replica(C, child).is_some_and(|c| c.term > 1 << 20), LEAPS)
+    });
+}
+
+#[test]
+fn copies_that_hold_an_undone_move_do_not_pass_over_the_member_that_kept_its_disk() {
+    needs("core.later_histories_stop_copies", "no number is given twice", || {
+        let mut stage = Stage::new()?;
+        stage.run_for(ms(6_000))?;
+        let earlier = [A, B, C, D].map(|node| stage.hosts[node].memory.backup());
+        stage.move_to(root(), &[B, C, D])?;
+        stage.run_for(ms(6_000))?;
+        let later = [B, C].map(|node| (node, stage.hosts[node].memory.backup()));
+        stage.restore(D, &earlier[D]);
+        restore(&mut stage, &earlier)?;
+        let saved = stage.bid(A, "after the restore")?;
+        stage.start(D);
+        for (node, backup) in &later {
+            stage.restore(*node, backup);
+            stage.start(*node);
+        }
+        stage.isolate_instead(&[E, F, G]);
+        stage.run_for(ms(15_000))?;
+        [B, C].into_iter().for_each(|node| _ = stage.command(node, Command::ConfirmRestore));
+        let outcome = stage.try_bid(B, "beside A")?;
+        expect(outcome != keelway_protocol::Outcome::Saved(saved), "no number is given twice")?;
+        stage.tell("the backups that the restore used bring them back");
+        for node in [B, C, D] {
+            stage.restore(node, &earlier[node]);
+            stage.start(node);
+            stage.command(node, Command::ConfirmRestore);
+        }
+        expect(stage.bid(A, "on the restored members")? > saved, KEPT)
     });
 }
 
