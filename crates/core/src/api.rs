@@ -110,7 +110,8 @@ pub enum CommandError {
     Drained(PublicKey),
     #[error(
         "this node's data is a copy, so the vouch does not count in the committees that have not taken it back ({0}): \
-         bring back their other members, or run `keelway node confirm-restore` first if none of those holds later data"
+         bring back their other members, or run `keelway node confirm-restore` first if none of those holds later data. \
+         The log names any node that does"
     )]
     Copy(usize),
     #[error("that prefix has a committee already")]

@@ -122,7 +122,8 @@ impl Node {
                     let charter = host.directory.latest(&replica.committee);
                     let votes =
                         charter.is_none_or(|one| one.everyone().any(|one| *one == replica.seat.member));
-                    copies += usize::from(!replica.raft.vouch(now.elapsed) && votes);
+                    copies +=
+                        usize::from((replica.is_overtaken() || !replica.raft.vouch(now.elapsed)) && votes);
                     true
                 });
                 host.vouched |= copies == 0;

@@ -43,6 +43,10 @@ impl Replica {
         }
     }
 
+    pub fn is_overtaken(&self) -> bool {
+        self.overtaken_by.is_some() && rule("core.overtaken_copies_take_no_vouch")
+    }
+
     /// For as long as that stranger speaks, this replica counts as old data, whatever an operator has confirmed.
     pub(super) fn doubt_while_overtaken(&mut self, host: &Host) {
         let (now, Some((stranger, until))) = (host.now.elapsed, self.overtaken_by) else { return };

@@ -209,7 +209,7 @@ fn a_child_whose_carve_out_is_replayed_after_a_restore_leaps_too() {
 
 #[test]
 fn copies_that_hold_an_undone_move_do_not_pass_over_the_member_that_kept_its_disk() {
-    needs("core.later_histories_stop_copies", "no number is given twice", || {
+    let script = || {
         let mut stage = Stage::new()?;
         stage.run_for(ms(6_000))?;
         let earlier = [A, B, C, D].map(|node| stage.hosts[node].memory.backup());
@@ -227,6 +227,8 @@ fn copies_that_hold_an_undone_move_do_not_pass_over_the_member_that_kept_its_dis
         stage.isolate_instead(&[E, F, G]);
         stage.run_for(ms(15_000))?;
         [B, C].into_iter().for_each(|node| _ = stage.command(node, Command::ConfirmRestore));
+        stage.run_for(ms(5_000))?;
+        [B, C].into_iter().for_each(|node| _ = stage.command(node, Command::Vouch));
         let outcome = stage.try_bid(B, "beside A")?;
         expect(outcome != keelway_protocol::Outcome::Saved(saved), "no number is given twice")?;
         stage.tell("the backups that the restore used bring them back");
@@ -236,7 +238,10 @@ fn copies_that_hold_an_undone_move_do_not_pass_over_the_member_that_kept_its_dis
             stage.command(node, Command::ConfirmRestore);
         }
         expect(stage.bid(A, "on the restored members")? > saved, KEPT)
-    });
+    };
+    for rule in ["core.later_histories_stop_copies", "core.overtaken_copies_take_no_vouch"] {
+        needs(rule, "no number is given twice", script);
+    }
 }
 
 #[test]
