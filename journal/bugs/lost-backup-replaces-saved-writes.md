@@ -1,6 +1,6 @@
 # Entries of a history that a restore had lost replaced saved writes
 
-Scripts: `lost-backup-replaces-saved-writes`, `newcomers-keep-lost-history`, `vouching-in-turn-splits-members`, `discard-erases-children`, `lost-backup-brings-lost-child`
+Scripts: `lost-backup-replaces-saved-writes`, `newcomers-keep-lost-history`, `vouching-in-turn-splits-members`, `discard-erases-children`, `lost-backup-brings-lost-child`, `discard-waits-for-dead-parent`, `warming-blocks-discard`
 State: fixed
 
 A model that tested restores found the first three. A network was restored to Monday and saved new writes. One member was later put back from Tuesday's backup, counted as caught up, and passed the lost entries on to a newcomer.
@@ -33,6 +33,9 @@ Comparing each namespace's root would spare the copying, but would still need a 
 ## What the first form broke
 
 A model's random operator found that a discarded parent also forgot the namespaces of its children on that node, which lost saved writes or ended the process. The list of children to keep ended at the parent's own replica, which until then had always been gone.
+
+A model that tested the fix found two stalls, in any network that had once been restored. A returning member never got to forget, since it loaded each large namespace that its leader woke, and an empty replica now loads none.
+A newcomer to a child waited for a stalled parent, because of a seat that its node had left long before. Such a seat no longer counts once a replica above the child has caught up since.
 
 ## What is left
 

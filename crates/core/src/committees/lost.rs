@@ -56,8 +56,14 @@ impl Committees {
             let parent = &self.replicas[above];
             is_above(above) && (parent.raft.ends_before_leap(term) || has_leapt_since(parent))
         };
-        self.tombstones.keys().any(|left| *left == committee || is_above(left))
-            || self.ancestors(committee).iter().any(is_older)
+        // A replica that has caught up since holds the index under it to its own history.
+        let ancestors = self.ancestors(committee);
+        let is_superseded = |left: &Prefix| {
+            ancestors.iter().any(|one| (one == left || left.is_above(one)) && self.replicas[one].applied > 0)
+                && rule("core.sound_parents_clear_old_seats")
+        };
+        self.tombstones.keys().any(|left| *left == committee || is_above(left) && !is_superseded(left))
+            || ancestors.iter().any(is_older)
     }
 
     /// Whether no replica here has a use for what the index holds of `committee`.

@@ -228,6 +228,8 @@ impl Replica {
                     lead.unfollowed(from.node, &namespaces, checked);
                 }
             }
+            // An empty replica checks no batch, and may be waiting for its namespaces to leave memory.
+            MemberMessage::Warm(_) if self.applied == 0 && rule("core.empty_replicas_warm_nothing") => {}
             MemberMessage::Warm(ns) if is_leader && self.owns(ns) => {
                 host.spaces.want(ns, self.committee, self.clock.tip, now, &mut host.storage);
             }

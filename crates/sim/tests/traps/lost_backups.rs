@@ -2,6 +2,7 @@
 
 use crate::stage::*;
 use keelway_core::{Command, Lane};
+use keelway_format::{Member, encode};
 use keelway_protocol::Outcome;
 use keelway_sim::{Failure, World, ms};
 use keelway_store::memory::Backup;
@@ -358,5 +359,56 @@ fn a_parent_is_not_copied_onto_a_lost_child_that_had_moved() {
         stage.run_for(ms(30_000))?;
         expect(stage.replica(B, root()).is_some_and(|b| b.catching_up), WAITS)?;
         expect(stage.bid(A, "on A and E")? == 33, "the others go on")
+    });
+}
+
+/// After a restore that loses nothing, C leaves the committee.
+fn restored_and_left() -> Result<Stage, Failure> {
+    let mut stage = Stage::new()?;
+    let backups = back_up(&mut stage)?;
+    restore(&mut stage, &backups);
+    bids(&mut stage, 1, "saved")?;
+    stage.move_to(root(), &[A, B, D])?;
+    stage.make_leader(root(), A)?;
+    Ok(stage)
+}
+
+#[test]
+fn a_seat_that_was_once_left_does_not_make_a_child_wait_for_its_stalled_parent() {
+    needs("core.sound_parents_clear_old_seats", STUCK, || {
+        let mut stage = restored_and_left()?;
+        let child = stage.child();
+        stage.move_to(root(), &[A, B, C])?;
+        stage.run_for(ms(1_000))?;
+        stage.kill(C);
+        stage.carve(root(), child)?;
+        stage.move_to(child, &[D, E, F])?;
+        [A, B].into_iter().for_each(|node| stage.kill(node));
+        stage.lose_waiting();
+        stage.start(C);
+        stage.move_to(child, &[C, D, E])
+    });
+}
+
+#[test]
+fn a_leader_that_keeps_waking_a_namespace_does_not_hold_up_a_newcomers_forgetting() {
+    needs("core.empty_replicas_warm_nothing", STUCK, || {
+        let mut stage = restored_and_left()?;
+        stage.run_for(ms(10_000))?;
+        let nodes = [A, B, C].map(|node| stage.key_of(node)).to_vec();
+        // The fifth member that this committee has had.
+        let envelope = (root(), stage.member(A), Member { number: 4, ..stage.member(C) });
+        let ns = encode(&stage.app.ns);
+        stage.hold(C, Lane::Index);
+        stage.command(A, Command::Move { committee: root(), nodes });
+        let mut glances = 0;
+        stage.insist("C catches up", |world| {
+            world.forge((A, C), envelope, "Warm", &ns);
+            glances += 1;
+            if glances == 5 {
+                world.release(C);
+            }
+            world.replica(C, root()).is_some_and(|c| !c.catching_up)
+        })
     });
 }
