@@ -412,3 +412,46 @@ fn a_leader_that_keeps_waking_a_namespace_does_not_hold_up_a_newcomers_forgettin
         })
     });
 }
+
+#[test]
+#[ignore = "fails: a tombstone of a lost history bars a member number that is given again"]
+fn a_newcomer_that_a_lost_history_dismissed_can_be_asked_again() {
+    holds(|| {
+        let mut stage = Stage::new()?;
+        let earlier = back_up(&mut stage)?;
+        stage.isolate(&[E]);
+        let nodes = [A, D, E].map(|node| stage.key_of(node)).to_vec();
+        stage.command(A, Command::Move { committee: root(), nodes });
+        stage.run_for(ms(2_000))?;
+        stage.move_to(root(), &[A, B, C])?;
+        stage.demand("D is dismissed", |world| world.replica(D, root()).is_none())?;
+        restore(&mut stage, &earlier);
+        stage.isolate_instead(&[]);
+        stage.move_to(root(), &[A, B, D])
+    });
+}
+
+#[test]
+#[ignore = "fails: a voter's log shows nothing of what a catch-up that broke off has put in its index"]
+fn a_voter_that_was_catching_up_when_the_others_were_lost_keeps_no_lost_entries() {
+    holds(|| {
+        let mut stage = Stage::new()?;
+        let earlier = back_up(&mut stage)?;
+        stage.isolate(&[B]);
+        bids(&mut stage, 30, "lost")?;
+        back_up(&mut stage)?;
+        [A, C].into_iter().for_each(|node| stage.restart(node));
+        stage.isolate_instead(&[]);
+        stage.demand("B copies", |world| world.status(B).is_some_and(|b| b.counters.entries_applied > 30))?;
+        expect(stage.replica(B, root()).is_some_and(|b| b.catching_up), "B has not finished")?;
+        [A, C].into_iter().for_each(|node| stage.restore(node, &earlier[node]));
+        stage.lose_waiting();
+        for node in [A, C] {
+            stage.start(node);
+            stage.command(node, Command::ConfirmRestore);
+        }
+        let first = stage.bid(A, "saved")?;
+        bids(&mut stage, 4, "saved")?;
+        serves_with_a(stage, first + 2)
+    });
+}
