@@ -139,6 +139,8 @@ pub(crate) struct Care {
     pub(super) unfit_since: Option<Duration>,
     /// For each nearly full voter that lacks committed entries, how far it has stored, and since when.
     pub(super) stuck: Vec<(Member, Index, Duration)>,
+    /// The nodes that have had no room for this committee, and until when that counts against them.
+    pub(super) outgrown: std::collections::BTreeMap<PublicKey, Duration>,
     /// When it began to ask for the members' versions, for the pin that it owes.
     pub pin_asked_at: Duration,
     /// Why it is handing over.

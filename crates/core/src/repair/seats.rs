@@ -1,6 +1,6 @@
 //! Which IDs a committee keeps, and which nodes it sits on.
 
-use super::{Review, is_shared};
+use super::{Care, Review, is_shared};
 use crate::Event;
 use crate::host::Host;
 use crate::lead::Lead;
@@ -20,6 +20,8 @@ const SHARES_GAP: u32 = 3;
 const SEATS_GAP: u32 = 64;
 /// Each move of a crowding namespace doubles the wait before its next, this many times at most.
 const ROOM_DOUBLINGS: u64 = 6;
+/// A node that had no room for a committee has room once it has dropped its copy. For this long it is only a spare to it.
+const OUTGROWN_FOR: Duration = Duration::from_secs(24 * 3600);
 
 /// What a node's load is measured in.
 #[derive(Clone, Copy, PartialEq)]
@@ -143,6 +145,9 @@ impl Review<'_> {
         let nodes = self.shortlist.iter().chain(by_site.take(super::SHORTLIST)).chain(on_new_disk);
         let mut candidates: Vec<Seat> =
             nodes.filter_map(|node| self.candidate(node, scale, replica, host)).collect();
+        for candidate in candidates.iter_mut().filter(|_| rule("core.outgrown_nodes_are_spares")) {
+            candidate.reluctant |= lead.care.outgrown.contains_key(&candidate.node.key);
+        }
         // A chosen node that has a new disk takes its own seat again, however the members are spread.
         let is_chosen = |one: &Seat| members.iter().any(|member| member.node == one.node.key);
         if replica.ledger.pinned && candidates.iter().any(is_chosen) && rule("core.repairs_keep_the_pin") {
@@ -271,6 +276,11 @@ fn note_stuck(lead: &mut Lead, replica: &Replica, host: &Host) {
             .then(|| known.copied().unwrap_or((*voter, matched, host.now.elapsed)))
     };
     lead.care.stuck = replica.raft.config().voters.iter().filter_map(stuck).collect();
+    let Care { stuck, outgrown, .. } = &mut lead.care;
+    let learners = replica.raft.config().learners.iter().filter(|one| host.reports.is_nearly_full(&one.node));
+    let full = stuck.iter().map(|(voter, ..)| voter).chain(learners);
+    outgrown.retain(|_, until| host.now.elapsed < *until);
+    outgrown.extend(full.map(|member| (member.node, host.now.elapsed + OUTGROWN_FOR)));
 }
 
 /// Whether the committee may be disturbed for the sake of evenness.

@@ -5,7 +5,7 @@ use keelway_core::{Command, Lane};
 use keelway_format::{Action, Change, Grants, NotYet, Role, Seq};
 use keelway_marks::without_rule;
 use keelway_protocol::{Draft, Outcome};
-use keelway_sim::{Failure, Plan, ms};
+use keelway_sim::{Failure, Plan, World, ms};
 
 pub const RESERVE: u64 = 1 << 20;
 const DISK_FULL: Outcome = Outcome::NotYet(NotYet::DiskFull);
@@ -155,6 +155,24 @@ fn a_member_that_stays_too_full_is_replaced_and_drops_what_has_moved_away() {
         stage.move_to(child, &[D, E, F])?;
         stage.run_for(ms(60_000))?;
         expect(stage.status(C).is_some_and(|c| !c.disk_full), "C has its room back")?;
+        stage.end()
+    });
+}
+
+#[test]
+fn a_node_that_was_too_small_is_not_filled_again_for_evenness() {
+    needs("core.outgrown_nodes_are_spares", "C is left alone", || {
+        // D is in A's site, so the members are better spread with C.
+        let mut plan = Plan { sites: 3, ..Plan::calm(4, &[&[A, B, C]]) };
+        (plan.tuning.reserve_bytes, plan.tuning.log_window_bytes) = (RESERVE, 64 << 10);
+        (plan.tuning.repair.balance, plan.tuning.catch_up_bytes) = (true, 16 << 10);
+        let mut stage = crate::repair::stage(plan)?;
+        stage.run_for(ms(60_000))?;
+        leave_free(&mut stage, C, 2 * RESERVE);
+        fill(&mut stage, 300)?;
+        let is_full = |world: &World| world.status(C).is_some_and(|c| c.disk_full);
+        stage.demand("C has its room back", |world| !is_full(world))?;
+        expect(!stage.run_until(ms(120_000), is_full)?, "C is left alone")?;
         stage.end()
     });
 }
