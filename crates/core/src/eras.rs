@@ -23,7 +23,7 @@ pub(crate) struct Eras {
     restored: PrefixMap<(Era, u64)>,
     /// Those for which a node that knows more than this one has spoken as the leader.
     led_elsewhere: BTreeSet<Prefix>,
-    /// Chains that begin with a birth which only the parent's replica can judge.
+    /// Chains that begin with a birth, or a first move, which only the parent's replica can judge.
     doubted: Vec<Vec<Handover>>,
 }
 
@@ -60,7 +60,11 @@ impl Eras {
         if self.restored.is_empty() || self.led_elsewhere.contains(&committee) {
             return false;
         }
-        if charter.generation > 0 {
+        // A child that is to be born again has its era in memory alone, so after a restart its parent judges for it.
+        let is_parents = charter.generation == 1
+            && !self.restored.contains_key(&committee)
+            && rule("core.lost_moves_wait_for_the_rebirth");
+        if charter.generation > 0 && !is_parents {
             let is_lost =
                 |(era, generation): &(Era, u64)| era.is_after(term) && charter.generation > *generation;
             let is_lost = self.restored.get(&committee).is_some_and(is_lost);
@@ -84,6 +88,19 @@ pub(crate) fn judge_births(committees: &Committees, host: &mut Host) {
         let carves = |op: &Op| matches!(op, Op::Carve(one) if *one == child.committee || one.is_above(&child.committee));
         let is_carving = restored.is_some_and(|(parent, _)| parent.unapplied_ops().any(carves));
         let lacking = restored.filter(|(parent, _)| !is_carving && !parent.carved.has(&child.committee));
+        if child.generation > 0 {
+            let born_with = host.directory.charter(&child.committee, 0).map(|birth| &birth.members);
+            let is_reborn = restored.is_some_and(|(parent, _)| {
+                (is_carving || lacking.is_some() || parent.ledger.births.contains_key(&child.committee))
+                    && born_with == Some(&parent.raft.config().voters)
+            });
+            if is_reborn {
+                mark("core.lost_charter_ignored");
+            } else if host.learn_one(&chain[0]).is_ok() {
+                host.learn(&chain[1..]);
+            }
+            continue;
+        }
         // Its own parent is lost too, and has yet to be born again here.
         let is_orphan = committees.get(&birth.committee).is_none()
             && (lacking.is_some() || era_of(birth.committee).is_some())

@@ -149,6 +149,12 @@ impl<M: Member> Raft<M> {
         match standing {
             _ if self.believes(member, standing) => Trust::Ungated,
             Standing { may_be_old: true, .. } if rule("raft.copies_make_no_quorum") => Trust::MayBeOld,
+            // It knows nothing of the committee, so the word that its host once got is no word for this copy.
+            Standing { gate: Gate::Empty, .. }
+                if self.is_unconfirmed_copy() && rule("raft.empty_replicas_confirm_no_copy") =>
+            {
+                Trust::MayBeOld
+            }
             _ => Trust::Gated,
         }
     }

@@ -100,12 +100,14 @@ fn carve_and_move(stage: &mut Stage) -> Verdict {
 
 #[test]
 fn a_lost_child_takes_no_namespace_from_a_restored_parent() {
+    let script = || {
+        let mut stage = Stage::new()?;
+        let chain = go_on_without(&mut stage, carve_and_move)?;
+        still_serves(&mut stage, &chain)
+    };
+    holds(script);
     for rule in ["core.lost_births_are_ignored", "core.children_inherit_the_era"] {
-        needs(rule, KEPT, || {
-            let mut stage = Stage::new()?;
-            let chain = go_on_without(&mut stage, carve_and_move)?;
-            still_serves(&mut stage, &chain)
-        });
+        keelway_marks::without_rule("core.lost_moves_wait_for_the_rebirth", || needs(rule, KEPT, script));
     }
 }
 
@@ -290,6 +292,42 @@ fn a_power_cut_while_a_child_is_born_again_loses_nothing() {
 }
 
 #[test]
+fn nor_does_it_let_the_lost_childs_move_in() {
+    needs("core.lost_moves_wait_for_the_rebirth", KEPT, || {
+        let mut stage = Stage::new()?;
+        let chain = go_on_without(&mut stage, carve_and_move)?;
+        stage.tell(
+            "the members store the birth, and lose power before their leader has carved the child out again",
+        );
+        stage.run_for(ms(1_000))?;
+        [A, B, C].into_iter().for_each(|node| stage.kill(node));
+        [B, C].into_iter().for_each(|node| {
+            stage.start(node);
+            stage.say(G, node, "Chain", &chain);
+            stage.run_for(ms(3_000)).expect("nothing fails");
+            stage.checkpoint(node);
+            stage.cut_power(node);
+        });
+        [A, B, C].into_iter().for_each(|node| stage.start(node));
+        still_serves(&mut stage, &chain).map_err(|_| Failure::Unexpected(KEPT))
+    });
+}
+
+#[test]
+#[ignore = "fails: a lost child is born again only on its own members, and a node never drops its birth"]
+fn a_gateway_that_knows_a_lost_child_finds_a_parent_that_has_moved() {
+    holds(|| {
+        let mut stage = Stage::new()?;
+        let child = stage.child();
+        go_on_without(&mut stage, |stage| stage.carve(root(), child))?;
+        stage.isolate_instead(&[G]);
+        stage.move_to(root(), &[A, D, E])?;
+        stage.isolate_instead(&[]);
+        stage.bid(G, "through the gateway").map(drop)
+    });
+}
+
+#[test]
 fn a_newcomer_that_knows_a_lost_child_hands_it_no_namespace() {
     for moved in [false, true] {
         needs("core.newcomers_forget_lost_births", STUCK, || {
@@ -310,6 +348,28 @@ fn a_newcomer_that_knows_a_lost_child_hands_it_no_namespace() {
             expect(stage.bid(G, "through the newcomer")? == last + 1, KEPT)
         });
     }
+}
+
+#[test]
+fn one_lost_backup_revives_no_move_with_the_votes_of_nodes_that_were_confirmed_long_ago() {
+    needs("raft.empty_replicas_confirm_no_copy", KEPT, || {
+        let mut stage = Stage::new()?;
+        let backups = Vec::from_iter(stage.hosts.iter().map(|host| host.memory.backup()));
+        stage.move_to(root(), &[B, D, E])?;
+        stage.run_for(ms(6_000))?;
+        let lost = stage.hosts[B].memory.backup();
+        stage.nodes().for_each(|node| stage.restore(node, &backups[node]));
+        for node in stage.nodes() {
+            stage.start(node);
+            stage.command(node, Command::ConfirmRestore);
+        }
+        stage.bid(A, "after the restore")?;
+        stage.run_for(ms(60_000))?;
+        stage.restore(B, &lost);
+        stage.start(B);
+        stage.run_for(ms(30_000))?;
+        expect(stage.try_bid(A, "on A and C")? == keelway_protocol::Outcome::Saved(4), KEPT)
+    });
 }
 
 #[test]
