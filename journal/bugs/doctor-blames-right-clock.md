@@ -1,6 +1,6 @@
 # `node doctor` blamed a right clock in a tie
 
-Scripts: `doctor-blames-right-clock`
+Scripts: `doctor-blames-right-clock`, `doctor-blames-both-right-clocks`
 State: fixed
 
 A model that tested the operator's tools suspected it, and the script showed it. With one other node running, whose clock was 4 s fast, the doctor said that its own machine was wrong.

@@ -14,4 +14,4 @@ Only writes from a member's own site now place writers there. With none, the rou
 ## A script that depended on its seed
 
 `the_lead_goes_to_the_shortest_path_and_then_stays` failed with most other seeds, and there the script was at fault. It let each delay vary by half, and demanded that three round trips tell two paths apart that differ by a tenth.
-In 80 such runs, 70 went to the shortest path and stayed. The script now has steady delays, and `jitter_seldom_moves_the_lead_from_the_shortest_path` counts the outcomes of 32 runs with jitter.
+In 80 such runs, 70 went to the shortest path and stayed. The script now has steady delays, and `jitter_seldom_moves_the_lead_from_the_shortest_path` counts the outcomes of 32 runs with jitter. `so_it_does_while_delays_vary` keeps the first form, with its one seed.

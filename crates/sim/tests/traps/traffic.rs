@@ -168,3 +168,49 @@ fn the_lead_does_not_chase_writers_whose_site_has_no_member() {
         stage.end()
     });
 }
+
+/// Bids through each site's gateway, ten times a second.
+fn bid_at_each_site(stage: &mut Stage, users: &[usize], span: Duration) -> Verdict {
+    (0..span.as_millis() / 100).try_for_each(|_| {
+        users.iter().for_each(|user| _ = send_bid(stage, *user, "a price"));
+        stage.run_for(ms(100))
+    })
+}
+
+#[test]
+fn so_it_does_while_delays_vary() {
+    const SHORTEST: &str = "a member with the shortest path leads";
+    let script = || {
+        let mut plan = busy(Plan::calm(8, &[&[A, B, C, D, E]])).near(A, [F]).near(B, [C, G]).near(D, [E, 7]);
+        plan.tuning.repair.balance = true;
+        let mut stage = Stage::with(plan)?;
+        stage.tell("A is alone, 28 ms from B and C and 35 ms from D and E, which are 20 ms from B and C");
+        for (from, to) in stage.nodes().flat_map(|from| (0..8).map(move |to| (from, to))) {
+            let sites = [from, to].map(|node| stage.plan.site_of(node));
+            match (sites[0].min(sites[1]), sites[0].max(sites[1])) {
+                (A, B) => stage.slow_down(from, to, ms(14)),
+                (A, D) => stage.slow_down(from, to, us(17_500)),
+                (B, D) => stage.slow_down(from, to, ms(10)),
+                _ => {}
+            }
+        }
+        let users = [F, G, 7].map(|node| stage.via(node));
+        stage.run_for(ms(2_000))?;
+        stage.make_leader(root(), E)?;
+        for _ in 0..2 {
+            stage.tell("the lead falls to A, as it might in an election");
+            stage.make_leader(root(), A)?;
+            bid_at_each_site(&mut stage, &users, ms(2_000))?;
+            expect(matches!(stage.leader(root()), Some(B | C)), SHORTEST)?;
+            let term = stage.term(B);
+            bid_at_each_site(&mut stage, &users, ms(45_000))?;
+            expect(stage.term(B) == term, "the lead stays there")?;
+        }
+        stage.end()
+    };
+    needs("core.leaders_take_the_shortest_path", SHORTEST, script);
+    // Distances that a leader recalls from before its term favour it too.
+    keelway_marks::without_rule("core.leaders_recall_their_distances", || {
+        needs("core.jitter_moves_no_leader", "the lead stays there", script)
+    });
+}
