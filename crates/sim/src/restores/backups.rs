@@ -245,6 +245,8 @@ impl Operator {
         if self.outage.is_losing {
             self.ledger.give_up(&mut self.world);
         }
+        // What the old processes have sent is lost while the files are copied. A failure is reported by the next run.
+        _ = self.world.run_for(ms(200));
         if self.dice.chance(0.6) {
             self.start_present();
         }

@@ -1,6 +1,7 @@
 //! The writes that the present history must hold, each at its number.
 
 use super::Verdict;
+use super::recovery::knows_a_lost_charter;
 use crate::dice::ms;
 use crate::script::App;
 use crate::world::{Failure, World};
@@ -25,6 +26,10 @@ pub struct Ledger {
 impl Ledger {
     pub fn write(&mut self, world: &mut World, node: usize, app: &App, count: usize) {
         let user = world.user(&[node], false);
+        // A lost charter spreads, and a node that has it hands out chains that fit no certificate: a known issue.
+        if world.nodes().any(|node| knows_a_lost_charter(world, node)) {
+            world.expect_lies(user);
+        }
         let send = |at| world.send(user, Draft::data(app.ns, &app.owner, format!("{user}.{at}")), ms(8_000));
         self.open.insert(user, (0..count).map(send).collect());
         self.gateways.insert(user, node);

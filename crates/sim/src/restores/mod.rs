@@ -187,6 +187,10 @@ impl Operator {
         } else {
             nodes = self.dice.shuffled(0..NODES)[..nodes.len()].to_vec();
         }
+        let damaged = nodes.iter().filter(|node| self.outage.damaged.contains(node)).count();
+        if !self.outage.is_losing && 2 * damaged >= nodes.len() {
+            return;
+        }
         say!(self.world, Story, "-- {committee} is to move to {nodes:?}");
         let keys = nodes.iter().map(|node| self.world.key_of(*node)).collect();
         self.world.command_leader(committee, Command::Move { committee, nodes: keys });

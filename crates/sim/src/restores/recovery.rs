@@ -5,6 +5,7 @@ use super::{NODES, Operator, Verdict};
 use crate::dice::ms;
 use crate::world::{PATIENCE, World};
 use keelway_core::{Command, ReplicaStatus};
+use keelway_format::Charter;
 use keelway_marks::mark;
 use std::collections::BTreeSet;
 
@@ -53,10 +54,12 @@ impl Operator {
             self.take_steps(8)?;
             self.recover()?;
         }
+        self.find_leaders()?;
         self.replace_misled_nodes()?;
         if self.is_over {
             return Ok(());
         }
+        self.find_leaders()?;
         self.world.insist("every committee is whole", |world| is_whole(world))?;
         self.seen.seats.clear();
         self.wait(ms(0))?;
@@ -75,6 +78,17 @@ impl Operator {
         Ok(())
     }
 
+    /// A committee without a namespace may need a vouch too, and has not been missed so far.
+    fn find_leaders(&mut self) -> Verdict {
+        if !all_are_led(&self.world) {
+            self.wait(ms(10_000))?;
+            if !all_are_led(&self.world) && self.vouch() {
+                self.wait(ms(10_000))?;
+            }
+        }
+        Ok(())
+    }
+
     fn recover(&mut self) -> Verdict {
         self.start_present();
         if self.outage.is_losing {
@@ -82,7 +96,10 @@ impl Operator {
             self.confirm(&nodes)?;
         }
         let nodes = self.present();
-        if self.serves(&nodes, 1)? || self.vouch() && self.serves(&nodes, 1)? {
+        if self.serves(&nodes, 1)?
+            || self.confirm_the_rest()? && self.serves(&nodes, 1)?
+            || self.vouch() && self.serves(&nodes, 1)?
+        {
             return self.apps.iter().try_for_each(|app| {
                 let leader = self.world.leader(self.seen.owner(app.ns));
                 let served = self.ledger.served.iter().filter(|(ns, _)| *ns == app.ns).map(|(_, node)| *node);
@@ -100,11 +117,21 @@ impl Operator {
         self.recover()
     }
 
+    /// A child that was being born may have lost its majority unseen. Its members then say that they wait.
+    fn confirm_the_rest(&mut self) -> Result<bool, crate::Failure> {
+        let waits = |node: &usize| {
+            self.world.status(*node).is_some_and(|one| one.replicas.iter().any(|one| one.copied))
+        };
+        let nodes = Vec::from_iter(self.present().into_iter().filter(waits));
+        self.confirm(&nodes)?;
+        Ok(!nodes.is_empty())
+    }
+
     /// A member that has lost its disk never answers, so the others need a word after a power cut or a restore.
     fn vouch(&mut self) -> bool {
         let has_new_disks = self.world.hosts.iter().any(|host| host.has_new_disk);
         for node in self.present().into_iter().filter(|_| has_new_disks) {
-            if self.outage.is_losing || !self.outage.damaged.contains(&node) {
+            if (self.outage.is_losing || !self.outage.damaged.contains(&node)) && !self.knows_undone(node) {
                 self.world.command(node, Command::Vouch);
             }
         }
@@ -137,11 +164,11 @@ impl Operator {
     /// A node never drops a charter that a restore has undone, which is a known issue. The manual gives it a new disk.
     /// A lost child gets the time to be born again.
     fn replace_misled_nodes(&mut self) -> Verdict {
-        if (0..NODES).any(|node| knows_a_lost_birth(&self.world, node)) {
+        if (0..NODES).any(|node| knows_a_lost_charter(&self.world, node)) {
             self.serves(&Vec::from_iter(0..NODES), 1)?;
             self.wait(ms(15_000))?;
         }
-        let is_misled = |node: &usize| self.knows_undone(*node) || knows_a_lost_birth(&self.world, *node);
+        let is_misled = |node: &usize| self.knows_undone(*node) || knows_a_lost_charter(&self.world, *node);
         let misled = BTreeSet::from_iter((0..NODES).filter(is_misled));
         if misled.is_empty() {
             return Ok(());
@@ -157,19 +184,27 @@ impl Operator {
     }
 }
 
-/// Whether the node knows of a child that has no leader, or whose leader has it from another parent or other members.
-fn knows_a_lost_birth(world: &World, node: usize) -> bool {
+/// Whether the node has a committee's birth or latest charter otherwise than its leader, or knows one that has none.
+pub(super) fn knows_a_lost_charter(world: &World, node: usize) -> bool {
     let directory = |node: usize| world.hosts[node].process.as_ref().map(|process| process.node.directory());
-    let birth = |node, child| {
-        let birth = directory(node)?.handover(child, 0)?;
-        Some((&birth.item, birth.certificate.statement.committee))
+    let certified = |node, committee, generation| {
+        let handover = directory(node)?.handover(committee, generation)?;
+        Some((&handover.item, handover.certificate.statement.committee))
     };
-    let mut children =
-        directory(node).into_iter().flat_map(|one| one.charters()).map(|latest| &latest.committee);
-    children.any(|child| {
-        birth(node, child)
-            .is_some_and(|own| world.leader(*child).is_none_or(|leader| birth(leader, child) != Some(own)))
-    })
+    directory(node).into_iter().flat_map(|one| one.charters()).any(
+        |Charter { committee, generation, .. }| {
+            let leader = world.leader(*committee);
+            [0, *generation].into_iter().any(|at| {
+                let own = certified(node, committee, at);
+                own.is_some() && leader.is_none_or(|leader| certified(leader, committee, at) != own)
+            })
+        },
+    )
+}
+
+fn all_are_led(world: &World) -> bool {
+    let mut replicas = world.nodes().filter_map(|node| world.status(node)).flat_map(|status| status.replicas);
+    replicas.all(|one| one.leader.is_some() || one.applied == 0)
 }
 
 /// Whether every committee has a leader and no move under way, and has taken all its members back.

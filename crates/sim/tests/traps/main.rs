@@ -32,6 +32,7 @@ mod invitations;
 mod lost_backups;
 mod lost_histories;
 mod lost_parents;
+mod lost_twice;
 mod members;
 mod moves;
 mod newcomers;

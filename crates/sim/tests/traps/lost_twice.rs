@@ -1,0 +1,146 @@
+//! What random restores still find. Each takes a second restore, or a backup of a history that the first has lost.
+
+use crate::stage::*;
+use keelway_core::{Command, Lane};
+use keelway_format::{Handover, Prefix, decode};
+use keelway_protocol::Outcome;
+use keelway_sim::{Failure, World, ms, us};
+use keelway_store::memory::Backup;
+
+/// A member that is behind at all must copy, and does not replay the log.
+fn forgetful() -> Result<Stage, Failure> {
+    let mut plan = plan();
+    plan.tuning.log_window_bytes = 0;
+    Stage::with(plan)
+}
+
+fn back_up(stage: &mut Stage) -> Result<Vec<Backup>, Failure> {
+    stage.run_for(ms(6_000))?;
+    Ok(stage.hosts.iter().map(|host| host.memory.backup()).collect())
+}
+
+fn restore(stage: &mut Stage, nodes: &[usize], backups: &[Backup]) {
+    nodes.iter().for_each(|node| stage.restore(*node, &backups[*node]));
+    for node in nodes {
+        stage.start(*node);
+        stage.command(*node, Command::ConfirmRestore);
+    }
+}
+
+/// All nodes go back to before `lose`, and save entry 3. Returns the backups from after `lose`.
+fn undo(stage: &mut Stage, lose: impl FnOnce(&mut Stage) -> Verdict) -> Result<Vec<Backup>, Failure> {
+    let earlier = back_up(stage)?;
+    lose(stage)?;
+    let lost = back_up(stage)?;
+    restore(stage, &[A, B, C, D, E, F, G], &earlier);
+    stage.bid(A, "saved")?;
+    stage.run_for(ms(10_000))?;
+    Ok(lost)
+}
+
+fn keeps_the_bid(stage: &mut Stage) -> Verdict {
+    stage.run_for(ms(30_000))?;
+    expect(stage.try_bid(A, "the next")? == Outcome::Saved(4), "the saved bid is kept")
+}
+
+#[test]
+#[ignore = "fails: confirmed backups revive a move that an earlier restore undid, and the third member gives way"]
+fn two_backups_of_an_undone_move_lose_nothing_that_the_third_member_holds() {
+    holds(|| {
+        let mut stage = Stage::new()?;
+        let lost = undo(&mut stage, |stage| stage.move_to(root(), &[B, C, D]))?;
+        restore(&mut stage, &[B, C], &lost);
+        keeps_the_bid(&mut stage)
+    });
+}
+
+#[test]
+#[ignore = "fails: confirmed backups revive a lost child, whose namesake has other members"]
+fn nor_do_two_of_a_lost_child_that_had_another_third_member() {
+    holds(|| {
+        let mut stage = Stage::new()?;
+        let child = stage.child();
+        let lost = undo(&mut stage, |stage| stage.carve(root(), child))?;
+        stage.move_to(root(), &[B, C, D])?;
+        stage.carve(root(), child)?;
+        stage.run_for(ms(6_000))?;
+        restore(&mut stage, &[B, C], &lost);
+        stage.command(A, Command::ConfirmRestore);
+        keeps_the_bid(&mut stage)
+    });
+}
+
+#[test]
+#[ignore = "fails: newcomers learn the undone move from the backup, and give up their seats"]
+fn newcomers_that_one_backup_has_told_of_an_undone_move_can_still_be_seated() {
+    holds(|| {
+        let mut stage = Stage::new()?;
+        let lost = undo(&mut stage, |stage| stage.move_to(root(), &[B, F, G]))?;
+        stage.make_leader(root(), A)?;
+        stage.take_letters();
+        stage.restore(B, &lost[B]);
+        stage.start(B);
+        stage.run_for(ms(5_000))?;
+        let chains = stage.take_letters().into_iter().filter(|one| one.kind == "Chain");
+        let chain: Vec<Handover> =
+            decode(&chains.max_by_key(|one| one.body.len()).expect("B tells").body).expect("a chain");
+        [D, E].into_iter().for_each(|node| stage.say(B, node, "Chain", &chain));
+        stage.move_to(root(), &[A, D, E])?;
+        keeps_the_bid(&mut stage)
+    });
+}
+
+fn carved_since(stage: &mut Stage) -> Result<(Vec<Backup>, Prefix), Failure> {
+    let (earlier, child) = (back_up(stage)?, stage.child());
+    stage.carve(root(), child)?;
+    stage.make_leader(child, A)?;
+    stage.bid(A, "saved")?;
+    stage.run_for(ms(1_000))?;
+    Ok((earlier, child))
+}
+
+#[test]
+#[ignore = "fails: the parent's log has the birth on record, so nobody bears the child again"]
+fn a_child_goes_on_when_its_last_holder_is_restored_before_another_has_copied_it() {
+    holds(|| {
+        let mut stage = Stage::new()?;
+        let (earlier, child) = carved_since(&mut stage)?;
+        restore(&mut stage, &[B], &earlier);
+        stage.demand("B is admitted", |world| world.replica(B, child).is_some())?;
+        stage.hold(B, Lane::Index);
+        stage.run_for(ms(100))?;
+        restore(&mut stage, &[A, C], &earlier);
+        stage.kill(B);
+        stage.release(B);
+        stage.start(B);
+        stage.command(B, Command::ConfirmRestore);
+        stage.bid(A, "after both").map(drop)
+    });
+}
+
+#[test]
+#[ignore = "fails: a member's log does not show what an unfinished copy has put into its index"]
+fn members_forget_what_they_had_begun_to_copy_when_their_source_is_restored() {
+    holds(|| {
+        (1..40).try_for_each(|step| {
+            let mut stage = forgetful()?;
+            let earlier = back_up(&mut stage)?;
+            (0..30).try_for_each(|_| stage.bid(A, "lost").map(drop))?;
+            restore(&mut stage, &[B, C], &earlier);
+            let has_copied = |world: &World| world.status(B).is_some_and(|b| b.counters.entries_applied > 20);
+            stage.demand("B copies", has_copied)?;
+            stage.run_for(us(100) * step)?;
+            if stage.replica(B, root()).is_some_and(|b| !b.catching_up) {
+                return Ok(());
+            }
+            restore(&mut stage, &[A], &earlier);
+            let first = stage.bid(A, "saved")?;
+            (1..40).try_for_each(|_| stage.bid(A, "saved").map(drop))?;
+            stage.run_for(ms(10_000))?;
+            let held = |node: usize| {
+                keelway_store::read_runs(&stage.hosts[node].memory.disk(), stage.app.ns, first, first, 1).ok()
+            };
+            expect(held(A) == held(B), "the members hold the same entries")
+        })
+    });
+}
