@@ -1,10 +1,10 @@
-//! What random restores still find. Each takes a second restore, or a backup of a history that the first has lost.
+//! What random restores still find. Most take a second restore, or a backup of a history that the first has lost.
 
 use crate::stage::*;
 use keelway_core::{Command, Lane};
 use keelway_format::{Handover, Prefix, decode};
 use keelway_protocol::Outcome;
-use keelway_sim::{Failure, World, ms, us};
+use keelway_sim::{Failure, ms};
 use keelway_store::memory::Backup;
 
 /// A member that is behind at all must copy, and does not replay the log.
@@ -44,8 +44,8 @@ fn keeps_the_bid(stage: &mut Stage) -> Verdict {
 }
 
 #[test]
-#[ignore = "fails: confirmed backups revive a move that an earlier restore undid, and the third member gives way"]
-fn two_backups_of_an_undone_move_lose_nothing_that_the_third_member_holds() {
+#[ignore = "fails: backups that know an undone move never follow the third member, and the committee waits"]
+fn two_backups_of_an_undone_move_go_on_from_the_third_members_log() {
     holds(|| {
         let mut stage = Stage::new()?;
         let lost = undo(&mut stage, |stage| stage.move_to(root(), &[B, C, D]))?;
@@ -55,7 +55,7 @@ fn two_backups_of_an_undone_move_lose_nothing_that_the_third_member_holds() {
 }
 
 #[test]
-#[ignore = "fails: confirmed backups revive a lost child, whose namesake has other members"]
+#[ignore = "fails: backups of a lost child do not join its namesake, which has other members"]
 fn nor_do_two_of_a_lost_child_that_had_another_third_member() {
     holds(|| {
         let mut stage = Stage::new()?;
@@ -119,28 +119,47 @@ fn a_child_goes_on_when_its_last_holder_is_restored_before_another_has_copied_it
 }
 
 #[test]
-#[ignore = "fails: a member's log does not show what an unfinished copy has put into its index"]
-fn members_forget_what_they_had_begun_to_copy_when_their_source_is_restored() {
+#[ignore = "fails: confirmed members that hold nothing of a committee ask for no leap"]
+fn a_child_whose_other_members_are_restored_to_before_its_birth_leaps() {
     holds(|| {
-        (1..40).try_for_each(|step| {
-            let mut stage = forgetful()?;
-            let earlier = back_up(&mut stage)?;
-            (0..30).try_for_each(|_| stage.bid(A, "lost").map(drop))?;
-            restore(&mut stage, &[B, C], &earlier);
-            let has_copied = |world: &World| world.status(B).is_some_and(|b| b.counters.entries_applied > 20);
-            stage.demand("B copies", has_copied)?;
-            stage.run_for(us(100) * step)?;
-            if stage.replica(B, root()).is_some_and(|b| !b.catching_up) {
-                return Ok(());
-            }
-            restore(&mut stage, &[A], &earlier);
-            let first = stage.bid(A, "saved")?;
-            (1..40).try_for_each(|_| stage.bid(A, "saved").map(drop))?;
-            stage.run_for(ms(10_000))?;
-            let held = |node: usize| {
-                keelway_store::read_runs(&stage.hosts[node].memory.disk(), stage.app.ns, first, first, 1).ok()
-            };
-            expect(held(A) == held(B), "the members hold the same entries")
-        })
+        let mut stage = forgetful()?;
+        let (earlier, child) = carved_since(&mut stage)?;
+        stage.checkpoint(A);
+        stage.cut_power(A);
+        stage.bid(B, "which only B and C have")?;
+        [B, C].into_iter().for_each(|node| stage.restore(node, &earlier[node]));
+        [A, B, C].into_iter().for_each(|node| stage.start(node));
+        stage.tell("the parent waits for so long that the others get empty replicas of the child");
+        stage.run_for(ms(30_000))?;
+        [B, C].into_iter().for_each(|node| _ = stage.command(node, Command::ConfirmRestore));
+        stage.bid(A, "under the same number")?;
+        expect(
+            stage.replica(A, child).is_some_and(|a| a.term > 1 << 20),
+            "its term tells the histories apart",
+        )
+    });
+}
+
+#[test]
+#[ignore = "fails: a lost child is given up only while it is gated, and its parent's copy waits for its namespace"]
+fn a_member_that_is_vouched_for_gives_up_a_lost_child() {
+    holds(|| {
+        let mut stage = forgetful()?;
+        let child = stage.child();
+        let mut lost = Vec::new();
+        undo(&mut stage, |stage| {
+            stage.carve(root(), child)?;
+            stage.bid(A, "lost")?;
+            lost.extend(stage.hosts.iter().map(|host| host.memory.backup()));
+            Ok(())
+        })?;
+        stage.make_leader(root(), A)?;
+        stage.wipe(C);
+        stage.kill(B);
+        stage.restart(A);
+        restore(&mut stage, &[B], &lost);
+        stage.run_for(ms(30_000))?;
+        [A, B].into_iter().for_each(|node| _ = stage.command(node, Command::Vouch));
+        keeps_the_bid(&mut stage)
     });
 }

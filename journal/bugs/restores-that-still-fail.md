@@ -1,0 +1,20 @@
+# Random restores that still fail
+
+Scripts: none
+State: open for lack of time
+
+The simulator's random restores found these. Of the seeds 116020000..116023000, 11 failed, and none of those lost a saved write. Of the 4,000 before them, on an earlier build, 9 failed, and one of those gave a number twice.
+Each kind has an ignored test in `traps/lost_twice.rs`, `lost_histories.rs` or `lost_backups.rs`.
+
+| Test | What happens | Saved writes |
+|---|---|---|
+| `nor_do_two_of_a_lost_child_that_had_another_third_member` | Most members come back from a lost history in which a child had other members, or another parent | The script stalls. In two seeds the lost child came to life, and numbers were given twice |
+| `a_voter_that_was_catching_up_when_the_others_were_lost_keeps_no_lost_entries` | [A catch-up breaks off](broken-catch-up-keeps-lost-entries.md) because its source is restored | A member holds other entries than its leader |
+| `a_child_whose_other_members_are_restored_to_before_its_birth_leaps` | Confirmed members that hold nothing of a committee ask for no leap, so a term is led twice | None was lost. A later backup of that term could not be told from the present history |
+| `a_child_goes_on_when_its_last_holder_is_restored_before_another_has_copied_it` | The parent's log has the birth on record, and no member holds the child | Its namespaces are not served, even with what the backups had |
+| `two_backups_of_an_undone_move_go_on_from_the_third_members_log` | Most members come back from a lost history in which the committee had moved | The committee waits, and the third member has them |
+| `newcomers_that_one_backup_has_told_of_an_undone_move_can_still_be_seated` | One backup spreads an undone move, and newcomers that have learned it give up their seats | The move hangs. In some seeds the committee was left without a majority |
+| `a_member_that_is_vouched_for_gives_up_a_lost_child` | A lost child is given up only while it is gated | The member never catches up, and a committee that needs it waits |
+| `a_gateway_that_knows_a_lost_child_finds_a_parent_that_has_moved` | A node never drops a lost birth, and the child cannot be born again on other members | None is lost. The node does not serve those namespaces until it gets an empty folder |
+
+Most seeds were put into these kinds by their stories, without a trace of their messages. Some in which a committee never took all its members back, such as 116021996, were not traced.
