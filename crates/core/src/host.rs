@@ -59,6 +59,7 @@ pub(crate) struct Host {
     pub spaces: Spaces,
     pub reads: Reads,
     pub lookahead: Lookahead,
+    pub arrivals: crate::replica::Arrivals,
     pub liveness: Liveness,
     pub strain: Strain,
     pub watchdog: Watchdog,

@@ -78,6 +78,7 @@ impl Node {
             spaces: Default::default(),
             reads: Default::default(),
             lookahead: Default::default(),
+            arrivals: Default::default(),
             liveness: Default::default(),
             strain: Default::default(),
             watchdog: Default::default(),

@@ -10,6 +10,7 @@
 //! has gone, a second voter must confirm (`gaps`).
 
 use super::Replica;
+use super::arrivals::PATIENCE;
 use super::fetches::Fetches;
 use super::gaps::{Gap, Gaps};
 use super::ledger::Carved;
@@ -31,8 +32,6 @@ use keelway_store::Remains;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-/// A source that takes longer than this to answer is given up.
-const PATIENCE: Duration = Duration::from_secs(5);
 const BATCHES_AHEAD: usize = 4;
 const CONTENTION_WAIT: Duration = Duration::from_millis(10);
 
@@ -48,6 +47,8 @@ pub(super) struct Import {
     /// The survey's question that is out, and whether it is the source that has it, and not this node's index.
     asked: Option<(u64, bool)>,
     asked_at: Duration,
+    /// The token of its latest question to the source.
+    last_token: u64,
     fetches: Fetches,
     /// When the source last answered, or came to owe an answer.
     heard: Duration,
@@ -125,6 +126,7 @@ impl Replica {
             survey,
             asked: None,
             asked_at: now,
+            last_token: 0,
             fetches: Fetches::default(),
             heard: now,
             not_before: now,
@@ -162,6 +164,9 @@ impl Replica {
     }
 
     pub(super) fn on_fetched(&mut self, from: Member, token: u64, got: Got, host: &mut Host) {
+        if matches!(got, Got::Entries(..) | Got::Remains(_)) && rule("core.copies_wait_behind_each_other") {
+            host.arrivals.note(token, host.now.elapsed);
+        }
         if let Got::Witness(stamp) = got
             && self.takes_late_witness(token)
         {
@@ -315,6 +320,10 @@ impl Replica {
         }
         if import.is_owed_an_answer() {
             if import.heard + PATIENCE <= now {
+                import.heard =
+                    import.heard.max(host.arrivals.last_before(import.last_token).unwrap_or_default());
+            }
+            if import.heard + PATIENCE <= now {
                 return mark("core.import_timed_out");
             }
             self.wake_by(import.heard + PATIENCE);
@@ -399,7 +408,8 @@ impl Replica {
         self.ask(import, token, want, host);
     }
 
-    fn ask(&self, import: &Import, token: u64, want: Want, host: &mut Host) {
+    fn ask(&self, import: &mut Import, token: u64, want: Want, host: &mut Host) {
+        import.last_token = token;
         let stamp = import.survey.offer.stamp;
         host.out.post(self.envelope(import.source), MemberMessage::Fetch { stamp, token, want });
     }

@@ -4,6 +4,7 @@
 //! *checked* against the tips, *signed* once it is also flushed, and *applied* once it is committed.
 
 mod adoption;
+mod arrivals;
 mod carry;
 mod catch_up;
 mod certifier;
@@ -23,6 +24,7 @@ mod tally;
 mod trips;
 mod witness;
 
+pub(crate) use arrivals::Arrivals;
 pub(crate) use fetches::Lookahead;
 pub(crate) use ledger::{Birth, Ledger, charter};
 

@@ -516,3 +516,40 @@ fn a_long_log_that_comes_through_a_small_window_is_no_loop() {
         stage.end()
     });
 }
+
+#[test]
+fn copies_that_queue_behind_each_other_on_a_thin_link_do_not_begin_again() {
+    needs("core.copies_wait_behind_each_other", STUCK, || {
+        let mut plan = plan();
+        plan.tuning.log_window_bytes = 0;
+        let mut stage = Stage::with(plan)?;
+        let (user, mut apps) = (stage.via(A), vec![stage.app.clone()]);
+        for _ in 0..8 {
+            let app = stage.app_under(root());
+            stage.create(A, &app)?;
+            stage.carve(root(), Prefix::whole(app.ns))?;
+            stage.make_leader(Prefix::whole(app.ns), A)?;
+            apps.push(app);
+        }
+        stage.kill(C);
+        for app in &apps[1..] {
+            let draft = keelway_protocol::Draft::data(app.ns, &app.owner, "");
+            let writes = Vec::from_iter((0..2_500).map(|_| stage.send(user, draft.clone(), ms(60_000))));
+            crate::overload::outcomes(&mut stage, writes)?;
+            stage.save(user, app.ns, &app.owner, Action::change(Change::Trim { floor: u64::MAX }))?;
+        }
+        stage.run_for(ms(6_000))?;
+        stage.tell("each copy has three parts, and one part of each takes the link over 5 s");
+        stage.join_locally(A, B);
+        stage.hosts[A].link_rate = Some(70_000);
+        stage.start(C);
+        stage.insist("C is level", |world| {
+            apps.iter().skip(1).all(|app| {
+                let [a, c] =
+                    [A, C].map(|node| world.replica(node, Prefix::whole(app.ns)).map(|one| one.applied));
+                a == c
+            })
+        })?;
+        stage.world.judge(&apps).map(drop)
+    });
+}
