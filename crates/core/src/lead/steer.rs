@@ -114,14 +114,18 @@ impl Lead {
         if let Some(node) = nodes.iter().find(is_leaving).filter(|_| rule("core.moves_shun_drained_nodes")) {
             return Err(CommandError::Drained(*node));
         }
+        let is_waiting = self.owes_pin && rule("core.repeated_moves_wait_once");
         self.aim(nodes, replica, host)?;
+        self.owes_pin = is_waiting;
         self.keep_aim(replica, host);
         Ok(())
     }
 
     /// Has the latest aim pinned.
     pub fn keep_aim(&mut self, replica: &Replica, host: &mut Host) {
-        (self.owes_pin, self.care.pin_asked_at) = (true, host.now.elapsed);
+        if !std::mem::replace(&mut self.owes_pin, true) {
+            self.care.pin_asked_at = host.now.elapsed;
+        }
         self.pin(replica, host);
     }
 

@@ -128,3 +128,19 @@ fn a_repair_keeps_the_pin_though_its_leader_restarts_at_once() {
         stage.end()
     });
 }
+
+#[test]
+fn a_move_that_is_asked_for_again_and_again_begins_though_a_member_is_down() {
+    needs("core.repeated_moves_wait_once", STUCK, || {
+        let mut stage = Stage::new()?;
+        stage.kill(C);
+        stage.run_for(ms(500))?;
+        let command =
+            Command::Move { committee: root(), nodes: [A, B, D].map(|node| stage.key_of(node)).to_vec() };
+        stage.insist("the move", |world| {
+            world.command_leader(root(), command.clone());
+            world.replica(D, root()).is_some()
+        })?;
+        stage.end()
+    });
+}
