@@ -153,3 +153,34 @@ fn a_doubt_that_has_narrowed_keeps_entries_only_as_much_longer_as_it_is_now_wide
         is_kept_and_then_dropped(stage, bid)
     });
 }
+
+#[test]
+#[ignore = "fails: a member refuses an append whose stamps are far ahead of its clock and over 5 s apart"]
+fn a_member_that_has_missed_a_log_time_that_ran_ahead_follows_a_leader_that_needs_it() {
+    holds(|| {
+        let mut plan = plan();
+        plan.tuning.batches_in_flight = 1;
+        let mut stage = Stage::with(plan)?;
+        [A, B, C].into_iter().for_each(|node| stage.kill(node));
+        for node in [A, C] {
+            stage.hosts[node].clock_ms = 600_000;
+            stage.start(node);
+        }
+        stage.make_leader(root(), A)?;
+        stage.tell("A steps down twice, and so comes to wait for long");
+        for _ in 0..2 {
+            stage.isolate(&[C]);
+            stage.try_bid(A, "in vain")?;
+            stage.isolate_instead(&[]);
+            stage.make_leader(root(), A)?;
+            stage.bid(A, "stamped ahead")?;
+        }
+        stage.tell("the clocks are set right, and B returns in place of C");
+        stage.hosts[A].clock_ms = 0;
+        stage.kill(C);
+        stage.run_for(ms(10_000))?;
+        stage.start(B);
+        stage.bid(A, "on A and B")?;
+        stage.end()
+    });
+}
