@@ -56,6 +56,8 @@ use std::time::Duration;
 
 /// How far a batch's time may be past both this node's clock and the batch before it.
 const CLOCK_SKEW_MS: u64 = 5_000;
+/// If the batch before is ahead of this node's clock, as much again is allowed, up to this. It outlasts a failed term.
+const RUN_ON_MS: u64 = 60_000;
 /// How long a leader goes unheard, if its clock is past that or its batch is invalid, so that another can take over.
 const SHUN_FOR: Duration = Duration::from_secs(3);
 
@@ -361,7 +363,10 @@ impl Replica {
         entries.iter().enumerate().any(|(at, entry)| {
             let (before, time) = (latest, Batch::time_of(&entry.data).unwrap_or_default());
             latest = latest.max(time);
-            time > before.plus_ms(CLOCK_SKEW_MS) && entry.term == term && at >= settled
+            // A log that is ahead runs on by itself, and this member cannot know for how long between two batches.
+            let ahead_ms = before.0.saturating_sub(host.now.wall.0).min(RUN_ON_MS);
+            let run_on_ms = if rule("core.fast_logs_may_run_on") { ahead_ms } else { 0 };
+            time > before.plus_ms(CLOCK_SKEW_MS + run_on_ms) && entry.term == term && at >= settled
         })
     }
 

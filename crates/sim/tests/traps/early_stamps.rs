@@ -155,9 +155,8 @@ fn a_doubt_that_has_narrowed_keeps_entries_only_as_much_longer_as_it_is_now_wide
 }
 
 #[test]
-#[ignore = "fails: a member refuses an append whose stamps are far ahead of its clock and over 5 s apart"]
 fn a_member_that_has_missed_a_log_time_that_ran_ahead_follows_a_leader_that_needs_it() {
-    holds(|| {
+    needs("core.fast_logs_may_run_on", STUCK, || {
         let mut plan = plan();
         plan.tuning.batches_in_flight = 1;
         let mut stage = Stage::with(plan)?;
