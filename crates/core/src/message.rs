@@ -266,8 +266,8 @@ pub(crate) struct Offer {
     /// No batch in the leader's log is stamped later.
     pub time: Time,
     pub carved: Vec<Prefix>,
-    /// The children that the leader's log carves out after `base`.
-    pub carving: Vec<Prefix>,
+    /// The children that the leader's log carves out after `base`, each with the term of that entry.
+    pub carving: Vec<(Prefix, u64)>,
     pub chain: Vec<Handover>,
 }
 

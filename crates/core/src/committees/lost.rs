@@ -80,9 +80,14 @@ impl Committees {
         }
         let mut lost = self.idle_children(parent, offer.term, host);
         lost.retain(|child| {
-            let birth = offer.ledger.births.get(child);
-            birth.is_some_and(|birth| self.replicas[child].raft.would_leap(birth.term))
-                || !has_child(offer, child)
+            // A carve-out from after the leap bears the child again, and says nothing for the old one.
+            let is_new = |term| self.replicas[child].raft.would_leap(term);
+            let covers = |one: &Prefix| one == child || one.is_above(child);
+            let is_proposed_again = !offer.carved.iter().any(covers)
+                && offer.carving.iter().any(|(one, term)| covers(one) && is_new(*term))
+                && rule("core.new_carve_outs_spare_no_lost_child");
+            let is_born_again = offer.ledger.births.get(child).is_some_and(|birth| is_new(birth.term));
+            is_proposed_again || is_born_again || !has_child(offer, child)
         });
         if !lost.is_empty() {
             lost.into_iter().for_each(|child| self.abandon(child, host));
@@ -180,5 +185,9 @@ impl Committees {
 }
 
 fn has_child(offer: &Offer, child: &Prefix) -> bool {
-    offer.carved.iter().chain(&offer.carving).any(|one| one == child || one.is_above(child))
+    offer
+        .carved
+        .iter()
+        .chain(offer.carving.iter().map(|(one, _)| one))
+        .any(|one| one == child || one.is_above(child))
 }

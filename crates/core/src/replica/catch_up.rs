@@ -35,7 +35,7 @@ impl Replica {
             ledger,
             time: self.latest_time(host),
             carved: self.carved.committed(),
-            carving: self.carving().collect(),
+            carving: self.carving_with_terms().collect(),
             chain: host.chain(&self.committee),
         });
         let fits = borsh::object_length(&offer).is_ok_and(|bytes| bytes <= host.tuning.offer_bytes);

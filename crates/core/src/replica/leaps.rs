@@ -2,7 +2,6 @@
 
 use super::Replica;
 use crate::Event;
-use crate::batch::Op;
 use crate::host::Host;
 use crate::message::MemberMessage;
 use keelway_format::{Charter, Member, Prefix};
@@ -57,7 +56,7 @@ impl Replica {
 
     /// The children that the entries after `applied` carve out.
     pub fn carving(&self) -> impl Iterator<Item = Prefix> {
-        self.unapplied_ops().filter_map(|op| if let Op::Carve(child) = op { Some(*child) } else { None })
+        self.carving_with_terms().map(|(child, _)| child)
     }
 
     /// Whether a message shows that what this node holds of the committee may be of a history that a restore has lost.

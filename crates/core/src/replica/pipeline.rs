@@ -52,6 +52,14 @@ impl Replica {
         self.slots.iter().flat_map(|slot| &slot.candidate.batch.header.ops)
     }
 
+    pub(super) fn carving_with_terms(&self) -> impl Iterator<Item = (keelway_format::Prefix, Term)> {
+        let ops = self
+            .slots
+            .iter()
+            .flat_map(|slot| slot.candidate.batch.header.ops.iter().map(|op| (op, slot.term)));
+        ops.filter_map(|(op, term)| if let Op::Carve(child) = op { Some((*child, term)) } else { None })
+    }
+
     pub(super) fn unapplied_sections(&self) -> impl Iterator<Item = &Section> {
         self.slots.iter().flat_map(|slot| &slot.candidate.batch.header.sections)
     }

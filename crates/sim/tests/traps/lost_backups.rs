@@ -333,6 +333,29 @@ fn two_copies_of_a_lost_child_get_no_third_vote() {
 }
 
 #[test]
+fn a_carve_out_that_is_proposed_again_spares_none_of_the_lost_childs_entries() {
+    needs("core.new_carve_outs_spare_no_lost_child", HOLDS, || {
+        let mut stage = Stage::new()?;
+        let (earlier, child) = (back_up(&mut stage)?, stage.child());
+        stage.carve(root(), child)?;
+        let resent = stage.signed_bid("sent in both histories", 200_000);
+        expect(stage.offer(A, &resent)? == Outcome::Saved(3), "it is saved")?;
+        let later = back_up(&mut stage)?;
+        restore(&mut stage, &earlier);
+        bids(&mut stage, 30, "saved")?;
+        expect(stage.offer(A, &resent)? == Outcome::Saved(33), "it is saved again")?;
+        back_up(&mut stage)?;
+        [B, C].into_iter().for_each(|node| stage.restore(node, &later[node]));
+        stage.restart(A);
+        stage.lose_waiting();
+        [B, C].into_iter().for_each(|node| stage.start(node));
+        stage.run_for(ms(20_000))?;
+        [B, C].into_iter().for_each(|node| _ = stage.command(node, Command::ConfirmRestore));
+        serves_with_a(stage, 31)
+    });
+}
+
+#[test]
 fn nor_do_they_outvote_the_child_that_is_born_again() {
     needs("core.children_inherit_the_era", HOLDS, || two_bring_a_lost_child_in_every_way(true));
 }
