@@ -8,6 +8,7 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 |---|---|
 | [A voter that was catching up when the others were lost keeps entries that no restored log has](broken-catch-up-keeps-lost-entries.md) |  |
 | [Deleted namespaces keep their own committees](deleted-keep-seats.md) | `deleted-keep-seats` |
+| [A drained member takes the lead back after each handover](drained-member-retakes-the-lead.md) |  |
 | [Each new term lets more data onto a full member](each-term-spends-full-members-share.md) | `each-term-spends-full-members-share` |
 | [A full member that was killed is left behind for data that it holds](killed-full-member-stays-behind.md) | `killed-full-member-stays-behind` |
 | [A newcomer that a lost history dismissed cannot take the same seat again](lost-tombstone-bars-newcomer.md) |  |
