@@ -7,4 +7,6 @@ A model that tested [the fix for full disks](absent-member-counts-as-room.md) fo
 
 Each new leader takes data for up to a second before it holds the absent member to be away. The full follower stores at most 32 MiB of such data. It then refuses the next batch that has any, and all later batches wait behind that one.
 
+The script's 14 restarts come close to that share without always spending it: it failed 3 of 3 times on a loaded host, and 1 of 5 on a later build and a calmer host. So a pass shows no cure.
+
 Nothing was tried. A new leader could take no data until it has heard that a majority has room.

@@ -57,5 +57,7 @@ All scripts ran with `STAGE_SEED` from 1 to 9. That showed one bug, [a lead that
 | 103300000..103310000, 103320000..103360000 | `dd7ea27`, or just before it | 103349245 |
 | 107000000..107060000 | `96343d9` | None |
 | 107200000..107500000 | `af3eb1c` | None |
+| 117000000..117040000 | `6a217a0` | 117012125, which `e31a9ab` cures |
+| 118000000..118100000 | `8e16d54` | [118045224](drained-member-retakes-the-lead.md), and 118078766, which was not traced. In it two members take the lead in turn every 120 ms, while a third rejects their batches and one disk is nearly full |
 
 In 100035861 and 100108859 a reader stays at 0 after several clocks were a year slow, as in the two that follow them, which were traced.
