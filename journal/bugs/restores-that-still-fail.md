@@ -18,3 +18,5 @@ Each kind has an ignored test in `traps/lost_twice.rs`, `lost_histories.rs` or `
 | `a_gateway_that_knows_a_lost_child_finds_a_parent_that_has_moved` | A node never drops a lost birth, and the child cannot be born again on other members | None is lost. The node does not serve those namespaces until it gets an empty folder |
 
 Most seeds were put into these kinds by their stories, without a trace of their messages. Some in which a committee never took all its members back, such as 116021996, were not traced.
+
+On `8e16d54`, 2 of the seeds 118200000..118201000 failed. In 118200317 a term is led twice. **In 118200506 a saved write's number is given again.** There the only member of a committee is restored from one backup, and later from a newer one whose history that restore has undone. It was not traced further.
