@@ -15,6 +15,7 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [Overload deposes a leader at its first long stall](overload-deposes-a-stalled-leader.md) |  |
 | [Random restores that still fail](restores-that-still-fail.md) |  |
 | [With flushes of 3 s or more on every member, the lead does not rest](slow-flushes-pass-the-lead.md) | `slow-flushes-pass-the-lead` |
+| [A TypeScript client now and then gets nowhere behind a gateway that only declines](typescript-stays-with-declining-gateway.md) |  |
 
 ## Open after a failed attempt
 
