@@ -12,7 +12,7 @@ const LONGEST_ROUND_TRIP_MS = 10_000;
 /** A round trip counts half after this long, and a rate is forgotten. */
 const FADE_MS = 30_000;
 /** The slowest link that is allowed for, which is 384 kbit/s. */
-const SLOWEST_BYTES_PER_MS = 48;
+export const SLOWEST_BYTES_PER_MS = 48;
 
 /** How long to wait before another try, given a node's hint. */
 export function backoffMs(tries: number, hintMs = 0): number {

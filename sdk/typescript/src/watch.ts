@@ -4,11 +4,12 @@
  * A ping travels behind all that was sent before it. So a request is late only if pings that followed it
  * keep coming back without its answer, which no slow link and no pause of this program can cause. Silence
  * is judged by the clock, with allowances for the measured round trip and for a large message in transit.
+ * So is a node that ignores a ping and goes on talking, if it proves nothing and sends too little to fill a link.
  */
 
 import type { Reading } from "./connection.js";
 import { LIMITS } from "./format/types.js";
-import { BULK_BYTES, type Pace } from "./pace.js";
+import { BULK_BYTES, type Pace, SLOWEST_BYTES_PER_MS } from "./pace.js";
 
 /** The time between pings: while a request waits, while a follow is silent, and at most. */
 const PING_AFTER_MS = { waiting: 250, following: 2000, always: 20_000 };
@@ -55,7 +56,7 @@ export class Watch {
   /** When the node last gave an answer that was proved. */
   progressAt = -Infinity;
   /** The unanswered pings. At most one went ahead of a large request, and at most one did not. */
-  private readonly pings: { sentAt: number; isAhead: boolean }[] = [];
+  private readonly pings: { sentAt: number; isAhead: boolean; bytesHeard: number }[] = [];
   /** When the node last showed that large messages may be crossing. */
   private carryingAt = -Infinity;
   /** The limit that the first ping has missed, if it has. */
@@ -76,13 +77,14 @@ export class Watch {
   /** Pings, unless a ping is on its way. One that `isAhead` of a large request gives way only to another such. */
   ping(isAhead = false): void {
     if (this.pings.some((ping) => ping.isAhead || !isAhead)) return;
-    this.pings.push({ sentAt: performance.now(), isAhead });
+    this.pings.push({ sentAt: performance.now(), isAhead, bytesHeard: 0 });
     this.sendPing();
   }
 
   hear(bytes: number): void {
     this.heardAt = performance.now();
     if (bytes >= BULK_BYTES) this.carryingAt = this.heardAt;
+    for (const ping of this.pings) ping.bytesHeard += bytes;
   }
 
   /** Takes the answer to a ping. One that nobody asked for gives no reading. */
@@ -121,12 +123,22 @@ export class Watch {
   }
 
   /** Whether the node has sat on a request for over `factor` times the usual limit. */
-  isStalling(now: number, { since }: Owed, factor: number): boolean {
+  isStalling(now: number, owed: Owed, factor: number): boolean {
+    const { since } = owed;
     const { askedAt, heardAt } = this.last;
     if (this.oldest.sentAt !== since) this.oldest = { sentAt: since, arrivedAt: Infinity };
     if (askedAt > since) this.oldest.arrivedAt = Math.min(this.oldest.arrivedAt, heardAt);
     const patience = PATIENCE_MS * factor;
     const servesOthers = now - this.progressAt < patience;
-    return askedAt - this.oldest.arrivedAt > patience * (servesOthers ? BUSY_NODE_FACTOR : 1);
+    const waitedMs = Math.max(askedAt - this.oldest.arrivedAt, this.talkedPastPingMs(owed));
+    return waitedMs > patience * (servesOthers ? BUSY_NODE_FACTOR : 1);
+  }
+
+  /** How long the node has sent replies that prove nothing in place of a ping's, beyond what a slow link explains. */
+  private talkedPastPingMs({ since, largestWrite }: Owed): number {
+    const [ping] = this.pings;
+    if (!ping) return 0;
+    const crossingMs = this.pace.limitMs + (largestWrite + ping.bytesHeard) / SLOWEST_BYTES_PER_MS;
+    return this.heardAt - Math.max(since, ping.sentAt, this.progressAt) - crossingMs;
   }
 }

@@ -82,6 +82,23 @@ test("a node that swallows answers is left", async (t) => {
   assert.match(left[0]!, /waiting too long/);
 });
 
+test("a node that turns writes away and ignores pings is left", async (t) => {
+  const { bus, ns, left } = await behind(t, {
+    request(request, answer) {
+      if (request.kind === "ping") return [];
+      if (request.kind !== "write") return [request];
+      const decline = () => answer({ kind: "declined", tag: request.tag, why: { kind: "unavailable" } });
+      // It is never silent, even while the client backs off.
+      const timer = setInterval(decline, 100);
+      t.after(() => clearInterval(timer));
+      return [];
+    },
+  });
+  assert.equal(saved(await bus.write(ns, "bid")), 2);
+  assert.ok(dev.urls.includes(bus.url!));
+  assert.match(left[0]!, /waiting too long|did not answer/);
+});
+
 test("order holds when writes are turned away, and live pages are dropped or doubled", async (t) => {
   let [writes, pages] = [0, 0];
   const { bus, ns } = await behind(t, {

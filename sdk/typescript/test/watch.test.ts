@@ -17,3 +17,24 @@ test("a node that answered after it was suspected gets longer, though the round 
   };
   assert.deepEqual([500, 2000, 2000, 2000, 4000].map(isSuspectedWithin), [false, true, false, false, true]);
 });
+
+test("replies excuse an unanswered ping only if they prove something or may fill the link", (t) => {
+  let now = 0;
+  t.mock.method(performance, "now", () => now);
+  const suspectedAt = ({ replyBytes = 10, writeBytes = 100, isProved = false }) => {
+    now = 0;
+    const [watch, owed] = [new Watch({ time: 0, askedAt: 0, heardAt: 0 }, new Pace(), () => {}), new Owed()];
+    owed.write(now, writeBytes);
+    watch.ping();
+    while ((now += 500) <= 60_000) {
+      watch.hear(replyBytes);
+      if (isProved) watch.progressAt = now;
+      if (watch.silenceMs(now, owed) > 0 || watch.isStalling(now, owed, 1)) return now;
+    }
+    return Infinity;
+  };
+  assert.equal(suspectedAt({}), 3500);
+  assert.equal(suspectedAt({ writeBytes: 1 << 20 }), 25_000);
+  assert.equal(suspectedAt({ replyBytes: 24_000 }), Infinity);
+  assert.equal(suspectedAt({ isProved: true }), Infinity);
+});
