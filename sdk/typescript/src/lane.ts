@@ -156,9 +156,10 @@ export class Lane {
       if (!this.open.has(write) || write.sentAt !== undefined || write.held) continue;
       if (!write.isReady || !(write.isChained || write === this.first)) break;
       const { bytes } = write.signed!;
-      write.sentAt = performance.now();
       write.hasLeft = true;
       this.link.send({ kind: "write", tag: write.tag, write: bytes }, bytes.length >= BULK_BYTES);
+      // Only now, or the ping that goes ahead of a large write would seem to show that it has arrived.
+      write.sentAt = performance.now();
     }
     if (2 * this.sentUpTo >= this.unsent.length) {
       this.unsent = this.unsent.slice(this.sentUpTo);

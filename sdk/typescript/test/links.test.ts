@@ -102,6 +102,30 @@ test("a round trip that grows to 2 s costs no connection", async (t) => {
   assert.ok(wire.dials <= 2, `it dialled ${wire.dials} times`);
 });
 
+// It runs alone for the same reason.
+test("the time that a large write takes to cross is not held against the node", async (t) => {
+  let pingsBehind = -Infinity;
+  const late: Reply[] = [];
+  const url = await gateway(t, {
+    request(request, answer) {
+      if (request.kind === "write") pingsBehind = 0;
+      if (request.kind === "ping" && ++pingsBehind === 3) late.splice(0).forEach(answer);
+      return [request];
+    },
+    // The receipt comes about half a second after the write has crossed.
+    reply: (reply) => (reply.kind === "verdicts" && pingsBehind < 3 ? (late.push(reply), []) : [reply]),
+  });
+  const [ns, wire] = [
+    await (await direct(t)).create(t.name),
+    await Wire.to(t, url, { upBytesPerS: 400_000 }),
+  ];
+  const left: string[] = [];
+  const onStatus = (status: Status) => void (status.connected || left.push(status.why));
+  const bus = await client(t, { urls: wire.url, discover: false, onStatus });
+  assert.equal(saved(await bus.write(ns, new Uint8Array(1 << 20))), 2);
+  assert.deepEqual(left, []);
+});
+
 // This one blocks the program, so it runs alone.
 test("a round trip that grows to 2 s is measured through a pause of the program", async (t) => {
   const { bus, ns, wire, left } = await over(t, {});
