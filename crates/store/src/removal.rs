@@ -62,11 +62,13 @@ fn forget(step: &mut Step, ns: NsId, summary: &Summary) -> Result<()> {
 
 /// Forgets the first few thousand namespaces in `ids` that no prefix in `kept` covers, and returns
 /// them and where to go on. It changes the index, so it runs between updates. It is not synced.
+/// `rows_of` names those of the caller's own rows that go with a namespace.
 pub fn forget_some(
     disk: &Disk,
     ids: RangeInclusive<NsId>,
     kept: &[Prefix],
     notes_refunds: bool,
+    rows_of: impl Fn(NsId) -> Vec<Vec<u8>>,
 ) -> Result<(Vec<NsId>, Option<NsId>)> {
     let (mut step, mut gone) = (Step::next(disk)?, Vec::new());
     let next = scan_summaries(&*step.view.clone(), ids, FORGET_NAMESPACES, |ns, row| {
@@ -74,6 +76,7 @@ pub fn forget_some(
             gone.push(ns);
             let summary = decode(row)?;
             forget(&mut step, ns, &summary)?;
+            rows_of(ns).iter().for_each(|key| step.delete(Key::meta(key)));
             if notes_refunds {
                 crate::refunds::note_all(&mut step, ns, &summary)?;
                 return Ok(REFUND_COST);

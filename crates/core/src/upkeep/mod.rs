@@ -77,8 +77,8 @@ impl Chore {
     pub fn run(self, disk: &Disk) -> Result<Finished, StoreError> {
         Ok(match self {
             Self::Forget { committee, from, kept, notes_refunds } => {
-                let (gone, next) =
-                    store::forget_some(disk, from..=*committee.ids().end(), &kept, notes_refunds)?;
+                let ids = from..=*committee.ids().end();
+                let (gone, next) = store::forget_some(disk, ids, &kept, notes_refunds, retention::rows_of)?;
                 Finished::Forgot { committee, gone, next }
             }
             Self::Retain(namespaces, epoch) => {

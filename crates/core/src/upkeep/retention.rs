@@ -8,7 +8,7 @@
 
 use crate::record::Row;
 use crate::storage::Storage;
-use keelway_format::{DecodeError, NsId, Prefix, PublicKey, Retention, Seq, Time, decode};
+use keelway_format::{DecodeError, NsId, Prefix, PublicKey, Retention, Seq, Time, decode, encode};
 use keelway_marks::{mark, rule};
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -32,6 +32,13 @@ impl Enforced {
     fn new(retention: Retention, whole_at: u64) -> Self {
         Self { retention, rests_until: Time(0), whole_at }
     }
+}
+
+/// The keys of a namespace's rows. They leave the index in one step with it, since nothing would find them after a
+/// stop, and the namespace may come back from another history.
+pub(super) fn rows_of(ns: NsId) -> Vec<Vec<u8>> {
+    let rows = [Row::Retained, Row::Floor, Row::Unexplained, Row::Inherited].into_iter();
+    rows.filter(|_| rule("core.floors_go_with_their_namespace")).map(|row| encode(&row(ns))).collect()
 }
 
 #[derive(Default)]
