@@ -29,6 +29,10 @@ pub(crate) struct Eras {
 
 impl Eras {
     pub fn set(&mut self, committee: Prefix, era: Option<Era>, generation: u64) {
+        // What a leader said before a restore, or to an earlier seat, shows nothing of who lives now.
+        if era.is_some() && era != self.of(committee) && rule("core.claims_to_lead_end_with_the_era") {
+            self.led_elsewhere.remove(&committee);
+        }
         match era {
             Some(era) => _ = self.restored.insert(committee, (era, generation)),
             None if self.restored.contains_key(&committee) => _ = self.restored.remove(&committee),
