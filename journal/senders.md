@@ -29,7 +29,7 @@ member that asked for what was not its own, and nothing said that every kind of 
 | `Echo`, `Echoed`, `Distance` | A member | Its own round trips, which steer only who leads |
 | `WhoIs`, `Introduce`, `Missing` | A member | Seats in that committee. `Missing` is answered only for a seat in the receiver's log |
 | `Admit` | A member of the latest verified charter | A seat for the receiver's own disk. It never replaces a voter |
-| `Dismiss` | A member of the latest verified charter | Only a seat that is in no charter and has no vote |
+| `Dismiss` | A member of the latest verified charter | Only a seat that is in no charter and has no vote. From a learner to the leader of a restored committee, it changes only that learner's own number |
 | `Offer`, `BareOffer` | A member that Raft accepts as the leader of that term | Children under that committee |
 | `Fetch` | A member in the source's own log | Namespaces that the committee covers. No entries of a child that has left the asker |
 | `OldUse` | A member | A namespace of that committee. The entries that are then fetched must be in the receiver's own log, or trimmed from it |

@@ -255,6 +255,11 @@ impl Committees {
                     |member| charter.is_some_and(|charter| charter.everyone().any(|one| *one == member));
                 if has(from) && !has(to) && !voter {
                     self.retire(committee, host);
+                } else if let Some(replica) = self.touch(&committee)
+                    && let Some(mut lead) = replica.lead.take()
+                {
+                    lead.renumber(from, replica, host);
+                    replica.lead = Some(lead);
                 }
             }
             MemberMessage::Raft(PreVote(_) | keelway_raft::Message::Vote(_))
@@ -282,6 +287,12 @@ impl Committees {
                     }
                 } else if self.has_left(&committee, to) {
                     host.out.notify(from.node, Notice::Chain(committee));
+                    // A restored committee may give a number again, and a seat that was left is never taken again.
+                    if matches!(message, MemberMessage::Raft(Append { term, .. }) if Era::of(term).is_some())
+                        && rule("core.spent_numbers_are_replaced")
+                    {
+                        host.out.post(envelope.back(), MemberMessage::Dismiss);
+                    }
                 } else {
                     host.out.post(envelope.back(), MemberMessage::Missing);
                 }

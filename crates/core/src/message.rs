@@ -209,7 +209,7 @@ pub(crate) enum MemberMessage {
         generation: u64,
         chain: Vec<Handover>,
     },
-    /// The receiver was a learner and is not wanted any more.
+    /// The receiver was a learner and is not wanted any more. To a leader: its newcomer has left a seat of this number.
     Dismiss,
     Offer(Box<Offer>),
     Fetch {

@@ -25,15 +25,16 @@ struct Replica {
     pinned: bool,
     aim: BTreeSet<PublicKey>,
     applied: u64,
+    leads: bool,
 }
 
-/// The committee, as the furthest of these nodes has it.
+/// The committee, as the furthest of these nodes has it. Only its leader shows an aim that waits for its pin.
 async fn look(admins: impl Iterator<Item = &AdminPort>, committee: Prefix) -> Option<Replica> {
     let mut replicas = Vec::new();
     for admin in admins {
         replicas.extend(admin.get::<Status>("/status").await.into_iter().flat_map(|status| status.replicas));
     }
-    replicas.into_iter().filter(|one| one.committee == committee).max_by_key(|one| one.applied)
+    replicas.into_iter().filter(|one| one.committee == committee).max_by_key(|one| (one.applied, one.leads))
 }
 
 /// Gives `ns` a committee of its own if it has none, and returns once that has exactly `nodes` as members, to stay.
@@ -64,7 +65,8 @@ pub async fn to(client: &Client, admins: &[AdminPort], ns: NsId, nodes: &[Public
         in_vain = if is_asked && (is_in_place || is_elsewhere) { in_vain + 1 } else { 0 };
         if in_vain > REFUSALS {
             bail!(if is_elsewhere {
-                "the committee has turned to other nodes, for a repair or for another move: see `keelway status`"
+                "the committee has turned to other nodes, for a repair or for another move, or its leader changed before \
+                 this move began: see `keelway status`"
             } else {
                 "the namespace is on those nodes, but may not stay there: is one of them held at `version = 1`?"
             });

@@ -80,6 +80,8 @@ pub(crate) struct Lead {
     expectant: BTreeSet<NsId>,
     /// An operator chose the latest aim, and the log does not say so yet.
     owes_pin: bool,
+    /// An operator's aim, which enters the log only with its pin. A later leader would not know that one is owed.
+    pub held_aim: Option<Vec<Member>>,
     /// The learners that it has dropped, and has yet to tell.
     dismissed: Vec<Member>,
 }
@@ -111,6 +113,7 @@ impl Lead {
             certifying: BTreeSet::new(),
             expectant: BTreeSet::new(),
             owes_pin: false,
+            held_aim: None,
             dismissed: Vec::new(),
         }
     }

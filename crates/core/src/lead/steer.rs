@@ -57,16 +57,33 @@ impl Lead {
     }
 
     pub fn aim(&mut self, nodes: &[PublicKey], replica: &Replica, host: &Host) -> Result<(), CommandError> {
+        if self.held_aim.is_some() {
+            return Err(CommandError::Busy);
+        }
+        self.ops.push(Op::Aim(self.seats(nodes, replica, host)?));
+        self.owes_pin = false;
+        Ok(())
+    }
+
+    /// Numbers come from the applied state, so no other aim may be on its way.
+    fn may_aim(&self, replica: &Replica) -> bool {
+        let is_aim = |op: &Op| matches!(op, Op::Aim(_));
+        replica.is_checked()
+            && !replica.is_adopting()
+            && !replica.unapplied_ops().chain(&self.ops).any(is_aim)
+    }
+
+    fn seats(
+        &self,
+        nodes: &[PublicKey],
+        replica: &Replica,
+        host: &Host,
+    ) -> Result<Vec<Member>, CommandError> {
         let distinct = nodes.iter().enumerate().all(|(at, node)| !nodes[..at].contains(node));
         if !distinct || !(1..=limits::MEMBERS).contains(&nodes.len()) {
             return Err(CommandError::BadMembers);
         }
-        // Numbers come from the applied state, so no other aim may be on its way.
-        let is_aim = |op: &Op| matches!(op, Op::Aim(_));
-        if !replica.is_checked()
-            || replica.is_adopting()
-            || replica.unapplied_ops().chain(&self.ops).any(is_aim)
-        {
+        if !self.may_aim(replica) {
             return Err(CommandError::Busy);
         }
         let config = replica.raft.config();
@@ -81,10 +98,7 @@ impl Lead {
                 disk,
             }))
         };
-        let members = nodes.iter().map(seat).collect::<Result<_, _>>()?;
-        self.ops.push(Op::Aim(members));
-        self.owes_pin = false;
-        Ok(())
+        nodes.iter().map(seat).collect()
     }
 
     /// Aims at an operator's choice, which is then kept.
@@ -114,11 +128,27 @@ impl Lead {
         if let Some(node) = nodes.iter().find(is_leaving).filter(|_| rule("core.moves_shun_drained_nodes")) {
             return Err(CommandError::Drained(*node));
         }
-        let is_waiting = self.owes_pin && rule("core.repeated_moves_wait_once");
-        self.aim(nodes, replica, host)?;
-        self.owes_pin = is_waiting;
+        self.held_aim = Some(self.seats(nodes, replica, host)?);
+        self.owes_pin &= rule("core.repeated_moves_wait_once");
         self.keep_aim(replica, host);
         Ok(())
+    }
+
+    /// A newcomer has given up a seat of this number, in a history that a restore has lost. It gets the next.
+    pub fn renumber(&mut self, newcomer: Member, replica: &Replica, host: &mut Host) {
+        let (config, ledger) = (replica.raft.config(), &replica.ledger);
+        let is_awaited = config.learners.contains(&newcomer) && ledger.aim.contains(&newcomer);
+        if !(is_awaited && replica.raft.era().is_some() && !self.owes_pin && self.may_aim(replica)) {
+            return;
+        }
+        mark("core.newcomer_renumbered");
+        let renewed = Member { number: ledger.next_number, ..newcomer };
+        self.ops.push(Op::Aim(
+            ledger.aim.iter().map(|one| if *one == newcomer { renewed } else { *one }).collect(),
+        ));
+        if ledger.pinned {
+            self.keep_aim(replica, host);
+        }
     }
 
     /// Has the latest aim pinned.
@@ -144,16 +174,13 @@ impl Lead {
         };
         let (awaited, known): (Vec<_>, Vec<_>) = nodes().partition(is_awaited);
         let is_held_back = known.into_iter().filter_map(version).any(|version| version < Op::Pin.since());
-        if is_held_back && rule("core.new_kinds_wait_for_all") {
-            self.owes_pin = false;
-        } else if awaited.is_empty() {
-            self.owes_pin = false;
-            self.ops.push(Op::Pin);
-        } else {
-            self.owes_pin &= rule("core.pins_wait_for_reports");
-            awaited
-                .into_iter()
-                .for_each(|node| host.reports.ask(node, soon, host.folded.roster.size, now, &mut host.out));
+        let may_pin = !(is_held_back && rule("core.new_kinds_wait_for_all"));
+        self.owes_pin = may_pin && !awaited.is_empty() && rule("core.pins_wait_for_reports");
+        let is_due = !(self.owes_pin && rule("core.aims_wait_for_their_pins"));
+        self.ops.extend(self.held_aim.take_if(|_| is_due).map(Op::Aim));
+        self.ops.extend((may_pin && awaited.is_empty()).then_some(Op::Pin));
+        for node in awaited.into_iter().filter(|_| may_pin) {
+            host.reports.ask(node, soon, host.folded.roster.size, now, &mut host.out);
         }
     }
 

@@ -437,9 +437,8 @@ fn a_leader_that_keeps_waking_a_namespace_does_not_hold_up_a_newcomers_forgettin
 }
 
 #[test]
-#[ignore = "fails: a tombstone of a lost history bars a member number that is given again"]
 fn a_newcomer_that_a_lost_history_dismissed_can_be_asked_again() {
-    holds(|| {
+    needs("core.spent_numbers_are_replaced", STUCK, || {
         let mut stage = Stage::new()?;
         let earlier = back_up(&mut stage)?;
         stage.isolate(&[E]);
@@ -450,7 +449,8 @@ fn a_newcomer_that_a_lost_history_dismissed_can_be_asked_again() {
         stage.demand("D is dismissed", |world| world.replica(D, root()).is_none())?;
         restore(&mut stage, &earlier);
         stage.isolate_instead(&[]);
-        stage.move_to(root(), &[A, B, D])
+        stage.move_to(root(), &[A, B, D])?;
+        expect(stage.replica(D, root()).is_some_and(|d| d.pinned), "the members are pinned")
     });
 }
 

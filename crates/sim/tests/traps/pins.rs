@@ -1,0 +1,27 @@
+//! An operator's move is pinned, whoever finishes it.
+
+use crate::stage::*;
+use keelway_core::Command;
+use keelway_sim::ms;
+
+#[test]
+fn a_move_whose_leader_changes_is_pinned_if_it_begins_at_all() {
+    const PINNED: &str = "a move that has begun is pinned";
+    needs("core.aims_wait_for_their_pins", PINNED, || {
+        [0, 20, 500, 5_000].into_iter().try_for_each(|after_ms| {
+            let mut stage = Stage::new()?;
+            stage.kill(C);
+            stage.restart_with_clocks(0)?;
+            stage.kill(C);
+            stage.run_for(ms(500))?;
+            let nodes = [A, B, D].map(|node| stage.key_of(node)).to_vec();
+            expect(stage.command(A, Command::Move { committee: root(), nodes }), "the move is taken")?;
+            stage.run_for(ms(after_ms))?;
+            stage.restart(A);
+            stage.run_for(ms(10_000))?;
+            let (seat, d) = (stage.replica(B, root()).expect("B sits"), stage.key_of(D));
+            expect(seat.aim.contains(&d) == seat.pinned && (seat.pinned || after_ms < 5_000), PINNED)?;
+            stage.end()
+        })
+    });
+}
