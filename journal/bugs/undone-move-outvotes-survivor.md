@@ -12,7 +12,7 @@ A copy that has not rejoined, and that hears a stranger lead or stand with a log
 This needs no proof, since it only withholds an operator's word, and ends once the stranger is known or silent. Stopping on a conflicting charter was rejected: the true history need not have one, and a gateway that kept one would stop a rightful restore for good.
 
 The same runs showed a child that missed the leap. Its carve-out was replayed after a restore, and its first election, which has no pre-vote, never heard that the other members were copies. Such a child now holds a pre-vote.
-A committee still makes no leap if its restored members all come back with empty replicas, beside one that kept its disk. Seed 112000723 of the random restores then leads a term twice, and no write was seen to be lost.
+Nor was there a leap if the restored members [all came back with empty replicas](empty-copies-make-no-leap.md).
 
 `copies_that_hold_an_undone_move_do_not_pass_over_the_member_that_kept_its_disk` and `a_child_whose_carve_out_is_replayed_after_a_restore_leaps_too` fail without their rules. The models have neither.
 The cost is that a peer which lies so can hold up a restore, until it is stopped. The log names it.

@@ -6,7 +6,7 @@
 
 use keelway_marks::rule;
 
-use crate::{Index, Member, Raft, Standing, Term};
+use crate::{Gate, Index, Member, Raft, Standing, Term};
 
 /// No committee gets this far by elections.
 const LEAP: Term = 1 << 20;
@@ -97,8 +97,12 @@ impl<M: Member> Raft<M> {
 
     /// The term to stand in: `next`, unless this replica or one that has granted its pre-vote is a confirmed copy.
     pub(crate) fn leap_over(&self, next: Term, grants: &[(M, Standing)]) -> Term {
-        let copies =
-            grants.iter().filter_map(|(_, standing)| standing.restored_in).chain(self.leap.restored_in());
+        // An empty replica whose start has rejoined has only missed the committee's birth, and has forgotten nothing.
+        let has_rejoined = |voter: M, said: Standing| {
+            said.gate == Gate::Empty && self.believes(voter, said) && rule("raft.missed_births_need_no_leap")
+        };
+        let grants = grants.iter().filter(|(voter, said)| !has_rejoined(*voter, *said));
+        let copies = grants.filter_map(|(_, standing)| standing.restored_in).chain(self.leap.restored_in());
         let from = copies.max().filter(|_| rule("raft.confirmed_terms_leap"));
         from.map_or(next, |committed| leap_from(committed.min(next), self.leap.clock_s).max(next))
     }

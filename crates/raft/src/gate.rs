@@ -89,7 +89,9 @@ impl<M: Member> Raft<M> {
 
     /// The operator says that the committee has gone no further than its members' data shows. It is not saved.
     pub fn confirm_copy(&mut self, now: Duration) {
-        if self.is_unconfirmed_copy() && self.log.last_index() > 0 {
+        if self.is_unconfirmed_copy()
+            && (self.log.last_index() > 0 || rule("raft.empty_copies_ask_for_a_leap"))
+        {
             self.leap.set_restored_in(self.log.term(self.commit));
         }
         self.is_confirmed = true;

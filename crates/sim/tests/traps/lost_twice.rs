@@ -119,9 +119,8 @@ fn a_child_goes_on_when_its_last_holder_is_restored_before_another_has_copied_it
 }
 
 #[test]
-#[ignore = "fails: confirmed members that hold nothing of a committee ask for no leap"]
 fn a_child_whose_other_members_are_restored_to_before_its_birth_leaps() {
-    holds(|| {
+    needs("raft.empty_copies_ask_for_a_leap", "its term tells the histories apart", || {
         let mut stage = forgetful()?;
         let (earlier, child) = carved_since(&mut stage)?;
         stage.checkpoint(A);
@@ -137,6 +136,26 @@ fn a_child_whose_other_members_are_restored_to_before_its_birth_leaps() {
             stage.replica(A, child).is_some_and(|a| a.term > 1 << 20),
             "its term tells the histories apart",
         )
+    });
+}
+
+#[test]
+fn a_member_that_was_confirmed_long_ago_and_has_only_missed_a_birth_asks_for_no_leap() {
+    const STAYS: &str = "the child's term stays in its era";
+    needs("raft.missed_births_need_no_leap", STAYS, || {
+        let mut stage = forgetful()?;
+        undo(&mut stage, |_| Ok(()))?;
+        stage.make_leader(root(), A)?;
+        let (era, child) = (stage.term(A), stage.child());
+        stage.isolate(&[C]);
+        stage.carve(root(), child)?;
+        stage.make_leader(child, A)?;
+        stage.bid(A, "in the child")?;
+        stage.run_for(ms(10_000))?;
+        stage.kill(A);
+        stage.isolate_instead(&[]);
+        stage.bid(B, "with the vote of C")?;
+        expect(stage.replica(B, child).is_some_and(|b| b.term < era + 100), STAYS)
     });
 }
 
