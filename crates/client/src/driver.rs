@@ -331,5 +331,10 @@ impl Drop for Driver {
             }
         }
         self.status.send_replace(Status::Down(ConnectError::Stopped, true));
+        // Merely dropping the receiver would miss a message that is half sent, and its caller would wait for ever.
+        if let Some(messages) = &mut self.messages {
+            messages.close();
+            while messages.try_recv().is_ok() {}
+        }
     }
 }
