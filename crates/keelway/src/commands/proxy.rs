@@ -10,13 +10,14 @@ use anyhow::{Context as _, Result, ensure};
 use axum::body::{Body, Bytes};
 use axum::extract::rejection::{BytesRejection, QueryRejection};
 use axum::extract::{DefaultBodyLimit, Path, Query, Request, State};
-use axum::http::{HeaderMap, StatusCode, Version, header};
+use axum::http::{HeaderMap, StatusCode, Uri, Version, header};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::{Json, Router, routing};
 use futures::stream;
 use keelway_client::{Draft, Outcome, Read, Reader, Start, Written};
 use keelway_format::{Action, Refusal, Seq, json::EntryJson, limits};
+use percent_encoding::percent_decode_str;
 use serde::Deserialize;
 use serde_json::json;
 use std::net::Ipv4Addr;
@@ -134,11 +135,16 @@ struct Writing {
 async fn write(
     State(proxy): State<Arc<Proxy>>,
     Path(ns): Path<String>,
-    query: Result<Query<Writing>, QueryRejection>,
+    uri: Uri,
     headers: HeaderMap,
     payload: Result<Bytes, BytesRejection>,
 ) -> Result<Response, Failure> {
-    let Query(Writing { id, expect_seq }) = query.map_err(|why| Exit::Usage.because(why))?;
+    // `Query` would give all bytes that are not UTF-8 one meaning, and so make different IDs one.
+    percent_decode_str(uri.query().unwrap_or_default())
+        .decode_utf8()
+        .map_err(|_| Exit::Usage.because("the query must be UTF-8: write a binary ID in hexadecimal"))?;
+    let Query(Writing { id, expect_seq }) =
+        Query::try_from_uri(&uri).map_err(|why| Exit::Usage.because(why))?;
     let Proxy { context, signer, .. } = &*proxy;
     let header = headers.get("idempotency-key").map(|key| str::from_utf8(key.as_bytes()).map(String::from));
     let id = id.or(header.transpose().map_err(|_| Exit::Usage.because("Idempotency-Key must be UTF-8"))?);

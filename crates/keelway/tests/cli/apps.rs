@@ -74,6 +74,7 @@ fn the_proxy_signs_only_for_the_bearer_of_its_token() {
     assert_eq!(curl(bearer, "room/entries -d 'a=b c' -H 'Idempotency-Key: k'"), saved);
     assert_eq!(curl(bearer, "room/entries?id=k -d 'a=b c'"), saved);
     assert_eq!(curl(bearer, "room/entries?id=k -d other").0, 409);
+    assert_eq!(curl(bearer, "room/entries?id=M%FCller -d latin-1").0, 400);
     assert_eq!(curl(bearer, "room/entries?from=2"), (200, shell.json(0, "keelway read room --from 2")));
     assert_eq!(shell.data("keelway read room"), ["a=b c"]);
 
@@ -87,4 +88,6 @@ fn the_proxy_signs_only_for_the_bearer_of_its_token() {
         assert_eq!(curl(bearer, request).0, 400);
     }
     assert_eq!(curl(bearer, "room/entries"), (200, shell.json(0, "keelway read room")));
+    let (status, saved) = curl(bearer, "room/entries?id=M%C3%BCller -d utf-8");
+    assert_eq!((status, &saved["id"]), (200, &json!("Müller")));
 }
