@@ -14,7 +14,7 @@ pub(crate) struct Agreement {
 }
 
 impl Agreement {
-    /// Counts the current node's answer. One node is never enough while the client knows of another.
+    /// Counts the current node's answer. One URL is enough only if the client has no other way.
     pub fn is_reached_with(&mut self, nodes: &Nodes) -> bool {
         if self.answers == 0 {
             self.first = nodes.current().into();
@@ -22,6 +22,6 @@ impl Agreement {
         self.answers += 1;
         self.is_shared |= nodes.current() != self.first;
         self.answers >= nodes.count().clamp(*ANSWERS.start(), *ANSWERS.end())
-            && (self.is_shared || nodes.count() == 1)
+            && (self.is_shared || nodes.is_only_way())
     }
 }

@@ -334,6 +334,7 @@ impl Link {
             && self.trust.is_founded()
         {
             (self.state, self.silent_dials) = (State::Up { node }, 0);
+            self.nodes.reached();
             self.tickets.clone().into_iter().for_each(|ticket| self.send(Request::Ticket(ticket.into())));
             self.emit(Event::Connected { url: self.nodes.current().into(), node });
             self.scout_within(if self.failures > 0 { SCOUT_AFTER_LOSS } else { SCOUT_EVERY });

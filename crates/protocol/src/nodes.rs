@@ -6,12 +6,16 @@
 /// The most URLs that are kept of those that nodes have named.
 const HEARD: usize = 64;
 const URL_BYTES: usize = 2048;
+/// Those URLs count as out of reach after this many dials in a row without a greeting, or one for each.
+const VAIN_DIALS: usize = 7;
 
 pub(crate) struct Nodes {
     given: Ring,
     heard: Ring,
     /// The node in use, or the next to try.
     current: String,
+    /// How often a URL that was heard of has been chosen, since one last answered.
+    vain_dials: usize,
 }
 
 #[derive(Default)]
@@ -40,9 +44,14 @@ fn is_tls(url: &str) -> bool {
 
 impl Nodes {
     pub fn new(urls: Vec<String>) -> Self {
-        let mut given = Ring { urls, next: 0 };
+        let mut given = Ring::default();
+        for url in urls {
+            if !given.has(&url) {
+                given.urls.push(url);
+            }
+        }
         let current = given.turn().expect("a client needs a node's URL");
-        Self { given, heard: Ring::default(), current }
+        Self { given, heard: Ring::default(), current, vain_dials: 0 }
     }
 
     pub fn count(&self) -> usize {
@@ -51,6 +60,18 @@ impl Nodes {
 
     pub fn current(&self) -> &str {
         &self.current
+    }
+
+    /// Whether the URL in use is the only one that the user gave, and no other can be reached.
+    pub fn is_only_way(&self) -> bool {
+        self.given.urls == [self.current()] && self.vain_dials >= self.heard.urls.len().min(VAIN_DIALS)
+    }
+
+    /// The node in use has answered.
+    pub fn reached(&mut self) {
+        if !self.given.has(&self.current) {
+            self.vain_dials = 0;
+        }
     }
 
     /// Chooses the node to try after a connection that had worked. `may_return` says whether the same URL
@@ -65,8 +86,12 @@ impl Nodes {
     }
 
     fn choose(&mut self, is_givens_turn: bool) {
-        let ring =
-            if is_givens_turn || self.heard.urls.is_empty() { &mut self.given } else { &mut self.heard };
+        let ring = if is_givens_turn || self.heard.urls.is_empty() {
+            &mut self.given
+        } else {
+            self.vain_dials = self.vain_dials.saturating_add(1);
+            &mut self.heard
+        };
         let url = ring.turn().filter(|url| *url != self.current).or_else(|| ring.turn());
         self.current = url.expect("the ring is not empty");
     }

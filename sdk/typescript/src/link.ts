@@ -185,6 +185,7 @@ export class Link {
     this.dialling.delete(connection);
     this.stopDialling();
     connection.target.restsUntil = 0;
+    this.urls.reached(connection.target);
     if (this.suspicion) this.drop(this.suspicion);
     this.directory ??= directory;
     const ping = () => (connection.send({ kind: "ping" }), connection.flush());

@@ -339,7 +339,7 @@ export class Queries {
     const floor = open.floor ?? 0;
     if (reply.kind === "policy" || head.size < floor) checkHead(reply.page.head);
     if (head.size < floor) {
-      if (open.shortHeads.isReachedWith(this.link.url, this.link.urls.count))
+      if (open.shortHeads.isReachedWith(this.link.url, this.link.urls))
         this.end(open, new ReadError("diverged", ns, { at: floor }));
       throw new ProofError("wrong_answer", `it showed ${head.size} entries where there are ${floor}`);
     }

@@ -173,7 +173,7 @@ export class Session implements Party {
     const committee = directory.committee(ns);
     const forks = this.forks.get(committee) ?? new Agreement();
     this.forks.set(committee, forks);
-    if (!forks.isReachedWith(this.link.url, this.link.urls.count)) return;
+    if (!forks.isReachedWith(this.link.url, this.link.urls)) return;
     for (const side of [this.writes, this.queries])
       side.giveUpOn((other) => directory.committee(other) === committee, "diverged");
   }

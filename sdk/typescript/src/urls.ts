@@ -8,6 +8,8 @@ import { backoffMs } from "./pace.js";
 /** The most named URLs that are kept. A new one replaces the one at the back of the queue. */
 const NAMED_URLS = 64;
 const URL_BYTES = 2048;
+/** The named URLs count as out of reach after this many dials in a row without a greeting, or one for each. */
+const VAIN_DIALS = 7;
 
 export function socketUrl(url: string): string | undefined {
   const [, base, key = ""] = /^((?:http|ws)s?:\/\/[^#?]*)(#[0-9a-f]{64})?$/i.exec(url) ?? [];
@@ -38,6 +40,8 @@ export class Urls {
   private readonly given: Target[];
   private readonly named: Target[] = [];
   private isGivenNext = true;
+  /** How often a named URL has been dialled since one last answered. */
+  private vainDials = 0;
 
   constructor(urls: string[]) {
     const wrong = urls.length === 0 ? "an empty list" : urls.find((url) => !socketUrl(url));
@@ -49,6 +53,16 @@ export class Urls {
 
   get count(): number {
     return this.given.length + this.named.length;
+  }
+
+  /** Whether this is the only URL that the user gave, and no other can be reached. */
+  isOnlyWay(url: string | undefined): boolean {
+    const isOnlyGiven = this.given.every((target) => target.url === url);
+    return isOnlyGiven && this.vainDials >= Math.min(VAIN_DIALS, this.named.length);
+  }
+
+  reached(target: Target): void {
+    if (!this.given.includes(target)) this.vainDials = 0;
   }
 
   /** Adds a URL that a node named. A client that was given only TLS URLs takes no others. */
@@ -71,6 +85,7 @@ export class Urls {
       if (at < 0) continue;
       queue.push(...queue.splice(at, 1));
       this.isGivenNext = queue === this.named;
+      if (queue === this.named) this.vainDials++;
       return queue.at(-1);
     }
     return undefined;

@@ -183,6 +183,37 @@ fn nor_does_one_that_replays_again_and_again_while_the_others_are_down() {
     }
 }
 
+/// How a follow ends once the first URL shows a shorter log.
+fn follow_shortened(urls: &[&str], is_hidden: fn(&str) -> bool) -> Option<Result<(), ReadError>> {
+    let mut world = World::configured(Config::new(urls.iter().map(|url| url.to_string()).collect()));
+    let old = world.committee.clone();
+    world.others_write(3);
+    assert!(world.ask(Question::Locate).is_ok());
+    let follow = world.read(world.all().follow());
+    world.intercept = Box::new(move |request| match *request {
+        Request::Query { tag, ns, token, query } => Some(vec![old.answer(tag, ns, token, query)]),
+        _ => None,
+    });
+    world.is_hidden = is_hidden;
+    world.cut_connection();
+    world.run_for(secs(120));
+    assert!(world.dialled.iter().any(|url| url == "member0"));
+    world.ended(follow)
+}
+
+#[test]
+fn the_only_url_that_works_is_believed_that_a_log_is_shorter() {
+    for urls in [&["bad"][..], &["bad", "bad"]] {
+        let ended = follow_shortened(urls, |url| url != "bad");
+        assert!(matches!(ended, Some(Err(ReadError::Behind { .. }))), "{ended:?}");
+    }
+}
+
+#[test]
+fn but_not_while_one_of_the_nodes_that_it_named_can_be_reached() {
+    assert_eq!(follow_shortened(&["bad"], |url| url != "bad" && url != "member2"), None);
+}
+
 #[test]
 fn a_long_round_trip_is_learned_from_the_dial() {
     let mut world = World::new(&["one"]);
