@@ -10,6 +10,7 @@
  * In the same way it enters the outbox only after all those before it, since the next run cannot see a hole.
  */
 
+import type { Turn } from "./backlog.js";
 import type { Moment } from "./clock.js";
 import type { Action, WriteId } from "./format/types.js";
 import { printId, type Signed, type Signer } from "./format/write.js";
@@ -51,6 +52,8 @@ export interface OpenWrite {
   isRepeat?: boolean;
   /** Whether it can land only after all the open writes before it. */
   isChained: boolean;
+  /** Present if it failed while only its lane kept it behind the writes before it. */
+  turn?: Turn;
   /** A signed question about the ID that it follows, which is stored in front of it. */
   question?: Uint8Array | undefined;
   /** Its outcome, if it was saved and waits to be reported after the writes before it. */

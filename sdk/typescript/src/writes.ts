@@ -7,7 +7,8 @@
  */
 
 import { concatBytes } from "@noble/hashes/utils.js";
-import type { Clock } from "./clock.js";
+import { Backlog, type Turn } from "./backlog.js";
+import { type Clock, settledBy } from "./clock.js";
 import { decode, Input } from "./format/codec.js";
 import { checkCovers, receiptLeaf } from "./format/directory.js";
 import { climb, ProofError } from "./format/tree.js";
@@ -77,6 +78,8 @@ async function orEarlier(swept: Written, asking: Promise<Written>): Promise<Writ
 export class Writes {
   private readonly open = new Map<number, OpenWrite>();
   private readonly lanes = new Set<Lane>();
+  /** For the bytes in outcomes that must not be submitted on their own. */
+  private readonly turns = new WeakMap<Uint8Array, Turn>();
   private weight = 0;
   private nonce = crypto.getRandomValues(new BigUint64Array(1))[0]!;
   isClosed = false;
@@ -108,6 +111,8 @@ export class Writes {
 
   /** Sends a signed write. `left` is given for one that the outbox has from an earlier run. */
   submit(given: Uint8Array, timeoutMs: number, left?: Recovery): Promise<Written> {
+    const turn = this.turns.get(given);
+    if (turn && !this.isClosed) return this.submitInTurn(given, turn, timeoutMs);
     const writing = this.resend(given, timeoutMs, this.outbox, left);
     if (!left?.lane) return writing;
     // Bytes that are refused for good are their own question.
@@ -250,6 +255,18 @@ export class Writes {
   /** Finds out what became of a draft's ID, with a copy that cannot land. */
   private ask(ns: string, draft: Draft, timeoutMs: number): Promise<Written> {
     return this.start(ns, { ...draft, expectSeq: NO_ENTRY }, timeoutMs, new Lane(this.link), undefined);
+  }
+
+  /** Sends a failed writer's write once those before it are saved. */
+  private async submitInTurn(write: Uint8Array, { backlog, at }: Turn, timeoutMs: number): Promise<Written> {
+    const giveUpAt = performance.now() + timeoutMs;
+    const late = { outcome: "unknown", reason: "timeout" } as const;
+    const send = (bytes: Uint8Array, outbox?: Outbox): Promise<Written> =>
+      this.isClosed ? Promise.resolve(late) : this.resend(bytes, giveUpAt - performance.now(), outbox);
+    const saving = backlog.save(at, giveUpAt, send).then((failed) => ({ failed }));
+    const { failed } = (await settledBy(saving, giveUpAt)) ?? { failed: late };
+    const id = printId(decode(Write, write).id);
+    return { id, write, ...(failed ?? (await send(write, this.outbox))) };
   }
 
   private resend(
@@ -482,7 +499,10 @@ export class Writes {
       }
       return lane.flush();
     }
-    const behind = lane.behind(write);
+    const [behind, all] = [lane.behind(write), [...lane.open]];
+    const backlog = new Backlog(all);
+    // The second write names the first, and so cannot pass it.
+    for (const [at, open] of all.entries()) if (at > 1 && !open.isChained) open.turn = { backlog, at };
     if (outcome.outcome !== "unknown")
       write.outbox?.drop([write, ...behind].flatMap(({ kept }) => kept ?? []));
     this.report(write, outcome, receipt);
@@ -499,7 +519,8 @@ export class Writes {
     this.delist(write);
     const { outbox, launched } = write;
     const resolve = () => {
-      const { id, signed, hasLeft, isAbandoned } = write;
+      const { id, signed, hasLeft, isAbandoned, turn } = write;
+      if (turn && signed) this.turns.set(signed.bytes, turn);
       // Bytes that were refused only because they never left must not leave now.
       const isShown = hasLeft || isAbandoned || (signed && outcome.outcome !== "refused");
       write.resolve(isShown ? { ...outcome, id: printId(id!), write: signed?.bytes, receipt } : outcome);

@@ -33,6 +33,45 @@ for (const savedBy of ["this writer", "an earlier run"]) {
   });
 }
 
+test("nor when the writes end unknown and are submitted again", async (t) => {
+  let [isDown, withheld] = [false, "18"];
+  const { bus, ns } = await behind(t, {
+    request: (request) =>
+      (isDown && request.kind === "write") || carries(request, withheld) ? [] : [request],
+  });
+  saved(await bus.write(ns, "17", { id: "17" }));
+  isDown = true;
+  const writer = bus.writer(ns, { timeoutMs: 1000, lifetimeMs: 120_000 });
+  const writes = await Promise.all(["18", "17", "19"].map((id) => writer.write(id, { id })));
+  isDown = false;
+  const again = await bus.submit(writes[2]!.write!, { timeoutMs: 1000 });
+  assert.deepEqual([again.outcome, again.id], ["unknown", writes[2]!.id]);
+  assert.deepEqual(await texts(bus.read(ns)), ["17"]);
+  withheld = "none";
+  const ends = await Promise.all([again, writes[1]!, writes[0]!].map(({ write }) => bus.submit(write!)));
+  assert.deepEqual(ends.map(saved), [4, 2, 3]);
+});
+
+test("nor does such a write pass one that is refused by then", async (t) => {
+  let isDown = false;
+  const { bus, ns } = await behind(t, {
+    request: (request) => (isDown && request.kind === "write" ? [] : [request]),
+  });
+  saved(await bus.write(ns, "17", { id: "17" }));
+  isDown = true;
+  const writer = bus.writer(ns, { timeoutMs: 1000, lifetimeMs: 120_000 });
+  const writes = await Promise.all(["18", "17", "19"].map((id) => writer.write(id, { id })));
+  isDown = false;
+  saved(await bus.write(ns, "other", { id: "18" }));
+  assert.deepEqual(await bus.submit(writes[2]!.write!), {
+    outcome: "not_yet",
+    reason: "predecessor_missing",
+    id: writes[2]!.id,
+    write: writes[2]!.write,
+  });
+  assert.deepEqual(await texts(bus.read(ns)), ["17", "other"]);
+});
+
 test("a gateway that calls a saved name unused does not let later writes pass earlier ones", async (t) => {
   const request = (request: Request, answer: (reply: Reply) => void) => {
     if (request.kind !== "write" || decode(Write, request.write).expectSeq === null)
