@@ -7,8 +7,8 @@
  */
 
 import { createHash } from "node:crypto";
-import { readlinkSync } from "node:fs";
-import { mkdir, readdir, rm, rmdir, stat, utimes, writeFile } from "node:fs/promises";
+import { readlinkSync, utimesSync } from "node:fs";
+import { mkdir, readdir, rm, rmdir, stat, writeFile } from "node:fs/promises";
 import { hostname } from "node:os";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -69,12 +69,20 @@ async function claim(folder: string): Promise<boolean> {
   }
 }
 
+/** It blocks, since slow flushes can keep all of Node's pool threads for longer than a claim stands. */
+function renew(path: string): void {
+  try {
+    utimesSync(path, new Date(), new Date());
+  } catch {
+    // The claim has not been made yet.
+  }
+}
+
 /** One thread must not ask for a lock that it holds. */
 export async function withLock(folder: string, work: () => Promise<void>): Promise<void> {
   const path = join(folder, ME);
-  const renew = () => void utimes(path, new Date(), new Date()).catch(() => undefined);
   for (let tries = 0; ; tries++) {
-    const renewing = setInterval(renew, RENEW_MS).unref();
+    const renewing = setInterval(renew, RENEW_MS, path).unref();
     try {
       if (await claim(folder)) return await work();
     } finally {

@@ -3,12 +3,15 @@ import { spawn, spawnSync } from "node:child_process";
 import { randomUUID } from "node:crypto";
 import { once } from "node:events";
 import {
+  closeSync,
   existsSync,
   mkdtempSync,
+  openSync,
   readdirSync,
   readlinkSync,
   realpathSync,
   rmSync,
+  statSync,
   utimesSync,
   writeFileSync,
 } from "node:fs";
@@ -157,4 +160,22 @@ test("containers that share a folder undo none of each other's updates, also aft
   );
   assert.deepEqual([...(await folderStore(root).get("count"))!], [180]);
   assert.deepEqual(readdirSync(root), ["count.keelway"]);
+});
+
+test("a claim is renewed while a slow disk holds all of Node's threads", { skip }, async (t) => {
+  const root = mkdtempSync(join(tmpdir(), "keelway-store-"));
+  t.after(() => rmSync(root, { recursive: true }));
+  const [pipe, folder] = [join(root, "pipe"), join(root, "ledger.lock")];
+  assert.equal(spawnSync("mkfifo", [pipe]).status, 0);
+  await folderStore(root).lock!("ledger", async () => {
+    const claim = join(folder, readdirSync(folder)[0]!);
+    // Each takes a thread until the pipe has a writer.
+    const stuck = Array.from({ length: 64 }, () => open(pipe, "r"));
+    utimesSync(claim, 0, 0);
+    for (let look = 0; look < 100 && statSync(claim).mtimeMs === 0; look++) await sleep(50);
+    const [renewedAt, writer] = [statSync(claim).mtimeMs, openSync(pipe, "r+")];
+    for (const handle of await Promise.all(stuck)) await handle.close();
+    closeSync(writer);
+    assert.notEqual(renewedAt, 0);
+  });
 });
