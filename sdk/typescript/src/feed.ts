@@ -105,13 +105,16 @@ export class Feed {
 
   /** Fixes the range by the first head. A follow is live from then on. */
   async start(): Promise<void> {
-    const { from, follow, wait } = this.span;
+    const { follow, wait } = this.span;
+    let { from } = this.span;
+    // All of a namespace that does not exist yet is new. Only a read gets a head that proves it absent.
+    if (from === "next" && follow && wait && (await this.open(false)).head.size === 0)
+      from = { seq: 0, root: undefined };
     let page: OpenPage;
-    while ((page = await this.open()).head.size === 0) {
+    while ((page = await this.open(follow)).head.size === 0) {
       this.withdraw?.();
       if (!wait) throw new ReadError("no_namespace", this.ns);
       await new Promise((resolve) => setTimeout(resolve, POLL_MS));
-      if (this.failure) throw this.failure;
     }
     const { size } = page.head;
     if (this.failure) throw this.failure;
@@ -173,9 +176,10 @@ export class Feed {
     this.count(-this.heldBytes);
   }
 
-  private open(): Promise<OpenPage> {
+  private open(follow: boolean): Promise<OpenPage> {
+    if (this.failure) return Promise.reject(this.failure);
     const { ns, access } = this;
-    const { from, floor, follow, wait } = this.span;
+    const { from, floor, wait } = this.span;
     const { share } = this.owner;
     const timeoutMs = wait ? Infinity : this.span.timeoutMs;
     if (!follow) {

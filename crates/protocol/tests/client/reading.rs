@@ -298,6 +298,18 @@ fn an_absent_namespace_is_not_found_or_is_waited_for() {
 }
 
 #[test]
+fn a_follow_of_new_entries_that_waits_for_its_namespace_misses_none() {
+    let mut world = World::new(&["good"]);
+    let first = FirstPolicy::plain(world.trust.network(), key(1).public(), "later");
+    world.ns = first.id();
+    let follow = world.read(world.all().start(Start::Next).follow().wait());
+    world.others_do(Action::Create(Box::new(first)));
+    world.others_write(2);
+    world.run_for(std::time::Duration::from_secs(5));
+    assert_eq!(&world.entries(follow)[..], world.log());
+}
+
+#[test]
 fn a_follow_crosses_a_change_of_members() {
     let mut world = World::new(&["good"]);
     let id = world.read(world.all().follow());
