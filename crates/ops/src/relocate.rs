@@ -26,6 +26,7 @@ struct Replica {
     aim: BTreeSet<PublicKey>,
     applied: u64,
     leads: bool,
+    term: u64,
 }
 
 /// The committee, as the furthest of these nodes has it. Only its leader shows an aim that waits for its pin.
@@ -45,7 +46,7 @@ pub async fn to(client: &Client, admins: &[AdminPort], ns: NsId, nodes: &[Public
         ports.extend(admin.get::<Status>("/status").await.ok().map(|status| (status.node, admin)));
     }
     let (committee, wanted) = (Prefix::whole(ns), BTreeSet::from_iter(nodes.iter().copied()));
-    let (mut begun, mut refusals) = (None, 0);
+    let (mut begun, mut refusals) = (None::<(&str, PublicKey, Option<u64>)>, 0);
     let (mut has_moved, mut in_vain) = (false, 0);
     loop {
         let location = client.locate(ns).await?;
@@ -54,9 +55,10 @@ pub async fn to(client: &Client, admins: &[AdminPort], ns: NsId, nodes: &[Public
         let members: BTreeSet<_> = charter.members.iter().map(|member| member.node).collect();
         let is_own = charter.committee == committee;
         let is_in_place = is_own && charter.outgoing.is_empty() && members == wanted;
-        let is_asked = begun.is_some_and(|(path, _)| path == "/move");
+        let is_asked = begun.is_some_and(|(path, ..)| path == "/move");
         let seated = ports.iter().filter(|(node, _)| charter.everyone().any(|member| member.node == **node));
         let seen = look(seated.map(|(_, admin)| *admin), committee).await;
+        let term = seen.as_ref().map(|seen| seen.term);
         let is_elsewhere = seen.as_ref().is_some_and(|seen| seen.aim != wanted);
         // A leader pins its aim before it changes any member, and a node that has left cannot show that.
         if is_in_place && !is_elsewhere && (has_moved || seen.is_some_and(|seen| seen.pinned)) {
@@ -75,19 +77,19 @@ pub async fn to(client: &Client, admins: &[AdminPort], ns: NsId, nodes: &[Public
             true => ("/move", json!({ "committee": committee, "nodes": nodes })),
             false => ("/carve", json!({ "prefix": committee })),
         };
-        // A leader that takes over before the command has committed must be told again.
-        let is_told = begun == Some((step.0, location.leader));
+        // A leader that takes over before the command has committed must be told again, even if it is the same node.
+        let is_told = begun == Some((step.0, location.leader, term));
         match ports.get(&location.leader) {
             Some(_) if is_told => {}
             Some(admin) => match admin.post(step.0, step.1).await {
                 Ok(()) => {
-                    (begun, refusals) = (Some((step.0, location.leader)), 0);
+                    (begun, refusals) = (Some((step.0, location.leader, term)), 0);
                     has_moved |= is_own && !is_in_place;
                 }
                 Err(error) if refusals == REFUSALS => return Err(error),
                 Err(_) => refusals += 1,
             },
-            None if begun.is_some_and(|(path, _)| path == step.0) => {}
+            None if begun.is_some_and(|(path, ..)| path == step.0) => {}
             None => {
                 let leader = location.members.iter().find(|member| member.key == location.leader);
                 let leader = leader.map_or_else(|| location.leader.to_string(), |leader| leader.name.clone());

@@ -56,13 +56,27 @@ impl Lead {
         possible
     }
 
-    pub fn aim(&mut self, nodes: &[PublicKey], replica: &Replica, host: &Host) -> Result<(), CommandError> {
+    /// Aims at a repair's choice.
+    pub fn aim(
+        &mut self,
+        nodes: &[PublicKey],
+        replica: &Replica,
+        host: &mut Host,
+    ) -> Result<(), CommandError> {
         if self.held_aim.is_some() {
             return Err(CommandError::Busy);
         }
-        self.ops.push(Op::Aim(self.seats(nodes, replica, host)?));
-        self.owes_pin = false;
+        self.amend_aim(self.seats(nodes, replica, host)?, replica, host);
         Ok(())
+    }
+
+    fn amend_aim(&mut self, members: Vec<Member>, replica: &Replica, host: &mut Host) {
+        self.owes_pin = false;
+        if replica.ledger.pinned && rule("core.repairs_keep_the_pin") {
+            self.keep_aim(members, replica, host);
+        } else {
+            self.ops.push(Op::Aim(members));
+        }
     }
 
     /// Numbers come from the applied state, so no other aim may be on its way.
@@ -128,9 +142,9 @@ impl Lead {
         if let Some(node) = nodes.iter().find(is_leaving).filter(|_| rule("core.moves_shun_drained_nodes")) {
             return Err(CommandError::Drained(*node));
         }
-        self.held_aim = Some(self.seats(nodes, replica, host)?);
+        let members = self.seats(nodes, replica, host)?;
         self.owes_pin &= rule("core.repeated_moves_wait_once");
-        self.keep_aim(replica, host);
+        self.keep_aim(members, replica, host);
         Ok(())
     }
 
@@ -143,16 +157,13 @@ impl Lead {
         }
         mark("core.newcomer_renumbered");
         let renewed = Member { number: ledger.next_number, ..newcomer };
-        self.ops.push(Op::Aim(
-            ledger.aim.iter().map(|one| if *one == newcomer { renewed } else { *one }).collect(),
-        ));
-        if ledger.pinned {
-            self.keep_aim(replica, host);
-        }
+        let members = ledger.aim.iter().map(|one| if *one == newcomer { renewed } else { *one });
+        self.amend_aim(members.collect(), replica, host);
     }
 
-    /// Has the latest aim pinned.
-    pub fn keep_aim(&mut self, replica: &Replica, host: &mut Host) {
+    /// Aims at `members`, and has that pinned.
+    fn keep_aim(&mut self, members: Vec<Member>, replica: &Replica, host: &mut Host) {
+        self.held_aim = Some(members);
         if !std::mem::replace(&mut self.owes_pin, true) {
             self.care.pin_asked_at = host.now.elapsed;
         }
@@ -165,12 +176,14 @@ impl Lead {
         let (me, now, soon) = (host.out.me, host.now.elapsed, host.tuning.repair.soon());
         let version = |node| if node == me { Some(host.tuning.version) } else { host.reports.version(&node) };
         let nodes = || replica.raft.config().members().map(|member| member.node);
-        // A new aim ends the old pin, and only this leader knows that another is owed. So they go in one batch.
+        // A repair does not wait for the silent member that it replaces.
         let is_renewal = replica.ledger.pinned && rule("core.pins_are_renewed_at_once");
         let is_awaited = |node: &PublicKey| {
             let is_current = host.reports.latest(node).is_some()
                 || (version(*node).is_some() && !rule("core.versions_end_with_the_link"));
-            !is_renewal && *node != me && !is_current && now < self.care.pin_asked_at + 4 * soon
+            let is_given_up = is_renewal
+                && (host.reports.is_silent(node, host) || !rule("core.renewed_pins_ask_the_living"));
+            !is_given_up && *node != me && !is_current && now < self.care.pin_asked_at + 4 * soon
         };
         let (awaited, known): (Vec<_>, Vec<_>) = nodes().partition(is_awaited);
         let is_held_back = known.into_iter().filter_map(version).any(|version| version < Op::Pin.since());

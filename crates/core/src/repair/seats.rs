@@ -240,9 +240,6 @@ impl Review<'_> {
         if !plan.newcomers.iter().all(is_free) || lead.aim(&plan.members, replica, host).is_err() {
             return;
         }
-        if replica.ledger.pinned && rule("core.repairs_keep_the_pin") {
-            lead.keep_aim(replica, host);
-        }
         mark("core.repair_aimed");
         host.out.event(Event::Moving { committee: replica.committee, why });
         self.moving += 1;

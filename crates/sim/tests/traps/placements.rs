@@ -114,7 +114,7 @@ fn a_member_that_has_just_been_held_at_an_older_version_is_given_no_pin() {
 #[test]
 fn a_repair_keeps_the_pin_though_its_leader_restarts_at_once() {
     const KEPT: &str = "the pin is kept";
-    needs("core.pins_are_renewed_at_once", KEPT, || {
+    let script = || {
         let mut stage = stage(plan())?;
         stage.move_to(root(), &[A, B, D])?;
         stage.kill(D);
@@ -126,6 +126,10 @@ fn a_repair_keeps_the_pin_though_its_leader_restarts_at_once() {
         stage.await_members(root(), |members| members.len() == 3 && !members.contains(&D))?;
         expect(stage.replica(B, root()).is_some_and(|seat| seat.pinned), KEPT)?;
         stage.end()
+    };
+    holds(script);
+    keelway_marks::without_rule("core.aims_wait_for_their_pins", || {
+        needs("core.pins_are_renewed_at_once", KEPT, script)
     });
 }
 
