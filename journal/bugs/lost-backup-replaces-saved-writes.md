@@ -39,7 +39,7 @@ A newcomer to a child waited for a stalled parent, because of a seat that its no
 
 ## What is left
 
-A voter that was in the middle of a catch-up [is not found out](broken-catch-up-keeps-lost-entries.md).
+A voter that was in the middle of a catch-up [has a rule of its own](broken-catch-up-keeps-lost-entries.md).
 A member whose backup holds a lost child that had also moved keeps that child, since it may be alive. So does one whose parent has too many children for one offer. It then takes no offer for the parent, and its log says that it needs an empty folder.
 
 ## The tests and the cost

@@ -176,7 +176,7 @@ impl Committees {
         host.storage.touch();
         host.out.event(Event::Joined(committee));
         host.upkeep.retention.join(committee);
-        let saved = Saved { seat, vote: Vote::default(), origin, tail: Vec::new() };
+        let saved = Saved::new(seat, Vote::default(), origin);
         let mut replica = Box::new(Replica::new(committee, saved, host));
         replica.defers_until = self.listens_until;
         self.replicas.insert(committee, replica);
@@ -270,7 +270,18 @@ impl Committees {
                     && self.is_vacated(&committee)
                     && host.upkeep.has_yet_to_forget(&committee)
                     && rule("core.offers_wait_for_forgetting") => {}
-            message if seated => self.touch(&committee).expect("it is seated").receive(from, message, host),
+            message if seated => {
+                let replica = self.touch(&committee).expect("it is seated");
+                replica.receive(from, message, host);
+                if replica.is_spent() {
+                    mark("core.lost_copy_discarded");
+                    self.discard(committee, host);
+                    // An idle leader would go on believing that it holds the log.
+                    if rule("core.spent_replicas_say_so") {
+                        host.out.post(envelope.back(), MemberMessage::Raft(keelway_raft::Message::Seek));
+                    }
+                }
+            }
             MemberMessage::Raft(_) | MemberMessage::Offer(_) | MemberMessage::BareOffer(_) => {
                 if let Some(parent) = self.bearer(committee) {
                     let is_unborn = self.unborn.contains_key(&committee);
@@ -527,7 +538,7 @@ impl Committees {
             }
             match self.replicas.get_mut(&committee) {
                 Some(replica) => replica.checkpoint(host),
-                None => [Row::Replica(committee), Row::Carved(committee)]
+                None => [Row::Replica(committee), Row::Carved(committee), Row::Copied(committee)]
                     .into_iter()
                     .for_each(|row| host.storage.delete(row)),
             }

@@ -109,6 +109,8 @@ pub(crate) enum Row {
     Scrubbed,
     /// A node that the roster listed before it was restored from backups, and lists no longer.
     LostListing(PublicKey),
+    /// How far a catch-up has taken the index past a replica's log.
+    Copied(Prefix),
 }
 
 impl Row {

@@ -47,13 +47,16 @@ pub(crate) fn recover(
             Row::Replica(committee) => {
                 let Checkpoint { seat, vote, base, ledger, tail } = decode(value).map_err(damaged)?;
                 let origin = Origin { base, ledger, carved: Vec::new() };
-                recovered.replicas.insert(committee, Saved { seat, vote, origin, tail: Vec::new() });
+                recovered.replicas.insert(committee, Saved::new(seat, vote, origin));
                 for at in tail {
                     recovered.replay(at, keelway_store::read_record(disk, at)?, epoch, true)?;
                 }
             }
             Row::Carved(committee) => {
                 recovered.replica(&committee)?.origin.carved = decode(value).map_err(damaged)?
+            }
+            Row::Copied(committee) => {
+                recovered.replica(&committee)?.copied = Some(decode(value).map_err(damaged)?)
             }
             Row::Tombstone(committee) => {
                 recovered.tombstones.insert(committee, decode(value).map_err(damaged)?);
@@ -111,10 +114,7 @@ impl Recovered {
         };
         match step {
             Step::Create(seat, origin) => {
-                self.replicas.insert(
-                    committee,
-                    Saved { seat, vote: Vote::default(), origin: *origin, tail: Vec::new() },
-                );
+                self.replicas.insert(committee, Saved::new(seat, Vote::default(), *origin));
             }
             Step::Retire => {
                 let number = self.replica(&committee)?.seat.member.number;
@@ -123,7 +123,7 @@ impl Recovered {
             }
             Step::Discard => {
                 let saved = self.replica(&committee)?;
-                (saved.origin, saved.tail, saved.vote.lifted) = Default::default();
+                (saved.origin, saved.tail, saved.vote.lifted, saved.copied) = Default::default();
                 let number = saved.seat.member.number;
                 self.tombstones.insert(committee, number);
             }

@@ -64,6 +64,8 @@ pub enum Rule {
     LostLogsAreDiscarded,
     /// So does one that is offered state from after a leap that it has not made.
     NoCatchUpAcrossALeap,
+    /// And one whose catch-up had taken its index past its log before a leap.
+    CopiesAreOnRecord,
 }
 
 /// One search. Members are numbered from 0.

@@ -37,6 +37,8 @@ pub struct State {
     history: History,
     log: Vec<Entry>,
     third: Vec<Entry>,
+    /// What the third's index holds, if a catch-up has taken that past its log.
+    copied: Vec<Entry>,
     backups: Vec<Vec<Entry>>,
     /// One for each history that has moved. Some node keeps them for ever.
     charters: Vec<Entry>,
@@ -61,7 +63,7 @@ pub enum Step {
     },
     Move,
     BackUp,
-    /// All three are restored, and confirmed. The word is false if the moved committee lives on.
+    /// All are restored but a third that has broken off, and confirmed. The word is false if the moved committee lives on.
     Restore {
         backup: usize,
         clock: Clock,
@@ -74,6 +76,8 @@ pub enum Step {
     CatchUp {
         by_offer: bool,
     },
+    /// It copies the entries that it lacks, and breaks off before its log has moved.
+    BreakOff,
     Hear {
         charter: usize,
         is_third: bool,
@@ -139,7 +143,7 @@ impl Eras {
     }
 
     fn catch_up(&self, state: &mut State, by_offer: bool) {
-        let State { log, third, .. } = state;
+        let State { log, third, copied, .. } = state;
         let (own, theirs) = (last_term(third), last_term(log));
         let shown = if by_offer { log.len() } else { log.len().min(third.len()) };
         let differs = match third.get(..shown) {
@@ -150,8 +154,11 @@ impl Eras {
         if (differs || cannot_tell) && theirs >= LEAP && self.has(Rule::LostLogsAreDiscarded) {
             third.clear();
         }
+        if has_leapt(theirs, last_term(copied)) && self.has(Rule::CopiesAreOnRecord) {
+            copied.clear();
+        }
         third.extend(log.iter().skip(third.len()));
-        if third != log {
+        if third != log || !log.starts_with(&std::mem::take(copied)) {
             state.broken = Some(NO_LOSS);
         }
     }
@@ -166,7 +173,7 @@ impl Model for Eras {
     }
 
     fn actions(&self, state: &State, steps: &mut Vec<Step>) {
-        steps.extend([Step::Move, Step::BackUp]);
+        steps.extend([Step::Move, Step::BackUp, Step::BreakOff]);
         for flag in [false, true] {
             steps.extend([Step::Commit { elects: flag }, Step::CatchUp { by_offer: flag }]);
             for charter in 0..state.charters.len() {
@@ -209,9 +216,18 @@ impl Model for Eras {
                 state.log.clone_from(&state.backups[backup]);
                 let term = self.leap(last_term(&state.log), FIRST_TICK + Term::from(state.history), clock);
                 state.log.push(Entry { term, history: state.history });
-                state.third.clone_from(&state.log);
+                if state.copied.is_empty() {
+                    state.third.clone_from(&state.log);
+                }
             }
-            Step::PutBack { backup } => state.third.clone_from(&state.backups[backup]),
+            Step::PutBack { backup } => {
+                (state.third, state.copied) = (before.backups[backup].clone(), Vec::new())
+            }
+            Step::BreakOff => {
+                let is_behind = state.log.starts_with(&state.third) && state.log != state.third;
+                require(!has_moved && state.history == 0 && is_behind)?;
+                state.copied.clone_from(&state.log);
+            }
             Step::CatchUp { by_offer } => {
                 require(!has_moved)?;
                 self.catch_up(&mut state, by_offer);

@@ -68,6 +68,7 @@ fn histories_are_told_apart_and_each_rule_for_that_is_needed() {
         (Rule::LivingLeadersPrevail, NO_FORK),
         (Rule::LostLogsAreDiscarded, NO_LOSS),
         (Rule::NoCatchUpAcrossALeap, NO_LOSS),
+        (Rule::CopiesAreOnRecord, NO_LOSS),
     ] {
         let found = search(Eras { without: Some(rule) }, &[promise], THREADS).counterexample;
         println!("without {rule:?}: {found:?}");

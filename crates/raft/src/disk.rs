@@ -113,6 +113,11 @@ impl<M: Member> Raft<M> {
         applied.min(self.commit).min(self.flushed)
     }
 
+    /// No process has acknowledged more of this log than that.
+    pub fn promised(&self) -> Index {
+        self.checked.max(self.recovered)
+    }
+
     /// The log is on disk up to here.
     pub(crate) fn durable_index(&self) -> Index {
         if rule("raft.flush_before_ack") { self.flushed } else { self.log.last_index() }

@@ -35,14 +35,14 @@ impl Committees {
         if vote.term > 0 {
             host.out.event(Event::Discarded(committee));
         }
-        let saved = Saved { seat, vote, origin: Origin::default(), tail: Vec::new() };
+        let saved = Saved::new(seat, vote, Origin::default());
         let mut replica = Box::new(Replica::new(committee, saved, host));
         replica.heed_latest_charter(host);
         self.replicas.insert(committee, replica);
         self.dirty.insert(committee);
     }
 
-    /// Whether another seat, in `committee` or above it, may have left entries of it here before the leap to `term`,
+    /// Whether another seat, in `committee`, above it or below it, may have left entries of it here before the leap to `term`,
     /// or on the other side of a leap from its birth.
     pub(super) fn may_hold_older(&self, committee: Prefix, term: u64, host: &Host) -> bool {
         let is_above = |one: &Prefix| one.is_above(&committee) && rule("core.parents_leave_lost_entries");
@@ -56,6 +56,11 @@ impl Committees {
             let parent = &self.replicas[above];
             is_above(above) && (parent.raft.ends_before_leap(term) || has_leapt_since(parent))
         };
+        let may_be_lost = |child: &Replica| {
+            child.raft.leader().is_none()
+                && child.raft.would_leap(term)
+                && rule("core.children_leave_lost_entries")
+        };
         // A replica that has caught up since holds the index under it to its own history.
         let ancestors = self.ancestors(committee);
         let is_superseded = |left: &Prefix| {
@@ -64,6 +69,7 @@ impl Committees {
         };
         self.tombstones.keys().any(|left| *left == committee || is_above(left) && !is_superseded(left))
             || ancestors.iter().any(is_older)
+            || self.children(committee).any(may_be_lost)
     }
 
     /// Whether no replica here has a use for what the index holds of `committee`.

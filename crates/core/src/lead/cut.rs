@@ -164,6 +164,11 @@ impl Lead {
                 mark("core.trim_overtaken");
                 continue;
             }
+            if matches!(op, Op::Trim { ns, .. } if !replica.may_order(ns, host))
+                && rule("core.trims_follow_the_births")
+            {
+                continue;
+            }
             let Ok(leaf) = replica.check_op(&op, draft.index, host.tuning.version) else {
                 mark("core.op_overtaken");
                 continue;

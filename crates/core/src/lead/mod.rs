@@ -80,7 +80,7 @@ pub(crate) struct Lead {
     expectant: BTreeSet<NsId>,
     /// An operator chose the latest aim, and the log does not say so yet.
     owes_pin: bool,
-    /// An operator's aim, which enters the log only with its pin. A later leader would not know that one is owed.
+    /// An aim that enters the log only with its pin. A later leader would not know that one is owed.
     pub held_aim: Option<Vec<Member>>,
     /// The learners that it has dropped, and has yet to tell.
     dismissed: Vec<Member>,
@@ -216,6 +216,9 @@ impl Lead {
         let now = host.now.elapsed;
         self.expire_flights(replica.raft.commit(), now);
         self.care.make_way_if_unfit(replica, host);
+        if replica.makes_way(host) {
+            self.care.hand_over(None, "this node holds entries that a restore has lost", replica, host);
+        }
         while let Some((_, ns)) = self.warming.pop_front_if(|(at, _)| *at <= now) {
             self.queues.unblock(ns);
         }
@@ -241,7 +244,7 @@ impl Lead {
         let now = host.now.elapsed;
         // Nobody could check a certificate of a committee whose birth is not on record.
         let is_born = host.directory.latest(&replica.committee).is_some();
-        if !(is_born && replica.is_checked() && replica.raft.can_propose()) {
+        if !(is_born && replica.is_checked() && replica.raft.can_propose()) || replica.must_make_way() {
             return;
         }
         self.steer(replica, host);

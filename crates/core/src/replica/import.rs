@@ -78,6 +78,10 @@ impl Replica {
             return;
         }
         self.perform_effects(host);
+        self.weigh_head_start(offer.base.index, 0, now);
+        if self.is_spent() {
+            return;
+        }
         if offer.base.index <= self.raft.commit() {
             return self.raft.restore(now, offer.base);
         }
@@ -280,6 +284,9 @@ impl Replica {
             if let Err(why) = self.take_batches(&mut import, host) {
                 return host.out.event(Event::Rejected { committee: self.committee, why });
             }
+            if let Some(time) = import.remains.iter().map(|remains| remains.time).max() {
+                self.note_copied(&import.survey.offer, time);
+            }
             match import.batches.is_empty().then(|| import.file_remains(self, host)) {
                 Some(Gap::MayPass) if !import.batches.is_empty() => continue,
                 Some(Gap::Waits) => self.wake_by(now + CONTENTION_WAIT),
@@ -426,6 +433,7 @@ impl Replica {
                     let data = &candidate.batch.data;
                     let placed = host.storage.append(&Record::Import, data.clone());
                     for growth in effects.growths {
+                        self.note_copied(&import.survey.offer, growth.extent.time);
                         host.apply(growth, data, placed.body);
                     }
                     import.batches.pop_front();

@@ -10,6 +10,7 @@ mod catch_up;
 mod certifier;
 mod fetches;
 mod gaps;
+mod head_start;
 mod import;
 mod inheritance;
 mod leaps;
@@ -42,6 +43,7 @@ use crate::status::ReplicaStatus;
 use crate::storage::Placed;
 use bytes::Bytes;
 use certifier::Certifier;
+use head_start::{Copied, HeadStart};
 use import::Import;
 use keelway_format::{Member, Prefix, PublicKey, limits};
 use keelway_marks::{mark, rule};
@@ -83,6 +85,7 @@ pub(crate) struct Replica {
     pub lead: Option<Box<Lead>>,
     pub frontend: Frontend,
     import: Option<Box<Import>>,
+    head_start: HeadStart,
     rounds: Rounds,
     late_witness: witness::LateWitness,
     inheritance: inheritance::Inheritance,
@@ -122,11 +125,18 @@ pub(crate) struct Saved {
     pub vote: Vote<Member>,
     pub origin: Origin,
     pub tail: Vec<(Entry<Member>, Placed)>,
+    pub copied: Option<Copied>,
+}
+
+impl Saved {
+    pub fn new(seat: Seat, vote: Vote<Member>, origin: Origin) -> Self {
+        Self { seat, vote, origin, tail: Vec::new(), copied: None }
+    }
 }
 
 impl Replica {
     pub fn new(committee: Prefix, saved: Saved, host: &mut Host) -> Self {
-        let Saved { seat, vote, origin: Origin { base, ledger, carved }, tail } = saved;
+        let Saved { seat, vote, origin: Origin { base, ledger, carved }, tail, copied } = saved;
         let (applied, now) = (base.index, host.now.elapsed);
         let slots = tail.iter().map(|(entry, placed)| Slot::new(entry, *placed)).collect();
         let entries = tail.into_iter().map(|(entry, _)| entry).collect();
@@ -155,6 +165,7 @@ impl Replica {
             lead: None,
             frontend: Frontend::new(committee, seat.member),
             import: None,
+            head_start: HeadStart::new(copied),
             rounds: Rounds::default(),
             late_witness: Default::default(),
             inheritance: Default::default(),
@@ -325,7 +336,18 @@ impl Replica {
         }
         self.allow_slack(host);
         self.tell_the_time(host);
+        let held = match message {
+            keelway_raft::Message::Append { term, commit, held_by_all, .. } => {
+                Some((term, commit, held_by_all))
+            }
+            _ => None,
+        };
         self.raft.step(now, from, message);
+        if let Some((term, commit, held_by_all)) = held
+            && (self.raft.leader(), self.raft.term()) == (Some(from), term)
+        {
+            self.weigh_head_start(commit, held_by_all, now);
+        }
         self.dismiss_if_stray(from, host);
     }
 
@@ -561,6 +583,7 @@ impl Replica {
             tail: self.slots.iter().map(|slot| slot.placed.record).collect(),
         };
         host.storage.put(Row::Replica(self.committee), &checkpoint);
+        self.save_head_start(host);
         if std::mem::take(&mut self.carved.changed) {
             host.storage.put(Row::Carved(self.committee), &self.carved.committed());
         }
@@ -595,7 +618,9 @@ impl Replica {
             members: nodes(&config.voters),
             outgoing: nodes(&config.outgoing),
             learners: nodes(&config.learners),
-            aim: nodes(self.aimed_at()),
+            aim: nodes(
+                self.lead.as_ref().and_then(|lead| lead.held_aim.as_deref()).unwrap_or(self.aimed_at()),
+            ),
             waits_for: nodes(&self.raft.waits_for()),
             stored: config.all_voters().filter_map(stored).collect(),
             last_index: self.raft.last_index(),

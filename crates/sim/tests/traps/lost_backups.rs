@@ -9,7 +9,7 @@ use keelway_store::memory::Backup;
 
 const HOLDS: &str = "it holds the saved entries";
 
-fn back_up(stage: &mut Stage) -> Result<[Backup; 3], Failure> {
+pub fn back_up(stage: &mut Stage) -> Result<[Backup; 3], Failure> {
     stage.run_for(ms(60_000))?;
     Ok([A, B, C].map(|node| {
         stage.checkpoint(node);
@@ -26,7 +26,7 @@ pub fn restore(stage: &mut Stage, backups: &[Backup]) {
     }
 }
 
-fn bids(stage: &mut Stage, count: u64, text: &'static str) -> Verdict {
+pub fn bids(stage: &mut Stage, count: u64, text: &'static str) -> Verdict {
     (0..count).try_for_each(|_| stage.bid(A, text).map(drop))
 }
 
@@ -191,7 +191,11 @@ fn newcomer_returns(has_caught_up: bool, lost: u64, saved: u64) -> Verdict {
 #[test]
 fn a_newcomer_forgets_what_it_had_begun_to_copy_before_a_restore() {
     for (lost, saved) in [(30, 5), (5, 30)] {
-        needs("core.newcomers_start_afresh", HOLDS, || newcomer_returns(false, lost, saved));
+        let script = || newcomer_returns(false, lost, saved);
+        holds(script);
+        keelway_marks::without_rule("core.copies_are_on_record", || {
+            needs("core.newcomers_start_afresh", HOLDS, script)
+        });
     }
 }
 
@@ -385,6 +389,37 @@ fn a_parent_is_not_copied_onto_a_lost_child_that_had_moved() {
     });
 }
 
+#[test]
+fn nor_is_it_by_a_newcomer_which_would_then_hand_that_child_the_namespace() {
+    const KEPT: &str = "the parent keeps the namespace";
+    needs("core.children_leave_lost_entries", KEPT, || {
+        let mut stage = Stage::new()?;
+        let (earlier, child) = (back_up(&mut stage)?, stage.child());
+        let seatless = stage.hosts[G].memory.backup();
+        stage.carve(root(), child)?;
+        stage.move_to(child, &[D, E, F])?;
+        bids(&mut stage, 3, "lost")?;
+        stage.run_for(ms(6_000))?;
+        let later = stage.hosts[D].memory.backup();
+        [D, E, F].into_iter().for_each(|node| stage.kill(node));
+        stage.restore(G, &seatless);
+        restore(&mut stage, &earlier);
+        stage.start(G);
+        bids(&mut stage, 5, "saved")?;
+        stage.tell("with other members, the parent cannot bear that child again");
+        stage.move_to(root(), &[A, B, G])?;
+        stage.restore(D, &later);
+        stage.start(D);
+        let nodes = [A, D, G].map(|node| stage.key_of(node)).to_vec();
+        stage.command_leader(root(), Command::Move { committee: root(), nodes });
+        stage.run_for(ms(10_000))?;
+        let to = Some(stage.key_of(D));
+        stage.command_leader(root(), Command::Transfer { committee: root(), to });
+        stage.run_for(ms(10_000))?;
+        expect(stage.try_bid(A, "the next").is_ok_and(|got| got == Outcome::Saved(8)), KEPT)
+    });
+}
+
 /// After a restore that loses nothing, C leaves the committee.
 fn restored_and_left() -> Result<Stage, Failure> {
     let mut stage = Stage::new()?;
@@ -455,9 +490,8 @@ fn a_newcomer_that_a_lost_history_dismissed_can_be_asked_again() {
 }
 
 #[test]
-#[ignore = "fails: a voter's log shows nothing of what a catch-up that broke off has put in its index"]
 fn a_voter_that_was_catching_up_when_the_others_were_lost_keeps_no_lost_entries() {
-    holds(|| {
+    needs("core.copies_are_on_record", HOLDS, || {
         let mut stage = Stage::new()?;
         let earlier = back_up(&mut stage)?;
         stage.isolate(&[B]);

@@ -1,6 +1,6 @@
 //! What a history that a restore has lost leaves outside a committee's log.
 
-use crate::lost_backups::restore;
+use crate::lost_backups::{bids, restore};
 use crate::stage::*;
 use keelway_core::Command;
 use keelway_format::{Change, Handover, Retention, decode};
@@ -10,13 +10,9 @@ use keelway_store::memory::Backup;
 
 const READABLE: &str = "every saved entry can be read";
 
-fn back_up(stage: &mut Stage) -> Result<Vec<Backup>, Failure> {
+fn back_up_all(stage: &mut Stage) -> Result<Vec<Backup>, Failure> {
     stage.run_for(ms(6_000))?;
     Ok(stage.hosts.iter().map(|host| host.memory.backup()).collect())
-}
-
-fn bids(stage: &mut Stage, count: u64, text: &'static str) -> Verdict {
-    (0..count).try_for_each(|_| stage.bid(A, text).map(drop))
 }
 
 fn keep(max_age_ms: Option<u64>) -> Change {
@@ -32,11 +28,11 @@ fn is_whole_through(stage: &mut Stage, node: usize) -> Verdict {
 fn a_member_that_is_killed_as_it_forgets_keeps_no_lost_floor() {
     needs("core.floors_go_with_their_namespace", READABLE, || {
         let mut stage = Stage::new()?;
-        let earlier = back_up(&mut stage)?;
+        let earlier = back_up_all(&mut stage)?;
         stage.change(keep(Some(1_000)))?;
         bids(&mut stage, 10, "lost")?;
         stage.run_for(ms(20_000))?;
-        let lost = back_up(&mut stage)?;
+        let lost = back_up_all(&mut stage)?;
         restore(&mut stage, &earlier);
         bids(&mut stage, 30, "saved")?;
         stage.make_leader(root(), A)?;
@@ -55,14 +51,39 @@ fn a_member_that_is_killed_as_it_forgets_keeps_no_lost_floor() {
 }
 
 #[test]
+fn a_restored_parent_trims_nothing_of_a_child_that_lives_elsewhere() {
+    needs("core.trims_follow_the_births", READABLE, || {
+        let (mut stage, child) = keelway_marks::without_rule("core.missed_births_are_carved", || {
+            let mut stage = Stage::new()?;
+            stage.change(keep(Some(60_000)))?;
+            bids(&mut stage, 10, "saved")?;
+            let (earlier, child) = (back_up_all(&mut stage)?, stage.child());
+            stage.change(keep(None))?;
+            stage.carve(root(), child)?;
+            stage.move_to(child, &[B, D, E])?;
+            stage.make_leader(child, D)?;
+            stage.run_for(ms(60_000))?;
+            stage.tell("the parent has many lost carve-outs to repeat, and this one's turn comes late");
+            restore(&mut stage, &earlier);
+            stage.run_for(ms(15_000))?;
+            Ok::<_, Failure>((stage, child))
+        })?;
+        stage.restart_with_clocks(0)?;
+        stage.run_for(ms(10_000))?;
+        stage.make_leader(child, B)?;
+        is_whole_through(&mut stage, B)
+    });
+}
+
+#[test]
 fn what_a_leader_said_before_a_restore_lets_in_no_charter_that_it_has_undone() {
     const KEPT: &str = "C keeps its seat";
     needs("core.claims_to_lead_end_with_the_era", KEPT, || {
         let mut stage = Stage::new()?;
-        let first = back_up(&mut stage)?;
+        let first = back_up_all(&mut stage)?;
         restore(&mut stage, &first);
         stage.bid(A, "after an earlier restore")?;
-        let earlier = back_up(&mut stage)?;
+        let earlier = back_up_all(&mut stage)?;
         stage.tell("C hears from the leader that the committee has moved, but not where");
         stage.isolate(&[C]);
         stage.move_to(root(), &[D, E, F])?;
@@ -106,7 +127,7 @@ fn a_new_node_finds_a_restored_committee_whose_undone_move_the_roster_holds() {
         stage.carve(root(), child)?;
         stage.move_to(child, &[D, E, F])?;
         stage.run_for(ms(30_000))?;
-        let earlier = back_up(&mut stage)?;
+        let earlier = back_up_all(&mut stage)?;
         stage.move_to(child, &[G, 7, 8])?;
         stage.run_for(ms(30_000))?;
         [G, 7, 8].into_iter().for_each(|node| stage.wipe(node));

@@ -27,6 +27,7 @@ mod floors;
 mod found;
 mod full;
 mod half_served;
+mod head_starts;
 mod idle;
 mod invitations;
 mod lost_backups;
