@@ -26,8 +26,20 @@ with Network(3) as net:
     dead.stop(signal.SIGKILL)
     time.sleep(3)
     leader = net.leader(ns)
-    move = net.spawn("ns", "move", ns, "--to", ",".join(names), "--config", leader.config, "--timeout", "60s",
-                     stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+    move = net.spawn(
+        "ns",
+        "move",
+        ns,
+        "--to",
+        ",".join(names),
+        "--config",
+        leader.config,
+        "--timeout",
+        "60s",
+        stdout=subprocess.PIPE,
+        stderr=subprocess.STDOUT,
+        text=True,
+    )
     wait(lambda: set(seat()["aim"]) == {key_of(node) for node in chosen}, 20) or setup_failed("the move did not begin")
     move.wait() if CONTROL else time.sleep(0.5)
     leader.stop(), leader.start()
@@ -38,4 +50,7 @@ with Network(3) as net:
     wait(lambda: members() != names, 60)
     time.sleep(5)
     now = members()
-finish(move.returncode == 0 and now != names, f"`ns move` exited {move.returncode} with '{said}'. The members are now {now}; pinned was {pinned}")
+finish(
+    move.returncode == 0 and now != names,
+    f"`ns move` exited {move.returncode} with '{said}'. The members are now {now}; pinned was {pinned}",
+)

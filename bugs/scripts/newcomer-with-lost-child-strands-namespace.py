@@ -83,4 +83,7 @@ with Network(before_start=repair(review_every="2s", balance=False)) as net:
     time.sleep(10)
     reads = [read(node) for node in (n1, n3, n4, n5)]
     print(net.text("status")[1])
-finish(any(one != saved for one in reads), f"saved {saved}. After n4's cure and a restart of all, n1, n3, n4 and n5 give {reads}")
+finish(
+    any(one != saved for one in reads),
+    f"saved {saved}. After n4's cure and a restart of all, n1, n3, n4 and n5 give {reads}",
+)

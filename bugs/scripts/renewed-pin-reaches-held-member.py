@@ -15,8 +15,13 @@ with Network(3) as net:
     held.start() or setup_failed("it did not start")
     time.sleep(25 if CONTROL else 0.5)
     "rejected a batch" in held.log() and setup_failed("it rejected a batch before the move")
-    moved = net.text("ns", "move", "lot", "--to", f"{leader.name},{held.name},n4", "--config", configs(net), "--timeout", "20s")
+    moved = net.text(
+        "ns", "move", "lot", "--to", f"{leader.name},{held.name},n4", "--config", configs(net), "--timeout", "20s"
+    )
     time.sleep(30)
     wrote = net.text("write", "lot", "a bid", "--timeout", "10s")
     unfit, rejected = net.run("status")[1][0]["unfit"], held.log().count("rejected a batch")
-finish(unfit or rejected, f"the move gave {moved}, and a write {wrote}. {held.name} has rejected {rejected} batches, and status says {unfit}")
+finish(
+    unfit or rejected,
+    f"the move gave {moved}, and a write {wrote}. {held.name} has rejected {rejected} batches, and status says {unfit}",
+)
