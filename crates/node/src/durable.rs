@@ -50,6 +50,19 @@ pub fn create_folder(path: &Path, readers: Readers) -> io::Result<()> {
     new.into_iter().try_for_each(|folder| sync_name(folder.components().as_path()))
 }
 
+/// Flushes a file, or a folder with all that is in it. Anything else is passed over.
+pub(crate) fn flush_all(path: &Path) -> Result<()> {
+    let context = || format!("cannot flush {}", path.display());
+    if path.is_dir() {
+        for entry in fs::read_dir(path).with_context(context)? {
+            flush_all(&entry.with_context(context)?.path())?;
+        }
+    } else if !path.is_file() {
+        return Ok(());
+    }
+    fs::File::open(path).and_then(|file| file.sync_all()).with_context(context)
+}
+
 /// Makes a new or renamed file's name outlast a power cut, which syncing the file does not.
 pub(crate) fn sync_name(path: &Path) -> io::Result<()> {
     fs::File::open(std::path::absolute(path)?.with_file_name(""))?.sync_all()

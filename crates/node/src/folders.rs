@@ -27,6 +27,18 @@ pub fn prepare_data(data: &Path) -> Result<()> {
     Ok(())
 }
 
+/// Tools that copy files do not flush them. What a node acknowledges is no more durable than the files below it.
+pub fn flush_copy(config: &Config) -> Result<()> {
+    for name in ["journal", "tables", "index", "label", "moves.json"] {
+        durable::flush_all(&config.data.join(name))?;
+    }
+    // These may be on a file system that takes no writes, and so no flush.
+    for file in [&config.key_file, &config.network_file] {
+        _ = durable::flush_all(file).map(|()| durable::sync_name(file));
+    }
+    Ok(())
+}
+
 /// The identity of the data that `node` has already, if it has any. A node that has no key yet can have none.
 pub fn disk_of(config: &Config, node: Option<PublicKey>) -> Result<Option<DiskId>> {
     let (data, label) = (&config.data, config.data.join("label"));

@@ -56,6 +56,11 @@ pub fn has_run(data: &Path) -> Result<bool> {
     Ok(files.iter().any(|file| file.file_stem().is_some_and(|name| *name != *Segment(0).to_string())))
 }
 
+/// Whether another program may have written these files since a node last ran on them.
+pub fn may_be_copy(data: &Path) -> Result<bool> {
+    Ok(!data.join(FILE).exists() || is_copy(data)?)
+}
+
 pub fn is_copy(data: &Path) -> Result<bool> {
     let path = data.join(FILE);
     let read = || Ok::<_, io::Error>((fs::read(&path)?, identities(&path, data)?));
@@ -73,12 +78,21 @@ pub fn is_copy(data: &Path) -> Result<bool> {
 
 /// Releases before 0.4.0 left no mark. But each start writes to the journal, and backup tools keep the time of a
 /// file's last change. So the data is a copy if the file that changed last was born after that time.
+/// A restore in place keeps that file's birth, but puts old times on the files that a later release has made anew.
 fn is_unmarked_copy(data: &Path) -> io::Result<bool> {
     let mut latest = None;
     for file in journal(data)? {
         latest = latest.max(Some((fs::metadata(&file)?.modified()?, file)));
     }
-    latest.map_or(Ok(false), |(changed, file)| Ok(Identity::of(&file)?.born > Some(changed)))
+    let Some((changed, file)) = latest else { return Ok(false) };
+    for file in [file, data.join("admin.token"), data.join("index")] {
+        if file.try_exists()?
+            && Identity::of(&file)?.born > Some(changed.max(fs::metadata(&file)?.modified()?))
+        {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// Makes these files the original. The core must have opened them first, since its start ID then remembers a copy.
@@ -153,6 +167,25 @@ mod tests {
         assert!(!after("mkdir -p data/journal; echo >data/journal/1.segment"));
         assert!(after("tar -cf all.tar data; rm -r data; tar -xf all.tar"));
         assert!(!after("echo >data/journal/2.segment; chmod -R g+r data"), "a node has run on the copy");
+    }
+
+    #[test]
+    fn so_is_one_that_is_written_over_the_upgraded_files() {
+        // What 0.3.0 and 0.2.0 had, and what a later release makes anew in its place.
+        for (old, upgrade, undo) in [
+            ("echo >data/admin.token", "rm data/admin.token; echo >data/admin.token", ":"),
+            ("mkdir data/index", "rmdir data/index; echo >data/index", "rm data/index"),
+        ] {
+            let folder = tempfile::tempdir().unwrap();
+            let after = |script: &str| {
+                run(&folder, script);
+                is_copy(&folder.path().join("data")).unwrap()
+            };
+            run(&folder, "mkdir -p data/journal; echo >data/journal/1.segment");
+            assert!(!after(&format!("{old}; cp -a data backup")));
+            assert!(!after(upgrade));
+            assert!(after(&format!("{undo}; cp -a backup/. data")), "{old}");
+        }
     }
 
     #[test]

@@ -92,6 +92,9 @@ fn run(config: Config, new_disk: bool, host: Host) -> Result<()> {
     };
     let label = Label::check(&config.data, node, network)?;
     folders::prepare_data(&config.data)?;
+    if origin::may_be_copy(&config.data)? {
+        folders::flush_copy(&config)?;
+    }
     let notes = folders::prepare_notes(&config, node)?;
     let open = |is_copy: bool| {
         let disk = (host.wrap_disk)(keelway_disk::open(&config.data, &notes)?);

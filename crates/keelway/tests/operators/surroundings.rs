@@ -24,6 +24,22 @@ fn one_failed_read_does_not_cost_a_node_its_disk() {
 }
 
 #[test]
+fn a_node_flushes_a_copy_of_its_data_before_it_runs_on_it() {
+    let shell = stopped();
+    let data = shell.ok("realpath home/dev/node1/data");
+    // The second copy is like one of an earlier release that has lost its files' times.
+    for copy in ["cp -a", "rm old/origin; cp -r"] {
+        shell.ok(&format!("rm -rf old; mv {data} old; {copy} old {data}"));
+        let files = shell.ok(&format!("find {data}/journal {data}/tables {data}/label {data}/index"));
+        // The node ends at its first socket, which is before it can answer anybody.
+        let strace = "strace -f -qq -y -o calls -e trace=fsync,listen -e inject=listen:error=EADDRINUSE";
+        shell.fails(1, &format!("{strace} timeout 60 {RUN}"), "peers.listen");
+        let calls = shell.ok("cat calls");
+        files.lines().for_each(|file| assert!(calls.contains(&format!("<{file}>")), "{file}: {calls}"));
+    }
+}
+
+#[test]
 fn a_containers_own_uptime_is_no_jump_of_the_clock() {
     let shell = stopped();
     for uptime in ["9000000.00", "1.00"] {
