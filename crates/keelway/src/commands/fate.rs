@@ -198,27 +198,29 @@ async fn search(context: &Context, ns: NsId, id: WriteId, signer: PublicKey) -> 
         Exit::Unknown.because(format!("cannot tell, since {why}: ask with the keys that signed the write"))
     };
     let deadline = deadline_of(id);
-    let gone = match client
-        .read(Read { access: access.clone(), from: Start::Earliest, ..Read::new(ns) })
-        .await
-    {
-        Ok(mut reader) => {
-            let (now, trimmed) = (reader.head().item.time, reader.cursor().seq);
-            let mut may_be_gone = trimmed > 0;
-            while let Some(entry) = reader.try_next().await? {
-                if is_it(&entry) {
-                    return Ok(Fate::Saved(entry.seq));
-                }
-                // An automatic ID is not accepted until shortly before its deadline.
-                may_be_gone &= deadline.is_none_or(|at| at <= entry.time.plus_ms(limits::DEADLINE_AHEAD_MS));
+    // The inner error says which entries were gone before the search began.
+    let scan = async || {
+        let mut reader =
+            client.read(Read { access: access.clone(), from: Start::Earliest, ..Read::new(ns) }).await?;
+        let (now, trimmed) = (reader.head().item.time, reader.cursor().seq);
+        let mut may_be_gone = trimmed > 0;
+        while let Some(entry) = reader.try_next().await? {
+            if is_it(&entry) {
+                return Ok(Ok(Fate::Saved(entry.seq)));
             }
-            match deadline {
-                _ if may_be_gone => format!("entries 1 to {trimmed} were trimmed"),
-                Some(at) if at < now => return Ok(Fate::Never(Refusal::Expired { now }.to_string())),
-                _ => return Ok(Fate::NotSoFar),
-            }
+            // An automatic ID is not accepted until shortly before its deadline.
+            may_be_gone &= deadline.is_none_or(|at| at <= entry.time.plus_ms(limits::DEADLINE_AHEAD_MS));
         }
-        Err(deleted @ ReadError::Deleted { .. }) => deleted.to_string(),
+        Ok(match deadline {
+            _ if may_be_gone => Err(format!("entries 1 to {trimmed} were trimmed")),
+            Some(at) if at < now => Ok(Fate::Never(Refusal::Expired { now }.to_string())),
+            _ => Ok(Fate::NotSoFar),
+        })
+    };
+    let gone = match scan().await {
+        Ok(Ok(fate)) => return Ok(fate),
+        Ok(Err(trimmed)) => trimmed,
+        Err(gone @ (ReadError::Trimmed { .. } | ReadError::Deleted { .. })) => gone.to_string(),
         Err(ReadError::NotReader) => return Err(cannot_tell("this key may not read the namespace".into())),
         Err(error) => return Err(error.into()),
     };

@@ -4,6 +4,7 @@ mod apps;
 mod auction_house;
 mod basics;
 mod exports;
+mod fates;
 mod founders;
 mod input;
 mod output;
