@@ -58,3 +58,13 @@ def test_a_closing_time_that_is_long_past_is_saved_only_if_it_was(network: Netwo
     time.sleep(max(0, closing + DAY_S + 1 - time.time()))
     assert fate(client.call("close_at", ns, time=closing * 1000, id="closing")) == 2
     assert len(network.log(ns)) == 2
+
+
+def test_the_command_line_retries_a_change_whose_list_repeats_a_key(
+    network: Network, connect: Connect
+) -> None:
+    client = connect()
+    ns = client.create()
+    keys = [ALICE.public, BOB.public, ALICE.public]
+    first = client.call("grant", ns, keys=keys)
+    assert network.cli("grant", ns, *keys, "--id", first["id"])[0]["seq"] == fate(first) == 2
