@@ -12,6 +12,7 @@ member that asked for what was not its own, and nothing said that every kind of 
 | `Ping`, `Pong`, `Clock`, `Report`, `NearlyFull` | Any node | Only itself: each is filed under the link's key. A clock counts only where its sender votes |
 | `HowAreYou`, `RosterSize` | Any node | A rumour of the roster's size, good for one paced read |
 | `Chain`, `ChainAfter`, `ChainPart` | Any node | Handovers, which are public and prove themselves |
+| `Copies`, `Objections` | Any node | Charters, which are public. An objection holds up only a copy that has not rejoined, and the log names its sender |
 | `Sound`, `Sounded` | Any node | A round trip, which counts only from a node that was sounded |
 | `Ticket` | Any node | It is kept only under an operator's signature. A bad one puts its sender in quarantine |
 | `Describe` | Any node | The roster, which is public. At most 64 keys |

@@ -139,6 +139,12 @@ pub enum Event {
          its backup holds a move which that restore undid: put back one from before that move or after the restore"
     )]
     Overtaken(Prefix, PublicKey),
+    #[error(
+        "committee {0} does not go on from this node's backup: node {1} holds its namespaces as of a later restore, \
+         under other members. If that lasts, put back a backup from after that restore, or start this node on an empty \
+         data folder, with --new-disk. If that node's data is to be given up instead, stop it and confirm the restore again"
+    )]
+    Objected(Prefix, PublicKey),
     #[error("joined committee {0}")]
     Joined(Prefix),
     #[error("left committee {0}")]

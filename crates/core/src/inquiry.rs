@@ -5,9 +5,12 @@
 //! moments helps no gated members to a quorum. It may know none of the present members, so leaders also tell their
 //! committees' former members, and call them again whenever a link breaks. Members that have no leader do so themselves.
 
+pub(crate) mod objections;
+
 use crate::committees::Committees;
 use crate::host::{Host, Notice};
 use crate::message::Message;
+use crate::replica::Replica;
 use keelway_format::{Prefix, PublicKey};
 use keelway_marks::{mark, rule};
 use rand::seq::IteratorRandom;
@@ -23,6 +26,7 @@ const COMMITTEES_PER_MESSAGE: usize = 4096;
 const CHAINS_PER_MESSAGE: usize = 256;
 
 type Generations = Vec<(Prefix, u64)>;
+type Claims = Vec<(Prefix, keelway_raft::Term)>;
 
 /// Of the committees that this node speaks for.
 #[derive(Default)]
@@ -64,6 +68,26 @@ impl Inquiry {
         self.ends_at = Some(self.end(host).min(host.now.elapsed + host.tuning.inquiry));
     }
 
+    /// A node that holds later data may have been started just before the confirmation, so copies ask once more.
+    /// An objection that is not made again meanwhile ends.
+    pub fn confirmed(&mut self, committees: &mut Committees, host: &mut Host) {
+        let (now, is_first) = (host.now.elapsed, !host.is_restore_confirmed);
+        let until = now + host.tuning.inquiry.min(2 * SOON);
+        let asks = |copy: &Replica| copy.is_waiting_copy() && (is_first || copy.is_objected_to());
+        if !(committees.iter().any(asks) && rule("core.confirmations_ask_again")) {
+            return;
+        }
+        if self.ends_at.is_some() {
+            self.ends_at = self.ends_at.max(Some(until));
+        }
+        (self.ask_at, host.is_inquiring) = (now, true);
+        committees.visit(|replica| {
+            replica.raft.set_inquiring(now, true);
+            replica.end_objection_by(until);
+            replica.is_objected_to()
+        });
+    }
+
     fn end(&mut self, host: &Host) -> Duration {
         *self
             .ends_at
@@ -95,6 +119,7 @@ impl Inquiry {
                 });
             }
             ask_around(committees, host);
+            objections::invite(committees, host);
             self.ask_at = if now < ends_at { ends_at.min(now + SOON) } else { now + period };
         }
         if self.tell_at <= now {

@@ -170,6 +170,10 @@ pub(crate) enum Message {
     /// Asks for the first ticket that the receiver holds for this app. Answered by `ThisTicket`.
     WhichTicket(PublicKey),
     ThisTicket(PublicKey, keelway_format::DiskId, Option<Box<Ticket>>),
+    /// The last term of each log that the sender has from a backup. See [`crate::inquiry::objections`].
+    Copies(Vec<(Prefix, Term)>),
+    /// Those whose namespaces the sender holds as of a later restore, each with the committee in which it does.
+    Objections(Vec<(Prefix, keelway_format::Charter)>),
 }
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]

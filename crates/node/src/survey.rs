@@ -158,9 +158,17 @@ impl Survey {
             (*committee, Committee { generation: *generation, members, outgoing, ..Committee::default() })
         });
         let mut committees: BTreeMap<Prefix, Committee> = known.collect();
+        let seats = nodes.iter().filter_map(|node| node.seats.as_ref()).flat_map(|one| &one.seats);
+        let led =
+            BTreeSet::from_iter(seats.filter(|seat| seat.leads && !seat.gated).map(|seat| seat.committee));
         for Seats { node, seats, .. } in nodes.iter().filter_map(|node| node.seats.as_ref()) {
             for seat in seats.iter().filter(|seat| seat.votes) {
                 let committee = committees.entry(seat.committee).or_default();
+                committee.present.insert(*node, seat.gated);
+                // Its log may be of a history that a restore has undone.
+                if seat.copied && led.contains(&seat.committee) {
+                    continue;
+                }
                 if committee.members.is_empty() || seat.generation > committee.generation {
                     committee.generation = seat.generation;
                     (committee.members, committee.outgoing) = (seat.members.clone(), seat.outgoing.clone());
@@ -174,7 +182,6 @@ impl Survey {
                     }
                 }
                 committee.aims.extend((!seat.aim.is_empty()).then(|| seat.aim.clone()));
-                committee.present.insert(*node, seat.gated);
                 committee.unheard.extend(&seat.waits_for);
                 // A deposed leader may not know it yet. Its successor has stored more.
                 if seat.leads && seat.stored.values().max() >= committee.stored.values().max() {

@@ -105,3 +105,15 @@ fn a_copy_that_waits_for_an_absent_member_is_named() {
     let stall = Survey::new(nodes.into(), [].iter(), None).stalls(&[]).remove(0);
     assert_eq!(json!(stall)["restored"], json!([MEMBERS[0].to_string()]));
 }
+
+#[test]
+fn a_copy_that_holds_an_undone_move_does_not_speak_for_a_committee_that_has_a_leader() {
+    let mut nodes = MEMBERS.map(|key| member(key, 1));
+    nodes[0].seats.as_mut().unwrap().seats[0].leads = true;
+    let seat = &mut nodes[2].seats.as_mut().unwrap().seats[0];
+    (seat.gated, seat.copied, seat.generation) = (true, true, 2);
+    seat.members = vec![MEMBERS[2], PublicKey([4; 32]), PublicKey([5; 32])];
+    let survey = Survey::new(nodes.into(), [].iter(), None);
+    assert_eq!(survey.stalls(&[]), []);
+    assert!(survey.committees.values().all(|one| one.members == MEMBERS));
+}

@@ -23,6 +23,8 @@ pub struct Era(Term);
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Leap {
     is_owed: bool,
+    /// See [`Raft::set_overtaken`].
+    pub is_overtaken: bool,
     from: Term,
     clock_s: u32,
 }
@@ -77,6 +79,10 @@ impl<M: Member> Raft<M> {
     /// Nothing then shows whose history the log is of. But a quorum has gone past it, so none of it is needed.
     pub fn has_missed_a_leap(&self, term: Term, committed: Term) -> bool {
         self.ends_before_leap(committed) && term >= self.vote.term
+    }
+
+    pub fn last_term(&self) -> Term {
+        self.log.last_term()
     }
 
     /// Whether `term` is past a leap that this log has not made.

@@ -95,6 +95,8 @@ impl Node {
             }
             Message::ChainPart(committee, asked, part) => host.learn_part(from, committee, asked, &part),
             Message::Generations(known, leads) => inquiry::compare(from, &known, leads, committees, host),
+            Message::Copies(claims) => inquiry::objections::answer(from, &claims, committees, host),
+            Message::Objections(objections) => inquiry::objections::hear(from, &objections, committees, host),
             Message::Mark(total) => host.out.send(from, Message::Marked(total)),
             Message::Marked(total) => {
                 host.windows.arrived(from, total).iter().for_each(|committee| _ = committees.touch(committee))

@@ -11,7 +11,10 @@ impl Node {
         let serves = |replica: &Replica| replica.raft.leader().is_some() && !replica.raft.gated();
         let votes = |replica: &&Replica| replica.raft.config().is_voter(replica.seat.member);
         let is_peer = host.nodes.contains_key(&host.out.me);
-        let outrun = self.committees.iter().filter(|one| one.applied > 0 && one.raft.is_outrun());
+        let outrun = self
+            .committees
+            .iter()
+            .filter(|one| one.applied > 0 && one.raft.is_outrun() && !one.is_overtaken());
         Status {
             listed: is_peer && host.folded.roster.nodes.contains_key(&host.out.me),
             syncing: host.storage.is_syncing(),
@@ -134,6 +137,7 @@ impl Node {
                 return Ok(());
             }
             Command::ConfirmRestore => {
+                inquiry.confirmed(committees, host);
                 host.is_restore_confirmed = true;
                 committees.visit(|replica| {
                     replica.raft.confirm_copy(now.elapsed);

@@ -30,6 +30,10 @@ impl Replica {
 
     /// Whether `member` has a seat in the log, or in the charter that the log may come to adopt.
     pub(super) fn may_admit(&self, member: Member, host: &Host) -> bool {
+        // The newcomer would learn this log's charters, which a restore may have undone.
+        if self.is_objected_to() && rule("core.objections_stop_admissions") {
+            return false;
+        }
         let charter = host.directory.latest(&self.committee).filter(|_| host.is_restore_confirmed);
         self.raft.config().is_member(member)
             || self.raft.is_outrun() && charter.is_some_and(|one| one.everyone().any(|one| *one == member))

@@ -4,13 +4,20 @@ use super::Replica;
 use crate::Event;
 use crate::host::Host;
 use crate::message::MemberMessage;
-use keelway_format::{Charter, Member, Prefix};
-use keelway_marks::rule;
+use keelway_format::{Charter, Member, Prefix, PublicKey};
+use keelway_marks::{mark, rule};
 use keelway_raft::{Ballot, Gate, Message};
 use std::time::Duration;
 
 /// Longer than any wait between a candidate's tries.
 const OVERTAKEN_FOR: Duration = Duration::from_secs(30);
+
+pub(super) struct Objection {
+    /// The objector, if it sits with this copy. The objection ends once a charter or a known member introduces it.
+    colleague: Option<Member>,
+    /// Set by a later confirmation. It outlasts the objector until then, since that may be down only for a while.
+    until: Option<Duration>,
+}
 
 impl Replica {
     /// Each voter tells the time before it answers a pre-vote, so the winner has heard all its supporters' clocks.
@@ -29,12 +36,7 @@ impl Replica {
             MemberMessage::Raft(Message::Append { term, .. }) => *term,
             _ => return,
         };
-        let is_copy = self.raft.is_unconfirmed_copy() || self.raft.standing().restored_in.is_some();
-        if self.applied > 0
-            && is_copy
-            && self.raft.ends_before_leap(term)
-            && rule("core.later_histories_stop_copies")
-        {
+        if self.is_copy() && self.raft.ends_before_leap(term) && rule("core.later_histories_stop_copies") {
             let until = host.now.elapsed + OVERTAKEN_FOR;
             if self.overtaken_by.replace((stranger, until)).is_none() {
                 host.out.event(Event::Overtaken(self.committee, stranger.node));
@@ -42,16 +44,62 @@ impl Replica {
         }
     }
 
-    pub fn is_overtaken(&self) -> bool {
-        self.overtaken_by.is_some() && rule("core.overtaken_copies_take_no_vouch")
+    /// Whether its log is a copy that has not rejoined, confirmed or not.
+    fn is_copy(&self) -> bool {
+        self.applied > 0 && (self.raft.is_unconfirmed_copy() || self.raft.standing().restored_in.is_some())
     }
 
-    /// For as long as that stranger speaks, this replica counts as old data, whatever an operator has confirmed.
+    pub fn is_waiting_copy(&self) -> bool {
+        self.raft.leader().is_none() && self.is_copy()
+    }
+
+    /// `objector` sits on `present`, which orders this copy's namespaces. See [`crate::inquiry::objections`].
+    pub fn heed_objection(&mut self, objector: PublicKey, present: &Charter, host: &mut Host) {
+        let is_own = present.committee == self.committee;
+        let is_seated = is_own && present.everyone().any(|one| *one == self.seat.member);
+        let colleague = present.everyone().copied().find(|one| one.node == objector && is_seated);
+        // The present members then speak to this copy, and it cannot go on without them.
+        let is_born_again = !is_own && present.members == self.raft.config().voters;
+        if is_born_again || is_seated && colleague.is_none_or(|one| self.knows(one, host)) {
+            return;
+        }
+        mark("core.copy_objected_to");
+        let before = self.objection.replace(Box::new(Objection { colleague, until: None }));
+        if before.is_none_or(|before| before.until.is_some()) {
+            host.out.event(Event::Objected(self.committee, objector));
+        }
+        self.raft.set_overtaken(host.now.elapsed, true);
+    }
+
+    pub fn end_objection_by(&mut self, at: Duration) {
+        self.objection.iter_mut().for_each(|objection| _ = objection.until.get_or_insert(at));
+    }
+
+    pub fn is_objected_to(&self) -> bool {
+        self.objection.is_some()
+    }
+
+    pub fn is_overtaken(&self) -> bool {
+        (self.overtaken_by.is_some() || self.is_objected_to()) && rule("core.overtaken_copies_take_no_vouch")
+    }
+
+    /// While a stranger speaks or an objection stands, this replica is old data, whatever an operator has confirmed.
     pub(super) fn doubt_while_overtaken(&mut self, host: &Host) {
-        let (now, Some((stranger, until))) = (host.now.elapsed, self.overtaken_by) else { return };
-        let still_is = now < until && !self.knows(stranger, host);
-        self.raft.set_inquiring(now, still_is || host.is_inquiring);
-        if still_is { self.wake_by(until) } else { self.overtaken_by = None }
+        if self.overtaken_by.is_none() && !self.is_objected_to() {
+            return;
+        }
+        let (now, is_copy) = (host.now.elapsed, self.is_copy());
+        let holds = |stranger: Option<Member>, until: Option<Duration>| {
+            is_copy && stranger.is_none_or(|one| !self.knows(one, host)) && until.is_none_or(|at| now < at)
+        };
+        let speaks = self.overtaken_by.is_some_and(|(stranger, until)| holds(Some(stranger), Some(until)));
+        let stands = self.objection.as_ref().is_some_and(|one| holds(one.colleague, one.until));
+        self.overtaken_by.take_if(|_| !speaks);
+        self.objection.take_if(|_| !stands);
+        self.raft.set_overtaken(now, speaks || stands);
+        let ends =
+            [self.overtaken_by.map(|(_, until)| until), self.objection.as_ref().and_then(|one| one.until)];
+        ends.into_iter().flatten().for_each(|at| self.wake_by(at));
     }
 
     /// The children that the entries after `applied` carve out.

@@ -111,6 +111,7 @@ pub(crate) struct Replica {
     pub is_said_to_be_blocked: bool,
     /// A stranger whose log has gone on from a restore that this one has missed, and until when that counts.
     overtaken_by: Option<(Member, Duration)>,
+    objection: Option<Box<leaps::Objection>>,
     pub has_sifted_births: bool,
     watched: Option<PublicKey>,
     /// When to be driven again, for reasons other than Raft's.
@@ -183,6 +184,7 @@ impl Replica {
             has_sought_lost_children: false,
             is_said_to_be_blocked: false,
             overtaken_by: None,
+            objection: None,
             has_sifted_births: false,
             watched: None,
             wake_at: None,
@@ -611,7 +613,7 @@ impl Replica {
             leader: self.raft.leader().map(|leader| leader.node),
             leads: self.raft.is_leader(),
             gated: self.raft.gated(),
-            copied: self.raft.gated() && self.raft.is_unconfirmed_copy(),
+            copied: self.raft.gated() && (self.raft.is_unconfirmed_copy() || self.is_objected_to()),
             catching_up: self.import.is_some() || self.applied == 0,
             too_full: self.is_left_behind(host),
             pinned: self.ledger.pinned,

@@ -4,7 +4,7 @@ use crate::stage::*;
 use keelway_core::{Command, Lane};
 use keelway_format::{Handover, Prefix, decode};
 use keelway_protocol::Outcome;
-use keelway_sim::{Failure, ms};
+use keelway_sim::{Failure, Plan, ms};
 use keelway_store::memory::Backup;
 
 /// A member that is behind at all must copy, and does not replay the log.
@@ -55,7 +55,7 @@ fn two_backups_of_an_undone_move_go_on_from_the_third_members_log() {
 }
 
 #[test]
-#[ignore = "fails: backups of a lost child do not join its namesake, which has other members"]
+#[ignore = "fails: backups of a lost child do not join its namesake, which has other members, so the committee waits"]
 fn nor_do_two_of_a_lost_child_that_had_another_third_member() {
     holds(|| {
         let mut stage = Stage::new()?;
@@ -180,5 +180,147 @@ fn a_member_that_is_vouched_for_gives_up_a_lost_child() {
         stage.run_for(ms(30_000))?;
         [A, B].into_iter().for_each(|node| _ = stage.command(node, Command::Vouch));
         keeps_the_bid(&mut stage)
+    });
+}
+
+const ONCE: &str = "no number is given twice";
+
+/// The lost history carves the auction out. The present one keeps it in the parent, which moves to `members` and
+/// saves entry 4.
+fn parent_leaves_a_lost_child(
+    founders: &[usize],
+    members: &[usize],
+) -> Result<(Stage, Vec<Backup>), Failure> {
+    let mut stage = Stage::with(Plan::calm(7, &[founders]))?;
+    let child = stage.child();
+    let lost = undo(&mut stage, |stage| stage.carve(root(), child))?;
+    stage.move_to(root(), members)?;
+    stage.bid(members[0], "on the new members")?;
+    Ok((stage, lost))
+}
+
+/// Whatever the operator says to `copies`, entry 5 is the next, and `member` gives it.
+fn stay_apart(stage: &mut Stage, copies: &[usize], member: usize) -> Verdict {
+    for word in [Command::ConfirmRestore, Command::Vouch] {
+        copies.iter().for_each(|node| _ = stage.command(*node, word.clone()));
+        stage.run_for(ms(5_000))?;
+        expect(!matches!(stage.try_bid(copies[0], "on the copies")?, Outcome::Saved(..=4)), ONCE)?;
+    }
+    expect(matches!(stage.try_bid(member, "the next")?, Outcome::Saved(5..)), "the others go on")
+}
+
+#[test]
+fn backups_of_a_lost_child_do_not_go_on_beside_a_parent_that_has_left_them() {
+    let cases: [(&[usize], &[usize], &[usize]); 3] =
+        [(&[A], &[D], &[A]), (&[A, B, C], &[D, E, F], &[A, B, C]), (&[A, B, C], &[D, E, F], &[B])];
+    for (founders, members, copies) in cases {
+        needs("core.copies_invite_objections", ONCE, || {
+            let (mut stage, lost) = parent_leaves_a_lost_child(founders, members)?;
+            restore(&mut stage, copies, &lost);
+            stay_apart(&mut stage, copies, D)
+        });
+    }
+}
+
+/// B comes back while the present members are cut off, so it has the others admitted before anybody objects.
+#[test]
+fn nor_does_one_of_them_with_the_votes_of_empty_replicas() {
+    needs("raft.overtaken_copies_do_not_stand", ONCE, || {
+        let (mut stage, lost) = parent_leaves_a_lost_child(&[A, B, C], &[D, E, F])?;
+        let child = stage.child();
+        stage.isolate(&[A, B, C]);
+        stage.restore(B, &lost[B]);
+        stage.start(B);
+        stage.demand("B admits the others", |world| {
+            [A, C].iter().all(|one| world.replica(*one, child).is_some())
+        })?;
+        stage.isolate_instead(&[]);
+        stay_apart(&mut stage, &[B], D)
+    });
+}
+
+#[test]
+fn nor_do_they_beside_a_namesake_on_other_members() {
+    needs("core.copies_invite_objections", ONCE, || {
+        let (mut stage, lost) = parent_leaves_a_lost_child(&[A, B, C], &[D, E, F])?;
+        let child = stage.child();
+        stage.carve(root(), child)?;
+        restore(&mut stage, &[A, B, C], &lost);
+        stay_apart(&mut stage, &[A, B, C], D)
+    });
+}
+
+#[test]
+fn nor_do_the_members_of_an_undone_move_beside_those_that_they_replaced() {
+    needs("core.copies_invite_objections", ONCE, || {
+        let mut stage = Stage::new()?;
+        let lost = undo(&mut stage, |stage| stage.move_to(root(), &[D, E, F]))?;
+        stage.bid(A, "on the restored members")?;
+        restore(&mut stage, &[D, E, F], &lost);
+        stay_apart(&mut stage, &[D, E, F], A)
+    });
+}
+
+#[test]
+fn nor_does_one_of_them_whether_it_has_a_seat_at_present_or_not() {
+    for (members, copy) in [([C, D, E], C), ([D, E, F], D)] {
+        const UNSEATED: &str = "E is told nothing of the undone move";
+        needs("core.objections_stop_admissions", UNSEATED, || {
+            let mut stage = Stage::new()?;
+            let lost = undo(&mut stage, |stage| stage.move_to(root(), &members))?;
+            stage.make_leader(root(), A)?;
+            stage.bid(A, "on the restored members")?;
+            restore(&mut stage, &[copy], &lost);
+            stay_apart(&mut stage, &[copy], A)?;
+            expect(stage.replica(E, root()).is_none(), UNSEATED)
+        });
+    }
+}
+
+#[test]
+fn a_node_that_starts_just_before_the_confirmation_can_still_object() {
+    needs("core.confirmations_ask_again", ONCE, || {
+        let (mut stage, lost) = parent_leaves_a_lost_child(&[A], &[D])?;
+        stage.kill(D);
+        stage.restore(A, &lost[A]);
+        stage.start(A);
+        stage.run_for(ms(5_000))?;
+        stage.lose_waiting();
+        stage.start(D);
+        stay_apart(&mut stage, &[A], D)
+    });
+}
+
+#[test]
+fn an_objection_outlasts_its_node_until_the_operator_confirms_again() {
+    holds(|| {
+        let (mut stage, lost) = parent_leaves_a_lost_child(&[A], &[D])?;
+        let child = stage.child();
+        restore(&mut stage, &[A], &lost);
+        stage.run_for(ms(1_000))?;
+        stage.kill(D);
+        stage.run_for(ms(120_000))?;
+        expect(stage.replica(A, child).is_some_and(|a| a.copied && !a.leads), "the copy waits, and says so")?;
+        stage.command(A, Command::ConfirmRestore);
+        expect(stage.bid(A, "from the backup")? == 3, "it goes on")
+    });
+}
+
+#[test]
+fn nor_do_two_beside_a_namesake_whose_third_member_goes_down_after_the_confirmation() {
+    needs("core.copies_invite_objections", ONCE, || {
+        let (mut stage, lost) = parent_leaves_a_lost_child(&[A, B, C], &[B, C, D])?;
+        let child = stage.child();
+        stage.carve(root(), child)?;
+        let present = back_up(&mut stage)?;
+        restore(&mut stage, &[A, B, C], &lost);
+        stage.run_for(ms(10_000))?;
+        stage.kill(D);
+        stage.run_for(ms(60_000))?;
+        expect(!matches!(stage.try_bid(B, "on the copies")?, Outcome::Saved(..=4)), ONCE)?;
+        stage.tell("the operator does as the log says");
+        stage.start(D);
+        restore(&mut stage, &[A, B, C], &present);
+        expect(stage.bid(B, "the next")? > 4, ONCE)
     });
 }

@@ -26,6 +26,7 @@ const SENDERS: &[(Sender, &[&str], &[&str])] = &[
     (Anybody, &["Ping", "Pong", "Clock", "HowAreYou", "Report", "RosterSize", "NearlyFull"], &[]),
     (Anybody, &["Chain", "ChainAfter", "ChainPart"], &["ChainAfter", "ChainPart"]),
     (Anybody, &["Generations"], &["Chain", "ChainAfter"]),
+    (Anybody, &["Copies", "Objections"], &["Objections"]),
     (Anybody, &["Mark", "Marked", "Receiving"], &["Marked"]),
     (Anybody, &["Sound", "Sounded"], &["Sounded"]),
     (Anybody, &["WhichTicket"], &["ThisTicket"]),

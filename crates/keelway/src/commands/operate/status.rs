@@ -130,7 +130,8 @@ pub fn list_stalls(out: &mut Out, survey: &Survey, stalls: &[Stall], has: &str) 
         } else if !copied.is_empty() {
             out.text(format_args!(
                 "  {} run on copies of their data. If the committee has moved to other nodes since, start those. Only once \
-                 every node that holds later data runs, run `keelway node confirm-restore` on each",
+                 every node that holds later data runs, run `keelway node confirm-restore` on each. If they still wait \
+                 then, their backups may be of a history that a restore has undone, and their logs say what to do",
                 copied.join(", ")
             ))?;
         } else if !restored.is_empty() {
