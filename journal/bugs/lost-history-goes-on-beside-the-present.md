@@ -39,7 +39,7 @@ The committee of such backups waits for the operator, even where a member that k
 
 ## The tests and the cost
 
-The last eight scripts in `traps/lost_twice.rs` show each rule, and `a_copy_that_holds_an_undone_move_does_not_speak_for_a_committee_that_has_a_leader` shows `status`. The models do not have the rule, which only takes quorums away.
+The scripts from `backups_of_a_lost_child_do_not_go_on_beside_a_parent_that_has_left_them` on, in `traps/lost_twice.rs`, show each rule, and `a_copy_that_holds_an_undone_move_does_not_speak_for_a_committee_that_has_a_leader` shows `status`. The models do not have the rule, which only takes quorums away.
 Two scripts of earlier rules now take objections away first, since either rule alone passes them.
 
 There are two new messages between nodes, and a confirmed restore goes on a second later. A node of the roster that lies can hold up a restore until it is stopped.

@@ -134,6 +134,8 @@ pub(crate) fn is_born_again(child: Prefix, host: &Host) -> bool {
 
 /// Has a newcomer that has caught up forget the children that it knew of and its committee has lost. They are then
 /// news to it, as to the other members. As the leader it would hand them their namespaces.
+///
+/// Any member forgets one that it has learned in order to bear it again, once the parent has other members.
 pub(crate) fn forget_lost_births(committees: &Committees, parent: &Replica, host: &mut Host) {
     let (directory, seat) = (&host.directory, parent.seat);
     let mut charters = (seat.generation..).map_while(|one| directory.charter(&parent.committee, one));
@@ -146,7 +148,7 @@ pub(crate) fn forget_lost_births(committees: &Committees, parent: &Replica, host
             .handover(&parent.committee, generation)
             .and_then(|handover| Era::of(handover.certificate.statement.term)),
     };
-    let Some(era) = seated_in.filter(|_| rule("core.newcomers_forget_lost_births")) else { return };
+    let members = directory.latest(&parent.committee).map(|latest| &latest.members);
     let is_carved_later = |child: &Prefix| {
         parent.unapplied_ops().any(|op| matches!(op, Op::Carve(one) if one == child || one.is_above(child)))
     };
@@ -154,11 +156,21 @@ pub(crate) fn forget_lost_births(committees: &Committees, parent: &Replica, host
     for birth in directory.births_under(parent.committee) {
         let child = birth.item.committee;
         if verdict.is_none_or(|(eldest, _)| !eldest.is_above(&child)) {
-            let mut family = directory.births_under(child).map(|one| one.item.committee).chain([child]);
-            let is_lost = era.is_after(birth.certificate.statement.term)
+            let family = || directory.births_under(child).map(|one| one.item.committee).chain([child]);
+            let is_before =
+                |era: Option<Era>| era.is_some_and(|era| era.is_after(birth.certificate.statement.term));
+            let is_doubtful = if is_before(seated_in) {
+                rule("core.newcomers_forget_lost_births")
+            } else {
+                is_before(parent.raft.era_at(parent.applied))
+                    && members != Some(&birth.item.members)
+                    && family().all(|one| directory.charter(&one, 1).is_none())
+                    && rule("core.moves_forget_lost_births")
+            };
+            let is_lost = is_doubtful
                 && !parent.carved.has(&child)
                 && !is_carved_later(&child)
-                && !family
+                && !family()
                     .any(|one| committees.get(&one).is_some() || host.eras.led_elsewhere.contains(&one));
             verdict = Some((child, is_lost));
         }
@@ -166,6 +178,7 @@ pub(crate) fn forget_lost_births(committees: &Committees, parent: &Replica, host
     }
     for child in lost {
         mark("core.lost_birth_forgotten");
+        host.eras.set(child, None, 0);
         host.directory.forget(&child).iter().for_each(|charter| host.storage.delete(Row::handover(charter)));
         host.storage.touch();
         host.learned.insert(child);

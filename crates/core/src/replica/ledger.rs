@@ -318,6 +318,7 @@ impl Replica {
         else {
             return;
         };
+        self.has_sifted_births = false;
         let Statement { index, term, .. } = handover.certificate.statement;
         self.raft.outrun(host.now.elapsed, Proven { generation, index, term });
         if self.raft.config().generation < generation {

@@ -324,3 +324,25 @@ fn nor_do_two_beside_a_namesake_whose_third_member_goes_down_after_the_confirmat
         expect(stage.bid(B, "the next")? > 4, ONCE)
     });
 }
+
+#[test]
+fn a_follower_that_has_learned_a_lost_birth_hands_it_no_namespace_after_a_move() {
+    needs("core.moves_forget_lost_births", "the saved bid is kept", || {
+        let mut stage = Stage::new()?;
+        let (child, mut birth) = (stage.child(), Vec::<Handover>::new());
+        undo(&mut stage, |stage| {
+            stage.carve(root(), child)?;
+            stage.take_letters();
+            stage.bid(G, "lost")?;
+            let told = stage.take_letters().into_iter().find(|one| one.kind == "Chain" && one.to == G);
+            birth = decode(&told.expect("G is told").body).expect("a chain");
+            Ok(())
+        })?;
+        stage.make_leader(root(), A)?;
+        stage.say(G, B, "Chain", &birth);
+        stage.run_for(ms(1_000))?;
+        stage.move_to(root(), &[A, B, D])?;
+        stage.make_leader(root(), B)?;
+        keeps_the_bid(&mut stage)
+    });
+}
