@@ -8,7 +8,7 @@ Each kind has an ignored test in `traps/lost_twice.rs`, `lost_histories.rs` or `
 
 | Test | What happens | Saved writes |
 |---|---|---|
-| `nor_do_two_of_a_lost_child_that_had_another_third_member` | Most members come back from a lost history in which a child had other members, or another parent | The script stalls. In two seeds the lost child came to life, and numbers were given twice |
+| `nor_do_two_of_a_lost_child_that_had_another_third_member` | Most members come back from a lost history in which a child had other members, or another parent | The committee waits, since [the third member objects](lost-history-goes-on-beside-the-present.md), and that member has them |
 | `a_voter_that_was_catching_up_when_the_others_were_lost_keeps_no_lost_entries` | [A catch-up breaks off](broken-catch-up-keeps-lost-entries.md) because its source is restored | A member holds other entries than its leader |
 | `a_child_goes_on_when_its_last_holder_is_restored_before_another_has_copied_it` | The parent's log has the birth on record, and no member holds the child | Its namespaces are not served, even with what the backups had |
 | `two_backups_of_an_undone_move_go_on_from_the_third_members_log` | Most members come back from a lost history in which the committee had moved | The committee waits, and the third member has them |
@@ -18,4 +18,5 @@ Each kind has an ignored test in `traps/lost_twice.rs`, `lost_histories.rs` or `
 
 Most seeds were put into these kinds by their stories, without a trace of their messages. Some in which a committee never took all its members back, such as 116021996, were not traced.
 
-On `8e16d54`, 2 of the seeds 118200000..118201000 failed. In 118200317 a term is led twice. **In 118200506 a saved write's number is given again.** There the only member of a committee is restored from one backup, and later from a newer one whose history that restore has undone. It was not traced further.
+Of the seeds 120000000..120002000, 5 failed before [objections](lost-history-goes-on-beside-the-present.md) and [the leap of empty copies](empty-copies-make-no-leap.md): one gave a number twice, one led a term twice, and three stalled.
+With them 3 stalled, and one of those showed [a move that handed a namespace to a lost child](move-hands-namespace-to-lost-child.md).

@@ -38,6 +38,14 @@ fn restore(stage: &mut Stage, backups: &[Backup]) -> Verdict {
     stage.demand("a leader", |world| world.leader(root()).is_some())
 }
 
+/// An objection makes up for `rule`, where a node that can make one is asked.
+fn needs_without_objections(rule: &'static str, broken: &str, script: impl Fn() -> Verdict) {
+    holds(&script);
+    keelway_marks::without_rule("core.copies_invite_objections", || {
+        keelway_marks::without_rule("raft.overtaken_copies_do_not_stand", || needs(rule, broken, script));
+    });
+}
+
 fn still_serves(stage: &mut Stage, chain: &[Handover]) -> Verdict {
     for _ in 0..2 {
         [A, B, C].into_iter().for_each(|node| stage.say(G, node, "Chain", chain));
@@ -242,7 +250,7 @@ fn copies_that_hold_an_undone_move_do_not_pass_over_the_member_that_kept_its_dis
         expect(stage.bid(A, "on the restored members")? > saved, KEPT)
     };
     for rule in ["core.later_histories_stop_copies", "core.overtaken_copies_take_no_vouch"] {
-        needs(rule, "no number is given twice", script);
+        needs_without_objections(rule, "no number is given twice", script);
     }
 }
 
@@ -352,7 +360,7 @@ fn a_newcomer_that_knows_a_lost_child_hands_it_no_namespace() {
 
 #[test]
 fn one_lost_backup_revives_no_move_with_the_votes_of_nodes_that_were_confirmed_long_ago() {
-    needs("raft.empty_replicas_confirm_no_copy", KEPT, || {
+    needs_without_objections("raft.empty_replicas_confirm_no_copy", KEPT, || {
         let mut stage = Stage::new()?;
         let backups = Vec::from_iter(stage.hosts.iter().map(|host| host.memory.backup()));
         stage.move_to(root(), &[B, D, E])?;
