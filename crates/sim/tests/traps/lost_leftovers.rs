@@ -83,6 +83,7 @@ fn what_a_leader_said_before_a_restore_lets_in_no_charter_that_it_has_undone() {
         let first = back_up_all(&mut stage)?;
         restore(&mut stage, &first);
         stage.bid(A, "after an earlier restore")?;
+        stage.make_leader(root(), A)?;
         let earlier = back_up_all(&mut stage)?;
         stage.tell("C hears from the leader that the committee has moved, but not where");
         stage.isolate(&[C]);
