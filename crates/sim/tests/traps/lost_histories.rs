@@ -113,10 +113,11 @@ fn a_lost_child_takes_no_namespace_from_a_restored_parent() {
         let chain = go_on_without(&mut stage, carve_and_move)?;
         still_serves(&mut stage, &chain)
     };
-    holds(script);
-    for rule in ["core.lost_births_are_ignored", "core.children_inherit_the_era"] {
-        keelway_marks::without_rule("core.lost_moves_wait_for_the_rebirth", || needs(rule, KEPT, script));
-    }
+    needs("core.lost_births_are_ignored", KEPT, script);
+    // Either of these rules keeps the lost move out.
+    keelway_marks::without_rule("core.lost_moves_wait_for_the_rebirth", || {
+        needs("core.children_inherit_the_era", KEPT, script)
+    });
 }
 
 #[test]
