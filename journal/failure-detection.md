@@ -31,6 +31,7 @@ saved nothing for a minute.
 | A leader that cannot commit stays for up to 15 s, if a quorum answers | That quorum would be as slow for any leader |
 | A leader that has had to step down, or whose predecessor committed nothing, waits twice as long for answers, up to 12 s. One doubling lapses each minute | If it is elected again, the link to its only quorum is slow, and it would step down without end |
 | A leader's own doublings do not count once a follower says that the members without a leader could elect one with its vote | Then its quorum is not the only one |
+| A member that keeps rejecting one entry denies pre-votes to logs that may hold it, for up to 15 s | No such leader could commit with its vote |
 | A gateway leaves its requests with a silent leader until it finds another, or a second has passed | It used to send them all again, to the same overloaded node |
 
 A stall counts as 2 s at most, and its weight halves every 2 s. One under 31 ms changes no verdict on a silent peer, so a healthy network keeps its 325 ms.

@@ -1,10 +1,16 @@
-# A drained member takes the lead back after each handover
+# A drained member took the lead back after each handover
 
 Scripts: none
-State: open for lack of time
+State: fixed
 
-The simulator found it, in seed 118045224. A drained leader hands over to another member, finds that member silent within about a second, and wins the next election. It then hands over again, and ten terms pass in 12 s. The seed reports no loss.
+The simulator found it, in seed 118045224. A drained leader handed over, found its heir silent within a second or so, won the next election, and handed over again. Nothing was lost.
 
-Why the two keep losing each other was not traced, and nothing was tried. The seed also fails without the rules by which a follower doubts its leader.
+The other two members could not reach each other, so the one that did not lead always had a vote to give. A single late answer to a ping was then enough for the drained member to win.
+Its waits between handovers should have grown, but it forgot them as soon as another had led, however briefly.
 
-The ignored `the_lead_comes_to_rest_beside_a_drained_member_in_seed_118045224` plays the seed. It should become a script, since any change can give a seed another story.
+A member that wins the lead back in an election within a minute of such a handover now keeps its count, and counts that try twice, since it cost two changes of leader. One that is handed the lead starts afresh, as before.
+
+`a_drained_member_that_keeps_winning_the_lead_back_hands_it_over_less_and_less_often` passes 12 terms in 5 s without the rule. The seed ran unchanged up to its third handover, which the rule put off, and then passed.
+
+A member whose heirs have lost the lead to it twice waits 8 s from its last try, and after that up to 128 s. So it may lead that much longer, though it is drained or ill placed.
+A leader that is stopping, hung or nearly full still hands over at once after each return. It can serve little, so waiting would cost more than the elections do.

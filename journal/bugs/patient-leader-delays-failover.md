@@ -7,7 +7,7 @@ A model that tested [the fix for a stalling link](stalling-link-passes-terms.md)
 
 A leader that has had to step down waits up to 12 s for answers, in case its only quorum is slow. It could not know that another quorum was waiting for it to go.
 
-A follower now notes the voters that tell it that they have no leader. Once they would be a quorum with its own vote, it sends its leader `Doubt`, and the leader steps down unless a quorum answers in the plain 1.5 s.
+A follower now notes the voters that tell it that they have no leader, [if they hear it and are ungated](false-rivals-end-patience.md). Once they would be a quorum with its own vote, it sends its leader `Doubt`, and the leader steps down unless a quorum answers in the plain 1.5 s.
 A follower that is a quorum together with its leader sends none, so committees of three are as before.
 
 `a_leader_that_has_grown_patient_and_is_cut_off_in_part_is_replaced_as_soon_as_any` took 12.0 s without the rule, and takes 1.9 s. Another script shows that a leader which does have a quorum stays.

@@ -14,6 +14,8 @@ The simulator found these. None lost, doubled or reordered a write. A seed belon
 | 103026322 | Three members never catch up | [A witness's late answer lost a floor](late-witness-loses-floor.md) |
 | 103349245 | A first entry is never read while all disks are nearly full | [A full member turned down a catch-up that held no data](full-member-stays-behind.md) |
 | 115011655 | The terms keep growing | [A follower doubted each leader for rivals that did no better](patient-leader-delays-failover.md) |
+| 118045224 | The terms keep growing | [A drained member forgot its failed handovers](drained-member-retakes-the-lead.md) |
+| 118078766 | The terms keep growing | [A member that rejected a batch elected its holders in turn](rejecting-member-elects-in-turn.md) |
 | 114018658 | One node's messages to another keep growing | The judge was wrong. A member was taking over 3,000 entries through a window of 512 bytes, and gained all the time. It is now excused while its lag shrinks |
 | 97014758 | A creation stays `busy` | [A second ticket](second-ticket-bars-creation.md) |
 | 3181873, on 0.3.0 | A first entry is never read | [The parent's leader was too full to follow the child](full-leader-hides-child.md) |
@@ -58,6 +60,6 @@ All scripts ran with `STAGE_SEED` from 1 to 9. That showed one bug, [a lead that
 | 107000000..107060000 | `96343d9` | None |
 | 107200000..107500000 | `af3eb1c` | None |
 | 117000000..117040000 | `6a217a0` | 117012125, which `e31a9ab` cures |
-| 118000000..118100000 | `8e16d54` | [118045224](drained-member-retakes-the-lead.md), and 118078766, which was not traced. In it two members take the lead in turn every 120 ms, while a third rejects their batches and one disk is nearly full |
+| 118000000..118100000 | `8e16d54` | 118045224, 118078766 |
 
 In 100035861 and 100108859 a reader stays at 0 after several clocks were a year slow, as in the two that follow them, which were traced.

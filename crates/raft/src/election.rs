@@ -314,7 +314,9 @@ impl<M: Member> Raft<M> {
             Role::Follower(follower) if rule("raft.followers_ask_their_leader") => follower.owe_answer(),
             _ => {}
         }
-        self.count_leaderless(from);
+        if !rule("raft.rivals_must_hear") {
+            self.count_leaderless(from);
+        }
     }
 
     pub(crate) fn on_pre_vote(&mut self, now: Duration, from: M, ballot: Ballot) {
@@ -323,7 +325,9 @@ impl<M: Member> Raft<M> {
             self.send(from, Message::Stale { term: self.vote.term });
         }
         let (theirs, ours) = ((ballot.last_term, ballot.last_index), self.log_end());
-        let worthy = ballot.term > self.vote.term && self.is_up_to_date(ballot);
+        let worthy = ballot.term > self.vote.term
+            && self.is_up_to_date(ballot)
+            && !self.may_resend_rejected(now, ballot);
         let granted = worthy && self.leader().is_none();
         self.send(from, Message::PreVoteAnswer { term: ballot.term, granted, standing: self.standing() });
         if !self.config().is_member(from) {
@@ -348,6 +352,9 @@ impl<M: Member> Raft<M> {
         if let Role::Seeker(seeker) = &mut self.role {
             seeker.unheard.retain(|voter| *voter != from);
             seeker.silent.retain(|voter| *voter != from);
+            if grant.is_none() && rule("raft.rivals_must_hear") {
+                self.send(from, Message::Stranded { standing: self.standing() });
+            }
         }
         if let Some(standing) = grant.filter(|_| term == self.next_term()) {
             self.record_grant(now, Phase::PreVoting, from, standing);

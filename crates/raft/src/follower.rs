@@ -8,7 +8,7 @@ use keelway_marks::{mark, rule};
 
 use crate::dispute::Dispute;
 use crate::replica::Role;
-use crate::{Ballot, Effect, Entry, Index, Member, Message, Raft, Term, Vacancy};
+use crate::{Ballot, Effect, Entry, Index, Member, Message, Raft, Standing, Term, Vacancy};
 
 /// A pre-vote that was denied only because there was a leader.
 #[derive(Clone, Debug)]
@@ -29,7 +29,7 @@ enum Owed {
 pub(crate) struct Follower<M> {
     pub leader: M,
     pub denied: Option<Box<Denied<M>>>,
-    /// The voters that have said that they have no leader, since this member last told its own. Each has the bit of its
+    /// The ungated voters that have said that they are stranded, since this member last told its own. Each has the bit of its
     /// place among the voters, so a change of members can cause one needless roll call.
     leaderless: u32,
     owed: Owed,
@@ -73,7 +73,7 @@ impl<M: Member> Raft<M> {
                 return false;
             }
             _ if term > self.vote.term => self.enter_term(now, term),
-            _ if now < self.shun_until => return false,
+            _ if self.shuns_leader(now) => return false,
             _ => {}
         }
         if self.dispute == Dispute::Won {
@@ -87,6 +87,13 @@ impl<M: Member> Raft<M> {
             acked_sent: 0,
         });
         true
+    }
+
+    /// A voter that is deaf or gated could elect nobody, so it is no rival to this member's leader.
+    pub(crate) fn on_stranded(&mut self, voter: M, standing: Standing) {
+        if self.believes(voter, standing) && !self.gated() || !rule("raft.rivals_must_be_ungated") {
+            self.count_leaderless(voter);
+        }
     }
 
     /// `voter` has no leader. If those that have none need only this member for an election, its leader must show at once
@@ -120,7 +127,7 @@ impl<M: Member> Raft<M> {
             self.save_vote();
         }
         self.effects.push(Effect::SaveCut { from: index, ticket: self.tickets.issue() });
-        self.shun_until = now + self.timing.resend;
+        self.note_rejection(now, index);
         if self.leader().is_some() { self.suspect(now, Vacancy::Rejection) } else { self.await_leader(now) }
     }
 

@@ -36,6 +36,7 @@ mod log;
 mod membership;
 mod message;
 mod peer;
+mod rejection;
 mod replica;
 mod start;
 mod timing;

@@ -81,6 +81,10 @@ pub enum Message<M> {
     TakeOver {
         term: Term,
     },
+    /// The sender has no leader, and has heard the receiver deny it a pre-vote. So the two reach each other.
+    Stranded {
+        standing: Standing,
+    },
 }
 
 impl<M> Message<M> {
@@ -97,7 +101,7 @@ impl<M> Message<M> {
             | Self::Doubt { term }
             | Self::Resign { term }
             | Self::TakeOver { term } => Some(*term),
-            Self::Seek => None,
+            Self::Seek | Self::Stranded { .. } => None,
         }
     }
 }

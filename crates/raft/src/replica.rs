@@ -10,6 +10,7 @@ use crate::election::Seeker;
 use crate::follower::Follower;
 use crate::leader::Leader;
 use crate::log::Log;
+use crate::rejection::Rejection;
 use crate::timing::{Jitter, Patience};
 use crate::{
     Base, Config, Effect, Entry, Index, Member, Message, Proven, StartId, Term, Timing, Vacancy, Vote,
@@ -52,8 +53,7 @@ pub struct Raft<M> {
     pub(crate) tickets: Tickets,
     /// A vote is granted, and its answer waits for the flush.
     pub(crate) owes_vote: bool,
-    /// This term's leader sent a bad entry, and is not heard until then.
-    pub(crate) shun_until: Duration,
+    pub(crate) rejection: Option<Box<Rejection>>,
     pub(crate) vacancy: Vacancy,
     pub(crate) timing: Timing,
     pub(crate) slack: Duration,
@@ -99,7 +99,7 @@ impl<M: Member> Raft<M> {
             log,
             tickets: Tickets::default(),
             owes_vote: false,
-            shun_until: Duration::ZERO,
+            rejection: None,
             vacancy: Vacancy::Start,
             timing,
             slack: Duration::ZERO,
@@ -153,6 +153,7 @@ impl<M: Member> Raft<M> {
                 self.enter_term(now, term);
             }
             Message::Seek => self.on_leaderless(now, from),
+            Message::Stranded { standing } => self.on_stranded(from, standing),
             Message::Resign { .. } if current && from_leader => self.suspect(now, Vacancy::Resignation),
             Message::TakeOver { .. } if current && from_leader => {
                 self.stand(now);
@@ -314,7 +315,6 @@ impl<M: Member> Raft<M> {
         }
         if term > self.vote.term {
             self.matched = 0;
-            self.shun_until = Duration::ZERO;
         }
         (self.vote.term, self.vote.voted_for, self.owes_vote) = (term, voted_for, false);
         self.tickets.vote = self.save_vote();

@@ -21,10 +21,3 @@ fn a_seed_gives_the_same_trace_again_with_every_signature_checked() {
     assert_eq!(first, again);
     assert_ne!(first[0].trace_hash, first[1].trace_hash);
 }
-
-/// Any change to the nodes can give this seed another story, so its passing alone shows no cure.
-#[test]
-#[ignore = "fails: a drained leader hands over again and again to a member that it then finds silent"]
-fn the_lead_comes_to_rest_beside_a_drained_member_in_seed_118045224() {
-    run(118_045_224, Detail::Nothing).unwrap_or_else(|failure| panic!("{failure}"));
-}

@@ -10,7 +10,7 @@ use crate::host::Host;
 use crate::replica::Replica;
 use keelway_format::{Member, Prefix};
 use keelway_marks::{mark, rule};
-use keelway_raft::{Term, Vacancy};
+use keelway_raft::{Raft, Term, Vacancy};
 use std::cmp::Reverse;
 use std::time::Duration;
 
@@ -24,6 +24,8 @@ const FIRST_LOOK: Duration = Duration::from_millis(1);
 const ASK_GAP: Duration = Duration::from_millis(20);
 /// The wait after a first handover that leaves this member in the lead. It grows fourfold with each, up to 256 times this.
 const FIRST_RETRY: Duration = Duration::from_millis(500);
+/// A placement has failed if the member wins the lead back within this time.
+const PLACEMENT_LASTS: Duration = Duration::from_secs(60);
 
 /// A member's tries at handing over since another last led. An heir may be unable to win its election, which
 /// the old leader then wins again.
@@ -40,6 +42,36 @@ impl Handovers {
             *self = Self { tries: self.tries + 1, next_at: now + FIRST_RETRY * 4u32.pow(self.tries.min(4)) };
         }
         is_due
+    }
+}
+
+/// A member's tries at handing over to one that is better placed. An heir may win its election and soon lose the lead
+/// again, so here its leading is not enough to start the count afresh.
+#[derive(Default)]
+pub(crate) struct Placements {
+    handovers: Handovers,
+    tried_at: Duration,
+    /// Whether another has led since the last try.
+    has_followed: bool,
+}
+
+impl Placements {
+    pub fn note_leader(&mut self, raft: &Raft<Member>, now: Duration) {
+        if !raft.is_leader() {
+            self.has_followed |= raft.leader().is_some() && self.handovers.tries > 0;
+        } else if std::mem::take(&mut self.has_followed) {
+            let has_failed = raft.vacancy() != Vacancy::Handover && now < self.tried_at + PLACEMENT_LASTS;
+            if has_failed && rule("core.placements_must_last") {
+                // It has cost two changes of leader, so it counts twice.
+                self.handovers.tries += 1;
+            } else {
+                *self = Self::default();
+            }
+        }
+    }
+
+    fn may_try(&mut self, now: Duration) -> bool {
+        self.handovers.may_try(now).then(|| self.tried_at = now).is_some()
     }
 }
 

@@ -15,7 +15,7 @@ mod reports;
 mod seats;
 mod wishes;
 
-pub(crate) use handover::Handovers;
+pub(crate) use handover::{Handovers, Placements};
 pub(crate) use leaders::is_fit_to_lead;
 pub(crate) use meter::{Care, Meter};
 pub(crate) use reports::{Report, Reports, announce, answer, warn};

@@ -38,7 +38,7 @@ use crate::host::Host;
 use crate::lead::Lead;
 use crate::message::{Envelope, MemberMessage};
 use crate::record::{Checkpoint, Origin, Record, Row, Seat, Step};
-use crate::repair::Handovers;
+use crate::repair::{Handovers, Placements};
 use crate::status::ReplicaStatus;
 use crate::storage::Placed;
 use bytes::Bytes;
@@ -101,7 +101,7 @@ pub(crate) struct Replica {
     pub defers_until: Duration,
     /// Its tries at handing over because it is in trouble, and because another member is better placed.
     pub handovers: Handovers,
-    pub placements: Handovers,
+    pub placements: Placements,
     pub leaderless_since: Option<Duration>,
     /// Since when it has been in touch with a majority, as far as it can tell.
     pub steady_since: Duration,
@@ -177,7 +177,7 @@ impl Replica {
             room: room::Room::default(),
             defers_until: Duration::ZERO,
             handovers: Handovers::default(),
-            placements: Handovers::default(),
+            placements: Placements::default(),
             leaderless_since: Some(now),
             steady_since: now,
             is_said_to_be_viable: false,
@@ -436,8 +436,9 @@ impl Replica {
 
         let leader = self.raft.leader().map(|leader| leader.node).filter(|node| *node != host.out.me);
         if leader.is_some() {
-            (self.handovers, self.placements) = Default::default();
+            self.handovers = Handovers::default();
         }
+        self.placements.note_leader(&self.raft, now);
         if self.raft.leader().is_none() {
             self.leaderless_since.get_or_insert(now);
         } else if self

@@ -273,6 +273,49 @@ fn rejecting_an_entry_lowers_a_commit_index_that_covered_it() {
 }
 
 #[test]
+fn only_a_log_that_may_hold_an_entry_rejected_twice_waits_for_a_pre_vote() {
+    let world = World::led_by_a(&[A, B, C]);
+    let mut raft = world.raft(C).clone();
+    let (term, prev_index, start) = (raft.term(), raft.last_index(), raft.standing().start);
+    let send = |raft: &mut Raft<Name>, now| {
+        let entries = vec![keelway_raft::Entry { term, config: None, data: "x".into() }];
+        raft.step(
+            now,
+            A,
+            Message::Append { term, prev_index, prev_term: term, entries, commit: 0, held_by_all: 0 },
+        );
+    };
+    let grants = |raft: &Raft<Name>, now, last_index| {
+        let mut raft = raft.clone();
+        raft.suspect(now, keelway_raft::Vacancy::Silence);
+        let ballot = keelway_raft::Ballot {
+            term: term + 1,
+            start,
+            last_term: term,
+            last_index,
+            generation: 0,
+            adopts: false,
+        };
+        raft.step(now, B, Message::PreVote(ballot));
+        let is_grant = |effect: &Effect<Name>| {
+            matches!(effect, Effect::Send { message: Message::PreVoteAnswer { granted: true, .. }, .. })
+        };
+        raft.drain(now).iter().any(is_grant)
+    };
+    let (index, mut now) = (prev_index + 1, world.now);
+    for times in 1..=300 {
+        now += ms(3_000);
+        send(&mut raft, now);
+        raft.reject(now, index);
+        assert_eq!(grants(&raft, now, index), times == 1);
+        assert!(grants(&raft, now, prev_index) && grants(&raft, now + ms(15_000), index));
+    }
+    send(&mut raft, now + ms(200));
+    raft.checked(now + ms(200), index);
+    assert!(grants(&raft, now + ms(200), index), "an entry there has passed the check");
+}
+
+#[test]
 fn an_entry_can_be_disputed_until_it_is_committed() {
     let world = World::led_by_a(&[A, B, C]);
     let mut raft = world.raft(C).clone();

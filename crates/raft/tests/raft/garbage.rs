@@ -52,7 +52,7 @@ impl Nonsense {
             generation: second,
             adopts: gate == Gate::Vouched,
         };
-        match self.0.random_range(0..16) {
+        match self.0.random_range(0..17) {
             0 => Message::PreVote(ballot),
             1 => Message::PreVoteAnswer {
                 term: self.near(raft.term().saturating_add(1)),
@@ -70,6 +70,7 @@ impl Nonsense {
             9 => Message::Doubt { term },
             10 => Message::Resign { term },
             11 => Message::TakeOver { term },
+            12 => Message::Stranded { standing },
             _ => {
                 let entries = (0..self.0.random_range(0..3))
                     .map(|_| Entry {

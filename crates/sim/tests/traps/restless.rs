@@ -7,10 +7,13 @@ use keelway_core::{Command, Lane};
 use keelway_format::{Action, Change, Grants};
 use keelway_marks::without_rule;
 use keelway_roster::Standing;
-use keelway_sim::{Party, Plan, ms};
+use keelway_sim::{Failure, Party, Plan, ms};
 
+const HEARING: &str = "raft.rivals_must_hear";
+const REJECTED: &str = "raft.rejected_logs_wait_for_votes";
 const RIVALS: &str = "raft.rivals_end_patience";
 const SHARED: &str = "raft.failed_terms_make_all_patient";
+const UNGATED: &str = "raft.rivals_must_be_ungated";
 
 #[test]
 fn a_leader_waits_for_a_slow_catch_up_that_its_quorum_needs() {
@@ -276,12 +279,15 @@ fn a_member_that_keeps_rejecting_one_leader_elects_it_less_and_less_often() {
         stage.end()
     };
     holds(script);
-    needs("raft.unanswered_leaders_grow_patient", CHURN, || without_rule(SHARED, script));
+    without_rule(REJECTED, || {
+        holds(script);
+        needs("raft.unanswered_leaders_grow_patient", CHURN, || without_rule(SHARED, script));
+    });
 }
 
 #[test]
 fn leaders_that_one_needed_member_rejects_in_turn_hold_few_elections() {
-    needs(SHARED, CHURN, || {
+    let script = || {
         let mut stage = Stage::with(Plan::calm(5, &[&[A, B, C, D, E]]))?;
         plant_a_disputed_batch(&mut stage);
         stage.run_for(ms(50))?;
@@ -290,7 +296,9 @@ fn leaders_that_one_needed_member_rejects_in_turn_hold_few_elections() {
         (A..=E).for_each(|node| stage.start(node));
         stage.run_for(ms(90_000))?;
         stage.end()
-    });
+    };
+    holds(script);
+    without_rule(REJECTED, || needs(SHARED, CHURN, script));
 }
 
 #[test]
@@ -315,25 +323,31 @@ fn a_leader_that_is_handed_the_lead_again_and_cut_off_in_part_is_replaced_as_soo
     needs(RIVALS, "it is replaced", script);
 }
 
+/// A committee of five, of which E is down.
+fn with_a_patient_leader() -> Result<Stage, Failure> {
+    let mut stage = Stage::with(Plan::calm(7, &[&[A, B, C, D, E]]))?;
+    stage.kill(E);
+    stage.tell("A steps down three times for want of answers, and alone has the log to win again");
+    for _ in 0..3 {
+        stage.cut(&[A], &[B, C, D]);
+        stage.cut(&[B], &[C, D]);
+        let bid = stage.signed_bid("which only A has", 60_000);
+        stage.plant(A, &bid);
+        stage.demand("A steps down", |world| world.leader(root()).is_none())?;
+        stage.lose_waiting();
+        stage.mend();
+        stage.cut(&[B], &[C, D]);
+        stage.bid(A, "between")?;
+        stage.mend();
+        expect(stage.leader(root()) == Some(A), "A leads again")?;
+    }
+    Ok(stage)
+}
+
 #[test]
 fn a_leader_that_has_grown_patient_and_is_cut_off_in_part_is_replaced_as_soon_as_any() {
     needs(RIVALS, "it is replaced", || {
-        let mut stage = Stage::with(Plan::calm(7, &[&[A, B, C, D, E]]))?;
-        stage.kill(E);
-        stage.tell("A steps down three times for want of answers, and alone has the log to win again");
-        for _ in 0..3 {
-            stage.cut(&[A], &[B, C, D]);
-            stage.cut(&[B], &[C, D]);
-            let bid = stage.signed_bid("which only A has", 60_000);
-            stage.plant(A, &bid);
-            stage.demand("A steps down", |world| world.leader(root()).is_none())?;
-            stage.lose_waiting();
-            stage.mend();
-            stage.cut(&[B], &[C, D]);
-            stage.bid(A, "between")?;
-            stage.mend();
-            expect(stage.leader(root()) == Some(A), "A leads again")?;
-        }
+        let mut stage = with_a_patient_leader()?;
         stage.tell("only B still hears A, and the others need its vote");
         stage.cut(&[A], &[C, D]);
         let (began, bid) = (stage.time(), stage.signed_bid("meanwhile", 60_000));
@@ -383,7 +397,7 @@ fn a_leader_whose_link_keeps_stalling_stays_patient_though_it_is_handed_the_lead
 
 #[test]
 fn two_needed_members_that_reject_every_leader_are_no_reason_to_step_down_soon() {
-    needs("raft.failed_rivals_are_not_heeded", CHURN, || {
+    let script = || {
         let mut stage = Stage::with(Plan::calm(5, &[&[A, B, C, D, E]]))?;
         stage.hosts[C].lacks = Some("core.policy_at_tip");
         plant_a_disputed_batch(&mut stage);
@@ -393,5 +407,99 @@ fn two_needed_members_that_reject_every_leader_are_no_reason_to_step_down_soon()
         (A..=E).for_each(|node| stage.start(node));
         stage.run_for(ms(90_000))?;
         stage.end()
+    };
+    holds(script);
+    without_rule(REJECTED, || {
+        without_rule(UNGATED, || needs("raft.failed_rivals_are_not_heeded", CHURN, script))
+    });
+}
+
+#[test]
+fn a_drained_member_that_keeps_winning_the_lead_back_hands_it_over_less_and_less_often() {
+    needs("core.placements_must_last", CHURN, || {
+        let mut plan = Plan::calm(3, &[&[A, B, C]]);
+        plan.tuning.repair.review_every = ms(1_000);
+        let mut stage = Stage::with(plan)?;
+        let (user, roster) = (stage.via(A), stage.roster.clone());
+        stage.save(user, roster.ns, &roster.owner, roster.creation())?;
+        stage.tell("B and C cannot reach each other, so A wins whenever it misses the one that leads");
+        stage.cut(&[B], &[C]);
+        stage.post_standing(user, A, Standing::Drained);
+        let (end, mut returns) = (stage.time().plus_ms(90_000), 0);
+        while stage.time() < end {
+            stage.run_for(ms(500))?;
+            if let Some(heir) = stage.leader(root()).filter(|leader| *leader != A) {
+                stage.cut_one_way(Party::Node(heir), Party::Node(A));
+                stage.demand("A leads again", |world| world.leader(root()) == Some(A))?;
+                stage.mend();
+                stage.cut(&[B], &[C]);
+                returns += 1;
+            }
+        }
+        expect(returns > 1, "A has tried again")?;
+        stage.mend();
+        let has_left =
+            stage.run_until(ms(130_000), |world| world.leader(root()).is_some_and(|one| one != A))?;
+        expect(has_left, "A still hands over in the end")?;
+        stage.end()
+    });
+}
+
+#[test]
+fn a_member_that_rejects_the_batch_of_two_that_cannot_meet_does_not_elect_them_in_turn() {
+    for is_committed in [true, false] {
+        needs(REJECTED, CHURN, || {
+            let mut stage = Stage::new()?;
+            if !is_committed {
+                stage.cut_one_way(Party::Node(C), Party::Node(A));
+            }
+            plant_a_disputed_batch(&mut stage);
+            stage.run_for(ms(50))?;
+            stage.tell("A and C both hold the batch, and each has only B's vote");
+            stage.cut(&[A], &[C]);
+            stage.run_for(ms(90_000))?;
+            stage.end()
+        });
+    }
+}
+
+const WAITS: &str = "the leader waits for its only quorum";
+
+/// `strand` leaves C and D without a leader, and unable to elect one. Then E's answers are held up for 8 s.
+fn stall_beside_false_rivals(strand: impl Fn(&mut Stage)) -> Verdict {
+    let mut stage = with_a_patient_leader()?;
+    stage.start(E);
+    stage.run_for(ms(3_000))?;
+    strand(&mut stage);
+    stage.bid(A, "on A, B and E")?;
+    let (term, bid) = (stage.term(A), stage.signed_bid("over a bad link", 60_000));
+    [A, B, C, D].into_iter().for_each(|node| stage.cut_one_way(Party::Node(E), Party::Node(node)));
+    stage.plant(A, &bid);
+    stage.run_for(ms(8_000))?;
+    expect(stage.leader(root()) == Some(A) && stage.term(A) == term, WAITS)?;
+    stage.end()
+}
+
+#[test]
+fn members_that_hear_nobody_end_no_leaders_patience() {
+    needs(HEARING, WAITS, || {
+        stall_beside_false_rivals(|stage| {
+            for (from, to) in (A..=E).flat_map(|from| [(from, C), (from, D)]) {
+                stage.cut_one_way(Party::Node(from), Party::Node(to));
+            }
+        })
+    });
+}
+
+#[test]
+fn members_that_are_gated_end_no_leaders_patience() {
+    needs(UNGATED, WAITS, || {
+        stall_beside_false_rivals(|stage| {
+            stage.cut(&[C, D], &[A]);
+            for node in [C, D] {
+                stage.cut_power(node);
+                stage.start(node);
+            }
+        })
     });
 }
