@@ -89,6 +89,8 @@ pub struct Wishes<'a> {
     pub spread: bool,
     /// Whether to swap members for nodes whose load is lower by this much, which is 1 or more.
     pub load_gap: Option<u32>,
+    /// Whether an operator chose the members. Any that growth has added come after those, and go first.
+    pub is_chosen: bool,
     /// Breaks ties, so that committees with different salts choose different nodes.
     pub salt: u64,
 }
@@ -217,7 +219,14 @@ impl<'a> Draft<'a> {
         while self.seats.len() > self.wishes.size.max(1) {
             let worth = |at: &usize| {
                 let seat = self.seats[*at];
-                (!seat.is_absent, !seat.reluctant, self.flaws(Some(*at), None), std::cmp::Reverse(seat.load))
+                let rank = if self.wishes.is_chosen { self.seats.len() - at } else { 0 };
+                (
+                    !seat.is_absent,
+                    !seat.reluctant,
+                    rank,
+                    self.flaws(Some(*at), None),
+                    std::cmp::Reverse(seat.load),
+                )
             };
             let least = (0..self.seats.len()).min_by_key(worth).expect("there is a seat");
             self.seats.remove(least);

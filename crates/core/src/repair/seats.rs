@@ -171,6 +171,7 @@ impl Review<'_> {
                 Scale::Seats => tidy.then(|| by_lot(SEATS_GAP.max(self.load(&host.out.me, scale, host) / 4))),
                 Scale::Room(_) => is_in_place.then_some(1),
             },
+            is_chosen: replica.ledger.pinned && rule("core.chosen_members_outlast_added_ones"),
             salt: placement::salt(&replica.committee.ids().end().0),
         };
         let plan = placement::plan(&seats, &candidates, wishes)?;

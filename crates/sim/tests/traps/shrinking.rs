@@ -51,6 +51,25 @@ fn a_committee_that_shrinks_lets_its_dead_go() {
 }
 
 #[test]
+fn a_pinned_committee_that_grows_and_shrinks_again_keeps_the_chosen_members() {
+    const KEPT: &str = "the chosen members stay";
+    needs("core.chosen_members_outlast_added_ones", KEPT, || {
+        let mut stage = Stage::with(plan().near(D, [E, F]))?;
+        let child = stage.child();
+        stage.carve(root(), child)?;
+        stage.create(A, &stage.roster.clone())?;
+        stage.move_to(child, &[D, E, F])?;
+        for size in [5, 3] {
+            ask_for(&mut stage, size)?;
+            stage.await_members(child, |members| members.len() == usize::from(size))?;
+            stage.run_for(ms(15_000))?;
+        }
+        expect(stage.members(child) == [D, E, F], KEPT)?;
+        stage.end()
+    });
+}
+
+#[test]
 fn a_move_leaves_as_many_members_as_are_asked_for() {
     const REFUSED: &str = "too few are refused";
     needs("core.moves_keep_the_size", REFUSED, || {
