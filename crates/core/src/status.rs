@@ -210,7 +210,7 @@ pub struct Counters {
     pub catch_up_bytes: u64,
 }
 
-/// Some of a committee's children in which a node has no seat.
+/// Some of a committee's children in which a node has no vote.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Children {
     pub children: Vec<Charted>,

@@ -292,6 +292,16 @@ impl World {
         self.hosts[node].process.as_ref().map_or(Vec::new(), |process| process.node.apps())
     }
 
+    /// The children of `parent` that the node names to `keelway status`.
+    pub fn children_elsewhere(
+        &self,
+        node: usize,
+        parent: keelway_format::Prefix,
+    ) -> Vec<keelway_core::Charted> {
+        let process = self.hosts[node].process.as_ref();
+        process.map_or(Vec::new(), |process| process.node.children_elsewhere(parent, parent).children)
+    }
+
     pub fn status(&self, node: usize) -> Option<Status> {
         self.hosts[node].process.as_ref().map(|process| process.node.status(self.clock(node)))
     }

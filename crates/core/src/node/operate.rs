@@ -5,11 +5,14 @@ use crate::replica::Replica;
 use crate::{AppStatus, Charted, Children, Command, CommandError, Counters, Now, Status};
 use keelway_format::{Prefix, PublicKey};
 
+fn votes(replica: &Replica) -> bool {
+    replica.raft.config().is_voter(replica.seat.member)
+}
+
 impl Node {
     pub fn status(&self, now: Now) -> Status {
         let host = &self.host;
         let serves = |replica: &Replica| replica.raft.leader().is_some() && !replica.raft.gated();
-        let votes = |replica: &&Replica| replica.raft.config().is_voter(replica.seat.member);
         let is_peer = host.nodes.contains_key(&host.out.me);
         let outrun = self
             .committees
@@ -25,7 +28,7 @@ impl Node {
             ready: is_peer
                 && !self.stopped
                 && !host.draining
-                && self.committees.iter().filter(votes).all(serves),
+                && self.committees.iter().filter(|replica| votes(replica)).all(serves),
             draining: host.draining,
             namespaces_awake: host.spaces.len(),
             sessions: self.gateway.sessions() - usize::from(self.errands.is_open()),
@@ -96,8 +99,10 @@ impl Node {
     /// The roster lists no namespace's own committee until that moves, so only its parent's members know of them all.
     pub fn children_elsewhere(&self, parent: Prefix, from: Prefix) -> Children {
         let mut carved = self.committees.get(&parent).into_iter().flat_map(|parent| parent.carved.from(from));
-        let elsewhere =
-            carved.by_ref().take(Children::MOST).filter(|child| self.committees.get(child).is_none());
+        let elsewhere = carved
+            .by_ref()
+            .take(Children::MOST)
+            .filter(|child| !self.committees.get(child).is_some_and(votes));
         let children = elsewhere.filter_map(|child| self.host.directory.latest(&child)).map(Charted::from);
         Children { children: children.collect(), next: carved.next() }
     }

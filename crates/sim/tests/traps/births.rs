@@ -116,3 +116,22 @@ fn a_child_that_is_born_late_is_found_through_one_above_it_that_has_moved_away()
         stage.end()
     });
 }
+
+#[test]
+fn a_parents_member_names_a_child_that_it_is_only_joining() {
+    holds(|| {
+        let mut stage = Stage::new()?;
+        let child = stage.child();
+        stage.carve(root(), child)?;
+        stage.move_to(root(), &[A, B, D])?;
+        stage.kill(E);
+        let leader = stage.leader(child).ok_or(Failure::Unexpected("the child has a leader"))?;
+        let nodes = [D, E, leader].map(|node| stage.key_of(node)).into();
+        stage.command(leader, Command::Move { committee: child, nodes });
+        stage.demand("D is a learner", |world| world.replica(D, child).is_some_and(|d| d.last_index > 0))?;
+        let names = |node| stage.children_elsewhere(node, root()).iter().any(|one| one.committee == child);
+        expect(names(D) && !names(A), "only a voter leaves the child to its own list of seats")?;
+        stage.start(E);
+        stage.end()
+    });
+}
