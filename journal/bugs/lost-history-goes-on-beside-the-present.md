@@ -1,12 +1,13 @@
 # Confirmed backups of an undone history went on beside the present one
 
-Scripts: `one-confirmed-backup-erases-two-members`
+Scripts: `one-confirmed-backup-erases-two-members`, `mending-overtaken-copies-loses-writes`
 State: fixed
 
 The simulator's random restores found it in seeds 118200506 and 120000633, and a model that tested restores found it on real processes. A restore had undone a carve-out or a move. A backup from before that restore was later put back and confirmed, while the present members ran and reached it.
 
 - **With a lost child,** the child came to life beside the parent that had kept its namespaces, and both gave the same numbers. In the first seed the parent had moved off the child's only member.
 - **With an undone move,** one copy was enough. It had the move's other members admitted, and was elected by their empty replicas. The present members then gave way to its leader, and dropped what they had saved.
+- **With earlier backups put back to mend that,** those learned the undone move from an empty replica, and adopted it beside the member that had kept its disk.
 
 `status` led the operator there. It took the copy's later generation for the committee's, and said that it had no quorum.
 
@@ -17,15 +18,16 @@ Where one did, the copy counted as [one old member](undone-move-outvotes-survivo
 
 ## The fix
 
-A copy that has no leader tells other nodes the last term of its log. A node **objects** if it orders the same IDs, in that committee or in one above it, as of a [leap](lost-charter-erases-restored-committee.md) past that term.
-The copy then counts as old, does not stand, admits nobody and takes no vouch, and its log names the objector and says what to do. Nothing is dropped.
+A copy that has no leader tells other nodes the last term of its log. A voter **objects** if it orders the same IDs, in that committee or in one above it, as of a [leap](lost-charter-erases-restored-committee.md) past that term.
+The copy then does not stand, adopts no charter, admits nobody, and votes for no log from before that leap, whatever was confirmed or vouched for. Nothing is dropped.
 
-- It passes over an objection from members that it knows and sits with, since it cannot go on without them anyway.
+- If the objector sits with the copy, it is elected as usual. Otherwise the log names it, and says what to do.
 - The objection stands until the operator confirms again and nobody repeats it. So it outlasts an objector that is down for a while, and an operator can still give up the later history, by stopping its nodes.
 - The first confirmation makes the copies ask again and wait for a second, in case the objector has only just started.
 
 `status` lets no copy speak for a committee that has a leader.
 
+The first form passed over objections from members that the copy knew, and had it count as old. That left the third case open, since knowing a member does not make its vote necessary.
 An answer that withdraws an objection was weighed. A parent that moves would have withdrawn it before its next members had been asked.
 
 ## What is left
@@ -40,6 +42,6 @@ The committee of such backups waits for the operator, even where a member that k
 ## The tests and the cost
 
 The scripts from `backups_of_a_lost_child_do_not_go_on_beside_a_parent_that_has_left_them` on, in `traps/lost_twice.rs`, show each rule, and `a_copy_that_holds_an_undone_move_does_not_speak_for_a_committee_that_has_a_leader` shows `status`. The models do not have the rule, which only takes quorums away.
-Two scripts of earlier rules now take objections away first, since either rule alone passes them.
+Three scripts of earlier rules now take objections away first, since either rule alone passes them.
 
 There are two new messages between nodes, and a confirmed restore goes on a second later. A node of the roster that lies can hold up a restore until it is stopped.

@@ -80,9 +80,12 @@ impl Inquiry {
         if self.ends_at.is_some() {
             self.ends_at = self.ends_at.max(Some(until));
         }
-        (self.ask_at, host.is_inquiring) = (now, true);
+        self.ask_at = now;
+        host.is_inquiring |= is_first;
         committees.visit(|replica| {
-            replica.raft.set_inquiring(now, true);
+            if is_first {
+                replica.raft.set_inquiring(now, true);
+            }
             replica.end_objection_by(until);
             replica.is_objected_to()
         });

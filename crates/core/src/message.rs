@@ -172,8 +172,8 @@ pub(crate) enum Message {
     ThisTicket(PublicKey, keelway_format::DiskId, Option<Box<Ticket>>),
     /// The last term of each log that the sender has from a backup. See [`crate::inquiry::objections`].
     Copies(Vec<(Prefix, Term)>),
-    /// Those whose namespaces the sender holds as of a later restore, each with the committee in which it does.
-    Objections(Vec<(Prefix, keelway_format::Charter)>),
+    /// Those whose namespaces the sender holds as of a later restore, each with the last term of its own log.
+    Objections(Vec<(Prefix, Term)>),
 }
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]

@@ -46,6 +46,7 @@ impl<M: Member> Raft<M> {
             };
             let mut configs = self.log.configs_since(self.commit);
             self.is_outrun()
+                && !self.is_overtaken()
                 && self.consents_to_adoption()
                 && charter.generation == self.proven.generation
                 && charter.is_voter(self.me)

@@ -105,12 +105,16 @@ impl<M: Member> Raft<M> {
         }
     }
 
-    /// Whether the host has word of a later restore, from nodes that this copy does not count. It is then old data
-    /// whatever was confirmed, and does not stand, since empty replicas could elect it.
+    /// Whether the host has word of a restore that this copy has missed. It then neither stands nor adopts a charter,
+    /// whatever was confirmed, since empty replicas and other copies could elect it.
     pub fn set_overtaken(&mut self, now: Duration, is_overtaken: bool) {
         if std::mem::replace(&mut self.leap.is_overtaken, is_overtaken) && !is_overtaken {
             self.standing_rose(now);
         }
+    }
+
+    pub(crate) fn is_overtaken(&self) -> bool {
+        self.leap.is_overtaken && rule("raft.overtaken_copies_do_not_stand")
     }
 
     /// A log that falls short of what the host has proof of leads no more, and gets no ordinary vote here.
@@ -126,7 +130,7 @@ impl<M: Member> Raft<M> {
     /// Whether its log falls short of what [`outrun`](Self::outrun) has proved, or is [overtaken](Self::set_overtaken).
     pub fn is_outrun(&self) -> bool {
         let generation = self.config().generation;
-        self.leap.is_overtaken && rule("raft.overtaken_copies_do_not_stand")
+        self.is_overtaken()
             || generation < self.proven.generation
             || !self.proven.is_reached(generation, self.log.last_term(), self.log.last_index())
     }
@@ -151,8 +155,8 @@ impl<M: Member> Raft<M> {
             _ if self.log.last_index() == 0 && rule("raft.empty_founder_counts") => Gate::Empty,
             _ => Gate::Closed,
         };
-        let is_doubted = self.is_inquiring || self.leap.is_overtaken || self.is_unconfirmed_copy();
-        let may_be_old = is_doubted && !matches!(gate, Gate::Lifted { .. });
+        let may_be_old =
+            !matches!(gate, Gate::Lifted { .. }) && (self.is_inquiring || self.is_unconfirmed_copy());
         Standing { start: self.start, gate, may_be_old, restored_in: self.leap.restored_in() }
     }
 

@@ -2,13 +2,13 @@
 //!
 //! Such backups can hold a child, or a set of members, that the present history lacks. No charter then tells of the
 //! present members, and none of those has cause to write. So a copy says where its log ends, and any node objects
-//! that orders the same IDs as of a later restore. An objection drops nothing, and only withholds the operator's word.
+//! that orders the same IDs as of a later restore. The copy then helps to elect no log from before that restore.
 
 use super::{COMMITTEES_PER_MESSAGE, Claims, NODES_ASKED};
 use crate::committees::Committees;
 use crate::host::Host;
 use crate::message::Message;
-use crate::replica::{Replica, charter};
+use crate::replica::Replica;
 use keelway_format::{Charter, Prefix, PublicKey};
 use keelway_marks::rule;
 use keelway_raft::Term;
@@ -56,8 +56,9 @@ pub(crate) fn answer(from: PublicKey, claims: &[(Prefix, Term)], committees: &Co
         let holders = [committee].into_iter().chain(committees.ancestors(committee));
         let holder = holders.filter_map(|one| committees.get(&one)).find(|one| one.applied > 0)?;
         let has_leapt = holder.raft.era().is_some_and(|era| era.is_after(last_term));
-        (has_leapt && orders(holder, committee, host))
-            .then(|| (committee, charter(holder.committee, holder.raft.config())))
+        // A newcomer that a restore has left behind could never lead.
+        let votes = holder.raft.config().is_voter(holder.seat.member) || !rule("core.only_voters_object");
+        (has_leapt && votes && orders(holder, committee, host)).then(|| (committee, holder.raft.last_term()))
     };
     let objections = Vec::from_iter(claims.iter().filter_map(objection).take(COMMITTEES_PER_MESSAGE));
     if !objections.is_empty() {
@@ -73,13 +74,13 @@ fn orders(holder: &Replica, committee: Prefix, host: &Host) -> bool {
 
 pub(crate) fn hear(
     from: PublicKey,
-    objections: &[(Prefix, Charter)],
+    objections: &[(Prefix, Term)],
     committees: &mut Committees,
     host: &mut Host,
 ) {
-    for (committee, present) in objections {
+    for (committee, term) in objections {
         if committees.get(committee).is_some_and(Replica::is_waiting_copy) {
-            committees.touch(committee).expect("it is here").heed_objection(from, present, host);
+            committees.touch(committee).expect("it is here").heed_objection(from, *term, host);
         }
     }
 }

@@ -6,15 +6,18 @@ use crate::host::Host;
 use crate::message::MemberMessage;
 use keelway_format::{Charter, Member, Prefix, PublicKey};
 use keelway_marks::{mark, rule};
-use keelway_raft::{Ballot, Gate, Message};
+use keelway_raft::{Ballot, Era, Gate, Message, Term};
 use std::time::Duration;
 
 /// Longer than any wait between a candidate's tries.
 const OVERTAKEN_FOR: Duration = Duration::from_secs(30);
 
+/// See [`crate::inquiry::objections`].
 pub(super) struct Objection {
-    /// The objector, if it sits with this copy. The objection ends once a charter or a known member introduces it.
-    colleague: Option<Member>,
+    /// The highest last term of any objector's log.
+    term: Term,
+    /// An objector that no charter here seats with this copy. Without one, a colleague is simply to lead.
+    outsider: Option<PublicKey>,
     /// Set by a later confirmation. It outlasts the objector until then, since that may be down only for a while.
     until: Option<Duration>,
 }
@@ -53,22 +56,37 @@ impl Replica {
         self.raft.leader().is_none() && self.is_copy()
     }
 
-    /// `objector` sits on `present`, which orders this copy's namespaces. See [`crate::inquiry::objections`].
-    pub fn heed_objection(&mut self, objector: PublicKey, present: &Charter, host: &mut Host) {
-        let is_own = present.committee == self.committee;
-        let is_seated = is_own && present.everyone().any(|one| *one == self.seat.member);
-        let colleague = present.everyone().copied().find(|one| one.node == objector && is_seated);
-        // The present members then speak to this copy, and it cannot go on without them.
-        let is_born_again = !is_own && present.members == self.raft.config().voters;
-        if is_born_again || is_seated && colleague.is_none_or(|one| self.knows(one, host)) {
+    /// `objector` holds this copy's namespaces in a log that ends in `term`.
+    pub fn heed_objection(&mut self, objector: PublicKey, term: Term, host: &mut Host) {
+        let is_outsider = !self.sits_with(objector, host);
+        if !(self.raft.ends_before_leap(term) && (is_outsider || rule("core.colleagues_object_too"))) {
             return;
         }
         mark("core.copy_objected_to");
-        let before = self.objection.replace(Box::new(Objection { colleague, until: None }));
-        if before.is_none_or(|before| before.until.is_some()) {
+        let before = self.objection.take().filter(|before| before.until.is_none());
+        let (highest, named) = before.map_or((0, None), |before| (before.term, before.outsider));
+        if is_outsider && named.is_none() {
             host.out.event(Event::Objected(self.committee, objector));
         }
+        let outsider = is_outsider.then_some(objector).or(named);
+        self.objection = Some(Box::new(Objection { term: highest.max(term), outsider, until: None }));
         self.raft.set_overtaken(host.now.elapsed, true);
+    }
+
+    fn sits_with(&self, node: PublicKey, host: &Host) -> bool {
+        let latest = host.directory.latest(&self.committee);
+        latest.is_some_and(|charter| charter.everyone().any(|member| member.node == node))
+    }
+
+    /// Whether `message` asks for a vote for a log that the objection is to as well.
+    pub(super) fn objects_to(&self, message: &Message<Member>) -> bool {
+        let (Message::PreVote(ballot) | Message::Vote(ballot)) = message else { return false };
+        let era = self.objection.as_ref().and_then(|objection| Era::of(objection.term));
+        era.is_some_and(|era| era.is_after(ballot.last_term)) && rule("core.objections_bind_voters")
+    }
+
+    pub(super) fn is_objected_to_from_outside(&self, host: &Host) -> bool {
+        self.objection.as_ref().and_then(|one| one.outsider).is_some_and(|one| !self.sits_with(one, host))
     }
 
     pub fn end_objection_by(&mut self, at: Duration) {
@@ -80,26 +98,26 @@ impl Replica {
     }
 
     pub fn is_overtaken(&self) -> bool {
-        (self.overtaken_by.is_some() || self.is_objected_to()) && rule("core.overtaken_copies_take_no_vouch")
+        self.overtaken_by.is_some() && rule("core.overtaken_copies_take_no_vouch")
     }
 
-    /// While a stranger speaks or an objection stands, this replica is old data, whatever an operator has confirmed.
+    /// For as long as that stranger speaks, this replica counts as old data, whatever an operator has confirmed.
+    /// Nor does it stand then, or under an objection.
     pub(super) fn doubt_while_overtaken(&mut self, host: &Host) {
-        if self.overtaken_by.is_none() && !self.is_objected_to() {
-            return;
+        let now = host.now.elapsed;
+        if let Some((stranger, until)) = self.overtaken_by {
+            let still_is = now < until && self.is_copy() && !self.knows(stranger, host);
+            self.raft.set_inquiring(now, still_is || host.is_inquiring);
+            if still_is { self.wake_by(until) } else { self.overtaken_by = None }
         }
-        let (now, is_copy) = (host.now.elapsed, self.is_copy());
-        let holds = |stranger: Option<Member>, until: Option<Duration>| {
-            is_copy && stranger.is_none_or(|one| !self.knows(one, host)) && until.is_none_or(|at| now < at)
-        };
-        let speaks = self.overtaken_by.is_some_and(|(stranger, until)| holds(Some(stranger), Some(until)));
-        let stands = self.objection.as_ref().is_some_and(|one| holds(one.colleague, one.until));
-        self.overtaken_by.take_if(|_| !speaks);
-        self.objection.take_if(|_| !stands);
-        self.raft.set_overtaken(now, speaks || stands);
-        let ends =
-            [self.overtaken_by.map(|(_, until)| until), self.objection.as_ref().and_then(|one| one.until)];
-        ends.into_iter().flatten().for_each(|at| self.wake_by(at));
+        if let Some(&Objection { term, until, .. }) = self.objection.as_deref() {
+            if self.is_copy() && self.raft.ends_before_leap(term) && until.is_none_or(|at| now < at) {
+                until.into_iter().for_each(|at| self.wake_by(at));
+            } else {
+                self.objection = None;
+            }
+        }
+        self.raft.set_overtaken(now, self.overtaken_by.is_some() || self.is_objected_to());
     }
 
     /// The children that the entries after `applied` carve out.

@@ -336,6 +336,9 @@ impl Replica {
         if !self.has_room_for(from, &message, host) || (is_pre_vote && self.abstains(host)) {
             return;
         }
+        if self.objects_to(&message) {
+            return mark("core.ballot_objected_to");
+        }
         self.allow_slack(host);
         self.tell_the_time(host);
         let held = match message {
@@ -614,7 +617,8 @@ impl Replica {
             leader: self.raft.leader().map(|leader| leader.node),
             leads: self.raft.is_leader(),
             gated: self.raft.gated(),
-            copied: self.raft.gated() && (self.raft.is_unconfirmed_copy() || self.is_objected_to()),
+            copied: self.raft.gated()
+                && (self.raft.is_unconfirmed_copy() || self.is_objected_to_from_outside(host)),
             catching_up: self.import.is_some() || self.applied == 0,
             too_full: self.is_left_behind(host),
             pinned: self.ledger.pinned,

@@ -1,5 +1,6 @@
 //! Members that hold entries of a history that a confirmed restore has lost.
 
+use crate::lost_histories::needs_without_objections;
 use crate::stage::*;
 use keelway_core::{Command, Lane};
 use keelway_format::{Member, encode};
@@ -333,7 +334,9 @@ fn two_bring_a_lost_child_in_every_way(is_born_again: bool) -> Verdict {
 
 #[test]
 fn two_copies_of_a_lost_child_get_no_third_vote() {
-    needs("core.lost_children_get_no_votes", HOLDS, || two_bring_a_lost_child_in_every_way(false));
+    needs_without_objections("core.lost_children_get_no_votes", HOLDS, || {
+        two_bring_a_lost_child_in_every_way(false)
+    });
 }
 
 #[test]

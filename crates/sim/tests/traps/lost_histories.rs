@@ -39,7 +39,7 @@ fn restore(stage: &mut Stage, backups: &[Backup]) -> Verdict {
 }
 
 /// An objection makes up for `rule`, where a node that can make one is asked.
-fn needs_without_objections(rule: &'static str, broken: &str, script: impl Fn() -> Verdict) {
+pub fn needs_without_objections(rule: &'static str, broken: &str, script: impl Fn() -> Verdict) {
     holds(&script);
     keelway_marks::without_rule("core.copies_invite_objections", || {
         keelway_marks::without_rule("raft.overtaken_copies_do_not_stand", || needs(rule, broken, script));

@@ -346,3 +346,86 @@ fn a_follower_that_has_learned_a_lost_birth_hands_it_no_namespace_after_a_move()
         keeps_the_bid(&mut stage)
     });
 }
+
+/// B and C come back from an undone move, and tell D of it before A can object. Returns the backups from before it.
+fn wait_beside_a() -> Result<(Stage, Vec<Backup>), Failure> {
+    let mut stage = Stage::new()?;
+    let earlier = back_up(&mut stage)?;
+    let lost = undo(&mut stage, |stage| stage.move_to(root(), &[B, C, D]))?;
+    stage.bid(A, "the second")?;
+    stage.isolate(&[A]);
+    for node in [B, C] {
+        stage.restore(node, &lost[node]);
+        stage.start(node);
+    }
+    stage.demand("D is admitted", |world| world.replica(D, root()).is_some())?;
+    stage.isolate_instead(&[]);
+    [B, C].into_iter().for_each(|node| _ = stage.command(node, Command::ConfirmRestore));
+    stage.run_for(ms(10_000))?;
+    Ok((stage, earlier))
+}
+
+fn a_keeps_its_log(mut stage: Stage) -> Verdict {
+    stage.run_for(ms(40_000))?;
+    expect(!matches!(stage.try_bid(B, "on the copies")?, Outcome::Saved(..=4)), ONCE)?;
+    expect(stage.replica(A, root()).is_some_and(|a| a.applied > 0), ONCE)
+}
+
+#[test]
+fn earlier_backups_do_not_adopt_the_undone_move_beside_a_member_that_they_know() {
+    needs("core.copies_invite_objections", ONCE, || {
+        let (mut stage, earlier) = wait_beside_a()?;
+        restore(&mut stage, &[B, C], &earlier);
+        a_keeps_its_log(stage)
+    });
+}
+
+#[test]
+fn nor_does_a_copy_go_on_once_one_of_them_has_introduced_that_member() {
+    needs("core.copies_invite_objections", ONCE, || {
+        let (mut stage, earlier) = wait_beside_a()?;
+        restore(&mut stage, &[B], &earlier);
+        a_keeps_its_log(stage)
+    });
+}
+
+#[test]
+fn copies_that_are_vouched_for_do_not_pass_over_a_member_that_has_missed_no_restore() {
+    let script = |is_c_apart| {
+        let mut stage = Stage::new()?;
+        let earlier = back_up(&mut stage)?;
+        undo(&mut stage, |_| Ok(()))?;
+        stage.restart(A);
+        [B, C].into_iter().for_each(|node| stage.restore(node, &earlier[node]));
+        if is_c_apart {
+            stage.cut(&[A], &[C]);
+        }
+        [B, C].into_iter().for_each(|node| stage.start(node));
+        stage.run_for(ms(5_000))?;
+        stage.hosts[A].withholds = vec!["Raft"];
+        for word in [Command::ConfirmRestore, Command::Vouch] {
+            [B, C].into_iter().for_each(|node| _ = stage.command(node, word.clone()));
+        }
+        expect(stage.try_bid(B, "while A is slow")? != Outcome::Saved(3), ONCE)?;
+        stage.hosts[A].withholds = Vec::new();
+        stage.isolate_instead(&[]);
+        expect(stage.bid(A, "the next")? > 3, ONCE)
+    };
+    needs("core.colleagues_object_too", ONCE, || script(false));
+    needs("core.objections_bind_voters", ONCE, || script(true));
+}
+
+#[test]
+fn a_newcomer_that_a_second_restore_leaves_behind_does_not_object() {
+    needs("core.only_voters_object", STUCK, || {
+        let mut stage = Stage::new()?;
+        let earlier = back_up(&mut stage)?;
+        undo(&mut stage, |_| Ok(()))?;
+        stage.isolate(&[E]);
+        let nodes = [A, D, E].map(|node| stage.key_of(node)).to_vec();
+        stage.command_leader(root(), Command::Move { committee: root(), nodes });
+        stage.demand("D has copied", |world| world.replica(D, root()).is_some_and(|d| !d.catching_up))?;
+        restore(&mut stage, &[A, B, C], &earlier);
+        stage.bid(A, "after both").map(drop)
+    });
+}
