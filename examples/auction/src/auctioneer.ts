@@ -4,7 +4,7 @@
  */
 
 import { setTimeout as sleep } from "node:timers/promises";
-import { type Client, saved, type Written } from "keelway";
+import { type Client, saved, WriteError, type Written } from "keelway";
 import { fold, type Lot, type Price } from "./rules.js";
 
 /** Prices are published no more often than this, however fast bids come. */
@@ -42,12 +42,20 @@ export async function openLot(client: Client, name: string, lot: Lot, inviter: s
 export const hammer = (client: Client, { bids }: Room): Promise<number> =>
   insist(() => client.change(bids, { kind: "close" }, { id: "hammer" }));
 
-/** Folds bids into prices until the lot is closed, and returns the result. */
-export async function conduct(client: Client, room: Room): Promise<Price> {
+async function lastPrice(client: Client, room: Room): Promise<{ price: Price; seq: number }> {
   let last!: { price: Price; seq: number };
   for await (const { text, seq } of await client.read(room.prices, { from: "last" })) {
     last = { price: JSON.parse(text) as Price, seq };
   }
+  return last;
+}
+
+const isOvertaken = (error: unknown): boolean =>
+  error instanceof WriteError && ["conflict", "seq_passed"].includes(error.written.reason);
+
+/** Folds bids into prices until the lot is closed, and returns the result. */
+export async function conduct(client: Client, room: Room): Promise<Price> {
+  let last = await lastPrice(client, room);
   let { price } = last;
   if (price.closed) return price;
 
@@ -55,11 +63,17 @@ export async function conduct(client: Client, room: Room): Promise<Price> {
     while (!last.price.closed) {
       await sleep(PUBLISH_EVERY_MS, undefined, { signal: stop.signal });
       const [now, expectSeq] = [price, last.seq + 1];
-      if (now === last.price) continue;
-      // With `expectSeq`, a second auctioneer is refused, and cannot publish an older price after a newer.
+      if (now.through <= last.price.through) continue;
+      // With `expectSeq`, a second auctioneer cannot publish an older price after a newer.
       const write = () =>
         client.write(room.prices, JSON.stringify(now), { id: `price ${expectSeq}`, expectSeq });
-      last = { price: now, seq: await insist(write) };
+      try {
+        last = { price: now, seq: await insist(write) };
+      } catch (error) {
+        if (!isOvertaken(error)) throw error;
+        // A price that was on its way at a restart can land after this run has begun.
+        last = await lastPrice(client, room);
+      }
     }
   };
   const stop = new AbortController();

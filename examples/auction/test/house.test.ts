@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { test } from "node:test";
-import { connect, Key, saved } from "keelway";
+import { type Client, connect, Key, saved } from "keelway";
 import { conduct, hammer, openLot } from "../src/auctioneer.js";
 import { simulateCrowd } from "../src/crowd.js";
 import { startDevnet } from "../src/devnet.js";
@@ -61,6 +61,25 @@ test("a restarted auctioneer goes on from its last price, and passes over what i
   await hammer(client, room);
   const { leads, bids } = await conduct(client, room);
   assert.deepEqual([bids, leads.map(({ name }) => name)], [4, ["second", "first"]]);
+});
+
+test("a restarted auctioneer goes on though its predecessor's last price lands late", async (t) => {
+  const [client, before] = [await connect(options), await connect(options)];
+  t.after(() => (client.close(), before.close()));
+  const lot = { title: "", description: "", opening: 100, step: 10, closesAt: client.time() + 600_000 };
+  const room = await openLot(client, "late price", lot, (await Key.generate()).public);
+  saved(await client.write(room.bids, JSON.stringify({ name: "only", amount: 100 })));
+  await hammer(client, room);
+
+  const late: Client["write"] = async (ns, data, options) => {
+    saved(
+      await before.write(ns, JSON.stringify({ lot, through: 1, bids: 0, leads: [], closed: false }), options),
+    );
+    return before.write(ns, data, options);
+  };
+  t.mock.method(client, "write", late, { times: 1 });
+  const { closed, leads } = await conduct(client, room);
+  assert.deepEqual([closed, leads.map(({ name }) => name)], [true, ["only"]]);
 });
 
 test("sealed bids open for the auctioneer, and a copy does not", () => {
