@@ -1,7 +1,7 @@
 """One gateway makes new clients give up as `diverged`, though that needs three nodes. It replays two answers from before a restore.
 
 A network is restored from backups that lack a move, and the committee then moves elsewhere. Only now do a Python and a TypeScript client start, with three
-honest URLs and that gateway's. They follow a lot, and the three honest nodes are then down for up to 40 s. With --control the gateway hangs up at any query."""
+honest URLs and that gateway's. They follow a lot, and all nodes are then down for up to 40 s. With --control the gateway hangs up at any query."""
 
 import base64, hashlib, struct
 
@@ -16,33 +16,28 @@ try {
   console.log("ERROR", error.code);
 }
 """
-PAGE, LOCATED, visits = 4, 7, []
+HELLO, PAGE, LOCATED, visits = 0, 4, 7, []
 
 
 def ask(node, ns, what, kind):
     link = stresslib.Socket(node.client)
-    link.send(stresslib.query(1, bytes.fromhex(ns), what))
+    link.send(stresslib.query(1, bytes.fromhex(ns), what) if what else b"\4")
     while (reply := link.message())[0] != kind:
         pass
     link.s.close()
     return reply
 
 
-def gateway(near, node, ns, old):
-    """Passes all to an honest node but the queries about the lot, which it answers from `old`."""
-    stream, lock = near.makefile("rb"), threading.Lock()
+def gateway(near, ns, old):
+    """Answers pings and the queries about the lot from `old`, and nothing else."""
+    stream = near.makefile("rb")
 
     def send(body):
         size = bytes([len(body)]) if len(body) < 126 else b"\x7e" + struct.pack(">H", len(body))
-        with lock:
-            near.sendall(b"\x82" + size + body)
+        near.sendall(b"\x82" + size + body)
 
-    def down():
-        try:
-            while True:
-                send(far.message())
-        except (OSError, ValueError):
-            pass
+    def greet():
+        send(old[HELLO][:68] + struct.pack("<Q", int(time.time() * 1000)) + old[HELLO][76:])
 
     try:
         lines = list(iter(lambda: stream.readline().strip(), b""))
@@ -53,21 +48,24 @@ def gateway(near, node, ns, old):
             + accept
             + b"\r\n\r\n"
         )
-        far = stresslib.Socket(node.client)
-        far.send(b"\4"), background(down), visits.append(1)
+        greet(), visits.append(1)
         while len(head := stream.read(2)) == 2 and head[0] & 15 != 8:
             more = stream.read({126: 2, 127: 8}.get(head[1] & 127, 0))
             mask, body = stream.read(4), stream.read(int.from_bytes(more, "big") if more else head[1] & 127)
             body = bytes(byte ^ mask[at % 4] for at, byte in enumerate(body))
             if head[0] & 15 != 2:
                 continue
-            if body[0] != 1 or body[9:41].hex() != ns:
-                far.send(body)
-            elif CONTROL:
+            # One message may hold several requests.
+            at = body.find(bytes.fromhex(ns))
+            if at >= 0 and CONTROL:
                 break
-            else:
-                reply = old[LOCATED if body[41:] == b"\0\3" else PAGE]
-                send(reply[:1] + body[1:9] + reply[9:])
+            if body[0] == 4:
+                greet()
+            if at >= 0:
+                reply = old[LOCATED if body[at + 32 : at + 34] == b"\0\3" else PAGE]
+                send(reply[:1] + body[at - 8 : at] + reply[9:])
+            if len(body) > 1 and body.endswith(b"\0\3\4"):
+                greet()
         near.shutdown(socket.SHUT_RDWR)
     except OSError:
         pass
@@ -92,7 +90,7 @@ with Network(5, found=("--no-tickets", "--members", "3"), before_start=repair(ba
         node.start()
     wait(lambda: net.text("status")[0] == 0, 30) or setup_failed("no quorum after the backups")
     move([*first[:2], spare[0]])
-    old = {PAGE: ask(net.nodes[0], ns, b"\1", PAGE), LOCATED: ask(net.nodes[0], ns, b"\3", LOCATED)}
+    old = {kind: ask(net.nodes[0], ns, what, kind) for kind, what in ((HELLO, None), (PAGE, b"\1"), (LOCATED, b"\3"))}
     [node.stop(signal.SIGKILL) for node in net.nodes]
     for node in net.nodes:
         reboot_notes(node), shutil.rmtree(node.folder / "data"), (node.folder / "backup").rename(node.folder / "data")
@@ -103,7 +101,7 @@ with Network(5, found=("--no-tickets", "--members", "3"), before_start=repair(ba
     move([first[2], *spare])
 
     listener = socket.create_server(("127.0.0.1", port := free_port()))
-    background(lambda: [background(gateway, listener.accept()[0], named[first[0]], ns, old) for _ in iter(int, 1)])
+    background(lambda: [background(gateway, listener.accept()[0], ns, old) for _ in iter(int, 1)])
     seated = [named[name] for name in (first[2], *spare)]
     urls = [node.url for node in seated] + [f"http://127.0.0.1:{port}"]
     python, got = keelway.connect(urls, net.id, key=own_key(net)), {"python": []}
@@ -121,11 +119,12 @@ with Network(5, found=("--no-tickets", "--members", "3"), before_start=repair(ba
     wait(lambda: all("before" in lines for lines in got.values()), 40) or setup_failed(
         f"the follows did not start: {got}"
     )
-    [node.stop(signal.SIGKILL) for node in seated]
+    [node.stop(signal.SIGKILL) for node in net.nodes]
     began = time.monotonic()
     wait(lambda: all("ERROR" in lines[-1] for lines in got.values()), 40)
     print(f"the gateway had {len(visits)} visits in {time.monotonic() - began:.0f} s")
-    [node.start() for node in seated]
+    len(visits) >= 6 or setup_failed("the clients hardly came to the gateway")
+    [node.start() for node in net.nodes]
     net.ok("write", "lot", "after", "--timeout", "40s")
     wait(lambda: all(lines[-1] != "before" for lines in got.values()), 30)
     last = {name: lines[-1] for name, lines in got.items()}
