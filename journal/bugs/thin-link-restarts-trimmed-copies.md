@@ -9,4 +9,4 @@ Each copy has one part of 1 MiB out, and eight of them queue for 6.7 s on that l
 
 A copy now waits for as long as steps keep coming that this node asked for before its own. `copies_that_queue_behind_each_other_on_a_thin_link_do_not_begin_again` fails without the rule.
 
-A question that is lost is now given up only once those before it are answered. A link on which one part alone takes over 5 s, below about 1.7 Mbit/s, is still too thin.
+A question that is lost is now given up only once those before it are answered. Parts that come from different sources, or take over 5 s alone, [needed more](many-sources-restart-copies.md).

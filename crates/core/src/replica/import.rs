@@ -10,7 +10,6 @@
 //! has gone, a second voter must confirm (`gaps`).
 
 use super::Replica;
-use super::arrivals::PATIENCE;
 use super::fetches::Fetches;
 use super::gaps::{Gap, Gaps};
 use super::ledger::Carved;
@@ -168,6 +167,7 @@ impl Replica {
     }
 
     pub(super) fn on_fetched(&mut self, from: Member, token: u64, got: Got, host: &mut Host) {
+        host.arrivals.note_if_late(token, host.now.elapsed);
         if matches!(got, Got::Entries(..) | Got::Remains(_)) && rule("core.copies_wait_behind_each_other") {
             host.arrivals.note(token, host.now.elapsed);
         }
@@ -326,14 +326,15 @@ impl Replica {
             }
         }
         if import.is_owed_an_answer() {
-            if import.heard + PATIENCE <= now {
+            if host.arrivals.deadline(import.heard) <= now {
                 import.heard =
                     import.heard.max(host.arrivals.last_before(import.last_token).unwrap_or_default());
             }
-            if import.heard + PATIENCE <= now {
+            if host.arrivals.deadline(import.heard) <= now {
+                host.arrivals.give_up(import.last_token, import.heard);
                 return mark("core.import_timed_out");
             }
-            self.wake_by(import.heard + PATIENCE);
+            self.wake_by(host.arrivals.deadline(import.heard));
         }
         let is_synced = import.sync.is_some_and(|epoch| epoch <= host.storage.synced);
         if is_synced && import.late_since.is_some() {

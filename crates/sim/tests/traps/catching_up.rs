@@ -5,6 +5,7 @@ use crate::overload::counters;
 use crate::stage::*;
 use keelway_core::{Command, Lane, ReplicaStatus};
 use keelway_format::{Action, Change, Grants, NsId, Prefix, PublicKey, Retention, Role, Seq, decode, encode};
+use keelway_marks::without_rule;
 use keelway_raft::Message;
 use keelway_sim::{Failure, Plan, ms, us};
 use keelway_store::StoreError;
@@ -517,39 +518,51 @@ fn a_long_log_that_comes_through_a_small_window_is_no_loop() {
     });
 }
 
+/// C returns to so many committees, which A leads over a link of this speed.
+fn copies_of_trimmed_entries(copies: usize, link_rate: u64) -> Verdict {
+    let mut plan = plan();
+    plan.tuning.log_window_bytes = 0;
+    let mut stage = Stage::with(plan)?;
+    let (user, mut apps) = (stage.via(A), vec![stage.app.clone()]);
+    for _ in 0..copies {
+        let app = stage.app_under(root());
+        stage.create(A, &app)?;
+        stage.carve(root(), Prefix::whole(app.ns))?;
+        stage.make_leader(Prefix::whole(app.ns), A)?;
+        apps.push(app);
+    }
+    stage.kill(C);
+    for app in &apps[1..] {
+        let draft = keelway_protocol::Draft::data(app.ns, &app.owner, "");
+        let writes = Vec::from_iter((0..2_500).map(|_| stage.send(user, draft.clone(), ms(60_000))));
+        crate::overload::outcomes(&mut stage, writes)?;
+        stage.save(user, app.ns, &app.owner, Action::change(Change::Trim { floor: u64::MAX }))?;
+    }
+    stage.run_for(ms(6_000))?;
+    stage.tell("each copy has three parts, and one part of each takes the link over 5 s");
+    stage.join_locally(A, B);
+    stage.hosts[A].link_rate = Some(link_rate);
+    stage.start(C);
+    stage.insist("C is level", |world| {
+        apps.iter().skip(1).all(|app| {
+            let [a, c] = [A, C].map(|node| world.replica(node, Prefix::whole(app.ns)).map(|one| one.applied));
+            a == c
+        })
+    })?;
+    stage.world.judge(&apps).map(drop)
+}
+
 #[test]
 fn copies_that_queue_behind_each_other_on_a_thin_link_do_not_begin_again() {
+    let script = || copies_of_trimmed_entries(8, 70_000);
+    holds(script);
+    // Late answers would earn the copies enough patience too, after a false start.
     needs("core.copies_wait_behind_each_other", STUCK, || {
-        let mut plan = plan();
-        plan.tuning.log_window_bytes = 0;
-        let mut stage = Stage::with(plan)?;
-        let (user, mut apps) = (stage.via(A), vec![stage.app.clone()]);
-        for _ in 0..8 {
-            let app = stage.app_under(root());
-            stage.create(A, &app)?;
-            stage.carve(root(), Prefix::whole(app.ns))?;
-            stage.make_leader(Prefix::whole(app.ns), A)?;
-            apps.push(app);
-        }
-        stage.kill(C);
-        for app in &apps[1..] {
-            let draft = keelway_protocol::Draft::data(app.ns, &app.owner, "");
-            let writes = Vec::from_iter((0..2_500).map(|_| stage.send(user, draft.clone(), ms(60_000))));
-            crate::overload::outcomes(&mut stage, writes)?;
-            stage.save(user, app.ns, &app.owner, Action::change(Change::Trim { floor: u64::MAX }))?;
-        }
-        stage.run_for(ms(6_000))?;
-        stage.tell("each copy has three parts, and one part of each takes the link over 5 s");
-        stage.join_locally(A, B);
-        stage.hosts[A].link_rate = Some(70_000);
-        stage.start(C);
-        stage.insist("C is level", |world| {
-            apps.iter().skip(1).all(|app| {
-                let [a, c] =
-                    [A, C].map(|node| world.replica(node, Prefix::whole(app.ns)).map(|one| one.applied));
-                a == c
-            })
-        })?;
-        stage.world.judge(&apps).map(drop)
+        without_rule("core.late_steps_earn_patience", script)
     });
+}
+
+#[test]
+fn nor_does_a_copy_of_which_each_part_comes_late() {
+    needs("core.late_steps_earn_patience", STUCK, || copies_of_trimmed_entries(1, 7_000));
 }
