@@ -139,6 +139,11 @@ pub struct Batch {
     pub(crate) writes_at: usize,
 }
 
+/// Whether a full disk turns it away.
+pub(crate) fn is_data(write: &Write) -> bool {
+    !write.is_stripped() && !matches!(write.body.action, Action::Change(_))
+}
+
 impl Batch {
     pub(crate) fn new(mut header: Header, Writes { bytes, pieces }: Writes) -> Self {
         header.pieces = pieces;
@@ -204,9 +209,7 @@ impl Batch {
         self.decode_pieces(0..usize::MAX)
     }
 
-    /// Whether it has a write that a full disk turns away.
     pub fn has_data(&self) -> bool {
-        let is_data = |write: &Write| !write.is_stripped() && !matches!(write.body.action, Action::Change(_));
         self.decode_writes().is_ok_and(|writes| writes.iter().any(is_data))
     }
 

@@ -12,7 +12,7 @@ use keelway_store::Pos;
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Record {
     Replica(Prefix, Step),
-    /// A batch of committed entries from catch-up follows. Only the index refers to it.
+    /// Committed entries from catch-up follow. Only the index refers to them.
     Import,
     /// What follows relies on the index up to this update, which was synced.
     Needs {

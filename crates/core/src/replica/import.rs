@@ -69,6 +69,12 @@ pub(super) struct Import {
     sync: Option<u64>,
 }
 
+/// Why a copy is not taken.
+enum Stop {
+    Invalid(&'static str),
+    NoRoom,
+}
+
 impl Replica {
     pub(super) fn on_offer(&mut self, from: Member, offer: Offer, is_bare: bool, host: &mut Host) {
         let now = host.now.elapsed;
@@ -277,12 +283,12 @@ impl Replica {
             return;
         }
         loop {
-            // As from the log, a full voter takes all but data.
-            if host.is_full() && import.holds_data() {
-                return self.fall_behind(import.leader, host);
-            }
-            if let Err(why) = self.take_batches(&mut import, host) {
-                return host.out.event(Event::Rejected { committee: self.committee, why });
+            match self.take_batches(&mut import, host) {
+                Ok(()) => {}
+                Err(Stop::NoRoom) => return self.fall_behind(import.leader, host),
+                Err(Stop::Invalid(why)) => {
+                    return host.out.event(Event::Rejected { committee: self.committee, why });
+                }
             }
             if let Some(time) = import.remains.iter().map(|remains| remains.time).max() {
                 self.note_copied(&import.survey.offer, time);
@@ -422,14 +428,22 @@ impl Replica {
         host.out.post(self.envelope(import.source), MemberMessage::Fetch { stamp, token, want });
     }
 
-    fn take_batches(&mut self, import: &mut Import, host: &mut Host) -> Result<(), &'static str> {
+    fn take_batches(&mut self, import: &mut Import, host: &mut Host) -> Result<(), Stop> {
+        if host.is_full() && !import.remains.is_empty() {
+            return Err(Stop::NoRoom);
+        }
         for candidate in &mut import.batches {
             candidate.start(self.committee, host.tuning.workers, host);
         }
         while let Some(candidate) =
             import.batches.front_mut().filter(|_| !host.storage.is_backlogged(&host.tuning))
         {
-            match candidate.check(self.committee, host) {
+            let stop = match candidate.check(self.committee, host) {
+                // As from the log, a full voter takes all but data.
+                Check::Valid(effects) if host.is_full() => {
+                    (!self.apply_without_room(&candidate.batch, effects.growths, host))
+                        .then_some(Stop::NoRoom)
+                }
                 Check::Valid(effects) => {
                     let data = &candidate.batch.data;
                     let placed = host.storage.append(&Record::Import, data.clone());
@@ -437,19 +451,21 @@ impl Replica {
                         self.note_copied(&import.survey.offer, growth.extent.time);
                         host.apply(growth, data, placed.body);
                     }
-                    import.batches.pop_front();
+                    None
                 }
                 Check::Waiting => break,
                 Check::Contended => {
                     self.wake_by(host.now.elapsed + CONTENTION_WAIT);
                     break;
                 }
-                Check::Invalid(why) => {
-                    let sections = &candidate.batch.header.sections;
-                    sections.iter().for_each(|section| host.spaces.rewind(section.ns, self.committee));
-                    return Err(why);
-                }
+                Check::Invalid(why) => Some(Stop::Invalid(why)),
+            };
+            if let Some(stop) = stop {
+                let sections = &candidate.batch.header.sections;
+                sections.iter().for_each(|section| host.spaces.rewind(section.ns, self.committee));
+                return Err(stop);
             }
+            import.batches.pop_front();
         }
         Ok(())
     }
@@ -473,10 +489,6 @@ impl Replica {
 impl Import {
     fn has_room(&self) -> bool {
         self.remains.is_empty() && self.batches.len() < BATCHES_AHEAD
-    }
-
-    fn holds_data(&self) -> bool {
-        !self.remains.is_empty() || self.batches.iter().any(|candidate| candidate.batch.has_data())
     }
 
     fn is_owed_an_answer(&self) -> bool {

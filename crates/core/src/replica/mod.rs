@@ -11,6 +11,7 @@ mod certifier;
 mod fetches;
 mod gaps;
 mod head_start;
+mod held;
 mod import;
 mod inheritance;
 mod leaps;

@@ -48,6 +48,11 @@ impl Replica {
         self.slots.front().map(|slot| slot.placed.record)
     }
 
+    /// Each with its place in the journal.
+    pub(super) fn unapplied_batches(&self) -> impl Iterator<Item = (&Batch, Pos)> {
+        self.slots.iter().map(|slot| (&slot.candidate.batch, slot.placed.body))
+    }
+
     pub fn unapplied_ops(&self) -> impl Iterator<Item = &Op> {
         self.slots.iter().flat_map(|slot| &slot.candidate.batch.header.ops)
     }

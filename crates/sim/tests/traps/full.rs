@@ -215,6 +215,62 @@ fn a_full_member_says_so_and_returns_once_what_it_holds_is_deleted() {
     });
 }
 
+/// Every disk is full. C is killed before its index has saved the last bids, and misses what `meanwhile` does.
+fn kill_a_full_member(
+    catch_up_bytes: usize,
+    meanwhile: impl Fn(&mut Stage) -> Verdict,
+) -> Result<Stage, Failure> {
+    let mut plan = plan();
+    (plan.tuning.reserve_bytes, plan.tuning.log_window_bytes) = (8 * RESERVE, 0);
+    plan.tuning.catch_up_bytes = catch_up_bytes;
+    let mut stage = Stage::with(plan)?;
+    stage.run_for(ms(6_000))?;
+    let user = stage.via(A);
+    let draft = |nth: u8| Draft::data(stage.app.ns, &stage.bidder, vec![nth; 10_000 + usize::from(nth)]);
+    let bids = Vec::from_iter((0..50).map(draft)).into_iter().map(|bid| stage.send(user, bid, ms(10_000)));
+    for bid in Vec::from_iter(bids) {
+        expect(matches!(stage.await_outcome(bid)?, Outcome::Saved(_)), "each bid is saved")?;
+    }
+    stage.run_for(ms(100))?;
+    stage.kill(C);
+    meanwhile(&mut stage)?;
+    stage.change(Change::Revoke { keys: vec![stage.bidder.public()], grants: Grants::Stand })?;
+    [A, B, C].into_iter().for_each(|node| leave_free(&mut stage, node, 3 * RESERVE));
+    stage.run_for(ms(6_000))?;
+    [B, A].into_iter().for_each(|node| stage.restart(node));
+    stage.start(C);
+    Ok(stage)
+}
+
+#[test]
+fn a_full_member_that_was_killed_catches_up_on_the_data_in_its_own_journal() {
+    // Small steps begin in the middle of a batch.
+    for catch_up_bytes in [16 << 10, 1 << 20] {
+        needs("core.held_data_needs_no_room", "C has caught up", || {
+            let mut stage = kill_a_full_member(catch_up_bytes, |_| Ok(()))?;
+            let used_bytes = stage.hosts[C].memory.used_bytes();
+            stage.run_for(ms(3_000))?;
+            let [a, c] = [A, C].map(|node| stage.replica(node, root()).expect("it has a seat"));
+            expect(!c.too_full && c.applied == a.applied, "C has caught up")?;
+            expect(stage.hosts[C].memory.used_bytes() < used_bytes + 100_000, "no bid is stored twice")?;
+            stage.kill(B);
+            stage.change(Change::Trim { floor: 5 })?;
+            stage.cut_power(C);
+            stage.end()
+        });
+    }
+}
+
+#[test]
+fn a_full_member_that_was_killed_copies_no_data_that_it_has_missed() {
+    holds(|| {
+        let mut stage = kill_a_full_member(1 << 20, |stage| stage.bid(A, "missed").map(drop))?;
+        stage.run_for(ms(3_000))?;
+        expect(stage.replica(C, root()).is_some_and(|c| c.too_full), "C is left behind")?;
+        stage.end()
+    });
+}
+
 #[test]
 fn a_full_member_elects_no_leader_that_it_cannot_follow() {
     needs("core.stuck_members_abstain", CHURN, || {
