@@ -50,8 +50,8 @@ struct Draft {
     leaves: Vec<Hash>,
     growths: Vec<Growth>,
     answers: Answers,
-    /// Whether the present section takes only changes of policy, for want of disk.
-    nearly_full: bool,
+    /// What data is told, if the present section takes only changes of policy for want of disk.
+    bar_to_data: Option<Decline>,
 }
 
 /// One namespace's turn in a batch.
@@ -90,7 +90,7 @@ impl Lead {
     /// Gives each ready namespace a turn, and proposes what comes of it, if anything does.
     pub(super) fn cut(&mut self, stamp: Stamp, replica: &mut Replica, host: &mut Host) {
         let (now, committee) = (host.now.elapsed, replica.committee);
-        let nearly_full = !replica.has_room_for_data(host);
+        let bar_to_data = replica.bar_to_data(host);
         let mut draft = Draft { index: replica.raft.last_index() + 1, stamp, ..Draft::default() };
         draft.header.time = stamp.time;
         let turns = self.queues.start_round(stamp.time, now).min(MAX_SECTIONS);
@@ -127,7 +127,8 @@ impl Lead {
                     || host.spaces.prepare(ns, committee, queue.writes().take(LOOKUP_AHEAD)));
             // Operators must be able to add a node that has room.
             let is_roster = ns == host.directory.network() && rule("core.the_roster_uses_the_reserve");
-            draft.nearly_full = nearly_full && (!is_roster || host.upkeep.is_down_to_the_last(&host.tuning));
+            draft.bar_to_data =
+                bar_to_data.filter(|_| !is_roster || host.upkeep.is_down_to_the_last(&host.tuning));
             let is_agreed = !queue.queries.is_empty() && !host.upkeep.retention.is_inherited(ns);
             let floor = is_agreed.then(|| replica.floor(ns, host));
             let has_turn = ready && !Recheck::defers(&queue, host.spaces.policy(ns), stamp, now);
@@ -252,9 +253,12 @@ impl Lead {
             self.pool.took(ShortKey::of(ask.asker.gateway), ask.bytes, now);
             apps.adopt_tickets(write);
             match growing.tip.judge(write, time) {
-                Decision::Accept if draft.nearly_full && !growing.tip.log.is_free(&write.body.action) => {
+                Decision::Accept
+                    if let Some(why) = draft.bar_to_data
+                        && !growing.tip.log.is_free(&write.body.action) =>
+                {
                     mark("core.data_turned_away");
-                    draft.decline(&ask, Decline::NotYet(NotYet::DiskFull));
+                    draft.decline(&ask, why);
                 }
                 Decision::Accept if draft.stamp.may_be_past(&write.body.action, growing.tip.log.policy()) => {
                     mark("core.write_at_a_doubtful_time");

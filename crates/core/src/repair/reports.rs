@@ -116,7 +116,7 @@ pub(crate) fn answer(asker: PublicKey, roster_size: Seq, committees: &Committees
     host.out.send(asker, host.folded.news_of_size());
 }
 
-/// Tells a leader that sends entries that this node is nearly full.
+/// Tells a leader that sends entries, or a candidate, that this node is nearly full.
 pub(crate) fn warn(leader: PublicKey, host: &mut Host) {
     host.reports.warned.insert(leader);
     host.out.send(leader, Message::NearlyFull);
@@ -138,14 +138,23 @@ pub(crate) fn announce(committees: &Committees, host: &mut Host) {
     }
 }
 
+/// A node's disk, by its last word.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Room {
+    #[default]
+    Enough,
+    NearlyFull,
+    /// Its link has broken since, so the news that it has room again may be lost.
+    WasNearlyFull,
+}
+
 #[derive(Default)]
 struct Neighbour {
     /// Its last report, and when that came. A broken link voids it: the node may have been replaced.
     report: Option<(Report, Duration)>,
     /// From its last report, however old.
     version: Option<u16>,
-    /// By its last word. A broken link voids that, since the news that it has room again may be lost.
-    is_nearly_full: bool,
+    room: Room,
     asked_at: Option<Duration>,
     /// When either last asked the other.
     met_at: Duration,
@@ -190,7 +199,8 @@ impl Reports {
         let neighbour = self.nodes.entry(node).or_default();
         (neighbour.report, neighbour.owes_since, neighbour.silence) =
             (Some((report, now)), None, Duration::ZERO);
-        (neighbour.is_nearly_full, neighbour.version) = (report.is_nearly_full, Some(report.version));
+        neighbour.room = if report.is_nearly_full { Room::NearlyFull } else { Room::Enough };
+        neighbour.version = Some(report.version);
     }
 
     pub fn has_answered(&self, node: &PublicKey) -> bool {
@@ -202,11 +212,16 @@ impl Reports {
     }
 
     pub fn nearly_full(&mut self, node: PublicKey) {
-        self.nodes.entry(node).or_default().is_nearly_full = true;
+        self.nodes.entry(node).or_default().room = Room::NearlyFull;
     }
 
     pub fn is_nearly_full(&self, node: &PublicKey) -> bool {
-        self.nodes.get(node).is_some_and(|neighbour| neighbour.is_nearly_full)
+        self.nodes.get(node).is_some_and(|neighbour| neighbour.room == Room::NearlyFull)
+    }
+
+    /// Whether it was nearly full when its link broke, and has said nothing of its disk since.
+    pub fn was_nearly_full(&self, node: &PublicKey) -> bool {
+        self.nodes.get(node).is_some_and(|neighbour| neighbour.room == Room::WasNearlyFull)
     }
 
     pub fn owes(&self, node: &PublicKey) -> bool {
@@ -226,9 +241,11 @@ impl Reports {
     }
 
     pub fn link_broke(&mut self, node: PublicKey) {
-        self.nodes
-            .entry(node)
-            .and_modify(|neighbour| (neighbour.report, neighbour.is_nearly_full) = (None, false));
+        let Some(neighbour) = self.nodes.get_mut(&node) else { return };
+        neighbour.report = None;
+        if neighbour.room == Room::NearlyFull {
+            neighbour.room = Room::WasNearlyFull;
+        }
     }
 
     /// Forgets the nodes that have not been met for long, which gives a silent one another chance.

@@ -311,6 +311,13 @@ impl Replica {
         if matches!(message, keelway_raft::Message::PreVote(_) | keelway_raft::Message::Vote(_)) {
             host.clocks.tell(from.node, TELL_CANDIDATES_EVERY, host.now, &mut host.out);
         }
+        // A new leader makes batches before it has had any answer to one.
+        if matches!(message, keelway_raft::Message::Vote(_))
+            && host.is_nearly_full()
+            && rule("core.full_voters_warn")
+        {
+            crate::repair::warn(from.node, host);
+        }
         let mut too_early = false;
         if let keelway_raft::Message::Append { term, prev_index, entries, commit, .. } = &mut message
             && !entries.is_empty()

@@ -1,6 +1,7 @@
 //! Members whose disks are full.
 //!
-//! A leader takes data only while a majority that has room keeps up with it.
+//! A leader takes data only while a majority that has room keeps up with it. While it cannot tell, data is asked to
+//! come again.
 //!
 //! A full follower takes no data that the committee can commit without it, but it takes every batch that has none. So a
 //! committee whose members are all full still answers reads, revocations and trims. Once it has been left
@@ -9,9 +10,9 @@
 use super::Replica;
 use crate::Event;
 use crate::batch::Batch;
-use crate::host::Host;
+use crate::host::{BUSY_RETRY_MS, Host};
 use crate::message::{Got, MemberMessage, Want};
-use keelway_format::{Member, NsId, PublicKey, Seq};
+use keelway_format::{Decline, Member, NotYet, NsId, PublicKey, Seq};
 use keelway_marks::{mark, rule};
 use keelway_raft::{Entry, Index, Message, Term};
 use std::collections::{BTreeMap, BTreeSet};
@@ -23,11 +24,22 @@ const NEEDED_AFTER: Duration = Duration::from_millis(250);
 const NEEDED_SHARE: u64 = 16;
 /// A member that has not stored a committed batch after this long is no reason to take more data.
 const ABSENT_AFTER: Duration = Duration::from_secs(1);
+/// How often a leader that needs a member asks whether it is still nearly full.
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(250);
+
+/// A committed index that a leader has yet to see a majority with room store.
+#[derive(Clone, Copy)]
+struct Owed {
+    term: Term,
+    index: Index,
+    since: Duration,
+    /// No such majority has shown itself in this term.
+    is_first: bool,
+}
 
 #[derive(Default)]
 pub(super) struct Room {
-    /// As a leader: a committed index that members with room had yet to be seen to store, and since when.
-    owed: Option<(Term, Index, Duration)>,
+    owed: Option<Owed>,
     /// The data that it has taken since it has been full.
     needed_bytes: u64,
     /// The last batch that was refused, and when it first was.
@@ -66,23 +78,44 @@ impl Replica {
         self.room.is_left_behind && host.is_full()
     }
 
-    /// Whether this leader has disk to spare, and so has a majority that stores its batches.
-    pub fn has_room_for_data(&mut self, host: &Host) -> bool {
-        let (raft, now) = (&self.raft, host.now.elapsed);
-        let is_full = |voter: Member| voter != raft.me() && host.reports.is_nearly_full(&voter.node);
+    /// What data is told, unless this leader has disk to spare, and so has a majority that stores its batches.
+    pub fn bar_to_data(&mut self, host: &mut Host) -> Option<Decline> {
+        let (raft, reports, now) = (&self.raft, &host.reports, host.now.elapsed);
+        let is_full = |voter: Member| voter != raft.me() && reports.is_nearly_full(&voter.node);
+        let is_in_doubt = |voter: Member| {
+            voter != raft.me()
+                && reports.was_nearly_full(&voter.node)
+                && rule("core.broken_links_free_no_room")
+        };
+        let may_be_full = |voter: Member| is_full(voter) || is_in_doubt(voter);
         let is_stored_with_room = |index: Index| {
             let has =
                 |voter| voter == raft.me() || raft.progress(voter).is_some_and(|it| it.matched >= index);
-            raft.config().has_quorum(|voter| (has(voter) && !is_full(voter), true))
+            raft.config().has_quorum(|voter| (has(voter) && !may_be_full(voter), true))
         };
-        self.room.owed.take_if(|(term, index, _)| *term != raft.term() || is_stored_with_room(*index));
-        let (.., since) = *self.room.owed.get_or_insert((raft.term(), raft.commit(), now));
-        let needs_full_disks = since + ABSENT_AFTER <= now
-            && raft.config().all_voters().any(is_full)
-            && rule("core.absent_members_have_no_room");
-        raft.config().has_quorum(|voter| (!is_full(voter), true))
-            && !needs_full_disks
-            && !host.is_nearly_full()
+        let fresh = Owed { term: raft.term(), index: raft.commit(), since: now, is_first: true };
+        self.room.owed.take_if(|owed| owed.term != fresh.term);
+        let owed = self.room.owed.get_or_insert(fresh);
+        if is_stored_with_room(owed.index) {
+            *owed = Owed { is_first: false, ..fresh };
+        }
+        let heeds_absence = rule("core.absent_members_have_no_room");
+        let is_overdue = owed.since + ABSENT_AFTER <= now && heeds_absence;
+        let is_unproven = owed.is_first && heeds_absence && rule("core.new_leaders_wait_for_room");
+        let needs = |is_short: &dyn Fn(Member) -> bool, is_absent: bool| {
+            !raft.config().has_quorum(|voter| (!is_short(voter), true))
+                || (is_absent && raft.config().all_voters().any(is_short))
+        };
+        if host.is_nearly_full() || needs(&is_full, is_overdue) {
+            return Some(Decline::NotYet(NotYet::DiskFull));
+        }
+        if !needs(&may_be_full, is_overdue || is_unproven) {
+            return None;
+        }
+        for voter in Vec::from_iter(raft.config().all_voters().filter(|voter| is_in_doubt(*voter))) {
+            host.reports.ask(voter.node, ASK_AGAIN_AFTER, host.folded.roster.size, now, &mut host.out);
+        }
+        Some(Decline::Busy { retry_ms: BUSY_RETRY_MS })
     }
 
     /// Whether to let Raft have this message.

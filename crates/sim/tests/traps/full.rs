@@ -9,6 +9,7 @@ use keelway_sim::{Failure, Plan, World, ms};
 
 pub const RESERVE: u64 = 1 << 20;
 const DISK_FULL: Outcome = Outcome::NotYet(NotYet::DiskFull);
+const NO_DATA: &str = "no data gets in";
 
 /// These nodes have room for about a hundred large bids above their reserve.
 pub fn with_small_disks(nodes: &[usize]) -> Result<Stage, Failure> {
@@ -85,6 +86,79 @@ fn nor_into_the_reserve_of_a_member_that_stands_in_for_a_dead_one() {
         let (last, outcome) = fill(&mut stage, 300)?;
         expect(outcome == DISK_FULL, "data is turned away")?;
         recovers_by_a_trim(stage, last)
+    });
+}
+
+/// B is down, C is full, and bids keep coming. Time after time `upset` makes A forget that, and none may be saved.
+fn keeps_data_from_a_full_member(upset: impl Fn(&mut Stage)) -> Verdict {
+    let mut stage = with_small_disks(&[C])?;
+    stage.kill(B);
+    let (last, _) = fill(&mut stage, 300)?;
+    leave_free(&mut stage, C, RESERVE / 16 * 7);
+    stage.run_for(ms(6_000))?;
+    let (user, mut bids) = (stage.via(A), Vec::new());
+    for _ in 0..5 {
+        for nth in 0..150 {
+            if nth == 20 {
+                upset(&mut stage);
+            }
+            let draft = Draft::data(stage.app.ns, &stage.bidder, vec![7; 10_000]);
+            bids.push(stage.send(user, draft, ms(3_000)));
+            stage.run_for(ms(20))?;
+        }
+    }
+    for bid in bids {
+        expect(!matches!(stage.await_outcome(bid)?, Outcome::Saved(_)), NO_DATA)?;
+    }
+    expect(stage.change(Change::Trim { floor: last })? == last + 1, NO_DATA)?;
+    stage.end()
+}
+
+#[test]
+fn nor_does_a_new_leader() {
+    for rule in ["core.new_leaders_wait_for_room", "core.full_voters_warn"] {
+        needs(rule, NO_DATA, || keeps_data_from_a_full_member(|stage| stage.restart(A)));
+    }
+}
+
+#[test]
+fn nor_a_leader_whose_link_to_that_member_has_broken() {
+    needs("core.broken_links_free_no_room", NO_DATA, || {
+        keeps_data_from_a_full_member(|stage| stage.report_break(A, C))
+    });
+}
+
+#[test]
+fn a_member_that_returns_with_room_is_not_taken_for_full() {
+    holds(|| {
+        let mut stage = with_small_disks(&[C])?;
+        stage.kill(B);
+        expect(fill(&mut stage, 300)?.1 == DISK_FULL, "data is turned away")?;
+        stage.kill(C);
+        leave_free(&mut stage, C, 4 * RESERVE);
+        stage.start(C);
+        let began = stage.time();
+        stage.bid(A, "there is room")?;
+        expect(stage.time() < began.plus_ms(500), "data goes on at once")?;
+        stage.end()
+    });
+}
+
+#[test]
+fn a_failover_beside_a_nearly_full_member_turns_no_data_away() {
+    holds(|| {
+        let mut stage = Stage::with(Plan {
+            tuning: with_small_disks(&[])?.plan.tuning.clone(),
+            ..Plan::calm(6, &[&[A, B, C, D, E]])
+        })?;
+        leave_free(&mut stage, C, RESERVE / 8 * 7);
+        stage.bid(F, "before")?;
+        stage.run_for(ms(6_000))?;
+        stage.kill(A);
+        let began = stage.time();
+        stage.bid(F, "during the election")?;
+        expect(stage.time() < began.plus_ms(200), "data goes on at once")?;
+        stage.end()
     });
 }
 
