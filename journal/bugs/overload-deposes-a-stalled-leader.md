@@ -12,6 +12,8 @@ Until it answers, nothing tells it from one that is frozen, which `patience_is_b
 Both scripts save one bid and then freeze the leader, with no further request. For 400 ms the followers see the same in both, and one demands a new leader by then while the other forbids it.
 Deposing a leader only while somebody waits for it would pass the ignored script and fail the other. It would also do nothing for the workload, in which somebody always waits.
 
+It shares no cause with [slow flushes](slow-flushes-pass-the-lead.md). There a leader judged its own jobs, and had earlier flushes to go by. Here its followers judge its silence, and have nothing.
+
 ## Why leaders stall
 
 Two smaller runs were pinned to 4 cores of a host that others were loading too.

@@ -14,6 +14,8 @@ const MAX_STALL: Duration = Duration::from_secs(2);
 const STALLS_PER_ANSWER: u32 = 8;
 /// Each step of an election waits for this many stalls or flushes.
 const DELAYS_PER_STEP: u32 = 4;
+/// A flush or a flight that takes longer is no disk's usual pace.
+const MAX_FLUSH: Duration = Duration::from_secs(10);
 
 /// The longest of some recent delays, fading with time.
 #[derive(Clone, Copy, Default)]
@@ -37,12 +39,51 @@ impl Peak {
     }
 }
 
+/// How long a leader's batches have taken to be certified, which takes a majority's flushes.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Flights {
+    peak: Peak,
+    last: Duration,
+}
+
+impl Flights {
+    pub fn note(&mut self, took: Duration, now: Duration) {
+        self.peak.note(took, now);
+        self.last = took.min(MAX_FLUSH);
+    }
+
+    /// Their peak, but at least half of the last, since a peak fades between batches that take seconds.
+    pub fn get(&self, now: Duration) -> Duration {
+        let least = if rule("core.slow_flights_do_not_fade") { self.last / 2 } else { Duration::ZERO };
+        self.peak.get(now).max(least)
+    }
+
+    /// The slack of a leader whose own flush hangs. Its heir must flush the log, and then its vote.
+    pub fn slack(&self) -> Duration {
+        if rule("core.hung_leaders_wait_for_slow_heirs") {
+            DELAYS_PER_STEP * self.last
+        } else {
+            Duration::ZERO
+        }
+    }
+}
+
+/// How long the journal's last two flushes took. One that is still out tells nothing, since it may hang.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Flushes {
+    pub last: Duration,
+    /// The quicker of the two, which one stall leaves as it is.
+    pub steady: Duration,
+    ended_at: Duration,
+}
+
 #[derive(Default)]
 pub(crate) struct Strain {
     /// When the node asked to be run next.
     due: Option<Duration>,
     stall: Peak,
     flush: Peak,
+    pub flushes: Flushes,
 }
 
 impl Strain {
@@ -65,6 +106,12 @@ impl Strain {
         }
     }
 
+    pub fn flushed(&mut self, took: Duration, now: Duration) {
+        self.flushing(took, now);
+        let last = took.min(MAX_FLUSH);
+        self.flushes = Flushes { last, steady: last.min(self.flushes.last), ended_at: now };
+    }
+
     /// The least that anything gets before it counts as failed.
     pub fn patience(&self, now: Duration) -> Duration {
         STALLS_PER_ANSWER * self.stall.get(now)
@@ -72,7 +119,11 @@ impl Strain {
 
     /// See [`keelway_raft::Raft::allow`].
     pub fn slack(&self, now: Duration) -> Duration {
-        DELAYS_PER_STEP * self.stall.get(now).max(self.flush.get(now))
+        let fading = DELAYS_PER_STEP * self.stall.get(now).max(self.flush.get(now));
+        // A peak would fade while a voter's slow flush is still out.
+        let whole = DELAYS_PER_STEP * self.flushes.steady;
+        let is_recent = now < self.flushes.ended_at + whole && rule("core.steady_flushes_count_in_full");
+        if is_recent { fading.max(whole) } else { fading }
     }
 }
 

@@ -1,18 +1,23 @@
 //! Notices that jobs have stopped coming back. Such a node still answers pings, so no other would take
 //! its committees over.
 
+use crate::strain::Flushes;
 use crate::{Job, Lane};
+use keelway_marks::rule;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// A lane that is merely overloaded finishes something in far less.
 pub(crate) const HUNG_AFTER: Duration = Duration::from_secs(5);
+/// A job on the index may end a table, begin a file and replace the list of tables, and each of those flushes.
+const FLUSHES_PER_INDEX_JOB: u32 = 8;
 
 #[derive(Default)]
 pub(crate) struct Watchdog {
     lanes: BTreeMap<Lane, Watched>,
     /// Added to [`HUNG_AFTER`] while the whole node is slow.
     patience: Duration,
+    flushes: Flushes,
     is_hung: bool,
 }
 
@@ -41,6 +46,13 @@ impl Watchdog {
         }
     }
 
+    /// A disk that has ended its flushes this slowly is not hung while it keeps that pace.
+    pub fn expect(&mut self, flushes: Flushes) {
+        if rule("core.slow_disks_do_not_hang") {
+            self.flushes = flushes;
+        }
+    }
+
     /// Returns whether a lane has just come to count as hung.
     pub fn tick(&mut self, now: Duration, patience: Duration) -> bool {
         self.patience = patience;
@@ -49,12 +61,12 @@ impl Watchdog {
     }
 
     pub fn is_hung(&self) -> bool {
-        self.is_hung && keelway_marks::rule("core.hung_lanes_hand_over")
+        self.is_hung && rule("core.hung_lanes_hand_over")
     }
 
     /// Whether this lane is among those that hang.
     pub fn hangs(&self, lane: Lane, now: Duration) -> bool {
-        self.is_hung && self.lanes.get(&lane).and_then(|lane| self.due_of(lane)).is_some_and(|due| due <= now)
+        self.is_hung && self.due_of(lane).is_some_and(|due| due <= now)
     }
 
     pub fn deadline(&self) -> Option<Duration> {
@@ -62,12 +74,18 @@ impl Watchdog {
     }
 
     fn due(&self) -> Option<Duration> {
-        self.lanes.values().filter_map(|lane| self.due_of(lane)).min()
+        self.lanes.keys().filter_map(|lane| self.due_of(*lane)).min()
     }
 
-    fn due_of(&self, lane: &Watched) -> Option<Duration> {
-        let (oldest, _) = lane.out.first_key_value()?;
-        Some(lane.moved_at.max(*oldest) + HUNG_AFTER + self.patience)
+    fn due_of(&self, lane: Lane) -> Option<Duration> {
+        let watched = self.lanes.get(&lane)?;
+        let (oldest, _) = watched.out.first_key_value()?;
+        let for_flushes = match lane {
+            Lane::Journal => self.flushes.steady + self.flushes.steady / 4,
+            Lane::Index => FLUSHES_PER_INDEX_JOB * self.flushes.last,
+            Lane::Read | Lane::Cpu => Duration::ZERO,
+        };
+        Some(watched.moved_at.max(*oldest) + HUNG_AFTER.max(for_flushes) + self.patience)
     }
 }
 

@@ -166,7 +166,8 @@ impl Node {
                 host.counters.flushes += 1;
                 let took = host.storage.flush_age(host.now.elapsed);
                 host.meter.flushed(took);
-                host.strain.flushing(took, host.now.elapsed);
+                host.strain.flushed(took, host.now.elapsed);
+                host.watchdog.expect(host.strain.flushes);
                 host.storage.on_flushed(to);
                 committees.disk_done();
             }

@@ -5,7 +5,7 @@ use crate::Repair;
 use crate::batch::Section;
 use crate::host::Host;
 use crate::replica::Replica;
-use crate::strain::Peak;
+use crate::strain::Flights;
 use keelway_format::{Member, NsId, Placement, Prefix, PublicKey};
 use keelway_raft::Index;
 use rand::RngExt;
@@ -130,7 +130,7 @@ pub(crate) struct Care {
     pub slow_since: Option<Duration>,
     /// A committed index that this leader has yet to flush, and since when.
     pub(super) outpaced: Option<(Index, Duration)>,
-    pub slowest_flight: Peak,
+    pub slowest_flight: Flights,
     /// The batches certified in this period and the last. Enough of them make every member's flush time fresh.
     certified: [u32; 2],
     /// Drawn anew each period, so that leaders which see the same unevenness do not all act on it.

@@ -364,12 +364,13 @@ impl Replica {
         self.dismiss_if_stray(from, host);
     }
 
-    /// A flush that hangs is this node's failure, and no sign that the others are slow too.
+    /// A flush that hangs is this node's failure, and no sign that the others are slow too. Its batches show that.
     fn allow_slack(&mut self, host: &Host) {
         let now = host.now.elapsed;
         let has_failed =
             host.watchdog.hangs(crate::Lane::Journal, now) && rule("core.hung_flushes_get_no_slack");
-        self.raft.allow(if has_failed { Duration::ZERO } else { host.strain.slack(now) });
+        let of_others = self.lead.as_ref().map_or(Duration::ZERO, |lead| lead.care.slowest_flight.slack());
+        self.raft.allow(if has_failed { of_others } else { host.strain.slack(now) });
     }
 
     /// Whether the committee has committed an entry. The parent's leader waits for that before it certifies the birth,
@@ -485,7 +486,14 @@ impl Replica {
             |to: Member, bytes| host.windows.take(to.node, committee, bytes, window, host.now.elapsed);
         for effect in self.raft.drain_within(host.now.elapsed, may_carry) {
             let (step, body, ticket) = match effect {
-                Effect::Send { to, message } => {
+                Effect::Send { to, mut message } => {
+                    // It could never save its own vote, and each of its tries would hold the others back.
+                    if matches!(message, keelway_raft::Message::PreVote(_))
+                        && host.watchdog.hangs(crate::Lane::Journal, host.now.elapsed)
+                        && rule("core.hung_journals_do_not_campaign")
+                    {
+                        message = keelway_raft::Message::Seek;
+                    }
                     host.out.post(self.envelope(to), MemberMessage::Raft(message));
                     continue;
                 }

@@ -147,6 +147,109 @@ fn disks_whose_every_flush_takes_seconds_still_save_writes() {
     }
 }
 
+/// A bid a second, none of which may fail.
+fn bid_for(stage: &mut Stage, seconds: usize) -> Verdict {
+    let (user, mut bids) = (stage.via(D), Vec::new());
+    for _ in 0..seconds {
+        let draft = Draft::data(stage.app.ns, &stage.bidder, "slow");
+        bids.push(stage.send(user, draft, ms(60_000)));
+        stage.run_for(ms(1_000))?;
+    }
+    bids.into_iter().try_for_each(|bid| expect(matches!(stage.await_outcome(bid)?, Outcome::Saved(_)), SAME))
+}
+
+/// Every disk has taken this long for its last flushes.
+fn with_steady_flushes_of(flush_ms: u64, seed: u64) -> Result<Stage, Failure> {
+    let mut stage = Stage::seeded(plan(), seed)?;
+    stage.remove_jitter();
+    for step_ms in (2_500..flush_ms).step_by(500).chain([flush_ms]) {
+        slow_down_disks(&mut stage, step_ms);
+        (0..2).try_for_each(|_| stage.bid(D, "slower").map(drop))?;
+    }
+    Ok(stage)
+}
+
+#[test]
+fn a_leader_stays_when_every_index_job_takes_several_slow_flushes() {
+    needs("core.slow_disks_do_not_hang", "the term", || {
+        (0..4).try_for_each(|seed| {
+            terms_rise_on(with_steady_flushes_of(3_500, seed)?, 0, |stage| {
+                let usual = std::mem::replace(&mut stage.plan.index, ms(7_000));
+                bid_for(stage, 60)?;
+                stage.plan.index = usual;
+                slow_down_disks(stage, 1);
+                Ok(())
+            })
+        })
+    });
+}
+
+#[test]
+fn a_leader_stays_when_every_flush_takes_longer_than_a_job_may() {
+    for rule in ["core.slow_disks_do_not_hang", "core.slow_flights_do_not_fade"] {
+        needs(rule, "the term", || {
+            (0..4).try_for_each(|seed| {
+                let mut stage = Stage::seeded(plan(), seed)?;
+                stage.remove_jitter();
+                for (node, flush_ms) in [(A, 6_000), (B, 5_700), (C, 6_400)] {
+                    stage.hosts[node].flush = ms(flush_ms);
+                }
+                bid_for(&mut stage, 30)?;
+                terms_rise_on(stage, 0, |stage| {
+                    bid_for(stage, 120)?;
+                    slow_down_disks(stage, 1);
+                    Ok(())
+                })
+            })
+        });
+    }
+}
+
+#[test]
+fn disks_whose_flushes_take_seconds_elect_in_one_round() {
+    needs("core.steady_flushes_count_in_full", ONE_ROUND, || {
+        (0..4).try_for_each(|seed| {
+            let mut stage = with_steady_flushes_of(3_500, seed)?;
+            let before = term(&stage, root());
+            stage.kill(A);
+            let has_leader = stage.run_until(ms(15_000), |world| world.leader(root()).is_some())?;
+            expect(has_leader && term(&stage, root()) == before + 1, ONE_ROUND)?;
+            slow_down_disks(&mut stage, 1);
+            stage.end()
+        })
+    });
+}
+
+#[test]
+fn a_leader_whose_disk_hangs_is_replaced_though_the_others_are_slow() {
+    for rule in ["core.hung_leaders_wait_for_slow_heirs", "core.hung_journals_do_not_campaign"] {
+        needs(rule, "another member leads", || {
+            let mut stage = with_steady_flushes_of(3_500, 0)?;
+            stage.run_for(ms(10_000))?;
+            [Lane::Journal, Lane::Index].into_iter().for_each(|lane| stage.hold(A, lane));
+            let user = stage.via(D);
+            send_bid(&mut stage, user, "never on A's disk");
+            // A is hung after 5 s. Its heir then flushes the log and its vote, and a voter its own.
+            expect(leads_elsewhere_within(&mut stage, 5_000 + 3 * 3_500)?, "another member leads")?;
+            slow_down_disks(&mut stage, 1);
+            stage.end()
+        });
+    }
+}
+
+#[test]
+fn an_index_that_hangs_once_the_disks_are_quick_again_costs_the_lead_in_five_seconds() {
+    holds(|| {
+        let mut stage = with_steady_flushes_of(3_500, 0)?;
+        slow_down_disks(&mut stage, 1);
+        stage.run_for(ms(10_000))?;
+        stage.hold(A, Lane::Index);
+        stage.bid(A, "which is never indexed")?;
+        expect(leads_elsewhere_within(&mut stage, 5_500)?, "another member leads")?;
+        stage.end()
+    });
+}
+
 #[test]
 fn a_leader_whose_flush_alone_hangs_hands_over_and_says_why() {
     holds(|| {
