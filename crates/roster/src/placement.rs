@@ -78,6 +78,8 @@ pub struct Seat<'a> {
     pub reluctant: bool,
     /// A member that does not help just now. A committee that shrinks lets it go first.
     pub is_absent: bool,
+    /// A candidate that has had no room for this committee. Any other comes first, however the members are then spread.
+    pub is_outgrown: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -159,7 +161,7 @@ impl<'a> Draft<'a> {
         let judged =
             self.candidates.iter().filter(is_free).map(|one| (self.flaws(Some(at), Some(one.node)), one));
         let best = judged.filter(|(flaws, one)| suits(one, *flaws)).min_by_key(|(flaws, one)| {
-            (*flaws, one.reluctant, one.load, scramble(self.wishes.salt, one.node.key))
+            (one.is_outgrown, *flaws, one.reluctant, one.load, scramble(self.wishes.salt, one.node.key))
         });
         let Some((_, &best)) = best else { return false };
         self.newcomers.push(best.node.key);

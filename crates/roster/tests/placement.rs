@@ -32,6 +32,7 @@ fn replan(
         load: loads[at],
         reluctant: dead.contains(&at),
         is_absent: false,
+        is_outgrown: false,
     };
     let seats: Vec<_> = members.iter().copied().map(seat).collect();
     let free = (0..nodes.len()).filter(|at| !members.contains(at) && !dead.contains(at));
@@ -51,6 +52,21 @@ fn a_new_operator_outweighs_a_new_site_which_outweighs_an_empty_node() {
     assert_eq!(replan(&nodes, &loads, &members, &[2, 5, 6], size(3)).unwrap(), [0, 1, 4]);
     assert_eq!(replan(&nodes, &loads, &members, &[2, 4, 5, 6], size(3)).unwrap(), [0, 1, 3]);
     assert_eq!(replan(&nodes, &loads, &members, &[2, 3, 4, 5, 6], size(3)), None);
+}
+
+#[test]
+fn a_node_that_has_had_no_room_is_the_last_resort_however_well_it_spreads() {
+    let nodes = nodes([(0, 0), (1, 1), (2, 2), (3, 3), (0, 0)]);
+    let seat = |at: usize| Seat {
+        node: &nodes[at],
+        load: 0,
+        reluctant: [2, 3].contains(&at),
+        is_absent: false,
+        is_outgrown: at == 3,
+    };
+    let newcomers = |candidates: &[Seat]| plan(&[0, 1, 2].map(seat), candidates, size(3)).unwrap().newcomers;
+    assert_eq!(newcomers(&[3, 4].map(seat)), [nodes[4].key]);
+    assert_eq!(newcomers(&[seat(3)]), [nodes[3].key]);
 }
 
 #[test]

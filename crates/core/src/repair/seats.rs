@@ -134,6 +134,7 @@ impl Review<'_> {
                 load,
                 reluctant: must_go(member).is_some(),
                 is_absent: is_absent(member) && rule("core.absent_members_go_first"),
+                is_outgrown: false,
             })
         };
         let seats: Vec<Seat> = members.iter().map(seat).collect::<Option<_>>()?;
@@ -146,7 +147,8 @@ impl Review<'_> {
         let mut candidates: Vec<Seat> =
             nodes.filter_map(|node| self.candidate(node, scale, replica, host)).collect();
         for candidate in candidates.iter_mut().filter(|_| rule("core.outgrown_nodes_are_spares")) {
-            candidate.reluctant |= lead.care.outgrown.contains_key(&candidate.node.key);
+            candidate.is_outgrown = lead.care.outgrown.contains_key(&candidate.node.key);
+            candidate.reluctant |= candidate.is_outgrown;
         }
         // A chosen node that has a new disk takes its own seat again, however the members are spread.
         let is_chosen = |one: &Seat| members.iter().any(|member| member.node == one.node.key);
@@ -216,7 +218,7 @@ impl Review<'_> {
             _ => listing.standing == Standing::Spare,
         };
         (is_fit && !is_seated && listing.standing.may_sit() && !host.reports.is_silent(node, host))
-            .then_some(Seat { node: &listing.info, load, reluctant, is_absent: false })
+            .then_some(Seat { node: &listing.info, load, reluctant, is_absent: false, is_outgrown: false })
     }
 
     /// Aims at the plan, once all its newcomers have just said that they can take it on.
