@@ -9,7 +9,6 @@ Each kind has an ignored test in `traps/lost_twice.rs`, `lost_histories.rs` or `
 | Test | What happens | Saved writes |
 |---|---|---|
 | `nor_do_two_of_a_lost_child_that_had_another_third_member` | Most members come back from a lost history in which a child had other members, or another parent | The committee waits, since [the third member objects](lost-history-goes-on-beside-the-present.md), and that member has them |
-| `a_voter_that_was_catching_up_when_the_others_were_lost_keeps_no_lost_entries` | [A catch-up breaks off](broken-catch-up-keeps-lost-entries.md) because its source is restored | A member holds other entries than its leader |
 | `a_child_goes_on_when_its_last_holder_is_restored_before_another_has_copied_it` | The parent's log has the birth on record, and no member holds the child | Its namespaces are not served, even with what the backups had |
 | `two_backups_of_an_undone_move_go_on_from_the_third_members_log` | Most members come back from a lost history in which the committee had moved | The committee waits, and the third member has them |
 | `newcomers_that_one_backup_has_told_of_an_undone_move_can_still_be_seated` | One backup spreads an undone move, and newcomers that have learned it give up their seats | The move hangs. In some seeds the committee was left without a majority |
