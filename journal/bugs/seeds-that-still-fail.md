@@ -61,5 +61,6 @@ All scripts ran with `STAGE_SEED` from 1 to 9. That showed one bug, [a lead that
 | 107200000..107500000 | `af3eb1c` | None |
 | 117000000..117040000 | `6a217a0` | 117012125, which `e31a9ab` cures |
 | 118000000..118100000 | `8e16d54` | 118045224, 118078766 |
+| 123000000..123008000 | Just before `67224eb` was pooled with other fixes | [123001115](longest-copy-waits-for-confirming.md) |
 
 In 100035861 and 100108859 a reader stays at 0 after several clocks were a year slow, as in the two that follow them, which were traced.

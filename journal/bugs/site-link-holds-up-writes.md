@@ -22,5 +22,5 @@ A range now counts for up to 10 s while the link is not clear, or if the last fo
 
 It costs two small messages for each large range, and a few round trips to the gateway before many ranges flow at once. A slow gateway can keep the others' large ranges waiting for a second, or for 10 s if the link is not clear.
 What is left: each member that shares a link can have a page on it, and a member's first sounding can still meet a neighbour's page.
-A host that is short of CPU inflates that first round trip too. At a load average near 100 on 32 cores, ten runs of `readers-hold-up-writes` had worst waits of 0.2 to 1.5 s. With 54 nodes on four of those cores, one run in 18 passed 2 s, and at a load average of 350 all three did.
+A host that is short of CPU inflated that first round trip too, so [it is now bounded](stall-passes-for-distance.md). Before that, at a load average near 100 on 32 cores, ten runs of `readers-hold-up-writes` had worst waits of 0.2 to 1.5 s. With 54 nodes on four of those cores, one run in 18 passed 2 s, and at a load average of 350 all three did.
 Letting only ranges that met no slow sounding earn more made no clear difference, and was dropped.

@@ -7,11 +7,15 @@
 use super::CLEAR;
 use borsh::{BorshDeserialize, BorshSerialize};
 use keelway_format::PublicKey;
+use keelway_marks::rule;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// Bare soundings are at least this far apart.
 const RENEW_EVERY: Duration = Duration::from_secs(2);
+/// The first round trip may have met a stall, and no later one would show that, since readers fill whatever delay passes
+/// for usual. So it counts as this long at most. A path that is over twice as long must prove it with a shut window.
+const MOST_FIRST_TRIP: Duration = Duration::from_millis(150);
 /// A peer that has not been sounded for this long is forgotten.
 const FORGET_AFTER: Duration = Duration::from_secs(60);
 
@@ -76,10 +80,11 @@ impl Gauge {
     pub fn measure(&mut self, from: PublicKey, sounding: Sounding, now: Duration) -> Option<Duration> {
         let (peer, took) =
             (self.0.get_mut(&from)?, now.checked_sub(Duration::from_micros(sounding.sent_us))?);
-        let usual = peer.usual.map_or(took, |usual| usual.min(took));
+        let most = if rule("core.first_soundings_are_bounded") { MOST_FIRST_TRIP } else { took };
+        let usual = took.min(peer.usual.unwrap_or(most));
         let waited = took.saturating_sub(2 * usual);
         let least = peer.least_slow.map_or(took, |least| least.min(took));
-        peer.usual = Some(if sounding.is_bare { least } else { usual });
+        peer.usual = Some(if sounding.is_bare && peer.usual.is_some() { least } else { usual });
         peer.least_slow = (!sounding.is_bare && waited > CLEAR).then_some(least);
         Some(waited)
     }

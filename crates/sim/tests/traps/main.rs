@@ -30,6 +30,7 @@ mod half_served;
 mod head_starts;
 mod idle;
 mod invitations;
+mod late_seats;
 mod lost_backups;
 mod lost_histories;
 mod lost_leftovers;

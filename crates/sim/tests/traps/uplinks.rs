@@ -6,6 +6,7 @@ use keelway_format::wire::{Query, Request};
 use keelway_format::{Action, Change, Role, Token};
 use keelway_protocol::{Command, Id, Outcome, Question, Read, ReadError};
 use keelway_sim::{Failure, Plan, ms};
+use std::time::Duration;
 
 const GIVES_WAY: &str = "core.strained_leaders_shed_readers";
 const PROMPT: &str = "each bid is saved within half a second";
@@ -127,9 +128,13 @@ fn distance_alone_holds_no_reader_back() {
 
 /// Gateways that can reach only A, whose link is thin, are about to read this many large bids in pages of five.
 fn archive(members: &[usize], bids: usize) -> Result<Stage, Failure> {
+    archive_in_pages(members, bids, 5)
+}
+
+fn archive_in_pages(members: &[usize], bids: usize, page_entries: u32) -> Result<Stage, Failure> {
     let gateways = members.len()..GATEWAYS.end;
     let mut plan = busy(Plan::calm(GATEWAYS.end, &[members]).near(A, gateways.clone()));
-    plan.client.page_entries = 5;
+    plan.client.page_entries = page_entries;
     let (mut stage, _) = audience(plan, [])?;
     large_bids(&mut stage, bids)?;
     stage.cut(&members[1..], &Vec::from_iter(gateways));
@@ -144,6 +149,50 @@ fn a_neighbours_quick_answer_does_not_pass_for_a_clear_link() {
         stage.join_locally(A, B);
         (5..GATEWAYS.end).for_each(|node| _ = start_read(&mut stage, node));
         bids_are_prompt(&mut stage, 10)?;
+        stage.end()
+    });
+}
+
+#[test]
+fn a_stall_during_the_first_sounding_does_not_pass_for_distance() {
+    const SOON: &str = "each bid is saved within 1.5 s";
+    needs("core.first_soundings_are_bounded", SOON, || {
+        let mut stage = archive_in_pages(&[A, B, C], 200, 20)?;
+        stage.take_letters();
+        let reads = Vec::from_iter(GATEWAYS.map(|node| start_read(&mut stage, node)));
+        let sounds = (0..10_000).any(|_| {
+            stage.run_for(Duration::from_micros(50)).is_ok()
+                && stage.take_letters().iter().any(|letter| letter.kind == "Sound")
+        });
+        expect(sounds, "A sounds its fellows")?;
+        stage.tell("the members' host runs none of them for a moment, and is well from then on");
+        [A, B, C].into_iter().for_each(|node| stage.freeze(node));
+        stage.run_for(ms(800))?;
+        [A, B, C].into_iter().for_each(|node| stage.thaw(node));
+        let (user, mut bids) = (stage.via(A), Vec::new());
+        for _ in 0..300 {
+            bids.push(send_bid(&mut stage, user, vec![7; 10]));
+            stage.run_for(ms(50))?;
+            let is_saved = |bid| matches!(stage.outcome(bid), Some(Outcome::Saved(_)));
+            expect(bids.iter().copied().rev().nth(30).is_none_or(is_saved), SOON)?;
+        }
+        reads.into_iter().for_each(|read| stage.cancel(read));
+        stage.hosts[A].link_rate = None;
+        stage.end()
+    });
+}
+
+#[test]
+fn members_that_are_very_far_apart_slow_their_readers_only_at_first() {
+    holds(|| {
+        let mut stage = archive(&[A, B, C], 200)?;
+        stage.hosts[A].link_rate = None;
+        [B, C].into_iter().for_each(|node| stage.slow_down(A, node, ms(500)));
+        let reads = Vec::from_iter(GATEWAYS.map(|node| start_read(&mut stage, node)));
+        let is_read = stage.run_until(ms(60_000), |world| {
+            reads.iter().all(|read| world.reading(*read).end == Some(Ok(())))
+        })?;
+        expect(is_read, "all is read within a minute")?;
         stage.end()
     });
 }
