@@ -13,7 +13,7 @@ use crate::message::{Envelope, MemberMessage};
 use crate::record::{Origin, Record, Row, Seat, Step};
 use crate::replica::{Replica, Saved};
 use bytes::Bytes;
-use keelway_format::{DiskId, Handover, Member, NsId, Prefix, PrefixMap, PublicKey};
+use keelway_format::{Directory, DiskId, Handover, Member, NsId, Prefix, PrefixMap, PublicKey};
 use keelway_marks::{mark, rule};
 use keelway_raft::Message::{Ack, Append, Doubt, Miss, PreVote, Resign};
 use keelway_raft::{Era, Vote};
@@ -135,7 +135,7 @@ impl Committees {
 
     /// The committees here under one that this node has left. None while a replica above it may still
     /// need its namespaces, to replay batches from before the carve-out.
-    pub fn kept_under(&self, left: Prefix) -> Option<Vec<Prefix>> {
+    pub fn kept_under(&self, left: Prefix, directory: &Directory) -> Option<Vec<Prefix>> {
         // A discarded replica must not wait for an empty one, which may be a newcomer that nobody wants any more.
         let is_idle =
             |above: &Replica| above.applied == 0 && !above.is_importing() && self.get(&left).is_some();
@@ -145,7 +145,17 @@ impl Committees {
         let under = self.replicas.range(left..).map(|(prefix, _)| prefix);
         let under = under.skip_while(|one| **one == left && rule("core.discarded_parents_spare_children"));
         let held = under.take_while(|one| left.is_above(one));
-        let kept = held.chain(self.unborn.keys()).copied();
+        // Its first term will be past a leap, so it copies nothing onto what is half forgotten. But by then its
+        // parent may have caught up, and it would take the parent's lost entries for sound ones.
+        let is_blank = |child: &Prefix| {
+            let (replica, birth) = (&self.replicas[child], directory.handover(child, 0));
+            self.get(&left).is_some()
+                && replica.applied == 0
+                && replica.raft.term() == 0
+                && birth.is_some_and(|birth| Era::of(birth.certificate.statement.term).is_some())
+                && rule("core.blank_children_forget_with_their_parent")
+        };
+        let kept = held.filter(|child| !is_blank(child)).chain(self.unborn.keys()).copied();
         self.ancestors(left).iter().all(is_past).then(|| kept.collect())
     }
 

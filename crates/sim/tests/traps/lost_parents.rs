@@ -2,7 +2,7 @@
 
 use crate::lost_backups::restore;
 use crate::stage::*;
-use keelway_core::Command;
+use keelway_core::{Command, Lane};
 use keelway_protocol::Outcome;
 use keelway_sim::ms;
 
@@ -59,4 +59,38 @@ fn a_child_of_the_lost_history_that_knows_of_no_commit_is_copied_afresh() {
         stage.start(B);
         serves_without(stage, A)
     });
+}
+
+#[test]
+fn a_child_that_gets_its_leader_after_its_discarded_parent_has_caught_up_keeps_no_lost_entries() {
+    for is_admitted_first in [false, true] {
+        needs("core.blank_children_forget_with_their_parent", HOLDS, || {
+            let mut stage = Stage::new()?;
+            let (earlier, child) = ([A, B, C].map(|node| stage.hosts[node].memory.backup()), stage.child());
+            (0..5).try_for_each(|_| stage.bid(A, "lost").map(drop))?;
+            stage.run_for(ms(6_000))?;
+            let lost = stage.hosts[B].memory.backup();
+            restore(&mut stage, &earlier);
+            (0..30).try_for_each(|_| stage.bid(A, "saved").map(drop))?;
+            stage.carve(root(), child)?;
+            stage.move_to(child, &[B, D, E])?;
+            stage.make_leader(child, B)?;
+            stage.make_leader(root(), A)?;
+            stage.run_for(ms(10_000))?;
+            stage.kill(E);
+            stage.restore(B, &lost);
+            if is_admitted_first {
+                stage.cut(&[B], &[A, C]);
+            }
+            stage.start(B);
+            stage.hold(B, Lane::Index);
+            stage.demand("B is admitted", |world| world.replica(B, child).is_some())?;
+            stage.isolate_instead(&[]);
+            stage.release(B);
+            stage.run_for(ms(10_000))?;
+            expect(stage.replica(B, root()).is_some_and(|b| !b.gated), "the parent has caught up")?;
+            stage.start(E);
+            serves_without(stage, E)
+        });
+    }
 }
