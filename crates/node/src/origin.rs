@@ -95,6 +95,12 @@ fn is_unmarked_copy(data: &Path) -> io::Result<bool> {
     Ok(false)
 }
 
+/// Gives an unmarked copy a mark that matches nothing. A start changes the files' times, and may then fail.
+pub fn remember_copy(data: &Path) -> Result<()> {
+    let path = data.join(FILE);
+    if !path.exists() && is_copy(data)? { durable::replace(&path, Readers::Owner, "") } else { Ok(()) }
+}
+
 /// Makes these files the original. The core must have opened them first, since its start ID then remembers a copy.
 pub fn mark(data: &Path) -> Result<()> {
     let path = data.join(FILE);
@@ -167,6 +173,16 @@ mod tests {
         assert!(!after("mkdir -p data/journal; echo >data/journal/1.segment"));
         assert!(after("tar -cf all.tar data; rm -r data; tar -xf all.tar"));
         assert!(!after("echo >data/journal/2.segment; chmod -R g+r data"), "a node has run on the copy");
+    }
+
+    #[test]
+    fn so_is_one_whose_first_start_has_failed() {
+        let folder = tempfile::tempdir().unwrap();
+        run(&folder, "mkdir -p old/journal; echo >old/journal/1.segment; sleep 0.05; cp -a old data");
+        let data = folder.path().join("data");
+        remember_copy(&data).unwrap();
+        run(&folder, "echo >data/journal/2.segment");
+        assert!(is_copy(&data).unwrap());
     }
 
     #[test]
