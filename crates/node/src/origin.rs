@@ -85,7 +85,7 @@ fn is_unmarked_copy(data: &Path) -> io::Result<bool> {
         latest = latest.max(Some((fs::metadata(&file)?.modified()?, file)));
     }
     let Some((changed, file)) = latest else { return Ok(false) };
-    for file in [file, data.join("admin.token"), data.join("index")] {
+    for file in [file, data.join("label"), data.join("admin.token"), data.join("index")] {
         if file.try_exists()?
             && Identity::of(&file)?.born > Some(changed.max(fs::metadata(&file)?.modified()?))
         {
@@ -95,10 +95,18 @@ fn is_unmarked_copy(data: &Path) -> io::Result<bool> {
     Ok(false)
 }
 
-/// Gives an unmarked copy a mark that matches nothing. A start changes the files' times, and may then fail.
-pub fn remember_copy(data: &Path) -> Result<()> {
+/// Readies data that has no mark for a start, which changes the files' times and may then fail.
+/// A copy gets a mark that matches nothing. An original gets a new label, which shows if a backup is written over it.
+pub fn prepare_unmarked(data: &Path) -> Result<()> {
     let path = data.join(FILE);
-    if !path.exists() && is_copy(data)? { durable::replace(&path, Readers::Owner, "") } else { Ok(()) }
+    let label = data.join("label");
+    if path.exists() {
+        Ok(())
+    } else if is_copy(data)? {
+        durable::replace(&path, Readers::Owner, "")
+    } else {
+        fs::read(&label).map_or(Ok(()), |text| durable::replace(&label, Readers::Owner, text))
+    }
 }
 
 /// Makes these files the original. The core must have opened them first, since its start ID then remembers a copy.
@@ -180,7 +188,7 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         run(&folder, "mkdir -p old/journal; echo >old/journal/1.segment; sleep 0.05; cp -a old data");
         let data = folder.path().join("data");
-        remember_copy(&data).unwrap();
+        prepare_unmarked(&data).unwrap();
         run(&folder, "echo >data/journal/2.segment");
         assert!(is_copy(&data).unwrap());
     }
@@ -202,6 +210,20 @@ mod tests {
             assert!(!after(upgrade));
             assert!(after(&format!("{undo}; cp -a backup/. data")), "{old}");
         }
+    }
+
+    #[test]
+    fn so_is_one_that_has_no_token() {
+        let folder = tempfile::tempdir().unwrap();
+        let data = folder.path().join("data");
+        run(
+            &folder,
+            "mkdir -p data/journal; echo >data/label; echo >data/journal/1.segment; cp -a data backup; sleep 0.05",
+        );
+        prepare_unmarked(&data).unwrap();
+        assert!(!is_copy(&data).unwrap());
+        run(&folder, "cp -a backup/. data");
+        assert!(is_copy(&data).unwrap());
     }
 
     #[test]

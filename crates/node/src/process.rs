@@ -93,7 +93,7 @@ fn run(config: Config, new_disk: bool, host: Host) -> Result<()> {
     let label = Label::check(&config.data, node, network)?;
     folders::prepare_data(&config.data)?;
     if origin::may_be_copy(&config.data)? {
-        origin::remember_copy(&config.data)?;
+        origin::prepare_unmarked(&config.data)?;
         folders::flush_copy(&config)?;
     }
     let notes = folders::prepare_notes(&config, node)?;
