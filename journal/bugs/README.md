@@ -6,16 +6,11 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 
 | Bug | Scripts |
 |---|---|
-| [A voter that was catching up when the others were lost keeps entries that no restored log has](broken-catch-up-keeps-lost-entries.md) |  |
 | [Deleted namespaces keep their own committees](deleted-keep-seats.md) | `deleted-keep-seats` |
-| [A drained member takes the lead back after each handover](drained-member-retakes-the-lead.md) |  |
-| [Each new term lets more data onto a full member](each-term-spends-full-members-share.md) | `each-term-spends-full-members-share` |
-| [A full member that was killed is left behind for data that it holds](killed-full-member-stays-behind.md) | `killed-full-member-stays-behind` |
-| [A newcomer that a lost history dismissed cannot take the same seat again](lost-tombstone-bars-newcomer.md) |  |
+| [One backup with the longest log stopped a committee until it was confirmed](longest-copy-waits-for-confirming.md) |  |
 | [Overload deposes a leader at its first long stall](overload-deposes-a-stalled-leader.md) |  |
 | [Random restores that still fail](restores-that-still-fail.md) |  |
-| [With flushes of 3 s or more on every member, the lead does not rest](slow-flushes-pass-the-lead.md) | `slow-flushes-pass-the-lead` |
-| [A TypeScript client now and then gets nowhere behind a gateway that only declines](typescript-stays-with-declining-gateway.md) |  |
+| [An intact roster tells every node of a move that another committee's restore has undone](roster-keeps-undone-move.md) |  |
 
 ## Open after a failed attempt
 
@@ -24,6 +19,7 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [Members that all boot with fast clocks take log time ahead](all-clocks-fast-at-boot.md) |  |
 | [In a busy namespace, `ns set` undid another command's placement](busy-set-undoes-placement.md) |  |
 | [A running client that knows a move which a restore has undone stops at the next move](client-keeps-lost-move.md) | `client-keeps-lost-move` |
+| [A leader's unfinished copy reaches only one of two restored members](copy-reaches-one-of-two.md) |  |
 | [Handovers of a lost history erased a restored committee](lost-charter-erases-restored-committee.md) | `lost-charter-erases-restored-committee`, `gateway-keeps-lost-child`, `lost-grandchild-takes-namespaces`, `second-restore-leaps-short` |
 | [A very long invitation of 0.2.0 was read as one of 0.3.0](old-long-invitation.md) | `old-long-invitation`, `old-use-lost-at-upgrade`, `old-use-splits-members`, `old-use-via-0.3.0-stalls`, `old-use-split-by-0.3.0` |
 | [Another process's write under the same name lets an ordered write pass an earlier one](two-writers-cross-names.md) | `two-writers-cross-names` |
@@ -42,12 +38,15 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [Lines that ended in a carriage return alone were saved as one entry](bare-returns-saved-as-one.md) | `bare-returns-saved-as-one` |
 | [One bidder used up an app's ticket for good](bidder-burns-quota.md) | `bidder-burns-quota` |
 | [A block was confirmed before it was on disk](block-is-confirmed-before-it-is-saved.md) | `block-is-confirmed-before-it-is-saved` |
+| [A voter that was catching up when the others were lost kept entries that no restored log had](broken-catch-up-keeps-lost-entries.md) |  |
+| [A container with a slow disk lost its lock while it ran, and erased another's cursor](busy-container-loses-lock.md) | `busy-container-loses-lock` |
 | [A member that caught up past a trim counted too little for the app](caught-up-member-counts-less.md) |  |
 | [TypeScript kept a node that froze between a page and its charter](charter-wait-keeps-frozen-node.md) |  |
 | [A living child was copied onto the entries of another history](child-copied-onto-lost-entries.md) |  |
 | [The cleaner filled the disk, or did not empty it](cleaner-fills-disk.md) | `cleaner-fills-disk`, `reserve-eaten-by-garbage`, `trims-starve-cleaner` |
 | [A majority that restarted with fast clocks took log time ahead for good](clock-jump.md) | `clock-jump` |
 | [TypeScript's outbox and store lost writes and cursors](close-skips-outbox.md) | `close-skips-outbox`, `resigning-empties-outbox`, `full-disk-truncates-store` |
+| [A call that met the end of its client could wait for ever](close-strands-a-call.md) |  |
 | [After a retention, `first_seq` was wrong and the console's page was blank](console-blank-after-retention.md) | `console-blank-after-retention` |
 | [The console called every committee healthy while one was dead](console-misses-dead-committee.md) | `console-misses-dead-committee`, `console-loses-dead-committee` |
 | [A container's own uptime made a right clock look as if it had jumped](container-uptime-looks-like-a-jump.md) | `container-uptime-looks-like-a-jump` |
@@ -66,7 +65,10 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [A client never settled on the nodes that worked](dial-leader-livelock.md) | `dial-leader-livelock`, `one-name-first-address` |
 | [A move hung on a dismissed learner](dismissed-learner-hangs-move.md) | `dismissed-learner-hangs-move` |
 | [`node doctor` blamed a right clock in a tie](doctor-blames-right-clock.md) | `doctor-blames-right-clock`, `doctor-blames-both-right-clocks` |
+| [A drained member took the lead back after each handover](drained-member-retakes-the-lead.md) |  |
 | [One clock that had drifted slow let a bid land after the close](drifting-clock-late-bid.md) | `drifting-clock-late-bid` |
+| [Each new term lets more data onto a full member](each-term-spends-full-members-share.md) | `each-term-spends-full-members-share` |
+| [A term was led twice when the restored members held nothing of the committee](empty-copies-make-no-leap.md) |  |
 | [One member's backup revived a move that a restore had undone](empty-votes-revive-a-lost-move.md) |  |
 | [TypeScript's connect failed at once with a very long time-out](endless-timeout-fails-at-once.md) | `endless-timeout-fails-at-once` |
 | [A follow got private entries after its token had expired](expired-follow-gets-entries.md) | `expired-follow-gets-entries` |
@@ -74,8 +76,10 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [An export with its first bids cut out verified](export-without-its-first-bids-verifies.md) | `export-without-its-first-bids-verifies` |
 | [A mark that could not be renewed hid a restore](failed-mark-hides-a-restore.md) |  |
 | [One failed sign-up ended the example auction](failed-sign-up-ends-auction.md) |  |
+| [A backup of 0.3.0 passed for the original after a first start that failed](failed-start-hides-old-backup.md) | `failed-start-hides-old-backup` |
 | [The roster's list of operators disagreed with its policy](fallen-operator-stays.md) | `fallen-operator-stays`, `former-steward-retires-all-founders`, `fallen-founders-lose-seats`, `operator-bars-fallen-founder`, `trimmed-roster-freezes-fold` |
 | [An interrupted `fallocate` was taken for a failed disk](fallocate-interrupted.md) | `fallocate-interrupted` |
+| [Members that could elect nobody made a patient leader step down](false-rivals-end-patience.md) |  |
 | [Rows that were wrong under sound checksums caused overflows and loops](false-rows-panic.md) |  |
 | [A distant member never caught up with namespaces under a retention](far-member-never-catches-up.md) | `far-member-never-catches-up` |
 | [A very distant member trailed a hot namespace that has a retention](far-member-trails-trimmed-ids.md) | `far-member-trails-trimmed-ids` |
@@ -84,7 +88,7 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [`fate` said "never will be" of a saved change that a former owner had signed](fate-denies-former-owners-change.md) | `fate-denies-former-owners-change` |
 | [`fate` denied a saved proposal to a key that had not signed it](fate-denies-others-proposal.md) | `fate-denies-second-signer` |
 | [`fate` said "saved" of a proposal that had stopped half way](fate-of-half-a-proposal.md) | `fate-of-half-a-proposal` |
-| [`fate` denied saved writes](fate-signer-after-trim.md) | `fate-signer-after-trim`, `fate-never-of-owners-write` |
+| [`fate` denied saved writes](fate-signer-after-trim.md) | `fate-signer-after-trim`, `fate-never-of-owners-write`, `fate-says-not-so-far-during-trim` |
 | [A new client's first pages buried the charter that they needed](first-pages-bury-their-charter.md) | `first-pages-bury-their-charter`, `python-pages-bury-their-charter` |
 | [After an upgrade from 0.2.0 the floor went backward](floors-fall-after-upgrade.md) |  |
 | [Members dropped entries on one member's word](floors-on-one-members-word.md) | `far-voter-stalls-catch-up` |
@@ -110,10 +114,14 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [`node init` saved flags that the node could not run on](init-saves-useless-flags.md) | `old-log-level-stops-node` |
 | [The certificate's alert missed an issuer that expires first](issuer-expires-unseen.md) |  |
 | [Tickets were in no log, and any operator's replaced any other's](kill-forgets-ticket.md) | `kill-forgets-ticket`, `old-ticket-stops-bids-after-failover`, `any-operator-stops-any-app`, `removed-operators-tickets-live`, `slow-leader-drops-tickets`, `rivals-ticket-comes-first`, `rival-stops-app-after-upgrade` |
+| [A member that was killed as it forgot a namespace kept a lost history's floor](kill-keeps-lost-floor.md) |  |
+| [A full member that was killed is left behind for data that it holds](killed-full-member-stays-behind.md) | `killed-full-member-stays-behind` |
 | [After a kill, TypeScript's outbox let a later ordered write land without an earlier one](killed-outbox-breaks-order.md) | `killed-outbox-breaks-order` |
 | [A lagging member shunned every leader of a log whose time had run ahead](lagging-member-shuns-fast-log.md) |  |
 | [One large write set off a storm of elections](large-write-deposes.md) | `large-write-deposes` |
+| [TypeScript left a healthy node just after a large write had crossed a slow link](large-write-leaves-its-node.md) |  |
 | [A follow that began after a trim got the trimmed payloads](late-follow-gets-trimmed-entries.md) | `late-follow-gets-trimmed-entries` |
+| [A child kept lost entries when it got its leader late](late-leader-leaves-lost-entries.md) |  |
 | [A late answer from a witness cost two members their floor](late-witness-loses-floor.md) |  |
 | [A busy committee's lead passed back and forth without end](lead-chases-writers.md) |  |
 | [A full link was taken for distance](lead-circles-under-load.md) | `lead-circles-under-load` |
@@ -129,21 +137,28 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [After a restore, namespaces went to a child that nobody held](lost-birth-strands-namespace.md) | `lost-birth-strands-namespace`, `power-cut-strands-reborn-child` |
 | [A restart let a lost child's move in](lost-child-moves-in-after-a-restart.md) |  |
 | [A lost child's entries spread through its parent, and replaced saved writes](lost-child-spreads-by-witness.md) | `lost-child-spreads-by-witness`, `lost-child-blocks-restore` |
+| [Confirmed backups of an undone history went on beside the present one](lost-history-goes-on-beside-the-present.md) | `one-confirmed-backup-erases-two-members`, `mending-overtaken-copies-loses-writes` |
 | [A new node could not join a roster that was restored while it waited](lost-roster-bars-a-new-node.md) |  |
 | [One lost sounding left a gateway's ranges uncounted for good](lost-sounding-uncounts-ranges.md) |  |
+| [A newcomer that a lost history had dismissed could not take the same seat again](lost-tombstone-bars-newcomer.md) |  |
 | [A node could have searched for a key that got another gateway's answers](manifest-names-too-short.md) |  |
 | [One connection's follows froze a node](many-follows-freeze-node.md) | `many-follows-freeze-node` |
 | [A client with very many follows never resumed](many-follows-never-resume.md) | `many-follows-never-resume`, `dead-committee-holds-up-list` |
 | [A reader of many namespaces passed the memory budget](many-lots-pass-budget.md) | `many-lots-pass-budget` |
 | [Many retentions made every retention late](many-retentions-run-late.md) | `many-retentions-run-late` |
+| [A member on a thin link never caught up, if its committees had different leaders](many-sources-restart-copies.md) | `many-sources-restart-copies` |
 | [`ns move` did not look at where the committee was going](move-back-is-ignored.md) | `move-back-is-ignored`, `move-to-drained-waits-for-ever` |
+| [A move after a restore handed a namespace to a child that nobody held](move-hands-namespace-to-lost-child.md) |  |
 | [`ns move` did not pin its members](move-is-undone.md) | `move-is-undone`, `move-in-place-not-kept` |
 | [Named writes ended `unknown` before they were in TypeScript's outbox](named-writes-miss-outbox.md) | `named-writes-miss-outbox` |
 | [A member at a new address never caught up](new-address-deadlocks-committee.md) | `new-address-deadlocks-committee` |
 | [A gateway that started first never learned the others' new addresses](new-addresses-strand-gateway.md) | `new-addresses-strand-gateway` |
 | [A joined node with a new disk never got its seats back](new-disk-never-replaced.md) | `new-disk-never-replaced` |
 | [A new disk scattered a moved namespace](new-disk-scatters-moved-namespace.md) | `new-disk-scatters-moved-namespace` |
+| [A move whose leader changed early was finished without its pin](new-leader-moves-unpinned.md) | `move-loses-pin-at-restart`, `renewed-pin-reaches-held-member` |
+| [A newcomer whose backup held a lost child took a namespace from the whole network](newcomer-with-lost-child-strands-namespace.md) | `newcomer-with-lost-child-strands-namespace` |
 | [Cursors from before the first entry were wrong](next-cursor-has-no-root.md) | `next-cursor-has-no-root`, `future-start-false-alarm`, `earliest-cursor-trimmed`, `earliest-follow-fails-on-trim` |
+| [A follow from `next` that waited for its namespace missed the first bids](next-with-wait-skips-first-bids.md) | `next-with-wait-skips-first-bids` |
 | [`node init` saved settings that it refused, and other commands did not read them](node-commands-and-their-settings.md) |  |
 | [`ns set --max-size` put back an age that had just been lifted](ns-set-restores-lifted-retention.md) | `ns-set-restores-lifted-retention`, `three-sets-restore-retention` |
 | [Three commands reported a sent change as never sent, or not at all](null-id-lands.md) | `null-id-lands`, `submit-ignores-first-signal` |
@@ -151,12 +166,15 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [Every numeric ID was the same ID in TypeScript](numeric-ids-collide.md) | `numeric-ids-collide` |
 | [Two operators were still both told that they may stop](ok-to-stop-ignores-newcomer.md) | `ok-to-stop-ignores-newcomer`, `ok-to-stop-unreached-node`, `ok-to-stop-forgets-notice` |
 | [`ok-to-stop` approved an outage in four ways](ok-to-stop-namesake.md) | `ok-to-stop-namesake`, `ok-to-stop-many-seats`, `ok-to-stop-only-bridge`, `ok-to-stop-mixed-releases`, `ok-to-stop-silent-leader` |
+| [A backup from before 0.4.0 that was written back in place passed for the original](old-backup-in-place-forks.md) | `old-backup-in-place-forks`, `old-backup-without-token-forks` |
+| [What a leader had said before a restore let in a charter that the restore had undone](old-claim-lets-lost-charter-in.md) |  |
 | [The folder on a moved node's old host ran as a duplicate for ever](old-host-twin-never-exits.md) | `old-host-twin-never-exits` |
 | [A note on a node's old host made a known copy count at once](old-hosts-note-hides-copy.md) | `old-hosts-note-hides-copy` |
 | [An old proposal closed a lot at once](old-proposal-closes-lot-at-once.md) | `old-proposal-closes-lot-at-once` |
 | [A setting that 0.2.0 accepted barred every new member of the roster's committee](old-roster-setting-bars-members.md) | `old-roster-setting-bars-members` |
 | [One gateway could end a client's follows as `diverged`](one-gateway-says-diverged.md) | `one-gateway-says-diverged` |
 | [One anonymous GET aborted any node](one-get-aborts-node.md) | `one-get-aborts-node` |
+| [A client that could reach only one URL was never told that a restore had shortened its log](one-url-never-hears-of-restore.md) | `one-url-never-hears-of-restore` |
 | [An operator could fill other operators' disks for good](operator-floods-roster.md) | `operator-floods-roster`, `repeated-add-never-finishes` |
 | [One inviter, or plain trims, used up a policy for everybody](operator-freezes-roster.md) | `operator-freezes-roster`, `inviter-locks-out-owner`, `trims-run-out` |
 | [An operator could list another's address and pose as its node](operator-poses-as-another.md) |  |
@@ -178,6 +196,7 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [Private reads waited 10 minutes after slow clocks were put right](private-reads-wait-for-clocks.md) | `fast-clock-stops-private-reads`, `challenge-hides-last-entries` |
 | [A `problem` event erased the reader's place](problem-event-forgets-place.md) | `problem-event-forgets-place` |
 | [A proposed `ns set --max-size` put back an age that had been lifted](proposal-restores-lifted-retention.md) | `proposal-restores-lifted-retention` |
+| [The proxy gave IDs that are not UTF-8 one meaning](proxy-ids-collide.md) | `proxy-ids-collide` |
 | [Many reads of large entries through one client overflowed its node](proxy-reads-overflow-node.md) | `proxy-reads-overflow-node` |
 | [Closing a Python reader while it raised froze the interpreter](python-close-deadlock.md) | `python-close-deadlock` |
 | [Ctrl-C in a Python reader lost an entry](python-ctrl-c-skips-entry.md) | `python-ctrl-c-skips-entry` |
@@ -190,18 +209,25 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [Readers of one namespace shut out `revoke`, and small reads, in another](readers-shut-out-revoke.md) | `readers-shut-out-revoke`, `large-policy-shuts-out-revoke` |
 | [An idle leader with no majority stayed ready](ready-without-majority.md) | `ready-without-majority` |
 | [A refused `ns set` made a private lot public](refused-set-makes-public.md) | `refused-set-makes-public` |
+| [A member that rejected a batch elected its two holders in turn](rejecting-member-elects-in-turn.md) |  |
 | [Honest relays were taken for forgers after a move](relays-shunned-after-a-move.md) |  |
 | [A node that led many committees never repaired some](repair-skips-committees.md) | `repair-skips-committees` |
 | [A command with `--close-at 1h` was refused when it was repeated](repeat-with-close-at-is-refused.md) | `repeat-with-close-at-is-refused` |
+| [The command line could not retry an SDK's change whose list repeated a key](repeated-key-breaks-retry.md) | `repeated-key-breaks-retry` |
 | [A move that was asked for again and again never began while a member was down](repeated-move-never-begins.md) |  |
 | [A repeated name let an ordered write pass an earlier one](repeated-name-breaks-order.md) | `repeated-name-breaks-order`, `named-list-repeat-times-out`, `recovered-named-writes-expire` |
 | [A reset on a link could abort a node](reset-link-aborts-node.md) | `reset-link-aborts-node` |
+| [A pinned committee that grew and shrank again dropped the nodes that `ns move` had chosen](resize-evicts-chosen-members.md) | `resize-evicts-chosen-members` |
+| [The example's auctioneer could die just after a restart](restarted-auctioneer-dies.md) |  |
 | [The lead went round without a fault to cause it](restless-leads.md) |  |
 | [Former members that were restored in place did not know that they were copies](restore-in-place-forks.md) | `restore-in-place-forks` |
 | [Restored former members revived their committee](restored-ex-members-fork.md) | `restored-ex-members-fork`, `two-restores-fork`, `restored-founder-forks` |
+| [A power cut soon after a restore emptied the files of a member that had acknowledged writes](restored-files-never-flushed.md) | `restored-files-never-flushed` |
 | [A restored committee gave numbers in a namespace whose own committee lived elsewhere](restored-parent-forks-living-child.md) | `restored-parent-forks-living-child`, `leaderless-child-is-forked` |
+| [A restored parent trimmed the namespace of a child that lived elsewhere](restored-parent-trims-living-child.md) |  |
 | [Restoring the roster stopped a committee that had lost nothing](restored-roster-stops-intact-committee.md) | `restored-roster-stops-intact-committee` |
 | [A restored roster undid new addresses, and stopped a committee that had lost nothing](restored-roster-undoes-new-addresses.md) | `restored-roster-undoes-new-addresses` |
+| [A TypeScript writer's write that was submitted again could pass an earlier one](resubmitted-write-passes-earlier.md) | `resubmitted-write-passes-earlier` |
 | [`write` exited 1 with writes saved and not reported](results-lost-exit-1.md) | `results-lost-exit-1` |
 | [`node retire` of a fallen operator's node recorded nothing](retire-of-fallen-node-is-undone.md) | `retire-of-fallen-node-is-undone` |
 | [`retire --wait` returned while the node still voted](retire-wait-returns-early.md) | `retire-wait-returns-early` |
@@ -230,6 +256,7 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [With a slow local clock, a repeat of `--close-at 1h` was refused](slow-clock-refuses-repeat.md) | `slow-clock-refuses-repeat` |
 | [A TypeScript read timed out because its consumer blocked](slow-consumer-times-out.md) | `slow-consumer-times-out` |
 | [Disks that were all slow made gateways move and leaders hand over](slow-disks-upset-a-committee.md) |  |
+| [With flushes of 3 s or more on every member, the lead does not rest](slow-flushes-pass-the-lead.md) | `slow-flushes-pass-the-lead` |
 | [A committee whose flushes all took over 2 s answered nothing](slow-flushes-save-nothing.md) | `slow-flushes-save-nothing` |
 | [One slow clock let a bid land after the close](slow-minority-late-bid.md) | `slow-minority-late-bid`, `rewind-turns-clock-back` |
 | [Clients that read nothing held far more memory than was counted](small-reads-pin-batches.md) | `small-reads-pin-batches`, `live-pages-pin-batches`, `http-unread-answers` |
@@ -238,9 +265,10 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [A child stalled because its parent had no quorum](stale-parent-blocks-child.md) | `stale-parent-blocks-child` |
 | [A stale proposal landed by half if its submitter could not read](stale-proposal-lands-by-half.md) | `stale-proposal-lands-by-half` |
 | [A late reply made TypeScript wait 23 s for a frozen node](stale-reply-keeps-frozen-node.md) |  |
+| [A stall passed for distance, and readers then held up writes](stall-passes-for-distance.md) | `readers-hold-up-writes` |
 | [One leader stepped down and was elected again without end](stalling-link-passes-terms.md) |  |
 | [`status` gave the wrong advice about copies](status-misadvises-on-copies.md) |  |
-| [`status` missed a dead committee, and `drain --wait` took another node's word](status-misses-unmoved-committee.md) |  |
+| [`status` missed a dead committee, and `drain --wait` took another node's word](status-misses-unmoved-committee.md) | `status-loses-committee-that-died-moving` |
 | [HTTP readers that never stalled were disconnected](steady-http-readers-dropped.md) | `steady-http-readers-dropped` |
 | [A stranger's refused revocations choked a hot namespace](stranger-chokes-hot-namespace.md) | `stranger-chokes-hot-namespace` |
 | [Anybody could sign as "the owners" and be told what their IDs held](stranger-gets-owners-receipt.md) | `stranger-gets-owners-receipt`, `stranger-confirms-owners-data` |
@@ -252,8 +280,10 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [A trickle widened a TypeScript writer's window](trickle-widens-window.md) | `trickle-widens-window` |
 | [After a trim of the catalog, `app revoke` never worked again](trimmed-catalog-stops-revoke.md) | `trimmed-catalog-stops-revoke` |
 | [Two readers that saved under one name erased each other's places](two-readers-undo-saves.md) | `two-readers-undo-saves`, `killed-saver-stalls-restart` |
+| [A repair filled two small disks in turn for ever, though a node with room was at hand](two-small-disks-starve-repair.md) | `two-small-disks-starve-repair` |
 | [Two operators who asked `ok-to-stop` at once were both told yes](two-told-ok-to-stop.md) |  |
 | [TypeScript left a node that was delivering pages](typescript-leaves-busy-node.md) | `typescript-leaves-busy-node` |
+| [A TypeScript client stayed with a gateway that ignored a ping and went on declining](typescript-stays-with-declining-gateway.md) |  |
 | [Copies that held an undone move passed over the member that had kept its disk](undone-move-outvotes-survivor.md) |  |
 | [A disk that failed a read was not called damaged](unreadable-block-forgotten.md) | `unreadable-block-forgotten`, `damaged-old-index-bars-new-disk`, `passing-error-costs-disk` |
 | [A gateway's word that an ID was unused could cut a writer's order](unused-on-a-nodes-word.md) |  |
