@@ -10,8 +10,11 @@ import time
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
+from functools import cache
 from pathlib import Path
 from typing import Any
+
+import keelway
 
 Json = dict[str, Any]
 
@@ -31,6 +34,12 @@ class Key:
 
 
 OWNER, ALICE, BOB = (Key(**key) for key in json.loads((HERE / "../vectors/ids.json").read_text())["keys"][:3])
+
+
+@cache
+def crowd() -> list[str]:
+    """As many keys as one entry holds."""
+    return [keelway.Key.generate().public for _ in range(16_384)]
 
 
 class Network:

@@ -3,12 +3,10 @@
 import subprocess
 import time
 
-import keelway
 import pytest
 
-from rig import ADAPTERS, ALICE, BOB, Connect, Network, fate
+from rig import ADAPTERS, ALICE, BOB, Connect, Network, crowd, fate
 
-KEYS_PER_ENTRY = 16_384
 DAY_S = 86_400
 NOT_SO_FAR = 5
 
@@ -16,7 +14,7 @@ NOT_SO_FAR = 5
 def test_a_long_change_is_saved_only_as_a_whole(network: Network, connect: Connect) -> None:
     client = connect()
     ns = client.create()
-    keys = [keelway.Key.generate().public] * KEYS_PER_ENTRY + [BOB.public]
+    keys = [*crowd(), BOB.public]
     (network.home / "keys/alice.key").write_text(ALICE.seed)
     network.cli("grant", ns, ALICE.public, BOB.public, "--role", "admin")
 
@@ -35,12 +33,12 @@ def test_a_long_change_is_saved_only_as_a_whole(network: Network, connect: Conne
 def test_a_long_change_is_saved_once_by_all_clients(network: Network, connect: Connect) -> None:
     client = connect()
     ns = client.create()
-    keys = [ALICE.public] * KEYS_PER_ENTRY + [BOB.public]
+    keys = [*crowd(), BOB.public]
     first = client.call("grant", ns, keys=keys, id="bidders")
     assert fate(first) == network.cli("fate", ns, "--id", "bidders")[0]["seq"] == 3
     for other in (connect(language=language) for language in ADAPTERS):
         assert [fate(other.call("grant", ns, keys=keys, id=id)) for id in ("bidders", first["id"])] == [3, 3]
-    assert fate(client.call("grant", ns, keys=[BOB.public, *keys[1:]], id="bidders")) == "refused: conflict"
+    assert fate(client.call("grant", ns, keys=[ALICE.public, *keys[1:]], id="bidders")) == "refused: conflict"
 
     assert fate(client.write(ns, b"bid", id="taken")) == 4
     assert fate(client.call("grant", ns, keys=keys, id="taken")) == "refused: conflict"
@@ -68,3 +66,4 @@ def test_the_command_line_retries_a_change_whose_list_repeats_a_key(
     keys = [ALICE.public, BOB.public, ALICE.public]
     first = client.call("grant", ns, keys=keys)
     assert network.cli("grant", ns, *keys, "--id", first["id"])[0]["seq"] == fate(first) == 2
+    assert fate(client.call("grant", ns, keys=keys[:2], id=first["id"])) == 2

@@ -6,7 +6,7 @@ import time
 import pytest
 
 from gateways import Liar
-from rig import ALICE, BOB, Connect, Network, fate
+from rig import ALICE, BOB, Connect, Network, crowd, fate
 
 YEAR_MS = 365 * 86_400_000
 # The first bytes of messages, as docs/formats.md numbers them.
@@ -78,7 +78,7 @@ def test_a_gateway_that_only_declines_is_left(network: Network, connect: Connect
 def test_nothing_is_refused_because_a_gateway_calls_its_id_unused(network: Network, connect: Connect) -> None:
     client = connect()
     ns = client.create()
-    keys = [ALICE.public] * 16_384 + [BOB.public]
+    keys = [*crowd(), BOB.public]
     assert fate(client.call("grant", ns, keys=keys, id="bidders")) == 3
     honest_answers = 1
 

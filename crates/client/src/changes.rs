@@ -8,6 +8,7 @@ use keelway_format::{
     Action, Change, Hash, NsId, PublicKey, Refusal, SecretKey, Seq, Time, Write, WriteId, limits,
 };
 use keelway_protocol::{Draft, Outcome, Written};
+use std::collections::HashSet;
 use std::sync::Arc;
 
 /// One or more changes, to be saved in order.
@@ -30,9 +31,16 @@ impl Changes {
         Self { expect_seqs: vec![None; list.len()], list, id }
     }
 
-    /// A grant or a revocation of any number of keys, in as many entries as that takes.
+    /// Each key once, in order. Repeats would take room in the policy, and make a revocation count as a flood.
+    pub fn distinct(keys: &[PublicKey]) -> Vec<PublicKey> {
+        let mut seen = HashSet::new();
+        keys.iter().copied().filter(|key| seen.insert(*key)).collect()
+    }
+
+    /// A grant or a revocation of any number of keys, each once, in as many entries as that takes.
     pub fn of_keys(keys: &[PublicKey], change: impl Fn(Vec<PublicKey>) -> Change) -> Self {
-        let parts = keys.chunks(limits::KEYS_PER_CHANGE).chain(keys.is_empty().then_some(keys));
+        let keys = Self::distinct(keys);
+        let parts = keys.chunks(limits::KEYS_PER_CHANGE).chain(keys.is_empty().then_some(&keys[..]));
         Self::new(parts.map(|part| change(part.to_vec())).collect())
     }
 

@@ -11,7 +11,7 @@ async fn a_flush_waits_for_changes_that_nobody_has_awaited() {
     let options = Options::new([format!("http://{}", silent.local_addr().unwrap())], NsId::default());
     let client = Client::start(Options { timeout: Duration::from_millis(50), ..options }).unwrap();
     let (ns, key) = (NsId::default(), new_key());
-    let keys = vec![key.public(); limits::KEYS_PER_CHANGE + 1];
+    let keys: Vec<_> = (0..=limits::KEYS_PER_CHANGE).map(|_| new_key().public()).collect();
     let grant = client.grant(ns, &key, Role::Writer, &keys[..1]);
     let revocation = client.revoke(ns, &key, &keys, Grants::Stand);
     client.flush().await;

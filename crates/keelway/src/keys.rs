@@ -5,6 +5,7 @@
 
 use crate::{files, home::Home, home::Label, print, print::Out};
 use anyhow::{Context, Result, bail, ensure};
+use keelway_client::Changes;
 use keelway_format::{NotPublic, PublicKey};
 use std::path::{Path, PathBuf};
 
@@ -27,8 +28,7 @@ pub struct KeyList {
 struct Given<'a>(&'a str, Option<(&'a Path, usize)>);
 
 impl KeyList {
-    /// The keys as given, so that a change is the one that an SDK makes of that list.
-    /// One bad line fails the whole list. A person is told how many a file has.
+    /// Each key once, in order. One bad line fails the whole list. A person is told how many a file has.
     pub fn read(&self, home: &Home, out: &Out) -> Result<Vec<PublicKey>> {
         let mut given: Vec<_> = self.keys.iter().map(|text| Given(text, None)).collect();
         let text;
@@ -45,7 +45,7 @@ impl KeyList {
             }
             ensure!(given.len() > self.keys.len(), "{} has no keys: put one on each line", path.display());
         }
-        let keys = resolve(home, &given)?;
+        let keys = Changes::distinct(&resolve(home, &given)?);
         if self.keys_from.is_some() && !out.json {
             print::note(format_args!("Keys in the list: {}", keys.len()));
         }

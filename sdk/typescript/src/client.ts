@@ -328,8 +328,10 @@ export class Client {
     change: (keys: string[]) => Change,
     options: Bulk,
   ): Promise<Written> {
-    const all = [keys].flat();
-    checkPublic(all);
+    const given = [keys].flat();
+    checkPublic(given);
+    // Repeats would take room in the policy, and make a revocation count as a flood.
+    const all = [...new Set(given.map((key) => key.toLowerCase()))];
     const changes = [];
     do changes.push(change(all.splice(0, LIMITS.keysPerChange)));
     while (all.length > 0);

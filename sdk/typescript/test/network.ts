@@ -7,6 +7,7 @@ import type { AddressInfo } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { after, type TestContext } from "node:test";
+import { ed25519 } from "@noble/curves/ed25519.js";
 import { connect, type Entry, type Options, type Reader, type Status } from "keelway";
 import { profile } from "keelway/node";
 import WebSocket, { WebSocketServer } from "ws";
@@ -82,4 +83,11 @@ export async function behind(t: TestContext, meddler: Meddler, options: Partial<
   const onStatus = (status: Status) => void (status.connected || left.push(status.why));
   const bus = await client(t, { urls: [await gateway(t, meddler), dev.urls[1]!], onStatus, ...options });
   return { bus, ns, left };
+}
+
+/** So many different public keys. */
+export function crowd(count: number): string[] {
+  const { BASE } = ed25519.Point;
+  let point = BASE.multiply(0x5eedn << 128n);
+  return Array.from({ length: count }, () => (point = point.add(BASE)).toHex());
 }

@@ -12,7 +12,7 @@ import { decode, encode } from "../src/format/codec.js";
 import { Domain, hashing } from "../src/format/hash.js";
 import { Action, type Request, Write } from "../src/format/types.js";
 import { sign } from "../src/format/write.js";
-import { behind, client, dev, home, numbers, owner, texts } from "./network.js";
+import { behind, client, crowd, dev, home, numbers, owner, texts } from "./network.js";
 import { Wire } from "./wire.js";
 
 const NO_POINT = "02".padEnd(64, "0");
@@ -32,10 +32,10 @@ test("what is printed as an ID is that ID", async (t) => {
 test("grants of any length, revocations and ordered writes can be named", async (t) => {
   const bus = await client(t);
   const ns = await bus.create(t.name);
-  const guest = (await Key.generate()).public;
+  const guests = crowd(16_385);
   for (let run = 0; run < 2; run++) {
-    assert.equal(saved(await bus.grant(ns, Array<string>(16_385).fill(guest), { id: "grant" })), 3);
-    assert.equal(saved(await bus.revoke(ns, guest, { id: "revoke" })), 4);
+    assert.equal(saved(await bus.grant(ns, guests, { id: "grant" })), 3);
+    assert.equal(saved(await bus.revoke(ns, guests[0]!, { id: "revoke" })), 4);
     const writer = bus.writer(ns);
     assert.deepEqual(await Promise.all(numbers(2).map((id) => writer.write(id, { id }).then(saved))), [5, 6]);
   }

@@ -6,10 +6,10 @@ import { type Client, Key, type Options, saved } from "keelway";
 import { decode } from "../src/format/codec.js";
 import { LIMITS, Write } from "../src/format/types.js";
 import { memoryStore } from "./memory.js";
-import { behind, client } from "./network.js";
+import { behind, client, crowd } from "./network.js";
 
-const [crowd, last] = [(await Key.generate()).public, await Key.generate()];
-const keys = [...Array<string>(LIMITS.keysPerChange).fill(crowd), last.public];
+const last = await Key.generate();
+const keys = [...crowd(LIMITS.keysPerChange), last.public];
 
 /** Starts a revocation whose client is closed as its first entry goes out. */
 async function interrupted(t: TestContext, options: Partial<Options> = {}) {

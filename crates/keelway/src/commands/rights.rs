@@ -9,7 +9,6 @@ use anyhow::{Context as _, Result, bail, ensure};
 use keelway_client::{Outcome, ReadError, Written};
 use keelway_format::{Change, Grants, Invitation, NsId, PublicKey, limits};
 use serde_json::json;
-use std::collections::HashSet;
 
 #[derive(clap::Args)]
 pub struct Grant {
@@ -138,8 +137,7 @@ impl Invite {
     pub fn run(self, context: &Context, out: &mut Out) -> Result<Exit> {
         let (ns, issuer) = (context.ns(&self.ns)?, context.signer()?);
         let expires = self.expires.time(values::local_time());
-        let mut seen = HashSet::new();
-        for guest in self.keys.read(&context.home, out)?.into_iter().filter(|guest| seen.insert(*guest)) {
+        for guest in self.keys.read(&context.home, out)? {
             let text = Invitation::sign(&issuer.key, ns, guest, self.read, expires).to_string();
             out.result(&json!({"ns": ns, "key": guest, "invitation": text, "expires": expires.0}), &text)?;
         }
