@@ -213,7 +213,7 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [Honest relays were taken for forgers after a move](relays-shunned-after-a-move.md) |  |
 | [A node that led many committees never repaired some](repair-skips-committees.md) | `repair-skips-committees` |
 | [A command with `--close-at 1h` was refused when it was repeated](repeat-with-close-at-is-refused.md) | `repeat-with-close-at-is-refused` |
-| [The command line could not retry an SDK's change whose list repeated a key](repeated-key-breaks-retry.md) | `repeated-key-breaks-retry` |
+| [A key that a list repeated broke a retry, and could stop a revocation](repeated-key-breaks-retry.md) | `repeated-key-breaks-retry`, `repeated-key-stops-revocation` |
 | [A move that was asked for again and again never began while a member was down](repeated-move-never-begins.md) |  |
 | [A repeated name let an ordered write pass an earlier one](repeated-name-breaks-order.md) | `repeated-name-breaks-order`, `named-list-repeat-times-out`, `recovered-named-writes-expire` |
 | [A reset on a link could abort a node](reset-link-aborts-node.md) | `reset-link-aborts-node` |
