@@ -3,9 +3,11 @@
 use crate::lost_backups::{back_up, bids};
 use crate::stage::*;
 use keelway_core::Command;
+use keelway_format::{Change, Seq};
 use keelway_protocol::{Draft, Outcome};
 use keelway_sim::{Failure, World, ms};
 use keelway_store::memory::Backup;
+use std::collections::BTreeSet;
 
 const HOLDS: &str = "B holds the saved entries";
 
@@ -27,26 +29,37 @@ fn broken_off(its_log: Log) -> Result<(Stage, [Backup; 3]), Failure> {
 }
 
 fn break_off(mut stage: Stage, its_log: Log) -> Result<(Stage, [Backup; 3]), Failure> {
+    let earlier = fall_behind(&mut stage, its_log)?;
+    bids(&mut stage, 30, "lost")?;
+    copy_until(&mut stage, |world| world.status(B).is_some_and(|b| b.counters.entries_applied > 30))?;
+    Ok((stage, earlier))
+}
+
+/// Takes the backups, and cuts B off.
+fn fall_behind(stage: &mut Stage, its_log: Log) -> Result<[Backup; 3], Failure> {
     if its_log == Shorter {
         stage.isolate(&[B]);
         stage.bid(A, "in the backups")?;
     }
-    let earlier = back_up(&mut stage)?;
+    let earlier = back_up(stage)?;
     if matches!(its_log, Longer | FarLonger) {
         stage.isolate(if its_log == Longer { &[C] } else { &[] });
         stage.bid(A, "in B's log")?;
         stage.run_for(ms(1_000))?;
     }
     stage.isolate_instead(&[B]);
-    bids(&mut stage, 30, "lost")?;
-    back_up(&mut stage)?;
+    Ok(earlier)
+}
+
+/// B returns to a leader from which it must copy, and the others are lost at that point.
+fn copy_until(stage: &mut Stage, is_there: impl FnMut(&World) -> bool) -> Verdict {
+    back_up(stage)?;
     [A, C].into_iter().for_each(|node| stage.restart(node));
     stage.isolate_instead(&[]);
-    stage.demand("B copies", |world| world.status(B).is_some_and(|b| b.counters.entries_applied > 30))?;
+    stage.demand("B copies", is_there)?;
     [A, C].into_iter().for_each(|node| stage.kill(node));
     stage.lose_waiting();
-    stage.run_for(ms(6_000))?;
-    Ok((stage, earlier))
+    stage.run_for(ms(6_000))
 }
 
 fn restore(stage: &mut Stage, nodes: &[usize], backups: &[Backup]) {
@@ -226,5 +239,51 @@ fn a_member_whose_catch_up_had_ended_copies_nothing_after_a_restore() {
         expect(stage.bid(A, "the next")? == 33, "no write is lost")?;
         stage.run_for(ms(5_000))?;
         expect(applied(&stage) == before.map(|count| count + 1), "B applies only that")
+    });
+}
+
+/// The 30 bids that B lacks are dropped by `change`, and B has passed over them. It has yet to copy what follows them.
+fn past_a_gap(its_log: Log, change: impl Fn(Seq) -> Change) -> Result<(Stage, [Backup; 3]), Failure> {
+    let mut plan = plan();
+    (plan.tuning.catch_up_bytes, plan.tuning.catch_up_bytes_per_s) = (1, 10 << 10);
+    let mut stage = Stage::with(plan)?;
+    let earlier = fall_behind(&mut stage, its_log)?;
+    bids(&mut stage, 29, "dropped")?;
+    let floor = stage.bid(A, "dropped")? + 1;
+    bids(&mut stage, 30, "lost")?;
+    stage.change(change(floor))?;
+    let (disk, ns) = (stage.hosts[B].memory.disk(), stage.app.ns);
+    copy_until(&mut stage, |_| keelway_store::trim_floor(&disk, ns) != Ok(1))?;
+    Ok((stage, earlier))
+}
+
+/// Every member serves the same floor, and so does a newcomer.
+fn goes_on_past_the_gap(mut stage: Stage) -> Verdict {
+    stage.bid(A, "after the restore")?;
+    stage.run_for(ms(30_000))?;
+    let (app, mut floors) = (stage.app.clone(), BTreeSet::new());
+    for members in [[A, B, C], [A, B, D], [D, E, F]] {
+        stage.move_to(root(), &members)?;
+        for member in members {
+            stage.make_leader(root(), member)?;
+            stage.bid(member, "under each leader")?;
+            let user = stage.via(member);
+            floors.insert(stage.floor(user, &app)?);
+        }
+    }
+    expect(floors.len() == 1, "all serve one floor")?;
+    stage.move_to(root(), &[A, B, C])?;
+    agrees_with_a(stage, C)
+}
+
+#[test]
+#[ignore = "fails: nothing explains the gap, so the restored members never copy it"]
+fn a_restore_goes_on_from_a_member_that_has_passed_a_gap_and_lacks_the_trim() {
+    holds(|| {
+        [Shorter, Equal, Longer, FarLonger].into_iter().try_for_each(|its_log| {
+            let (mut stage, earlier) = past_a_gap(its_log, |floor| Change::Trim { floor })?;
+            restore(&mut stage, &[A, C], &earlier);
+            goes_on_past_the_gap(stage)
+        })
     });
 }
