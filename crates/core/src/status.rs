@@ -154,13 +154,13 @@ pub struct ReplicaStatus {
     /// Whether it lacks committed entries, and has no room for them on its disk.
     #[serde(default)]
     pub too_full: bool,
-    /// Whether an operator chose its members.
+    /// Whether the log says that an operator chose the members in `aim`.
     pub pinned: bool,
     pub members: Vec<PublicKey>,
     /// The former members, while they are being changed.
     pub outgoing: Vec<PublicKey>,
     pub learners: Vec<PublicKey>,
-    /// The members that it has, or is on its way to.
+    /// The members that it has, or is on its way to. A leader shows them before they are in the log.
     #[serde(default)]
     pub aim: Vec<PublicKey>,
     /// The members whose answers it lacks for a quorum.

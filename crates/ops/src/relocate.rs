@@ -29,13 +29,17 @@ struct Replica {
     term: u64,
 }
 
-/// The committee, as the furthest of these nodes has it. Only its leader shows an aim that waits for its pin.
+/// The committee, as its leader has it, or else the furthest of these nodes. Only a leader shows an aim that is not
+/// in the log yet.
 async fn look(admins: impl Iterator<Item = &AdminPort>, committee: Prefix) -> Option<Replica> {
     let mut replicas = Vec::new();
     for admin in admins {
         replicas.extend(admin.get::<Status>("/status").await.into_iter().flat_map(|status| status.replicas));
     }
-    replicas.into_iter().filter(|one| one.committee == committee).max_by_key(|one| (one.applied, one.leads))
+    replicas
+        .into_iter()
+        .filter(|one| one.committee == committee)
+        .max_by_key(|one| (one.term, one.leads, one.applied))
 }
 
 /// Gives `ns` a committee of its own if it has none, and returns once that has exactly `nodes` as members, to stay.
@@ -47,7 +51,7 @@ pub async fn to(client: &Client, admins: &[AdminPort], ns: NsId, nodes: &[Public
     }
     let (committee, wanted) = (Prefix::whole(ns), BTreeSet::from_iter(nodes.iter().copied()));
     let (mut begun, mut refusals) = (None::<(&str, PublicKey, Option<u64>)>, 0);
-    let (mut has_moved, mut in_vain) = (false, 0);
+    let (mut has_moved, mut is_replaced, mut in_vain) = (false, false, 0);
     loop {
         let location = client.locate(ns).await?;
         anyhow::ensure!(location.size > 0, ReadError::NotFound);
@@ -60,13 +64,21 @@ pub async fn to(client: &Client, admins: &[AdminPort], ns: NsId, nodes: &[Public
         let seen = look(seated.map(|(_, admin)| *admin), committee).await;
         let term = seen.as_ref().map(|seen| seen.term);
         let is_elsewhere = seen.as_ref().is_some_and(|seen| seen.aim != wanted);
+        // A follower's word is not enough to leave the leader untold, since that may hold another aim back.
+        let is_pinned = seen.as_ref().is_some_and(|seen| seen.pinned && (seen.leads || is_asked));
         // A leader pins its aim before it changes any member, and a node that has left cannot show that.
-        if is_in_place && !is_elsewhere && (has_moved || seen.is_some_and(|seen| seen.pinned)) {
+        if is_in_place && !is_elsewhere && (has_moved || is_pinned) {
             return Ok(());
         }
-        in_vain = if is_asked && (is_in_place || is_elsewhere) { in_vain + 1 } else { 0 };
+        if is_asked
+            && seen.is_some_and(|seen| seen.leads)
+            && begun.is_some_and(|(.., told_in)| told_in == term)
+        {
+            is_replaced = is_elsewhere;
+        }
+        in_vain = if is_asked && (is_in_place || is_elsewhere || is_replaced) { in_vain + 1 } else { 0 };
         if in_vain > REFUSALS {
-            bail!(if is_elsewhere {
+            bail!(if is_elsewhere || is_replaced {
                 "the committee has turned to other nodes, for a repair or for another move, or its leader changed before \
                  this move began: see `keelway status`"
             } else {
@@ -78,7 +90,8 @@ pub async fn to(client: &Client, admins: &[AdminPort], ns: NsId, nodes: &[Public
             false => ("/carve", json!({ "prefix": committee })),
         };
         // A leader that takes over before the command has committed must be told again, even if it is the same node.
-        let is_told = begun == Some((step.0, location.leader, term));
+        // But a move that its leader has given up for a later one must not come back.
+        let is_told = is_replaced || begun == Some((step.0, location.leader, term));
         match ports.get(&location.leader) {
             Some(_) if is_told => {}
             Some(admin) => match admin.post(step.0, step.1).await {

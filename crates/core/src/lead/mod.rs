@@ -81,7 +81,7 @@ pub(crate) struct Lead {
     /// An operator chose the latest aim, and the log does not say so yet.
     owes_pin: bool,
     /// An aim that enters the log only with its pin. A later leader would not know that one is owed.
-    pub held_aim: Option<Vec<Member>>,
+    held_aim: Option<Vec<Member>>,
     /// The learners that it has dropped, and has yet to tell.
     dismissed: Vec<Member>,
 }

@@ -81,10 +81,17 @@ impl Lead {
 
     /// Numbers come from the applied state, so no other aim may be on its way.
     fn may_aim(&self, replica: &Replica) -> bool {
-        let is_aim = |op: &Op| matches!(op, Op::Aim(_));
-        replica.is_checked()
-            && !replica.is_adopting()
-            && !replica.unapplied_ops().chain(&self.ops).any(is_aim)
+        replica.is_checked() && !replica.is_adopting() && self.unapplied_aim(replica).is_none()
+    }
+
+    /// The latest aim that it has taken on, until that is applied. A change of leader may still lose it.
+    pub fn coming_aim<'a>(&'a self, replica: &'a Replica) -> Option<&'a [Member]> {
+        self.held_aim.as_deref().or_else(|| self.unapplied_aim(replica))
+    }
+
+    fn unapplied_aim<'a>(&'a self, replica: &'a Replica) -> Option<&'a [Member]> {
+        let aim = |op: &'a Op| if let Op::Aim(members) = op { Some(&members[..]) } else { None };
+        replica.unapplied_ops().chain(&self.ops).filter_map(aim).last()
     }
 
     fn seats(

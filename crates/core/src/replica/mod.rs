@@ -626,6 +626,7 @@ impl Replica {
         let config = self.raft.config();
         let nodes = |members: &[Member]| members.iter().map(|member| member.node).collect();
         let stored = |voter: Member| Some((voter.node, self.raft.progress(voter)?.matched));
+        let coming_aim = self.lead.as_ref().and_then(|lead| lead.coming_aim(self));
         ReplicaStatus {
             committee: self.committee.to_string(),
             generation: config.generation,
@@ -637,13 +638,11 @@ impl Replica {
                 && (self.raft.is_unconfirmed_copy() || self.is_objected_to_from_outside(host)),
             catching_up: self.import.is_some() || self.applied == 0,
             too_full: self.is_left_behind(host),
-            pinned: self.ledger.pinned,
+            pinned: self.ledger.pinned && (coming_aim.is_none() || !rule("core.coming_aims_show_no_pin")),
             members: nodes(&config.voters),
             outgoing: nodes(&config.outgoing),
             learners: nodes(&config.learners),
-            aim: nodes(
-                self.lead.as_ref().and_then(|lead| lead.held_aim.as_deref()).unwrap_or(self.aimed_at()),
-            ),
+            aim: nodes(coming_aim.unwrap_or(self.aimed_at())),
             waits_for: nodes(&self.raft.waits_for()),
             stored: config.all_voters().filter_map(stored).collect(),
             last_index: self.raft.last_index(),
