@@ -6,7 +6,7 @@ use crate::batch::Section;
 use crate::host::Host;
 use crate::replica::Replica;
 use crate::strain::Flights;
-use keelway_format::{Member, NsId, Placement, Prefix, PublicKey};
+use keelway_format::{DiskId, Member, NsId, Placement, Prefix, PublicKey};
 use keelway_raft::Index;
 use rand::RngExt;
 use std::time::Duration;
@@ -139,8 +139,10 @@ pub(crate) struct Care {
     pub(super) unfit_since: Option<Duration>,
     /// For each nearly full voter that lacks committed entries, how far it has stored, and since when.
     pub(super) stuck: Vec<(Member, Index, Duration)>,
-    /// The nodes that have had no room for this committee, and until when that counts against them.
-    pub(super) outgrown: std::collections::BTreeMap<PublicKey, Duration>,
+    /// The disks that have had no room for this committee, and until when that counts against them.
+    pub(super) outgrown: std::collections::BTreeMap<PublicKey, (DiskId, Duration)>,
+    /// When it began to ask the members that seem absent, and that a shrinking committee would let go.
+    pub(super) absent_asked_at: Option<Duration>,
     /// When it began to ask for the members' versions, for the pin that it owes.
     pub pin_asked_at: Duration,
     /// Why it is handing over.

@@ -5,7 +5,7 @@ use crate::Event;
 use crate::host::Host;
 use crate::lead::Lead;
 use crate::replica::Replica;
-use keelway_format::{Member, Placement, Prefix, PublicKey};
+use keelway_format::{DiskId, Member, Placement, Prefix, PublicKey};
 use keelway_marks::{mark, rule};
 use keelway_roster::Standing;
 use keelway_roster::placement::{self, Plan, Seat, Wishes};
@@ -69,11 +69,34 @@ impl Review<'_> {
         };
         // Splitting first means that each move copies only what will stay.
         let tidy = is_calm && split.is_none() && !replica.ledger.pinned;
-        match self.plan(lead, replica, scale, tidy, host) {
-            Some((plan, why)) => self.carry_out(&plan, why, scale, lead, replica, host),
-            None => return false,
+        let Some((plan, why)) = self.plan(lead, replica, scale, tidy, host) else {
+            lead.care.absent_asked_at = None;
+            return false;
+        };
+        if !self.awaits_the_absent(&plan, lead, replica, host) {
+            self.carry_out(&plan, why, scale, lead, replica, host);
         }
         true
+    }
+
+    /// A chosen member that is let go never comes back, and it may seem absent only because it has not been asked
+    /// lately. So a pinned committee that shrinks asks first, and waits until the answers are overdue.
+    fn awaits_the_absent(&mut self, plan: &Plan, lead: &mut Lead, replica: &Replica, host: &Host) -> bool {
+        let (members, now) = (replica.aimed_at(), host.now.elapsed);
+        let may_be_wronged = |member: &&Member| {
+            replica.ledger.pinned
+                && plan.members.len() < members.len()
+                && !plan.members.contains(&member.node)
+                && is_absent(member, replica, host)
+        };
+        let absent: Vec<PublicKey> =
+            members.iter().filter(may_be_wronged).map(|member| member.node).collect();
+        if absent.is_empty() || !rule("core.chosen_members_are_asked_before_they_go") {
+            lead.care.absent_asked_at = None;
+            return false;
+        }
+        self.awaited.extend(absent);
+        now < *lead.care.absent_asked_at.get_or_insert(now) + 4 * host.tuning.repair.soon()
     }
 
     fn plan(
@@ -121,11 +144,6 @@ impl Review<'_> {
                     .then_some("a member stays silent")
             }
         };
-        let is_absent = |member: &Member| {
-            let has_reported =
-                host.reports.latest(&member.node).is_some() && !host.reports.is_silent(&member.node, host);
-            *member != replica.seat.member && !(has_reported && replica.raft.is_caught_up(*member))
-        };
         let seat = |member: &Member| {
             let load =
                 if let Scale::Room(_) = scale { u32::MAX } else { self.load(&member.node, scale, host) };
@@ -133,7 +151,7 @@ impl Review<'_> {
                 node: &roster.nodes.get(&member.node)?.info,
                 load,
                 reluctant: must_go(member).is_some(),
-                is_absent: is_absent(member) && rule("core.absent_members_go_first"),
+                is_absent: is_absent(member, replica, host) && rule("core.absent_members_go_first"),
                 is_outgrown: false,
             })
         };
@@ -147,7 +165,10 @@ impl Review<'_> {
         let mut candidates: Vec<Seat> =
             nodes.filter_map(|node| self.candidate(node, scale, replica, host)).collect();
         for candidate in candidates.iter_mut().filter(|_| rule("core.outgrown_nodes_are_spares")) {
-            candidate.is_outgrown = lead.care.outgrown.contains_key(&candidate.node.key);
+            let is_same =
+                |disk: &DiskId| *disk == candidate.node.disk || !rule("core.new_disks_are_not_outgrown");
+            candidate.is_outgrown =
+                lead.care.outgrown.get(&candidate.node.key).is_some_and(|(disk, _)| is_same(disk));
             candidate.reluctant |= candidate.is_outgrown;
         }
         // A chosen node that has a new disk takes its own seat again, however the members are spread.
@@ -266,6 +287,13 @@ impl Review<'_> {
     }
 }
 
+/// Whether the member does not help just now, as far as this leader has heard.
+fn is_absent(member: &Member, replica: &Replica, host: &Host) -> bool {
+    let has_reported =
+        host.reports.latest(&member.node).is_some() && !host.reports.is_silent(&member.node, host);
+    *member != replica.seat.member && !(has_reported && replica.raft.is_caught_up(*member))
+}
+
 /// A member that is too full to follow answers every review, and yet counts toward no majority. It does not even hear
 /// that some of what it holds has moved away.
 fn note_stuck(lead: &mut Lead, replica: &Replica, host: &Host) {
@@ -279,8 +307,8 @@ fn note_stuck(lead: &mut Lead, replica: &Replica, host: &Host) {
     let Care { stuck, outgrown, .. } = &mut lead.care;
     let learners = replica.raft.config().learners.iter().filter(|one| host.reports.is_nearly_full(&one.node));
     let full = stuck.iter().map(|(voter, ..)| voter).chain(learners);
-    outgrown.retain(|_, until| host.now.elapsed < *until);
-    outgrown.extend(full.map(|member| (member.node, host.now.elapsed + OUTGROWN_FOR)));
+    outgrown.retain(|_, (_, until)| host.now.elapsed < *until);
+    outgrown.extend(full.map(|member| (member.node, (member.disk, host.now.elapsed + OUTGROWN_FOR))));
 }
 
 /// Whether the committee may be disturbed for the sake of evenness.

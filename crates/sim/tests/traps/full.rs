@@ -252,6 +252,28 @@ fn a_node_that_was_too_small_is_not_filled_again_for_evenness() {
 }
 
 #[test]
+fn a_node_that_was_too_small_gets_its_seat_back_with_a_new_disk() {
+    const BACK: &str = "C has its seat back";
+    needs("core.new_disks_are_not_outgrown", BACK, || {
+        // D is in A's site, so the members are better spread with C.
+        let mut plan = Plan { sites: 3, ..Plan::calm(4, &[&[A, B, C]]) };
+        (plan.tuning.reserve_bytes, plan.tuning.log_window_bytes) = (RESERVE, 64 << 10);
+        let mut stage = Stage::with(plan)?;
+        stage.create(A, &stage.roster.clone())?;
+        leave_free(&mut stage, C, 2 * RESERVE);
+        fill(&mut stage, 300)?;
+        stage.run_for(ms(15_000))?;
+        expect(stage.replica(C, root()).is_some_and(|c| c.too_full), "C is too full to follow")?;
+        stage.wipe(C);
+        stage.start(C);
+        stage.run_for(ms(30_000))?;
+        let has_caught_up = stage.replica(C, root()).is_some_and(|c| !c.catching_up);
+        expect(has_caught_up && stage.members(root()) == [A, B, C], BACK)?;
+        stage.end()
+    });
+}
+
+#[test]
 fn disks_that_something_else_has_filled_past_the_reserve_still_take_a_trim() {
     needs("core.full_members_take_changes", "the followers take it", || {
         let mut stage = with_small_disks(&[])?;

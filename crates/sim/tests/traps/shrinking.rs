@@ -50,6 +50,56 @@ fn a_committee_that_shrinks_lets_its_dead_go() {
     });
 }
 
+/// D, E and F were chosen, and two more have been added.
+fn three_chosen_of_five() -> Result<Stage, Failure> {
+    let mut stage = Stage::with(plan().near(D, [E, F]))?;
+    let child = stage.child();
+    stage.carve(root(), child)?;
+    stage.create(A, &stage.roster.clone())?;
+    stage.move_to(child, &[D, E, F])?;
+    ask_for(&mut stage, 5)?;
+    stage.await_members(child, |members| members.len() == 5)?;
+    stage.run_for(ms(15_000))?;
+    stage.make_leader(child, D)?;
+    Ok(stage)
+}
+
+fn shrink_to_three(stage: &mut Stage) -> Result<Vec<usize>, Failure> {
+    let child = stage.child();
+    ask_for(stage, 3)?;
+    stage.await_members(child, |members| members.len() == 3)?;
+    Ok(stage.members(child))
+}
+
+#[test]
+fn a_pinned_committee_that_shrinks_keeps_a_chosen_member_that_only_seems_absent() {
+    const KEPT: &str = "the chosen members stay";
+    needs("core.chosen_members_are_asked_before_they_go", KEPT, || {
+        for (restarted, away_ms) in [(E, 0), (E, 3_000), (E, 15_000), (E, 20_000), (D, 0), (D, 3_000)] {
+            let mut stage = three_chosen_of_five()?;
+            stage.kill(restarted);
+            stage.run_for(ms(away_ms))?;
+            stage.start(restarted);
+            stage.run_for(ms(500))?;
+            expect(shrink_to_three(&mut stage)? == [D, E, F], KEPT)?;
+            stage.end()?;
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_pinned_committee_that_shrinks_lets_a_dead_chosen_member_go() {
+    holds(|| {
+        let mut stage = three_chosen_of_five()?;
+        stage.kill(E);
+        stage.run_for(ms(500))?;
+        let members = shrink_to_three(&mut stage)?;
+        expect([D, E, F].map(|node| members.contains(&node)) == [true, false, true], "only E goes")?;
+        stage.end()
+    });
+}
+
 #[test]
 fn a_pinned_committee_that_grows_and_shrinks_again_keeps_the_chosen_members() {
     const KEPT: &str = "the chosen members stay";
