@@ -45,7 +45,10 @@ def attempt(net, owner, ns):
     net.helpers += tracers
     time.sleep(1)
 
+    before, end = a.replica(committee)["last_index"], time.time() + 5
     move(a, a, b, c)  # The operator calls the move off.
+    while a.replica(committee)["last_index"] == before and time.time() < end:
+        pass  # The leader may hold that back for 2.5 s, and what follows is timed from its entry in the log.
     threading.Thread(target=lambda: clients[0].write(ns, "a write"), daemon=True).start()
     time.sleep(0.04)
     net.cut([a], [b, c], both_ways=False)
