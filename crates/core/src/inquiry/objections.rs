@@ -11,7 +11,7 @@ use crate::message::Message;
 use crate::replica::Replica;
 use keelway_format::{Charter, Prefix, PublicKey};
 use keelway_marks::rule;
-use keelway_raft::Term;
+use keelway_raft::{Era, Term};
 use rand::seq::IteratorRandom;
 use std::collections::BTreeMap;
 
@@ -58,7 +58,8 @@ pub(crate) fn answer(from: PublicKey, claims: &[(Prefix, Term)], committees: &Co
         let has_leapt = holder.raft.era().is_some_and(|era| era.is_after(last_term));
         // A newcomer that a restore has left behind could never lead.
         let votes = holder.raft.config().is_voter(holder.seat.member) || !rule("core.only_voters_object");
-        (has_leapt && votes && orders(holder, committee, host)).then(|| (committee, holder.raft.last_term()))
+        (has_leapt && votes && orders(holder, committee, last_term, host))
+            .then(|| (committee, holder.raft.last_term()))
     };
     let objections = Vec::from_iter(claims.iter().filter_map(objection).take(COMMITTEES_PER_MESSAGE));
     if !objections.is_empty() {
@@ -66,10 +67,16 @@ pub(crate) fn answer(from: PublicKey, claims: &[(Prefix, Term)], committees: &Co
     }
 }
 
-/// A parent that has learned of a child's birth is about to carve it out again.
-fn orders(holder: &Replica, committee: Prefix, host: &Host) -> bool {
-    holder.committee == committee
-        || !holder.carved.has(&committee) && host.directory.latest(&committee).is_none()
+/// Whether `holder` has kept the namespaces of a copy of `committee` that ends in `last_term`. A parent that is to bear
+/// a lost child again does so until that is committed, which takes a leader and a majority.
+fn orders(holder: &Replica, committee: Prefix, last_term: Term, host: &Host) -> bool {
+    let waits = rule("core.parents_object_until_the_rebirth");
+    let is_lost = |child: &Charter| holder.would_bear_again(child) && waits;
+    let is_carved = match holder.carving_term(committee).filter(|_| waits) {
+        Some(term) => !Era::of(term).is_some_and(|era| era.is_after(last_term)),
+        None => holder.carved.has(&committee),
+    };
+    holder.committee == committee || !is_carved && host.directory.latest(&committee).is_none_or(is_lost)
 }
 
 pub(crate) fn hear(

@@ -261,7 +261,7 @@ impl Lead {
             return;
         }
         let Some(child) = replica.missed_child(host) else { return replica.carved.may_lack_births = false };
-        let is_lost = child.generation == 0 && child.members == replica.raft.config().voters;
+        let is_lost = replica.would_bear_again(child);
         if self.carve_if_possible(child.committee, replica) && !is_lost {
             mark("core.living_child_recorded");
             let mut handovers = host.directory.chain_end(&child.committee, limits::CHAIN_BYTES);

@@ -120,6 +120,16 @@ impl Replica {
         self.raft.set_overtaken(now, self.overtaken_by.is_some() || self.is_objected_to());
     }
 
+    /// Whether a child that the log lacks, and whose latest charter this is, was lost with it. Any other lives elsewhere.
+    pub fn would_bear_again(&self, child: &Charter) -> bool {
+        child.generation == 0 && child.members == self.raft.config().voters
+    }
+
+    /// The term of the entry after `applied` that carves out `child`, or a committee above it.
+    pub fn carving_term(&self, child: Prefix) -> Option<Term> {
+        self.carving_with_terms().find(|(one, _)| *one == child || one.is_above(&child)).map(|(_, term)| term)
+    }
+
     /// The children that the entries after `applied` carve out.
     pub fn carving(&self) -> impl Iterator<Item = Prefix> {
         self.carving_with_terms().map(|(child, _)| child)

@@ -8,18 +8,18 @@ use keelway_sim::{Failure, Plan, ms};
 use keelway_store::memory::Backup;
 
 /// A member that is behind at all must copy, and does not replay the log.
-fn forgetful() -> Result<Stage, Failure> {
+pub fn forgetful() -> Result<Stage, Failure> {
     let mut plan = plan();
     plan.tuning.log_window_bytes = 0;
     Stage::with(plan)
 }
 
-fn back_up(stage: &mut Stage) -> Result<Vec<Backup>, Failure> {
+pub fn back_up(stage: &mut Stage) -> Result<Vec<Backup>, Failure> {
     stage.run_for(ms(6_000))?;
     Ok(stage.hosts.iter().map(|host| host.memory.backup()).collect())
 }
 
-fn restore(stage: &mut Stage, nodes: &[usize], backups: &[Backup]) {
+pub fn restore(stage: &mut Stage, nodes: &[usize], backups: &[Backup]) {
     nodes.iter().for_each(|node| stage.restore(*node, &backups[*node]));
     for node in nodes {
         stage.start(*node);
@@ -28,7 +28,7 @@ fn restore(stage: &mut Stage, nodes: &[usize], backups: &[Backup]) {
 }
 
 /// All nodes go back to before `lose`, and save entry 3. Returns the backups from after `lose`.
-fn undo(stage: &mut Stage, lose: impl FnOnce(&mut Stage) -> Verdict) -> Result<Vec<Backup>, Failure> {
+pub fn undo(stage: &mut Stage, lose: impl FnOnce(&mut Stage) -> Verdict) -> Result<Vec<Backup>, Failure> {
     let earlier = back_up(stage)?;
     lose(stage)?;
     let lost = back_up(stage)?;
@@ -38,7 +38,7 @@ fn undo(stage: &mut Stage, lose: impl FnOnce(&mut Stage) -> Verdict) -> Result<V
     Ok(lost)
 }
 
-fn keeps_the_bid(stage: &mut Stage) -> Verdict {
+pub fn keeps_the_bid(stage: &mut Stage) -> Verdict {
     stage.run_for(ms(30_000))?;
     expect(stage.try_bid(A, "the next")? == Outcome::Saved(4), "the saved bid is kept")
 }
@@ -427,5 +427,74 @@ fn a_newcomer_that_a_second_restore_leaves_behind_does_not_object() {
         stage.demand("D has copied", |world| world.replica(D, root()).is_some_and(|d| !d.catching_up))?;
         restore(&mut stage, &[A, B, C], &earlier);
         stage.bid(A, "after both").map(drop)
+    });
+}
+
+/// The lost history carves the auction out and moves it to `members`. The parent keeps it, and saves entry 4.
+fn parent_keeps_a_lost_child(members: &[usize]) -> Result<(Stage, Vec<Backup>), Failure> {
+    let mut stage = Stage::new()?;
+    let child = stage.child();
+    let lost = undo(&mut stage, |stage| {
+        stage.carve(root(), child)?;
+        stage.move_to(child, members)
+    })?;
+    stage.make_leader(root(), A)?;
+    stage.bid(A, "the second")?;
+    Ok((stage, lost))
+}
+
+/// The copies tell A of the birth before they are confirmed, which ends any objection that it does not repeat.
+fn tell_and_confirm(stage: &mut Stage, copies: &[usize], lost: &[Backup]) -> Verdict {
+    copies.iter().for_each(|node| stage.restore(*node, &lost[*node]));
+    copies.iter().for_each(|node| stage.start(*node));
+    stage.run_for(ms(8_000))?;
+    copies.iter().for_each(|node| _ = stage.command(*node, Command::ConfirmRestore));
+    stage.run_for(ms(8_000))?;
+    expect(!matches!(stage.try_bid(copies[0], "on the copies")?, Outcome::Saved(..=4)), ONCE)
+}
+
+#[test]
+fn a_parent_that_has_no_leader_objects_to_a_child_that_it_is_to_bear_again() {
+    for copies in [&[D][..], &[D, E]] {
+        needs("core.parents_object_until_the_rebirth", ONCE, || {
+            let (mut stage, lost) = parent_keeps_a_lost_child(&[D, E, F])?;
+            [B, C].into_iter().for_each(|node| stage.kill(node));
+            stage.run_for(ms(8_000))?;
+            tell_and_confirm(&mut stage, copies, &lost)?;
+            [B, C].into_iter().for_each(|node| stage.start(node));
+            expect(stage.bid(A, "the next")? > 4, ONCE)
+        });
+    }
+}
+
+#[test]
+fn so_does_one_whose_leader_has_proposed_that_and_cannot_commit_it() {
+    needs("core.parents_object_until_the_rebirth", ONCE, || {
+        let (mut stage, lost) = parent_keeps_a_lost_child(&[B, C, D])?;
+        let present = back_up(&mut stage)?;
+        stage.hosts[A].withholds = vec!["Offer", "BareOffer"];
+        tell_and_confirm(&mut stage, &[B, C, D], &lost)?;
+        stage.hosts[A].withholds = Vec::new();
+        stage.run_for(ms(20_000))?;
+        expect(!matches!(stage.try_bid(A, "meanwhile")?, Outcome::Saved(..=4)), ONCE)?;
+        stage.tell("the operator does as the log says");
+        restore(&mut stage, &[B, C, D], &present);
+        expect(stage.bid(A, "the next")? > 4, ONCE)
+    });
+}
+
+#[test]
+#[ignore = "fails: the backup goes on, and the present members give way to its leader"]
+fn present_members_keep_their_writes_when_a_backup_was_confirmed_while_they_were_cut_off() {
+    holds(|| {
+        let mut stage = Stage::new()?;
+        let lost = undo(&mut stage, |stage| stage.move_to(root(), &[D, E, F]))?;
+        stage.bid(A, "the second")?;
+        stage.isolate(&[A, B, C]);
+        restore(&mut stage, &[D, E, F], &lost);
+        stage.run_for(ms(10_000))?;
+        stage.isolate_instead(&[]);
+        stage.run_for(ms(30_000))?;
+        expect(stage.try_bid(A, "the next")? == Outcome::Saved(5), "the saved bids are kept")
     });
 }
