@@ -9,4 +9,4 @@ The copy admitted the move's other members, which made empty replicas. Their nod
 
 An unconfirmed copy now counts an empty replica as one more copy. So it goes on with such votes only once it has been confirmed itself, which is the cost. [An objection](lost-history-goes-on-beside-the-present.md) stops it even then.
 
-The test is `one_lost_backup_revives_no_move_with_the_votes_of_nodes_that_were_confirmed_long_ago`, which fails without the rule. The models do not have the rule, which only takes quorums away.
+The test is `one_lost_backup_revives_no_move_with_the_votes_of_nodes_that_were_confirmed_long_ago`, which fails without the rule. The model has the rule too. It also makes [one backup with the longest log wait](longest-copy-waits-for-confirming.md).

@@ -38,6 +38,8 @@ pub enum Rule {
     EmptyFounderCounts,
     /// "Every member" is no quorum if a majority of them are known copies that have not rejoined.
     CopiesMakeNoQuorum,
+    /// Such a copy counts an empty replica as one more, whatever that node was once told by an operator.
+    EmptyReplicasConfirmNoCopy,
     /// A vouch ends with the rejoin, and counts only while no later start has rejoined.
     VouchesEnd,
     /// A change of members begins only once a majority of the new ones have answered, ungated.

@@ -47,6 +47,10 @@ pub const LONE_FOUNDER: Bounds = Bounds {
     ..FILES
 };
 
+/// Two members may be restored to before a child's birth.
+pub const UNBORN_CHILD: Bounds =
+    Bounds { restorable: Members::of(&[0, 1]), backups: false, terms: [1, 1], ..FILES };
+
 /// One seat moves after all are backed up, and any of the new members may be restored and confirmed.
 pub const ADOPTION: Bounds = Bounds {
     new_voters: MOVE,
@@ -65,6 +69,7 @@ const MANY_COPIES: &[(&str, Bounds)] = &[
     ("former members", FORMER_MEMBERS),
     ("two restores", TWO_RESTORES),
     ("lone founder", LONE_FOUNDER),
+    ("unborn child", UNBORN_CHILD),
     ("adoption", ADOPTION),
     ("lone adopter", LONE_ADOPTER),
 ];

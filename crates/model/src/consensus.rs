@@ -1,6 +1,6 @@
 //! Elections, replication and commits. Each step returns `None` if it cannot happen.
 
-use crate::replica::{Answer, Entry, Index, Kind, MAX_MEMBERS, Member, Members, Replica, Role, Term};
+use crate::replica::{Answer, Entry, Gate, Index, Kind, MAX_MEMBERS, Member, Members, Replica, Role, Term};
 use crate::state::{Broken, Committee, OldCopy, State};
 use crate::{Bounds, Rule};
 
@@ -53,17 +53,30 @@ impl Bounds {
     /// Whether `member` has a quorum of answers that reach `index`.
     fn has_answers(&self, state: &State, committee: Committee, member: Member, index: Index) -> bool {
         let answers = self.answers(state, committee, member);
-        self.is_quorum(state.replica(committee, member), |voter| {
+        self.is_quorum(state, committee, member, |voter| {
             answers[usize::from(voter)].filter(|answer| answer.index >= index)
         })
     }
 
-    fn is_quorum(&self, counter: Option<&Replica>, answer: impl Fn(Member) -> Option<Answer>) -> bool {
+    fn is_quorum(
+        &self,
+        state: &State,
+        committee: Committee,
+        member: Member,
+        answer: impl Fn(Member) -> Option<Answer>,
+    ) -> bool {
+        let counter = state.replica(committee, member);
         let Some((counter, config)) = counter.and_then(|it| Some((it, it.config(self)?))) else {
             return false;
         };
+        let is_copy = state.answer(self, committee, member, 0).is_copy;
+        // The worst case: an empty replica's node was confirmed long ago, and so does not say that it is a copy.
+        let may_be_old = |said: Answer| match said.gate {
+            Gate::Empty if is_copy => self.has(Rule::EmptyReplicasConfirmNoCopy),
+            _ => said.is_copy,
+        };
         config.has_quorum(self, |voter| {
-            answer(voter).map(|said| (counter.believes(self, voter, said), said.is_copy))
+            answer(voter).map(|said| (counter.believes(self, voter, said), may_be_old(said)))
         })
     }
 
@@ -210,12 +223,13 @@ impl Bounds {
         let log_end = |member| state.replica(committee, member).copied().unwrap_or_default().log_end();
         let up = || self.living().filter(|member| Some(*member) != down);
         let wins = |member: Member| {
-            let replica =
-                state.replica(committee, member).filter(|replica| self.may_campaign(replica, member));
-            self.is_quorum(replica, |voter| {
-                let grants = up().any(|one| one == voter) && log_end(member) >= log_end(voter);
-                grants.then(|| state.answer(self, committee, voter, 0))
-            })
+            let stands =
+                state.replica(committee, member).is_some_and(|replica| self.may_campaign(replica, member));
+            stands
+                && self.is_quorum(state, committee, member, |voter| {
+                    let grants = up().any(|one| one == voter) && log_end(member) >= log_end(voter);
+                    grants.then(|| state.answer(self, committee, voter, 0))
+                })
         };
         // A child that no live member has replayed yet waits for its parent, not for an election.
         up().all(|member| !log_end(member).2) || up().any(wins)

@@ -38,6 +38,7 @@ fn every_rule_is_needed() {
         (Rule::CopiesMakeNoQuorum, FORMER_MEMBERS, NO_LOSS),
         (Rule::CopiesMakeNoQuorum, TWO_RESTORES, NO_LOSS),
         (Rule::CopiesMakeNoQuorum, LONE_FOUNDER, NO_LOSS),
+        (Rule::EmptyReplicasConfirmNoCopy, UNBORN_CHILD, ONE_LEADER),
         (Rule::VouchesEnd, VOUCH_AND_PAUSE, NO_LOSS),
         (Rule::CopiesTakeNoVouch, VOUCH_FOR_A_COPY, NO_LOSS),
         (Rule::NewVotersAreMustered, SHRINK, ELECTABLE),
