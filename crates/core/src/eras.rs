@@ -9,7 +9,7 @@ use crate::committees::Committees;
 use crate::host::Host;
 use crate::record::Row;
 use crate::replica::Replica;
-use keelway_format::{Handover, Prefix, PrefixMap};
+use keelway_format::{Charter, Handover, Prefix, PrefixMap};
 use keelway_marks::{mark, rule};
 use keelway_raft::Era;
 use std::collections::BTreeSet;
@@ -109,9 +109,18 @@ pub(crate) fn judge_births(committees: &Committees, host: &mut Host) {
         let is_orphan = committees.get(&birth.committee).is_none()
             && (lacking.is_some() || era_of(birth.committee).is_some())
             && !host.eras.led_elsewhere.contains(&birth.committee);
+        // The log is bearing a child of that name, whose own certificate has yet to come.
+        let is_namesake = restored.is_some_and(|(parent, _)| {
+            let birth = parent.ledger.births.get(&child.committee);
+            birth.is_some_and(|birth| birth.config.voters != child.members)
+                && parent.raft.config().voters != child.members
+                && rule("core.lost_births_do_not_pass_for_namesakes")
+        });
         if (is_carving || is_orphan) && rule("core.lost_births_wait_for_their_parents") {
             mark("core.lost_birth_waits");
-        } else if lacking.is_some_and(|(parent, _)| parent.raft.config().voters != child.members) {
+        } else if is_namesake
+            || lacking.is_some_and(|(parent, _)| parent.raft.config().voters != child.members)
+        {
             mark("core.lost_birth_ignored");
         } else if host.learn_one(&chain[0]).is_ok() {
             if let Some((_, era)) = lacking {
@@ -139,7 +148,13 @@ pub(crate) fn is_born_again(child: Prefix, host: &Host) -> bool {
 pub(crate) fn forget_lost_births(committees: &Committees, parent: &Replica, host: &mut Host) {
     let (directory, seat) = (&host.directory, parent.seat);
     let mut charters = (seat.generation..).map_while(|one| directory.charter(&parent.committee, one));
-    let first = charters.find(|charter| charter.everyone().any(|member| *member == seat.member));
+    // A charter of an undone move may name it too, and then says nothing of when it got this seat.
+    let config = parent.raft.config_at(parent.applied);
+    let agrees = |charter: &Charter| charter.members == config.voters && charter.outgoing == config.outgoing;
+    let is_seated = config.is_voter(seat.member)
+        && directory.charter(&parent.committee, config.generation).is_none_or(agrees)
+        || !rule("core.undone_moves_seat_nobody");
+    let first = charters.find(|charter| is_seated && charter.everyone().any(|member| *member == seat.member));
     // Whoever sat through the restore has its births from before the confirmation, or from living children.
     let seated_in = match first.map(|charter| charter.generation) {
         None => parent.raft.era_at(parent.applied),

@@ -127,7 +127,12 @@ impl Recovered {
                 let number = saved.seat.member.number;
                 self.tombstones.insert(committee, number);
             }
-            Step::Abandon => _ = self.replicas.remove(&committee),
+            Step::Abandon => {
+                let number = self.replicas.remove(&committee).map(|saved| saved.seat.member.number);
+                if self.tombstones.get(&committee) == number.as_ref() {
+                    self.tombstones.remove(&committee);
+                }
+            }
             Step::Vote(vote) => self.replica(&committee)?.vote = vote,
             Step::Cut { from } => drop(cut(self.replica(&committee)?, from)?),
             Step::Entry { index, term, config } => {

@@ -170,6 +170,13 @@ impl Committees {
         mark("core.lost_child_abandoned");
         host.eras.set(child, None, 0);
         host.viable.remove(&child);
+        // Only a discard leaves the tombstone of a seat that is still held.
+        if self.tombstones.get(&child) == Some(&replica.seat.member.number)
+            && rule("core.abandoned_seats_are_free")
+        {
+            self.tombstones.remove(&child);
+            host.storage.delete(Row::Tombstone(child));
+        }
         self.backlog.set(child, 0);
         if let Some(at) = replica.timer {
             self.timers.remove(&(at, child));

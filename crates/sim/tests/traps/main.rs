@@ -32,6 +32,7 @@ mod idle;
 mod invitations;
 mod late_seats;
 mod lost_backups;
+mod lost_births;
 mod lost_histories;
 mod lost_leftovers;
 mod lost_parents;
