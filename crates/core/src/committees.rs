@@ -247,8 +247,8 @@ impl Committees {
             && self.replicas[&committee].knows(from, host)
         {
             let is_bare = matches!(message, MemberMessage::BareOffer(_));
-            if !is_bare {
-                self.abandon_unoffered_children(committee, offer, host);
+            if !is_bare || rule("core.bare_offers_spare_no_lost_child") {
+                self.abandon_unoffered_children(committee, offer, is_bare, host);
             }
             if self.is_blocked_by_a_child(committee, offer, is_bare, host) {
                 return;

@@ -79,7 +79,13 @@ impl Committees {
     }
 
     /// A discarded parent would copy its namespaces onto what a lost child has left, so that is forgotten first.
-    pub(super) fn abandon_unoffered_children(&mut self, parent: Prefix, offer: &Offer, host: &mut Host) {
+    pub(super) fn abandon_unoffered_children(
+        &mut self,
+        parent: Prefix,
+        offer: &Offer,
+        is_bare: bool,
+        host: &mut Host,
+    ) {
         let raft = &self.replicas[&parent].raft;
         if offer.term < raft.term() || !rule("core.lost_children_are_abandoned") {
             return;
@@ -88,12 +94,13 @@ impl Committees {
         lost.retain(|child| {
             // A carve-out from after the leap bears the child again, and says nothing for the old one.
             let is_new = |term| self.replicas[child].raft.would_leap(term);
-            let covers = |one: &Prefix| one == child || one.is_above(child);
+            // A bare offer does not list its children, so only a carve-out of this very one shows that it is none.
+            let covers = |one: &Prefix| one == child || one.is_above(child) && !is_bare;
             let is_proposed_again = !offer.carved.iter().any(covers)
                 && offer.carving.iter().any(|(one, term)| covers(one) && is_new(*term))
                 && rule("core.new_carve_outs_spare_no_lost_child");
             let is_born_again = offer.ledger.births.get(child).is_some_and(|birth| is_new(birth.term));
-            is_proposed_again || is_born_again || !has_child(offer, child)
+            is_proposed_again || is_born_again || !(is_bare || has_child(offer, child))
         });
         if !lost.is_empty() {
             lost.into_iter().for_each(|child| self.abandon(child, host));
@@ -113,7 +120,12 @@ impl Committees {
     ) -> bool {
         let is_in_the_way = |child: &&Replica| {
             let may_be_offered = is_bare && !(child.raft.gated() && child.raft.leader().is_none());
-            child.raft.would_leap(offer.term) && !has_child(offer, &child.committee) && !may_be_offered
+            let is_new =
+                |(one, term): &(Prefix, u64)| one.is_above(&child.committee) && child.raft.would_leap(*term);
+            let is_under_a_new_one =
+                is_bare && offer.carving.iter().any(is_new) && rule("core.bare_offers_spare_no_lost_child");
+            let is_offered = has_child(offer, &child.committee) && !is_under_a_new_one;
+            child.raft.would_leap(offer.term) && !is_offered && !may_be_offered
         };
         let child = self.children(parent).find(is_in_the_way).map(|child| child.committee);
         let Some(child) = child.filter(|_| rule("core.no_copy_onto_a_lost_child")) else { return false };

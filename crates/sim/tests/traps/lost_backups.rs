@@ -339,26 +339,36 @@ fn two_copies_of_a_lost_child_get_no_third_vote() {
     });
 }
 
+fn propose_a_lost_child_again(mut stage: Stage) -> Verdict {
+    let (earlier, child) = (back_up(&mut stage)?, stage.child());
+    stage.carve(root(), child)?;
+    let resent = stage.signed_bid("sent in both histories", 200_000);
+    expect(stage.offer(A, &resent)? == Outcome::Saved(3), "it is saved")?;
+    let later = back_up(&mut stage)?;
+    restore(&mut stage, &earlier);
+    bids(&mut stage, 30, "saved")?;
+    expect(stage.offer(A, &resent)? == Outcome::Saved(33), "it is saved again")?;
+    back_up(&mut stage)?;
+    [B, C].into_iter().for_each(|node| stage.restore(node, &later[node]));
+    stage.restart(A);
+    stage.lose_waiting();
+    [B, C].into_iter().for_each(|node| stage.start(node));
+    stage.run_for(ms(20_000))?;
+    [B, C].into_iter().for_each(|node| _ = stage.command(node, Command::ConfirmRestore));
+    serves_with_a(stage, 31)
+}
+
 #[test]
 fn a_carve_out_that_is_proposed_again_spares_none_of_the_lost_childs_entries() {
-    needs("core.new_carve_outs_spare_no_lost_child", HOLDS, || {
-        let mut stage = Stage::new()?;
-        let (earlier, child) = (back_up(&mut stage)?, stage.child());
-        stage.carve(root(), child)?;
-        let resent = stage.signed_bid("sent in both histories", 200_000);
-        expect(stage.offer(A, &resent)? == Outcome::Saved(3), "it is saved")?;
-        let later = back_up(&mut stage)?;
-        restore(&mut stage, &earlier);
-        bids(&mut stage, 30, "saved")?;
-        expect(stage.offer(A, &resent)? == Outcome::Saved(33), "it is saved again")?;
-        back_up(&mut stage)?;
-        [B, C].into_iter().for_each(|node| stage.restore(node, &later[node]));
-        stage.restart(A);
-        stage.lose_waiting();
-        [B, C].into_iter().for_each(|node| stage.start(node));
-        stage.run_for(ms(20_000))?;
-        [B, C].into_iter().for_each(|node| _ = stage.command(node, Command::ConfirmRestore));
-        serves_with_a(stage, 31)
+    needs("core.new_carve_outs_spare_no_lost_child", HOLDS, || propose_a_lost_child_again(Stage::new()?));
+}
+
+#[test]
+fn nor_does_it_in_an_offer_that_is_too_long_to_list_the_children() {
+    needs("core.bare_offers_spare_no_lost_child", HOLDS, || {
+        let mut plan = plan();
+        plan.tuning.offer_bytes = 0;
+        propose_a_lost_child_again(Stage::with(plan)?)
     });
 }
 

@@ -7,7 +7,6 @@ use keelway_protocol::Outcome;
 use keelway_sim::{Failure, ms};
 use keelway_store::memory::Backup;
 
-// HELPERS
 fn back_up(stage: &mut Stage) -> Result<Vec<Backup>, Failure> {
     stage.run_for(ms(6_000))?;
     Ok(stage.hosts.iter().map(|host| host.memory.backup()).collect())
@@ -35,7 +34,6 @@ fn keeps_the_bid(stage: &mut Stage) -> Verdict {
     stage.run_for(ms(30_000))?;
     expect(stage.try_bid(A, "the next")? == Outcome::Saved(4), "the saved bid is kept")
 }
-// END
 
 /// Undoes `lose` and the carve-out that follows it. Returns the chain that G was told of the child.
 fn undo_a_birth(
