@@ -23,7 +23,7 @@ With them 3 stalled, and one of those showed [a move that handed a namespace to 
 
 ## The seeds 133000000..133008000
 
-Ten failed. All ten failed on `14e58f4` too, which ran the first 2,000 whole and the other six singly. Two lost saved writes, and are fixed. The rest stall, and were put into kinds by their stories alone.
+Ten are known to have failed on `14e58f4`, which ran the first 2,000 whole, and the six later ones singly after a later build had found them. One gave a number twice and one left saved writes with a child that nobody held, and both are fixed. The rest stall, and were put into kinds by their stories alone.
 
 | Seed | What happened | State |
 |---|---|---|

@@ -1,19 +1,13 @@
 //! A member that gets its seat on a child late, beside one that was put back from a backup.
 
+use crate::lost_twice::forgetful;
 use crate::stage::*;
 use keelway_core::Command;
 use keelway_sim::{Failure, World, ms};
 
-/// A member that is behind can only catch up, and so never replays a birth.
-fn windowless() -> Result<Stage, Failure> {
-    let mut plan = plan();
-    plan.tuning.log_window_bytes = 0;
-    Stage::with(plan)
-}
-
 /// C misses a child's birth. A's backup holds one entry more than B has, and is put back at once.
 fn restore_the_longest_log() -> Result<Stage, Failure> {
-    let mut stage = windowless()?;
+    let mut stage = forgetful()?;
     let child = stage.child();
     stage.cut_power(C);
     stage.carve(root(), child)?;
@@ -57,7 +51,7 @@ fn one_backup_with_the_longest_log_goes_on_beside_an_empty_replica_once_it_is_co
 fn a_confirmed_member_of_before_the_birth_confirms_no_other_backup() {
     const WAITS: &str = "two backups wait until both are confirmed";
     needs("raft.empty_replicas_confirm_no_copy", WAITS, || {
-        let mut stage = windowless()?;
+        let mut stage = forgetful()?;
         let (child, unborn) = (stage.child(), stage.hosts[C].memory.backup());
         stage.carve(root(), child)?;
         stage.make_leader(child, A)?;
@@ -125,7 +119,7 @@ fn nor_with_a_gated_member_that_has_saved_writes_since_its_image() {
 fn a_backup_and_an_image_of_before_the_birth_revive_no_child_that_has_left_them() {
     const ONCE: &str = "no number is given twice";
     needs("raft.empty_replicas_confirm_no_copy", ONCE, || {
-        let mut stage = windowless()?;
+        let mut stage = forgetful()?;
         let (child, image) = (stage.child(), stage.hosts[C].memory.backup());
         stage.carve(root(), child)?;
         stage.make_leader(child, A)?;

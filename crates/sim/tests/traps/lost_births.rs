@@ -1,39 +1,10 @@
 //! Births of a history that a restore has lost, and the children that take their place.
 
+use crate::lost_twice::{back_up, keeps_the_bid, restore, undo};
 use crate::stage::*;
 use keelway_core::Command;
 use keelway_format::{Handover, decode};
-use keelway_protocol::Outcome;
 use keelway_sim::{Failure, ms};
-use keelway_store::memory::Backup;
-
-fn back_up(stage: &mut Stage) -> Result<Vec<Backup>, Failure> {
-    stage.run_for(ms(6_000))?;
-    Ok(stage.hosts.iter().map(|host| host.memory.backup()).collect())
-}
-
-fn restore(stage: &mut Stage, nodes: &[usize], backups: &[Backup]) {
-    nodes.iter().for_each(|node| stage.restore(*node, &backups[*node]));
-    for node in nodes {
-        stage.start(*node);
-        stage.command(*node, Command::ConfirmRestore);
-    }
-}
-
-fn undo(stage: &mut Stage, lose: impl FnOnce(&mut Stage) -> Verdict) -> Result<Vec<Backup>, Failure> {
-    let earlier = back_up(stage)?;
-    lose(stage)?;
-    let lost = back_up(stage)?;
-    restore(stage, &[A, B, C, D, E, F, G], &earlier);
-    stage.bid(A, "saved")?;
-    stage.run_for(ms(10_000))?;
-    Ok(lost)
-}
-
-fn keeps_the_bid(stage: &mut Stage) -> Verdict {
-    stage.run_for(ms(30_000))?;
-    expect(stage.try_bid(A, "the next")? == Outcome::Saved(4), "the saved bid is kept")
-}
 
 /// Undoes `lose` and the carve-out that follows it. Returns the chain that G was told of the child.
 fn undo_a_birth(
