@@ -37,3 +37,4 @@ Ten are known to have failed on `14e58f4`, which ran the first 2,000 whole, and 
 | 133001895, 133004480 | The simulated operator gives no confirmation to two copies, or no vouch beside a new disk, and the committee waits for it | No test. The operator may be at fault |
 
 Two older seeds were traced and fixed: [120006783](lost-birth-passes-for-its-namesake.md) and [120005468](tombstone-bars-a-reborn-child.md).
+With the four fixes, all 8,000 ran again, and only the eight stalls above failed. The storm seeds 133120000..133125000 passed.
