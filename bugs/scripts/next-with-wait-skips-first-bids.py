@@ -1,4 +1,4 @@
-"""A reader asks for the new entries of a lot that does not exist yet (`next`, follow, wait), and never gets the first bids, which come 3 s after its call.
+"""A reader follows a lot that does not exist yet from `next` or `last`, with `wait`, and never gets the first bids, which come 3 s after its call.
 
 With --control the lot is created before the readers start."""
 
@@ -7,19 +7,22 @@ from operatorkit import *
 keelway = python_sdk()
 SCRIPT = """
 console.log("ready");
-for await (const entry of await client.read("lot", { from: "next", follow: true, wait: true })) console.log(entry.text);
+for await (const entry of await client.read("lot", { from: "%s", follow: true, wait: true })) console.log(entry.text);
 """
 with Network() as net:
     urls = [node.url for node in net.nodes]
     house, python = (keelway.connect(urls, net.id, key=own_key(net)) for _ in range(2))
     CONTROL and house.create("lot")
-    got = {"python": [], "typescript": collect(node_program(net, urls, SCRIPT).stdout)}
-    background(
-        lambda: [
-            got["python"].append(entry.data.decode()) for entry in python.read("lot", "next", follow=True, wait=True)
-        ]
-    )
-    wait(lambda: got["typescript"], 20) or setup_failed("the program did not start")
+    got = {}
+
+    def follow(start, lines):
+        for entry in python.read("lot", start, follow=True, wait=True):
+            lines.append(entry.data.decode())
+
+    for start in ("last", "next"):
+        got[f"typescript {start}"] = lines = collect(node_program(net, urls, SCRIPT % start).stdout)
+        wait(lambda: lines, 20) or setup_failed("the program did not start")
+        background(follow, start, got.setdefault(f"python {start}", []))
     time.sleep(3)
     house.create("lot")
     bids = [f"bid {number}" for number in range(100)]

@@ -421,9 +421,11 @@ impl Reads {
         }
         if !reader.has_started() {
             if size == 0 && reader.read.wait {
-                if reader.read.follow && matches!(reader.read.from, Start::Next) {
-                    // All of a namespace that does not exist yet is new.
-                    reader.read.from = Start::At(1);
+                // All of a namespace that does not exist yet is new.
+                match reader.read.from {
+                    Start::Next if reader.read.follow => reader.read.from = Start::At(1),
+                    Start::Last if reader.read.follow => reader.read.from = Start::Earliest,
+                    _ => {}
                 }
                 self.queries.calls.set(tag, Stage::Resting(link.after(link.tuning.poll_every)));
                 return Ok(());

@@ -108,8 +108,8 @@ export class Feed {
     const { follow, wait } = this.span;
     let { from } = this.span;
     // All of a namespace that does not exist yet is new. Only a read gets a head that proves it absent.
-    if (from === "next" && follow && wait && (await this.open(false)).head.size === 0)
-      from = { seq: 0, root: undefined };
+    if ((from === "next" || from === "last") && follow && wait && (await this.open(false)).head.size === 0)
+      from = from === "next" ? { seq: 0, root: undefined } : "earliest";
     let page: OpenPage;
     while ((page = await this.open(follow)).head.size === 0) {
       this.withdraw?.();

@@ -26,33 +26,36 @@ test("a follow of a namespace that does not exist says so", async (t) => {
   });
 });
 
-test("a follow of new entries that waits for its namespace misses none", async (t) => {
-  let [isHeld, wasTold] = [false, () => {}];
-  const [direct, told] = [await client(t), new Promise<void>((resolve) => (wasTold = resolve))];
-  const url = await gateway(t, {
-    request(request, answer) {
-      if (!isHeld || request.kind !== "query") return [request];
-      answer({ kind: "declined", tag: request.tag, why: { kind: "busy", retryMs: 10 } });
-      return [];
-    },
-    reply(reply) {
-      if (reply.kind === "declined" && reply.why.kind === "not_yet") {
-        isHeld = true;
-        wasTold();
-      }
-      return [reply];
-    },
+for (const from of ["next", "last"] as const) {
+  test(`a follow from ${from} that waits for its namespace misses none`, async (t) => {
+    let [isHeld, wasTold] = [false, () => {}];
+    const [direct, told] = [await client(t), new Promise<void>((resolve) => (wasTold = resolve))];
+    const url = await gateway(t, {
+      request(request, answer) {
+        if (!isHeld || request.kind !== "query") return [request];
+        answer({ kind: "declined", tag: request.tag, why: { kind: "busy", retryMs: 10 } });
+        return [];
+      },
+      reply(reply) {
+        if (reply.kind === "declined" && reply.why.kind === "not_yet") {
+          isHeld = true;
+          wasTold();
+        }
+        return [reply];
+      },
+    });
+    const bus = await client(t, { urls: url, discover: false });
+    const reading = bus.read(t.name, { from, follow: true, wait: true });
+    await told;
+    await direct.create(t.name);
+    saved(await direct.write(t.name, "first"));
+    saved(await direct.write(t.name, "second"));
+    isHeld = false;
+    const reader = await reading;
+    saved(await direct.write(t.name, "third"));
+    assert.deepEqual(await texts(reader, 1), ["first"]);
   });
-  const bus = await client(t, { urls: url, discover: false });
-  const reading = bus.read(t.name, { from: "next", follow: true, wait: true });
-  await told;
-  await direct.create(t.name);
-  saved(await direct.write(t.name, "first"));
-  isHeld = false;
-  const reader = await reading;
-  saved(await direct.write(t.name, "second"));
-  assert.deepEqual(await texts(reader, 1), ["first"]);
-});
+}
 
 test("a follow ends when the log comes back shorter", async (t) => {
   let first: Reply | undefined;

@@ -302,11 +302,13 @@ fn a_follow_of_new_entries_that_waits_for_its_namespace_misses_none() {
     let mut world = World::new(&["good"]);
     let first = FirstPolicy::plain(world.trust.network(), key(1).public(), "later");
     world.ns = first.id();
-    let follow = world.read(world.all().start(Start::Next).follow().wait());
+    let follows = [Start::Next, Start::Last].map(|from| world.read(world.all().start(from).follow().wait()));
     world.others_do(Action::Create(Box::new(first)));
     world.others_write(2);
     world.run_for(std::time::Duration::from_secs(5));
-    assert_eq!(&world.entries(follow)[..], world.log());
+    for follow in follows {
+        assert_eq!(&world.entries(follow)[..], world.log());
+    }
 }
 
 #[test]
