@@ -12,4 +12,4 @@ A Unix socket would have told at once whether its holder lives, but its path is 
 
 The test is "containers that share a folder undo none of each other's updates" in `sdk/typescript/test/store.test.ts`.
 
-A container that is killed in the middle of a save holds up the next for at most 5 s. One that is frozen for longer in the middle of a save can still overlap with another.
+A container that is killed in the middle of a save holds up the next for at most 5 s. One that is frozen for longer in the middle of a save loses the lock, and [saves again](frozen-container-undoes-save.md).

@@ -1,14 +1,17 @@
 /**
  * A lock between Node's processes, which have no `flock`.
  *
- * It is a folder. Whoever wants it makes a file there that is named after itself, and holds the lock if it then sees
+ * It is a folder. Whoever wants it makes a claim there that is named after itself, and holds the lock if it then sees
  * no other. So a kill at any moment leaves nothing whose owner is unknown. Another container's processes cannot be
- * seen, so a holder also keeps its file's time fresh.
+ * seen, so a holder also keeps its claim's time fresh.
+ *
+ * A holder that is only frozen looks dead too. So a claim is a folder, from which its holder renames what it has
+ * written into place. Once another has deleted the claim, that fails, and the holder starts again.
  */
 
 import { createHash } from "node:crypto";
 import { readlinkSync, utimesSync } from "node:fs";
-import { mkdir, readdir, rm, rmdir, stat, writeFile } from "node:fs/promises";
+import { mkdir, readdir, rm, rmdir, stat } from "node:fs/promises";
 import { hostname } from "node:os";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -35,7 +38,11 @@ function scope(): string {
 const SCOPE = scope();
 const ME = `${process.pid}-${threadId}-${SCOPE}`;
 
-const hasCode = (error: unknown, code: string): boolean => (error as NodeJS.ErrnoException).code === code;
+export const hasCode = (error: unknown, code: string): boolean =>
+  (error as NodeJS.ErrnoException).code === code;
+
+/** Work throws this if it finds its claim deleted, and has changed nothing. */
+export class LostClaim extends Error {}
 
 function isRunning(pid: number): boolean {
   try {
@@ -48,23 +55,26 @@ function isRunning(pid: number): boolean {
 /** Whether another's claim stands. One that was left behind is deleted. */
 async function stands(folder: string, claim: string): Promise<boolean> {
   const path = join(folder, claim);
-  const ageMs = Math.abs(Date.now() - (await stat(path)).mtimeMs);
+  // The look may take long, and that time is not the claim's age. A clock that was put back leaves one ahead.
+  const before = Date.now();
+  const { mtimeMs } = await stat(path);
+  const ageMs = Math.max(before - mtimeMs, mtimeMs - Date.now());
   if (claim.endsWith(SCOPE) ? ageMs < LIFE_MS && isRunning(parseInt(claim)) : ageMs < FOREIGN_LIFE_MS)
     return true;
-  await rm(path, { force: true });
+  await rm(path, { recursive: true, force: true });
   return false;
 }
 
 async function claim(folder: string): Promise<boolean> {
   try {
     await mkdir(folder, { recursive: true, mode: 0o700 });
-    await writeFile(join(folder, ME), "");
+    await mkdir(join(folder, ME), { recursive: true, mode: 0o700 });
     for (const other of await readdir(folder))
       if (other !== ME && (await stands(folder, other))) return false;
     return true;
   } catch (error) {
-    // A holder has just deleted its claim, or the folder.
-    if (hasCode(error, "ENOENT")) return false;
+    // A holder has just deleted its claim or the folder, or has woken and written into its claim.
+    if (hasCode(error, "ENOENT") || hasCode(error, "ENOTEMPTY")) return false;
     throw error;
   }
 }
@@ -78,16 +88,18 @@ function renew(path: string): void {
   }
 }
 
-/** One thread must not ask for a lock that it holds. */
-export async function withLock(folder: string, work: () => Promise<void>): Promise<void> {
+/** `work` is given the claim's path. One thread must not ask for a lock that it holds. */
+export async function withLock(folder: string, work: (claim: string) => Promise<void>): Promise<void> {
   const path = join(folder, ME);
   for (let tries = 0; ; tries++) {
     const renewing = setInterval(renew, RENEW_MS, path).unref();
     try {
-      if (await claim(folder)) return await work();
+      if (await claim(folder)) return await work(path);
+    } catch (error) {
+      if (!(error instanceof LostClaim)) throw error;
     } finally {
       clearInterval(renewing);
-      await rm(path, { force: true });
+      await rm(path, { recursive: true, force: true });
       await rmdir(folder).catch(() => undefined);
     }
     await sleep(backoffMs(Math.min(tries, 2)));

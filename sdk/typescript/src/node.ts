@@ -7,7 +7,7 @@ import { dirname, join, resolve } from "node:path";
 import pLimit from "p-limit";
 import { parse } from "smol-toml";
 import { Key, parseTicket } from "./key.js";
-import { withLock } from "./lock.js";
+import { hasCode, LostClaim, withLock } from "./lock.js";
 import { type Store, turnsByName } from "./store.js";
 
 const defaultHome = (): string => process.env.KEELWAY_HOME ?? join(homedir(), ".keelway");
@@ -76,14 +76,14 @@ async function makeFolder(folder: string): Promise<void> {
 }
 
 /** `writeFile` goes on after a short write, so a full disk is an error and leaves the old file in place. */
-async function replaceFile(path: string, value: Uint8Array): Promise<void> {
-  const draft = join(dirname(path), `${randomUUID()}.tmp`);
+async function replaceFile(path: string, value: Uint8Array, claim: string | undefined): Promise<void> {
+  const draft = join(claim ?? dirname(path), `${randomUUID()}.tmp`);
   try {
     await writeFile(draft, value, { mode: 0o600, flush: true });
     await rename(draft, path);
   } catch (error) {
     await rm(draft, { force: true });
-    throw error;
+    throw claim && hasCode(error, "ENOENT") ? new LostClaim(`the lock on ${path} was taken away`) : error;
   }
 }
 
@@ -104,16 +104,27 @@ export function folderStore(given: string): Store {
   let making: Promise<void> | undefined;
   const made = () => (making ??= makeFolder(folder).finally(() => (making = undefined)));
   const inTurn = turnsByName();
+  /** The claim on each lock that is held. */
+  const claims = new Map<string, string>();
+  const lock = (name: string, work: () => Promise<void>) =>
+    withLock(join(folder, `${encodeURIComponent(name)}.lock`), async (claim) => {
+      claims.set(name, claim);
+      try {
+        await work();
+      } finally {
+        await inTurn(name, () => Promise.resolve(void claims.delete(name)));
+      }
+    });
   const replace = async (name: string, value: Uint8Array) => {
     await made();
-    await replaceFile(path(name), value);
+    await replaceFile(path(name), value, claims.get(name));
     await syncFolder(folder);
   };
   return {
     get: (name) => readFile(path(name)).catch(ifAbsent),
     set: (name, value) => inTurn(name, () => limit(replace, name, value)),
     delete: (name) => inTurn(name, () => rm(path(name), { force: true })),
-    lock: (name, work) => made().then(() => withLock(join(folder, `${encodeURIComponent(name)}.lock`), work)),
+    lock: (name, work) => made().then(() => lock(name, work)),
     async names() {
       await made();
       const files = await readdir(folder);

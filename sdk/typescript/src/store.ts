@@ -10,7 +10,10 @@ export interface Store {
   set(name: string, value: Uint8Array): Promise<void>;
   delete(name: string): Promise<void>;
   names(): Promise<string[]>;
-  /** Runs `work` while no other process or tab runs any under this name. A store that none share needs none. */
+  /**
+   * Runs `work` while no other process or tab runs any under this name. A store that none share needs none.
+   * If the lock can be lost, the `set` of this name must then fail, and `work` is run again.
+   */
   lock?(name: string, work: () => Promise<void>): Promise<void>;
 }
 

@@ -5,6 +5,7 @@ import { once } from "node:events";
 import {
   closeSync,
   existsSync,
+  mkdirSync,
   mkdtempSync,
   openSync,
   readdirSync,
@@ -21,7 +22,7 @@ import { join, relative } from "node:path";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { folderStore } from "keelway/node";
-import { Outbox } from "../src/store.js";
+import { Outbox, update } from "../src/store.js";
 import { memoryStore } from "./memory.js";
 
 const skip = process.platform !== "linux" && "it finds a descriptor's path in /proc";
@@ -179,3 +180,50 @@ test("a claim is renewed while a slow disk holds all of Node's threads", { skip 
     assert.notEqual(renewedAt, 0);
   });
 });
+
+test("a slow look at a live claim does not take the lock", (t) => {
+  const root = mkdtempSync(join(tmpdir(), "keelway-store-"));
+  t.after(() => rmSync(root, { recursive: true }));
+  // Each look takes a minute by this container's clock, and sees the claim as it was at its start or its end.
+  const program = `import files from "node:fs/promises";
+    import { syncBuiltinESMExports } from "node:module";
+    let [now, looks] = [Date.now(), 0];
+    Date.now = () => now;
+    files.stat = async () => (++looks > 3 ? process.exit(0) : { mtimeMs: (now += 60_000) - (looks % 2) * 60_000 });
+    syncBuiltinESMExports();
+    const { folderStore } = await import("${new URL("../src/node.js", import.meta.url).href}");
+    await folderStore(process.argv[1]).lock("cursor", () => process.exit(3));`;
+  mkdirSync(join(root, "cursor.lock"));
+  writeFileSync(join(root, "cursor.lock/1-0-elsewhere"), "");
+  assert.equal(spawnSync(process.execPath, ["--input-type=module", "-e", program, root]).status, 0);
+});
+
+for (const step of ["writeFile", "rename"]) {
+  test(`a holder that loses its lock while it is frozen before ${step} undoes no update`, async (t) => {
+    const root = mkdtempSync(join(tmpdir(), "keelway-store-"));
+    t.after(() => rmSync(root, { recursive: true }));
+    const program = `import { readSync, writeSync } from "node:fs";
+      import files from "node:fs/promises";
+      import { syncBuiltinESMExports } from "node:module";
+      const real = files.${step};
+      let isFirst = true;
+      files.${step} = (path, ...rest) => {
+        if (path.endsWith(".tmp") && isFirst) (isFirst = false), writeSync(1, "frozen"), readSync(0, Buffer.alloc(1));
+        return real(path, ...rest);
+      };
+      syncBuiltinESMExports();
+      const { folderStore } = await import("${new URL("../src/node.js", import.meta.url).href}");
+      const { update } = await import("${new URL("../src/store.js", import.meta.url).href}");
+      await update(folderStore(process.argv[1]), "list", (old = []) => new Uint8Array([...old, 1]));`;
+    const frozen = spawn(process.execPath, ["--input-type=module", "-e", program, root]);
+    t.after(() => frozen.kill());
+    await once(frozen.stdout, "data");
+    const folder = join(root, "list.lock");
+    utimesSync(join(folder, readdirSync(folder)[0]!), 0, 0);
+    await update(folderStore(root), "list", (old) => new Uint8Array([...(old ?? []), 2]));
+    frozen.stdin.end();
+    assert.deepEqual(await once(frozen, "exit"), [0, null]);
+    assert.deepEqual([...(await folderStore(root).get("list"))!], [2, 1]);
+    assert.deepEqual(readdirSync(root), ["list.keelway"]);
+  });
+}
