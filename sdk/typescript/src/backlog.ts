@@ -5,6 +5,7 @@
  * Sent alone it could pass earlier writes, so those are saved first.
  */
 
+import type { Signer } from "./format/write.js";
 import type { Outcome, Written } from "./outcome.js";
 
 const MISSING = { outcome: "not_yet", reason: "predecessor_missing" } as const;
@@ -49,4 +50,6 @@ export class Backlog {
 export interface Turn {
   backlog: Backlog;
   at: number;
+  /** What signed it, if this client did. */
+  key: Signer | Signer[] | undefined;
 }

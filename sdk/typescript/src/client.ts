@@ -89,9 +89,9 @@ export class Client {
     outbox: Outbox | undefined,
   ) {
     this.network = options.network;
-    const { urls, discover = true } = options;
+    const { urls, key, discover = true } = options;
     const tickets = (options.tickets ?? []).map(parseTicket);
-    this.session = new Session([urls].flat(), this.network, { outbox, discover, tickets, onStatus });
+    this.session = new Session([urls].flat(), this.network, { outbox, key, discover, tickets, onStatus });
   }
 
   /** Resolves once a node of the network has answered. */

@@ -97,10 +97,10 @@ export class Link {
     this.current?.connection.send(request);
   }
 
-  /** The node has given an answer that was proved. */
-  progressed(): void {
+  /** The node has sent something that was proved. `askedAt` is when its request was sent, if it has one. */
+  progressed(askedAt = Infinity): void {
     if (!this.current) return;
-    this.current.watch.progressAt = performance.now();
+    this.current.watch.progressed(askedAt);
     this.current.connection.target.failures = this.stalls = 0;
   }
 

@@ -346,7 +346,7 @@ export class Queries {
     if (reply.kind === "page" && !fits(query, reply.page))
       throw new ProofError("wrong_answer", "it sent other entries than those asked for");
     const answer = reply.kind === "policy" ? reply.page : new OpenPage(reply.page);
-    this.link.progressed();
+    this.link.progressed(open.sentAt);
     this.came(open, answer instanceof OpenPage ? answer.bytes : 0);
     if (!this.view.witness(head)) return this.end(open, new ReadError("broken_promise", ns));
     const wasWithheld = this.audited?.open === open && head.size > this.audited.size;

@@ -11,6 +11,7 @@ import { Clock } from "./clock.js";
 import type { Reading } from "./connection.js";
 import { ProofError } from "./format/tree.js";
 import type { Certificate, Reply, ReplyOf } from "./format/types.js";
+import type { Signer } from "./format/write.js";
 import { Link, type Party, type Status } from "./link.js";
 import { Parts } from "./parts.js";
 import { Queries } from "./queries.js";
@@ -55,6 +56,7 @@ export class Session implements Party {
     network: string,
     private readonly options: {
       outbox: Outbox | undefined;
+      key: Signer | undefined;
       discover: boolean;
       tickets: Uint8Array[];
       onStatus(status: Status): void;
@@ -64,7 +66,7 @@ export class Session implements Party {
     this.link = new Link(urls, network, this);
     this.clock = new Clock(network);
     this.budget = new Budget(this.link.pace.down);
-    this.writes = new Writes(this.link, view, this.clock, options.outbox);
+    this.writes = new Writes(this.link, view, this.clock, options.outbox, options.key);
     this.parts = new Parts(this.link, this.writes, options.outbox);
     this.queries = new Queries(this.link, view, this.clock);
   }

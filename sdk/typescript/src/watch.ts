@@ -4,7 +4,8 @@
  * A ping travels behind all that was sent before it. So a request is late only if pings that followed it
  * keep coming back without its answer, which no slow link and no pause of this program can cause. Silence
  * is judged by the clock, with allowances for the measured round trip and for a large message in transit.
- * So is a node that ignores a ping and goes on talking, if it proves nothing and sends too little to fill a link.
+ * So is a node that ignores a ping and goes on talking, if it answers no earlier request and sends too little to
+ * fill a link.
  */
 
 import type { Reading } from "./connection.js";
@@ -56,7 +57,7 @@ export class Watch {
   /** When the node last gave an answer that was proved. */
   progressAt = -Infinity;
   /** The unanswered pings. At most one went ahead of a large request, and at most one did not. */
-  private readonly pings: { sentAt: number; isAhead: boolean; bytesHeard: number }[] = [];
+  private readonly pings: { sentAt: number; isAhead: boolean; bytesHeard: number; movedAt: number }[] = [];
   /** When the node last showed that large messages may be crossing. */
   private carryingAt = -Infinity;
   /** The limit that the first ping has missed, if it has. */
@@ -77,7 +78,8 @@ export class Watch {
   /** Pings, unless a ping is on its way. One that `isAhead` of a large request gives way only to another such. */
   ping(isAhead = false): void {
     if (this.pings.some((ping) => ping.isAhead || !isAhead)) return;
-    this.pings.push({ sentAt: performance.now(), isAhead, bytesHeard: 0 });
+    const now = performance.now();
+    this.pings.push({ sentAt: now, isAhead, bytesHeard: 0, movedAt: now });
     this.sendPing();
   }
 
@@ -85,6 +87,12 @@ export class Watch {
     this.heardAt = performance.now();
     if (bytes >= BULK_BYTES) this.carryingAt = this.heardAt;
     for (const ping of this.pings) ping.bytesHeard += bytes;
+  }
+
+  /** Takes a proved answer to a request of that time. Only one that went before a ping can have held it up. */
+  progressed(askedAt: number): void {
+    this.progressAt = performance.now();
+    for (const ping of this.pings) if (askedAt <= ping.sentAt) ping.movedAt = this.progressAt;
   }
 
   /** Takes the answer to a ping. One that nobody asked for gives no reading. */
@@ -134,11 +142,11 @@ export class Watch {
     return waitedMs > patience * (servesOthers ? BUSY_NODE_FACTOR : 1);
   }
 
-  /** How long the node has sent replies that prove nothing in place of a ping's, beyond what a slow link explains. */
+  /** How long the node has sent other replies in place of a ping's, beyond what a slow link explains. */
   private talkedPastPingMs({ since, largestWrite }: Owed): number {
     const [ping] = this.pings;
     if (!ping) return 0;
     const crossingMs = this.pace.limitMs + (largestWrite + ping.bytesHeard) / SLOWEST_BYTES_PER_MS;
-    return this.heardAt - Math.max(since, ping.sentAt, this.progressAt) - crossingMs;
+    return this.heardAt - Math.max(since, ping.movedAt) - crossingMs;
   }
 }

@@ -12,7 +12,7 @@ import { type Clock, settledBy } from "./clock.js";
 import { decode, Input } from "./format/codec.js";
 import { checkCovers, receiptLeaf } from "./format/directory.js";
 import { climb, ProofError } from "./format/tree.js";
-import { type Decline, type ReplyOf, Write } from "./format/types.js";
+import { type Decline, type ReplyOf, Write, type WriteId } from "./format/types.js";
 import {
   flaw,
   isTooLarge,
@@ -22,6 +22,7 @@ import {
   scan,
   sign,
   type Signed,
+  type Signer,
   writeHash,
 } from "./format/write.js";
 import { type Draft, hasGivenId, Lane, NO_ENTRY, type OpenWrite, successorsOutcome } from "./lane.js";
@@ -40,6 +41,8 @@ const OVERHEAD_BYTES = 1024;
 export const RESIGNINGS = 3;
 /** A closing time that is older than this is taken for a slip, such as seconds for milliseconds. */
 const LONG_PAST_MS = 86_400_000;
+
+const LATE = { outcome: "unknown", reason: "timeout" } as const;
 
 /** How a write from an earlier run is sent. `question` asks about the ID that it follows. */
 export interface Recovery {
@@ -69,10 +72,18 @@ const isProvedSaved = (write: OpenWrite): boolean =>
 
 /** The outcome of a write that was swept along, given the answer about its ID. An earlier run may have saved that. */
 async function orEarlier(swept: Written, asking: Promise<Written>): Promise<Written> {
-  const answer = await asking.catch((): Written => ({ outcome: "unknown", reason: "timeout" }));
+  const answer = await asking.catch((): Written => LATE);
   if (isTaken(answer)) return answer;
   if (answer.outcome === "refused" || swept.outcome === "not_yet") return swept;
   return { ...answer, id: swept.id ?? answer.id, write: swept.write };
+}
+
+/** Signs a write that cannot land, and only finds out whether this ID is taken. */
+function signQuestion(ns: string, id: WriteId, key: Signer | Signer[]): Promise<Uint8Array> {
+  // The payload is random, so that no answer to an earlier question fits.
+  const bytes = crypto.getRandomValues(new Uint8Array(16));
+  const action = { kind: "data", payload: { kind: "bytes", bytes }, invitation: null } as const;
+  return sign({ ns, id, after: null, expectSeq: NO_ENTRY, action }, key).then(({ bytes }) => bytes);
 }
 
 export class Writes {
@@ -89,6 +100,7 @@ export class Writes {
     private readonly view: View,
     private readonly clock: Clock,
     private readonly outbox: Outbox | undefined,
+    private readonly ownKey: Signer | undefined,
   ) {}
 
   /** Signs and stores a write at once, whether or not a node is connected. */
@@ -115,12 +127,16 @@ export class Writes {
     if (turn && !this.isClosed) return this.submitInTurn(given, turn, timeoutMs);
     const writing = this.resend(given, timeoutMs, this.outbox, left);
     if (!left?.lane) return writing;
-    // Bytes that are refused for good are their own question.
-    return writing.then((written) =>
-      isSweptAlong(written) && written.outcome === "refused"
-        ? orEarlier(written, this.submitPart(given, timeoutMs))
-        : written,
-    );
+    return writing.then((written) => {
+      if (!isSweptAlong(written)) return written;
+      // Bytes that are refused for good are their own question.
+      if (written.outcome === "refused") return orEarlier(written, this.submitPart(given, timeoutMs));
+      const asking = this.sendIfTaken(given, undefined, performance.now() + timeoutMs);
+      return orEarlier(
+        written,
+        asking.then((repeat) => repeat ?? written),
+      );
+    });
   }
 
   /** As `submit`, for a write that the outbox has in another form. */
@@ -187,7 +203,7 @@ export class Writes {
     }));
     const leaves = items.map((item, at) => ({ position: verdicts[at]!.position, hash: receiptLeaf(item) }));
     checkCovers(certificate, proof, new Set(items.map(({ ns }) => ns)), leaves);
-    this.link.progressed();
+    this.link.progressed(writes.reduce((first, { sentAt }) => Math.min(first, sentAt ?? first), Infinity));
     verdicts.forEach(({ tag, position, verdict }, at) => {
       const write = this.open.get(tag);
       if (!write) return;
@@ -257,16 +273,40 @@ export class Writes {
     return this.start(ns, { ...draft, expectSeq: NO_ENTRY }, timeoutMs, new Lane(this.link), undefined);
   }
 
-  /** Sends a failed writer's write once those before it are saved. */
-  private async submitInTurn(write: Uint8Array, { backlog, at }: Turn, timeoutMs: number): Promise<Written> {
+  /** Sends a failed writer's write once those before it are saved, or if it can no longer land. */
+  private async submitInTurn(write: Uint8Array, turn: Turn, timeoutMs: number): Promise<Written> {
     const giveUpAt = performance.now() + timeoutMs;
-    const late = { outcome: "unknown", reason: "timeout" } as const;
-    const send = (bytes: Uint8Array, outbox?: Outbox): Promise<Written> =>
-      this.isClosed ? Promise.resolve(late) : this.resend(bytes, giveUpAt - performance.now(), outbox);
-    const saving = backlog.save(at, giveUpAt, send).then((failed) => ({ failed }));
-    const { failed } = (await settledBy(saving, giveUpAt)) ?? { failed: late };
+    const send = (bytes: Uint8Array) => this.sendBy(bytes, giveUpAt);
+    const saving = turn.backlog.save(turn.at, giveUpAt, send).then((failed) => ({ failed }));
+    const { failed } = (await settledBy(saving, giveUpAt)) ?? { failed: LATE };
     const id = printId(decode(Write, write).id);
-    return { id, write, ...(failed ?? (await send(write, this.outbox))) };
+    if (!failed) return { id, write, ...(await this.sendBy(write, giveUpAt, this.outbox)) };
+    const repeat =
+      failed.outcome === "unknown" ? undefined : await this.sendIfTaken(write, turn.key, giveUpAt);
+    return { id, write, ...(repeat ?? failed) };
+  }
+
+  /**
+   * The outcome of a write that must not land, if something is saved under its ID, or `unknown` if that may be so.
+   * Only its signer can ask.
+   */
+  private async sendIfTaken(
+    bytes: Uint8Array,
+    signer: Turn["key"],
+    giveUpAt: number,
+  ): Promise<Written | undefined> {
+    const { ns, id, signers } = decode(Write, bytes);
+    const isOwn = signers.kind === "key" && signers.key === this.ownKey?.public;
+    const key = signer ?? (isOwn ? this.ownKey : undefined);
+    if (!key) return undefined;
+    const ask = async () => this.sendBy(await signQuestion(ns, id, key), giveUpAt);
+    const answer = (await settledBy(ask(), giveUpAt)) ?? LATE;
+    if (isTaken(answer)) return this.sendBy(bytes, giveUpAt);
+    return answer.outcome === "unknown" ? { outcome: answer.outcome, reason: answer.reason } : undefined;
+  }
+
+  private sendBy(bytes: Uint8Array, giveUpAt: number, outbox?: Outbox): Promise<Written> {
+    return this.isClosed ? Promise.resolve(LATE) : this.resend(bytes, giveUpAt - performance.now(), outbox);
   }
 
   private resend(
@@ -294,11 +334,7 @@ export class Writes {
   private question(write: OpenWrite, before: OpenWrite | undefined): Promise<Uint8Array | undefined> {
     if (!before || !hasGivenId(before) || before.isRepeat) return Promise.resolve(undefined);
     const id = parseId(printId(before.id!), write.id!.deadline);
-    // The payload is random, so that no answer to an earlier question fits.
-    const bytes = crypto.getRandomValues(new Uint8Array(16));
-    const action = { kind: "data", payload: { kind: "bytes", bytes }, invitation: null } as const;
-    const body = { ns: write.ns, id, after: null, expectSeq: NO_ENTRY, action };
-    return sign(body, write.draft!.key).then(({ bytes }) => bytes);
+    return signQuestion(write.ns, id, write.draft!.key);
   }
 
   /**
@@ -501,8 +537,8 @@ export class Writes {
     }
     const [behind, all] = [lane.behind(write), [...lane.open]];
     const backlog = new Backlog(all);
-    // The second write names the first, and so cannot pass it.
-    for (const [at, open] of all.entries()) if (at > 1 && !open.isChained) open.turn = { backlog, at };
+    for (const [at, open] of all.entries())
+      if (at > 0 && !open.isChained) open.turn = { backlog, at, key: open.draft?.key };
     if (outcome.outcome !== "unknown")
       write.outbox?.drop([write, ...behind].flatMap(({ kept }) => kept ?? []));
     this.report(write, outcome, receipt);

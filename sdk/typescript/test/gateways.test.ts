@@ -99,6 +99,26 @@ test("a node that turns writes away and ignores pings is left", async (t) => {
   assert.match(left[0]!, /waiting too long|did not answer/);
 });
 
+for (const chat of ["live entries", "answers to later requests"]) {
+  test(`a node that ignores a write and pings is left, though it sends ${chat}`, async (t) => {
+    let isDeaf = false;
+    const { bus, ns, left } = await behind(t, {
+      request(request) {
+        isDeaf ||= request.kind === "write";
+        return isDeaf && (request.kind === "write" || request.kind === "ping") ? [] : [request];
+      },
+    });
+    const other = await client(t);
+    const isLive = chat === "live entries";
+    if (isLive) texts(bus.read(ns, { follow: true })).catch(() => undefined);
+    await bus.head(ns);
+    const talk = () => (isLive ? other.write(ns, "chat") : bus.head(ns));
+    const timer = setInterval(() => void talk().catch(() => undefined), 200);
+    saved(await bus.write(ns, "bid").finally(() => clearInterval(timer)));
+    assert.match(left[0]!, /waiting too long|did not answer/);
+  });
+}
+
 test("order holds when writes are turned away, and live pages are dropped or doubled", async (t) => {
   let [writes, pages] = [0, 0];
   const { bus, ns } = await behind(t, {

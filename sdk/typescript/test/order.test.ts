@@ -1,9 +1,9 @@
 /** The log gets a prefix of a writer's writes, and the outcomes say so. */
 
 import assert from "node:assert/strict";
-import { test } from "node:test";
+import { test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { saved, type Store, type Written } from "keelway";
+import { type Options, saved, type Store, type Written } from "keelway";
 import { decode } from "../src/format/codec.js";
 import { type Reply, type Request, Write } from "../src/format/types.js";
 import { payloadOf, split } from "../src/format/write.js";
@@ -72,6 +72,65 @@ test("nor does such a write pass one that is refused by then", async (t) => {
   assert.deepEqual(await texts(bus.read(ns)), ["17", "other"]);
 });
 
+/** A client whose writes get nowhere while `link.isDown`. */
+async function cutOff(t: TestContext, options: Partial<Options> = {}) {
+  const [near, link] = [await client(t), { isDown: true }];
+  const request = (request: Request) => (link.isDown && request.kind === "write" ? [] : [request]);
+  const urls = await gateway(t, { request });
+  const bus = await client(t, { urls, discover: false, timeoutMs: 1000, ...options });
+  return { near, link, bus, ns: await near.create(t.name) };
+}
+
+const fate = (written: Written) => (written.outcome === "saved" ? written.seq : written.reason);
+const patient = { timeoutMs: 30_000 };
+
+test("a second write that is submitted again does not pass a first that is a conflict", async (t) => {
+  const { near, link, bus, ns } = await cutOff(t);
+  saved(await near.write(ns, "other", { id: "a" }));
+  const writer = bus.writer(ns, { lifetimeMs: 120_000 });
+  const writes = await Promise.all(["a", "b"].map((id) => writer.write(id, { id })));
+  link.isDown = false;
+  assert.equal(fate(await bus.submit(writes[0]!.write!, patient)), "conflict");
+  assert.equal(fate(await bus.submit(writes[1]!.write!, patient)), "predecessor_missing");
+  assert.deepEqual(await texts(near.read(ns)), ["other"]);
+});
+
+for (const run of ["this", "an earlier"]) {
+  test(`a saved name of ${run} run keeps its number when it is submitted behind a refused write`, async (t) => {
+    const store = memoryStore();
+    const { near, link, bus: first, ns } = await cutOff(t, { store });
+    const writer = first.writer(ns, { lifetimeMs: 120_000 });
+    let writes = await Promise.all(["a", "b", "c", "d", "e"].map((id) => writer.write(id, { id })));
+    let bus = first;
+    if (run !== "this") {
+      bus = await client(t, { urls: first.url!, discover: false, timeoutMs: 1000, store });
+      writes = await Promise.all(bus.recovered.map(({ written }) => written));
+    }
+    for (const id of ["a", "d"]) saved(await near.write(ns, "other", { id }));
+    for (const id of ["b", "e"]) saved(await near.write(ns, id, { id }));
+    link.isDown = false;
+    const told = await Promise.all(writes.map(({ write }) => bus.submit(write!, patient)));
+    assert.deepEqual(told.map(fate), ["conflict", 4, "predecessor_missing", "conflict", 5]);
+    assert.deepEqual(
+      told.map(({ write }) => write),
+      writes.map(({ write }) => write),
+    );
+    assert.deepEqual(await texts(near.read(ns)), ["other", "other", "b", "e"]);
+  });
+}
+
+test("so does one that is recovered behind a refused write", async (t) => {
+  const store = memoryStore();
+  const { near, bus, ns } = await cutOff(t, { store });
+  const writer = bus.writer(ns, { lifetimeMs: 120_000 });
+  await Promise.all(["a", "b", "c"].map((id) => writer.write(id, { id })));
+  saved(await near.write(ns, "other", { id: "a" }));
+  saved(await near.write(ns, "c", { id: "c" }));
+  const { recovered } = await client(t, { store });
+  const told = await Promise.all(recovered.map(({ written }) => written.then(fate)));
+  assert.deepEqual(told, ["conflict", "predecessor_missing", 3]);
+});
+
 test("a gateway that calls a saved name unused does not let later writes pass earlier ones", async (t) => {
   const request = (request: Request, answer: (reply: Reply) => void) => {
     if (request.kind !== "write" || decode(Write, request.write).expectSeq === null)
@@ -99,7 +158,6 @@ test("names that were saved keep their numbers behind a write that is refused", 
   const ns = await bus.create(t.name);
   for (const id of ["a", "b"]) saved(await bus.write(ns, id, { id }));
   saved(await bus.change(ns, { kind: "close" }));
-  const fate = (written: Written) => (written.outcome === "saved" ? written.seq : written.reason);
   const list = ["new", "a", "newer", "b"];
   const told = ["closed", 2, "predecessor_lost", 3];
 

@@ -28,7 +28,7 @@ test("replies excuse an unanswered ping only if they prove something or may fill
     watch.ping();
     while ((now += 500) <= 60_000) {
       watch.hear(replyBytes);
-      if (isProved) watch.progressAt = now;
+      if (isProved) watch.progressed(0);
       if (watch.silenceMs(now, owed) > 0 || watch.isStalling(now, owed, 1)) return now;
     }
     return Infinity;
