@@ -9,6 +9,6 @@ A model that tested the clients found it. Behind a balancer, with the nodes' own
 
 One URL is now enough if it is the only one that the user gave, and the named ones have been dialled in vain, each once or seven in a row. That gives a liar nothing new if it was that URL from the start, since it could have named no other node.
 
-It costs those dials before the first read fails, and two more for each further read. Where they time out instead of being refused, each takes one or two seconds. A client that was given two URLs, of which one stays down, still waits for that one.
+It costs those dials before the first read fails, and two more for each further read. Where they time out instead of being refused, each takes one or two seconds. A client that was given two URLs, of which one stays down, [still waits for that one](dead-second-url-hides-restore.md).
 
 The tests are `the_only_url_that_works_is_believed_that_a_log_is_shorter`, the one after it, and the second in `sdk/typescript/test/agreement.test.ts`.

@@ -11,4 +11,4 @@ Replies now excuse an unanswered ping only if they prove something, or for as lo
 
 The tests are "a node that turns writes away and ignores pings is left" in `sdk/typescript/test/gateways.test.ts`, and the second in `watch.test.ts`. The conformance test is unchanged.
 
-A gateway that ignores pings can still keep a TypeScript client while it sends proved entries, or 48 kB a second of anything. The client cannot tell that from a full link.
+[A later fix](chatty-gateway-keeps-typescript.md) narrowed which proved replies excuse a ping. A gateway that sends 48 kB a second [can still keep the client](flooding-gateway-keeps-typescript.md).
