@@ -72,7 +72,7 @@ impl Inquiry {
     /// An objection that is not made again meanwhile ends.
     pub fn confirmed(&mut self, committees: &mut Committees, host: &mut Host) {
         let (now, is_first) = (host.now.elapsed, !host.is_restore_confirmed);
-        let until = now + host.tuning.inquiry.min(2 * SOON);
+        let until = objections_due(host);
         let asks = |copy: &Replica| copy.is_waiting_copy() && (is_first || copy.is_objected_to());
         if !(committees.iter().any(asks) && rule("core.confirmations_ask_again")) {
             return;
@@ -143,6 +143,18 @@ impl Inquiry {
                 self.told.get(&node).into_iter().for_each(|news| news.send(node, host));
             }
         }
+    }
+}
+
+/// When a node that is asked now has had time to object, even if the first question is lost.
+fn objections_due(host: &Host) -> Duration {
+    host.now.elapsed + host.tuning.inquiry.min(2 * SOON)
+}
+
+/// A vouch makes a copy count at once, so one that is still asking puts off standing.
+pub(crate) fn await_objections(replica: &mut Replica, host: &Host) {
+    if host.is_inquiring && replica.is_waiting_copy() && rule("core.vouched_copies_await_objections") {
+        replica.defers_until = replica.defers_until.max(objections_due(host));
     }
 }
 

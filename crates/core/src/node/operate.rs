@@ -126,6 +126,7 @@ impl Node {
             Command::Vouch => {
                 let mut copies = 0;
                 committees.visit(|replica| {
+                    crate::inquiry::await_objections(replica, host);
                     // A newcomer counts toward nothing, with or without it.
                     let charter = host.directory.latest(&replica.committee);
                     let votes =

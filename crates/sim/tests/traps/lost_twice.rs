@@ -292,6 +292,19 @@ fn a_node_that_starts_just_before_the_confirmation_can_still_object() {
 }
 
 #[test]
+fn copies_that_are_vouched_for_at_once_still_wait_for_a_slow_objection() {
+    needs("core.vouched_copies_await_objections", ONCE, || {
+        let (mut stage, lost) = parent_leaves_a_lost_child(&[A], &[D])?;
+        stage.hosts[D].withholds = vec!["Objections"];
+        restore(&mut stage, &[A], &lost);
+        stage.command(A, Command::Vouch);
+        stage.run_for(ms(400))?;
+        stage.hosts[D].withholds = Vec::new();
+        stay_apart(&mut stage, &[A], D)
+    });
+}
+
+#[test]
 fn an_objection_outlasts_its_node_until_the_operator_confirms_again() {
     holds(|| {
         let (mut stage, lost) = parent_leaves_a_lost_child(&[A], &[D])?;
