@@ -211,6 +211,12 @@ impl Host {
         self.data.segments.range(folder).map(|(_, bytes)| bytes.len() as u64).sum()
     }
 
+    /// Removes a file. What was never synced in it cannot tear the next one of that name.
+    fn unlink(&mut self, segment: Segment) {
+        self.data.segments.remove(&segment);
+        self.unsynced_bytes.retain(|(other, ..)| *other != segment);
+    }
+
     fn check_alive(&self) -> Result<()> {
         if self.is_dead { Err(StoreError::Io("the process has crashed".into())) } else { Ok(()) }
     }
@@ -238,7 +244,10 @@ impl Files for Memory {
 
     fn create(&self, segment: Segment, bytes: &[u8]) -> Result<()> {
         self.check_room(&self.host(), bytes.len())?;
-        self.change(|host| drop(host.data.segments.insert(self.place(segment), bytes.to_vec())))
+        self.change(|host| {
+            host.unlink(self.place(segment));
+            host.data.segments.insert(self.place(segment), bytes.to_vec());
+        })
     }
 
     fn write(&self, segment: Segment, offset: u32, bytes: &[u8]) -> Result<()> {
@@ -280,7 +289,7 @@ impl Files for Memory {
     }
 
     fn remove(&self, segment: Segment) -> Result<()> {
-        self.change(|host| drop(host.data.segments.remove(&self.place(segment))))
+        self.change(|host| host.unlink(self.place(segment)))
     }
 
     fn free_bytes(&self) -> Result<u64> {
