@@ -511,3 +511,31 @@ fn present_members_keep_their_writes_when_a_backup_was_confirmed_while_they_were
         expect(stage.try_bid(A, "the next")? == Outcome::Saved(5), "the saved bids are kept")
     });
 }
+
+/// B and C come back from before a restore and follow A, whose offers never arrive, so that it steps down.
+fn follow_a_in_vain(is_undone: bool, vouch_after_ms: u64) -> Result<Stage, Failure> {
+    let mut stage = forgetful()?;
+    let earlier = back_up(&mut stage)?;
+    let lost = undo(&mut stage, |stage| stage.bid(A, "lost").map(drop))?;
+    stage.make_leader(root(), A)?;
+    stage.bid(A, "the second")?;
+    stage.hosts[A].withholds = vec!["Offer", "BareOffer"];
+    restore(&mut stage, &[B, C], if is_undone { &lost } else { &earlier });
+    stage.run_for(ms(vouch_after_ms))?;
+    [B, C].into_iter().for_each(|node| _ = stage.command(node, Command::Vouch));
+    Ok(stage)
+}
+
+#[test]
+#[ignore = "fails: copies ask nobody while they follow a leader, and elect each other when it steps down"]
+fn copies_that_lose_a_present_leader_ask_again_before_they_elect_each_other() {
+    for (is_undone, vouch_after_ms) in [(true, 0), (true, 1_500), (false, 300)] {
+        holds(|| {
+            let mut stage = follow_a_in_vain(is_undone, vouch_after_ms)?;
+            stage.run_for(ms(15_000))?;
+            expect(!matches!(stage.try_bid(B, "on the copies")?, Outcome::Saved(..=4)), ONCE)?;
+            stage.hosts[A].withholds = Vec::new();
+            expect(stage.bid(A, "the next")? > 4, ONCE)
+        });
+    }
+}
