@@ -267,13 +267,15 @@ impl Creator<'_> {
     }
 }
 
-/// Lets `name` stand for a new namespace, unless it already stands for one that exists.
+/// Lets `name` stand for a new namespace, unless it already stands for one that may exist.
 pub async fn adopt_name(context: &Context, name: &str, ns: NsId) -> Result<()> {
     match context.ns(name) {
         Ok(known) if known == ns => {}
-        Ok(known) if context.client()?.locate(known).await?.size > 0 => print::note(format_args!(
-            "{name} still stands for {known}. Use the new one's ID, or `keelway ns alias NAME {ns}`."
-        )),
+        Ok(known) if !context.client()?.locate(known).await.is_ok_and(|head| head.size == 0) => {
+            print::note(format_args!(
+                "{name} still stands for {known}. Use the new one's ID, or `keelway ns alias NAME {ns}`."
+            ))
+        }
         _ if context.profile.is_some() => context.remember(name, ns)?,
         _ => {}
     }

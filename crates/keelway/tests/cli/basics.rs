@@ -135,3 +135,18 @@ fn a_flag_beats_the_environment_which_beats_the_profile() {
     shell.ok(&format!("kill -KILL {}", shell.nodes()[0]["pid"]));
     assert_eq!(shell.data(&format!("keelway read room --node {url}")), ["hello"]);
 }
+
+#[test]
+fn a_creation_is_done_though_the_names_other_namespace_cannot_be_reached() {
+    let shell = Shell::offline();
+    shell.ok("keelway dev --detach --nodes 5 --members 3; keelway key new app");
+    let old = shell.ok("keelway ns create lot --own-committee");
+    let new = shell.ok("keelway ns create lot --own-committee --key app");
+    shell.ok(&format!("keelway ns move {old} --to node3,node4,node5"));
+    shell.ok(&format!("keelway ns move {new} --to node1,node2,node3"));
+    for node in &shell.nodes()[3..] {
+        shell.ok(&format!("kill -KILL {}", node["pid"]));
+    }
+    let said = shell.exits(0, "keelway ns create lot --key app --timeout 10s").stderr;
+    assert!(said.contains(&format!("lot still stands for {old}")), "{said}");
+}
