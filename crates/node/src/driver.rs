@@ -154,6 +154,17 @@ impl Driver {
         }
     }
 
+    /// See [`Marker::catch_up`].
+    pub async fn renew_mark(self: &Arc<Self>) {
+        let this = self.clone();
+        let (done, is_done) = tokio::sync::oneshot::channel();
+        self.clerks.run(move || {
+            this.marker.catch_up();
+            _ = done.send(());
+        });
+        _ = is_done.await;
+    }
+
     /// Has every lasting thread give its memory back after each busy stretch.
     pub async fn rest(self: Arc<Self>) {
         loop {

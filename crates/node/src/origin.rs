@@ -1,8 +1,9 @@
 //! Tells a data folder from a copy of it.
 //!
-//! The file `origin` holds the birth times of itself and of the journal's folder. No tool that copies files can set a
-//! birth time, so in a copy they no longer match. The file is made with the folder, and afresh at each start and with
-//! each change of members, so that a restore which skips unchanged files, or overwrites them in place, is noticed too.
+//! The file `origin` holds the birth times of itself, of the journal's folder and of its newest segment. No tool that
+//! copies files can set a birth time, so in a copy they no longer match. The file is made with the folder, and afresh at
+//! each start, with each change of members and soon after any other write, so that a restore which skips unchanged
+//! files, or overwrites them in place, is noticed too.
 
 use crate::durable::{self, Readers};
 use anyhow::{Context, Result};
@@ -10,11 +11,13 @@ use keelway_store::Segment;
 use serde::{Deserialize, Serialize};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::SystemTime;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, SystemTime};
 use std::{fs, io};
 
 const FILE: &str = "origin";
+/// How long the mark may lag behind the journal.
+pub const RENEW_EVERY: Duration = Duration::from_secs(5);
 
 /// What a file keeps through a reboot, a rename and a change of owner, and a copy of it lacks.
 #[derive(Serialize, Deserialize)]
@@ -38,8 +41,48 @@ impl Identity {
     }
 }
 
-fn identities(mark: &Path, data: &Path) -> io::Result<[Identity; 2]> {
-    Ok([Identity::of(mark)?, Identity::of(&data.join("journal"))?])
+/// What the file `origin` holds.
+#[derive(Serialize, Deserialize)]
+struct Mark {
+    own: Identity,
+    journal: Identity,
+    #[serde(default)]
+    segment: Option<(PathBuf, Identity)>,
+}
+
+impl Mark {
+    fn new(file: &Path, data: &Path) -> io::Result<Self> {
+        let (folder, mut segment) = (data.join("journal"), None);
+        if let Some(name) = newest_segment(data)? {
+            let path = folder.join(&name);
+            segment = Some((name, Identity::of(&path)?));
+            // A power cut must not leave the mark without the segment that it names.
+            durable::sync_name(&path)?;
+        }
+        Ok(Self { own: Identity::of(file)?, journal: Identity::of(&folder)?, segment })
+    }
+
+    /// A node never makes a segment twice, and removes one only when it has a later one.
+    fn fits_segments(&self, data: &Path) -> io::Result<bool> {
+        let Some((name, marked)) = &self.segment else { return Ok(true) };
+        match Identity::of(&data.join("journal").join(name)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                Ok(newest_segment(data)?.is_some_and(|newest| newest > *name))
+            }
+            found => Ok(marked.is(&found?)),
+        }
+    }
+}
+
+/// The name of the segment that takes the journal's writes. Those of the annex begin with a 2.
+fn newest_segment(data: &Path) -> io::Result<Option<PathBuf>> {
+    let files = journal(data)?;
+    let names = files.iter().filter_map(|file| file.file_name()?.to_str());
+    let is_segment = |name: &&str| {
+        let digits = name.strip_suffix(".segment").filter(|digits| digits.starts_with('0'));
+        digits.is_some_and(|digits| u64::from_str_radix(digits, 16).is_ok())
+    };
+    Ok(names.filter(is_segment).max().map(PathBuf::from))
 }
 
 /// The journal's files. There are none if its folder is missing.
@@ -63,12 +106,14 @@ pub fn may_be_copy(data: &Path) -> Result<bool> {
 
 pub fn is_copy(data: &Path) -> Result<bool> {
     let path = data.join(FILE);
-    let read = || Ok::<_, io::Error>((fs::read(&path)?, identities(&path, data)?));
-    match read() {
-        Ok((text, found)) => {
-            let marked = serde_json::from_slice::<[Identity; 2]>(&text);
-            Ok(!marked.is_ok_and(|marked| marked.iter().zip(&found).all(|(marked, found)| marked.is(found))))
-        }
+    let fits = || {
+        let (text, own, journal) =
+            (fs::read(&path)?, Identity::of(&path)?, Identity::of(&data.join("journal"))?);
+        let Ok(mark) = serde_json::from_slice::<Mark>(&text) else { return Ok(false) };
+        Ok::<_, io::Error>(mark.own.is(&own) && mark.journal.is(&journal) && mark.fits_segments(data)?)
+    };
+    match fits() {
+        Ok(fits) => Ok(!fits),
         Err(error) if error.kind() == io::ErrorKind::NotFound => {
             is_unmarked_copy(data).with_context(|| format!("cannot read {}", data.display()))
         }
@@ -113,7 +158,7 @@ pub fn prepare_unmarked(data: &Path) -> Result<()> {
 pub fn mark(data: &Path) -> Result<()> {
     let path = data.join(FILE);
     let draft = durable::draft(&path, Readers::Owner)?;
-    let write = || fs::write(draft.path(), serde_json::to_vec(&identities(draft.path(), data)?)?);
+    let write = || fs::write(draft.path(), serde_json::to_vec(&Mark::new(draft.path(), data)?)?);
     write().with_context(|| format!("cannot write {}", path.display()))?;
     durable::finish(draft, &path)
 }
@@ -124,12 +169,19 @@ pub struct Marker {
     /// [`keelway_core::Node::member_changes`] as of the flush that is out, and as of the mark.
     flushing: AtomicU64,
     marked: AtomicU64,
+    /// Whether a flush has ended since [`Self::catch_up`] last began a mark.
+    is_behind: AtomicBool,
 }
 
 impl Marker {
     pub fn new(data: &Path) -> Result<Self> {
         mark(data)?;
-        Ok(Self { data: data.into(), flushing: AtomicU64::new(0), marked: AtomicU64::new(0) })
+        Ok(Self {
+            data: data.into(),
+            flushing: AtomicU64::new(0),
+            marked: AtomicU64::new(0),
+            is_behind: false.into(),
+        })
     }
 
     pub fn flush_begins(&self, member_changes: u64) {
@@ -138,12 +190,23 @@ impl Marker {
 
     /// A mark that came before the flush could be backed up without the change. If this fails, so has the flush.
     pub fn flush_ends(&self) -> Result<()> {
+        self.is_behind.store(true, Relaxed);
         let flushed = self.flushing.load(Relaxed);
         if self.marked.load(Relaxed) != flushed {
             mark(&self.data)?;
             self.marked.store(flushed, Relaxed);
         }
         Ok(())
+    }
+
+    /// Renews the mark if the journal has been written to. No write waits for this, and a failure leaves the old mark.
+    pub fn catch_up(&self) {
+        if self.is_behind.swap(false, Relaxed)
+            && let Err(error) = mark(&self.data)
+        {
+            tracing::debug!("{error:#}");
+            self.is_behind.store(true, Relaxed);
+        }
     }
 }
 
@@ -232,6 +295,46 @@ mod tests {
         assert!(is_copy_after("tar -cf all.tar data; mv data old; tar -xf all.tar"));
         assert!(is_copy_after("cp -a backup/. data"));
         assert!(is_copy_after("mv data/journal old; cp -a backup/journal data"));
+    }
+
+    /// Whether the data counts as a copy after a snapshot of its running node, a write, `then`, and `script`.
+    fn is_copy_after_snapshot(then: fn(&Marker), script: &str) -> bool {
+        let folder = tempfile::tempdir().unwrap();
+        let data = folder.path().join("data");
+        run(
+            &folder,
+            "mkdir -p data/journal; cd data/journal; touch 01.segment 02.segment 20.segment 03.draft",
+        );
+        let marker = Marker::new(&data).unwrap();
+        run(&folder, "cp -a data backup; echo >>data/journal/02.segment; sleep 0.05");
+        marker.flush_ends().unwrap();
+        then(&marker);
+        run(&folder, script);
+        is_copy(&data).unwrap()
+    }
+
+    #[test]
+    fn a_restore_that_leaves_the_mark_alone_is_noticed() {
+        assert!(is_copy_after_snapshot(|_| (), "mv backup/journal/02.segment data/journal"));
+        assert!(is_copy_after_snapshot(|_| (), "rm data/journal/02.segment"));
+    }
+
+    #[test]
+    fn so_is_a_snapshot_that_is_written_in_place() {
+        assert!(is_copy_after_snapshot(Marker::catch_up, "cp -a backup/. data"));
+    }
+
+    #[test]
+    fn nothing_that_a_node_does_to_its_journal_makes_a_copy() {
+        for script in [
+            "touch -d 2001-01-01 data/journal/*",
+            "cd data/journal; mv 03.draft 03.segment",
+            "cd data/journal; mv 03.draft 03.segment; rm 01.segment 02.segment",
+            "cd data/journal; rm 03.draft 20.segment",
+        ] {
+            assert!(!is_copy_after_snapshot(|_| (), script), "{script}");
+            assert!(!is_copy_after_snapshot(Marker::catch_up, script), "{script}");
+        }
     }
 
     #[test]

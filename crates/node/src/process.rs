@@ -143,6 +143,7 @@ fn run(config: Config, new_disk: bool, host: Host) -> Result<()> {
     runtime.spawn(clients.serve(for_clients));
     runtime.spawn(admin::server(driver.clone(), &config.admin, admin_token, trust, node).serve(for_admin));
     runtime.spawn(driver.clone().rest());
+    runtime.spawn(keep_mark_fresh(driver.clone()));
     runtime.spawn(stop_on(signals, driver.clone()));
     let (peers, clients, admin) = (config.peers.listen, config.clients.listen, config.admin.listen);
     tracing::info!(%node, %network, %peers, %clients, %admin, verifier = keelway_format::backend(), "started");
@@ -178,6 +179,13 @@ fn replace_disk(config: &Config, node: PublicKey, checked: Result<(), StoreError
     init_disk(config, node, DiskId(rand::random()))
 }
 
+async fn keep_mark_fresh(driver: Arc<Driver>) {
+    loop {
+        tokio::time::sleep(origin::RENEW_EVERY).await;
+        driver.renew_mark().await;
+    }
+}
+
 /// Every acknowledged write is on disk already, so a node stops gently only to spare its committees
 /// an election, and its next start a replay of the journal.
 async fn stop_on([mut terminate, mut interrupt]: [Signal; 2], driver: Arc<Driver>) {
@@ -193,6 +201,7 @@ async fn stop_on([mut terminate, mut interrupt]: [Signal; 2], driver: Arc<Driver
         while is_busy(driver.status()) {
             tokio::time::sleep(DRAIN_CHECK).await;
         }
+        driver.renew_mark().await;
         anyhow::Ok(())
     };
     match tokio::time::timeout(DRAIN, drained).await {
