@@ -13,3 +13,5 @@ What stays on disk stays in the count: 48 bytes of each entry for its ID, and a 
 A bidder can still fill the ticket until it is revoked, since there is no limit for each key. What was freed before this release is not given back.
 
 The test is `what_a_trim_frees_counts_for_the_app_again_and_only_once`.
+
+The script first wrote ever smaller lines until each size was refused. If retention gave space back between two sizes, that took millions of writes, and the script ran out of time. It now makes at most 16 calls for each size, which is more than 0.3.0 takes to refuse them.
