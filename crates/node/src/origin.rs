@@ -325,6 +325,12 @@ mod tests {
     }
 
     #[test]
+    #[ignore = "files that are overwritten in place look as they do after a power cut"]
+    fn a_journal_that_is_written_in_place_without_its_mark_is_a_copy() {
+        assert!(is_copy_after_snapshot(Marker::catch_up, "cp -a backup/journal/. data/journal"));
+    }
+
+    #[test]
     fn nothing_that_a_node_does_to_its_journal_makes_a_copy() {
         for script in [
             "touch -d 2001-01-01 data/journal/*",
