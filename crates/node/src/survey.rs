@@ -4,7 +4,7 @@
 //! whoever acts on a survey first puts its committees to a [`Trial`].
 
 use crate::peers::PROTOCOL;
-use crate::seats::Seats;
+use crate::seats::{Seat, Seats};
 use anyhow::{Result, ensure};
 use keelway_core::{Charted, ClockFault};
 use keelway_format::{Charter, Member, Prefix, PublicKey};
@@ -31,6 +31,7 @@ pub struct Committee {
     pub members: Vec<PublicKey>,
     pub outgoing: Vec<PublicKey>,
     /// The members that it is on its way to, by any voter's word. A move can end at any moment.
+    /// Where nodes disagree on its members, the lists that were passed over are here too.
     aims: BTreeSet<Vec<PublicKey>>,
     pub leader: Option<PublicKey>,
     /// The members that have answered for it, and whether each is gated.
@@ -70,6 +71,12 @@ impl Committee {
 
     pub fn concerns(&self, nodes: &[PublicKey]) -> bool {
         self.present_and_coming().into_iter().any(|member| nodes.contains(member))
+    }
+
+    /// No stop may leave the members that `seat` names without a quorum either.
+    fn heed(&mut self, seat: &Seat) {
+        let is_other = |half: &&Vec<_>| !half.is_empty() && **half != self.members && **half != self.outgoing;
+        self.aims.extend([&seat.members, &seat.outgoing].into_iter().filter(is_other).cloned());
     }
 
     /// Its leader, or else any member that has answered for it.
@@ -159,14 +166,20 @@ impl Survey {
         });
         let mut committees: BTreeMap<Prefix, Committee> = known.collect();
         let seats = nodes.iter().filter_map(|node| node.seats.as_ref()).flat_map(|one| &one.seats);
-        let led =
-            BTreeSet::from_iter(seats.filter(|seat| seat.leads && !seat.gated).map(|seat| seat.committee));
+        let mut heeded = Vec::from_iter(seats.filter(|seat| seat.leads && !seat.gated));
+        let led = BTreeSet::from_iter(heeded.iter().map(|seat| seat.committee));
+        let followed = followed_generations(&nodes, &heeded);
         for Seats { node, seats, .. } in nodes.iter().filter_map(|node| node.seats.as_ref()) {
             for seat in seats.iter().filter(|seat| seat.votes) {
                 let committee = committees.entry(seat.committee).or_default();
                 committee.present.insert(*node, seat.gated);
                 // Its log may be of a history that a restore has undone.
                 if seat.copied && led.contains(&seat.committee) {
+                    continue;
+                }
+                // So may that of a node which was off during the restore, and runs on its own disk.
+                if followed.get(&seat.committee).is_some_and(|generation| seat.generation > *generation) {
+                    heeded.push(seat);
                     continue;
                 }
                 if committee.members.is_empty() || seat.generation > committee.generation {
@@ -189,6 +202,9 @@ impl Survey {
                 }
                 committee.last_index = committee.last_index.max(seat.last_index);
             }
+        }
+        for seat in heeded {
+            committees.entry(seat.committee).and_modify(|committee| committee.heed(seat));
         }
         // An empty replica does not know that it is a voter.
         for Seats { node, seats, .. } in nodes.iter().filter_map(|node| node.seats.as_ref()) {
@@ -298,7 +314,10 @@ impl Survey {
             };
             let state = |member: &PublicKey| self.is_gated(committee, member).filter(|_| counts(member));
             // A newcomer gets its vote once it has caught up.
-            let coming_state = |member: &PublicKey| match committee.everyone().any(|one| one == member) {
+            let votes = |member: &PublicKey| {
+                committee.present.contains_key(member) || committee.everyone().any(|one| one == member)
+            };
+            let coming_state = |member: &PublicKey| match votes(member) {
                 true => state(member),
                 false => self
                     .nodes
@@ -390,6 +409,24 @@ impl Survey {
         };
         self.committees.iter().filter_map(stall).collect()
     }
+}
+
+/// The generation of each of the `leaders` that most of its members share. A deposed leader has no such following.
+fn followed_generations(nodes: &[Node], leaders: &[&Seat]) -> BTreeMap<Prefix, u64> {
+    let mut generations = BTreeMap::new();
+    for Seats { node, seats, .. } in nodes.iter().filter_map(|node| node.seats.as_ref()) {
+        let voters = seats.iter().filter(|seat| seat.votes && !seat.gated);
+        generations.extend(voters.map(|seat| ((seat.committee, *node), seat.generation)));
+    }
+    let mut followed = BTreeMap::new();
+    for Seat { committee, generation, members, .. } in leaders {
+        let agrees = |member: &&PublicKey| generations.get(&(*committee, **member)) == Some(generation);
+        if 2 * members.iter().filter(agrees).count() > members.len() {
+            let latest = followed.entry(*committee).or_insert(*generation);
+            *latest = (*latest).max(*generation);
+        }
+    }
+    followed
 }
 
 /// The nodes with this name or key. A retired node's name may be its replacement's too.

@@ -117,3 +117,39 @@ fn a_copy_that_holds_an_undone_move_does_not_speak_for_a_committee_that_has_a_le
     assert_eq!(survey.stalls(&[]), []);
     assert!(survey.committees.values().all(|one| one.members == MEMBERS));
 }
+
+/// The first member leads the second and third. A fourth node knows of a move that takes the first one's seat.
+fn with_a_later_list() -> Vec<Node> {
+    let fourth = PublicKey([4; 32]);
+    let mut nodes = Vec::from(MEMBERS.map(|key| member(key, 1)));
+    nodes[0].seats.as_mut().unwrap().seats[0].leads = true;
+    nodes.push(member(fourth, 1));
+    let seat = &mut nodes[3].seats.as_mut().unwrap().seats[0];
+    (seat.generation, seat.members) = (2, vec![MEMBERS[1], MEMBERS[2], fourth]);
+    nodes
+}
+
+#[test]
+fn a_node_that_knows_an_undone_move_neither_frees_a_member_nor_stalls_its_committee() {
+    for gated in [false, true] {
+        let mut nodes = with_a_later_list();
+        nodes[1].seats = None;
+        nodes[3].seats.as_mut().unwrap().seats[0].gated = gated;
+        let survey = Survey::new(nodes, [].iter(), None);
+        assert_eq!(survey.stalls_without(&MEMBERS[..1]).len(), 1);
+        assert_eq!(survey.stalls(&[]), []);
+        assert!(survey.committees.values().all(|one| one.members == MEMBERS));
+    }
+}
+
+#[test]
+fn a_stop_must_be_safe_under_both_lists_when_a_leader_has_no_following() {
+    let mut nodes = with_a_later_list();
+    nodes[1].seats = None;
+    nodes[2].seats.as_mut().unwrap().seats = nodes[3].seats.as_ref().unwrap().seats.clone();
+    let survey = Survey::new(nodes, [].iter(), None);
+    assert!(survey.committees.values().all(|one| one.generation == 2));
+    for node in [MEMBERS[0], PublicKey([4; 32])] {
+        assert_eq!(survey.stalls_without(&[node]).len(), 1);
+    }
+}
