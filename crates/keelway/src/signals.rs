@@ -6,11 +6,15 @@ use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::low_level::emulate_default_handler;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, LazyLock};
+use std::time::{Duration, Instant};
 use tokio::signal::unix::signal;
 use tokio_util::sync::CancellationToken;
 
 /// The last signal, or 0. The handler itself sets it, before any task can run.
 static DEFERRED: LazyLock<Arc<AtomicUsize>> = LazyLock::new(Arc::default);
+
+/// A signal that comes this soon after the first is the same request: GNU `timeout` signals the command, and then its group.
+const ECHO: Duration = Duration::from_millis(250);
 
 /// From now on the first signal only cancels the token, and takes effect at [`deliver`]. A second one
 /// ends the process at once.
@@ -22,15 +26,20 @@ pub fn defer() -> Result<CancellationToken> {
     let stop = CancellationToken::new();
     let stopping = stop.clone();
     tokio::spawn(async move {
+        let mut first: Option<Instant> = None;
         loop {
             tokio::select! {
                 _ = interrupt.recv() => {}
                 _ = terminate.recv() => {}
             }
-            if stopping.is_cancelled() {
+            if let Some(first) = first {
+                if first.elapsed() < ECHO {
+                    continue;
+                }
                 print::note("Stopped. Writes with no result may have been saved.");
                 deliver();
             }
+            first = Some(Instant::now());
             stopping.cancel();
             print::note("Stopping once the open writes have their results. A second signal stops at once.");
         }

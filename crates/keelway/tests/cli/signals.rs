@@ -101,3 +101,24 @@ fn a_stopped_submission_or_creation_answers_and_every_sent_change_has_an_id() {
     assert!(shell.json(3, "keelway ns create other --public=false")["id"].is_string());
     assert!(shell.json_lines(0, "keelway app revoke shop bob").iter().all(|result| result["id"].is_string()));
 }
+
+#[test]
+fn the_echo_of_a_signal_is_no_second_signal_but_a_later_one_is() {
+    let shell = Shell::with_network(3);
+    shell.ok("keelway ns create log");
+    let pids = shell.nodes().iter().map(|node| node["pid"].to_string()).collect::<Vec<_>>().join(" ");
+    for (pause, results) in [("", 1), ("sleep 1;", 0)] {
+        shell.ok(&format!("kill -STOP {pids}; mkfifo said{results}"));
+        // The repeat waits until the first signal has been taken, or the two could merge.
+        let notes = shell.start(&format!(
+            "bash -c 'exec <said{results}; read; read pid <pid; {pause} kill $pid; sleep 1; kill -CONT {pids}; cat >/dev/null'"
+        ));
+        let write =
+            shell.start(&format!("bash -c 'echo $$ >pid; exec keelway write log a --json 2>said{results}'"));
+        write.await_handler();
+        write.signal("TERM");
+        let (written, code) = write.finish();
+        notes.finish();
+        assert_eq!((written.len(), code), (results, None));
+    }
+}
