@@ -143,11 +143,18 @@ async fn write(
     percent_decode_str(uri.query().unwrap_or_default())
         .decode_utf8()
         .map_err(|_| Exit::Usage.because("the query must be UTF-8: write a binary ID in hexadecimal"))?;
-    let Query(Writing { id, expect_seq }) =
+    let Query(Writing { mut id, expect_seq }) =
         Query::try_from_uri(&uri).map_err(|why| Exit::Usage.because(why))?;
     let Proxy { context, signer, .. } = &*proxy;
-    let header = headers.get("idempotency-key").map(|key| str::from_utf8(key.as_bytes()).map(String::from));
-    let id = id.or(header.transpose().map_err(|_| Exit::Usage.because("Idempotency-Key must be UTF-8"))?);
+    for key in headers.get_all("idempotency-key") {
+        let key = str::from_utf8(key.as_bytes())
+            .map_err(|_| Exit::Usage.because("Idempotency-Key must be UTF-8"))?;
+        if id.get_or_insert_with(|| key.into()) != key {
+            return Err(Exit::Usage
+                .because("the write has two IDs that differ: give `id` or one Idempotency-Key")
+                .into());
+        }
+    }
     if id.as_deref() == Some("") {
         return Err(Exit::Usage.because("the write's ID is empty: give one, or leave it out").into());
     }

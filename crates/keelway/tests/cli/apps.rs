@@ -73,6 +73,10 @@ fn the_proxy_signs_only_for_the_bearer_of_its_token() {
     let saved = (200, json!({"outcome": "saved", "seq": 2, "reason": null, "id": "k"}));
     assert_eq!(curl(bearer, "room/entries -d 'a=b c' -H 'Idempotency-Key: k'"), saved);
     assert_eq!(curl(bearer, "room/entries?id=k -d 'a=b c'"), saved);
+    assert_eq!(curl(bearer, "room/entries?id=k -d 'a=b c' -H 'Idempotency-Key: k'"), saved);
+    for twice in ["?id=k", " -H 'Idempotency-Key: k'"] {
+        assert_eq!(curl(bearer, &format!("room/entries{twice} -d 'a=b c' -H 'Idempotency-Key: j'")).0, 400);
+    }
     assert_eq!(curl(bearer, "room/entries?id=k -d other").0, 409);
     assert_eq!(curl(bearer, "room/entries?id=M%FCller -d latin-1").0, 400);
     assert_eq!(curl(bearer, "room/entries?from=2"), (200, shell.json(0, "keelway read room --from 2")));
