@@ -1,6 +1,6 @@
 # A move that was called off went on
 
-Scripts: `called-off-move-goes-on`, `follower-misses-held-move`
+Scripts: `called-off-move-goes-on`, `follower-misses-held-move`, `called-off-move-returns-with-its-leader`
 State: fixed
 
 A model that tested the fixes to moves found it on real processes. `ns move` back to the present members exited 0, and the earlier move then ended all the same. It showed in three ways.
@@ -11,6 +11,7 @@ A leader now shows the latest aim that it has taken on, and shows no pin until t
 A follower knows nothing of a held aim. On its word, the command did not tell the leader at all. It now goes by the leader, and by a follower only once it has told the leader.
 
 An earlier `ns move` that was still running told the next leader of its move again. It no longer does once it has seen its own leader turn to other nodes. `called-off-move-goes-on --replaced` shows that.
-It looks every 100 ms, so it can miss a later move if the leader changes within that time.
+Another model that tested this fix found that the command still repeated its move if another leader had called it off, and the lead then came back. Once it has seen its aim in the log, it now takes any other aim further on in the log for a later one, on any node.
+It looks every 100 ms, so it can still miss a later move that replaces its own, under another leader, before it has seen its own in the log.
 
 A move back now takes up to 2.5 s to return. A move to the present members needs the leader's settings, like any other, even if they are pinned already.

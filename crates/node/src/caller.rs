@@ -11,6 +11,7 @@ use keelway_client::dial::{DialError, Dialler, NodeUrl};
 use keelway_format::wire;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
+use std::path::PathBuf;
 use std::time::Duration;
 
 /// An admin port's status lists every replica.
@@ -28,28 +29,31 @@ pub struct Http {
 pub struct AdminPort {
     http: Http,
     url: String,
-    token: String,
+    token_file: PathBuf,
 }
 
 impl AdminPort {
     /// Reads the token of the node with these settings, which only that node's user can.
     pub fn of(config: &Config, http: Http) -> Result<Self> {
-        let file = config.admin_token_file();
-        let token = std::fs::read_to_string(&file).with_context(|| {
-            format!(
-                "cannot read {}: run this as the node's user, with --config, while it runs",
-                file.display()
-            )
-        })?;
-        Ok(Self { http, url: format!("http://{}", config.admin.listen), token })
+        let url = format!("http://{}", config.admin.listen);
+        let port = Self { http, url, token_file: config.admin_token_file() };
+        port.token().map(|_| port)
+    }
+
+    /// Each start of the node makes a new one.
+    fn token(&self) -> Result<String> {
+        let file = self.token_file.display();
+        std::fs::read_to_string(&self.token_file).with_context(|| {
+            format!("cannot read {file}: run this as the node's user, with --config, while it runs")
+        })
     }
 
     pub async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
-        self.http.call(&self.url, path, Some(&self.token), None).await
+        self.http.call(&self.url, path, Some(&self.token()?), None).await
     }
 
     pub async fn post(&self, path: &str, body: Value) -> Result<()> {
-        self.http.call::<Value>(&self.url, path, Some(&self.token), Some(body)).await.map(drop)
+        self.http.call::<Value>(&self.url, path, Some(&self.token()?), Some(body)).await.map(drop)
     }
 }
 

@@ -52,6 +52,8 @@ pub async fn to(client: &Client, admins: &[AdminPort], ns: NsId, nodes: &[Public
     let (committee, wanted) = (Prefix::whole(ns), BTreeSet::from_iter(nodes.iter().copied()));
     let (mut begun, mut refusals) = (None::<(&str, PublicKey, Option<u64>)>, 0);
     let (mut has_moved, mut is_replaced, mut in_vain) = (false, false, 0);
+    // How far a node had applied the log when it showed this aim. Any other aim past that is a later one.
+    let mut in_log_by = None;
     loop {
         let location = client.locate(ns).await?;
         anyhow::ensure!(location.size > 0, ReadError::NotFound);
@@ -70,11 +72,14 @@ pub async fn to(client: &Client, admins: &[AdminPort], ns: NsId, nodes: &[Public
         if is_in_place && !is_elsewhere && (has_moved || is_pinned) {
             return Ok(());
         }
-        if is_asked
-            && seen.is_some_and(|seen| seen.leads)
-            && begun.is_some_and(|(.., told_in)| told_in == term)
-        {
-            is_replaced = is_elsewhere;
+        if let Some(seen) = seen.filter(|_| is_asked) {
+            let was_told = seen.leads && begun.is_some_and(|(.., told_in)| told_in == term);
+            if was_told || in_log_by.is_some_and(|applied| seen.applied > applied) {
+                is_replaced = is_elsewhere;
+            }
+            if seen.pinned && !is_elsewhere {
+                in_log_by = in_log_by.max(Some(seen.applied));
+            }
         }
         in_vain = if is_asked && (is_in_place || is_elsewhere || is_replaced) { in_vain + 1 } else { 0 };
         if in_vain > REFUSALS {
