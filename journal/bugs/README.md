@@ -9,6 +9,7 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [A copy of a TypeScript writer's write can pass an earlier one](copied-write-passes-earlier.md) | `copied-write-passes-earlier` |
 | [A client with two URLs, of which one stays down, is not told that a restore has shortened its log](dead-second-url-hides-restore.md) | `dead-second-url-hides-restore` |
 | [Deleted namespaces keep their own committees](deleted-keep-seats.md) | `deleted-keep-seats` |
+| [A full member that misses a deletion is left behind](full-member-misses-deletion.md) | `full-member-misses-deletion` |
 | [Overload deposes a leader at its first long stall](overload-deposes-a-stalled-leader.md) |  |
 | [Random restores that still fail](restores-that-still-fail.md) |  |
 | [An intact roster tells every node of a move that another committee's restore has undone](roster-keeps-undone-move.md) |  |
@@ -45,7 +46,7 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [A voter that was catching up when the others were lost kept entries that no restored log had](broken-catch-up-keeps-lost-entries.md) |  |
 | [A container with a slow disk lost its lock while it ran, and erased another's cursor](busy-container-loses-lock.md) | `busy-container-loses-lock` |
 | [A busy container took a lock whose holder was alive](busy-container-takes-live-lock.md) | `busy-container-takes-live-lock` |
-| [A move that was called off went on](called-off-move-goes-on.md) | `called-off-move-goes-on`, `follower-misses-held-move` |
+| [A move that was called off went on](called-off-move-goes-on.md) | `called-off-move-goes-on`, `follower-misses-held-move`, `called-off-move-returns-with-its-leader` |
 | [A member that caught up past a trim counted too little for the app](caught-up-member-counts-less.md) |  |
 | [TypeScript kept a node that froze between a page and its charter](charter-wait-keeps-frozen-node.md) |  |
 | [A gateway that passed on entries kept a TypeScript client whose write it swallowed](chatty-gateway-keeps-typescript.md) | `chatty-gateway-keeps-typescript` |
@@ -157,6 +158,7 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [Many retentions made every retention late](many-retentions-run-late.md) | `many-retentions-run-late` |
 | [A member on a thin link never caught up, if its committees had different leaders](many-sources-restart-copies.md) | `many-sources-restart-copies` |
 | [`ns move` did not look at where the committee was going](move-back-is-ignored.md) | `move-back-is-ignored`, `move-to-drained-waits-for-ever` |
+| [`ns move` failed when a restarted node took the lead](move-fails-on-stale-admin-token.md) | `move-fails-on-stale-admin-token` |
 | [A move after a restore handed a namespace to a child that nobody held](move-hands-namespace-to-lost-child.md) |  |
 | [`ns move` did not pin its members](move-is-undone.md) | `move-is-undone`, `move-in-place-not-kept` |
 | [Named writes ended `unknown` before they were in TypeScript's outbox](named-writes-miss-outbox.md) | `named-writes-miss-outbox` |
@@ -209,6 +211,7 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [A proposed `ns set --max-size` put back an age that had been lifted](proposal-restores-lifted-retention.md) | `proposal-restores-lifted-retention` |
 | [The proxy gave IDs that are not UTF-8 one meaning](proxy-ids-collide.md) | `proxy-ids-collide` |
 | [Many reads of large entries through one client overflowed its node](proxy-reads-overflow-node.md) | `proxy-reads-overflow-node` |
+| [The proxy silently chose between two IDs for one write](proxy-takes-one-of-two-ids.md) |  |
 | [Closing a Python reader while it raised froze the interpreter](python-close-deadlock.md) | `python-close-deadlock` |
 | [Ctrl-C in a Python reader lost an entry](python-ctrl-c-skips-entry.md) | `python-ctrl-c-skips-entry` |
 | [Writes made by exit handlers were dropped in Python](python-exit-handlers-drop-writes.md) | `python-exit-handlers-drop-writes`, `worker-thread-drops-writes`, `destructor-write-panics` |
@@ -246,6 +249,7 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [An `ns set` that lost an answer left a lifted age in force](retried-set-restores-retention.md) | `retried-set-restores-retention` |
 | [A seat that returned to a node was counted again](returning-seat-doubles-quota.md) | `returning-seat-doubles-quota` |
 | [A revoked reader missed entries from before its revocation](revoked-reader-misses.md) | `revoked-reader-misses` |
+| [A network that was rsynced back from snapshots made no leap](rsynced-snapshots-make-no-leap.md) | `rsynced-snapshots-make-no-leap` |
 | [A Python reader gave each entry twice](same-namespace-read-twice.md) | `same-namespace-read-twice` |
 | [A saved closing time was told refused a day later](saved-close-at-refused.md) | `saved-close-at-refused` |
 | [Saved names behind a refused write were told `predecessor_lost`](saved-names-told-predecessor-lost.md) |  |
@@ -291,6 +295,7 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [Readers of a busy namespace held up those of a quiet one](tail-reads-starve-old-reads.md) | `tail-reads-starve-old-reads` |
 | [A member on a thin link never finished copying trimmed IDs](thin-link-restarts-trimmed-copies.md) | `thin-link-restarts-trimmed-copies` |
 | [A quiet node aborted when it could not start a thread](thread-shortage-aborts.md) | `thread-shortage-aborts` |
+| [Under `timeout`, `write --lines` saved lines that it never reported](timeout-counts-as-two-signals.md) | `timeout-counts-as-two-signals` |
 | [A TLS URL with a space or capitals let a client move to clear text](tls-url-spelling-falls-back.md) | `tls-url-spelling-falls-back` |
 | [A tombstone kept a member out of a child that was born again](tombstone-bars-a-reborn-child.md) |  |
 | [A trickle widened a TypeScript writer's window](trickle-widens-window.md) | `trickle-widens-window` |
@@ -300,6 +305,7 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [Two operators who asked `ok-to-stop` at once were both told yes](two-told-ok-to-stop.md) |  |
 | [TypeScript left a node that was delivering pages](typescript-leaves-busy-node.md) | `typescript-leaves-busy-node` |
 | [A TypeScript client stayed with a gateway that ignored a ping and went on declining](typescript-stays-with-declining-gateway.md) |  |
+| [A node that knew an undone move made `ok-to-stop` say yes for a needed member](undone-move-fools-ok-to-stop.md) | `undone-move-fools-ok-to-stop` |
 | [Copies that held an undone move passed over the member that had kept its disk](undone-move-outvotes-survivor.md) |  |
 | [A newcomer that knew an undone move handed namespaces to a lost child](undone-move-seats-a-newcomer.md) |  |
 | [A disk that failed a read was not called damaged](unreadable-block-forgotten.md) | `unreadable-block-forgotten`, `damaged-old-index-bars-new-disk`, `passing-error-costs-disk` |
