@@ -29,14 +29,12 @@ The copy then does not stand, adopts no charter, admits nobody, and votes for no
 
 The first form passed over objections from members that the copy knew, and had it count as old. That left the third case open, since knowing a member does not make its vote necessary.
 An answer that withdraws an objection was weighed. A parent that moves would have withdrawn it before its next members had been asked.
-A parent also [stopped objecting too soon](parent-stops-objecting-too-soon.md).
+A parent also [stopped objecting too soon](parent-stops-objecting-too-soon.md), and copies that [lost a present leader](copies-elect-each-other-after-a-leader.md) did not ask in time.
 
 ## What is left
 
 A copy cannot be objected to by a node that is off or cut off, which is why the manual forbids confirming then. If it does go on, the present members still give way to its leader, as they must to end a fork.
 To have them stay was weighed. Two committees would then give the same numbers until somebody noticed. The ignored `present_members_keep_their_writes_when_a_backup_was_confirmed_while_they_were_cut_off` shows the loss.
-
-A copy that follows a present leader asks nobody. If that leader's offer never arrives and it steps down, copies that are vouched for can elect each other before they ask again. The ignored `copies_that_lose_a_present_leader_ask_again_before_they_elect_each_other` shows it.
 
 A copy asks the members of its committee's birth, the latest members that it knows of each committee above, and in each round 1,024 other nodes divided by its waiting seats, but at least 8. In a network that is much larger than that, it can miss all the present members.
 

@@ -54,6 +54,8 @@ pub(crate) struct Host {
     pub eras: crate::eras::Eras,
     /// See [`crate::inquiry`].
     pub is_inquiring: bool,
+    /// Set by a copy that has lost its leader, for the inquiry to take.
+    pub awaits_objections_until: Option<std::time::Duration>,
     pub out: Outbox,
     pub storage: Storage,
     pub spaces: Spaces,

@@ -46,6 +46,8 @@ pub(crate) struct Inquiry {
     /// None until the first poll, since a node hears nothing while it recovers.
     ends_at: Option<Duration>,
     ask_at: Duration,
+    /// Until then a copy that has lost its leader waits for objections.
+    hurries_until: Duration,
     /// When to list the former members again and tell the new ones, and when to tell them all.
     tell_at: Duration,
     round_at: Duration,
@@ -60,7 +62,16 @@ impl Inquiry {
     pub fn new(host: &Host) -> Self {
         let now = host.now.elapsed;
         let (told, lost) = Default::default();
-        Self { ends_at: None, ask_at: now, tell_at: now, round_at: now, told, lost, recall_at: None }
+        Self {
+            ends_at: None,
+            ask_at: now,
+            hurries_until: now,
+            tell_at: now,
+            round_at: now,
+            told,
+            lost,
+            recall_at: None,
+        }
     }
 
     /// Another node runs, and will soon have said what it knows.
@@ -89,6 +100,12 @@ impl Inquiry {
             replica.end_objection_by(until);
             replica.is_objected_to()
         });
+    }
+
+    /// Copies ask nobody while they follow a leader, so those that have just lost one cannot wait for the next round.
+    pub fn hurry(&mut self, until: Duration, now: Duration) {
+        let next = if now < self.hurries_until { now + SOON } else { now };
+        (self.ask_at, self.hurries_until) = (self.ask_at.min(next), until);
     }
 
     fn end(&mut self, host: &Host) -> Duration {
@@ -124,6 +141,9 @@ impl Inquiry {
             ask_around(committees, host);
             objections::invite(committees, host);
             self.ask_at = if now < ends_at { ends_at.min(now + SOON) } else { now + period };
+            if now + SOON < self.hurries_until {
+                self.ask_at = self.ask_at.min(now + SOON);
+            }
         }
         if self.tell_at <= now {
             let before = std::mem::replace(&mut self.told, former_members(committees, host));
@@ -147,7 +167,7 @@ impl Inquiry {
 }
 
 /// When a node that is asked now has had time to object, even if the first question is lost.
-fn objections_due(host: &Host) -> Duration {
+pub(crate) fn objections_due(host: &Host) -> Duration {
     host.now.elapsed + host.tuning.inquiry.min(2 * SOON)
 }
 

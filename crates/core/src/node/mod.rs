@@ -241,6 +241,9 @@ impl Node {
             self.inquiry.poll(&mut self.committees, &mut self.host);
             self.reviewer.poll(&mut self.committees, &mut self.errands, &mut self.host);
             while self.settle() {}
+            if let Some(until) = self.host.awaits_objections_until.take() {
+                self.inquiry.hurry(until, now.elapsed);
+            }
             self.restock();
             self.dispatch();
         }

@@ -74,6 +74,7 @@ impl Node {
             is_restore_confirmed: false,
             eras: Default::default(),
             is_inquiring: rule("core.rebooted_members_inquire"),
+            awaits_objections_until: None,
             storage: Storage::new(opened.journal, opened.epoch),
             spaces: Default::default(),
             reads: Default::default(),

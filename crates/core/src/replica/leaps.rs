@@ -73,6 +73,27 @@ impl Replica {
         self.raft.set_overtaken(host.now.elapsed, true);
     }
 
+    /// A leader from past a leap would have objected if it had been asked. A copy that loses one before it has caught
+    /// up acts as if it had, for as long as it takes to ask.
+    pub(super) fn presume_objection(&mut self, host: &mut Host) {
+        let (now, term) = (host.now.elapsed, self.raft.term());
+        let is_behind = self.raft.ends_before_leap(term) && self.is_copy();
+        let has_leader = self.raft.leader().is_some();
+        let followed = std::mem::replace(&mut self.follows_past_leap, is_behind && has_leader);
+        if !(followed && is_behind && !has_leader && rule("core.copies_that_lose_a_leader_ask_again")) {
+            return;
+        }
+        let due = crate::inquiry::objections_due(host);
+        let presumed = || Box::new(Objection { term, outsider: None, until: Some(due) });
+        let objection = self.objection.get_or_insert_with(presumed);
+        objection.until = objection.until.map(|_| due);
+        host.awaits_objections_until = Some(due);
+        self.raft.set_overtaken(now, true);
+        // Tries that cannot succeed would only lengthen its backoff.
+        self.defers_until = self.defers_until.max(due);
+        self.wake_by(due);
+    }
+
     fn sits_with(&self, node: PublicKey, host: &Host) -> bool {
         let latest = host.directory.latest(&self.committee);
         latest.is_some_and(|charter| charter.everyone().any(|member| member.node == node))

@@ -113,6 +113,8 @@ pub(crate) struct Replica {
     /// A stranger whose log has gone on from a restore that this one has missed, and until when that counts.
     overtaken_by: Option<(Member, Duration)>,
     objection: Option<Box<leaps::Objection>>,
+    /// Whether it was last seen as a copy that follows a leader from past a leap.
+    follows_past_leap: bool,
     pub has_sifted_births: bool,
     watched: Option<PublicKey>,
     /// When to be driven again, for reasons other than Raft's.
@@ -186,6 +188,7 @@ impl Replica {
             is_said_to_be_blocked: false,
             overtaken_by: None,
             objection: None,
+            follows_past_leap: false,
             has_sifted_births: false,
             watched: None,
             wake_at: None,
@@ -431,6 +434,7 @@ impl Replica {
         if self.defers_until <= now {
             self.raft.tick(now);
         }
+        self.presume_objection(host);
         self.perform_effects(host);
         self.drive_import(host);
         self.update_frontend(host);

@@ -527,10 +527,9 @@ fn follow_a_in_vain(is_undone: bool, vouch_after_ms: u64) -> Result<Stage, Failu
 }
 
 #[test]
-#[ignore = "fails: copies ask nobody while they follow a leader, and elect each other when it steps down"]
 fn copies_that_lose_a_present_leader_ask_again_before_they_elect_each_other() {
     for (is_undone, vouch_after_ms) in [(true, 0), (true, 1_500), (false, 300)] {
-        holds(|| {
+        needs("core.copies_that_lose_a_leader_ask_again", ONCE, || {
             let mut stage = follow_a_in_vain(is_undone, vouch_after_ms)?;
             stage.run_for(ms(15_000))?;
             expect(!matches!(stage.try_bid(B, "on the copies")?, Outcome::Saved(..=4)), ONCE)?;
@@ -538,4 +537,18 @@ fn copies_that_lose_a_present_leader_ask_again_before_they_elect_each_other() {
             expect(stage.bid(A, "the next")? > 4, ONCE)
         });
     }
+}
+
+#[test]
+fn copies_whose_leader_is_gone_for_good_go_on_when_nobody_objects() {
+    holds(|| {
+        let mut stage = follow_a_in_vain(true, 0)?;
+        stage.run_for(ms(300))?;
+        let term = stage.term(A);
+        expect(stage.replica(B, root()).is_some_and(|b| b.term == term), "B follows A")?;
+        stage.kill(A);
+        stage.run_for(ms(1_300))?;
+        let leads = |node| stage.replica(node, root()).is_some_and(|one| one.leads);
+        expect(leads(B) || leads(C), "a copy leads")
+    });
 }
