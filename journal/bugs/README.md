@@ -10,6 +10,7 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [A client with two URLs, of which one stays down, is not told that a restore has shortened its log](dead-second-url-hides-restore.md) | `dead-second-url-hides-restore` |
 | [Deleted namespaces keep their own committees](deleted-keep-seats.md) | `deleted-keep-seats` |
 | [A full member that misses a deletion is left behind](full-member-misses-deletion.md) | `full-member-misses-deletion` |
+| [A restore stalls if the survivor was half way through copying a trimmed namespace](half-copied-trim-stalls-restore.md) |  |
 | [Overload deposes a leader at its first long stall](overload-deposes-a-stalled-leader.md) |  |
 | [Random restores that still fail](restores-that-still-fail.md) |  |
 | [An intact roster tells every node of a move that another committee's restore has undone](roster-keeps-undone-move.md) |  |
@@ -60,6 +61,7 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [A container's own uptime made a right clock look as if it had jumped](container-uptime-looks-like-a-jump.md) | `container-uptime-looks-like-a-jump` |
 | [Containers that shared a folder erased each other's cursors](containers-undo-saves.md) |  |
 | [A member that copied a trimmed namespace did not count it](copied-namespaces-not-counted.md) | `copied-namespaces-not-counted` |
+| [Copies elected each other when a present leader stepped down](copies-elect-each-other-after-a-leader.md) |  |
 | [A node in a crash loop fired no alert](crash-loop-fires-no-alert.md) |  |
 | [A ticket could not be used while the roster's committee was down](create-needs-the-roster.md) | `create-needs-the-roster` |
 | [`ns create` on a lot that existed wiped settings that it was not given](create-wipes-other-limit.md) | `create-wipes-other-limit` |
@@ -108,6 +110,7 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [A container that was frozen in the middle of a save erased another's cursor](frozen-container-undoes-save.md) | `frozen-container-undoes-save` |
 | [A birth was never certified](full-leader-hides-child.md) | `full-leader-hides-child`, `catch-up-refused-for-ever` |
 | [Data got `disk_full` for 37 s after a majority had room](full-leader-outstays-room.md) | `full-leader-outstays-room` |
+| [A full member kept changes of policy that a restore had lost](full-member-keeps-lost-policy.md) |  |
 | [A member that was too full to follow kept a moved namespace for ever](full-member-keeps-moved-data.md) | `full-member-keeps-moved-data`, `small-disk-is-refilled-for-ever` |
 | [A full member that had missed no data never caught up](full-member-stays-behind.md) |  |
 | [A newcomer whose disk filled held a repair for good](full-newcomer-holds-repair.md) | `full-newcomer-holds-repair` |

@@ -441,8 +441,14 @@ impl Replica {
             let stop = match candidate.check(self.committee, host) {
                 // As from the log, a full voter takes all but data.
                 Check::Valid(effects) if host.is_full() => {
-                    (!self.apply_without_room(&candidate.batch, effects.growths, host))
-                        .then_some(Stop::NoRoom)
+                    let latest = effects.growths.iter().map(|growth| growth.extent.time).max();
+                    let is_applied = self.apply_without_room(&candidate.batch, effects.growths, host);
+                    if let Some(time) =
+                        latest.filter(|_| is_applied && rule("core.full_copies_are_on_record"))
+                    {
+                        self.note_copied(&import.survey.offer, time);
+                    }
+                    (!is_applied).then_some(Stop::NoRoom)
                 }
                 Check::Valid(effects) => {
                     let data = &candidate.batch.data;

@@ -1,5 +1,6 @@
 //! A restore that comes while catch-up has taken a member's index past its log.
 
+use crate::full::{RESERVE, leave_free};
 use crate::lost_backups::{back_up, bids};
 use crate::stage::*;
 use keelway_core::Command;
@@ -103,6 +104,22 @@ fn the_record_of_a_copy_outlasts_a_stop() {
             agrees_with_a(stage, C)
         });
     }
+}
+
+#[test]
+fn a_full_member_keeps_no_lost_changes_of_policy() {
+    needs("core.full_copies_are_on_record", HOLDS, || {
+        let mut plan = plan();
+        plan.tuning.reserve_bytes = 8 * RESERVE;
+        let mut stage = Stage::with(plan)?;
+        let earlier = fall_behind(&mut stage, Equal)?;
+        leave_free(&mut stage, B, 3 * RESERVE);
+        (0..30).try_for_each(|nth| stage.change(Change::SetPublic(nth % 2 == 1)).map(drop))?;
+        copy_until(&mut stage, |world| world.status(B).is_some_and(|b| b.counters.entries_applied > 30))?;
+        stage.hosts[B].memory.set_capacity(u64::MAX);
+        restore(&mut stage, &[A, C], &earlier);
+        agrees_with_a(stage, C)
+    });
 }
 
 #[test]
@@ -284,6 +301,24 @@ fn a_restore_goes_on_from_a_member_that_has_passed_a_gap_and_lacks_the_trim() {
             let (mut stage, earlier) = past_a_gap(its_log, |floor| Change::Trim { floor })?;
             restore(&mut stage, &[A, C], &earlier);
             goes_on_past_the_gap(stage)
+        })
+    });
+}
+
+#[test]
+fn it_goes_on_from_the_backups_once_that_member_has_a_new_disk() {
+    holds(|| {
+        [Shorter, Equal, Longer, FarLonger].into_iter().try_for_each(|its_log| {
+            let (mut stage, earlier) = past_a_gap(its_log, |floor| Change::Trim { floor })?;
+            restore(&mut stage, &[A, C], &earlier);
+            stage.run_for(ms(30_000))?;
+            stage.wipe(B);
+            restore_and_vouch(&mut stage, &[A, C], &earlier);
+            stage.start(B);
+            stage.bid(A, "after the restore")?;
+            stage.move_to(root(), &[A, C, D])?;
+            stage.make_leader(root(), A)?;
+            agrees_with_a(stage, C)
         })
     });
 }
