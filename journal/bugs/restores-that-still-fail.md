@@ -33,8 +33,11 @@ Ten are known to have failed on `14e58f4`, which ran the first 2,000 whole, and 
 | 133001942 | One node does not serve the namespace of a lost child | In the table above |
 | 133002849, 133006882 | A newcomer gives up its seat, and the committee is left without a majority | In the table above |
 | 133006969 | Two children are left with one empty replica each | In the table above |
-| 133006405 | A newcomer of a move that a restore interrupted keeps its idle replica. Every committee serves | No test |
-| 133001895, 133004480 | The simulated operator gives no confirmation to two copies, or no vouch beside a new disk, and the committee waits for it | No test. The operator may be at fault |
+| 133006405 | A newcomer of a move that a restore interrupted keeps its idle replica. Every committee serves | No script |
+| 133001895, 133004480 | The simulated operator gives no confirmation to two copies, or no vouch beside a new disk, and the committee waits for it | No script. The operator may be at fault |
 
 Two older seeds were traced and fixed: [120006783](lost-birth-passes-for-its-namesake.md) and [120005468](tombstone-bars-a-reborn-child.md).
 With the four fixes, all 8,000 ran again, and only the eight stalls above failed. The storm seeds 133120000..133125000 passed.
+
+Of the seeds 143000000..143004000, on `975ce73`, 10 failed, and were not traced. Nine stalled. In 143002753, five nodes came back from backups of four ages and every node was vouched for. A member that had kept its disk then rejected its leader's batches for skipping or reusing a number, so their entries differed. The judge saw no saved write lost.
+The ignored `the_restores_that_have_no_script_yet_keep_it_too` runs those ten and the three above.

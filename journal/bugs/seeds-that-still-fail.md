@@ -62,5 +62,9 @@ All scripts ran with `STAGE_SEED` from 1 to 9. That showed one bug, [a lead that
 | 117000000..117040000 | `6a217a0` | 117012125, which `e31a9ab` cures |
 | 118000000..118100000 | `8e16d54` | 118045224, 118078766 |
 | 123000000..123008000 | Just before `67224eb` was pooled with other fixes | [123001115](longest-copy-waits-for-confirming.md) |
+| 125000000..125030000 | `3e6684d` | None |
+| 130100000..130105000 | `f0dfbb6` | [130100462](longest-copy-waits-for-confirming.md), which passes without that bug's rule |
+| 140000000..140030000 | `c301069` | 140000499, likewise |
+| 142000000..142100000 | `975ce73`, whose nodes are those of 0.4.0 | None |
 
 In 100035861 and 100108859 a reader stays at 0 after several clocks were a year slow, as in the two that follow them, which were traced.

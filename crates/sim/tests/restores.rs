@@ -24,6 +24,19 @@ fn a_sample_of_restores_keeps_what_the_manual_says() {
     );
 }
 
+/// Any change to the nodes can give a seed another story, so one that comes to pass is not thereby fixed.
+#[test]
+#[ignore = "fails: these restores stall, or leave a member at odds with its leader, and have not been traced"]
+fn the_restores_that_have_no_script_yet_keep_it_too() {
+    let seeds = [
+        133001895, 133004480, 133006405, 143000054, 143000295, 143000537, 143000860, 143001474, 143001660,
+        143002423, 143002486, 143002567, 143002753,
+    ];
+    let failed =
+        Vec::from_iter(seeds.into_iter().filter(|seed| run_restores(*seed, Detail::Nothing).is_err()));
+    assert!(failed.is_empty(), "{failed:?}");
+}
+
 #[test]
 fn random_restores_notice_the_loss_of_a_rule() {
     for rule in [
