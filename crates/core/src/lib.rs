@@ -22,42 +22,28 @@
 
 mod admission;
 mod api;
-mod backlog;
-mod batch;
-mod candidate;
 mod chains;
-mod clocks;
-mod committees;
-mod doubts;
-mod eras;
-mod favours;
-mod frontend;
+mod control;
 mod host;
-mod hottest;
-mod ids;
-mod inquiry;
 mod intake;
 mod job;
-mod lead;
-mod liveness;
-mod message;
+mod link;
+mod member;
+mod messages;
 mod node;
-mod parked;
-mod reads;
-mod record;
-mod recovery;
-mod repair;
-mod replica;
-mod roster;
-mod spaces;
+mod outbox;
+mod restore;
 mod status;
-mod storage;
-mod strain;
 mod tuning;
-mod upkeep;
-mod uplink;
-mod watchdog;
-mod windows;
+
+pub(crate) use control::{repair, roster};
+pub(crate) use link::{liveness, strain, uplink};
+pub(crate) use member::{
+    backlog, candidate, clocks, committees, doubts, frontend, hottest, ids, lead, parked, reads, recovery,
+    replica, spaces, storage, upkeep,
+};
+pub(crate) use messages::{batch, peer as message, record};
+pub(crate) use restore::{eras, inquiry};
 
 pub use admission::AppStatus;
 pub use api::{Command, CommandError, Config, Event, Input, Now, Output};
@@ -68,8 +54,8 @@ pub use keelway_peer::{Packer, Session, Unpacker};
 pub use keelway_store::{Disk, StoreError};
 pub use liveness::RECEIVING_EVERY;
 pub use message::PeerMessage;
+pub use messages::introduction::{Introduction, Rebuff};
 pub use node::Node;
-pub use roster::{Introduction, Rebuff};
 pub use status::{
     Charted, Children, ClockFault, Counters, Hot, LeaderChanges, ReplicaStatus, Status, Traffic,
 };

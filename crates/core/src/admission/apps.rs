@@ -10,9 +10,9 @@
 use super::allowances::Allowances;
 use super::recall::Recalls;
 use super::tickets::{Standing, Use};
+use crate::messages::notes::TicketCursor;
 use crate::record::Row;
 use crate::storage::Storage;
-use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
 use keelway_format::{Action, Change, NotYet, NsId, PublicKey, Seq, Ticket, Time, Write};
 use keelway_log::{Log, Policy, guard};
@@ -31,13 +31,6 @@ const TICKETS_PER_STEP: usize = 128;
 
 /// For each app, the version of its tickets that a leader has put in a batch.
 pub(crate) type Told = HashMap<PublicKey, u64>;
-
-/// How far a node's tickets have been copied. It means something only to the process that gave it out.
-#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct TicketCursor {
-    process: [u8; 16],
-    version: u64,
-}
 
 #[derive(Default)]
 struct App {

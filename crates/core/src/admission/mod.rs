@@ -10,8 +10,9 @@ mod recall;
 mod tickets;
 mod urgency;
 
+pub(crate) use crate::messages::notes::TicketCursor;
 pub use apps::AppStatus;
-pub(crate) use apps::{Apps, TicketCursor, Told};
+pub(crate) use apps::{Apps, Told};
 pub(crate) use deferred::Deferred;
 pub(crate) use lines::{Lines, Place};
 pub(crate) use quarantine::Quarantine;

@@ -55,9 +55,9 @@ impl Node {
                 Output::Member(node, message) => host.out.send(node, Message::ToMember(message)),
                 Output::Gateway(node, message) => host.out.send(node, Message::Gateway(message)),
                 Output::Local(committee, ask) => self.on_local_ask(committee, ask),
-                Output::Watch(node) => host.liveness.watch(&mut None, Some(node), now, &host.tuning),
-                Output::Unwatch(node) => host.liveness.watch(&mut Some(node), None, now, &host.tuning),
-                Output::Expect(node) => host.liveness.expect(node, now, &host.tuning),
+                Output::Watch(node) => host.link.liveness.watch(&mut None, Some(node), now, &host.tuning),
+                Output::Unwatch(node) => host.link.liveness.watch(&mut Some(node), None, now, &host.tuning),
+                Output::Expect(node) => host.link.liveness.expect(node, now, &host.tuning),
             }
         }
     }
@@ -88,7 +88,7 @@ impl Node {
                 replica.frontend.seek(gateway);
                 // The gateway may have noticed a silence that an idle follower has not.
                 if let Some(leader) = replica.raft.leader() {
-                    host.liveness.doubt(leader.node, host.now.elapsed, &host.tuning, &mut host.out);
+                    host.link.liveness.doubt(leader.node, host.now.elapsed, &host.tuning, &mut host.out);
                     if let Some(doubt) = self.doubts.take_leader(committee, leader.node) {
                         replica.doubt(doubt, leader.node, host.now.elapsed);
                     }
@@ -108,7 +108,7 @@ impl Node {
                 }
             }
             ToMember::Probe { committee, requests } => {
-                if host.strain.slack(host.now.elapsed) < host.tuning.give_up / 2 {
+                if host.link.strain.slack(host.now.elapsed) < host.tuning.give_up / 2 {
                     self.on_ask(gateway, committee, requests);
                 }
             }

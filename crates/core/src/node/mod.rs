@@ -12,6 +12,7 @@ use crate::host::{Host, Recipient};
 use crate::inquiry::{self, Inquiry};
 use crate::intake::Intake;
 use crate::job::Outcome;
+use crate::link::Link;
 use crate::message::{Got, MemberMessage, Message};
 use crate::reads::Served;
 use crate::repair::{self, Reviewer};
@@ -50,20 +51,22 @@ impl Node {
             Input::Request(session, request) => self.on_request(session, request),
             Input::Closed(session) => self.gateway.close(session),
             Input::Peer(from, message) => {
-                self.host.liveness.heard(from, now.elapsed);
+                self.host.link.liveness.heard(from, now.elapsed);
                 if self.broken.remove(&from) && keelway_marks::rule("core.broken_links_are_told") {
                     self.host.out.send(from, Message::ReaskAll);
                 }
                 self.host.clocks.tell(from, crate::clocks::TELL_EVERY, now, &mut self.host.out);
                 self.on_message(from, message.0);
             }
-            Input::Receiving(from) => self.host.liveness.receiving(from, now.elapsed, &mut self.host.out),
+            Input::Receiving(from) => {
+                self.host.link.liveness.receiving(from, now.elapsed, &mut self.host.out)
+            }
             Input::ReceivingBulk(node) => self.gateway.sending(node, self.host.context()),
             Input::PeerDown(node) => {
-                self.host.windows.link_broke(node);
-                self.host.uplink.link_broke(node);
+                self.host.link.windows.link_broke(node);
+                self.host.link.uplink.link_broke(node);
                 self.broken.extend(self.host.is_peer(&node).then_some(node));
-                self.host.reports.link_broke(node);
+                self.host.control.reports.link_broke(node);
                 self.inquiry.link_broke(node, now.elapsed);
                 self.host.clocks.link_broke(node);
                 self.distrust(node, true);
@@ -71,7 +74,7 @@ impl Node {
             Input::Stranger(from, introduction) => self.host.meet(from, *introduction),
             Input::Done(done) => match done.0 {
                 Ok(outcome) => {
-                    self.host.watchdog.finished(done.1, now.elapsed);
+                    self.host.link.watchdog.finished(done.1, now.elapsed);
                     self.on_outcome(outcome);
                 }
                 Err(error) => {
@@ -98,21 +101,24 @@ impl Node {
             Message::Copies(claims) => inquiry::objections::answer(from, &claims, committees, host),
             Message::Objections(objections) => inquiry::objections::hear(from, &objections, committees, host),
             Message::Mark(total) => host.out.send(from, Message::Marked(total)),
-            Message::Marked(total) => {
-                host.windows.arrived(from, total).iter().for_each(|committee| _ = committees.touch(committee))
-            }
+            Message::Marked(total) => host
+                .link
+                .windows
+                .arrived(from, total)
+                .iter()
+                .for_each(|committee| _ = committees.touch(committee)),
             Message::Sound(sounding) => host.out.send(from, Message::Sounded(sounding)),
             Message::Sounded(sounding) => host.sounded(from, sounding),
-            Message::Receiving => host.liveness.is_receiving(from, host.now.elapsed),
+            Message::Receiving => host.link.liveness.is_receiving(from, host.now.elapsed),
             Message::Clock(time) => {
                 host.clocks.hear(from, time, host.now, &mut host.out);
                 host.clocks.take_waiting().iter().for_each(|committee| _ = committees.touch(committee));
             }
-            Message::NearlyFull => host.reports.nearly_full(from),
+            Message::NearlyFull => host.control.reports.nearly_full(from),
             Message::Ping => host.out.send(from, Message::Pong),
-            Message::Pong => host.liveness.pong(from, host.now.elapsed, &host.tuning),
+            Message::Pong => host.link.liveness.pong(from, host.now.elapsed, &host.tuning),
             Message::HowAreYou(roster_size) => repair::answer(from, roster_size, committees, host),
-            Message::RosterSize(size, root) => host.folded.compare(from, size, root),
+            Message::RosterSize(size, root) => host.control.folded.compare(from, size, root),
             Message::Describe(nodes) => host.describe(from, &nodes),
             Message::Listed(listed) => host.take_word(from, listed),
             Message::WhichTicket(app) => {
@@ -122,7 +128,7 @@ impl Node {
             Message::ThisTicket(app, disk, ticket) => {
                 host.recall_ticket((from, disk), app, ticket.map(|ticket| *ticket))
             }
-            Message::Report(report) => host.reports.heard(from, report, host.now.elapsed),
+            Message::Report(report) => host.control.reports.heard(from, report, host.now.elapsed),
             Message::ToMember(message) => self.on_gateway_message(from, message),
             Message::Gateway(message) => gateway.receive(from, message, host.context()),
             Message::Forward(envelope, bundle) => self.on_forward(envelope, bundle),
@@ -165,9 +171,9 @@ impl Node {
             Outcome::Flushed(to) => {
                 host.counters.flushes += 1;
                 let took = host.storage.flush_age(host.now.elapsed);
-                host.meter.flushed(took);
-                host.strain.flushed(took, host.now.elapsed);
-                host.watchdog.expect(host.strain.flushes);
+                host.control.meter.flushed(took);
+                host.link.strain.flushed(took, host.now.elapsed);
+                host.link.watchdog.expect(host.link.strain.flushes);
                 host.storage.on_flushed(to);
                 committees.disk_done();
             }
@@ -215,7 +221,7 @@ impl Node {
         self.host.now = now;
         self.host.clocks.watch(now);
         if !self.stopped {
-            let Host { strain, storage, liveness, tuning, out, .. } = &mut self.host;
+            let Host { link: Link { strain, liveness, .. }, storage, tuning, out, .. } = &mut self.host;
             strain.wakes(now.elapsed);
             strain.flushing(storage.flush_age(now.elapsed), now.elapsed);
             let patience = strain.patience(now.elapsed);
@@ -223,7 +229,7 @@ impl Node {
                 self.host.out.event(Event::Silent(node));
                 self.distrust(node, false);
             }
-            if self.host.watchdog.tick(now.elapsed, patience) {
+            if self.host.link.watchdog.tick(now.elapsed, patience) {
                 keelway_marks::mark("core.lane_hung");
                 self.committees.visit(|_| true);
             }
@@ -241,7 +247,7 @@ impl Node {
             self.inquiry.poll(&mut self.committees, &mut self.host);
             self.reviewer.poll(&mut self.committees, &mut self.errands, &mut self.host);
             while self.settle() {}
-            if let Some(until) = self.host.awaits_objections_until.take() {
+            if let Some(until) = self.host.restore.awaits_objections_until.take() {
                 self.inquiry.hurry(until, now.elapsed);
             }
             self.restock();
@@ -249,7 +255,7 @@ impl Node {
         }
         for output in &mut self.host.out.outputs {
             if let Output::Job(job) = output {
-                self.host.watchdog.issued(job, now.elapsed);
+                self.host.link.watchdog.issued(job, now.elapsed);
             }
         }
         if self.stopped {
@@ -257,7 +263,7 @@ impl Node {
         } else {
             self.host.release(outputs);
         }
-        self.host.strain.sleeps(now.elapsed, self.deadline());
+        self.host.link.strain.sleeps(now.elapsed, self.deadline());
     }
 
     /// Lets each part act once on what the others have left it. Returns whether there is more.
@@ -304,7 +310,7 @@ impl Node {
             host.storage.seal(now, committees.iter().filter_map(Replica::pinned).min());
         }
         host.storage.dispatch(now, &mut host.out);
-        host.meter.intake_is_behind = intake.is_behind(&host.tuning);
+        host.control.meter.intake_is_behind = intake.is_behind(&host.tuning);
         intake.dispatch(&host.tuning, &mut host.out);
         self.quarantine.dispatch(&mut host.out);
         host.spaces.dispatch(host.directory.network(), &mut host.out);
@@ -314,7 +320,7 @@ impl Node {
 
     /// When to poll again, as [`Now::elapsed`], if no input comes first.
     pub fn deadline(&self) -> Option<Duration> {
-        let Host { liveness, storage, spaces, tuning, .. } = &self.host;
+        let Host { link: Link { liveness, .. }, storage, spaces, tuning, .. } = &self.host;
         let own = [
             self.committees.deadline(),
             self.doubts.deadline(),
@@ -327,8 +333,8 @@ impl Node {
             storage.deadline(tuning),
             spaces.deadline(tuning),
             upkeep::deadline(&self.host),
-            self.host.watchdog.deadline(),
-            self.host.uplink.deadline(),
+            self.host.link.watchdog.deadline(),
+            self.host.link.uplink.deadline(),
         ]);
         all.flatten().min().filter(|_| !self.stopped)
     }

@@ -3,6 +3,7 @@
 use super::Node;
 use crate::admission::{Apps, Quarantine};
 use crate::committees::Committees;
+use crate::control::Control;
 use crate::host::{Host, Outbox};
 use crate::inquiry::Inquiry;
 use crate::intake::Intake;
@@ -10,6 +11,7 @@ use crate::record::Seat;
 use crate::recovery::recover;
 use crate::repair::Reviewer;
 use crate::replica::Birth;
+use crate::restore::Restore;
 use crate::roster::{Errands, Folded};
 use crate::storage::Storage;
 use crate::upkeep::Upkeep;
@@ -61,31 +63,29 @@ impl Node {
             now,
             random,
             nodes: folded.book(&directory),
-            folded,
-            reports: Default::default(),
-            meter: Default::default(),
-            wishes: recovered.wishes,
+            control: Control {
+                folded,
+                reports: Default::default(),
+                meter: Default::default(),
+                wishes: recovered.wishes,
+            },
             learned: recovered.replicas.keys().copied().collect(),
             directory,
             viable: Default::default(),
             draining: false,
-            // Trap 18: a matching note keeps each gate as it was, open or closed.
-            vouched: is_plain_restart && !rule("core.note_lifts_no_gate"),
-            is_restore_confirmed: false,
-            eras: Default::default(),
-            is_inquiring: rule("core.rebooted_members_inquire"),
-            awaits_objections_until: None,
+            restore: Restore {
+                // Trap 18: a matching note keeps each gate as it was, open or closed.
+                vouched: is_plain_restart && !rule("core.note_lifts_no_gate"),
+                is_restore_confirmed: false,
+                eras: Default::default(),
+                is_inquiring: rule("core.rebooted_members_inquire"),
+                awaits_objections_until: None,
+            },
             storage: Storage::new(opened.journal, opened.epoch),
             spaces: Default::default(),
             reads: Default::default(),
-            lookahead: Default::default(),
-            arrivals: Default::default(),
-            liveness: Default::default(),
-            strain: Default::default(),
-            watchdog: Default::default(),
-            windows: Default::default(),
-            uplink: Default::default(),
-            favours: Default::default(),
+            catch_up: Default::default(),
+            link: Default::default(),
             upkeep,
             apps,
             counters: Counters::default(),

@@ -19,10 +19,10 @@ impl Node {
             .iter()
             .filter(|one| one.applied > 0 && one.raft.is_outrun() && !one.is_overtaken());
         Status {
-            listed: is_peer && host.folded.roster.nodes.contains_key(&host.out.me),
+            listed: is_peer && host.control.folded.roster.nodes.contains_key(&host.out.me),
             syncing: host.storage.is_syncing(),
-            roster_size: host.folded.roster.size,
-            roster_root: host.folded.root_in_use(),
+            roster_size: host.control.folded.roster.size,
+            roster_root: host.control.folded.root_in_use(),
             version: host.tuning.version,
             node: host.out.me,
             ready: is_peer
@@ -38,11 +38,11 @@ impl Node {
             journal_bytes: host.storage.end().0,
             flush_age_ms: host.storage.flush_age(now.elapsed).as_millis() as u64,
             clock_faults: crate::ClockFault::all(&self.committees, host, now),
-            answered_ms_ago: host.liveness.answered_ms_ago(now.elapsed),
+            answered_ms_ago: host.link.liveness.answered_ms_ago(now.elapsed),
             counters: self.counters(),
             leader_changes: host.leader_changes.clone(),
             traffic: host.hottest.report(now.elapsed),
-            operators: host.folded.roster.operators.clone(),
+            operators: host.control.folded.roster.operators.clone(),
             replicas: self.committees.iter().map(|replica| replica.status(host)).collect(),
             unreached: outrun
                 .filter_map(|one| host.directory.latest(&one.committee))
@@ -74,7 +74,7 @@ impl Node {
     /// The addresses that a restore has taken from the roster, where those nodes may still be. They change only with
     /// the address book.
     pub fn lost_addresses(&self) -> impl Iterator<Item = (PublicKey, String)> {
-        self.host.folded.lost_addresses()
+        self.host.control.folded.lost_addresses()
     }
 
     /// Rises with each record that may change a committee's members. The flush that a poll hands out holds them all.
@@ -109,7 +109,7 @@ impl Node {
 
     /// What each app has put on this node.
     pub fn apps(&self) -> Vec<AppStatus> {
-        self.host.apps.status(&self.host.folded.roster)
+        self.host.apps.status(&self.host.control.folded.roster)
     }
 
     /// Starts on an operator's command. Poll afterward.
@@ -135,16 +135,16 @@ impl Node {
                         usize::from((replica.is_overtaken() || !replica.raft.vouch(now.elapsed)) && votes);
                     true
                 });
-                host.vouched |= copies == 0;
+                host.restore.vouched |= copies == 0;
                 return if copies == 0 { Ok(()) } else { Err(CommandError::Copy(copies)) };
             }
             Command::PingColleagues => {
-                host.liveness.call_roll(committees.colleagues(), now.elapsed, &mut host.out);
+                host.link.liveness.call_roll(committees.colleagues(), now.elapsed, &mut host.out);
                 return Ok(());
             }
             Command::ConfirmRestore => {
                 inquiry.confirmed(committees, host);
-                host.is_restore_confirmed = true;
+                host.restore.is_restore_confirmed = true;
                 committees.visit(|replica| {
                     replica.raft.confirm_copy(now.elapsed);
                     true

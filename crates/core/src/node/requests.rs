@@ -4,7 +4,8 @@ use super::Node;
 use crate::admission::Sender;
 use crate::host::Notice;
 use crate::intake::{Checked, Unchecked};
-use crate::{Lane, Output, Session, roster};
+use crate::outbox::is_errand;
+use crate::{Lane, Output, Session};
 use keelway_format::wire::{Reply, Request, VERSION};
 use keelway_format::{Decline, NotYet, NsId, Prefix, Refusal, Ticket, Write};
 use keelway_gateway::Stock;
@@ -19,7 +20,7 @@ impl Node {
     pub(super) fn on_request(&mut self, session: Session, request: Request) {
         let host = &mut self.host;
         // A node that can check no request would still answer pings, and so keep its clients.
-        if host.watchdog.hangs(Lane::Cpu, host.now.elapsed)
+        if host.link.watchdog.hangs(Lane::Cpu, host.now.elapsed)
             && !session.is_own()
             && rule("core.hung_gateway_dismisses")
         {
@@ -44,7 +45,7 @@ impl Node {
                 host.out.reply(session, Reply::Declined { tag, why: Decline::NotYet(NotYet::Blocked) });
             }
             request => {
-                host.counters.requests += u64::from(!roster::is_own(session));
+                host.counters.requests += u64::from(!is_errand(session));
                 let asker = Asker::direct(host.out.me, session);
                 match &request {
                     Request::Write { tag, write } if self.defers(session, write) => self.defer(
@@ -65,7 +66,7 @@ impl Node {
     fn defers(&self, session: Session, write: &Write) -> bool {
         let ns = write.body.ns;
         self.deferred.takes(ns, self.gateway.stock(ns, self.host.context()) == Stock::Plenty)
-            && !(may_be_urgent(write) || roster::is_own(session))
+            && !(may_be_urgent(write) || is_errand(session))
             && rule("core.herds_are_checked_late")
     }
 

@@ -1,0 +1,11 @@
+//! The roster, and the repairs that follow from it. Nothing here is on a write's path.
+
+pub(crate) mod repair;
+pub(crate) mod roster;
+
+pub(crate) struct Control {
+    pub folded: roster::Folded,
+    pub reports: repair::Reports,
+    pub meter: repair::Meter,
+    pub wishes: repair::Wishes,
+}

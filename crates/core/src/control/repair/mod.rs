@@ -1,0 +1,316 @@
+//! Self-repair, with no master: each leader reviews its own committees.
+//!
+//! A review comes every few seconds, and sooner while there is work. It asks the members how they are
+//! (`reports`), looks at the load (`meter`), and takes at most one step for each committee: in `seats` a
+//! split, a carve-out or a change of members, in `leaders` a change of leader. Every step is one that an
+//! operator could have commanded, so a wrong one costs time and never a promise.
+//!
+//! Needs are always met: a member that is dead, drained or on a new disk, and a namespace's placement.
+//! Mere evenness waits while a member is silent, and never disturbs a busy namespace.
+
+mod handover;
+mod leaders;
+mod meter;
+mod reports;
+mod seats;
+mod wishes;
+
+pub(crate) use handover::{Handovers, Placements};
+pub(crate) use leaders::is_fit_to_lead;
+pub(crate) use meter::{Care, Meter};
+pub(crate) use reports::{Report, Reports, announce, answer, warn};
+pub(crate) use wishes::Wishes;
+
+use crate::committees::Committees;
+use crate::host::Host;
+use crate::lead::Lead;
+use crate::replica::Replica;
+use crate::roster::Errands;
+use keelway_format::{Member, Prefix, PublicKey};
+use keelway_marks::rule;
+use keelway_roster::placement::{prefix_bits, salt, scramble};
+use keelway_roster::{Record, Standing};
+use rand::RngExt;
+use rand::seq::IteratorRandom;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+/// Keeps a review short on a node that leads a committee for each of many namespaces.
+const COMMITTEES_PER_REVIEW: usize = 256;
+const HANDOVERS_PER_POST: usize = 32;
+/// The emptiest nodes that a review considers, and how many more from each site and operator.
+const SHORTLIST: usize = 24;
+const SHORTLIST_PER_GROUP: usize = 2;
+const SHORTLIST_GROUPS: usize = 16;
+/// How many nodes are asked in order to tell a few deaths from a partition.
+const WITNESSES: usize = 16;
+/// How many listed nodes that it has never heard from a leader tries in one review.
+const STRANGERS_PER_REVIEW: usize = 64;
+/// How many nodes every node asks all the time, so that news of the roster reaches nodes with no seat.
+const GOSSIPS: usize = 2;
+
+/// What the roster and the directory say of the whole network.
+#[derive(Default)]
+struct Census {
+    /// Each node's seats on shared committees.
+    shares: BTreeMap<PublicKey, u32>,
+    /// The nodes that may take a seat, emptiest first.
+    by_shares: Vec<PublicKey>,
+    /// The same, in an order of this node's own.
+    scrambled: Vec<PublicKey>,
+    /// The founders, and the nodes that hold any seat. Others may be listed and never have run.
+    proven: BTreeSet<PublicKey>,
+}
+
+impl Census {
+    fn take(host: &Host) -> Self {
+        let mut shares = BTreeMap::new();
+        for charter in host.directory.charters().filter(|charter| is_shared(charter.committee)) {
+            charter.members.iter().for_each(|member| *shares.entry(member.node).or_default() += 1);
+        }
+        let (listings, salt) = (host.control.folded.roster.nodes.values(), salt(&host.out.me.0));
+        let mut by_shares: Vec<_> =
+            listings.filter(|one| one.standing.may_sit()).map(|one| one.info.key).collect();
+        by_shares.sort_by_key(|node| scramble(salt, *node));
+        let scrambled = by_shares.clone();
+        by_shares.sort_by_cached_key(|node| shares.get(node).copied().unwrap_or(0));
+        let seated = host.directory.charters().flat_map(|charter| &charter.members).map(|member| member.node);
+        let proven = seated.chain(host.directory.genesis().nodes.iter().map(|node| node.key)).collect();
+        Self { shares, by_shares, scrambled, proven }
+    }
+
+    fn has_run(&self, node: &PublicKey, host: &Host) -> bool {
+        self.proven.contains(node)
+            || host.control.reports.has_answered(node)
+            || !rule("core.only_running_nodes_count")
+    }
+
+    /// Committees never merge, so they split only for nodes that are known to have run.
+    fn prefix_bits(&self, host: &Host) -> u16 {
+        let serves =
+            |node: &&PublicKey| host.control.folded.roster.nodes[*node].standing == Standing::Serving;
+        let serving = self.scrambled.iter().filter(serves).filter(|node| self.has_run(node, host));
+        prefix_bits(serving.count(), host.directory.genesis().settings.members.into())
+    }
+
+    /// A few nodes among which a good newcomer is likely: the emptiest, and the emptiest of each group.
+    fn shortlist(&self, host: &Host) -> Vec<PublicKey> {
+        fn has_room<K: Ord>(groups: &mut BTreeMap<K, usize>, group: K, max_groups: usize) -> bool {
+            (groups.len() < max_groups || groups.contains_key(&group))
+                && *groups.entry(group).and_modify(|count| *count += 1).or_insert(1) <= SHORTLIST_PER_GROUP
+        }
+        let (mut sites, mut operators, mut shortlist) = (BTreeMap::new(), BTreeMap::new(), Vec::new());
+        let (known, unknown): (Vec<&PublicKey>, Vec<_>) =
+            self.by_shares.iter().partition(|node| self.has_run(node, host));
+        for node in
+            known.into_iter().chain(unknown).filter(|node| !host.control.reports.is_silent(node, host))
+        {
+            let info = &host.control.folded.roster.nodes[node].info;
+            let stands_for_group = has_room(&mut sites, &info.site, SHORTLIST_GROUPS)
+                | has_room(&mut operators, info.operator, SHORTLIST_GROUPS);
+            shortlist.extend((stands_for_group || shortlist.len() < SHORTLIST).then_some(*node));
+        }
+        shortlist
+    }
+}
+
+fn is_shared(committee: Prefix) -> bool {
+    committee.bit_len() < Prefix::WHOLE_ID_BITS
+}
+
+/// One review's view, and what it has decided so far.
+struct Review<'a> {
+    census: &'a Census,
+    shortlist: Vec<PublicKey>,
+    witnesses: Vec<PublicKey>,
+    prefix_bits: u16,
+    /// The committees led here that are changing their members.
+    moving: usize,
+    /// The members and witnesses, who are asked how they are once in each period.
+    members: BTreeSet<PublicKey>,
+    /// The nodes whose word a step waits for.
+    awaited: BTreeSet<PublicKey>,
+    /// Whether the next review should come soon.
+    unfinished: bool,
+    /// False for a period after leads were handed over for evenness, since reports may not show that yet.
+    may_even_leads: bool,
+    has_evened_leads: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct Reviewer {
+    /// None if the roster or the directory has changed since it was taken.
+    census: Option<Census>,
+    /// Where the last review stopped.
+    cursor: Prefix,
+    /// Whether any review since the cursor last came round has had work.
+    sweep_had_work: bool,
+    /// Whether the next review looks at the same committees again.
+    repeats: bool,
+    due: Duration,
+    evens_leads_from: Duration,
+}
+
+impl Reviewer {
+    pub fn deadline(&self, host: &Host) -> Duration {
+        let after_news = host.now.elapsed + host.tuning.repair.soon();
+        if host.control.folded.news { self.due.min(after_news) } else { self.due }
+    }
+
+    pub fn poll(&mut self, committees: &mut Committees, errands: &mut Errands, host: &mut Host) {
+        let (now, repair) = (host.now.elapsed, host.tuning.repair);
+        self.due = self.deadline(host);
+        if now < self.due {
+            return;
+        }
+        host.review_retired(committees.colleagues());
+        host.review_newcomers(committees.colleagues());
+        if std::mem::take(&mut host.control.folded.news) {
+            self.census = None;
+        }
+        host.control.meter.roll(now, host.counters.entries_applied, &repair);
+        host.control.reports.forget(now, &repair);
+        Report::own(committees, host);
+        self.sweep_had_work |= wishes::review(committees, host);
+
+        let leads = || committees.iter().filter(|replica| replica.lead.is_some());
+        let mut led: Vec<Prefix> =
+            leads().map(|replica| replica.committee).filter(|one| *one >= self.cursor).collect();
+        let moving = leads().filter(|replica| replica.is_moving()).count();
+        let (next, parts) =
+            (led.get(COMMITTEES_PER_REVIEW).copied(), leads().count().div_ceil(COMMITTEES_PER_REVIEW));
+        led.truncate(COMMITTEES_PER_REVIEW);
+        self.sweep_had_work |= post(&led, committees, errands, host);
+        let (unfinished, awaits_word) = self.review(&led, moving, committees, host);
+        let hurry = self.sweep_had_work || unfinished || awaits_word;
+        // The answers would be stale by the time that the cursor came round again.
+        self.repeats =
+            awaits_word && parts > 1 && !self.repeats && rule("core.reviews_wait_for_their_answers");
+        if !self.repeats {
+            self.cursor = next.unwrap_or_default();
+        }
+        self.sweep_had_work = hurry && self.cursor != Prefix::default();
+        let wait =
+            if hurry { repair.soon() } else { repair.soon().max(repair.review_every / parts.max(1) as u32) };
+        self.due = now + wait + host.random.random_range(Duration::ZERO..=wait / 8);
+    }
+
+    /// Returns whether there is more to do, and whether a step waits for some node's word.
+    fn review(
+        &mut self,
+        led: &[Prefix],
+        moving: usize,
+        committees: &mut Committees,
+        host: &mut Host,
+    ) -> (bool, bool) {
+        let census = &*self.census.get_or_insert_with(|| Census::take(host));
+        let (members, awaited) = Default::default();
+        let shortlist = if led.is_empty() { Vec::new() } else { census.shortlist(host) };
+        let (unfinished, has_evened_leads) = (false, false);
+        let may_even_leads = self.evens_leads_from <= host.now.elapsed;
+        let mut review = Review {
+            census,
+            shortlist,
+            witnesses: census
+                .scrambled
+                .iter()
+                .copied()
+                .filter(|node| census.has_run(node, host))
+                .take(WITNESSES)
+                .collect(),
+            prefix_bits: census.prefix_bits(host),
+            moving,
+            members,
+            awaited,
+            unfinished,
+            may_even_leads,
+            has_evened_leads,
+        };
+        // Those that are silent are asked too, so that they are found again.
+        let mut answering = 0;
+        for node in census.scrambled.iter().take(WITNESSES).filter(|node| **node != host.out.me) {
+            review.members.extend((answering < GOSSIPS).then_some(*node));
+            answering += usize::from(!host.control.reports.is_silent(node, host));
+        }
+        if !led.is_empty() {
+            let (silent, unasked): (Vec<&PublicKey>, Vec<_>) = census
+                .scrambled
+                .iter()
+                .filter(|node| !census.has_run(node, host))
+                .partition(|node| host.control.reports.owes(node));
+            let again = silent.into_iter().sample(&mut host.random, WITNESSES);
+            review.members.extend(unasked.into_iter().take(STRANGERS_PER_REVIEW).chain(again));
+        }
+        // A follower keeps count too, since it may lead by the time that the member is due to be replaced.
+        review.members.extend(committees.colleagues().filter(|node| host.control.reports.owes(node)));
+        for committee in led {
+            let Some(replica) = committees.touch(committee) else { continue };
+            let Some(mut lead) = replica.lead.take() else { continue };
+            review.committee(&mut lead, replica, host);
+            replica.lead = Some(lead);
+        }
+        let (repair, size) = (host.tuning.repair, host.control.folded.roster.size);
+        if review.has_evened_leads {
+            self.evens_leads_from = host.now.elapsed + repair.review_every;
+        }
+        for (nodes, every) in [(&review.members, repair.review_every), (&review.awaited, repair.soon())] {
+            nodes.iter().for_each(|node| {
+                host.control.reports.ask(*node, every, size, host.now.elapsed, &mut host.out)
+            });
+        }
+        (review.unfinished, !review.awaited.is_empty())
+    }
+}
+
+impl Review<'_> {
+    fn committee(&mut self, lead: &mut Lead, replica: &mut Replica, host: &mut Host) {
+        let (now, config) = (host.now.elapsed, replica.raft.config());
+        lead.care.roll(replica, host);
+        self.members.extend(config.members().map(|member| member.node));
+        let may_have_new_disk = |member: &Member| {
+            host.nodes.get(&member.node).is_some_and(|listed| listed.disk != member.disk)
+                && host.control.reports.latest(&member.node).is_none()
+                && !host.control.reports.is_silent(&member.node, host)
+        };
+        self.awaited.extend(config.members().filter(may_have_new_disk).map(|member| member.node));
+        if config.members().any(|member| host.control.reports.is_silent(&member.node, host)) {
+            self.members.extend(&self.witnesses);
+        }
+        // A leader that hears too few may be the one that is cut off, and what it has missed counts for nothing.
+        let answers =
+            config.voters.iter().filter(|member| !host.control.reports.is_silent(&member.node, host));
+        if 2 * answers.count() <= config.voters.len() {
+            replica.steady_since = now;
+            // An idle leader has no other reason to find out that it cannot save a write.
+            if keelway_marks::rule("core.unanswered_leader_checks_its_quorum") {
+                replica.raft.verify_quorum(now);
+            }
+        } else if replica.raft.can_propose() && host.directory.latest(&replica.committee).is_some() {
+            self.unfinished |= self.seats(lead, replica, host) || self.leaders(lead, replica, host);
+        }
+    }
+}
+
+/// Tells the roster of this node's new disk, and of the handovers of the committees that it leads. Returns whether
+/// the disk is still to be listed.
+fn post(led: &[Prefix], committees: &Committees, errands: &mut Errands, host: &mut Host) -> bool {
+    let listing = host.control.folded.roster.nodes.get(&host.out.me);
+    let Some(listing) = listing.filter(|one| one.standing != Standing::Retired) else { return false };
+    let is_unlisted = listing.info.disk != committees.disk;
+    if !errands.can_post(host) {
+        return is_unlisted;
+    }
+    if is_unlisted {
+        errands.post(&Record::Disk(committees.disk), host);
+        return true;
+    }
+    let mut seen = BTreeSet::new();
+    let unposted = led.iter().flat_map(|committee| host.control.folded.unposted(*committee, &host.directory));
+    let distinct =
+        unposted.filter(|handover| seen.insert((handover.item.committee, handover.item.generation)));
+    let handovers: Vec<_> = distinct.take(HANDOVERS_PER_POST).collect();
+    if !handovers.is_empty() {
+        errands.post(&Record::Handovers(handovers), host);
+    }
+    false
+}

@@ -1,0 +1,270 @@
+//! This node's copy of the roster, and the address book that comes of it.
+//!
+//! The copy is on disk and may be stale. Nothing waits for it: a write needs no more than the address
+//! book as it stands. A retired node stays in the book for as long as it is known to hold a seat,
+//! and `newcomers` adds those that hold one before the copy lists them.
+//!
+//! No node keeps watch on the roster. The members of its committee see it grow, and read it. A node that
+//! has read tells its neighbours the new size, and they read in turn. Reviews repeat what was missed.
+
+mod errands;
+mod history;
+mod newcomers;
+
+pub(crate) use errands::Errands;
+
+use crate::Output;
+use crate::host::Host;
+use crate::message::Message;
+use crate::record::Row;
+use history::History;
+use keelway_format::{
+    DecodeError, Directory, Entry, Genesis, Handover, NodeInfo, Prefix, PublicKey, Seq, decode,
+};
+use keelway_marks::{mark, rule};
+use keelway_roster::{Listing, Roster, Standing};
+use newcomers::Newcomers;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+pub(crate) struct Folded {
+    pub roster: Roster,
+    /// While `roster` is as 0.3.0 or earlier folded it, the fold from entry 1 that will take its place.
+    refold: Option<Box<Roster>>,
+    history: History,
+    admission_rows: BTreeSet<[u8; 8]>,
+    /// Each committee's latest generation that the roster holds.
+    posted: BTreeMap<Prefix, u64>,
+    /// The roster's size by other nodes' word, and by what this node has applied as one of its members.
+    rumoured_size: Seq,
+    pub held_size: Seq,
+    /// The retired nodes in the book that hold no seat, and since when.
+    leaving: BTreeMap<PublicKey, Duration>,
+    newcomers: Newcomers,
+    /// Whether the roster or the directory has changed since the last review.
+    pub news: bool,
+}
+
+impl Folded {
+    pub fn new(genesis: &Genesis, held_size: Seq) -> Self {
+        Self {
+            roster: Roster::founded(genesis),
+            refold: None,
+            history: History::default(),
+            admission_rows: BTreeSet::new(),
+            rumoured_size: 0,
+            held_size,
+            posted: BTreeMap::new(),
+            leaving: BTreeMap::new(),
+            newcomers: Newcomers::default(),
+            news: true,
+        }
+    }
+
+    pub fn restore(&mut self, row: Row, value: &[u8], genesis: &Genesis) -> Result<(), DecodeError> {
+        match row {
+            Row::Roster => {
+                (self.roster.size, self.roster.operators) = decode(value)?;
+                self.refold = Some(Box::new(Roster::founded(genesis)));
+            }
+            Row::RosterRoot => self.history.root = decode(value)?,
+            Row::Admission(seq) => {
+                self.admission_rows.insert(seq);
+                self.roster.admissions.take(&decode(value)?);
+            }
+            Row::Fallen => (self.roster.admissions.fallen, self.refold) = (decode(value)?, None),
+            Row::Listing(node) => drop(self.roster.nodes.insert(node, decode(value)?)),
+            Row::LostListing(node) => drop(self.history.lost.insert(node, decode(value)?)),
+            Row::Posted(committee) => drop(self.posted.insert(committee, decode(value)?)),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// The number of the last entry that need not be read.
+    fn read_size(&self) -> Seq {
+        match &self.history.replacement {
+            Some(entries) => entries.len() as Seq,
+            None => self.refold.as_deref().unwrap_or(&self.roster).size,
+        }
+    }
+
+    /// The least that the roster holds, as far as this node has heard.
+    fn known_size(&self) -> Seq {
+        self.rumoured_size.max(self.held_size).max(self.roster.size)
+    }
+
+    pub fn hear_of(&mut self, size: Seq) {
+        self.rumoured_size = self.rumoured_size.max(size);
+    }
+
+    pub fn news_of_size(&self) -> Message {
+        Message::RosterSize(self.roster.size, self.root_in_use())
+    }
+
+    /// The address book at a start.
+    pub fn book(&self, directory: &Directory) -> BTreeMap<PublicKey, NodeInfo> {
+        let seated: BTreeSet<PublicKey> = seated(directory).collect();
+        let serving = self.roster.nodes.values().filter(|listing| listing.standing != Standing::Retired);
+        let former = former(&self.roster, &self.history).filter(|info| seated.contains(&info.key));
+        serving.map(|listing| &listing.info).chain(former).map(|info| (info.key, info.clone())).collect()
+    }
+
+    /// The handovers that the roster lacks for `committee`. A namespace's own committee is left out until
+    /// it moves: there can be millions, and until then its parent's members answer for it.
+    pub fn unposted(&self, committee: Prefix, directory: &Directory) -> Vec<Handover> {
+        let is_posted =
+            |committee, generation| self.posted.get(&committee).is_some_and(|at| *at >= generation);
+        let is_due = directory.latest(&committee).is_some_and(|latest| {
+            let is_news = latest.generation > 0 || committee.bit_len() < Prefix::WHOLE_ID_BITS;
+            is_news && latest.outgoing.is_empty() && !is_posted(committee, latest.generation)
+        });
+        let mut chain = if is_due { directory.chain(&committee) } else { Vec::new() };
+        chain.retain(|handover| !is_posted(handover.item.committee, handover.item.generation));
+        chain
+    }
+}
+
+fn seated(directory: &Directory) -> impl Iterator<Item = PublicKey> {
+    directory.charters().flat_map(|charter| charter.everyone()).map(|member| member.node)
+}
+
+/// The nodes that are peers only while they hold a seat.
+fn former<'a>(roster: &'a Roster, history: &'a History) -> impl Iterator<Item = &'a NodeInfo> {
+    let retired = roster.nodes.values().filter(|listing| listing.standing == Standing::Retired);
+    let lost = history.lost.values().filter(|info| !roster.nodes.contains_key(&info.key));
+    retired.map(|listing| &listing.info).chain(lost)
+}
+
+impl Host {
+    /// Returns what has changed in the fold that is in use.
+    fn fold_entry(&mut self, entry: &Entry) -> keelway_roster::Folded {
+        let Folded { roster, refold, admission_rows, .. } = &mut self.control.folded;
+        let mut folded = refold.as_deref_mut().unwrap_or(roster).fold(entry);
+        folded.is_kept &= rule("core.admissions_are_stored");
+        if folded.is_kept {
+            admission_rows.insert(entry.seq.to_be_bytes());
+            self.storage.put(Row::Admission(entry.seq.to_be_bytes()), entry);
+        }
+        let caught_up = refold.take_if(|refold| refold.size == roster.size);
+        if refold.is_some() {
+            return Default::default();
+        }
+        let has_news = folded.is_kept || caught_up.is_some() || !roster.admissions.fallen.is_empty();
+        if let Some(mut new) = caught_up {
+            // A node that only the old fold lists was added by an operator whose admission had fallen.
+            for (key, old) in &roster.nodes {
+                new.nodes
+                    .entry(*key)
+                    .or_insert_with(|| Listing { standing: Standing::Retired, ..old.clone() });
+            }
+            let changed = new.nodes.iter().filter(|(key, new)| roster.nodes.get(key) != Some(new));
+            folded.nodes = changed.map(|(key, _)| *key).collect();
+            *roster = *new;
+        }
+        if has_news {
+            self.storage.put(Row::Fallen, &roster.admissions.fallen);
+        }
+        folded
+    }
+
+    /// The roster cannot be read from entry 1, as 0.2.0 allowed. So the older fold goes on, with the admissions that
+    /// the verified `policy` shows, since no trim drops those.
+    fn keep_older_fold(&mut self, policy: &[Entry]) {
+        let Folded { roster, refold, news, history, admission_rows, .. } = &mut self.control.folded;
+        (*refold, *news, history.is_doubted, history.replacement) = (None, true, false, None);
+        let (kept, retired) =
+            roster.readmit(if rule("core.trimmed_rosters_have_admissions") { policy } else { &[] });
+        kept.iter().for_each(|entry| self.storage.put(Row::Admission(entry.seq.to_be_bytes()), entry));
+        admission_rows.extend(kept.iter().map(|entry| entry.seq.to_be_bytes()));
+        retired.iter().for_each(|node| self.storage.put(Row::Listing(*node), &roster.nodes[node]));
+        self.storage.put(Row::Roster, &(roster.size, &roster.operators));
+        self.storage.put(Row::Fallen, &roster.admissions.fallen);
+    }
+
+    /// Folds in those of these verified entries that come next.
+    fn fold_roster(&mut self, entries: &[Entry]) {
+        let (before, mut book_changed) = (self.control.folded.read_size(), false);
+        for entry in entries {
+            let folded = self.fold_entry(entry);
+            for node in folded.nodes {
+                let listing = &self.control.folded.roster.nodes[&node];
+                self.storage.put(Row::Listing(node), listing);
+                // A drain or a new disk says nothing of where the node is.
+                let is_at = |info: &NodeInfo| info.address == listing.info.address;
+                let is_placed = !self.nodes.get(&node).is_some_and(is_at)
+                    || self.control.folded.history.lost.get(&node).is_some_and(is_at);
+                if is_placed && self.control.folded.history.lost.remove(&node).is_some() {
+                    self.storage.delete(Row::LostListing(node));
+                }
+                if self.nodes.get(&node).is_some_and(|known| known.disk != listing.info.disk) {
+                    self.control.reports.renewed(node, self.now.elapsed);
+                }
+                if listing.standing != Standing::Retired {
+                    book_changed |=
+                        self.nodes.insert(node, listing.info.clone()).as_ref() != Some(&listing.info);
+                }
+            }
+            self.learn(&folded.handovers);
+            for Handover { item, .. } in &folded.handovers {
+                let is_later =
+                    self.control.folded.posted.get(&item.committee).is_none_or(|at| *at < item.generation);
+                if is_later && self.directory.charter(&item.committee, item.generation) == Some(item) {
+                    self.control.folded.posted.insert(item.committee, item.generation);
+                    self.storage.put(Row::Posted(item.committee), &item.generation);
+                    self.apps.allowances.reward(&entry.write, &self.control.folded.roster);
+                }
+            }
+        }
+        let roster = &self.control.folded.roster;
+        if roster.size > before && self.control.folded.refold.is_none() {
+            self.storage.put(Row::Roster, &(roster.size, &roster.operators));
+            self.storage.put(Row::RosterRoot, &self.control.folded.history.root);
+            self.control.folded.news = true;
+            self.control
+                .reports
+                .answering()
+                .for_each(|node| self.out.send(node, self.control.folded.news_of_size()));
+        }
+        if book_changed {
+            self.announce_book();
+        }
+    }
+
+    pub fn announce_book(&mut self) {
+        let newcomers =
+            self.control.folded.newcomers.infos().filter(|info| !self.nodes.contains_key(&info.key));
+        self.out.outputs.push(Output::Nodes(self.nodes.values().chain(newcomers).cloned().collect()));
+    }
+
+    pub fn is_peer(&self, node: &PublicKey) -> bool {
+        self.nodes.contains_key(node) || self.control.folded.newcomers.has(node)
+    }
+
+    /// Drops from the book the retired or lost nodes that have held no seat for a while, which is time for them to
+    /// hear so, and takes back any that turn out to hold one. `colleagues` sit with this node.
+    pub fn review_retired(&mut self, colleagues: impl Iterator<Item = PublicKey>) {
+        let Folded { roster, history, leaving, news, .. } = &mut self.control.folded;
+        if (!*news && leaving.is_empty()) || former(roster, history).next().is_none() {
+            return;
+        }
+        let (now, before) = (self.now.elapsed, self.nodes.len());
+        let seated: BTreeSet<PublicKey> = seated(&self.directory).chain(colleagues).collect();
+        let mut changed = false;
+        for info in former(roster, history) {
+            if seated.contains(&info.key) && rule("core.seated_nodes_stay_peers") {
+                leaving.remove(&info.key);
+                changed |= self.nodes.insert(info.key, info.clone()).is_none();
+            } else if self.nodes.contains_key(&info.key)
+                && now >= *leaving.entry(info.key).or_insert(now) + 2 * self.tuning.repair.review_every
+            {
+                mark("core.retired_node_forgotten");
+                leaving.remove(&info.key);
+                self.nodes.remove(&info.key);
+            }
+        }
+        if changed || self.nodes.len() != before {
+            self.announce_book();
+        }
+    }
+}

@@ -1,0 +1,18 @@
+//! The links to other nodes: which peers are down, and what may leave for each now.
+
+pub(crate) mod favours;
+pub(crate) mod liveness;
+pub(crate) mod strain;
+pub(crate) mod uplink;
+pub(crate) mod watchdog;
+pub(crate) mod windows;
+
+#[derive(Default)]
+pub(crate) struct Link {
+    pub liveness: liveness::Liveness,
+    pub strain: strain::Strain,
+    pub watchdog: watchdog::Watchdog,
+    pub windows: windows::Windows,
+    pub uplink: uplink::Uplink,
+    pub favours: favours::Favours,
+}

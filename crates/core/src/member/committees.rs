@@ -1,0 +1,568 @@
+//! The replicas that a node holds: their births, admissions and removals, and whose turn it is to run.
+//!
+//! A replica comes only from the founding policy, a carve-out that this node has applied, or an
+//! admission by a member of a verified charter. It never comes from a vote or an append, and never
+//! takes the place of one that is here or that this node has left under that member number.
+
+mod lost;
+
+use crate::Event;
+use crate::backlog::Backlog;
+use crate::host::{Host, Notice};
+use crate::message::{Envelope, MemberMessage};
+use crate::record::{Origin, Record, Row, Seat, Step};
+use crate::replica::{Replica, Saved};
+use bytes::Bytes;
+use keelway_format::{Directory, DiskId, Handover, Member, NsId, Prefix, PrefixMap, PublicKey};
+use keelway_marks::{mark, rule};
+use keelway_raft::Message::{Ack, Append, Doubt, Miss, PreVote, Resign};
+use keelway_raft::{Era, Vote};
+use rand::Rng;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+/// Longer than any election takes.
+const STRANDED_AFTER: Duration = Duration::from_secs(5);
+
+pub(crate) struct Committees {
+    pub disk: DiskId,
+    pub backlog: Backlog,
+    replicas: PrefixMap<Box<Replica>>,
+    tombstones: BTreeMap<Prefix, u32>,
+    /// To be driven in this poll.
+    dirty: BTreeSet<Prefix>,
+    /// To be driven when the disk has done something.
+    awaiting_disk: BTreeSet<Prefix>,
+    /// Changed since the last checkpoint.
+    unsaved: BTreeSet<Prefix>,
+    timers: BTreeSet<(Duration, Prefix)>,
+    /// Children that start once the index has this epoch on disk, and with it their namespaces.
+    unborn: BTreeMap<Prefix, (u64, Seat, Origin)>,
+    /// See [`Committees::listen_until`].
+    listens_until: Duration,
+}
+
+impl Committees {
+    pub fn new(
+        disk: DiskId,
+        saved: BTreeMap<Prefix, Saved>,
+        tombstones: BTreeMap<Prefix, u32>,
+        host: &mut Host,
+    ) -> Self {
+        // Forgetting may have been cut short.
+        for committee in tombstones.keys() {
+            host.upkeep.leave(*committee, host.storage.sync());
+        }
+        let dirty: BTreeSet<Prefix> = saved.keys().copied().collect();
+        let replica = |(committee, saved)| {
+            let replica = Box::new(Replica::new(committee, saved, host));
+            note_era(&replica, host);
+            (committee, replica)
+        };
+        Self {
+            disk,
+            backlog: Backlog::default(),
+            replicas: saved.into_iter().map(replica).collect(),
+            // Some may be known from the journal alone, and need their rows at the next checkpoint.
+            unsaved: dirty.iter().chain(tombstones.keys()).copied().collect(),
+            tombstones,
+            dirty,
+            awaiting_disk: BTreeSet::new(),
+            timers: BTreeSet::new(),
+            unborn: BTreeMap::new(),
+            listens_until: Duration::ZERO,
+        }
+    }
+
+    /// Until then no ungated replica stands or votes, unless it has had a leader. These may be the folders that a
+    /// committee left behind when it moved, and only the moved nodes can say so. Gated ones wait for the inquiry.
+    pub fn listen_until(&mut self, end: Duration) {
+        self.listens_until = end;
+        self.visit(|replica| {
+            if !replica.raft.gated() {
+                replica.defers_until = replica.defers_until.max(end);
+            }
+            false
+        });
+    }
+
+    pub fn get(&self, committee: &Prefix) -> Option<&Replica> {
+        self.replicas.get(committee).map(|replica| &**replica)
+    }
+
+    /// The replica, which is driven in the next poll.
+    pub fn touch(&mut self, committee: &Prefix) -> Option<&mut Replica> {
+        let replica = self.replicas.get_mut(committee)?;
+        self.dirty.insert(*committee);
+        Some(replica)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Replica> {
+        self.replicas.values().map(|replica| &**replica)
+    }
+
+    /// The nodes that sit with this one, some more than once.
+    pub fn colleagues(&self) -> impl Iterator<Item = PublicKey> {
+        self.iter().flat_map(|replica| replica.raft.config().members()).map(|member| member.node)
+    }
+
+    /// Shows `visit` every replica, and drives those for which it returns true.
+    pub fn visit(&mut self, mut visit: impl FnMut(&mut Replica) -> bool) {
+        for committee in self.replicas.keys().copied().collect::<Vec<_>>() {
+            if self.replicas.get_mut(&committee).is_some_and(|replica| visit(replica)) {
+                self.dirty.insert(committee);
+            }
+        }
+    }
+
+    /// This node's committees above `committee`, nearest first.
+    pub fn ancestors(&self, committee: Prefix) -> Vec<Prefix> {
+        let covering = self.replicas.covering(*committee.ids().start());
+        covering.map(|(prefix, _)| *prefix).filter(|prefix| prefix.is_above(&committee)).collect()
+    }
+
+    /// The replica that orders `ns`, or may once it has caught up. It is driven in the next poll.
+    pub fn owner(&mut self, ns: NsId) -> Option<&mut Replica> {
+        let (committee, replica) = self.replicas.longest(ns)?;
+        let committee = *committee;
+        let unborn = self.unborn.keys().any(|child| child.covers(ns));
+        if unborn || replica.owns(ns) || replica.carved.pending_count() > 0 {
+            self.touch(&committee)
+        } else {
+            None
+        }
+    }
+
+    /// The committees here under one that this node has left. None while a replica above it may still
+    /// need its namespaces, to replay batches from before the carve-out.
+    pub fn kept_under(&self, left: Prefix, directory: &Directory) -> Option<Vec<Prefix>> {
+        // A discarded replica must not wait for an empty one, which may be a newcomer that nobody wants any more.
+        let is_idle =
+            |above: &Replica| above.applied == 0 && !above.is_importing() && self.get(&left).is_some();
+        let is_past =
+            |above: &Prefix| self.replicas[above].is_past_birth_of(&left) || is_idle(&self.replicas[above]);
+        // A discarded replica is still here.
+        let under = self.replicas.range(left..).map(|(prefix, _)| prefix);
+        let under = under.skip_while(|one| **one == left && rule("core.discarded_parents_spare_children"));
+        let held = under.take_while(|one| left.is_above(one));
+        // Its first term will be past a leap, so it copies nothing onto what is half forgotten. But by then its
+        // parent may have caught up, and it would take the parent's lost entries for sound ones.
+        let is_blank = |child: &Prefix| {
+            let (replica, birth) = (&self.replicas[child], directory.handover(child, 0));
+            self.get(&left).is_some()
+                && replica.applied == 0
+                && replica.raft.term() == 0
+                && birth.is_some_and(|birth| Era::of(birth.certificate.statement.term).is_some())
+                && rule("core.blank_children_forget_with_their_parent")
+        };
+        let kept = held.filter(|child| !is_blank(child)).chain(self.unborn.keys()).copied();
+        self.ancestors(left).iter().all(is_past).then(|| kept.collect())
+    }
+
+    /// Whether the nearest committee here above `child` takes its namespaces for its own.
+    pub fn has_missed(&self, child: Prefix) -> bool {
+        let parent = self.ancestors(child).first().map(|parent| &self.replicas[parent]);
+        parent.is_some_and(|parent| parent.applied > 0 && !parent.carved.has(&child))
+            && rule("core.missed_births_are_fetched")
+    }
+
+    fn has_left(&self, committee: &Prefix, member: Member) -> bool {
+        rule("core.tombstones") && self.tombstones.get(committee).is_some_and(|left| *left >= member.number)
+    }
+
+    /// Makes a replica, unless there is one or there has been. Returns it if it is new.
+    pub fn create(
+        &mut self,
+        committee: Prefix,
+        seat: Seat,
+        origin: Origin,
+        host: &mut Host,
+    ) -> Option<&mut Replica> {
+        if self.replicas.contains_key(&committee) || self.has_left(&committee, seat.member) {
+            return None;
+        }
+        host.storage
+            .append(&Record::Replica(committee, Step::Create(seat, Box::new(origin.clone()))), Bytes::new());
+        host.storage.touch();
+        host.out.event(Event::Joined(committee));
+        host.upkeep.retention.join(committee);
+        let saved = Saved::new(seat, Vote::default(), origin);
+        let mut replica = Box::new(Replica::new(committee, saved, host));
+        replica.defers_until = self.listens_until;
+        self.replicas.insert(committee, replica);
+        self.touch(&committee)
+    }
+
+    fn retire(&mut self, committee: Prefix, host: &mut Host) {
+        let Some(replica) = self.replicas.remove(&committee) else { return };
+        mark("core.retired");
+        host.restore.eras.set(committee, None, 0);
+        self.vacate(replica, Step::Retire, host);
+        host.out.event(Event::Left(committee));
+    }
+
+    fn vacate(&mut self, replica: Box<Replica>, step: Step, host: &mut Host) {
+        let committee = replica.committee;
+        self.backlog.set(committee, 0);
+        self.tombstones.insert(committee, replica.seat.member.number);
+        if let Some(at) = replica.timer {
+            self.timers.remove(&(at, committee));
+        }
+        replica.retire(host);
+        host.storage.append(&Record::Replica(committee, step), Bytes::new());
+        host.storage.touch();
+        host.upkeep.leave(committee, host.storage.sync());
+        self.unsaved.insert(committee);
+        for ancestor in self.ancestors(committee) {
+            self.replicas.get_mut(&ancestor).expect("it was listed").stamp = host.random.next_u64();
+        }
+    }
+
+    pub fn receive(&mut self, envelope: Envelope, message: MemberMessage, host: &mut Host) {
+        let Envelope { committee, from, to } = envelope;
+        let is_for_this_disk = to.disk == self.disk;
+        if to.node != host.out.me || !(is_for_this_disk || rule("core.lost_disks_resign")) {
+            return;
+        }
+        let seated = self.get(&committee).is_some_and(|replica| replica.seat.member == to);
+        // Trap 30: this node answers pings, so a follower would stay with it for ever.
+        if let MemberMessage::Raft(Ack { term, .. } | Miss { term, .. } | Doubt { term }) = message
+            && !seated
+            && rule("core.empty_seats_resign")
+        {
+            mark("core.follower_of_a_seat_given_up");
+            host.out.post(envelope.back(), MemberMessage::Raft(Resign { term }));
+        }
+        if !is_for_this_disk {
+            return mark("core.message_for_another_disk");
+        }
+        let has_leftovers = |term, host: &Host| self.may_hold_older(committee, term, host);
+        if seated && self.replicas[&committee].is_shown_lost(from, &message, has_leftovers, host) {
+            self.discard(committee, host);
+        }
+        let seated = seated && self.replicas.contains_key(&committee);
+        if let MemberMessage::Offer(offer) | MemberMessage::BareOffer(offer) = &message
+            && seated
+            && self.is_vacated(&committee)
+            && self.replicas[&committee].knows(from, host)
+        {
+            let is_bare = matches!(message, MemberMessage::BareOffer(_));
+            if !is_bare || rule("core.bare_offers_spare_no_lost_child") {
+                self.abandon_unoffered_children(committee, offer, is_bare, host);
+            }
+            if self.is_blocked_by_a_child(committee, offer, is_bare, host) {
+                return;
+            }
+        }
+        match message {
+            MemberMessage::Admit { generation, chain } if !seated => {
+                self.admit(envelope, generation, &chain, host)
+            }
+            MemberMessage::Dismiss if seated => {
+                let voter = self.replicas[&committee].raft.config().is_voter(to);
+                let charter = host.directory.latest(&committee);
+                let has =
+                    |member| charter.is_some_and(|charter| charter.everyone().any(|one| *one == member));
+                if has(from) && !has(to) && !voter {
+                    self.retire(committee, host);
+                } else if let Some(replica) = self.touch(&committee)
+                    && let Some(mut lead) = replica.lead.take()
+                {
+                    lead.renumber(from, replica, host);
+                    replica.lead = Some(lead);
+                }
+            }
+            MemberMessage::Raft(PreVote(_) | keelway_raft::Message::Vote(_))
+                if seated
+                    && host.now.elapsed < self.listens_until.min(self.replicas[&committee].defers_until) => {}
+            MemberMessage::Offer(_) | MemberMessage::BareOffer(_)
+                if seated
+                    && self.is_vacated(&committee)
+                    && host.upkeep.has_yet_to_forget(&committee)
+                    && rule("core.offers_wait_for_forgetting") => {}
+            message if seated => {
+                let replica = self.touch(&committee).expect("it is seated");
+                replica.receive(from, message, host);
+                if replica.is_spent() {
+                    mark("core.lost_copy_discarded");
+                    self.discard(committee, host);
+                    // An idle leader would go on believing that it holds the log.
+                    if rule("core.spent_replicas_say_so") {
+                        host.out.post(envelope.back(), MemberMessage::Raft(keelway_raft::Message::Seek));
+                    }
+                }
+            }
+            MemberMessage::Raft(_) | MemberMessage::Offer(_) | MemberMessage::BareOffer(_) => {
+                if let Some(parent) = self.bearer(committee) {
+                    let is_unborn = self.unborn.contains_key(&committee);
+                    self.ask_if_missed(parent, envelope, &message, host);
+                    if self.is_stranded(parent, committee, host) {
+                        host.out.post(envelope.back(), MemberMessage::Missing);
+                    }
+                    let parent = self.touch(&parent).expect("it was listed");
+                    if parent.carved.is_pending(&committee) || is_unborn {
+                        parent.early.insert(committee, (envelope, message));
+                    } else if rule("core.stale_parents_ask_their_leader") {
+                        // The parent is behind, perhaps because it has been removed and not told.
+                        parent.remind_leader(host.now.elapsed);
+                    }
+                } else if self.has_left(&committee, to) {
+                    host.out.notify(from.node, Notice::Chain(committee));
+                    // A restored committee may give a number again, and a seat that was left is never taken again.
+                    if matches!(message, MemberMessage::Raft(Append { term, .. }) if Era::of(term).is_some())
+                        && rule("core.spent_numbers_are_replaced")
+                    {
+                        host.out.post(envelope.back(), MemberMessage::Dismiss);
+                    }
+                } else {
+                    host.out.post(envelope.back(), MemberMessage::Missing);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// A child has written to its seat here, and a restored `parent` may have lost the carve-out.
+    fn ask_if_missed(&self, parent: Prefix, envelope: Envelope, message: &MemberMessage, host: &mut Host) {
+        let child = envelope.committee;
+        let may_be_restored = host.restore.eras.covers(child) || self.replicas[&parent].raft.gated();
+        if may_be_restored && host.directory.latest(&child).is_none() && self.has_missed(child) {
+            if matches!(message, MemberMessage::Raft(Append { .. })) {
+                host.restore.eras.hear_leader(child);
+            }
+            host.ask_for_part(envelope.from.node, child);
+        }
+    }
+
+    /// `gateway` seeks a committee that a restored parent here lacks, and may be able to bear again.
+    pub fn ask_if_lost(&self, child: Prefix, gateway: PublicKey, host: &mut Host) {
+        let is_news = host.restore.eras.covers(child) && host.directory.latest(&child).is_none();
+        if is_news && self.has_missed(child) && rule("core.sought_children_are_fetched") {
+            host.ask_for_part(gateway, child);
+        }
+    }
+
+    /// The committee here that will yet make this child from its own state. An empty replica must not
+    /// forestall that, since this node may be part of the only majority that holds the child's entries.
+    fn bearer(&self, child: Prefix) -> Option<Prefix> {
+        self.ancestors(child).into_iter().find(|ancestor| {
+            let ancestor = &self.replicas[ancestor];
+            let has_state = ancestor.applied > 0 && !self.tombstones.contains_key(&child);
+            let to_come = !ancestor.carved.has(&child) || ancestor.carved.is_pending(&child);
+            has_state && to_come || self.is_being_born(child)
+        })
+    }
+
+    /// Whether `bearer` has long had no leader, and so may never get as far as making `child`. A child whose birth is
+    /// on record has a majority that holds its entries, so it need not wait for that.
+    fn is_stranded(&self, bearer: Prefix, child: Prefix, host: &Host) -> bool {
+        let since = self.replicas[&bearer].leaderless_since;
+        since.is_some_and(|since| since + STRANDED_AFTER <= host.now.elapsed)
+            && !self.is_being_born(child)
+            // With an empty replica's vote, old copies of a lost child would bring it back to life.
+            && !(crate::eras::is_born_again(child, host) && rule("core.lost_children_get_no_votes"))
+            && rule("core.children_outlive_their_parents")
+    }
+
+    fn is_being_born(&self, child: Prefix) -> bool {
+        self.unborn.keys().any(|unborn| *unborn == child || unborn.is_above(&child))
+    }
+
+    fn admit(&mut self, envelope: Envelope, generation: u64, chain: &[Handover], host: &mut Host) {
+        let Envelope { committee, from, to } = envelope;
+        if !host.learn_from(from.node, chain) {
+            return;
+        }
+        let Some(charter) = host.directory.latest(&committee) else { return };
+        let has = |member| charter.everyone().any(|one| *one == member);
+        let seat = Seat { member: to, generation: generation.min(charter.generation + 1) };
+        let is_to_come =
+            self.bearer(committee).is_some_and(|bearer| !self.is_stranded(bearer, committee, host));
+        if !has(from) || (!has(to) && charter.generation > generation) || is_to_come {
+            return;
+        }
+        if host.upkeep.forgetting.is_some() {
+            return mark("core.admission_waits_for_forgetting");
+        }
+        // A learner's seat is given up for a later one. A voter's is not, whatever another node says.
+        let is_spent = |old: &Replica| {
+            old.seat.member.number < to.number
+                && !has(old.seat.member)
+                && !old.raft.config().is_voter(old.seat.member)
+        };
+        if self.get(&committee).is_some_and(is_spent) {
+            self.retire(committee, host);
+        }
+        if self.create(committee, seat, Origin::default(), host).is_some() {
+            mark("core.admitted");
+            host.out.post(envelope.back(), MemberMessage::Raft(keelway_raft::Message::Seek));
+        }
+    }
+
+    /// The directory has a new charter for `committee`.
+    pub fn learned(&mut self, committee: Prefix, host: &mut Host) {
+        for ancestor in self.ancestors(committee) {
+            let carved = &mut self.touch(&ancestor).expect("it was listed").carved;
+            carved.may_lack_births |= !carved.has(&committee);
+        }
+        if let Some(birth) = host.directory.handover(&committee, 0).map(|birth| birth.certificate.statement)
+            && let Some(parent) = self.replicas.get_mut(&birth.committee)
+        {
+            parent.raft.learn_commit(birth.index, birth.term);
+        }
+        let Some(seat) = self.touch(&committee).map(|replica| replica.seat) else { return };
+        let leaves_out = |charter: &keelway_format::Charter| {
+            charter.generation > seat.generation && !charter.everyone().any(|member| *member == seat.member)
+        };
+        let replica = self.replicas.get_mut(&committee).expect("it has a seat");
+        replica.heed_latest_charter(host);
+        if host.directory.latest(&committee).is_some_and(leaves_out) {
+            self.retire(committee, host);
+        }
+    }
+
+    pub fn disk_done(&mut self) {
+        self.dirty.append(&mut self.awaiting_disk);
+    }
+
+    pub fn is_dirty(&self) -> bool {
+        !self.dirty.is_empty()
+    }
+
+    pub fn fire_timers(&mut self, now: Duration) {
+        while let Some(&(at, committee)) = self.timers.first().filter(|(at, _)| *at <= now) {
+            self.timers.remove(&(at, committee));
+            self.touch(&committee).into_iter().for_each(|replica| replica.timer = None);
+        }
+    }
+
+    pub fn drive(&mut self, host: &mut Host) {
+        self.bear(host);
+        while let Some(committee) = self.dirty.pop_first() {
+            self.sift_births(committee, host);
+            let Some(replica) = self.replicas.get_mut(&committee) else { continue };
+            replica.drive(host);
+            note_era(replica, host);
+            self.backlog.set(committee, replica.raft.spare_bytes(replica.applied));
+            self.unsaved.insert(committee);
+            if replica.awaits_disk() {
+                self.awaiting_disk.insert(committee);
+            }
+            // A timer that is too early only costs a drive, so it is not moved each time.
+            if let Some(at) = replica.deadline().filter(|at| replica.timer.is_none_or(|set| *at < set)) {
+                if let Some(old) = replica.timer.replace(at) {
+                    self.timers.remove(&(old, committee));
+                }
+                self.timers.insert((at, committee));
+            }
+            if replica.is_viable(host) && self.is_newborn(committee, host) && host.viable.insert(committee) {
+                self.dirty.extend(self.ancestors(committee));
+            }
+            self.conceive(committee, host);
+            self.abandon_unborn_children(committee, host);
+            self.sift_births(committee, host);
+        }
+        crate::eras::judge_births(self, host);
+        while let Some((committee, excess)) = self.backlog.excess(host.tuning.log_window_bytes)
+            && rule("core.backlog_has_one_bound")
+        {
+            mark("core.backlog_gives_way");
+            let replica = self.replicas.get_mut(&committee).expect("a retired replica keeps nothing");
+            replica.raft.release(replica.applied, excess);
+            self.backlog.set(committee, replica.raft.spare_bytes(replica.applied));
+        }
+    }
+
+    /// Whether its parent waits to hear that it has committed.
+    fn is_newborn(&self, child: Prefix, host: &Host) -> bool {
+        let awaits = |parent: &Prefix| self.replicas[parent].ledger.births.contains_key(&child);
+        host.directory.latest(&child).is_none()
+            || (crate::eras::is_born_again(child, host) && self.ancestors(child).iter().any(awaits))
+    }
+
+    /// Runs once for each replica, as soon as it has applied an entry from after a restore.
+    fn sift_births(&mut self, committee: Prefix, host: &mut Host) {
+        let Some(replica) = self.replicas.get_mut(&committee) else { return };
+        if !replica.has_sifted_births
+            && !replica.is_importing()
+            && replica.raft.era_at(replica.applied).is_some()
+        {
+            replica.has_sifted_births = true;
+            crate::eras::forget_lost_births(self, &self.replicas[&committee], host);
+        }
+    }
+
+    /// Plans the children that this committee has carved out and that are not here yet.
+    fn conceive(&mut self, committee: Prefix, host: &mut Host) {
+        let parent = &self.replicas[&committee];
+        let seat = Seat { member: parent.seat.member, generation: 0 };
+        for (child, birth) in &parent.ledger.births {
+            let is_new = !(self.replicas.contains_key(child) || self.unborn.contains_key(child));
+            if is_new && birth.config.is_voter(seat.member) && !self.has_left(child, seat.member) {
+                let mut origin = birth.clone().origin();
+                if !rule("core.child_inherits_gate") {
+                    origin.base.config.rejoins.retain(|(member, _)| *member != seat.member);
+                    origin.base.config.rejoins.push((seat.member, host.start));
+                }
+                let era = if rule("core.older_children_have_no_era") {
+                    Era::of(birth.term)
+                } else {
+                    parent.raft.era()
+                };
+                host.restore.eras.set(*child, era, 0);
+                self.unborn.insert(*child, (host.storage.sync(), seat, origin));
+            }
+        }
+    }
+
+    fn bear(&mut self, host: &mut Host) {
+        let synced = host.storage.synced;
+        let due: Vec<_> = self.unborn.extract_if(.., |_, (epoch, ..)| *epoch <= synced).collect();
+        for (child, (_, seat, origin)) in due {
+            mark("core.child_born");
+            let parent = self.ancestors(child).first().and_then(|parent| self.replicas.get_mut(parent));
+            // The first election has no pre-vote, and so would not hear that the other members are restored copies.
+            let may_owe_a_leap = origin.base.term == 0
+                && parent.as_ref().is_some_and(|parent| parent.raft.era().is_some())
+                && rule("core.replayed_births_leap");
+            let (leads, early) =
+                parent.map_or((false, None), |parent| (parent.lead.is_some(), parent.early.remove(&child)));
+            let Some(replica) = self.create(child, seat, origin, host) else { continue };
+            if leads && !may_owe_a_leap {
+                replica.tell_the_time(host);
+                replica.raft.campaign(host.now.elapsed);
+            }
+            if let Some((envelope, message)) = early {
+                self.receive(envelope, message, host);
+            }
+            // It may have moved on while this node was behind.
+            host.learned.extend(host.directory.latest(&child).map(|_| child));
+        }
+    }
+
+    /// Puts the rows of the replicas that have changed. All of them have been driven.
+    pub fn checkpoint(&mut self, host: &mut Host) {
+        for committee in std::mem::take(&mut self.unsaved) {
+            if let Some(number) = self.tombstones.get(&committee) {
+                host.storage.put(Row::Tombstone(committee), number);
+            }
+            match self.replicas.get_mut(&committee) {
+                Some(replica) => replica.checkpoint(host),
+                None => [Row::Replica(committee), Row::Carved(committee), Row::Copied(committee)]
+                    .into_iter()
+                    .for_each(|row| host.storage.delete(row)),
+            }
+        }
+    }
+
+    pub fn deadline(&self) -> Option<Duration> {
+        self.timers.first().map(|(at, _)| *at)
+    }
+}
+
+/// A newborn child, or an empty replica of one, keeps its parent's era until it has an entry of its own.
+fn note_era(replica: &Replica, host: &mut Host) {
+    if replica.raft.last_index() > 1 || replica.applied == 0 && !rule("core.empty_replicas_keep_their_era") {
+        host.restore.eras.set(replica.committee, replica.raft.era(), replica.raft.config().generation);
+    }
+}

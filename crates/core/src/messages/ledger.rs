@@ -1,0 +1,102 @@
+//! A committee's own replicated state, apart from its namespaces and its Raft configuration.
+
+use super::batch::Op;
+use super::early::EarlyStamps;
+use super::record::Origin;
+use borsh::{BorshDeserialize, BorshSerialize, io};
+use keelway_format::{Member, Prefix, Retention, Time};
+use keelway_marks::rule;
+use keelway_raft::{Base, Config, Era, Term};
+use std::collections::BTreeMap;
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Ledger {
+    pub time: Time,
+    pub early: EarlyStamps,
+    /// The members that it works toward. Empty if it has never been asked to move.
+    pub aim: Vec<Member>,
+    /// Whether an operator chose that aim.
+    pub pinned: bool,
+    /// Higher than any member's number so far.
+    pub next_number: u32,
+    /// The children whose births are not recorded yet. Until then the parent changes no members, and
+    /// its catch-up carries their namespaces, since a majority of them may not have started.
+    pub births: BTreeMap<Prefix, Birth>,
+}
+
+impl BorshSerialize for Ledger {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { time, early, aim, pinned, next_number, births } = self;
+        early.write_with(*time, writer)?;
+        (aim, pinned, next_number, births).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Ledger {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (early, time) = EarlyStamps::read_with_time(reader)?;
+        let (aim, pinned, next_number, births) = BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Self { time, early, aim, pinned, next_number, births })
+    }
+}
+
+impl Ledger {
+    /// The time by which to judge a retention, when a majority's clocks have reached `now`. An entry whose stamp may
+    /// be early, or that is not applied yet, is not found too old by it.
+    pub fn time_for(&self, retention: Retention, now: Time) -> Time {
+        let Some(age_ms) = retention.max_age_ms.filter(|_| rule("core.early_stamps_age_nothing")) else {
+            return now;
+        };
+        let oldest = self.early.surely_before(Time(now.0.saturating_sub(age_ms))).min(self.time.plus_ms(1));
+        now.min(oldest.plus_ms(age_ms))
+    }
+
+    /// The version that a newcomer needs in order to understand this state.
+    pub fn version(&self) -> u16 {
+        if self.pinned { Op::Pin.since() } else { 1 }
+    }
+}
+
+/// What a child starts from.
+#[derive(Clone, Debug)]
+pub(crate) struct Birth {
+    /// The parent's at the carve-out. Its rejoins carry each member's gate over.
+    pub config: Config<Member>,
+    /// That of the carve-out, if a restore came before it, and otherwise 0. The child's log begins in it, so that it
+    /// outranks any log which a lost history had for the same child.
+    pub term: Term,
+    pub time: Time,
+    pub early: EarlyStamps,
+    pub next_number: u32,
+    pub carved: Vec<Prefix>,
+}
+
+impl BorshSerialize for Birth {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { config, term, time, early, next_number, carved } = self;
+        // The term takes the place of the parent's generation, which is of no use and never as high as an era.
+        Config { generation: *term, ..config.clone() }.serialize(writer)?;
+        early.write_with(*time, writer)?;
+        (next_number, carved).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Birth {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (config, (early, time)) =
+            (Config::deserialize_reader(reader)?, EarlyStamps::read_with_time(reader)?);
+        let (next_number, carved) = BorshDeserialize::deserialize_reader(reader)?;
+        let term = Era::of(config.generation).map_or(0, |_| config.generation);
+        Ok(Self { config, term, time, early, next_number, carved })
+    }
+}
+
+impl Birth {
+    /// Logs start after index 1, so that an empty replica, at 0, always has to catch up.
+    pub fn origin(self) -> Origin {
+        let config = Config { generation: 0, learners: Vec::new(), ..self.config };
+        let ledger =
+            Ledger { time: self.time, early: self.early, next_number: self.next_number, ..Ledger::default() };
+        Origin { base: Base { index: 1, term: self.term, config }, ledger, carved: self.carved }
+    }
+}

@@ -1,0 +1,10 @@
+//! Every type that one node sends to another or puts in its journal. They import nothing else from this crate.
+
+pub(crate) mod batch;
+pub(crate) mod early;
+pub(crate) mod introduction;
+pub(crate) mod ledger;
+pub(crate) mod manifest;
+pub(crate) mod notes;
+pub(crate) mod peer;
+pub(crate) mod record;

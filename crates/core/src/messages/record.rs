@@ -1,0 +1,131 @@
+//! What the node itself keeps on disk: records in the journal, and rows in the index.
+//!
+//! The rows are a checkpoint of the replicas at one place in the journal. Recovery reads them, then
+//! replays the records after that place.
+
+use super::ledger::Ledger;
+use borsh::{BorshDeserialize, BorshSerialize};
+use keelway_format::{Charter, Member, NsId, Prefix, PublicKey};
+use keelway_raft::{Base, Config, Index, Term, Vote};
+use keelway_store::Pos;
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Record {
+    Replica(Prefix, Step),
+    /// Committed entries from catch-up follow. Only the index refers to them.
+    Import,
+    /// What follows relies on the index up to this update, which was synced.
+    Needs {
+        epoch: u64,
+    },
+    /// The bytes from `offset` on of a record that is too long to be written whole. They follow, and the
+    /// record counts once its last piece is there.
+    Piece {
+        offset: u64,
+        is_last: bool,
+    },
+    /// A second copy of an entry's record. It counts only where a [`Checkpoint`] lists it.
+    Copy(Prefix, Step),
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Step {
+    Create(Seat, Box<Origin>),
+    Vote(Vote<Member>),
+    /// The batch follows. It replaces any entries from `index` on.
+    Entry {
+        index: Index,
+        term: Term,
+        config: Option<Box<Config<Member>>>,
+    },
+    Cut {
+        from: Index,
+    },
+    /// Catch-up has reached this position.
+    Restore(Box<Origin>),
+    Retire,
+    /// The replica keeps its seat and its vote, and starts again with nothing.
+    Discard,
+    /// The replica is of a birth that a restore has lost. It leaves no tombstone, since the child may be born again.
+    Abandon,
+}
+
+/// A node's place on a committee.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Seat {
+    pub member: Member,
+    /// The generation in which it was admitted. A later charter that leaves it out removes it.
+    pub generation: u64,
+}
+
+/// A committed position, and the committee's own state there.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Origin {
+    pub base: Base<Member>,
+    pub ledger: Ledger,
+    pub carved: Vec<Prefix>,
+}
+
+/// The key of a row.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Row {
+    /// A [`Checkpoint`].
+    Replica(Prefix),
+    /// The prefixes carved out of a committee. They change seldom and can be many.
+    Carved(Prefix),
+    /// The highest member number under which this node has left the committee, or has discarded its replica.
+    Tombstone(Prefix),
+    /// The generation is big-endian, so that handovers are read in order.
+    Handover(Prefix, [u8; 8]),
+    /// How many of the roster's entries are folded in, and its operators.
+    Roster,
+    /// A node that the roster has added or changed since the founding.
+    Listing(PublicKey),
+    /// The committee's latest generation that the roster holds.
+    Posted(Prefix),
+    /// The retention of a namespace that has one.
+    Retained(NsId),
+    /// An app's use, ticket and block.
+    App(PublicKey),
+    /// The last of a namespace's entries that catch-up found trimmed, while nothing in its policy allows that.
+    Unexplained(NsId),
+    /// The floor that the log has agreed for a namespace that has, or has had, a retention.
+    Floor(NsId),
+    /// A floor that a member reached alone under 0.1.0 or 0.2.0, until the log has agreed on one that is as high.
+    Inherited(NsId),
+    /// The node has looked on its disk for such floors, and for wishes that have no row.
+    FloorsSought,
+    /// The log time from which a catch-up has copied on one node's word, and that node.
+    Unwitnessed(Prefix),
+    /// An entry of the roster that bears on admissions. Its number is big-endian, so that they are read in order.
+    Admission([u8; 8]),
+    /// The operators whose admissions have fallen. A fold that has no such row is of 0.3.0 or earlier.
+    Fallen,
+    /// A namespace that has asked for a committee of its own, and may not have one yet.
+    Wish(NsId),
+    /// The root of the roster's entries that are folded in, with their number.
+    RosterRoot,
+    /// The scrubber's place, while a round that has lasted a while is under way.
+    Scrubbed,
+    /// A node that the roster listed before it was restored from backups, and lists no longer.
+    LostListing(PublicKey),
+    /// How far a catch-up has taken the index past a replica's log.
+    Copied(Prefix),
+}
+
+impl Row {
+    pub fn handover(charter: &Charter) -> Self {
+        Self::Handover(charter.committee, charter.generation.to_be_bytes())
+    }
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Checkpoint {
+    pub seat: Seat,
+    pub vote: Vote<Member>,
+    /// The last applied entry.
+    pub base: Base<Member>,
+    pub ledger: Ledger,
+    /// The records of the entries after it.
+    pub tail: Vec<Pos>,
+}
