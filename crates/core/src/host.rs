@@ -3,7 +3,9 @@
 use crate::admission::Apps;
 use crate::clocks::Clocks;
 use crate::control::Control;
+use crate::edge::View;
 use crate::hottest::Hottest;
+use crate::intake;
 use crate::link::Link;
 use crate::member::CatchUp;
 use crate::message::Message;
@@ -55,6 +57,14 @@ pub(crate) struct Host {
 impl Host {
     pub fn context(&self) -> keelway_gateway::Context<'_> {
         keelway_gateway::Context { now: self.now.elapsed, directory: &self.directory, nodes: &self.nodes }
+    }
+
+    /// What the edge may read, and what it and an intake may change.
+    pub fn for_edge(&mut self) -> (View<'_>, intake::Context<'_>) {
+        let Self { directory, nodes, apps, tuning, out, counters, .. } = self;
+        let now = self.now.elapsed;
+        let network = keelway_gateway::Context { now, directory, nodes };
+        (View { network, creators: apps }, intake::Context { now, tuning, out, counters })
     }
 
     /// Takes in committed entries. Their extent is relative to `batch`, which stands at `at` in the journal.

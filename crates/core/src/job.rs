@@ -2,7 +2,7 @@
 
 use crate::batch::Batch;
 use crate::candidate::{self, Part};
-use crate::intake::{self, Checked, Unchecked};
+use crate::intake::{self, Checked, Side, Unchecked};
 use crate::message::Span;
 use crate::reads::{Reading, Served};
 use crate::spaces::{Loaded, Lookup};
@@ -31,10 +31,11 @@ pub(crate) enum Work {
     /// One step of the index's checkpoints and merges.
     Tend,
     CheckRequests {
+        side: Side,
         ticket: u64,
         requests: Vec<Unchecked>,
     },
-    CheckSuspects(Vec<Unchecked>),
+    CheckSuspects(Side, Vec<Unchecked>),
     CheckBatch {
         committee: Prefix,
         batch: Batch,
@@ -62,10 +63,11 @@ pub(crate) enum Outcome {
     Updated(bool),
     Tended(bool),
     CheckedRequests {
+        side: Side,
         ticket: u64,
         requests: Vec<Checked>,
     },
-    CheckedSuspects(Vec<Checked>),
+    CheckedSuspects(Side, Vec<Checked>),
     CheckedBatch {
         committee: Prefix,
         part: Part,
@@ -87,7 +89,7 @@ impl Job {
             Work::Flush(_) | Work::Renounce(_) => Lane::Journal,
             Work::Update(_) | Work::Tend => Lane::Index,
             Work::Chore(chore) if chore.writes() => Lane::Index,
-            Work::CheckRequests { .. } | Work::CheckSuspects(_) | Work::CheckBatch { .. } => Lane::Cpu,
+            Work::CheckRequests { .. } | Work::CheckSuspects(..) | Work::CheckBatch { .. } => Lane::Cpu,
             Work::Load { .. } | Work::Read(_) | Work::Chore(_) | Work::Compare { .. } => Lane::Read,
         }
     }
@@ -99,7 +101,7 @@ impl Job {
         let (count, bytes) = match &self.0 {
             Work::CheckRequests { requests, .. } => (requests.len(), requests.iter().map(|r| r.bytes).sum()),
             // Never worth a turn of the node's own thread.
-            Work::CheckSuspects(_) => (usize::MAX, 0),
+            Work::CheckSuspects(..) => (usize::MAX, 0),
             Work::CheckBatch { batch, part, .. } => (batch.write_count().div_ceil(part.of), batch.data.len()),
             _ => (0, 0),
         };
@@ -125,10 +127,10 @@ impl Work {
                 update.run(disk).map(|()| Outcome::Updated(disk.index.needs_tending()))?
             }
             Self::Tend => disk.index.tend().map(|()| Outcome::Tended(disk.index.needs_tending()))?,
-            Self::CheckRequests { ticket, requests } => {
-                Outcome::CheckedRequests { ticket, requests: intake::check(requests) }
+            Self::CheckRequests { side, ticket, requests } => {
+                Outcome::CheckedRequests { side, ticket, requests: intake::check(requests) }
             }
-            Self::CheckSuspects(requests) => Outcome::CheckedSuspects(intake::check(requests)),
+            Self::CheckSuspects(side, requests) => Outcome::CheckedSuspects(side, intake::check(requests)),
             Self::CheckBatch { committee, batch, part } => {
                 Outcome::CheckedBatch { committee, part, writes: candidate::verify(&batch, part) }
             }

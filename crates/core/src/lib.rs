@@ -20,10 +20,10 @@
 //! Messages to a peer arrive in order, or else both ends get [`Input::PeerDown`], before any message
 //! of a later connection. Silence is noticed here.
 
-mod admission;
 mod api;
 mod chains;
 mod control;
+mod edge;
 mod host;
 mod intake;
 mod job;
@@ -39,8 +39,8 @@ mod tuning;
 pub(crate) use control::{repair, roster};
 pub(crate) use link::{liveness, strain, uplink};
 pub(crate) use member::{
-    backlog, candidate, clocks, committees, doubts, frontend, hottest, ids, lead, parked, reads, recovery,
-    replica, spaces, storage, upkeep,
+    admission, backlog, candidate, clocks, committees, doubts, frontend, hottest, ids, lead, parked, reads,
+    recovery, replica, spaces, storage, upkeep,
 };
 pub(crate) use messages::{batch, peer as message, record};
 pub(crate) use restore::{eras, inquiry};

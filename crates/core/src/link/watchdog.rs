@@ -118,6 +118,6 @@ mod tests {
 
     #[test]
     fn a_check_that_waits_for_its_turn_does_not_hang() {
-        assert!(!hangs_behind_others(|| Work::CheckSuspects(Vec::new())));
+        assert!(!hangs_behind_others(|| Work::CheckSuspects(crate::intake::Side::Edge, Vec::new())));
     }
 }

@@ -1,31 +1,16 @@
 //! Joins this node's gateway to the rest of it, and other nodes' gateways to its replicas.
 
 use super::Node;
-use crate::admission::Apps;
+use super::requests::show_ticket;
+use crate::edge::{Call, with_tickets};
 use crate::frontend::Forward;
 use crate::host::Notice;
+use crate::intake::Unchecked;
 use crate::message::{Envelope, MemberMessage, Message};
 use keelway_format::wire::Request;
 use keelway_format::{NsId, Prefix, PublicKey};
-use keelway_gateway::Output;
 use keelway_marks::{mark, rule};
 use keelway_peer::{Ask, Asker, Forwarded, NAMESPACES_PER_SEEK, ToMember};
-
-/// Puts each creation's tickets before it.
-fn with_tickets(requests: Vec<Forwarded>, apps: &mut Apps) -> Vec<Forwarded> {
-    if !apps.has_tickets() {
-        return requests;
-    }
-    let mut all = Vec::with_capacity(requests.len());
-    for one in requests {
-        if let Request::Write { write, .. } = &one.request {
-            let shown = apps.tickets_for(write).into_iter().map(|ticket| Request::Ticket(Box::new(ticket)));
-            all.extend(shown.map(|request| Forwarded { session: one.session, request }));
-        }
-        all.push(one);
-    }
-    all
-}
 
 fn namespace(request: &Forwarded) -> Option<NsId> {
     match &request.request {
@@ -38,26 +23,15 @@ fn namespace(request: &Forwarded) -> Option<NsId> {
 impl Node {
     pub(super) fn carry_out_gateway(&mut self) {
         let now = self.host.now.elapsed;
-        for output in self.gateway.take_outputs() {
-            let host = &mut self.host;
-            match output {
-                Output::Reply(session, reply) => host.out.reply(session, reply),
-                Output::Member(node, ToMember::Ask { committee, requests }) => {
-                    let requests = with_tickets(requests, &mut host.apps);
-                    host.out.send(node, Message::ToMember(ToMember::Ask { committee, requests }));
-                }
-                // A local request is taken at once, so an end of a follow must be too, or it could end a later one.
-                Output::Member(node, message)
-                    if node == host.out.me && rule("core.own_gateway_is_heard_in_order") =>
-                {
-                    self.on_gateway_message(node, message)
-                }
-                Output::Member(node, message) => host.out.send(node, Message::ToMember(message)),
-                Output::Gateway(node, message) => host.out.send(node, Message::Gateway(message)),
-                Output::Local(committee, ask) => self.on_local_ask(committee, ask),
-                Output::Watch(node) => host.link.liveness.watch(&mut None, Some(node), now, &host.tuning),
-                Output::Unwatch(node) => host.link.liveness.watch(&mut Some(node), None, now, &host.tuning),
-                Output::Expect(node) => host.link.liveness.expect(node, now, &host.tuning),
+        let (view, mut cx) = self.host.for_edge();
+        for call in self.edge.take_calls(&view, &mut cx) {
+            let (liveness, tuning) = (&mut self.host.link.liveness, &self.host.tuning);
+            match call {
+                Call::Ask(committee, ask) => self.on_local_ask(committee, ask),
+                Call::Member(message) => self.on_gateway_message(self.host.out.me, message),
+                Call::Watch(node) => liveness.watch(&mut None, Some(node), now, tuning),
+                Call::Unwatch(node) => liveness.watch(&mut Some(node), None, now, tuning),
+                Call::Expect(node) => liveness.expect(node, now, tuning),
             }
         }
     }
@@ -71,7 +45,7 @@ impl Node {
             }
             _ => {
                 let request = Forwarded { session: ask.asker.session, request: ask.request() };
-                let requests = with_tickets(vec![request], &mut self.host.apps);
+                let requests = with_tickets(vec![request], &self.host.apps);
                 self.on_ask(me, committee, requests);
             }
         }
@@ -188,9 +162,10 @@ impl Node {
             let asker = Asker { via, gateway, session };
             match request {
                 Request::Write { .. } | Request::Query { .. } => {
-                    self.take_in(asker, Some(committee), request)
+                    let unchecked = Unchecked::new(asker, Some(committee), request, self.host.now.elapsed);
+                    self.intake.take_in(unchecked, &mut self.host.for_edge().1);
                 }
-                Request::Ticket(ticket) => self.show_ticket(asker, *ticket),
+                Request::Ticket(ticket) => show_ticket(&mut self.intake, asker, *ticket, &mut self.host),
                 _ => {}
             }
         }

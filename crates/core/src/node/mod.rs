@@ -5,12 +5,12 @@ mod open;
 mod operate;
 mod requests;
 
-use crate::admission::{Deferred, Quarantine};
 use crate::committees::Committees;
 use crate::doubts::Doubts;
+use crate::edge::Edge;
 use crate::host::{Host, Recipient};
 use crate::inquiry::{self, Inquiry};
-use crate::intake::Intake;
+use crate::intake::{Intake, Side};
 use crate::job::Outcome;
 use crate::link::Link;
 use crate::message::{Got, MemberMessage, Message};
@@ -22,16 +22,14 @@ use crate::upkeep::{self};
 use crate::{Event, Input, Now, Output};
 use keelway_format::PublicKey;
 use keelway_format::wire::Reply;
-use keelway_gateway::Gateway;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 pub struct Node {
     host: Host,
+    edge: Edge,
+    /// For the requests that gateways send to the leaders here.
     intake: Intake,
-    deferred: Deferred,
-    quarantine: Quarantine,
-    gateway: Gateway,
     committees: Committees,
     doubts: Doubts,
     errands: Errands,
@@ -49,7 +47,7 @@ impl Node {
         match input {
             _ if self.stopped => {}
             Input::Request(session, request) => self.on_request(session, request),
-            Input::Closed(session) => self.gateway.close(session),
+            Input::Closed(session) => self.edge.gateway.close(session),
             Input::Peer(from, message) => {
                 self.host.link.liveness.heard(from, now.elapsed);
                 if self.broken.remove(&from) && keelway_marks::rule("core.broken_links_are_told") {
@@ -61,7 +59,7 @@ impl Node {
             Input::Receiving(from) => {
                 self.host.link.liveness.receiving(from, now.elapsed, &mut self.host.out)
             }
-            Input::ReceivingBulk(node) => self.gateway.sending(node, self.host.context()),
+            Input::ReceivingBulk(node) => self.edge.gateway.sending(node, self.host.context()),
             Input::PeerDown(node) => {
                 self.host.link.windows.link_broke(node);
                 self.host.link.uplink.link_broke(node);
@@ -86,7 +84,7 @@ impl Node {
     }
 
     fn on_message(&mut self, from: PublicKey, message: Message) {
-        let Self { host, gateway, committees, .. } = self;
+        let Self { host, edge: Edge { gateway, .. }, committees, .. } = self;
         match message {
             _ if host.ignores(from, &message) => {}
             Message::Member(envelope, _) | Message::Forward(envelope, _)
@@ -159,9 +157,16 @@ impl Node {
             replica.abandon_import_from(node)
         });
         if reset {
-            self.gateway.link_broke(node, self.host.context());
+            self.edge.gateway.link_broke(node, self.host.context());
         } else {
-            self.gateway.silent(node, self.host.context());
+            self.edge.gateway.silent(node, self.host.context());
+        }
+    }
+
+    fn intake_of(&mut self, side: Side) -> &mut Intake {
+        match side {
+            Side::Edge => &mut self.edge.intake,
+            Side::Member => &mut self.intake,
         }
     }
 
@@ -185,8 +190,10 @@ impl Node {
                     .for_each(|(ns, size, time)| host.spaces.indexed(ns, size, time, &host.tuning));
                 committees.disk_done();
             }
-            Outcome::CheckedRequests { ticket, requests } => self.intake.done(ticket, requests),
-            Outcome::CheckedSuspects(requests) => self.quarantine.done(requests),
+            Outcome::CheckedRequests { side, ticket, requests } => {
+                self.intake_of(side).queue.done(ticket, requests)
+            }
+            Outcome::CheckedSuspects(side, requests) => self.intake_of(side).quarantine.done(requests),
             Outcome::CheckedBatch { committee, part, writes } => {
                 if let Some(replica) = committees.touch(&committee) {
                     replica.verified(part, writes);
@@ -239,10 +246,7 @@ impl Node {
                 }
             }
             self.committees.fire_timers(now.elapsed);
-            while let Some(requests) = self.intake.pop() {
-                requests.into_iter().for_each(|checked| self.on_checked(checked));
-            }
-            std::mem::take(&mut self.quarantine.checked).into_iter().for_each(|one| self.on_checked(one));
+            self.take_checked();
             upkeep::dispatch(&mut self.committees, &mut self.host);
             self.inquiry.poll(&mut self.committees, &mut self.host);
             self.reviewer.poll(&mut self.committees, &mut self.errands, &mut self.host);
@@ -250,7 +254,6 @@ impl Node {
             if let Some(until) = self.host.restore.awaits_objections_until.take() {
                 self.inquiry.hurry(until, now.elapsed);
             }
-            self.restock();
             self.dispatch();
         }
         for output in &mut self.host.out.outputs {
@@ -274,7 +277,7 @@ impl Node {
         for input in self.errands.poll(&mut self.host) {
             self.handle(self.host.now, input);
         }
-        let Self { host, gateway, committees, .. } = self;
+        let Self { host, edge: Edge { gateway, .. }, committees, .. } = self;
         let learned = std::mem::take(&mut host.learned);
         if !learned.is_empty() {
             learned.iter().for_each(|committee| committees.learned(*committee, host));
@@ -301,7 +304,7 @@ impl Node {
     }
 
     fn dispatch(&mut self) {
-        let Self { host, intake, committees, .. } = self;
+        let Self { host, edge, intake, committees, .. } = self;
         let now = host.now.elapsed;
         if host.storage.is_update_due(now, &host.tuning) {
             committees.visit(|replica| replica.pins_too_much(host.storage.end()));
@@ -310,9 +313,11 @@ impl Node {
             host.storage.seal(now, committees.iter().filter_map(Replica::pinned).min());
         }
         host.storage.dispatch(now, &mut host.out);
-        host.control.meter.intake_is_behind = intake.is_behind(&host.tuning);
+        host.control.meter.intake_is_behind =
+            [&*intake, &edge.intake].iter().any(|intake| intake.queue.is_behind(&host.tuning));
         intake.dispatch(&host.tuning, &mut host.out);
-        self.quarantine.dispatch(&mut host.out);
+        let (view, mut cx) = host.for_edge();
+        edge.dispatch(&view, &mut cx);
         host.spaces.dispatch(host.directory.network(), &mut host.out);
         host.reads.dispatch(host.storage.indexed, &mut host.out);
         host.spaces.sweep(now, &host.tuning);
@@ -324,7 +329,7 @@ impl Node {
         let own = [
             self.committees.deadline(),
             self.doubts.deadline(),
-            self.gateway.deadline(),
+            self.edge.gateway.deadline(),
             liveness.deadline(),
             Some(self.inquiry.deadline()),
         ];

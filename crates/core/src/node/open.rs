@@ -1,12 +1,13 @@
 //! Opens a node from its disk.
 
 use super::Node;
-use crate::admission::{Apps, Quarantine};
+use crate::admission::Apps;
 use crate::committees::Committees;
 use crate::control::Control;
+use crate::edge::Edge;
 use crate::host::{Host, Outbox};
 use crate::inquiry::Inquiry;
-use crate::intake::Intake;
+use crate::intake::{Intake, Side};
 use crate::record::Seat;
 use crate::recovery::recover;
 use crate::repair::Reviewer;
@@ -101,10 +102,8 @@ impl Node {
         let mut node = Self {
             inquiry: Inquiry::new(&host),
             host,
-            intake: Intake::default(),
-            deferred: Default::default(),
-            quarantine: Quarantine::default(),
-            gateway,
+            edge: Edge::new(gateway),
+            intake: Intake::new(Side::Member),
             committees,
             doubts: Default::default(),
             errands: Errands::default(),

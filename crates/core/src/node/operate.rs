@@ -31,7 +31,7 @@ impl Node {
                 && self.committees.iter().filter(|replica| votes(replica)).all(serves),
             draining: host.draining,
             namespaces_awake: host.spaces.len(),
-            sessions: self.gateway.sessions() - usize::from(self.errands.is_open()),
+            sessions: self.edge.gateway.sessions() - usize::from(self.errands.is_open()),
             disk_free_bytes: host.upkeep.free_bytes,
             disk_full: host.is_nearly_full(),
             backlog_bytes: self.committees.backlog.total_bytes(),
@@ -83,7 +83,7 @@ impl Node {
     }
 
     fn counters(&self) -> Counters {
-        let (own, gateway) = (self.host.counters, self.gateway.counters());
+        let (own, gateway) = (self.host.counters, self.edge.gateway.counters());
         Counters {
             busy_answers: own.busy_answers + gateway.busy_answers,
             writes_held: gateway.writes_held,

@@ -4,17 +4,14 @@
 //! whole batch, so the cost of each request falls as the load rises.
 //! Up to a job's worth wait in order of arrival. Any more wait in [`Lines`], and take turns.
 
+use super::lines::{Lines, Place};
+use super::{Checked, Sender, Side, Unchecked};
 use crate::Tuning;
-use crate::admission::{Lines, Place, Sender};
-use crate::host::Outbox;
 use crate::job::Work;
-use keelway_format::wire::{Request, Tag};
-use keelway_format::{Hashed, Prefix, Refusal, check_writes, verify_each};
+use crate::outbox::Outbox;
+use keelway_format::wire::Request;
 use keelway_marks::mark;
-use keelway_peer::{Ask, Asker, Question, What, request_bytes};
 use std::collections::VecDeque;
-use std::sync::Arc;
-use std::time::Duration;
 
 const JOB_BYTES: usize = 1 << 20;
 /// Small changes of policy have this much room of their own, whatever else is full.
@@ -22,33 +19,8 @@ const CHANGE_BYTES: usize = 2 << 20;
 /// A line is short if it holds less than the whole room over this.
 const SHORT_LINE_DIVISOR: usize = 512;
 
-pub(crate) struct Unchecked {
-    pub asker: Asker,
-    /// The committee that a gateway sent it to. None if it comes straight from a client.
-    pub committee: Option<Prefix>,
-    pub request: Request,
-    pub bytes: usize,
-    pub came_at: Duration,
-}
-
-impl Unchecked {
-    pub fn new(asker: Asker, committee: Option<Prefix>, request: Request, came_at: Duration) -> Self {
-        Self { asker, committee, bytes: request_bytes(&request), request, came_at }
-    }
-}
-
-pub(crate) enum Checked {
-    Ask {
-        ask: Ask,
-        committee: Option<Prefix>,
-        validity: Result<(), Refusal>,
-    },
-    /// It has no signature, and passes through here so as not to overtake its request.
-    Cancel(Asker, Tag),
-}
-
 #[derive(Default)]
-pub(crate) struct Intake {
+pub(crate) struct Queue {
     /// For the next job, ahead of all that is in the lines.
     next: VecDeque<Unchecked>,
     next_bytes: usize,
@@ -61,7 +33,7 @@ pub(crate) struct Intake {
     running: usize,
 }
 
-impl Intake {
+impl Queue {
     /// Whether there is room for anybody. The last quarter is for those with little waiting.
     pub fn has_room(&self, tuning: &Tuning) -> bool {
         self.bytes < tuning.intake_bytes - tuning.intake_bytes / 4
@@ -99,7 +71,7 @@ impl Intake {
         self.next.len() >= tuning.requests_per_job || self.next_bytes >= JOB_BYTES
     }
 
-    pub fn dispatch(&mut self, tuning: &Tuning, out: &mut Outbox) {
+    pub fn dispatch(&mut self, side: Side, tuning: &Tuning, out: &mut Outbox) {
         while self.running < tuning.workers {
             let waiting = self.next.len() + self.lines.len();
             let is_free = self.running < tuning.workers.div_ceil(2);
@@ -121,7 +93,11 @@ impl Intake {
                 requests.push(request);
             }
             (self.next_bytes, self.running) = (self.next_bytes - bytes, self.running + 1);
-            out.job(Work::CheckRequests { ticket: self.first_ticket + self.jobs.len() as u64, requests });
+            out.job(Work::CheckRequests {
+                side,
+                ticket: self.first_ticket + self.jobs.len() as u64,
+                requests,
+            });
             self.jobs.push_back((bytes, None));
         }
     }
@@ -138,37 +114,4 @@ impl Intake {
         self.first_ticket += 1;
         requests
     }
-}
-
-/// The worker's part.
-pub(crate) fn check(requests: Vec<Unchecked>) -> Vec<Checked> {
-    let hash = |Unchecked { asker, committee, request, bytes, came_at }| {
-        let (tag, what) = match request {
-            Request::Write { tag, write } => (tag, What::Write(Arc::new(Hashed::new(write)))),
-            Request::Query { tag, ns, token, query } => {
-                (tag, What::Query(Arc::new(Question { ns, token, query })))
-            }
-            Request::Cancel { tag } => return Some(Checked::Cancel(asker, tag)),
-            Request::Founding | Request::Ping | Request::Ticket(_) => return None,
-        };
-        Some(Checked::Ask { ask: Ask { asker, tag, bytes, came_at, what }, committee, validity: Ok(()) })
-    };
-    let mut checked: Vec<Checked> = requests.into_iter().filter_map(hash).collect();
-
-    let (mut writes, mut tokens) = (Vec::new(), Vec::new());
-    for request in &mut checked {
-        let Checked::Ask { ask, validity, .. } = request else { continue };
-        match &ask.what {
-            What::Write(write) if write.is_stripped() => *validity = Err(Refusal::Malformed),
-            What::Write(write) => writes.push((&**write, validity)),
-            What::Query(asked) => tokens.extend(asked.token.map(|token| (token.claim(asked.ns), validity))),
-        }
-    }
-    let results = check_writes(writes.iter().map(|(write, _)| *write));
-    writes.into_iter().zip(results).for_each(|((_, validity), result)| *validity = result);
-    let (claims, validities): (Vec<_>, Vec<_>) = tokens.into_iter().unzip();
-    for (validity, _) in validities.into_iter().zip(verify_each(&claims)).filter(|(_, holds)| !holds) {
-        *validity = Err(Refusal::BadSignature);
-    }
-    checked
 }

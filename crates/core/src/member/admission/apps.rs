@@ -108,6 +108,22 @@ fn revokes_another(log: &Log, write: &Write, roster: &Roster) -> bool {
         && rule("core.operators_revoke_their_own")
 }
 
+impl crate::edge::Creators for Apps {
+    fn is_blocked(&self, write: &Write) -> bool {
+        creator(write).and_then(|app| self.places.get(&app)).is_some_and(|at| self.apps[*at].standing.blocked)
+    }
+
+    fn tickets_for(&self, write: &Write) -> Vec<Ticket> {
+        let Some(key) = creator(write).filter(|_| self.has_tickets()) else { return Vec::new() };
+        let held = self.places.get(&key).map(|at| &self.apps[*at].standing.tickets);
+        held.into_iter()
+            .chain(self.offered.get(&key).map(|offered| &offered.tickets))
+            .flatten()
+            .copied()
+            .collect()
+    }
+}
+
 impl Apps {
     pub fn new(
         network: NsId,
@@ -153,14 +169,6 @@ impl Apps {
 
     pub fn has_tickets(&self) -> bool {
         self.has_tickets
-    }
-
-    /// The tickets that a leader needs to see before this write.
-    pub fn tickets_for(&mut self, write: &Write) -> Vec<Ticket> {
-        let Some(key) = creator(write) else { return Vec::new() };
-        let mut tickets = self.find(key).map_or(Vec::new(), |app| app.standing.tickets.clone());
-        tickets.extend(self.offered.get(&key).into_iter().flat_map(|offered| &offered.tickets));
-        tickets
     }
 
     /// If this is a creation, takes up the tickets that were shown for its signer. The largest becomes its first.
@@ -252,11 +260,6 @@ impl Apps {
     pub fn block(&mut self, app: PublicKey, blocked: bool, storage: &mut Storage) {
         self.change(app).blocked = blocked;
         storage.sync();
-    }
-
-    /// Whether a gateway should turn away a write for its signer's sake.
-    pub fn turns_away(&mut self, write: &Write) -> bool {
-        creator(write).and_then(|app| self.find(app)).is_some_and(|app| app.standing.blocked)
     }
 
     /// The leader's word on a write that `log` would accept.

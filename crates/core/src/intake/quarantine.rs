@@ -3,10 +3,9 @@
 //! One bad signature makes a whole batch be checked again singly. So for a while its sender's requests
 //! wait in a line of their own, which has one worker and a small budget, and holds up no other.
 
-use super::Sender;
-use crate::host::Outbox;
-use crate::intake::{Checked, Unchecked};
+use super::{Checked, Sender, Side, Unchecked};
 use crate::job::Work;
+use crate::outbox::Outbox;
 use foldhash::HashMap;
 use keelway_flow::{Budget, Rate};
 use keelway_format::PublicKey;
@@ -78,10 +77,10 @@ impl Quarantine {
         self.waiting.push(request);
     }
 
-    pub fn dispatch(&mut self, out: &mut Outbox) {
+    pub fn dispatch(&mut self, side: Side, out: &mut Outbox) {
         if !self.is_checking && !self.waiting.is_empty() {
             (self.is_checking, self.bytes) = (true, 0);
-            out.job(Work::CheckSuspects(std::mem::take(&mut self.waiting)));
+            out.job(Work::CheckSuspects(side, std::mem::take(&mut self.waiting)));
         }
     }
 

@@ -1,0 +1,177 @@
+//! Checks the signatures of requests on workers, and turns away those that are forged or find no room.
+//!
+//! The edge has one intake for its clients, and the member has another for what gateways send it.
+
+mod lines;
+mod quarantine;
+mod queue;
+
+use crate::outbox::Outbox;
+use crate::{Counters, Tuning};
+use keelway_format::wire::{Reply, Request, Tag};
+use keelway_format::{Decline, Hashed, Prefix, PublicKey, Refusal, check_writes, verify_each};
+use keelway_peer::{Ask, Asker, Question, Session, What, request_bytes};
+use quarantine::Quarantine;
+use queue::Queue;
+use std::sync::Arc;
+use std::time::Duration;
+
+const BUSY_RETRY_MS: u32 = 100;
+/// For those who are being slowed down.
+pub(crate) const SUSPECT_RETRY_MS: u32 = 500;
+
+/// Whose intake a job is of.
+#[derive(Clone, Copy)]
+pub(crate) enum Side {
+    Edge,
+    Member,
+}
+
+pub(crate) struct Context<'a> {
+    pub now: Duration,
+    pub tuning: &'a Tuning,
+    pub out: &'a mut Outbox,
+    pub counters: &'a mut Counters,
+}
+
+/// A client of this node, or another node, which should have checked what it forwards.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) enum Sender {
+    Client(Session),
+    /// With the follower that forwarded the request unchecked. So a forger harms neither that follower's other gateways,
+    /// nor can a follower harm a gateway that does not use it.
+    Gateway(PublicKey, Option<PublicKey>),
+}
+
+impl Sender {
+    pub fn of(asker: Asker, me: PublicKey) -> Self {
+        let is_client = asker.gateway == me && asker.via.is_none();
+        if is_client { Self::Client(asker.session) } else { Self::Gateway(asker.gateway, asker.via) }
+    }
+}
+
+pub(crate) struct Unchecked {
+    pub asker: Asker,
+    /// The committee that a gateway sent it to. None if it comes straight from a client.
+    pub committee: Option<Prefix>,
+    pub request: Request,
+    pub bytes: usize,
+    pub came_at: Duration,
+}
+
+impl Unchecked {
+    pub fn new(asker: Asker, committee: Option<Prefix>, request: Request, came_at: Duration) -> Self {
+        Self { asker, committee, bytes: request_bytes(&request), request, came_at }
+    }
+}
+
+pub(crate) enum Checked {
+    Ask {
+        ask: Ask,
+        committee: Option<Prefix>,
+        validity: Result<(), Refusal>,
+    },
+    /// It has no signature, and passes through here so as not to overtake its request.
+    Cancel(Asker, Tag),
+}
+
+pub(crate) struct Intake {
+    side: Side,
+    pub queue: Queue,
+    pub quarantine: Quarantine,
+}
+
+impl Intake {
+    pub fn new(side: Side) -> Self {
+        Self { side, queue: Queue::default(), quarantine: Quarantine::default() }
+    }
+
+    /// Has a request checked, or answers that the node is busy. A cancellation needs no room, so one that finds none
+    /// comes back as its tag, to take effect at once.
+    pub fn take_in(&mut self, unchecked: Unchecked, cx: &mut Context) -> Option<Tag> {
+        let (asker, me) = (unchecked.asker, cx.out.me);
+        let sender = Sender::of(asker, me);
+        let is_suspect = self.quarantine.holds(asker, me, cx.now);
+        if is_suspect && self.quarantine.has_room(asker, me, cx.now) {
+            cx.counters.quarantined_requests += 1;
+            self.quarantine.push(unchecked);
+        } else if !is_suspect && self.queue.has_room_for(sender, &unchecked.request, cx.tuning) {
+            self.queue.push(sender, unchecked, cx.tuning);
+        } else if let Request::Write { tag, .. } | Request::Query { tag, .. } = unchecked.request {
+            cx.counters.busy_answers += 1;
+            let retry_ms = if is_suspect { SUSPECT_RETRY_MS } else { BUSY_RETRY_MS };
+            decline(asker, unchecked.committee, tag, Decline::Busy { retry_ms }, cx.out);
+        } else if let Request::Cancel { tag } = unchecked.request {
+            return Some(tag);
+        }
+        None
+    }
+
+    /// Whether the sender may have a ticket's signature checked, which is done at once.
+    pub fn has_room_for_ticket(&mut self, asker: Asker, me: PublicKey, now: Duration) -> bool {
+        !self.quarantine.holds(asker, me, now) || self.quarantine.has_room(asker, me, now)
+    }
+
+    /// The requests of the next job that is back. Those that failed their check have been answered, and are left out.
+    pub fn pop(&mut self, cx: &mut Context) -> Option<Vec<Checked>> {
+        let suspects = &mut self.quarantine.checked;
+        let mut all =
+            self.queue.pop().or_else(|| (!suspects.is_empty()).then(|| std::mem::take(suspects)))?;
+        all.retain(|checked| {
+            let Checked::Ask { ask, committee, validity: Err(why) } = checked else { return true };
+            cx.counters.invalid_requests += 1;
+            if *why == Refusal::BadSignature {
+                self.quarantine.accuse(ask.asker, cx.out.me, cx.now);
+            }
+            decline(ask.asker, *committee, ask.tag, Decline::Invalid(*why), cx.out);
+            false
+        });
+        Some(all)
+    }
+
+    pub fn dispatch(&mut self, tuning: &Tuning, out: &mut Outbox) {
+        self.queue.dispatch(self.side, tuning, out);
+        self.quarantine.dispatch(self.side, out);
+    }
+}
+
+/// Turns away a request that no gateway or leader here has taken on.
+fn decline(asker: Asker, committee: Option<Prefix>, tag: Tag, why: Decline, out: &mut Outbox) {
+    match committee {
+        Some(committee) => out.decline(committee, asker, tag, why),
+        None => out.reply(asker.session, Reply::Declined { tag, why }),
+    }
+}
+
+/// The worker's part.
+pub(crate) fn check(requests: Vec<Unchecked>) -> Vec<Checked> {
+    let hash = |Unchecked { asker, committee, request, bytes, came_at }| {
+        let (tag, what) = match request {
+            Request::Write { tag, write } => (tag, What::Write(Arc::new(Hashed::new(write)))),
+            Request::Query { tag, ns, token, query } => {
+                (tag, What::Query(Arc::new(Question { ns, token, query })))
+            }
+            Request::Cancel { tag } => return Some(Checked::Cancel(asker, tag)),
+            Request::Founding | Request::Ping | Request::Ticket(_) => return None,
+        };
+        Some(Checked::Ask { ask: Ask { asker, tag, bytes, came_at, what }, committee, validity: Ok(()) })
+    };
+    let mut checked: Vec<Checked> = requests.into_iter().filter_map(hash).collect();
+
+    let (mut writes, mut tokens) = (Vec::new(), Vec::new());
+    for request in &mut checked {
+        let Checked::Ask { ask, validity, .. } = request else { continue };
+        match &ask.what {
+            What::Write(write) if write.is_stripped() => *validity = Err(Refusal::Malformed),
+            What::Write(write) => writes.push((&**write, validity)),
+            What::Query(asked) => tokens.extend(asked.token.map(|token| (token.claim(asked.ns), validity))),
+        }
+    }
+    let results = check_writes(writes.iter().map(|(write, _)| *write));
+    writes.into_iter().zip(results).for_each(|((_, validity), result)| *validity = result);
+    let (claims, validities): (Vec<_>, Vec<_>) = tokens.into_iter().unzip();
+    for (validity, _) in validities.into_iter().zip(verify_each(&claims)).filter(|(_, holds)| !holds) {
+        *validity = Err(Refusal::BadSignature);
+    }
+    checked
+}

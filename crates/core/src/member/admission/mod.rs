@@ -1,0 +1,14 @@
+//! Decides what a node takes on. None of it bears on what a namespace accepts: followers never repeat
+//! it, and its answers are "busy" or "not yet", never a refusal. `docs/limits.md` lists the limits.
+
+mod allowances;
+mod apps;
+mod recall;
+mod tickets;
+mod urgency;
+
+pub(crate) use crate::messages::notes::TicketCursor;
+pub use apps::AppStatus;
+pub(crate) use apps::{Apps, Told};
+pub(crate) use tickets::Standing;
+pub(crate) use urgency::Urgency;
