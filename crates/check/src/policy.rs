@@ -186,7 +186,10 @@ impl Policy {
         require(first.id() == self.ns && network == self.network, Forbidden::Misplaced)?;
         use Change::*;
         let fits = |change: &Change| {
-            !matches!(change, Revoke { .. } | SetOwners(_) | Recover(_) | Close | Trim { .. } | Delete)
+            !matches!(
+                change,
+                Revoke { .. } | SetOwners(_) | Recover(_) | Close | Trim { .. } | Delete | Resume { .. }
+            )
         };
         require(first.changes.iter().all(fits), Forbidden::BadFirstChange)?;
         require(act_as(&first.owners, signers), Forbidden::NotEntitled)
@@ -231,6 +234,7 @@ impl Policy {
             | SetOwners(_)
             | SetRecovery(_)
             | Trim { .. }
+            | Resume { .. }
             | Delete => rank == Rank::Owner,
         };
         require(entitled, Forbidden::NotEntitled)
@@ -274,7 +278,7 @@ impl Policy {
             Change::Trim { floor } => self.floor = self.floor.max(at.min(*floor)),
             Change::Delete => (self.deleted_at, self.floor) = (Some(at), at),
             Change::SetRetention(retention) => self.ever_had_retention |= *retention != Retention::default(),
-            Change::SetPlacement(_) => {}
+            Change::SetPlacement(_) | Change::Resume { .. } => {}
         }
     }
 

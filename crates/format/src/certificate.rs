@@ -5,6 +5,7 @@
 //! on its disk, signs the list's root. A majority of those signatures is a [`Certificate`], so
 //! any certified item is committed.
 
+use crate::decree::{Era, era_of};
 use crate::ids::{Domain, Hash, NsId, Seq, Time};
 use crate::network::Charter;
 use crate::outcome::Verdict;
@@ -78,6 +79,10 @@ pub struct Statement {
 }
 
 impl Statement {
+    pub fn era(&self) -> Era {
+        era_of(self.generation)
+    }
+
     /// What each member signs.
     pub fn digest(&self, network: NsId) -> Hash {
         Hash::of(Domain::Statement, &(network, self))
@@ -124,7 +129,7 @@ impl<T: Item> Certified<T> {
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ProofError {
-    /// The only one that is no sign of a lie: ask for the handovers and try again.
+    /// No sign of a lie: ask for the handovers and try again.
     #[error("generation {generation} of committee {committee} is not known yet")]
     UnknownCharter { committee: Prefix, generation: u64 },
     #[error("the certificate is from a committee that has no say in this")]
@@ -141,4 +146,15 @@ pub enum ProofError {
     BadGenesis,
     #[error("the entries do not match their certified head")]
     BadEntries,
+    /// No sign of a lie: ask for the decree and try again.
+    #[error("the decree of era {era} is not known yet")]
+    UnknownEra { era: Era },
+    #[error("the decree of era {era} has replaced the members that signed for committee {committee}")]
+    Replaced { committee: Prefix, era: Era },
+    #[error("the decree is malformed, or the network's stewards did not sign it")]
+    BadDecree,
+    #[error("the stewards have signed two different decrees for era {era}")]
+    ForkedDecree { era: Era },
+    #[error("the decree of era {era} is signed by stewards who had been replaced before an earlier decree")]
+    FormerStewards { era: Era },
 }

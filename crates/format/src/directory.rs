@@ -3,15 +3,19 @@
 //! The founding policy names the first committees. Every later charter comes in a handover,
 //! certified by the committee before it. A directory holds the part of that history that its
 //! holder has met. It is evidence, never an authority: an old or partial one costs a redirect.
+//!
+//! A decree founds committees anew, in a later era, and replaces those before it. A replaced committee's
+//! charters are kept, because old receipts and the births of its kept children rest on them.
 
 use crate::certificate::{Certificate, Certified, Item, ProofError};
+use crate::decree::{DecreeProof, Era, ProvenDecree, era_of, first_generation};
 use crate::ids::NsId;
-use crate::limits;
 use crate::network::{Charter, Genesis, Member};
 use crate::policy::{FirstPolicy, Network};
 use crate::prefix::{Prefix, PrefixMap};
 use crate::signature::{Claim, Purpose, verify_each};
 use borsh::{BorshDeserialize, BorshSerialize};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 pub type Handover = Certified<Charter>;
@@ -28,6 +32,7 @@ pub struct Reach {
 
 #[derive(Clone, Debug)]
 enum Link {
+    /// By the founding policy or a decree.
     Founded(Charter),
     Handed(Box<Handover>),
 }
@@ -39,14 +44,26 @@ impl Link {
             Self::Handed(handover) => &handover.item,
         }
     }
+
+    fn handover(&self) -> Option<&Handover> {
+        match self {
+            Self::Founded(_) => None,
+            Self::Handed(handover) => Some(handover),
+        }
+    }
 }
 
 #[derive(Clone, Debug)]
 pub struct Directory {
     network: NsId,
     founding: Arc<FirstPolicy>,
-    /// Each committee's generations from 0, without a gap.
+    /// Each living committee's generations from the first of its era, without a gap.
     committees: PrefixMap<Vec<Link>>,
+    /// The same for the committees that a decree has replaced, by era.
+    replaced: BTreeMap<Era, PrefixMap<Vec<Link>>>,
+    decrees: BTreeMap<Era, Arc<ProvenDecree>>,
+    /// Each decreed prefix's eras, and its position in each of their decrees.
+    decreed: PrefixMap<Vec<(Era, usize)>>,
 }
 
 impl Directory {
@@ -65,7 +82,7 @@ impl Directory {
             let members =
                 (0..).zip(seats).map(member).collect::<Option<_>>().ok_or(ProofError::BadGenesis)?;
             let charter = Charter { committee: *committee, generation: 0, members, outgoing: Vec::new() };
-            if !is_well_formed(&charter)
+            if !charter.is_well_formed()
                 || committees.insert(*committee, vec![Link::Founded(charter)]).is_some()
             {
                 return Err(ProofError::BadGenesis);
@@ -74,7 +91,8 @@ impl Directory {
         if !tiles_all_ids(committees.keys()) {
             return Err(ProofError::BadGenesis);
         }
-        Ok(Self { network: founding.id(), founding, committees })
+        let (replaced, decrees, decreed) = Default::default();
+        Ok(Self { network: founding.id(), founding, committees, replaced, decrees, decreed })
     }
 
     pub fn network(&self) -> NsId {
@@ -90,15 +108,27 @@ impl Directory {
         genesis
     }
 
+    /// A charter of a living or a replaced committee.
     pub fn charter(&self, committee: &Prefix, generation: u64) -> Option<&Charter> {
-        self.committees.get(committee)?.get(usize::try_from(generation).ok()?).map(Link::charter)
+        self.link(committee, generation).map(Link::charter)
     }
 
+    fn link(&self, committee: &Prefix, generation: u64) -> Option<&Link> {
+        let era = era_of(generation);
+        self.line(committee, era)?.get((generation - first_generation(era)) as usize)
+    }
+
+    fn line(&self, committee: &Prefix, era: Era) -> Option<&Vec<Link>> {
+        let living = self.committees.get(committee).filter(|links| links[0].charter().era() == era);
+        living.or_else(|| self.replaced.get(&era)?.get(committee))
+    }
+
+    /// The latest charter of a living committee.
     pub fn latest(&self, committee: &Prefix) -> Option<&Charter> {
         self.committees.get(committee)?.last().map(Link::charter)
     }
 
-    /// The latest charter of every known committee.
+    /// The latest charter of every living committee that is known.
     pub fn charters(&self) -> impl Iterator<Item = &Charter> {
         self.committees.values().filter_map(|links| links.last()).map(Link::charter)
     }
@@ -109,23 +139,33 @@ impl Directory {
         links.last().expect("a committee has a charter").charter()
     }
 
-    /// The handover that brought in one charter. The founding charters have none.
+    /// The handover that brought in one charter. Founding and decreed charters have none.
     pub fn handover(&self, committee: &Prefix, generation: u64) -> Option<&Handover> {
-        match self.committees.get(committee)?.get(usize::try_from(generation).ok()?)? {
-            Link::Handed(handover) => Some(handover),
-            Link::Founded(_) => None,
-        }
+        self.link(committee, generation)?.handover()
     }
 
-    /// The handovers that lead from the founding to `committee`'s latest charter, oldest first.
+    /// Every known handover, in an order in which a holder of the decrees can learn them.
+    pub fn handovers(&self) -> impl Iterator<Item = &Handover> {
+        let mut lines: Vec<_> =
+            self.replaced.values().chain([&self.committees]).flat_map(|map| map.iter()).collect();
+        lines.sort_by_key(|(committee, _)| **committee);
+        lines.into_iter().flat_map(|(_, links)| links).filter_map(Link::handover)
+    }
+
+    /// The handovers that lead to `committee`'s latest charter from the start of its era, oldest first.
     pub fn chain(&self, committee: &Prefix) -> Vec<Handover> {
-        self.links(committee).into_iter().cloned().collect()
+        self.chain_to(self.latest(committee)).into_iter().cloned().collect()
+    }
+
+    /// The handovers that lead to the charter under which `certificate` was signed, oldest first.
+    pub fn chain_for(&self, certificate: &Certificate) -> Vec<&Handover> {
+        self.chain_to(self.charter(&certificate.statement.committee, certificate.statement.generation))
     }
 
     /// The whole chain if it is within `max_bytes`, or else its newest part. Whoever cannot join that to
     /// what it knows asks for [`Directory::chain_after`].
     pub fn chain_end(&self, committee: &Prefix, max_bytes: usize) -> Vec<Handover> {
-        let newest = || self.links_back(committee);
+        let newest = || self.links_back(self.latest(committee));
         let is_short = newest().nth(fitting(newest(), max_bytes)).is_none();
         let count = if is_short { usize::MAX } else { fitting(newest(), max_bytes / PARTS) };
         let mut end: Vec<Handover> = newest().take(count).cloned().collect();
@@ -137,10 +177,11 @@ impl Directory {
     /// and is that alone, once the holder lacks nothing.
     pub fn chain_after(&self, committee: &Prefix, known: Reach, max_bytes: usize) -> Vec<Handover> {
         let is_known = |new: &Charter| {
-            new.committee.is_above(&known.committee)
-                || (new.committee == known.committee && new.generation <= known.generation)
+            new.era() == era_of(known.generation)
+                && (new.committee.is_above(&known.committee)
+                    || (new.committee == known.committee && new.generation <= known.generation))
         };
-        let links = self.links(committee);
+        let links = self.chain_to(self.latest(committee));
         let held = links.iter().take_while(|handover| is_known(&handover.item)).count();
         let rest = links[held.min(links.len().saturating_sub(1))..].iter().copied();
         rest.clone().take(fitting(rest, max_bytes / PARTS)).cloned().collect()
@@ -148,31 +189,118 @@ impl Directory {
 
     /// How far this holder has come on the way to `committee`.
     pub fn reach(&self, committee: &Prefix) -> Reach {
-        let mut covering = self.committees.covering(*committee.ids().start());
-        let nearest = covering.find(|(one, _)| one.bit_len() <= committee.bit_len());
-        nearest.map_or_else(Reach::default, |(one, links)| Reach {
-            committee: *one,
-            generation: links.len() as u64 - 1,
-        })
+        // The way to a kept child leads through its replaced parent.
+        let era = self.era_at(committee);
+        let maps = self.replaced.get(&era).into_iter().chain([&self.committees]);
+        let lines = maps.flat_map(|map| map.covering(*committee.ids().start()));
+        lines
+            .filter_map(|(_, links)| links.last().map(Link::charter))
+            .filter(|latest| latest.era() == era && latest.committee.bit_len() <= committee.bit_len())
+            .max_by_key(|latest| latest.committee.bit_len())
+            .map_or_else(Reach::default, |latest| Reach {
+                committee: latest.committee,
+                generation: latest.generation,
+            })
     }
 
-    fn links(&self, committee: &Prefix) -> Vec<&Handover> {
-        let mut links: Vec<_> = self.links_back(committee).collect();
+    fn chain_to(&self, charter: Option<&Charter>) -> Vec<&Handover> {
+        let mut links: Vec<_> = self.links_back(charter).collect();
         links.reverse();
         links
     }
 
-    fn links_back(&self, committee: &Prefix) -> impl Iterator<Item = &Handover> {
-        let latest = self.latest(committee).and_then(|charter| self.handover(committee, charter.generation));
-        std::iter::successors(latest, |handover| {
-            let signed = &handover.certificate.statement;
-            let generation = handover.item.generation.checked_sub(1).unwrap_or(signed.generation);
-            self.handover(&signed.committee, generation)
+    fn links_back<'a>(&'a self, from: Option<&Charter>) -> impl Iterator<Item = &'a Handover> + use<'a> {
+        let latest = from.and_then(|charter| self.handover(&charter.committee, charter.generation));
+        std::iter::successors(latest, |Certified { item, certificate, .. }| {
+            let signed = &certificate.statement;
+            self.handover(
+                &signed.committee,
+                if item.is_first() { signed.generation } else { item.generation - 1 },
+            )
         })
     }
 
-    /// Checks a certificate's signatures.
+    pub fn decree(&self, era: Era) -> Option<&ProvenDecree> {
+        self.decrees.get(&era).map(Arc::as_ref)
+    }
+
+    /// The known decrees, by ascending era.
+    pub fn decrees(&self) -> impl Iterator<Item = &ProvenDecree> {
+        self.decrees.values().map(Arc::as_ref)
+    }
+
+    /// The era of the latest known decree that replaces `prefix`, or 0.
+    pub fn era_at(&self, prefix: &Prefix) -> Era {
+        self.eras_at(prefix).max().unwrap_or(0)
+    }
+
+    fn eras_at(&self, prefix: &Prefix) -> impl Iterator<Item = Era> {
+        let decreed = self.decreed.covering(*prefix.ids().start()).flat_map(|(_, eras)| eras);
+        decreed
+            .filter(|(era, at)| self.decrees[era].decree.committees[*at].replaces(prefix))
+            .map(|(era, _)| *era)
+    }
+
+    /// Checks a decree and adds it. Returns whether it was new. Decrees may come in any order.
+    pub fn learn_decree(&mut self, proof: &Arc<DecreeProof>) -> Result<bool, ProofError> {
+        if self.decrees().any(|known| known.proof == *proof) {
+            return Ok(false);
+        }
+        let new = Arc::new(proof.check(&self.founding)?);
+        let era = new.decree.era;
+        if let Some(known) = self.decree(era) {
+            return if known.decree == new.decree {
+                Ok(false)
+            } else {
+                Err(ProofError::ForkedDecree { era })
+            };
+        }
+        for known in self.decrees() {
+            let (earlier, later) = if known.decree.era < era { (known, &*new) } else { (&*new, known) };
+            if !later.follows(earlier) {
+                return Err(ProofError::FormerStewards { era: later.decree.era });
+            }
+        }
+        self.decrees.insert(era, new.clone());
+        for (at, decreed) in new.decree.committees.iter().enumerate() {
+            let mut eras = self.decreed.remove(&decreed.committee).unwrap_or_default();
+            eras.push((era, at));
+            self.decreed.insert(decreed.committee, eras);
+        }
+        let is_replaced = |latest: &&Charter| latest.era() < self.era_at(&latest.committee);
+        let replaced: Vec<Prefix> =
+            self.charters().filter(is_replaced).map(|latest| latest.committee).collect();
+        for committee in replaced {
+            let links = self.committees.remove(&committee).expect("it was just found");
+            self.home(&committee, links[0].charter().era()).insert(committee, links);
+        }
+        for charter in new.decree.charters() {
+            self.home(&charter.committee, era).insert(charter.committee, vec![Link::Founded(charter)]);
+        }
+        Ok(true)
+    }
+
+    /// Where the charters of `committee` in `era` belong.
+    fn home(&mut self, committee: &Prefix, era: Era) -> &mut PrefixMap<Vec<Link>> {
+        if era < self.era_at(committee) {
+            self.replaced.entry(era).or_default()
+        } else {
+            &mut self.committees
+        }
+    }
+
+    /// Checks a certificate's signatures, and that no known decree has replaced its committee.
     pub fn verify(&self, certificate: &Certificate) -> Result<(), ProofError> {
+        let committee = certificate.statement.committee;
+        let era = self.era_at(&committee);
+        if certificate.statement.era() < era && keelway_marks::rule("replaced-committees-are-refused") {
+            return Err(ProofError::Replaced { committee, era });
+        }
+        self.verify_past(certificate)
+    }
+
+    /// Checks a certificate's signatures alone. They show what a committee said, even if it was replaced since.
+    pub fn verify_past(&self, certificate: &Certificate) -> Result<(), ProofError> {
         let signed = &certificate.statement;
         self.verify_under(self.known(signed.committee, signed.generation)?, certificate)
     }
@@ -183,6 +311,12 @@ impl Directory {
         self.verify(&certified.certificate)
     }
 
+    /// As [`Directory::verify_item`], but the committee may have been replaced since.
+    pub fn verify_past_item<T: Item>(&self, certified: &Certified<T>) -> Result<(), ProofError> {
+        certified.check_inclusion()?;
+        self.verify_past(&certified.certificate)
+    }
+
     /// Checks a handover and adds it. Returns whether it was new.
     pub fn learn(&mut self, handover: &Handover) -> Result<bool, ProofError> {
         let (new, signed) = (&handover.item, &handover.certificate.statement);
@@ -190,11 +324,18 @@ impl Directory {
             return Ok(false);
         }
         handover.check_inclusion()?;
-        let (follows, signers) = if new.generation == 0 {
+        let (follows, signers) = if new.is_first() {
             // A birth: the parent signs, and the child starts on the parent's members.
             let parent = self.known(signed.committee, signed.generation)?;
             let same_members = new.members == parent.members && new.outgoing.is_empty();
-            (same_members && parent.outgoing.is_empty() && parent.committee.is_above(&new.committee), parent)
+            let same_era = new.era() == parent.era() && self.may_be_born(new);
+            (
+                same_era
+                    && same_members
+                    && parent.outgoing.is_empty()
+                    && parent.committee.is_above(&new.committee),
+                parent,
+            )
         } else {
             // A joint charter's certificate holds a majority of the members before it, and the
             // charter after a joint one is its new half.
@@ -203,7 +344,7 @@ impl Directory {
             let own = (signed.committee, signed.generation) == (new.committee, new.generation);
             (own && *step == old.members && old.outgoing.is_empty() != new.outgoing.is_empty(), new)
         };
-        if !follows || !is_well_formed(new) {
+        if !follows || !new.is_well_formed() {
             return Err(ProofError::BadHandover);
         }
         self.verify_under(signers, &handover.certificate)?;
@@ -214,22 +355,30 @@ impl Directory {
         Ok(true)
     }
 
-    /// Adds a handover that this holder has checked before. One committee's come in order.
+    /// Whether the charter's era extends to its prefix, as it does not to the children that its decree keeps.
+    fn may_be_born(&self, new: &Charter) -> bool {
+        new.era() == 0 || self.eras_at(&new.committee).any(|era| era == new.era())
+    }
+
+    /// Adds a handover that this holder has checked before. One committee's come in order, after their decree.
     pub fn restore(&mut self, handover: Handover) {
-        let (committee, generation) = (handover.item.committee, handover.item.generation);
-        let link = Link::Handed(Box::new(handover));
-        match self.committees.get_mut(&committee) {
-            Some(links) if links.len() as u64 == generation => links.push(link),
-            None if generation == 0 => drop(self.committees.insert(committee, vec![link])),
+        let (committee, era) = (handover.item.committee, handover.item.era());
+        if !self.may_be_born(&handover.item) {
+            return;
+        }
+        let step = handover.item.generation - first_generation(era);
+        let (link, home) = (Link::Handed(Box::new(handover)), self.home(&committee, era));
+        match home.get_mut(&committee) {
+            Some(links) if links.len() as u64 == step => links.push(link),
+            None if step == 0 => drop(home.insert(committee, vec![link])),
             _ => {}
         }
     }
 
     /// The births of the committees under `parent`, each before its own children's.
     pub fn births_under(&self, parent: Prefix) -> impl Iterator<Item = &Handover> {
-        let under =
-            self.committees.range(parent..).map(|(one, _)| one).skip_while(move |one| **one == parent);
-        under.take_while(move |one| parent.is_above(one)).filter_map(|child| self.handover(child, 0))
+        let under = self.committees.range(parent..).skip_while(move |(one, _)| **one == parent);
+        under.take_while(move |(one, _)| parent.is_above(one)).filter_map(|(_, links)| links[0].handover())
     }
 
     /// Drops a committee that is not of this history, and returns its charters. Drop its children too.
@@ -238,7 +387,10 @@ impl Directory {
     }
 
     fn known(&self, committee: Prefix, generation: u64) -> Result<&Charter, ProofError> {
-        self.charter(&committee, generation).ok_or(ProofError::UnknownCharter { committee, generation })
+        self.charter(&committee, generation).ok_or_else(|| match era_of(generation) {
+            era if era > 0 && self.decree(era).is_none() => ProofError::UnknownEra { era },
+            _ => ProofError::UnknownCharter { committee, generation },
+        })
     }
 
     fn verify_under(&self, charter: &Charter, certificate: &Certificate) -> Result<(), ProofError> {
@@ -264,14 +416,6 @@ fn fitting<'a>(handovers: impl Iterator<Item = &'a Handover>, max_bytes: usize) 
         bytes <= max_bytes
     };
     handovers.take_while(fits).count().max(1)
-}
-
-/// No node has two seats among the members, and no number names two members.
-fn is_well_formed(charter: &Charter) -> bool {
-    let members = &charter.members;
-    (1..=limits::MEMBERS).contains(&members.len())
-        && members.iter().enumerate().all(|(at, a)| members[..at].iter().all(|b| a.node != b.node))
-        && charter.everyone().all(|a| charter.everyone().all(|b| a == b || a.number != b.number))
 }
 
 /// Whether ascending `prefixes` cover each ID exactly once.

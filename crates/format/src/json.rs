@@ -96,6 +96,7 @@ impl Action {
                 Change::Delete => "delete",
                 Change::SetRetention(_) => "set_retention",
                 Change::SetPlacement(_) => "set_placement",
+                Change::Resume { .. } => "resume",
             },
         }
     }
@@ -173,6 +174,8 @@ impl fmt::Display for Change {
             Self::SetRecovery(Some(commitment)) => write!(f, "allow recovery by commitment {commitment}"),
             Self::SetRecovery(None) => f.write_str("allow no recovery"),
             Self::Recover(owners) => write!(f, "recover ownership for {owners}"),
+            Self::Resume { era, open: true } => write!(f, "resume in era {era}"),
+            Self::Resume { era, open: false } => write!(f, "resume in era {era}, for the owners only"),
             Self::Close => f.write_str("close"),
             Self::CloseAt(Some(time)) => write!(f, "close at {time}"),
             Self::CloseAt(None) => f.write_str("clear the closing time"),

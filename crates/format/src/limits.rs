@@ -20,6 +20,8 @@ pub const CHAIN_BYTES: usize = 4 << 20;
 pub const PAGE_BYTES: usize = 1 << 20;
 /// The most voting members of a committee.
 pub const MEMBERS: usize = 7;
+/// The highest era. Every generation stays a number that JavaScript holds exactly.
+pub const ERA: u32 = 1 << 20;
 /// How far ahead clients set a write's deadline by default.
 pub const DEFAULT_DEADLINE_MS: u64 = 30_000;
 /// How far ahead of log time the deadline inside an automatic ID may be.

@@ -1,6 +1,8 @@
 //! Who runs a network: its founders, and the members of each committee.
 
+use crate::decree::{Era, era_of, first_generation};
 use crate::ids::{DiskId, PublicKey};
+use crate::limits;
 use crate::prefix::Prefix;
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -56,7 +58,7 @@ pub struct Member {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Charter {
     pub committee: Prefix,
-    /// 0 at birth. A change of members takes two: a joint one, then the new members alone.
+    /// The [`first_generation`] of its era at birth. A change of members takes two: a joint one, then the new members alone.
     pub generation: u64,
     pub members: Vec<Member>,
     /// The former members while the charter is joint. A majority of them must sign too.
@@ -64,6 +66,23 @@ pub struct Charter {
 }
 
 impl Charter {
+    pub fn era(&self) -> Era {
+        era_of(self.generation)
+    }
+
+    /// Whether the committee begins with this charter: it is founded, born or decreed.
+    pub fn is_first(&self) -> bool {
+        self.generation == first_generation(self.era())
+    }
+
+    /// No node has two seats among the members, and no number names two members.
+    pub(crate) fn is_well_formed(&self) -> bool {
+        let members = &self.members;
+        (1..=limits::MEMBERS).contains(&members.len())
+            && members.iter().enumerate().all(|(at, a)| members[..at].iter().all(|b| a.node != b.node))
+            && self.everyone().all(|a| self.everyone().all(|b| a == b || a.number != b.number))
+    }
+
     /// The members and the outgoing members, each once.
     pub fn everyone(&self) -> impl Iterator<Item = &Member> {
         self.members.iter().chain(self.outgoing.iter().filter(|old| !self.members.contains(old)))

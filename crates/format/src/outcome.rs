@@ -1,6 +1,7 @@
 //! What can become of a request. An application that hears "refused" bids again under a new ID, so
 //! a refusal must hold for ever, and is believed only when certified or plain from the bytes.
 
+use crate::decree::Era;
 use crate::ids::{Seq, Time};
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -73,6 +74,10 @@ pub enum NotYet {
     DiskFull,
     #[error("it copies part of a setting that has changed since it was proposed: propose it again")]
     StaleCopy,
+    #[error(
+        "the namespace is frozen in era {era}, after a recovery, until its owners run `keelway ns resume`"
+    )]
+    Frozen { era: Era },
 }
 
 /// An answer that nobody certifies. Whoever sends a false one costs the client time, no more.
@@ -135,6 +140,7 @@ impl NotYet {
             Self::Blocked => "blocked",
             Self::DiskFull => "disk_full",
             Self::StaleCopy => "stale_copy",
+            Self::Frozen { .. } => "frozen",
         }
     }
 }

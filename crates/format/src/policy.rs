@@ -104,6 +104,12 @@ pub enum Change {
     Delete,
     SetRetention(Retention),
     SetPlacement(Placement),
+    /// The owners' consent to go on in `era` from the entries that were recovered. Unless it is `open`, the
+    /// namespace admits only its owners until another `Resume` opens it.
+    Resume {
+        era: crate::Era,
+        open: bool,
+    },
 }
 
 impl Change {

@@ -6,6 +6,7 @@
 //! retries only when it is declined, times out or loses the node.
 
 use crate::certificate::Certificate;
+use crate::decree::{DecreeProof, Era};
 use crate::directory::{Handover, Reach};
 use crate::ids::{NsId, PublicKey, Seq, Time};
 use crate::network::NodeInfo;
@@ -68,6 +69,8 @@ pub enum Query {
     Locate,
     /// As `Locate`, with the next part of a chain that was too long to come whole.
     LocateAfter(Reach),
+    /// A [`Reply::Decree`], from any node that holds it. It needs no token, and no head comes with it.
+    Decree { era: Era },
 }
 
 impl Query {
@@ -113,6 +116,10 @@ pub enum Reply {
     Located {
         tag: Tag,
         location: Box<Location>,
+    },
+    Decree {
+        tag: Tag,
+        proof: Arc<DecreeProof>,
     },
 }
 

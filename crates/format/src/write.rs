@@ -279,6 +279,7 @@ fn change_fits(change: &Change) -> bool {
             (1..=limits::KEYS_PER_CHANGE).contains(&keys.len()) && keys.iter().all(PublicKey::is_usable)
         }
         Change::SetOwners(owners) | Change::Recover(owners) => owners_fit(owners),
+        Change::Resume { era, .. } => (1..=limits::ERA).contains(era),
         Change::SetPlacement(placement) => {
             matches!(placement.members, None | Some(3 | 5 | 7))
                 && placement.sites.len() <= limits::MEMBERS

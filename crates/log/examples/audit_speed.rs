@@ -5,7 +5,6 @@
 
 #![allow(clippy::disallowed_methods, reason = "a benchmark reads the clock")]
 
-#[allow(dead_code, reason = "the tests use the rest")]
 #[path = "../../format/tests/support/mod.rs"]
 mod support;
 

@@ -219,6 +219,7 @@ fn is_essential(policy: &Policy, action: &Action, seq: Seq) -> bool {
     match guard(action) {
         Some(Change::Delete | Change::Recover(_)) => true,
         Some(Change::Close) => policy.closed_at().is_none(),
+        Some(&Change::Resume { era, open }) => era > policy.era() || (open && policy.is_shut()),
         Some(&Change::Trim { floor }) => {
             let (last_data, trims_left) = policy.size.data_before(seq);
             policy.floor() < floor && policy.floor() <= last_data && (floor > last_data || trims_left > 0)

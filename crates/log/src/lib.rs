@@ -8,6 +8,7 @@ mod accept;
 pub mod audit;
 mod copies;
 mod cost;
+mod eras;
 mod grants;
 mod log;
 mod policy;

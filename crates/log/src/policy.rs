@@ -3,7 +3,7 @@
 use crate::cost::Size;
 use crate::grants::{GRANTS_PER_ROLE, Issuer, Keys, Rank, Record, Right};
 use keelway_format::{
-    Action, Change, FirstPolicy, Hash, Owners, Placement, PublicKey, Retention, Role, Seq, Time, Write,
+    Action, Change, Era, FirstPolicy, Hash, Owners, Placement, PublicKey, Retention, Role, Seq, Time, Write,
 };
 use std::borrow::Cow;
 
@@ -19,6 +19,9 @@ pub struct Policy {
     pub(crate) size: Size,
     public: bool,
     open: bool,
+    /// What the last `Resume` said.
+    era: Era,
+    shut: bool,
     closed_at: Option<Seq>,
     closing_time: Option<Time>,
     deleted_at: Option<Seq>,
@@ -64,6 +67,16 @@ impl Policy {
     /// Whether any key that isn't revoked may write data.
     pub fn is_open(&self) -> bool {
         self.open
+    }
+
+    /// The era of the last `Resume`, or 0.
+    pub fn era(&self) -> Era {
+        self.era
+    }
+
+    /// Whether the last `Resume` admits only the owners.
+    pub fn is_shut(&self) -> bool {
+        self.shut
     }
 
     /// The number of the first `Close`.
@@ -131,6 +144,9 @@ impl Policy {
 
     /// Whether a reader who has proved this key, or none, may read.
     pub fn may_read(&self, key: Option<&PublicKey>) -> bool {
+        if self.shut {
+            return self.admits_while_shut(key);
+        }
         let reads = |record| self.keys.holds(record, |role| role != Role::Writer);
         self.public || key.is_some_and(|key| self.is_owner(key) || self.unrevoked(key).is_some_and(reads))
     }
@@ -148,6 +164,7 @@ impl Policy {
             && !self.is_closed(time)
             && record.and_then(Record::revoked_at).is_none()
             && self.is_writer(key, record)
+            && (!self.shut || self.rank_of(key) == Rank::Owner)
     }
 
     pub(crate) fn is_writer(&self, key: &PublicKey, record: Option<&Record>) -> bool {
@@ -220,6 +237,8 @@ impl Policy {
             size: Size::default(),
             public: false,
             open: false,
+            era: 0,
+            shut: false,
             closed_at: None,
             closing_time: None,
             deleted_at: None,
@@ -253,6 +272,7 @@ impl Policy {
                 self.rotate(owners, seq);
                 self.recovery = None;
             }
+            Change::Resume { era, open } => (self.era, self.shut) = (*era, !open),
             Change::Close => self.closed_at = self.closed_at.or(Some(seq)),
             Change::CloseAt(time) => self.closing_time = *time,
             Change::Trim { floor } => self.floor = self.floor.max(seq.min(*floor)),

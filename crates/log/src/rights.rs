@@ -25,22 +25,15 @@ pub(crate) fn create(network: NsId, first: &FirstPolicy, write: &Write) -> Rulin
     if !first.changes.iter().all(fits_first_policy) {
         return Err(Refusal::Malformed);
     }
-    Ok(entitled(signed_by(&first.owners, &write.signers)))
+    Ok(entitled(first.owners.are_signers(&write.signers)))
 }
 
 fn fits_first_policy(change: &Change) -> bool {
-    use Change::{Close, Delete, Recover, Revoke, SetOwners, Trim};
-    !matches!(change, Revoke { .. } | SetOwners(_) | Recover(_) | Close | Trim { .. } | Delete)
-}
-
-/// Whether the signers are all among `owners` and reach their threshold.
-fn signed_by(owners: &Owners, signers: &Signers) -> bool {
-    match signers {
-        Signers::Key(key, _) => owners.threshold == 1 && owners.keys.contains(key),
-        Signers::Owners(shares) => {
-            shares.len() >= owners.threshold.into() && shares.iter().all(|(key, _)| owners.keys.contains(key))
-        }
-    }
+    use Change::{Close, Delete, Recover, Resume, Revoke, SetOwners, Trim};
+    !matches!(
+        change,
+        Revoke { .. } | SetOwners(_) | Recover(_) | Close | Trim { .. } | Delete | Resume { .. }
+    )
 }
 
 fn entitled(holds: bool) -> Result<(), NotYet> {
@@ -50,6 +43,12 @@ fn entitled(holds: bool) -> Result<(), NotYet> {
 impl Policy {
     /// Rules on data or a change stamped `time`. Plain data costs one look-up.
     pub(crate) fn rule_on(&self, write: &Write, time: Time) -> Ruling {
+        let right = self.rule_on_rights(write, time)?;
+        let is_shut_out = self.is_shut() && !self.owners().are_signers(&write.signers);
+        Ok(if is_shut_out { Err(NotYet::Frozen { era: self.era() }) } else { right })
+    }
+
+    fn rule_on_rights(&self, write: &Write, time: Time) -> Ruling {
         if let Some(at) = self.deleted_at() {
             return Err(Refusal::Deleted { at });
         }
@@ -71,7 +70,7 @@ impl Policy {
                 self.check_not_closed(time)?;
                 let allowed = match &write.signers {
                     Signers::Key(key, _) => self.is_writer(key, record),
-                    shares => signed_by(self.owners(), shares),
+                    shares => self.owners().are_signers(shares),
                 };
                 Ok(if allowed { Ok(()) } else { Err(NotYet::NotWriter) })
             }
@@ -107,15 +106,16 @@ impl Policy {
         }
         let (rank, signer) = match signers {
             Signers::Key(key, _) => (self.rank_of(key), Some(*key)),
-            shares if signed_by(self.owners(), shares) => (Rank::Owner, None),
+            shares if self.owners().are_signers(shares) => (Rank::Owner, None),
             Signers::Owners(_) => (Rank::None, None),
         };
         Ok(entitled(match change {
             Change::Grant { role, .. } => rank > Rank::from(*role),
             Change::Revoke { keys, .. } => keys.iter().all(|key| self.may_revoke(rank, signer, key)),
             Change::Recover(owners) => {
-                self.recovery() == Some(owners.commitment()) && signed_by(owners, signers)
+                self.recovery() == Some(owners.commitment()) && owners.are_signers(signers)
             }
+            Change::Resume { era, .. } => rank == Rank::Owner && *era >= self.era(),
             Change::Close | Change::CloseAt(_) | Change::SetPlacement(_) => rank >= Rank::Admin,
             Change::SetPublic(_)
             | Change::SetOpen(_)
@@ -152,7 +152,7 @@ impl Policy {
         const LATEST_SETS: usize = 64;
         let since = &self.former_owners[self.former_owners.partition_point(|(until, _)| *until < seq)..];
         let former = since.iter().take(2).chain(since.iter().rev().take(LATEST_SETS));
-        former.map(|(_, owners)| owners).chain([self.owners()]).any(|owners| signed_by(owners, signers))
+        former.map(|(_, owners)| owners).chain([self.owners()]).any(|owners| owners.are_signers(signers))
     }
 
     /// Whether the signers of an accepted change are the owners, those who recover the namespace, or an admin.

@@ -291,6 +291,7 @@ impl Client {
             Reply::Live(page) => self.reads.live(link, page)?,
             Reply::Policy { tag, page } => self.policy_page(tag, &page)?,
             Reply::Located { tag, location } => self.located(tag, location)?,
+            Reply::Decree { .. } => {}
         }
         Ok(())
     }
@@ -309,7 +310,11 @@ impl Client {
                 &page.head.certificate,
                 Some(page.head.item.ns).filter(|ns| self.reads.is_following(*ns)),
             )),
-            Reply::Hello { .. } | Reply::Founding(_) | Reply::Declined { .. } | Reply::Located { .. } => None,
+            Reply::Hello { .. }
+            | Reply::Founding(_)
+            | Reply::Declined { .. }
+            | Reply::Located { .. }
+            | Reply::Decree { .. } => None,
         }
     }
 

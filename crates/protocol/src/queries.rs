@@ -117,7 +117,7 @@ impl Open {
                 page.first() == from && (1..=limit.into()).contains(&count)
             }
             Query::Read { .. } | Query::Follow => page.left.size() == size && page.runs.is_empty(),
-            Query::Policy { .. } | Query::Locate | Query::LocateAfter(_) => false,
+            Query::Policy { .. } | Query::Locate | Query::LocateAfter(_) | Query::Decree { .. } => false,
         };
         if fits { Ok(()) } else { Err(Fault::lie("it sent other entries than those asked for")) }
     }

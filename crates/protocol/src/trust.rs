@@ -86,11 +86,7 @@ impl Trust {
     /// The founding policy and every handover, for [`Trust::load`].
     pub fn to_bytes(&self) -> Option<Vec<u8>> {
         let directory = self.read()?;
-        // A parent's prefix sorts before its children's, so each handover follows its signers'.
-        let handovers: Vec<&Handover> = (directory.charters())
-            .flat_map(|latest| (0..=latest.generation).map(|generation| (latest.committee, generation)))
-            .filter_map(|(committee, generation)| directory.handover(&committee, generation))
-            .collect();
+        let handovers: Vec<&Handover> = directory.handovers().collect();
         Some(encode(&(directory.founding(), handovers)))
     }
 

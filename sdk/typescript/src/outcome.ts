@@ -60,6 +60,7 @@ const EXPLANATIONS: Record<Exclude<Outcome, { outcome: "saved" }>["reason"], str
   blocked: "an operator has blocked the namespace",
   disk_full: "the committee's disks are full: submit the same write later",
   stale_copy: "it copies part of a setting that has changed since it was proposed: propose it again",
+  frozen: "the namespace is frozen after a recovery, until its owners run `keelway ns resume`",
   timeout: "no answer came in time: submit the same write to find out",
   busy: "the node or this client has too many open writes: submit the same write to find out",
   unavailable: "the namespace's committee lacks a majority: submit the same write to find out",

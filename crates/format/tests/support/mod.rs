@@ -1,5 +1,7 @@
 //! A network on paper, whose members sign whatever a test tells them to.
 
+#![allow(dead_code, reason = "each test uses a part")]
+
 use keelway_format::*;
 use std::sync::Arc;
 
@@ -84,4 +86,21 @@ pub fn move_away(network: NsId) -> [Handover; 2] {
         Quorum::new(network, 1, &[1, 2, 3]).certify(1_000_001, charter(all, 1, &[2, 3, 4], &[0, 1, 2])),
         Quorum::new(network, 2, &[3, 4]).certify(1_000_002, charter(all, 2, &[2, 3, 4], &[])),
     ]
+}
+
+/// A new committee of `nodes` that keeps the children at `keeps`.
+pub fn decreed(committee: Prefix, keeps: &[Prefix], nodes: &[u32]) -> Decreed {
+    let members = members(nodes).into_iter().map(|member| (member, [7; 16])).collect();
+    Decreed { committee, keeps: keeps.to_vec(), members, seed: Hash([5; 32]) }
+}
+
+/// A write to the roster, signed by the key with this number.
+pub fn roster_write(network: NsId, signer: u8, action: Action) -> Write {
+    Body::new(network, WriteId::Named { deadline: Time(1), name: [signer; 16] }, action).sign(&key(signer))
+}
+
+/// A decree that the founding steward has signed.
+pub fn decree(network: NsId, era: Era, committees: Vec<Decreed>) -> Arc<DecreeProof> {
+    let decree = Decree { era, lost: vec![node_key(0).public()], committees };
+    Arc::new(DecreeProof { rotations: Vec::new(), write: roster_write(network, 198, decree.action()) })
 }

@@ -1,5 +1,6 @@
 mod audit;
 mod cost;
+mod eras;
 mod forks;
 mod histories;
 mod outcomes;

@@ -128,6 +128,7 @@ impl Committee {
         let in_time = self.time..=self.time.plus_ms(limits::TOKEN_AHEAD_MS);
         let reader = token.filter(|token| token.claim(ns).holds()).map(|token| token.key);
         match query {
+            Query::Decree { .. } => Reply::Declined { tag, why: Decline::Unavailable },
             Query::Locate | Query::LocateAfter(_) => {
                 let members = self.charter.members.iter().map(|member| node(member.number)).collect();
                 let (chain, leader, size) =

@@ -166,6 +166,7 @@ export const NotYet = variants({
   blocked: {},
   disk_full: {},
   stale_copy: {},
+  frozen: { era: u32 },
 });
 export type NotYet = Value<typeof NotYet>;
 export const Verdict = variants({ saved: { seq: u64 }, refused: { why: Refusal } });

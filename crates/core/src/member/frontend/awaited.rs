@@ -246,6 +246,11 @@ fn answer_query(
             return host.out.answer(to, Reply::Page { tag: to.tag, page });
         }
         Query::Locate | Query::LocateAfter(_) => return locator.push(to, query, &head, host),
+        Query::Decree { .. } => {
+            return host
+                .out
+                .answer(to, Reply::Declined { tag: to.tag, why: keelway_format::Decline::Unavailable });
+        }
     };
     if !host.reads.has_room_for_reader(stated.ns) {
         return host.out.answer_busy(to);

@@ -39,6 +39,7 @@ fn change(change: &Change) -> Value {
         Change::Recover(new) => {
             json!({"kind": "Recover", "owners": owners(new), "commitment": new.commitment()})
         }
+        Change::Resume { era, open } => json!({"kind": "Resume", "era": era, "open": open}),
         Change::Close => json!({"kind": "Close"}),
         Change::CloseAt(time) => json!({"kind": "CloseAt", "time": time.map(|time| time.0)}),
         Change::Trim { floor } => json!({"kind": "Trim", "floor": floor}),

@@ -1,0 +1,94 @@
+//! A recovered namespace takes nothing until its owners resume it.
+
+use crate::room::*;
+use keelway_format::*;
+use keelway_log::Decision;
+
+const ADMIN: u8 = 4;
+const NOT_ENTITLED: Decision = Decision::NotYet(NotYet::NotEntitled);
+
+fn frozen(era: Era) -> Decision {
+    Decision::NotYet(NotYet::Frozen { era })
+}
+
+fn resume(era: Era, open: bool) -> Action {
+    Action::change(Change::Resume { era, open })
+}
+
+fn staffed() -> Room {
+    let mut room = Room::new();
+    room.must(&[OWNER], grant(Role::Admin, &[ADMIN]));
+    room
+}
+
+fn judged(room: &Room, era: Era, write: &Write) -> Decision {
+    room.log.in_era(era, write, room.judge(&Hashed::new(write.clone())))
+}
+
+fn attempt(room: &mut Room, era: Era, signer: u8, action: Action) -> Decision {
+    let write = room.write(&[signer], action);
+    judged(room, era, &write)
+}
+
+#[test]
+fn a_frozen_namespace_takes_only_its_owners_resume_for_that_era() {
+    let mut room = staffed();
+    for action in [bid(), revoke(&[ADMIN], Grants::Fall), resume(1, true), resume(3, true)] {
+        assert_eq!(attempt(&mut room, 2, OWNER, action), frozen(2));
+    }
+    assert_eq!(attempt(&mut room, 2, ADMIN, resume(2, true)), NOT_ENTITLED);
+    assert_eq!(attempt(&mut room, 2, OWNER, resume(2, true)), Decision::Accept);
+    room.must(&[OWNER], resume(2, true));
+    assert_eq!(attempt(&mut room, 2, ADMIN, bid()), Decision::Accept);
+    assert_eq!(attempt(&mut room, 3, ADMIN, bid()), frozen(3));
+}
+
+#[test]
+fn nobody_resumes_an_era_that_has_not_begun_or_is_over() {
+    let mut room = staffed();
+    assert_eq!(attempt(&mut room, 0, OWNER, resume(1, true)), NOT_ENTITLED);
+    room.must(&[OWNER], resume(2, true));
+    assert_eq!(room.attempt(&[OWNER], resume(1, true)), NOT_ENTITLED);
+    assert_eq!(room.write(&[OWNER], resume(0, true)).check_form(), Err(Refusal::Malformed));
+    let mut hasty = Room::unborn(Owners::one(public(OWNER)), vec![Change::Resume { era: 1, open: true }]);
+    let creation = hasty.create();
+    assert_eq!(hasty.attempt(&[OWNER], creation), Decision::Final(Verdict::Refused(Refusal::Malformed)));
+}
+
+#[test]
+fn a_frozen_namespace_repeats_its_numbers_and_calls_no_other_write_expired() {
+    let mut room = staffed();
+    let (saved, unknown) = (room.write(&[ADMIN], bid()), room.write(&[ADMIN], bid()));
+    room.offer(&saved);
+    room.time = room.time.plus_ms(60_000);
+    assert_eq!(judged(&room, 1, &saved), Decision::Final(Verdict::Saved(3)));
+    assert_eq!(judged(&room, 1, &unknown), frozen(1));
+}
+
+#[test]
+fn a_namespace_that_is_created_in_a_later_era_starts_frozen() {
+    let mut room = Room::unborn(Owners::one(public(OWNER)), Vec::new());
+    let creation = room.create();
+    assert_eq!(attempt(&mut room, 1, OWNER, creation.clone()), Decision::Accept);
+    room.must(&[OWNER], creation);
+    assert_eq!(attempt(&mut room, 1, OWNER, bid()), frozen(1));
+}
+
+#[test]
+fn only_owners_get_in_while_it_is_frozen_or_shut() {
+    let mut room = staffed();
+    let readers = |room: &Room| [OWNER, ADMIN].map(|key| room.policy().may_read_in(1, Some(&public(key))));
+    assert_eq!(readers(&room), [true, false]);
+    room.must(&[OWNER], resume(1, false));
+    assert_eq!(readers(&room), [true, false]);
+    assert!(!room.policy().may_write(&public(ADMIN), room.time));
+    for (signer, action) in
+        [(ADMIN, bid()), (ADMIN, grant(Role::Writer, &[6])), (7, room.invited(OWNER, 7, true))]
+    {
+        assert_eq!(room.attempt(&[signer], action), frozen(1));
+    }
+    room.must(&[OWNER], revoke(&[7], Grants::Fall));
+    room.must(&[OWNER], resume(1, true));
+    assert_eq!(readers(&room), [true, true]);
+    room.must(&[ADMIN], bid());
+}
