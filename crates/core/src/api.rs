@@ -18,8 +18,7 @@ pub struct Config {
     pub key: SecretKey,
     pub founding: Arc<FirstPolicy>,
     pub tuning: Tuning,
-    /// The data is known to have been copied since it was last opened, as by a restore or a move to another disk.
-    pub is_copy: bool,
+    pub provenance: crate::Provenance,
 }
 
 pub enum Input {
@@ -58,8 +57,6 @@ pub enum Command {
     Drain,
     /// The operator's word that this disk was never restored from a copy.
     Vouch,
-    /// The operator's word that no committee of this node has gone on from where its members' copied data ends.
-    ConfirmRestore,
     /// Stop taking an app's writes, or take them again.
     Block {
         app: PublicKey,
@@ -110,8 +107,7 @@ pub enum CommandError {
     Drained(PublicKey),
     #[error(
         "this node's data is a copy, so the vouch does not count in the committees that have not taken it back ({0}): \
-         bring back their other members, or run `keelway node confirm-restore` first if none of those holds later data. \
-         The log names any node that does"
+         bring back their other members. If those are lost, the stewards must recover the committees"
     )]
     Copy(usize),
     #[error("that prefix has a committee already")]
@@ -127,24 +123,11 @@ pub enum Event {
     Leading { committee: Prefix, term: u64, why: &'static str },
     #[error("no longer leading committee {0}")]
     SteppedDown(Prefix),
-    #[error("copying committee {0} afresh: it has been restored since this node's data was written")]
-    Discarded(Prefix),
     #[error(
-        "cannot copy committee {parent}: this node holds its child {child}, which a restore may have lost. \
-         If that lasts, start the node on an empty data folder, with --new-disk"
+        "committee {0} went on from a restore under 0.4.0 that this node has missed: move this node's data folder away, \
+         and start it with --new-disk"
     )]
-    LostChild { parent: Prefix, child: Prefix },
-    #[error(
-        "node {1} holds committee {0} as of a restore that this node's data has missed. If this node does not catch up, \
-         its backup holds a move which that restore undid: put back one from before that move or after the restore"
-    )]
-    Overtaken(Prefix, PublicKey),
-    #[error(
-        "committee {0} does not go on from this node's backup: node {1} holds its namespaces as of a later restore, \
-         under other members. If that lasts, put back a backup from after that restore, or start this node on an empty \
-         data folder, with --new-disk. If that node's data is to be given up instead, stop it and confirm the restore again"
-    )]
-    Objected(Prefix, PublicKey),
+    MissedRestore(Prefix),
     #[error("joined committee {0}")]
     Joined(Prefix),
     #[error("left committee {0}")]

@@ -53,7 +53,7 @@ impl Host {
         for (at, handover) in handovers.iter().enumerate() {
             let is_news =
                 self.directory.charter(&handover.item.committee, handover.item.generation).is_none();
-            if is_news && self.restore.eras.holds_back(&handovers[at..]) {
+            if is_news && self.restore.leaps.holds_back(&handovers[at..]) {
                 break;
             }
             self.learn_one(handover)?;

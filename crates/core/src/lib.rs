@@ -43,7 +43,7 @@ pub(crate) use member::{
     recovery, replica, spaces, storage, upkeep,
 };
 pub(crate) use messages::{batch, peer as message, record};
-pub(crate) use restore::{eras, inquiry};
+pub(crate) use restore::inquiry;
 
 pub use admission::AppStatus;
 pub use api::{Command, CommandError, Config, Event, Input, Now, Output};
@@ -51,6 +51,7 @@ pub use batch::Batch;
 pub use job::{Done, Job, Lane};
 pub use keelway_flow::Rate;
 pub use keelway_peer::{Packer, Session, Unpacker};
+pub use keelway_raft::Provenance;
 pub use keelway_store::{Disk, StoreError};
 pub use liveness::RECEIVING_EVERY;
 pub use message::PeerMessage;

@@ -22,8 +22,6 @@ pub struct Tuning {
     pub inquiry: Duration,
     /// How long it goes on listening if none of the nodes that its settings name has answered. Zero if they name none.
     pub inquiry_unanswered: Duration,
-    /// How long a node that has just started takes no part in elections, so that its driver can hear that it has moved.
-    pub listen: Duration,
     /// Signature jobs that may run at once, for requests and again for each committee's batches.
     pub workers: usize,
     /// A batch with more signatures than this is shared among workers.
@@ -156,7 +154,6 @@ impl Default for Tuning {
             head_start: Duration::from_secs(10),
             inquiry: Duration::from_secs(3),
             inquiry_unanswered: Duration::ZERO,
-            listen: Duration::ZERO,
             workers: 4,
             signatures_per_job: 16,
             requests_per_job: 128,

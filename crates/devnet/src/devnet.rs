@@ -93,21 +93,17 @@ impl Devnet {
     pub fn start_all(&self) -> Result<()> {
         let started = in_parallel(self.nodes.len(), |at| {
             let stopped = !self.stays(at);
-            stopped.then(|| self.spawn(at, false)).transpose().map(|_| stopped)
+            // The network's folder may be a copy. Every node that it has is starting, so none elsewhere holds later data.
+            let start = || {
+                self.spawn(
+                    at,
+                    keelway_node::departure::take_as_departed(&self.nodes[at].data)?.then_some("--arrive"),
+                )
+            };
+            stopped.then(start).transpose().map(|_| stopped)
         })?;
         let come_up = || {
             in_parallel(self.nodes.len(), |at| self.wait_for(at, "/livez"))?;
-            // The network's folder may be a copy. Every node that it has is running, so none elsewhere holds later data.
-            for at in 0..self.nodes.len() {
-                if self.status(at)?["replicas"]
-                    .as_array()
-                    .into_iter()
-                    .flatten()
-                    .any(|one| one["copied"] == true)
-                {
-                    self.command(at, "confirm-restore", Value::Null)?;
-                }
-            }
             in_parallel(self.nodes.len(), |at| self.wait_until(at, "/readyz", || self.is_shut_out(at)))?;
             roster::create(self, PATIENCE)
         };
@@ -120,7 +116,7 @@ impl Devnet {
         if new_disk {
             self.wipe(at)?;
         }
-        self.spawn(at, new_disk)?;
+        self.spawn(at, new_disk.then_some("--new-disk"))?;
         self.wait_for(at, "/livez")
     }
 
@@ -221,10 +217,10 @@ impl Devnet {
         self.nodes[0].note_folder.parent().expect("a node's note folder is inside its network's")
     }
 
-    fn spawn(&self, at: usize, new_disk: bool) -> Result<()> {
+    fn spawn(&self, at: usize, flag: Option<&str>) -> Result<()> {
         let mut command = Command::new(&self.binary);
         command.args(&self.run_args).arg("--config").arg(&self.nodes[at].config);
-        command.args(new_disk.then_some("--new-disk"));
+        command.args(flag);
         // A node that cannot start should end its log with the reason, not with a backtrace.
         command.env("RUST_LIB_BACKTRACE", "0");
         let child =

@@ -83,6 +83,11 @@ impl Drop for Lock {
     }
 }
 
+/// Keeps every other process from opening `data` for as long as the result lives.
+pub fn hold(data: &Path) -> Result<impl Sized + use<>> {
+    lock(data)
+}
+
 fn lock(data: &Path) -> Result<Lock> {
     fs::create_dir_all(data).map_err(at(data))?;
     let path = data.join("lock");

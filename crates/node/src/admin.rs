@@ -71,7 +71,6 @@ pub fn server(
     let router = Router::new()
         .route("/drain", post(async |node: Node| obey(node, Command::Drain)))
         .route("/vouch", post(async |node: Node| obey(node, Command::Vouch)))
-        .route("/confirm-restore", post(confirm_restore))
         .route(
             "/move",
             post(async |node: Node, Json(Move { committee, nodes })| {
@@ -107,15 +106,6 @@ fn obey(State(driver): Node, command: Command) -> Result<Json<Value>, Problem> {
         .command(command)
         .map_err(|why| Problem::new(StatusCode::CONFLICT, "command_refused", why, hint))?;
     Ok(Json(json!({ "started": true })))
-}
-
-async fn confirm_restore(node: Node) -> Result<Json<Value>, Problem> {
-    let driver = node.0.clone();
-    crate::panics::aside(move || driver.peers.moves.confirm()).await.map_err(|why| {
-        let hint = "check the disk, and call again";
-        Problem::new(StatusCode::SERVICE_UNAVAILABLE, "not_saved", format!("{why:#}"), hint)
-    })?;
-    obey(node, Command::ConfirmRestore)
 }
 
 /// Answers once the block would outlast a kill.

@@ -1,7 +1,7 @@
 //! `keelway node ...`
 
 use crate::Flags;
-use crate::process::{Host, run_with};
+use crate::process::{Host, Start, run_with};
 use anyhow::Result;
 
 #[derive(Debug, clap::Subcommand)]
@@ -14,14 +14,13 @@ pub enum Command {
 pub struct RunArgs {
     #[command(flatten)]
     flags: Flags,
-    /// Start on an empty or damaged data folder, as a new disk that copies its data from the others
-    #[arg(long)]
-    new_disk: bool,
+    #[command(flatten)]
+    start: Start,
 }
 
 impl RunArgs {
     pub fn run(self, host: Host) -> Result<()> {
-        run_with(self.flags.load()?, self.new_disk, host)
+        run_with(self.flags.load()?, self.start, host)
     }
 }
 

@@ -41,6 +41,16 @@ impl Identity {
     }
 }
 
+/// What the folder was used for when it was last marked.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Use {
+    /// The mark is of 0.4.0, or is missing or unreadable.
+    #[default]
+    Unknown,
+    Running,
+    Departed,
+}
+
 /// What the file `origin` holds.
 #[derive(Serialize, Deserialize)]
 struct Mark {
@@ -48,10 +58,12 @@ struct Mark {
     journal: Identity,
     #[serde(default)]
     segment: Option<(PathBuf, Identity)>,
+    #[serde(default)]
+    last_use: Use,
 }
 
 impl Mark {
-    fn new(file: &Path, data: &Path) -> io::Result<Self> {
+    fn new(file: &Path, data: &Path, last_use: Use) -> io::Result<Self> {
         let (folder, mut segment) = (data.join("journal"), None);
         if let Some(name) = newest_segment(data)? {
             let path = folder.join(&name);
@@ -59,7 +71,7 @@ impl Mark {
             // A power cut must not leave the mark without the segment that it names.
             durable::sync_name(&path)?;
         }
-        Ok(Self { own: Identity::of(file)?, journal: Identity::of(&folder)?, segment })
+        Ok(Self { own: Identity::of(file)?, journal: Identity::of(&folder)?, segment, last_use })
     }
 
     /// A node never makes a segment twice, and removes one only when it has a later one.
@@ -148,17 +160,35 @@ pub fn prepare_unmarked(data: &Path) -> Result<()> {
     if path.exists() {
         Ok(())
     } else if is_copy(data)? {
-        durable::replace(&path, Readers::Owner, "")
+        erase(data)
     } else {
         fs::read(&label).map_or(Ok(()), |text| durable::replace(&label, Readers::Owner, text))
     }
 }
 
+/// Leaves a mark that matches nothing, and tells of no use.
+pub fn erase(data: &Path) -> Result<()> {
+    durable::replace(&data.join(FILE), Readers::Owner, "")
+}
+
+pub fn last_use(data: &Path) -> Result<Use> {
+    let path = data.join(FILE);
+    match fs::read(&path) {
+        Ok(text) => Ok(serde_json::from_slice(&text).map_or(Use::Unknown, |mark: Mark| mark.last_use)),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Use::Unknown),
+        Err(error) => Err(error).with_context(|| format!("cannot read {}", path.display())),
+    }
+}
+
 /// Makes these files the original. The core must have opened them first, since its start ID then remembers a copy.
 pub fn mark(data: &Path) -> Result<()> {
+    mark_as(data, Use::Running)
+}
+
+pub fn mark_as(data: &Path, last_use: Use) -> Result<()> {
     let path = data.join(FILE);
     let draft = durable::draft(&path, Readers::Owner)?;
-    let write = || fs::write(draft.path(), serde_json::to_vec(&Mark::new(draft.path(), data)?)?);
+    let write = || fs::write(draft.path(), serde_json::to_vec(&Mark::new(draft.path(), data, last_use)?)?);
     write().with_context(|| format!("cannot write {}", path.display()))?;
     durable::finish(draft, &path)
 }

@@ -4,7 +4,7 @@ use crate::config::Config;
 use crate::driver::{Clock, Driver};
 use crate::folders::{self, Label};
 use crate::sockets::{Share, Sockets};
-use crate::{admin, http, join, keyfile, logs, origin, peers, tcp};
+use crate::{admin, departure, http, join, keyfile, logs, origin, peers, tcp};
 use anyhow::{Context, Result, bail};
 use keelway_core::{Command, Node};
 use keelway_format::{DiskId, PublicKey, Time};
@@ -24,6 +24,17 @@ const DRAIN_CHECK: Duration = Duration::from_millis(10);
 /// A node whose disk cannot hold its data twice is not healthy until that folder has gone.
 pub const SET_ASIDE_CURE: &str = "The node needs room for a new copy beside it. Move it to another disk, or delete it \
                                   while `keelway status` shows that every committee has a quorum without this node";
+
+/// What the operator says of this one start.
+#[derive(Clone, Copy, Debug, clap::Args)]
+pub struct Start {
+    /// Start on an empty or damaged data folder, as a new disk that copies its data from the others
+    #[arg(long)]
+    new_disk: bool,
+    /// Start on a copy of a folder that `keelway node depart` has disabled
+    #[arg(long)]
+    arrive: bool,
+}
 
 /// The disk and the wall clock that a node gets. A benchmark supplies faulty ones.
 pub struct Host {
@@ -48,13 +59,13 @@ pub fn init_disk(config: &Config, node: PublicKey, id: DiskId) -> Result<()> {
 }
 
 /// Runs a node on this thread. Returns only if it cannot start; otherwise it ends the process.
-pub fn run_with(config: Config, new_disk: bool, host: Host) -> Result<()> {
+pub fn run_with(config: Config, start: Start, host: Host) -> Result<()> {
     logs::start(&config.log)?;
     crate::abort_on_panic();
-    run(config, new_disk, host).inspect_err(|_| logs::flush())
+    run(config, start, host).inspect_err(|_| logs::flush())
 }
 
-fn run(config: Config, new_disk: bool, host: Host) -> Result<()> {
+fn run(config: Config, start: Start, host: Host) -> Result<()> {
     rustix::process::umask(Mode::RWXG | Mode::RWXO);
     let files = rlimit::increase_nofile_limit(u64::MAX).context("cannot raise the limit on open files")?;
     let sockets = Sockets::within(files)?;
@@ -83,13 +94,8 @@ fn run(config: Config, new_disk: bool, host: Host) -> Result<()> {
     let clock = Clock { origin: Instant::now(), wall: host.wall };
     let cores = std::thread::available_parallelism().context("cannot count the processors")?.get();
     let inquiry_unanswered = if config.join.is_empty() { Duration::ZERO } else { join::WAIT_FOR_ANY };
-    let listen = if origin::has_run(&config.data)? { peers::LISTEN_FOR } else { Duration::ZERO };
-    let tuning = keelway_core::Tuning {
-        workers: (cores / 2).clamp(2, MAX_WORKERS),
-        inquiry_unanswered,
-        listen,
-        ..tuning
-    };
+    let tuning =
+        keelway_core::Tuning { workers: (cores / 2).clamp(2, MAX_WORKERS), inquiry_unanswered, ..tuning };
     let label = Label::check(&config.data, node, network)?;
     folders::prepare_data(&config.data)?;
     if origin::may_be_copy(&config.data)? {
@@ -97,22 +103,19 @@ fn run(config: Config, new_disk: bool, host: Host) -> Result<()> {
         folders::flush_copy(&config)?;
     }
     let notes = folders::prepare_notes(&config, node)?;
-    let open = |is_copy: bool| {
+    let open = |provenance| {
         let disk = (host.wrap_disk)(keelway_disk::open(&config.data, &notes)?);
         let (key, founding) = (key.clone(), founding.clone());
-        let config = keelway_core::Config { key, founding, tuning: tuning.clone(), is_copy };
+        let config = keelway_core::Config { key, founding, tuning: tuning.clone(), provenance };
         Ok((Node::open(config, &disk, rand::random(), clock.now())?, disk))
     };
-    if new_disk {
-        let is_copy = origin::is_copy(&config.data)?;
-        let check = || open(is_copy).and_then(|(_, disk)| Scrubber::check_all(&disk));
+    if start.new_disk {
+        let provenance = departure::provenance(&config.data, start.arrive)?;
+        let check = || open(provenance).and_then(|(_, disk)| Scrubber::check_all(&disk));
         replace_disk(&config, node, confirm_damage(check))?;
     }
-    let is_copy = origin::is_copy(&config.data)?;
-    let (core, disk) = open(is_copy).with_context(|| config.data.display().to_string())?;
-    if let Some(address) = core.address().filter(|_| is_copy) {
-        peers.moves.copied_from(address)?;
-    }
+    let provenance = departure::provenance(&config.data, start.arrive)?;
+    let (core, disk) = open(provenance).with_context(|| config.data.display().to_string())?;
     let marker = origin::Marker::new(&config.data)?;
 
     let admin_token = admin::Token::issue(&config.admin_token_file())?;
@@ -128,7 +131,7 @@ fn run(config: Config, new_disk: bool, host: Host) -> Result<()> {
     if driver.status().replicas.iter().any(|replica| replica.copied) {
         tracing::warn!(
             "this node's data is a copy, and waits for its committees to take it back. If most of their members \
-             were restored or moved too, see `keelway status`"
+             were restored too, see `keelway status`"
         );
     }
     let trust = keelway_protocol::Trust::founded(founding.clone())?;
@@ -139,7 +142,6 @@ fn run(config: Config, new_disk: bool, host: Host) -> Result<()> {
     let clients = http::server(driver.clone(), &config.clients, founding, &key)?;
     runtime.spawn(peers::serve(driver.clone(), for_peers));
     runtime.spawn(peers::give_way_to_twin(driver.clone()));
-    runtime.spawn(peers::call_former_addresses(driver.clone()));
     runtime.spawn(clients.serve(for_clients));
     runtime.spawn(admin::server(driver.clone(), &config.admin, admin_token, trust, node).serve(for_admin));
     runtime.spawn(driver.clone().rest());

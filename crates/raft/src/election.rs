@@ -204,7 +204,8 @@ impl<M: Member> Raft<M> {
     }
 
     fn may_campaign(&self) -> bool {
-        (!self.is_removed() && !self.is_outrun() || self.adoption().is_some())
+        !self.is_removed()
+            && !self.is_outrun()
             && (self.checked == self.log.last_index() || !rule("raft.check_before_campaign"))
     }
 
@@ -214,17 +215,16 @@ impl<M: Member> Raft<M> {
             start: self.start,
             last_term: self.log.last_term(),
             last_index: self.log.last_index(),
-            generation: self.electorate().generation,
-            adopts: self.adoption().is_some(),
+            generation: self.config().generation,
         }
     }
 
     fn next_term(&self) -> Term {
-        self.vote.term.max(self.adoption().map_or(0, |_| self.proven.term)).saturating_add(1)
+        self.vote.term.saturating_add(1)
     }
 
     fn other_voters(&self) -> Vec<M> {
-        self.electorate().all_voters().filter(|voter| *voter != self.me).collect()
+        self.config().all_voters().filter(|voter| *voter != self.me).collect()
     }
 
     fn tell_voters(&mut self, message: &Message<M>) {
@@ -250,9 +250,7 @@ impl<M: Member> Raft<M> {
     /// Starts a real election.
     pub(crate) fn stand(&mut self, now: Duration) {
         if self.may_campaign() && self.next_term() > self.vote.term {
-            let grants = if let Role::Seeker(seeker) = &self.role { &seeker.grants[..] } else { &[] };
-            let term = self.leap_over(self.next_term(), grants);
-            self.enter_term_voting(now, term, Some((self.me, self.start)));
+            self.enter_term_voting(now, self.next_term(), Some((self.me, self.start)));
             self.enter_phase(now, Phase::Flushing);
             self.count_votes(now);
         }
@@ -272,12 +270,9 @@ impl<M: Member> Raft<M> {
         }
         let grants = [&seeker.grants[..], &[(self.me, self.standing())]].concat();
         let grant = |voter| grants.iter().find(|(from, _)| *from == voter).map(|(_, standing)| *standing);
-        let won = match self.adoption() {
-            Some(charter) => charter.all_voters().all(|voter| grant(voter).is_some()),
-            // It may have heard of the charter since it stood.
-            None if self.is_outrun() && seeker.phase == Phase::Voting => false,
-            None => self.config().is_trusted_quorum(|voter| Some(self.trust(voter, grant(voter)?))),
-        };
+        // It may have heard of a later charter since it stood.
+        let won = !(self.is_outrun() && seeker.phase == Phase::Voting)
+            && self.config().is_trusted_quorum(|voter| Some(self.trust(voter, grant(voter)?)));
         match seeker.phase {
             Phase::PreVoting if won && self.is_disputed() => self.win_dispute(),
             Phase::PreVoting if won => self.stand(now),
@@ -294,12 +289,7 @@ impl<M: Member> Raft<M> {
 
     fn is_up_to_date(&self, ballot: Ballot) -> bool {
         let Ballot { generation, last_term, last_index, .. } = ballot;
-        let heeds_proof = if ballot.adopts {
-            self.consents_to_adoption() && generation >= self.proven.generation
-        } else {
-            self.proven.is_reached(generation, last_term, last_index)
-        };
-        (last_term, last_index) >= self.log_end() && heeds_proof
+        (last_term, last_index) >= self.log_end() && self.proven.is_reached(generation, last_term, last_index)
     }
 
     /// `from` says that it has no leader.
@@ -410,7 +400,7 @@ impl<M: Member> Raft<M> {
     }
 
     fn record_grant(&mut self, now: Duration, phase: Phase, from: M, standing: Standing) {
-        if self.electorate().is_voter(from)
+        if self.config().is_voter(from)
             && let Role::Seeker(seeker) = &mut self.role
             && seeker.phase == phase
         {

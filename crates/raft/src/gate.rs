@@ -36,8 +36,6 @@ pub struct Standing {
     pub gate: Gate,
     /// Its data is a copy that has not rejoined, or its host is still asking whether the committee has moved on.
     pub may_be_old: bool,
-    /// If its data is a confirmed copy that has not rejoined, the last term that the copy knew to be committed.
-    pub restored_in: Option<Term>,
 }
 
 /// An entry that the committee is known to have committed, and the generation in which it did.
@@ -49,7 +47,7 @@ pub struct Proven {
 }
 
 impl Proven {
-    /// Whether a log that ends so is long enough. One that has adopted the charter may be shorter, in a later term.
+    /// Whether a log that ends so is long enough. One that 0.4.0 restored may be shorter, in a later term.
     pub(crate) fn is_reached(self, generation: u64, last_term: Term, last_index: Index) -> bool {
         last_index >= self.index || generation >= self.generation && last_term > self.term
     }
@@ -69,9 +67,11 @@ impl<M: Member> Raft<M> {
 
     /// The operator vouches for this start, so its answers count as ungated until it has rejoined. It is not saved.
     ///
-    /// Returns false, and does nothing, for an unconfirmed copy, of which the operator's word is known to be untrue.
+    /// Returns false, and does nothing, for data that has been copied since it last rejoined. Of a copy the word is
+    /// known to be untrue, and an archive that has arrived here may have arrived elsewhere too.
     pub fn vouch(&mut self, now: Duration) -> bool {
-        if self.gated() && self.is_unconfirmed_copy() && rule("raft.copies_take_no_vouch") {
+        let is_copy = self.is_copy() && rule("raft.copies_take_no_vouch");
+        if self.gated() && (is_copy || self.has_arrived() && rule("raft.arrivals_take_no_vouch")) {
             return false;
         }
         self.vouched |= self.gated() || !rule("raft.vouches_end");
@@ -79,23 +79,25 @@ impl<M: Member> Raft<M> {
         true
     }
 
-    /// Whether its data is a copy, of which neither a rejoin nor the operator has said that it may be used.
-    pub fn is_unconfirmed_copy(&self) -> bool {
-        let Some(lineage) = self.start.lineage().filter(|_| !self.is_confirmed) else { return false };
-        let rejoined =
-            [self.vote.lifted.map(|(start, _)| start), self.config_at(self.commit).start_of(self.me)];
-        !rejoined.into_iter().flatten().any(|start| start.lineage() == Some(lineage))
+    /// Whether its data is a copy that has not rejoined since it was made.
+    pub fn is_copy(&self) -> bool {
+        let lineage = self.start.lineage();
+        lineage.is_some() && !self.rejoined().any(|start| start.lineage() == lineage)
     }
 
-    /// The operator says that the committee has gone no further than its members' data shows. It is not saved.
-    pub fn confirm_copy(&mut self, now: Duration) {
-        if self.is_unconfirmed_copy()
-            && (self.log.last_index() > 0 || rule("raft.empty_copies_ask_for_a_leap"))
-        {
-            self.leap.set_restored_in(self.log.term(self.commit));
-        }
-        self.is_confirmed = true;
-        self.standing_rose(now);
+    /// Whether its data has been moved on purpose, and has not rejoined since.
+    pub fn has_arrived(&self) -> bool {
+        let arrivals = self.start.arrivals();
+        arrivals > 0 && !self.rejoined().any(|start| start.arrivals() == arrivals)
+    }
+
+    /// The latest of its own starts that are known to have rejoined.
+    fn rejoined(&self) -> impl Iterator<Item = StartId> {
+        self.vote
+            .lifted
+            .map(|(start, _)| start)
+            .into_iter()
+            .chain(self.config_at(self.commit).start_of(self.me))
     }
 
     /// Whether the host is still asking other nodes if the committee has moved on.
@@ -103,18 +105,6 @@ impl<M: Member> Raft<M> {
         if std::mem::replace(&mut self.is_inquiring, is_inquiring) && !is_inquiring && self.gated() {
             self.standing_rose(now);
         }
-    }
-
-    /// Whether the host has word of a restore that this copy has missed. It then neither stands nor adopts a charter,
-    /// whatever was confirmed, since empty replicas and other copies could elect it.
-    pub fn set_overtaken(&mut self, now: Duration, is_overtaken: bool) {
-        if std::mem::replace(&mut self.leap.is_overtaken, is_overtaken) && !is_overtaken {
-            self.standing_rose(now);
-        }
-    }
-
-    pub(crate) fn is_overtaken(&self) -> bool {
-        self.leap.is_overtaken && rule("raft.overtaken_copies_do_not_stand")
     }
 
     /// A log that falls short of what the host has proof of leads no more, and gets no ordinary vote here.
@@ -127,11 +117,10 @@ impl<M: Member> Raft<M> {
         }
     }
 
-    /// Whether its log falls short of what [`outrun`](Self::outrun) has proved, or is [overtaken](Self::set_overtaken).
+    /// Whether its log falls short of what [`outrun`](Self::outrun) has proved.
     pub fn is_outrun(&self) -> bool {
         let generation = self.config().generation;
-        self.is_overtaken()
-            || generation < self.proven.generation
+        generation < self.proven.generation
             || !self.proven.is_reached(generation, self.log.last_term(), self.log.last_index())
     }
 
@@ -155,21 +144,14 @@ impl<M: Member> Raft<M> {
             _ if self.log.last_index() == 0 && rule("raft.empty_founder_counts") => Gate::Empty,
             _ => Gate::Closed,
         };
-        let may_be_old =
-            !matches!(gate, Gate::Lifted { .. }) && (self.is_inquiring || self.is_unconfirmed_copy());
-        Standing { start: self.start, gate, may_be_old, restored_in: self.leap.restored_in() }
+        let may_be_old = !matches!(gate, Gate::Lifted { .. }) && (self.is_inquiring || self.is_copy());
+        Standing { start: self.start, gate, may_be_old }
     }
 
     pub(crate) fn trust(&self, member: M, standing: Standing) -> Trust {
         match standing {
             _ if self.believes(member, standing) => Trust::Ungated,
             Standing { may_be_old: true, .. } if rule("raft.copies_make_no_quorum") => Trust::MayBeOld,
-            // It knows nothing of the committee, so the word that its host once got is no word for this copy.
-            Standing { gate: Gate::Empty, .. }
-                if self.is_unconfirmed_copy() && rule("raft.empty_replicas_confirm_no_copy") =>
-            {
-                Trust::MayBeOld
-            }
             _ => Trust::Gated,
         }
     }
@@ -203,7 +185,6 @@ impl<M: Member> Raft<M> {
         if !named_before && named(self) {
             mark("raft.gate_lifted");
             self.vouched &= !rule("raft.vouches_end");
-            self.leap.set_restored_in(None);
             self.vote.lifted = Some((self.start, self.commit));
             self.save_vote();
         }

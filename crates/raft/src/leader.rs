@@ -133,7 +133,7 @@ impl<M: Member> Raft<M> {
             verify_by: None,
         };
         self.role = Role::Leader(Box::new(leader));
-        let mut config = self.electorate().clone();
+        let mut config = self.config().clone();
         for (voter, standing) in grants {
             if config.is_member(*voter) && config.start_of(*voter) != Some(standing.start) {
                 config.rejoin(*voter, standing.start);

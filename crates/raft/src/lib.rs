@@ -22,13 +22,11 @@
 //!
 //! Members are trusted to follow the protocol: a lying member can stall or fork its committee.
 
-mod adoption;
 mod config;
 mod disk;
 mod dispute;
 mod effect;
 mod election;
-mod era;
 mod follower;
 mod gate;
 mod leader;
@@ -44,14 +42,13 @@ mod timing;
 pub use config::{Config, MAX_MEMBERS, Member};
 pub use effect::{Effect, Vote};
 pub use election::Vacancy;
-pub use era::Era;
 pub use gate::{Gate, Proven, Standing};
 pub use log::{Base, Entry};
 pub use membership::ChangeError;
 pub use message::{Ballot, Message};
 pub use peer::Progress;
 pub use replica::Raft;
-pub use start::StartId;
+pub use start::{Provenance, StartId};
 pub use timing::Timing;
 
 /// A period with at most one leader.

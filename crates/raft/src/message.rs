@@ -14,8 +14,6 @@ pub struct Ballot {
     pub last_index: Index,
     /// That of the configuration under which it stands.
     pub generation: u64,
-    /// Whether that is a charter which its log has not reached, and which it would adopt.
-    pub adopts: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -33,11 +33,8 @@ pub struct Raft<M> {
     pub(crate) me: M,
     pub(crate) start: StartId,
     pub(crate) vouched: bool,
-    pub(crate) is_confirmed: bool,
-    pub(crate) leap: crate::era::Leap,
     pub(crate) is_inquiring: bool,
     pub(crate) proven: Proven,
-    pub(crate) adoptable: Option<Box<Config<M>>>,
     pub(crate) vote: Vote<M>,
     pub(crate) role: Role<M>,
     pub(crate) log: Log<M>,
@@ -82,11 +79,8 @@ impl<M: Member> Raft<M> {
             me,
             start,
             vouched: false,
-            is_confirmed: false,
-            leap: Default::default(),
             is_inquiring: false,
             proven: Proven::default(),
-            adoptable: None,
             vote,
             role: Role::Seeker(Box::default()),
             commit,
@@ -257,6 +251,11 @@ impl<M: Member> Raft<M> {
 
     pub fn entry(&self, index: Index) -> Option<&Entry<M>> {
         self.log.entry(index)
+    }
+
+    /// The term of the entry at `index`, if the log holds that entry or has it as its base.
+    pub fn term_at(&self, index: Index) -> Option<Term> {
+        self.log.term(index)
     }
 
     /// The configuration at the tip, which is the one in force.

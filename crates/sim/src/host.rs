@@ -6,7 +6,7 @@ use crate::net::Party;
 use crate::trace::say;
 use crate::witness::Witness;
 use crate::world::{Event, Failure, World};
-use keelway_core::{Command, Config, Input, Job, Lane, Node, Now, Status};
+use keelway_core::{Command, Config, Input, Job, Lane, Node, Now, Provenance, Status};
 use keelway_format::{DiskId, SecretKey, Time};
 use keelway_store::memory::{Backup, Memory};
 use keelway_store::{Disk, StoreError};
@@ -30,7 +30,7 @@ pub struct Host {
     /// The disk has lost or changed what was flushed, so nobody may vouch for it.
     pub(crate) is_damaged: bool,
     /// Its files have been put back one by one, which the next start can tell.
-    is_copy: bool,
+    provenance: Provenance,
     pub(crate) needs_new_disk: bool,
     pub(crate) has_new_disk: bool,
     /// The others must go on without it.
@@ -78,7 +78,7 @@ impl Host {
             flush,
             may_stop,
             is_damaged,
-            is_copy: false,
+            provenance: Provenance::Original,
             needs_new_disk,
             has_new_disk: false,
             is_given_up: false,
@@ -127,11 +127,15 @@ impl World {
         let (now, host) = (self.clock(node), &mut self.hosts[node]);
         let mut tuning = self.plan.tuning.clone();
         tuning.version -= u16::from(self.plan.old_nodes.contains(&node));
-        let config =
-            Config { key: host.key.clone(), founding: self.founding.clone(), tuning, is_copy: host.is_copy };
+        let config = Config {
+            key: host.key.clone(),
+            founding: self.founding.clone(),
+            tuning,
+            provenance: host.provenance,
+        };
         match Node::open(config, &host.disk, self.dice.bytes(), now) {
             Ok(core) => {
-                (host.lives, host.is_copy) = (host.lives + 1, false);
+                (host.lives, host.provenance) = (host.lives + 1, Provenance::Original);
                 host.process = Some(Process::new(core, node, host.lives));
                 say!(self, Story, "n{node} starts");
                 self.poll(node);
@@ -165,7 +169,13 @@ impl World {
     /// Kills the node, and puts an old copy in place of its data.
     pub fn restore(&mut self, node: usize, backup: &Backup) {
         self.restore_image(node, backup);
-        self.hosts[node].is_copy = true;
+        self.hosts[node].provenance = Provenance::Copy;
+    }
+
+    /// The same with a copy of a folder that has departed.
+    pub fn restore_departed(&mut self, node: usize, backup: &Backup) {
+        self.restore_image(node, backup);
+        self.hosts[node].provenance = Provenance::Arrival;
     }
 
     /// The same from a block-level image, which leaves no trace.

@@ -50,8 +50,8 @@ impl Conditions {
 pub struct NodeArgs {
     #[arg(long)]
     config: PathBuf,
-    #[arg(long)]
-    new_disk: bool,
+    #[command(flatten)]
+    start: keelway_node::Start,
 }
 
 struct State {
@@ -68,7 +68,7 @@ impl Shared {
     }
 }
 
-pub fn run_node(NodeArgs { config, new_disk }: NodeArgs) -> Result<()> {
+pub fn run_node(NodeArgs { config, start }: NodeArgs) -> Result<()> {
     let state = Shared(Arc::new(Mutex::new(State {
         conditions: Conditions::read(&config),
         written_since_nearly_full: 0,
@@ -88,7 +88,7 @@ pub fn run_node(NodeArgs { config, new_disk }: NodeArgs) -> Result<()> {
     let wall = move || {
         Time(crate::net::wall_time().0.saturating_add_signed(for_clock.lock().conditions.clock_ahead_ms))
     };
-    keelway_node::run_with(settings, new_disk, Host { wrap_disk: Box::new(wrap_disk), wall: Box::new(wall) })
+    keelway_node::run_with(settings, start, Host { wrap_disk: Box::new(wrap_disk), wall: Box::new(wall) })
 }
 
 struct Faulty {

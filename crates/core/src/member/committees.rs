@@ -4,8 +4,6 @@
 //! admission by a member of a verified charter. It never comes from a vote or an append, and never
 //! takes the place of one that is here or that this node has left under that member number.
 
-mod lost;
-
 use crate::Event;
 use crate::backlog::Backlog;
 use crate::host::{Host, Notice};
@@ -13,10 +11,10 @@ use crate::message::{Envelope, MemberMessage};
 use crate::record::{Origin, Record, Row, Seat, Step};
 use crate::replica::{Replica, Saved};
 use bytes::Bytes;
-use keelway_format::{Directory, DiskId, Handover, Member, NsId, Prefix, PrefixMap, PublicKey};
+use keelway_format::{DiskId, Handover, Member, NsId, Prefix, PrefixMap, PublicKey};
 use keelway_marks::{mark, rule};
-use keelway_raft::Message::{Ack, Append, Doubt, Miss, PreVote, Resign};
-use keelway_raft::{Era, Vote};
+use keelway_raft::Message::{Ack, Doubt, Miss, Resign};
+use keelway_raft::Vote;
 use rand::Rng;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -38,8 +36,6 @@ pub(crate) struct Committees {
     timers: BTreeSet<(Duration, Prefix)>,
     /// Children that start once the index has this epoch on disk, and with it their namespaces.
     unborn: BTreeMap<Prefix, (u64, Seat, Origin)>,
-    /// See [`Committees::listen_until`].
-    listens_until: Duration,
 }
 
 impl Committees {
@@ -56,7 +52,7 @@ impl Committees {
         let dirty: BTreeSet<Prefix> = saved.keys().copied().collect();
         let replica = |(committee, saved)| {
             let replica = Box::new(Replica::new(committee, saved, host));
-            note_era(&replica, host);
+            host.restore.leaps.note(&replica);
             (committee, replica)
         };
         Self {
@@ -70,20 +66,7 @@ impl Committees {
             awaiting_disk: BTreeSet::new(),
             timers: BTreeSet::new(),
             unborn: BTreeMap::new(),
-            listens_until: Duration::ZERO,
         }
-    }
-
-    /// Until then no ungated replica stands or votes, unless it has had a leader. These may be the folders that a
-    /// committee left behind when it moved, and only the moved nodes can say so. Gated ones wait for the inquiry.
-    pub fn listen_until(&mut self, end: Duration) {
-        self.listens_until = end;
-        self.visit(|replica| {
-            if !replica.raft.gated() {
-                replica.defers_until = replica.defers_until.max(end);
-            }
-            false
-        });
     }
 
     pub fn get(&self, committee: &Prefix) -> Option<&Replica> {
@@ -135,7 +118,7 @@ impl Committees {
 
     /// The committees here under one that this node has left. None while a replica above it may still
     /// need its namespaces, to replay batches from before the carve-out.
-    pub fn kept_under(&self, left: Prefix, directory: &Directory) -> Option<Vec<Prefix>> {
+    pub fn kept_under(&self, left: Prefix) -> Option<Vec<Prefix>> {
         // A discarded replica must not wait for an empty one, which may be a newcomer that nobody wants any more.
         let is_idle =
             |above: &Replica| above.applied == 0 && !above.is_importing() && self.get(&left).is_some();
@@ -143,20 +126,17 @@ impl Committees {
             |above: &Prefix| self.replicas[above].is_past_birth_of(&left) || is_idle(&self.replicas[above]);
         // A discarded replica is still here.
         let under = self.replicas.range(left..).map(|(prefix, _)| prefix);
-        let under = under.skip_while(|one| **one == left && rule("core.discarded_parents_spare_children"));
+        let under = under.skip_while(|one| **one == left);
         let held = under.take_while(|one| left.is_above(one));
-        // Its first term will be past a leap, so it copies nothing onto what is half forgotten. But by then its
-        // parent may have caught up, and it would take the parent's lost entries for sound ones.
-        let is_blank = |child: &Prefix| {
-            let (replica, birth) = (&self.replicas[child], directory.handover(child, 0));
-            self.get(&left).is_some()
-                && replica.applied == 0
-                && replica.raft.term() == 0
-                && birth.is_some_and(|birth| Era::of(birth.certificate.statement.term).is_some())
-                && rule("core.blank_children_forget_with_their_parent")
-        };
-        let kept = held.filter(|child| !is_blank(child)).chain(self.unborn.keys()).copied();
+        let kept = held.chain(self.unborn.keys()).copied();
         self.ancestors(left).iter().all(is_past).then(|| kept.collect())
+    }
+
+    /// Whether no replica here has a use for what the index holds of `committee`. One that 0.4.0 has discarded is
+    /// empty, and keeps its seat beside its tombstone.
+    pub fn is_vacated(&self, committee: &Prefix) -> bool {
+        let is_discarded = |one: &Replica| one.applied == 0 && self.has_left(committee, one.seat.member);
+        self.get(committee).is_none_or(is_discarded)
     }
 
     /// Whether the nearest committee here above `child` takes its namespaces for its own.
@@ -187,8 +167,7 @@ impl Committees {
         host.out.event(Event::Joined(committee));
         host.upkeep.retention.join(committee);
         let saved = Saved::new(seat, Vote::default(), origin);
-        let mut replica = Box::new(Replica::new(committee, saved, host));
-        replica.defers_until = self.listens_until;
+        let replica = Box::new(Replica::new(committee, saved, host));
         self.replicas.insert(committee, replica);
         self.touch(&committee)
     }
@@ -196,7 +175,7 @@ impl Committees {
     fn retire(&mut self, committee: Prefix, host: &mut Host) {
         let Some(replica) = self.replicas.remove(&committee) else { return };
         mark("core.retired");
-        host.restore.eras.set(committee, None, 0);
+        host.restore.leaps.leave(&committee);
         self.vacate(replica, Step::Retire, host);
         host.out.event(Event::Left(committee));
     }
@@ -236,24 +215,6 @@ impl Committees {
         if !is_for_this_disk {
             return mark("core.message_for_another_disk");
         }
-        let has_leftovers = |term, host: &Host| self.may_hold_older(committee, term, host);
-        if seated && self.replicas[&committee].is_shown_lost(from, &message, has_leftovers, host) {
-            self.discard(committee, host);
-        }
-        let seated = seated && self.replicas.contains_key(&committee);
-        if let MemberMessage::Offer(offer) | MemberMessage::BareOffer(offer) = &message
-            && seated
-            && self.is_vacated(&committee)
-            && self.replicas[&committee].knows(from, host)
-        {
-            let is_bare = matches!(message, MemberMessage::BareOffer(_));
-            if !is_bare || rule("core.bare_offers_spare_no_lost_child") {
-                self.abandon_unoffered_children(committee, offer, is_bare, host);
-            }
-            if self.is_blocked_by_a_child(committee, offer, is_bare, host) {
-                return;
-            }
-        }
         match message {
             MemberMessage::Admit { generation, chain } if !seated => {
                 self.admit(envelope, generation, &chain, host)
@@ -265,37 +226,14 @@ impl Committees {
                     |member| charter.is_some_and(|charter| charter.everyone().any(|one| *one == member));
                 if has(from) && !has(to) && !voter {
                     self.retire(committee, host);
-                } else if let Some(replica) = self.touch(&committee)
-                    && let Some(mut lead) = replica.lead.take()
-                {
-                    lead.renumber(from, replica, host);
-                    replica.lead = Some(lead);
                 }
             }
-            MemberMessage::Raft(PreVote(_) | keelway_raft::Message::Vote(_))
-                if seated
-                    && host.now.elapsed < self.listens_until.min(self.replicas[&committee].defers_until) => {}
             MemberMessage::Offer(_) | MemberMessage::BareOffer(_)
-                if seated
-                    && self.is_vacated(&committee)
-                    && host.upkeep.has_yet_to_forget(&committee)
-                    && rule("core.offers_wait_for_forgetting") => {}
-            message if seated => {
-                let replica = self.touch(&committee).expect("it is seated");
-                replica.receive(from, message, host);
-                if replica.is_spent() {
-                    mark("core.lost_copy_discarded");
-                    self.discard(committee, host);
-                    // An idle leader would go on believing that it holds the log.
-                    if rule("core.spent_replicas_say_so") {
-                        host.out.post(envelope.back(), MemberMessage::Raft(keelway_raft::Message::Seek));
-                    }
-                }
-            }
+                if seated && self.is_vacated(&committee) && host.upkeep.has_yet_to_forget(&committee) => {}
+            message if seated => self.touch(&committee).expect("it is seated").receive(from, message, host),
             MemberMessage::Raft(_) | MemberMessage::Offer(_) | MemberMessage::BareOffer(_) => {
                 if let Some(parent) = self.bearer(committee) {
                     let is_unborn = self.unborn.contains_key(&committee);
-                    self.ask_if_missed(parent, envelope, &message, host);
                     if self.is_stranded(parent, committee, host) {
                         host.out.post(envelope.back(), MemberMessage::Missing);
                     }
@@ -308,37 +246,11 @@ impl Committees {
                     }
                 } else if self.has_left(&committee, to) {
                     host.out.notify(from.node, Notice::Chain(committee));
-                    // A restored committee may give a number again, and a seat that was left is never taken again.
-                    if matches!(message, MemberMessage::Raft(Append { term, .. }) if Era::of(term).is_some())
-                        && rule("core.spent_numbers_are_replaced")
-                    {
-                        host.out.post(envelope.back(), MemberMessage::Dismiss);
-                    }
                 } else {
                     host.out.post(envelope.back(), MemberMessage::Missing);
                 }
             }
             _ => {}
-        }
-    }
-
-    /// A child has written to its seat here, and a restored `parent` may have lost the carve-out.
-    fn ask_if_missed(&self, parent: Prefix, envelope: Envelope, message: &MemberMessage, host: &mut Host) {
-        let child = envelope.committee;
-        let may_be_restored = host.restore.eras.covers(child) || self.replicas[&parent].raft.gated();
-        if may_be_restored && host.directory.latest(&child).is_none() && self.has_missed(child) {
-            if matches!(message, MemberMessage::Raft(Append { .. })) {
-                host.restore.eras.hear_leader(child);
-            }
-            host.ask_for_part(envelope.from.node, child);
-        }
-    }
-
-    /// `gateway` seeks a committee that a restored parent here lacks, and may be able to bear again.
-    pub fn ask_if_lost(&self, child: Prefix, gateway: PublicKey, host: &mut Host) {
-        let is_news = host.restore.eras.covers(child) && host.directory.latest(&child).is_none();
-        if is_news && self.has_missed(child) && rule("core.sought_children_are_fetched") {
-            host.ask_for_part(gateway, child);
         }
     }
 
@@ -359,8 +271,6 @@ impl Committees {
         let since = self.replicas[&bearer].leaderless_since;
         since.is_some_and(|since| since + STRANDED_AFTER <= host.now.elapsed)
             && !self.is_being_born(child)
-            // With an empty replica's vote, old copies of a lost child would bring it back to life.
-            && !(crate::eras::is_born_again(child, host) && rule("core.lost_children_get_no_votes"))
             && rule("core.children_outlive_their_parents")
     }
 
@@ -401,10 +311,7 @@ impl Committees {
 
     /// The directory has a new charter for `committee`.
     pub fn learned(&mut self, committee: Prefix, host: &mut Host) {
-        for ancestor in self.ancestors(committee) {
-            let carved = &mut self.touch(&ancestor).expect("it was listed").carved;
-            carved.may_lack_births |= !carved.has(&committee);
-        }
+        self.dirty.extend(self.ancestors(committee));
         if let Some(birth) = host.directory.handover(&committee, 0).map(|birth| birth.certificate.statement)
             && let Some(parent) = self.replicas.get_mut(&birth.committee)
         {
@@ -439,10 +346,9 @@ impl Committees {
     pub fn drive(&mut self, host: &mut Host) {
         self.bear(host);
         while let Some(committee) = self.dirty.pop_first() {
-            self.sift_births(committee, host);
             let Some(replica) = self.replicas.get_mut(&committee) else { continue };
             replica.drive(host);
-            note_era(replica, host);
+            host.restore.leaps.note(replica);
             self.backlog.set(committee, replica.raft.spare_bytes(replica.applied));
             self.unsaved.insert(committee);
             if replica.awaits_disk() {
@@ -455,14 +361,15 @@ impl Committees {
                 }
                 self.timers.insert((at, committee));
             }
-            if replica.is_viable(host) && self.is_newborn(committee, host) && host.viable.insert(committee) {
+            if replica.is_viable(host)
+                && host.directory.latest(&committee).is_none()
+                && host.viable.insert(committee)
+            {
                 self.dirty.extend(self.ancestors(committee));
             }
             self.conceive(committee, host);
-            self.abandon_unborn_children(committee, host);
-            self.sift_births(committee, host);
         }
-        crate::eras::judge_births(self, host);
+        crate::restore::leaps::judge_births(self, host);
         while let Some((committee, excess)) = self.backlog.excess(host.tuning.log_window_bytes)
             && rule("core.backlog_has_one_bound")
         {
@@ -470,25 +377,6 @@ impl Committees {
             let replica = self.replicas.get_mut(&committee).expect("a retired replica keeps nothing");
             replica.raft.release(replica.applied, excess);
             self.backlog.set(committee, replica.raft.spare_bytes(replica.applied));
-        }
-    }
-
-    /// Whether its parent waits to hear that it has committed.
-    fn is_newborn(&self, child: Prefix, host: &Host) -> bool {
-        let awaits = |parent: &Prefix| self.replicas[parent].ledger.births.contains_key(&child);
-        host.directory.latest(&child).is_none()
-            || (crate::eras::is_born_again(child, host) && self.ancestors(child).iter().any(awaits))
-    }
-
-    /// Runs once for each replica, as soon as it has applied an entry from after a restore.
-    fn sift_births(&mut self, committee: Prefix, host: &mut Host) {
-        let Some(replica) = self.replicas.get_mut(&committee) else { return };
-        if !replica.has_sifted_births
-            && !replica.is_importing()
-            && replica.raft.era_at(replica.applied).is_some()
-        {
-            replica.has_sifted_births = true;
-            crate::eras::forget_lost_births(self, &self.replicas[&committee], host);
         }
     }
 
@@ -504,12 +392,6 @@ impl Committees {
                     origin.base.config.rejoins.retain(|(member, _)| *member != seat.member);
                     origin.base.config.rejoins.push((seat.member, host.start));
                 }
-                let era = if rule("core.older_children_have_no_era") {
-                    Era::of(birth.term)
-                } else {
-                    parent.raft.era()
-                };
-                host.restore.eras.set(*child, era, 0);
                 self.unborn.insert(*child, (host.storage.sync(), seat, origin));
             }
         }
@@ -521,15 +403,10 @@ impl Committees {
         for (child, (_, seat, origin)) in due {
             mark("core.child_born");
             let parent = self.ancestors(child).first().and_then(|parent| self.replicas.get_mut(parent));
-            // The first election has no pre-vote, and so would not hear that the other members are restored copies.
-            let may_owe_a_leap = origin.base.term == 0
-                && parent.as_ref().is_some_and(|parent| parent.raft.era().is_some())
-                && rule("core.replayed_births_leap");
             let (leads, early) =
                 parent.map_or((false, None), |parent| (parent.lead.is_some(), parent.early.remove(&child)));
             let Some(replica) = self.create(child, seat, origin, host) else { continue };
-            if leads && !may_owe_a_leap {
-                replica.tell_the_time(host);
+            if leads {
                 replica.raft.campaign(host.now.elapsed);
             }
             if let Some((envelope, message)) = early {
@@ -548,7 +425,7 @@ impl Committees {
             }
             match self.replicas.get_mut(&committee) {
                 Some(replica) => replica.checkpoint(host),
-                None => [Row::Replica(committee), Row::Carved(committee), Row::Copied(committee)]
+                None => [Row::Replica(committee), Row::Carved(committee)]
                     .into_iter()
                     .for_each(|row| host.storage.delete(row)),
             }
@@ -557,12 +434,5 @@ impl Committees {
 
     pub fn deadline(&self) -> Option<Duration> {
         self.timers.first().map(|(at, _)| *at)
-    }
-}
-
-/// A newborn child, or an empty replica of one, keeps its parent's era until it has an entry of its own.
-fn note_era(replica: &Replica, host: &mut Host) {
-    if replica.raft.last_index() > 1 || replica.applied == 0 && !rule("core.empty_replicas_keep_their_era") {
-        host.restore.eras.set(replica.committee, replica.raft.era(), replica.raft.config().generation);
     }
 }

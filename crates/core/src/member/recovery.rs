@@ -55,9 +55,7 @@ pub(crate) fn recover(
             Row::Carved(committee) => {
                 recovered.replica(&committee)?.origin.carved = decode(value).map_err(damaged)?
             }
-            Row::Copied(committee) => {
-                recovered.replica(&committee)?.copied = Some(decode(value).map_err(damaged)?)
-            }
+            Row::Copied(_) => {}
             Row::Tombstone(committee) => {
                 recovered.tombstones.insert(committee, decode(value).map_err(damaged)?);
             }
@@ -123,7 +121,7 @@ impl Recovered {
             }
             Step::Discard => {
                 let saved = self.replica(&committee)?;
-                (saved.origin, saved.tail, saved.vote.lifted, saved.copied) = Default::default();
+                (saved.origin, saved.tail, saved.vote.lifted) = Default::default();
                 let number = saved.seat.member.number;
                 self.tombstones.insert(committee, number);
             }

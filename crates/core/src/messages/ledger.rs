@@ -6,8 +6,13 @@ use super::record::Origin;
 use borsh::{BorshDeserialize, BorshSerialize, io};
 use keelway_format::{Member, Prefix, Retention, Time};
 use keelway_marks::rule;
-use keelway_raft::{Base, Config, Era, Term};
+use keelway_raft::{Base, Config, Term};
 use std::collections::BTreeMap;
+
+/// No committee gets this far by elections. Terms from here on follow a restore under 0.4.0.
+pub(crate) const LEAP: Term = 1 << 20;
+/// Begins a [`Birth`]. Releases up to 0.4.0 began it with a term or a generation, which was never this high.
+const BIRTH_OF_0_5: u64 = u64::MAX;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Ledger {
@@ -62,8 +67,7 @@ impl Ledger {
 pub(crate) struct Birth {
     /// The parent's at the carve-out. Its rejoins carry each member's gate over.
     pub config: Config<Member>,
-    /// That of the carve-out, if a restore came before it, and otherwise 0. The child's log begins in it, so that it
-    /// outranks any log which a lost history had for the same child.
+    /// The term in which the child's log begins: that of the carve-out if it is past a [`LEAP`], and otherwise 0.
     pub term: Term,
     pub time: Time,
     pub early: EarlyStamps,
@@ -74,8 +78,7 @@ pub(crate) struct Birth {
 impl BorshSerialize for Birth {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         let Self { config, term, time, early, next_number, carved } = self;
-        // The term takes the place of the parent's generation, which is of no use and never as high as an era.
-        Config { generation: *term, ..config.clone() }.serialize(writer)?;
+        (BIRTH_OF_0_5, term, config).serialize(writer)?;
         early.write_with(*time, writer)?;
         (next_number, carved).serialize(writer)
     }
@@ -83,10 +86,16 @@ impl BorshSerialize for Birth {
 
 impl BorshDeserialize for Birth {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (config, (early, time)) =
-            (Config::deserialize_reader(reader)?, EarlyStamps::read_with_time(reader)?);
+        let (term, config) = match u64::deserialize_reader(reader)? {
+            BIRTH_OF_0_5 => BorshDeserialize::deserialize_reader(reader)?,
+            first => {
+                let (voters, outgoing, learners, rejoins) = BorshDeserialize::deserialize_reader(reader)?;
+                let config = Config { generation: 0, voters, outgoing, learners, rejoins };
+                (if first >= LEAP { first } else { 0 }, config)
+            }
+        };
+        let (early, time) = EarlyStamps::read_with_time(reader)?;
         let (next_number, carved) = BorshDeserialize::deserialize_reader(reader)?;
-        let term = Era::of(config.generation).map_or(0, |_| config.generation);
         Ok(Self { config, term, time, early, next_number, carved })
     }
 }
@@ -98,5 +107,29 @@ impl Birth {
         let ledger =
             Ledger { time: self.time, early: self.early, next_number: self.next_number, ..Ledger::default() };
         Origin { base: Base { index: 1, term: self.term, config }, ledger, carved: self.carved }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use keelway_format::{decode, encode};
+
+    #[test]
+    fn a_birth_keeps_its_term_apart_from_its_generation_and_those_of_0_4_0_are_read() {
+        let birth = |generation, term| Birth {
+            config: Config { generation, ..Config::default() },
+            term,
+            time: Time(5),
+            early: EarlyStamps::default(),
+            next_number: 3,
+            carved: vec![Prefix::default()],
+        };
+        let read = |bytes: &[u8]| encode(&decode::<Birth>(bytes).unwrap());
+        assert_eq!(read(&encode(&birth(7 << 32, 0))), encode(&birth(7 << 32, 0)));
+        // An older birth is the same from its configuration on.
+        for (first, term) in [(4, 0), (7 << 32, 7 << 32)] {
+            assert_eq!(read(&encode(&birth(first, 0))[16..]), encode(&birth(0, term)));
+        }
     }
 }

@@ -154,8 +154,7 @@ pub(crate) enum Message {
     /// To a leader that has sent entries: the sender's disk is nearly full, whatever it last reported.
     NearlyFull,
     /// The latest generation that the sender knows of each committee. Whichever node knows less is sent the chain.
-    /// It also says whether the sender leads them.
-    Generations(Vec<(Prefix, u64)>, bool),
+    Generations(Vec<(Prefix, u64)>),
     /// Answered by `Marked`, with the same number. See [`crate::windows`].
     Mark(u64),
     Marked(u64),
@@ -167,10 +166,6 @@ pub(crate) enum Message {
     /// Asks for the first ticket that the receiver holds for this app. Answered by `ThisTicket`.
     WhichTicket(PublicKey),
     ThisTicket(PublicKey, keelway_format::DiskId, Option<Box<Ticket>>),
-    /// The last term of each log that the sender has from a backup. See [`crate::inquiry::objections`].
-    Copies(Vec<(Prefix, Term)>),
-    /// Those whose namespaces the sender holds as of a later restore, each with the last term of its own log.
-    Objections(Vec<(Prefix, Term)>),
 }
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
@@ -210,7 +205,7 @@ pub(crate) enum MemberMessage {
         generation: u64,
         chain: Vec<Handover>,
     },
-    /// The receiver was a learner and is not wanted any more. To a leader: its newcomer has left a seat of this number.
+    /// The receiver was a learner and is not wanted any more.
     Dismiss,
     Offer(Box<Offer>),
     Fetch {
@@ -267,8 +262,6 @@ pub(crate) struct Offer {
     /// No batch in the leader's log is stamped later.
     pub time: Time,
     pub carved: Vec<Prefix>,
-    /// The children that the leader's log carves out after `base`, each with the term of that entry.
-    pub carving: Vec<(Prefix, u64)>,
     pub chain: Vec<Handover>,
 }
 
@@ -293,8 +286,8 @@ pub(crate) enum Want {
     Remains(Span, RemainsCursor, Vec<u64>),
     /// The prefixes that had been carved out at this index, from this prefix on.
     Carved(Index, Prefix),
-    /// Leave to fetch from a voter that has applied this index, in the history of this term. It needs no stamp.
-    Witness(Index, u64),
+    /// Leave to fetch from a voter that has applied this index. It needs no stamp.
+    Witness(Index),
     /// The tickets that the source has taken since this.
     Tickets(TicketCursor),
     /// The floors that retention has raised, from this namespace on.

@@ -44,9 +44,9 @@ pub(crate) enum Step {
     /// Catch-up has reached this position.
     Restore(Box<Origin>),
     Retire,
-    /// The replica keeps its seat and its vote, and starts again with nothing.
+    /// Only 0.4.0 wrote it. The replica keeps its seat and its vote, and starts again with nothing.
     Discard,
-    /// The replica is of a birth that a restore has lost. It leaves no tombstone, since the child may be born again.
+    /// Only 0.4.0 wrote it. The replica is dropped, and leaves no tombstone.
     Abandon,
 }
 
@@ -109,7 +109,7 @@ pub(crate) enum Row {
     Scrubbed,
     /// A node that the roster listed before it was restored from backups, and lists no longer.
     LostListing(PublicKey),
-    /// How far a catch-up has taken the index past a replica's log.
+    /// Only 0.4.0 wrote it, and it is ignored.
     Copied(Prefix),
 }
 

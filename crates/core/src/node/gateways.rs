@@ -56,7 +56,6 @@ impl Node {
         match message {
             ToMember::Ask { committee, requests } => self.on_ask(gateway, committee, requests),
             ToMember::Who(committee) => {
-                committees.ask_if_lost(committee, gateway, host);
                 host.out.notify(gateway, Notice::Chain(committee));
                 let Some(replica) = committees.touch(&committee) else { return };
                 replica.frontend.seek(gateway);

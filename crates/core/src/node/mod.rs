@@ -95,9 +95,7 @@ impl Node {
                 host.oblige(from, Message::ChainPart(committee, known, host.chain_after(&committee, known)))
             }
             Message::ChainPart(committee, asked, part) => host.learn_part(from, committee, asked, &part),
-            Message::Generations(known, leads) => inquiry::compare(from, &known, leads, committees, host),
-            Message::Copies(claims) => inquiry::objections::answer(from, &claims, committees, host),
-            Message::Objections(objections) => inquiry::objections::hear(from, &objections, committees, host),
+            Message::Generations(known) => inquiry::compare(from, &known, committees, host),
             Message::Mark(total) => host.out.send(from, Message::Marked(total)),
             Message::Marked(total) => host
                 .link
@@ -251,9 +249,6 @@ impl Node {
             self.inquiry.poll(&mut self.committees, &mut self.host);
             self.reviewer.poll(&mut self.committees, &mut self.errands, &mut self.host);
             while self.settle() {}
-            if let Some(until) = self.host.restore.awaits_objections_until.take() {
-                self.inquiry.hurry(until, now.elapsed);
-            }
             self.dispatch();
         }
         for output in &mut self.host.out.outputs {

@@ -20,7 +20,7 @@ use crate::{Config, Counters, Now};
 use keelway_format::{Directory, Time};
 use keelway_gateway::Gateway;
 use keelway_marks::rule;
-use keelway_raft::StartId;
+use keelway_raft::{Provenance, StartId};
 use keelway_store::{Disk, StoreError};
 use rand::{Rng, RngExt, SeedableRng, rngs::ChaCha8Rng};
 use std::collections::BTreeSet;
@@ -38,13 +38,13 @@ impl Node {
         let mut directory =
             Directory::new(config.founding).map_err(|error| StoreError::Damaged(error.to_string()))?;
         // The note on a host that the node has left still matches the copy that was made as it left.
-        if config.is_copy && rule("core.copies_drop_their_note") {
+        if config.provenance != Provenance::Original && rule("core.copies_drop_their_note") {
             keelway_store::renounce_start(disk)?;
         }
         let (entropy, mut is_plain_restart) = (random.random(), true);
         let opened = keelway_store::open_with(disk, entropy, |last| {
             is_plain_restart = false;
-            StartId(last).next(config.is_copy, now.wall.0 / 1000, entropy).0
+            StartId(last).next(config.provenance, now.wall.0 / 1000, entropy).0
         })?;
         let mut folded = Folded::new(directory.genesis(), keelway_store::size(disk, directory.network())?);
         let recovered =
@@ -77,10 +77,8 @@ impl Node {
             restore: Restore {
                 // Trap 18: a matching note keeps each gate as it was, open or closed.
                 vouched: is_plain_restart && !rule("core.note_lifts_no_gate"),
-                is_restore_confirmed: false,
-                eras: Default::default(),
+                leaps: Default::default(),
                 is_inquiring: rule("core.rebooted_members_inquire"),
-                awaits_objections_until: None,
             },
             storage: Storage::new(opened.journal, opened.epoch),
             spaces: Default::default(),

@@ -14,10 +14,7 @@ impl Node {
         let host = &self.host;
         let serves = |replica: &Replica| replica.raft.leader().is_some() && !replica.raft.gated();
         let is_peer = host.nodes.contains_key(&host.out.me);
-        let outrun = self
-            .committees
-            .iter()
-            .filter(|one| one.applied > 0 && one.raft.is_outrun() && !one.is_overtaken());
+        let outrun = self.committees.iter().filter(|one| one.applied > 0 && one.raft.is_outrun());
         Status {
             listed: is_peer && host.control.folded.roster.nodes.contains_key(&host.out.me),
             syncing: host.storage.is_syncing(),
@@ -64,11 +61,6 @@ impl Node {
     /// Takes the answer to this node's own introduction. Poll afterward.
     pub fn hear_rebuff(&mut self, from: PublicKey, rebuff: &crate::Rebuff) {
         self.host.hear_rebuff(from, rebuff);
-    }
-
-    /// Where this node's copy of the roster has it.
-    pub fn address(&self) -> Option<&str> {
-        self.host.nodes.get(&self.host.out.me).map(|node| &*node.address)
     }
 
     /// The addresses that a restore has taken from the roster, where those nodes may still be. They change only with
@@ -126,13 +118,11 @@ impl Node {
             Command::Vouch => {
                 let mut copies = 0;
                 committees.visit(|replica| {
-                    crate::inquiry::await_objections(replica, host);
                     // A newcomer counts toward nothing, with or without it.
                     let charter = host.directory.latest(&replica.committee);
                     let votes =
                         charter.is_none_or(|one| one.everyone().any(|one| *one == replica.seat.member));
-                    copies +=
-                        usize::from((replica.is_overtaken() || !replica.raft.vouch(now.elapsed)) && votes);
+                    copies += usize::from(!replica.raft.vouch(now.elapsed) && votes);
                     true
                 });
                 host.restore.vouched |= copies == 0;
@@ -140,15 +130,6 @@ impl Node {
             }
             Command::PingColleagues => {
                 host.link.liveness.call_roll(committees.colleagues(), now.elapsed, &mut host.out);
-                return Ok(());
-            }
-            Command::ConfirmRestore => {
-                inquiry.confirmed(committees, host);
-                host.restore.is_restore_confirmed = true;
-                committees.visit(|replica| {
-                    replica.raft.confirm_copy(now.elapsed);
-                    true
-                });
                 return Ok(());
             }
             Command::JoinAnswered => {
@@ -195,7 +176,6 @@ impl Node {
             Command::Drain
             | Command::Vouch
             | Command::PingColleagues
-            | Command::ConfirmRestore
             | Command::JoinAnswered
             | Command::Join { .. }
             | Command::ReplaceRoster(..)

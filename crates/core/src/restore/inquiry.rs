@@ -5,12 +5,9 @@
 //! moments helps no gated members to a quorum. It may know none of the present members, so leaders also tell their
 //! committees' former members, and call them again whenever a link breaks. Members that have no leader do so themselves.
 
-pub(crate) mod objections;
-
 use crate::committees::Committees;
 use crate::host::{Host, Notice};
 use crate::message::Message;
-use crate::replica::Replica;
 use keelway_format::{Prefix, PublicKey};
 use keelway_marks::{mark, rule};
 use rand::seq::IteratorRandom;
@@ -26,33 +23,16 @@ const COMMITTEES_PER_MESSAGE: usize = 4096;
 const CHAINS_PER_MESSAGE: usize = 256;
 
 type Generations = Vec<(Prefix, u64)>;
-type Claims = Vec<(Prefix, keelway_raft::Term)>;
-
-/// Of the committees that this node speaks for.
-#[derive(Default)]
-struct News {
-    led: Generations,
-    leaderless: Generations,
-}
-
-impl News {
-    fn send(&self, to: PublicKey, host: &mut Host) {
-        send(to, &self.led, true, host);
-        send(to, &self.leaderless, false, host);
-    }
-}
 
 pub(crate) struct Inquiry {
     /// None until the first poll, since a node hears nothing while it recovers.
     ends_at: Option<Duration>,
     ask_at: Duration,
-    /// Until then a copy that has lost its leader waits for objections.
-    hurries_until: Duration,
     /// When to list the former members again and tell the new ones, and when to tell them all.
     tell_at: Duration,
     round_at: Duration,
     /// What each former member was last told.
-    told: BTreeMap<PublicKey, News>,
+    told: BTreeMap<PublicKey, Generations>,
     /// Those among them whose links have broken since, and when to call them.
     lost: BTreeSet<PublicKey>,
     recall_at: Option<Duration>,
@@ -62,50 +42,12 @@ impl Inquiry {
     pub fn new(host: &Host) -> Self {
         let now = host.now.elapsed;
         let (told, lost) = Default::default();
-        Self {
-            ends_at: None,
-            ask_at: now,
-            hurries_until: now,
-            tell_at: now,
-            round_at: now,
-            told,
-            lost,
-            recall_at: None,
-        }
+        Self { ends_at: None, ask_at: now, tell_at: now, round_at: now, told, lost, recall_at: None }
     }
 
     /// Another node runs, and will soon have said what it knows.
     pub fn answered(&mut self, host: &Host) {
         self.ends_at = Some(self.end(host).min(host.now.elapsed + host.tuning.inquiry));
-    }
-
-    /// A node that holds later data may have been started just before the confirmation, so copies ask once more.
-    /// An objection that is not made again meanwhile ends.
-    pub fn confirmed(&mut self, committees: &mut Committees, host: &mut Host) {
-        let (now, is_first) = (host.now.elapsed, !host.restore.is_restore_confirmed);
-        let until = objections_due(host);
-        let asks = |copy: &Replica| copy.is_waiting_copy() && (is_first || copy.is_objected_to());
-        if !(committees.iter().any(asks) && rule("core.confirmations_ask_again")) {
-            return;
-        }
-        if self.ends_at.is_some() {
-            self.ends_at = self.ends_at.max(Some(until));
-        }
-        self.ask_at = now;
-        host.restore.is_inquiring |= is_first;
-        committees.visit(|replica| {
-            if is_first {
-                replica.raft.set_inquiring(now, true);
-            }
-            replica.end_objection_by(until);
-            replica.is_objected_to()
-        });
-    }
-
-    /// Copies ask nobody while they follow a leader, so those that have just lost one cannot wait for the next round.
-    pub fn hurry(&mut self, until: Duration, now: Duration) {
-        let next = if now < self.hurries_until { now + SOON } else { now };
-        (self.ask_at, self.hurries_until) = (self.ask_at.min(next), until);
     }
 
     fn end(&mut self, host: &Host) -> Duration {
@@ -128,9 +70,6 @@ impl Inquiry {
     pub fn poll(&mut self, committees: &mut Committees, host: &mut Host) {
         let (now, period) = (host.now.elapsed, host.tuning.repair.review_every);
         if self.ask_at <= now {
-            if self.ends_at.is_none() && !host.tuning.listen.is_zero() {
-                committees.listen_until(now + host.tuning.listen);
-            }
             let ends_at = self.end(host);
             if ends_at <= now && std::mem::take(&mut host.restore.is_inquiring) {
                 committees.visit(|replica| {
@@ -139,17 +78,13 @@ impl Inquiry {
                 });
             }
             ask_around(committees, host);
-            objections::invite(committees, host);
             self.ask_at = if now < ends_at { ends_at.min(now + SOON) } else { now + period };
-            if now + SOON < self.hurries_until {
-                self.ask_at = self.ask_at.min(now + SOON);
-            }
         }
         if self.tell_at <= now {
             let before = std::mem::replace(&mut self.told, former_members(committees, host));
             let is_round = self.round_at <= now;
             for (node, news) in self.told.iter().filter(|(node, _)| is_round || !before.contains_key(node)) {
-                news.send(*node, host);
+                send(*node, news, host);
             }
             if is_round {
                 self.round_at = now + period;
@@ -160,22 +95,9 @@ impl Inquiry {
         }
         if self.recall_at.take_if(|at| *at <= now).is_some() {
             for node in std::mem::take(&mut self.lost) {
-                self.told.get(&node).into_iter().for_each(|news| news.send(node, host));
+                self.told.get(&node).into_iter().for_each(|news| send(node, news, host));
             }
         }
-    }
-}
-
-/// When a node that is asked now has had time to object, even if the first question is lost.
-pub(crate) fn objections_due(host: &Host) -> Duration {
-    host.now.elapsed + host.tuning.inquiry.min(2 * SOON)
-}
-
-/// A vouch makes a copy count at once, so one that is still asking puts off standing.
-pub(crate) fn await_objections(replica: &mut Replica, host: &Host) {
-    if host.restore.is_inquiring && replica.is_waiting_copy() && rule("core.vouched_copies_await_objections")
-    {
-        replica.defers_until = replica.defers_until.max(objections_due(host));
     }
 }
 
@@ -188,12 +110,12 @@ fn ask_around(committees: &Committees, host: &mut Host) {
     }
     let others = host.nodes.keys().copied().filter(|node| *node != host.out.me);
     for node in others.sample(&mut host.random, NODES_ASKED) {
-        send(node, &known, false, host);
+        send(node, &known, host);
     }
 }
 
-fn former_members(committees: &Committees, host: &Host) -> BTreeMap<PublicKey, News> {
-    let mut former = BTreeMap::<PublicKey, News>::new();
+fn former_members(committees: &Committees, host: &Host) -> BTreeMap<PublicKey, Generations> {
+    let mut former = BTreeMap::<PublicKey, Generations>::new();
     for replica in committees.iter().filter(|_| rule("core.former_members_are_told")) {
         let leads = replica.lead.is_some();
         let speaks = leads || (replica.raft.leader().is_none() && rule("core.leaderless_members_tell"));
@@ -205,27 +127,20 @@ fn former_members(committees: &Committees, host: &Host) -> BTreeMap<PublicKey, N
             earlier.flat_map(|charter| &charter.members).map(|one| one.node).collect();
         nodes.retain(|node| host.nodes.contains_key(node) && latest.everyone().all(|one| one.node != *node));
         for node in nodes {
-            let News { led, leaderless } = former.entry(node).or_default();
-            if leads { led } else { leaderless }.push((latest.committee, latest.generation));
+            former.entry(node).or_default().push((latest.committee, latest.generation));
         }
     }
     former
 }
 
-fn send(to: PublicKey, known: &[(Prefix, u64)], leads: bool, host: &mut Host) {
+fn send(to: PublicKey, known: &[(Prefix, u64)], host: &mut Host) {
     known
         .chunks(COMMITTEES_PER_MESSAGE)
-        .for_each(|part| host.out.send(to, Message::Generations(part.to_vec(), leads)));
+        .for_each(|part| host.out.send(to, Message::Generations(part.to_vec())));
 }
 
 /// Sends `from` the chains that it lacks, and asks it for those that a replica here lacks, or whose births it has missed.
-pub(crate) fn compare(
-    from: PublicKey,
-    known: &[(Prefix, u64)],
-    leads: bool,
-    committees: &Committees,
-    host: &mut Host,
-) {
+pub(crate) fn compare(from: PublicKey, known: &[(Prefix, u64)], committees: &Committees, host: &mut Host) {
     let mut chains = 0;
     for (committee, theirs) in known {
         let ours = host.directory.latest(committee).map(|charter| charter.generation);
@@ -236,9 +151,6 @@ pub(crate) fn compare(
             && (committees.get(committee).is_some() || committees.has_missed(*committee))
         {
             mark("core.former_member_told");
-            if leads {
-                host.restore.eras.hear_leader(*committee);
-            }
             host.ask_for_part(from, *committee);
         } else {
             continue;

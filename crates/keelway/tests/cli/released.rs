@@ -36,14 +36,19 @@ fn a_very_long_invitation_of_0_2_0_outlasts_an_upgrade_by_way_of_0_3_0() {
 }
 
 #[test]
-fn a_backup_of_each_release_waits_for_its_operators_word_and_then_opens_whole() {
+fn a_copy_of_each_release_waits_unless_it_arrives_and_then_opens_whole() {
     for release in ["0.1.0", "0.2.0", "0.3.0", "0.4.0"] {
-        let shell = Shell::offline();
-        shell.ok(&format!("tar -xzf '{}/tests/released/{release}.tar.gz'", env!("CARGO_MANIFEST_DIR")));
-        let (_node, url) = start(&shell);
+        let unpack = || {
+            let shell = Shell::offline();
+            shell.ok(&format!("tar -xzf '{}/tests/released/{release}.tar.gz'", env!("CARGO_MANIFEST_DIR")));
+            shell
+        };
+        let shell = unpack();
+        let _node = start(&shell, "");
         shell.ok("for try in $(seq 200); do grep -q 'data is a copy' log && exit; sleep 0.3; done; false");
         shell.fails(4, "keelway write auction early --key bob --timeout 1s --expect-seq 1", "");
-        shell.ok("keelway node confirm-restore --config home/dev/node1/node.toml");
+        let shell = unpack();
+        let (_node, url) = start(&shell, "--arrive");
         await_ready(&shell, &url);
         is_whole(&shell);
     }
@@ -68,13 +73,13 @@ fn open(shell: &Shell, release: &str) -> Running {
     shell.ok(&format!("tar -xzmf '{}/tests/released/{release}.tar.gz'", env!("CARGO_MANIFEST_DIR")));
     // The archive stands for a folder that is upgraded in place. With its mark it would be a backup.
     shell.ok("rm -f home/dev/node1/data/origin");
-    let (node, url) = start(shell);
+    let (node, url) = start(shell, "");
     await_ready(shell, &url);
     node
 }
 
 /// Runs the unpacked node, and gives its URL.
-fn start(shell: &Shell) -> (Running, String) {
+fn start(shell: &Shell, flags: &str) -> (Running, String) {
     // Addresses that nothing else here uses, so the ports stay free.
     let listeners = [(); 2].map(|()| TcpListener::bind("127.0.1.1:0").unwrap());
     let [clients, admin] = listeners.map(|listener| listener.local_addr().unwrap());
@@ -84,7 +89,7 @@ fn start(shell: &Shell) -> (Running, String) {
     ));
     let node = shell.start(&format!(
         "keelway node run --config home/dev/node1/node.toml --notes \"$PWD/notes\" --log-level warn 2>log \
-         --clients-listen {clients} --peers-listen 127.0.0.1:0 --admin-listen {admin}"
+         --clients-listen {clients} --peers-listen 127.0.0.1:0 --admin-listen {admin} {flags}"
     ));
     (node, format!("http://{clients}"))
 }

@@ -1,12 +1,10 @@
 //! Data that comes back from a backup, and moves that must last.
 
 use crate::commands::eventually;
-use crate::health::kill;
-use crate::leaving::keep_still;
 use crate::shell::Shell;
 
 #[test]
-fn a_network_that_is_restored_whole_waits_for_its_operators_word() {
+fn a_network_that_is_restored_whole_waits_and_takes_no_vouch() {
     let shell = Shell::offline();
     shell.ok(
         "keelway dev --detach --nodes 1; keelway ns create room; keelway write room kept; keelway dev stop",
@@ -21,14 +19,12 @@ fn a_network_that_is_restored_whole_waits_for_its_operators_word() {
         shell.ok("keelway write room early --timeout 5s >/dev/null 2>&1 && echo saved || echo waits"),
         "waits"
     );
-    assert!(shell.ok("keelway status || true").contains("keelway node confirm-restore"));
+    assert!(shell.ok("keelway status || true").contains("the stewards must recover"));
     shell.fails(1, "keelway node vouch --config home/dev/node1/node.toml", "data is a copy");
-    shell.ok("keelway node confirm-restore --config home/dev/node1/node.toml; keelway write room after");
-    assert!(shell.ok("keelway read room").contains("kept"));
 }
 
 #[test]
-fn a_backup_from_before_the_first_start_is_a_copy_too() {
+fn a_backup_from_before_the_first_start_is_no_copy() {
     let shell = Shell::offline();
     shell.ok(r#"keelway key new acme; mkdir notes
           keelway node init --name one --site here --operator acme --notes notes --peers-advertise 127.0.0.1:1 \
@@ -36,7 +32,8 @@ fn a_backup_from_before_the_first_start_is_a_copy_too() {
           keelway network found card.toml --stewards acme
           sleep 0.05; cp -r data backup; rm -r data; mv backup data"#);
     let _node = shell.start("keelway node run --config node.toml 2>log");
-    shell.ok("for try in $(seq 200); do grep -q 'data is a copy' log && exit; sleep 0.3; done; false");
+    shell.ok("for try in $(seq 200); do grep -q 'leading committee' log && exit; sleep 0.3; done; false");
+    shell.ok("! grep 'data is a copy' log");
 }
 
 #[test]
@@ -63,55 +60,6 @@ fn a_node_that_cannot_renew_its_mark_acknowledges_no_change_of_members() {
     eventually(&shell, "keelway dev status --json | jq -e '.nodes[0].pid == null'");
     shell.ok("(cd home/dev/node1/data; rmdir origin; mv kept origin); keelway dev start node1");
     shell.ok("keelway node drain node1 --wait --key operator1; ! grep 'data is a copy' home/dev/node1/*.log");
-}
-
-/// Backs up node1, node2 and node4, gives node3's seat to node4, and then backs up node3. All are left stopped.
-fn with_backups_of_different_ages() -> Shell {
-    let shell = Shell::with_network(3);
-    keep_still(&shell);
-    shell.ok("keelway ns create room; keelway write room kept; keelway dev add 1; cp home/dev/keys/operator3.key home/keys");
-    let back_up = |node: &str| {
-        kill(&shell, node);
-        shell.ok(&format!("cp -a home/dev/{node}/data {node}; keelway dev start {node}"));
-        eventually(&shell, "keelway status | grep ' 0 lack a member'");
-    };
-    ["node1", "node2", "node4"].into_iter().for_each(back_up);
-    shell.ok("keelway node drain node3 --wait --key operator3");
-    eventually(&shell, "keelway status --committees | grep ': node1, node2, node4$'");
-    // Only a gentle stop is sure to have saved that node3 has left.
-    shell.ok("keelway dev stop; cp -a home/dev/node3/data node3");
-    shell
-}
-
-fn restore(shell: &Shell, nodes: &str, confirmed: &str) {
-    shell.ok(&format!(
-        "for node in {nodes}; do rm -r home/dev/$node/data; cp -a $node home/dev/$node/data; keelway dev start $node; done
-         for node in {confirmed}; do keelway node confirm-restore --config home/dev/$node/node.toml; done"
-    ));
-}
-
-#[test]
-fn a_network_goes_on_from_backups_between_which_a_seat_moved() {
-    let shell = with_backups_of_different_ages();
-    restore(&shell, "node1 node2 node3 node4", "node1 node2 node3 node4");
-    assert_eq!(shell.data("keelway read room"), ["kept"]);
-    eventually(&shell, "keelway status | grep ' 0 lack a member'");
-    kill(&shell, "node1");
-    shell.ok("keelway write room after");
-}
-
-#[test]
-fn status_explains_backups_of_different_ages_and_the_manuals_way_out_works() {
-    let shell = with_backups_of_different_ages();
-    restore(&shell, "node1 node2 node3 node4", "node1 node2 node3");
-    let is_explained = r#".stalled[0] | (.outrun | sort) == ["node1", "node2"] and .vouch == []"#;
-    eventually(&shell, &format!("(keelway status --json || true) | jq -e '{is_explained}'"));
-
-    shell.ok("keelway dev stop; keelway dev start node3 --new-disk");
-    restore(&shell, "node1 node2 node4", "node1 node2 node4");
-    shell.ok("for node in node1 node2 node4; do keelway node vouch --config home/dev/$node/node.toml; done");
-    assert_eq!(shell.data("keelway read room"), ["kept"]);
-    shell.ok("keelway write room after");
 }
 
 #[test]

@@ -30,8 +30,10 @@ fn outlives_a_restore(lost: usize, new: usize) {
     stop("node2");
     stop("node1");
     shell.ok("rm -r home/dev/node1/data; mv backup home/dev/node1/data");
-    let _node = shell.start("keelway node run --config home/dev/node1/node.toml --notes notes 2>log");
-    eventually(&shell, "keelway node confirm-restore --config home/dev/node1/node.toml");
+    // Without its mark the backup can arrive, as an image would.
+    shell.ok(": >home/dev/node1/data/origin");
+    let _node =
+        shell.start("keelway node run --config home/dev/node1/node.toml --notes notes --arrive 2>log");
     admit("new", new);
     for _ in 0..2 {
         shell.ok("keelway dev start node2");

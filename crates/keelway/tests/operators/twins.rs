@@ -64,22 +64,26 @@ fn an_old_folder_that_starts_after_the_moved_node_gives_way_to_it() {
 }
 
 #[test]
-fn the_folder_that_a_confirmed_copy_left_behind_exits() {
+fn a_folder_that_has_departed_runs_only_as_a_copy_that_arrives() {
     let shell = Shell::offline();
-    shell.ok(r"keelway dev --detach --nodes 1; keelway ns create room; keelway dev stop
-          cp -r home/dev/node1 home/dev/moved; sed -i 's/127\.0\.0\.1/127.0.0.2/' home/dev/moved/node.toml");
+    shell.ok("keelway dev --detach --nodes 1; keelway ns create room");
+    let depart = "keelway node depart --config home/dev/node1/node.toml";
+    shell.fails(1, depart, "another process");
+    shell.ok(&format!(
+        r"keelway dev stop; {depart}; sleep 0.05
+          cp -r home/dev/node1 home/dev/moved; sed -i 's/127\.0\.0\.1/127.0.0.2/' home/dev/moved/node.toml"
+    ));
+    shell.fails(1, "timeout 30 keelway node run --config home/dev/node1/node.toml --arrive", "has departed");
+    shell.fails(1, "timeout 30 keelway node run --config home/dev/moved/node.toml", "start it with --arrive");
     let url = text(&shell.nodes()[0]["url"]).replace("127.0.0.1", "127.0.0.2");
-    let moved = start_moved(&shell);
     let await_moved =
-        |path: &str| shell.ok(&format!("curl -sf --retry 60 --retry-delay 1 --retry-all-errors {url}{path}"));
-    await_moved("/livez");
-    shell.ok("keelway node confirm-restore --config home/dev/moved/node.toml");
+        || shell.ok(&format!("curl -sf --retry 60 --retry-delay 1 --retry-all-errors {url}/readyz"));
+    let moved =
+        shell.start("keelway node run --config home/dev/moved/node.toml --notes notes --arrive 2>log");
+    await_moved();
     shell.ok(&format!("keelway write room moved --node {url}"));
-    // The calls outlast a restart.
     drop(moved);
     let _moved = start_moved(&shell);
-    await_moved("/readyz");
-    let old = shell.exits(1, "timeout 30 keelway node run --config home/dev/node1/node.toml");
-    assert!(old.stderr.contains("Delete this folder"), "{}", old.stderr);
+    await_moved();
     shell.ok(&format!("keelway write room again --node {url}"));
 }

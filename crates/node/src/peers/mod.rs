@@ -9,7 +9,6 @@
 //! dial, which joins the link, from a peer that has started afresh, which replaces it.
 
 mod connection;
-mod former;
 mod strangers;
 mod tls;
 mod twin;
@@ -17,7 +16,6 @@ mod twin;
 pub(crate) use tls::VERSION as PROTOCOL;
 
 pub use connection::serve;
-pub use former::{LISTEN_FOR, call_former_addresses};
 pub use twin::give_way_to_twin;
 
 use crate::driver::Driver;
@@ -68,7 +66,6 @@ pub struct Peers {
     suspects_twin: Notify,
     /// Where a peer last said that its roster has this node, if this node's own does not agree.
     rumoured_address: Mutex<Option<String>>,
-    pub moves: former::Moves,
     tls: tls::Tls,
     dial_from: Option<IpAddr>,
     /// This node's address by its own settings, which the roster may not have yet.
@@ -136,7 +133,6 @@ impl Peers {
             seems_alone: Default::default(),
             suspects_twin: Notify::new(),
             rumoured_address: Mutex::default(),
-            moves: former::Moves::read(&config.data)?,
             tls: tls::Tls::new(key, network)?,
             dial_from: config.peers.dial_from,
             advertised: config.address().ok(),

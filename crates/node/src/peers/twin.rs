@@ -9,7 +9,6 @@
 //! one. So a process also looks where its peers say that the node is, and exits for one there that has a later roster.
 
 use super::Peers;
-use super::former::Successor;
 use super::tls::Stream;
 use crate::driver::Driver;
 use crate::tcp;
@@ -27,24 +26,6 @@ const CLAIM_BYTES: u64 = 4096;
 const PATIENCE: Duration = Duration::from_secs(10);
 /// How long a process that has just started holds back its dials, if its address is silent.
 const HOLD_DIALS: Duration = Duration::from_secs(1);
-
-/// Why a process has dialled one with the same key.
-#[derive(BorshSerialize, BorshDeserialize)]
-pub(super) enum Visit {
-    /// It is answered with a [`Claim`].
-    Look {
-        process: u64,
-    },
-    Successor(Successor),
-}
-
-impl Visit {
-    pub async fn read(stream: &mut Stream) -> Result<Self> {
-        let mut bytes = Vec::new();
-        stream.take(CLAIM_BYTES).read_to_end(&mut bytes).await?;
-        Ok(decode(&bytes)?)
-    }
-}
 
 /// A process, and where its copy of the roster has the node.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -130,39 +111,25 @@ pub(super) async fn first_look(driver: &Driver) {
     _ = timeout(HOLD_DIALS, driver.peers.seems_alone.wait()).await;
 }
 
-/// Says `why` to the process that answers at `address` with this node's key, and returns its answer.
-pub(super) async fn visit(
-    driver: &Driver,
-    address: &str,
-    why: impl FnOnce(&Driver) -> Visit,
-) -> Result<Vec<u8>> {
-    let (peers, mut answer) = (&driver.peers, Vec::new());
+async fn ask(driver: &Driver, address: &str) -> Result<Claim> {
+    let peers = &driver.peers;
     let mut stream = peers.tls.connect(tcp::connect(address, peers.dial_from).await?, peers.me).await?;
-    stream.write_all(&encode(&why(driver))).await?;
+    stream.write_all(&encode(&peers.process)).await?;
     stream.shutdown().await?;
-    stream.take(CLAIM_BYTES).read_to_end(&mut answer).await?;
-    Ok(answer)
+    read(&mut stream).await
 }
 
-async fn ask(driver: &Driver, address: &str) -> Result<Claim> {
-    Ok(decode(&visit(driver, address, |driver| Visit::Look { process: driver.peers.process }).await?)?)
+async fn read<T: BorshDeserialize>(stream: &mut Stream) -> Result<T> {
+    let mut bytes = Vec::new();
+    stream.take(CLAIM_BYTES).read_to_end(&mut bytes).await?;
+    Ok(decode(&bytes)?)
 }
 
 /// Answers a connection that has proved this node's own key.
 pub(super) async fn answer(driver: &Driver, mut stream: Stream) -> Result<()> {
-    match Visit::read(&mut stream).await? {
-        Visit::Look { process } => {
-            if process != driver.peers.process {
-                driver.peers.suspects_twin.notify_one();
-            }
-            stream.write_all(&encode(&Claim::of(driver).context("it is not in the roster")?)).await?;
-        }
-        Visit::Successor(caller) => {
-            if let Err(why) = driver.peers.moves.give_way_to(&caller, driver.status().roster_size) {
-                tracing::error!("stopping: {why}");
-                crate::logs::exit(1);
-            }
-        }
+    if read::<u64>(&mut stream).await? != driver.peers.process {
+        driver.peers.suspects_twin.notify_one();
     }
+    stream.write_all(&encode(&Claim::of(driver).context("it is not in the roster")?)).await?;
     Ok(stream.shutdown().await?)
 }

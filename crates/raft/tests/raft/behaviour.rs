@@ -288,14 +288,8 @@ fn only_a_log_that_may_hold_an_entry_rejected_twice_waits_for_a_pre_vote() {
     let grants = |raft: &Raft<Name>, now, last_index| {
         let mut raft = raft.clone();
         raft.suspect(now, keelway_raft::Vacancy::Silence);
-        let ballot = keelway_raft::Ballot {
-            term: term + 1,
-            start,
-            last_term: term,
-            last_index,
-            generation: 0,
-            adopts: false,
-        };
+        let ballot =
+            keelway_raft::Ballot { term: term + 1, start, last_term: term, last_index, generation: 0 };
         raft.step(now, B, Message::PreVote(ballot));
         let is_grant = |effect: &Effect<Name>| {
             matches!(effect, Effect::Send { message: Message::PreVoteAnswer { granted: true, .. }, .. })

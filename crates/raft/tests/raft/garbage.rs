@@ -42,15 +42,13 @@ impl Nonsense {
         let gate = *[Gate::Closed, Gate::Empty, Gate::Vouched, Gate::Lifted { at: second }]
             .choose(&mut self.0)
             .unwrap();
-        let restored_in = (gate == Gate::Vouched).then_some(other_term);
-        let standing = Standing { start: self.start(), gate, may_be_old: gate == Gate::Empty, restored_in };
+        let standing = Standing { start: self.start(), gate, may_be_old: gate == Gate::Empty };
         let ballot = Ballot {
             term,
             start: self.start(),
             last_term: other_term,
             last_index: index,
             generation: second,
-            adopts: gate == Gate::Vouched,
         };
         match self.0.random_range(0..17) {
             0 => Message::PreVote(ballot),

@@ -27,7 +27,7 @@ impl Operator {
     }
 
     /// Every node that may hold later data runs by then. One that knows an undone move is to get a new disk instead.
-    fn confirm(&mut self, nodes: &[usize]) -> Verdict {
+    fn confirm(&mut self, _nodes: &[usize]) -> Verdict {
         if !std::mem::replace(&mut self.outage.is_confirmed, true) {
             self.start_present();
             let pause = self.dice.pick(&[ms(0), ms(500), ms(5_000), ms(15_000)]);
@@ -35,11 +35,6 @@ impl Operator {
             let of = |node: usize| &self.seen.moves[node] | &self.outage.restored_moves[node];
             let known = self.present().into_iter().flat_map(of).collect();
             self.outage.undone.extend(&self.outage.moves - &known);
-        }
-        for node in nodes {
-            if !self.knows_undone(*node) {
-                self.world.command(*node, Command::ConfirmRestore);
-            }
         }
         Ok(())
     }

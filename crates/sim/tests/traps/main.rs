@@ -5,7 +5,6 @@
 
 mod absence;
 mod admissions;
-mod adoptions;
 mod assemblers;
 mod audience;
 mod backlogs;
@@ -27,16 +26,9 @@ mod floors;
 mod found;
 mod full;
 mod half_served;
-mod head_starts;
 mod idle;
 mod invitations;
 mod late_seats;
-mod lost_backups;
-mod lost_births;
-mod lost_histories;
-mod lost_leftovers;
-mod lost_parents;
-mod lost_twice;
 mod members;
 mod moves;
 mod newcomers;

@@ -62,25 +62,26 @@ fn a_note_that_still_matches_a_copy_lifts_no_gate() {
             stage.kill(node);
             let archive = stage.hosts[node].memory.backup();
             let old_host = stage.swap_machine(node, Memory::new());
-            stage.restore(node, &archive);
+            stage.restore_departed(node, &archive);
             (node, archive, old_host)
         });
-        for node in [A, B] {
-            stage.start(node);
-            stage.command(node, Command::ConfirmRestore);
-        }
+        [A, B].into_iter().for_each(|node| stage.start(node));
         stage.bid(A, "on the new hosts")?;
         stage.tell("the archives are unpacked on the old hosts, while C is away");
         stage.isolate(&[C]);
-        for (node, archive, old_host) in moves {
-            stage.swap_machine(node, old_host);
+        let new_hosts = moves.map(|(node, archive, old_host)| {
+            let new_host = stage.swap_machine(node, old_host);
             stage.restore(node, &archive);
-        }
+            (node, new_host)
+        });
         stage.lose_waiting();
         [A, B].into_iter().for_each(|node| stage.start(node));
         stage.try_bid(A, "on the old hosts")?;
         stage.isolate_instead(&[]);
-        [A, B].into_iter().for_each(|node| _ = stage.command(node, Command::ConfirmRestore));
+        for (node, new_host) in new_hosts {
+            stage.swap_machine(node, new_host);
+            stage.start(node);
+        }
         stage.end()
     });
 }
@@ -185,7 +186,7 @@ fn members_wait_longer_while_none_of_their_join_nodes_answers() {
 }
 
 #[test]
-fn a_whole_network_that_is_restored_goes_on_at_its_operators_word() {
+fn a_whole_network_that_is_restored_waits_and_one_that_has_moved_goes_on() {
     holds(|| {
         let mut stage = Stage::new()?;
         stage.bid(A, "before the backup")?;
@@ -194,8 +195,8 @@ fn a_whole_network_that_is_restored_goes_on_at_its_operators_word() {
         bring_back(&mut stage, &[A, B, C], &backups, World::restore);
         expect(matches!(stage.try_bid(A, "too soon")?, Outcome::Unknown(_)), "it waits")?;
         expect(stage.replica(A, root()).is_some_and(|a| a.copied), "its status says why")?;
-        [A, B, C].into_iter().for_each(|node| _ = stage.command(node, Command::ConfirmRestore));
-        stage.bid(A, "after the word")?;
+        bring_back(&mut stage, &[A, B, C], &backups, World::restore_departed);
+        stage.bid(A, "after the arrival")?;
         stage.run_for(ms(500))?;
         stage.tell("they have rejoined, so a power cut needs nobody's word");
         [A, B, C].into_iter().for_each(|node| stage.cut_power(node));
@@ -228,43 +229,51 @@ fn vouched_process_thaws(rejoins_first: bool) -> Verdict {
     stage.end()
 }
 
-#[test]
-fn a_known_copy_takes_no_vouch() {
-    needs("raft.copies_take_no_vouch", LOST, || {
-        let mut stage = Stage::new()?;
-        let backup = stage.hosts[B].memory.backup();
-        stage.isolate(&[C]);
-        stage.bid(A, "on A and B")?;
-        stage.restore(B, &backup);
-        stage.isolate_instead(&[A]);
-        stage.start(B);
-        stage.command(B, Command::Vouch);
-        stage.try_bid(C, "on B and C")?;
-        stage.end()
-    });
+fn is_vouched_for_in_vain(restore: Restore) -> Verdict {
+    let mut stage = Stage::new()?;
+    let backup = stage.hosts[B].memory.backup();
+    stage.isolate(&[C]);
+    stage.bid(A, "on A and B")?;
+    restore(&mut stage, B, &backup);
+    stage.isolate_instead(&[A]);
+    stage.start(B);
+    stage.cut_power(B);
+    stage.start(B);
+    stage.command(B, Command::Vouch);
+    stage.try_bid(C, "on B and C")?;
+    stage.end()
 }
 
 #[test]
-fn a_copy_takes_a_vouch_once_it_is_confirmed_or_has_rejoined() {
-    holds(|| {
-        let mut stage = Stage::new()?;
-        stage.kill(C);
-        stage.kill(B);
-        let moved = stage.hosts[B].memory.backup();
-        stage.restore(B, &moved);
-        stage.start(B);
-        expect(!stage.command(B, Command::Vouch), "the vouch is refused")?;
-        stage.command(B, Command::ConfirmRestore);
-        expect(stage.replica(B, root()).is_some_and(|b| b.gated), "and is not kept for later")?;
-        expect(stage.command(B, Command::Vouch), "a confirmed copy takes it")?;
-        stage.bid(A, "on A and the copy")?;
-        stage.run_for(ms(1_000))?;
-        stage.cut_power(B);
-        stage.start(B);
-        expect(stage.command(B, Command::Vouch), "and so does one that has rejoined")?;
-        stage.bid(A, "after its reboot")?;
-        stage.end()
-    });
+fn a_known_copy_takes_no_vouch() {
+    needs("raft.copies_take_no_vouch", LOST, || is_vouched_for_in_vain(World::restore));
+}
+
+#[test]
+fn nor_does_an_archive_that_may_have_arrived_before() {
+    needs("raft.arrivals_take_no_vouch", LOST, || is_vouched_for_in_vain(World::restore_departed));
+}
+
+#[test]
+fn either_takes_a_vouch_once_it_has_rejoined() {
+    for restore in [World::restore, World::restore_departed] {
+        holds(|| {
+            let mut stage = Stage::new()?;
+            stage.kill(B);
+            let moved = stage.hosts[B].memory.backup();
+            restore(&mut stage, B, &moved);
+            stage.start(B);
+            expect(!stage.command(B, Command::Vouch), "the vouch is refused")?;
+            stage.bid(A, "while B rejoins")?;
+            stage.run_for(ms(1_000))?;
+            stage.kill(C);
+            stage.cut_power(B);
+            stage.start(B);
+            expect(stage.command(B, Command::Vouch), "one that has rejoined takes it")?;
+            stage.bid(A, "after its reboot")?;
+            stage.end()
+        });
+    }
 }
 
 #[test]
@@ -295,7 +304,12 @@ fn a_slow_recovery_does_not_use_up_the_time_for_asking() {
     let (stage, disk) = (Stage::with(Plan::calm(1, &[&[A]])).unwrap(), Memory::new());
     disk.restore(&stage.hosts[A].memory.backup());
     let (key, founding) = (stage.hosts[A].key.clone(), stage.founding.clone());
-    let config = keelway_core::Config { key, founding, tuning: Default::default(), is_copy: false };
+    let config = keelway_core::Config {
+        key,
+        founding,
+        tuning: Default::default(),
+        provenance: keelway_core::Provenance::Original,
+    };
     let at = |elapsed_ms| keelway_core::Now { elapsed: ms(elapsed_ms), wall: stage.time() };
     let disk = disk.disk();
     let mut node = keelway_core::Node::open(config, &disk, [7; 32], at(0)).unwrap();
@@ -313,22 +327,4 @@ fn a_slow_recovery_does_not_use_up_the_time_for_asking() {
     };
     assert!(!leads_by(60_000..62_900), "it leads before others could tell it of a move");
     assert!(leads_by(62_900..70_000));
-}
-
-#[test]
-fn a_restarted_member_follows_at_once_but_elects_nobody_while_it_listens() {
-    holds(|| {
-        let mut stage = Stage::new()?;
-        stage.plan.tuning.listen = ms(10_000);
-        stage.restart(B);
-        stage.kill(C);
-        let before = stage.time();
-        stage.bid(A, "on A and B")?;
-        expect(stage.time() < before.plus_ms(2_000), "B counts at once under a leader")?;
-        stage.restart(A);
-        stage.run_for(ms(9_000))?;
-        expect(stage.leader(root()).is_none(), "A neither stands nor votes for B")?;
-        stage.bid(A, "once nobody has called")?;
-        stage.end()
-    });
 }

@@ -26,7 +26,6 @@ const SENDERS: &[(Sender, &[&str], &[&str])] = &[
     (Anybody, &["Ping", "Pong", "Clock", "HowAreYou", "Report", "RosterSize", "NearlyFull"], &[]),
     (Anybody, &["Chain", "ChainAfter", "ChainPart"], &["ChainAfter", "ChainPart"]),
     (Anybody, &["Generations"], &["Chain", "ChainAfter"]),
-    (Anybody, &["Copies", "Objections"], &["Objections"]),
     (Anybody, &["Mark", "Marked", "Receiving"], &["Marked"]),
     (Anybody, &["Sound", "Sounded"], &["Sounded"]),
     (Anybody, &["WhichTicket"], &["ThisTicket"]),
@@ -205,7 +204,7 @@ fn c_fetches(stage: &mut Stage, ns: NsId, to: Seq) -> Verdict {
     const WITNESS: u8 = 5;
     let (envelope, token) = ((root(), stage.member(C), stage.member(A)), 0u64);
     stage.take_letters();
-    stage.forge((C, A), envelope, "Fetch", &encode(&(0u64, token, WITNESS, 0u64, 0u64)));
+    stage.forge((C, A), envelope, "Fetch", &encode(&(0u64, token, WITNESS, 0u64)));
     stage.run_for(ms(50))?;
     let answer = stage.take_letters().into_iter().find(|letter| letter.kind == "Fetched").expect("A answers");
     let stamp: [u8; 8] = *answer.body.last_chunk().expect("it ends with the stamp");

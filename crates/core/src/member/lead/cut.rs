@@ -99,7 +99,7 @@ impl Lead {
         for turn in 0..turns {
             let Some(room) = host.tuning.batch_bytes.checked_sub(draft.bytes) else { break };
             let (ns, mut queue) = self.queues.take_turn().expect("it was counted");
-            if !replica.may_order(ns, host) {
+            if !replica.owns(ns) {
                 mark("core.parked_for_child");
                 self.parked.extend(queue.asks().map(|ask| (ask.asker.gateway, ns)));
                 continue;
@@ -165,8 +165,7 @@ impl Lead {
                 mark("core.trim_overtaken");
                 continue;
             }
-            if matches!(op, Op::Trim { ns, .. } if !replica.may_order(ns, host))
-                && rule("core.trims_follow_the_births")
+            if matches!(op, Op::Trim { ns, .. } if !replica.owns(ns)) && rule("core.trims_follow_the_births")
             {
                 continue;
             }

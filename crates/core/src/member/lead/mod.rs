@@ -216,9 +216,6 @@ impl Lead {
         let now = host.now.elapsed;
         self.expire_flights(replica.raft.commit(), now);
         self.care.make_way_if_unfit(replica, host);
-        if replica.makes_way(host) {
-            self.care.hand_over(None, "this node holds entries that a restore has lost", replica, host);
-        }
         while let Some((_, ns)) = self.warming.pop_front_if(|(at, _)| *at <= now) {
             self.queues.unblock(ns);
         }
@@ -244,7 +241,7 @@ impl Lead {
         let now = host.now.elapsed;
         // Nobody could check a certificate of a committee whose birth is not on record.
         let is_born = host.directory.latest(&replica.committee).is_some();
-        if !(is_born && replica.is_checked() && replica.raft.can_propose()) || replica.must_make_way() {
+        if !(is_born && replica.is_checked() && replica.raft.can_propose()) {
             return;
         }
         self.steer(replica, host);

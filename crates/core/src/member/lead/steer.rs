@@ -7,7 +7,6 @@
 use super::Lead;
 use crate::CommandError;
 use crate::batch::Op;
-use crate::eras::is_born_again;
 use crate::host::Host;
 use crate::message::MemberMessage;
 use crate::replica::{Replica, charter};
@@ -81,7 +80,7 @@ impl Lead {
 
     /// Numbers come from the applied state, so no other aim may be on its way.
     fn may_aim(&self, replica: &Replica) -> bool {
-        replica.is_checked() && !replica.is_adopting() && self.unapplied_aim(replica).is_none()
+        replica.is_checked() && self.unapplied_aim(replica).is_none()
     }
 
     /// The latest aim that it has taken on, until that is applied. A change of leader may still lose it.
@@ -155,19 +154,6 @@ impl Lead {
         Ok(())
     }
 
-    /// A newcomer has given up a seat of this number, in a history that a restore has lost. It gets the next.
-    pub fn renumber(&mut self, newcomer: Member, replica: &Replica, host: &mut Host) {
-        let (config, ledger) = (replica.raft.config(), &replica.ledger);
-        let is_awaited = config.learners.contains(&newcomer) && ledger.aim.contains(&newcomer);
-        if !(is_awaited && replica.raft.era().is_some() && !self.owes_pin && self.may_aim(replica)) {
-            return;
-        }
-        mark("core.newcomer_renumbered");
-        let renewed = Member { number: ledger.next_number, ..newcomer };
-        let members = ledger.aim.iter().map(|one| if *one == newcomer { renewed } else { *one });
-        self.amend_aim(members.collect(), replica, host);
-    }
-
     /// Aims at `members`, and has that pinned.
     fn keep_aim(&mut self, members: Vec<Member>, replica: &Replica, host: &mut Host) {
         self.held_aim = Some(members);
@@ -226,7 +212,6 @@ impl Lead {
         self.certifying.retain(|one| *one != committee && replica.ledger.births.contains_key(one));
         for child in replica.ledger.births.keys() {
             match host.directory.handover(child, 0) {
-                Some(_) if is_born_again(*child, host) && !host.viable.contains(child) => {}
                 Some(_) if self.certifying.insert(*child) => {
                     self.ops.push(Op::Record(host.directory.chain_end(child, limits::CHAIN_BYTES)))
                 }
@@ -236,7 +221,6 @@ impl Lead {
                 _ => {}
             }
         }
-        self.carve_again(replica, host);
         self.start_births(replica);
         let carving =
             replica.carved.pending_count() > 0 || self.ops.iter().any(|op| matches!(op, Op::Carve(_)));
@@ -251,23 +235,6 @@ impl Lead {
             && move_on(replica, &mut self.dismissed, host)
         {
             replica.wake_by(host.now.elapsed);
-        }
-    }
-
-    /// Brings into a restored log a carve-out that it has lost, one at a time. A child that still has this committee's
-    /// members was lost with it, and is born again. Any other lives elsewhere, so the same batch records its birth,
-    /// and no member starts it from the parent's older state.
-    fn carve_again(&mut self, replica: &mut Replica, host: &Host) {
-        if !(self.ops.is_empty() && rule("core.missed_births_are_carved")) {
-            return;
-        }
-        let Some(child) = replica.missed_child(host) else { return replica.carved.may_lack_births = false };
-        let is_lost = replica.would_bear_again(child);
-        if self.carve_if_possible(child.committee, replica) && !is_lost {
-            mark("core.living_child_recorded");
-            let mut handovers = host.directory.chain_end(&child.committee, limits::CHAIN_BYTES);
-            handovers.extend(host.directory.handover(&child.committee, 0).cloned());
-            self.ops.push(Op::Record(handovers));
         }
     }
 

@@ -22,7 +22,6 @@ impl Replica {
         if !self.raft.is_leader() && rule("core.only_leaders_offer") {
             return;
         }
-        self.note_offered();
         // A birth that the directory holds is recorded, so its child no longer depends on the parent,
         // and this node may have left the child.
         let mut ledger = self.ledger.clone();
@@ -36,7 +35,6 @@ impl Replica {
             ledger,
             time: self.latest_time(host),
             carved: self.carved.committed(),
-            carving: self.carving_with_terms().collect(),
             chain: host.chain(&self.committee),
         });
         let fits = borsh::object_length(&offer).is_ok_and(|bytes| bytes <= host.tuning.offer_bytes);
@@ -115,15 +113,8 @@ impl Replica {
         if !stands || !self.raft.config().is_member(from) || !host.reads.has_room() {
             return answer(Got::Withdrawn);
         }
-        // A voter goes on without a witness. A newcomer cannot, and may be the one that this member waits for.
-        let adds_nothing = self.may_hold_lost_entries() && !self.raft.is_leader();
         let reading = match want {
-            Want::Witness(..) if adds_nothing && self.raft.config().is_voter(from) => {
-                return answer(Got::Withdrawn);
-            }
-            Want::List { .. } if adds_nothing => return answer(Got::List { sizes: Vec::new(), next: None }),
-            Want::Floors(_) if adds_nothing => return answer(Got::Floors { floors: Vec::new(), next: None }),
-            Want::Witness(index, term) if self.may_witness(index, term) => Reading::Witness(fetch),
+            Want::Witness(index) if index <= self.applied => Reading::Witness(fetch),
             Want::Carved(index, start) => {
                 let Some(mut children) = self.carved.as_of(index, start) else {
                     return answer(Got::Withdrawn);

@@ -83,10 +83,6 @@ impl Replica {
             return;
         }
         self.perform_effects(host);
-        self.weigh_head_start(offer.base.index, 0, now);
-        if self.is_spent() {
-            return;
-        }
         if offer.base.index <= self.raft.commit() {
             return self.raft.restore(now, offer.base);
         }
@@ -161,8 +157,7 @@ impl Replica {
         ledger.births.retain(|child, _| host.directory.latest(child).is_none());
         let voters = self.raft.config().all_voters().collect();
         let time = self.latest_time(host);
-        let offer =
-            Offer { term, stamp, base, voters, ledger, time, carved, carving: Vec::new(), chain: Vec::new() };
+        let offer = Offer { term, stamp, base, voters, ledger, time, carved, chain: Vec::new() };
         self.begin_import(
             witness,
             Witnesses::default(),
@@ -290,9 +285,6 @@ impl Replica {
                     return host.out.event(Event::Rejected { committee: self.committee, why });
                 }
             }
-            if let Some(time) = import.remains.iter().map(|remains| remains.time).max() {
-                self.note_copied(&import.survey.offer, time);
-            }
             match import.batches.is_empty().then(|| import.file_remains(self, host)) {
                 Some(Gap::MayPass) if !import.batches.is_empty() => continue,
                 Some(Gap::Waits) => self.wake_by(now + CONTENTION_WAIT),
@@ -386,7 +378,7 @@ impl Replica {
             Search::Ask(until) => {
                 let token = *import.witnesses.token.get_or_insert_with(|| host.out.token());
                 for member in &import.witnesses.candidates {
-                    let want = Want::Witness(import.survey.offer.base.index, self.raft.term());
+                    let want = Want::Witness(import.survey.offer.base.index);
                     host.out.post(self.envelope(*member), MemberMessage::Fetch { stamp: 0, token, want });
                 }
                 self.wake_by(until);
@@ -443,20 +435,13 @@ impl Replica {
             let stop = match candidate.check(self.committee, host) {
                 // As from the log, a full voter takes all but data.
                 Check::Valid(effects) if host.is_full() => {
-                    let latest = effects.growths.iter().map(|growth| growth.extent.time).max();
                     let is_applied = self.apply_without_room(&candidate.batch, effects.growths, host);
-                    if let Some(time) =
-                        latest.filter(|_| is_applied && rule("core.full_copies_are_on_record"))
-                    {
-                        self.note_copied(&import.survey.offer, time);
-                    }
                     (!is_applied).then_some(Stop::NoRoom)
                 }
                 Check::Valid(effects) => {
                     let data = &candidate.batch.data;
                     let placed = host.storage.append(&Record::Import, data.clone());
                     for growth in effects.growths {
-                        self.note_copied(&import.survey.offer, growth.extent.time);
                         host.apply(growth, data, placed.body);
                     }
                     None

@@ -7,7 +7,7 @@ use crate::message::MemberMessage;
 use crate::messages::ledger::Birth;
 use keelway_format::{Charter, Hash, Item, Member, NsId, Prefix, PrefixMap, Seq, Statement, limits};
 use keelway_marks::{mark, rule};
-use keelway_raft::{Base, Config, Era, Index, Proven};
+use keelway_raft::{Base, Config, Index, Proven};
 
 pub(crate) fn charter(committee: Prefix, config: &Config<Member>) -> Charter {
     Charter {
@@ -27,8 +27,6 @@ pub(crate) struct Carved {
     pending: Vec<Prefix>,
     /// Whether the committed ones differ from their row.
     pub changed: bool,
-    /// Whether the directory may hold a child that is not among them, as it can after a restore.
-    pub may_lack_births: bool,
 }
 
 impl Carved {
@@ -36,7 +34,6 @@ impl Carved {
         Self {
             known_from: at,
             changed: true,
-            may_lack_births: true,
             all: committed.into_iter().map(|prefix| (prefix, at)).collect(),
             pending: Vec::new(),
         }
@@ -77,7 +74,6 @@ impl Carved {
     pub fn rewind(&mut self) {
         for prefix in std::mem::take(&mut self.pending) {
             self.all.remove(&prefix);
-            self.may_lack_births = true;
         }
     }
 }
@@ -86,24 +82,6 @@ impl Replica {
     /// Whether this committee orders `ns`, at the tip.
     pub fn owns(&self, ns: NsId) -> bool {
         self.committee.covers(ns) && !(self.carved.covers(ns) && rule("core.carve_at_tip"))
-    }
-
-    /// Whether a leader may put `ns` in a batch. A certified birth outranks a restored log that has lost the carve-out.
-    pub fn may_order(&self, ns: NsId, host: &Host) -> bool {
-        let is_a_childs = || self.committee.is_above(&host.directory.owner(ns).committee);
-        self.owns(ns)
-            && !(self.carved.may_lack_births && is_a_childs() && rule("core.births_outrank_the_log"))
-    }
-
-    /// The latest charter of a child that the directory holds and the log lacks.
-    pub fn missed_child<'a>(&self, host: &'a Host) -> Option<&'a Charter> {
-        if !self.carved.may_lack_births || self.committee.bit_len() == Prefix::WHOLE_ID_BITS {
-            return None;
-        }
-        let is_missed = |child: &&Charter| {
-            self.committee.is_above(&child.committee) && !self.carved.has(&child.committee)
-        };
-        host.directory.charters().find(is_missed)
     }
 
     /// The lowest number that retention leaves to be read, at the tip. An earlier leader may have applied, and
@@ -177,11 +155,7 @@ impl Replica {
                 let Base { term, config, .. } = self.raft.base_at(self.applied);
                 let birth = Birth {
                     config,
-                    term: if Era::of(term).is_some() && rule("core.children_inherit_the_era") {
-                        term
-                    } else {
-                        0
-                    },
+                    term: if term >= crate::restore::leaps::LEAP { term } else { 0 },
                     time: self.ledger.time,
                     early: self.ledger.early.clone(),
                     next_number: self.ledger.next_number,
@@ -221,7 +195,6 @@ impl Replica {
         else {
             return;
         };
-        self.has_sifted_births = false;
         let Statement { index, term, .. } = handover.certificate.statement;
         self.raft.outrun(host.now.elapsed, Proven { generation, index, term });
         if self.raft.config().generation < generation {

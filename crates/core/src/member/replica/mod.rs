@@ -3,18 +3,15 @@
 //! Raft orders opaque batches. Around it, each batch goes through three stages here, in order:
 //! *checked* against the tips, *signed* once it is also flushed, and *applied* once it is committed.
 
-mod adoption;
 mod arrivals;
 mod carry;
 mod catch_up;
 mod certifier;
 mod fetches;
 mod gaps;
-mod head_start;
 mod held;
 mod import;
 mod inheritance;
-mod leaps;
 mod ledger;
 mod old_uses;
 mod pipeline;
@@ -45,7 +42,6 @@ use crate::status::ReplicaStatus;
 use crate::storage::Placed;
 use bytes::Bytes;
 use certifier::Certifier;
-use head_start::{Copied, HeadStart};
 use import::Import;
 use keelway_format::{Member, Prefix, PublicKey, limits};
 use keelway_marks::{mark, rule};
@@ -87,7 +83,6 @@ pub(crate) struct Replica {
     pub lead: Option<Box<Lead>>,
     pub frontend: Frontend,
     import: Option<Box<Import>>,
-    head_start: HeadStart,
     rounds: Rounds,
     late_witness: witness::LateWitness,
     inheritance: inheritance::Inheritance,
@@ -108,15 +103,6 @@ pub(crate) struct Replica {
     /// Since when it has been in touch with a majority, as far as it can tell.
     pub steady_since: Duration,
     is_said_to_be_viable: bool,
-    /// Whether the children here have been held against its log since that made a leap.
-    pub has_sought_lost_children: bool,
-    pub is_said_to_be_blocked: bool,
-    /// A stranger whose log has gone on from a restore that this one has missed, and until when that counts.
-    overtaken_by: Option<(Member, Duration)>,
-    objection: Option<Box<leaps::Objection>>,
-    /// Whether it was last seen as a copy that follows a leader from past a leap.
-    follows_past_leap: bool,
-    pub has_sifted_births: bool,
     watched: Option<PublicKey>,
     /// When to be driven again, for reasons other than Raft's.
     wake_at: Option<Duration>,
@@ -130,27 +116,23 @@ pub(crate) struct Saved {
     pub vote: Vote<Member>,
     pub origin: Origin,
     pub tail: Vec<(Entry<Member>, Placed)>,
-    pub copied: Option<Copied>,
 }
 
 impl Saved {
     pub fn new(seat: Seat, vote: Vote<Member>, origin: Origin) -> Self {
-        Self { seat, vote, origin, tail: Vec::new(), copied: None }
+        Self { seat, vote, origin, tail: Vec::new() }
     }
 }
 
 impl Replica {
     pub fn new(committee: Prefix, saved: Saved, host: &mut Host) -> Self {
-        let Saved { seat, vote, origin: Origin { base, ledger, carved }, tail, copied } = saved;
+        let Saved { seat, vote, origin: Origin { base, ledger, carved }, tail } = saved;
         let (applied, now) = (base.index, host.now.elapsed);
         let slots = tail.iter().map(|(entry, placed)| Slot::new(entry, *placed)).collect();
         let entries = tail.into_iter().map(|(entry, _)| entry).collect();
         let seed = host.random.next_u64();
         let mut raft = Raft::new(seat.member, host.start, vote, base, entries, host.tuning.raft, seed, now);
         raft.set_inquiring(now, host.restore.is_inquiring);
-        if host.restore.is_restore_confirmed {
-            raft.confirm_copy(now);
-        }
         if host.restore.vouched {
             raft.vouch(now);
         }
@@ -170,7 +152,6 @@ impl Replica {
             lead: None,
             frontend: Frontend::new(committee, seat.member),
             import: None,
-            head_start: HeadStart::new(copied),
             rounds: Rounds::default(),
             late_witness: Default::default(),
             inheritance: Default::default(),
@@ -185,12 +166,6 @@ impl Replica {
             leaderless_since: Some(now),
             steady_since: now,
             is_said_to_be_viable: false,
-            has_sought_lost_children: false,
-            is_said_to_be_blocked: false,
-            overtaken_by: None,
-            objection: None,
-            follows_past_leap: false,
-            has_sifted_births: false,
             watched: None,
             wake_at: None,
             timer: None,
@@ -208,8 +183,10 @@ impl Replica {
             && rule("core.removed_leaders_resign");
         let is_heard = self.knows(from, host) || (resigns && self.raft.leader() == Some(from));
         if !is_heard && rule("core.strangers_are_not_heard") {
-            self.note_if_overtaken(from, &message, host);
             return self.on_stranger(from, message, host);
+        }
+        if crate::restore::leaps::has_missed_a_leap(self, &message, host) {
+            return;
         }
         let is_leader = self.raft.leader() == Some(from) || !rule("core.only_the_leader_is_obeyed");
         match message {
@@ -255,7 +232,7 @@ impl Replica {
             MemberMessage::Warm(ns) if is_leader && self.owns(ns) => {
                 host.spaces.want(ns, self.committee, self.clock.tip, now, &mut host.storage);
             }
-            MemberMessage::Missing if self.may_admit(from, host) => {
+            MemberMessage::Missing if self.raft.config().is_member(from) => {
                 let (generation, chain) = (self.raft.config().generation, host.chain(&self.committee));
                 host.out.post(self.envelope(from), MemberMessage::Admit { generation, chain });
             }
@@ -348,23 +325,8 @@ impl Replica {
         if !self.has_room_for(from, &message, host) || (is_pre_vote && self.abstains(host)) {
             return;
         }
-        if self.objects_to(&message) {
-            return mark("core.ballot_objected_to");
-        }
         self.allow_slack(host);
-        self.tell_the_time(host);
-        let held = match message {
-            keelway_raft::Message::Append { term, commit, held_by_all, .. } => {
-                Some((term, commit, held_by_all))
-            }
-            _ => None,
-        };
         self.raft.step(now, from, message);
-        if let Some((term, commit, held_by_all)) = held
-            && (self.raft.leader(), self.raft.term()) == (Some(from), term)
-        {
-            self.weigh_head_start(commit, held_by_all, now);
-        }
         self.dismiss_if_stray(from, host);
     }
 
@@ -430,13 +392,9 @@ impl Replica {
                     .for_each(|at| self.raft.is_receiving(member, at));
             }
         }
-        self.consider_adoption(host);
-        self.doubt_while_overtaken(host);
-        self.tell_the_time(host);
         if self.defers_until <= now {
             self.raft.tick(now);
         }
-        self.presume_objection(host);
         self.perform_effects(host);
         self.drive_import(host);
         self.update_frontend(host);
@@ -533,10 +491,6 @@ impl Replica {
         }
     }
 
-    pub fn end_import(&mut self) {
-        self.import = None;
-    }
-
     pub fn is_importing(&self) -> bool {
         self.import.is_some()
     }
@@ -611,7 +565,6 @@ impl Replica {
             tail: self.slots.iter().map(|slot| slot.placed.record).collect(),
         };
         host.storage.put(Row::Replica(self.committee), &checkpoint);
-        self.save_head_start(host);
         if std::mem::take(&mut self.carved.changed) {
             host.storage.put(Row::Carved(self.committee), &self.carved.committed());
         }
@@ -640,8 +593,7 @@ impl Replica {
             leader: self.raft.leader().map(|leader| leader.node),
             leads: self.raft.is_leader(),
             gated: self.raft.gated(),
-            copied: self.raft.gated()
-                && (self.raft.is_unconfirmed_copy() || self.is_objected_to_from_outside(host)),
+            copied: self.raft.gated() && self.raft.is_copy(),
             catching_up: self.import.is_some() || self.applied == 0,
             too_full: self.is_left_behind(host),
             pinned: self.ledger.pinned && (coming_aim.is_none() || !rule("core.coming_aims_show_no_pin")),

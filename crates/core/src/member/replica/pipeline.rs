@@ -57,14 +57,6 @@ impl Replica {
         self.slots.iter().flat_map(|slot| &slot.candidate.batch.header.ops)
     }
 
-    pub(super) fn carving_with_terms(&self) -> impl Iterator<Item = (keelway_format::Prefix, Term)> {
-        let ops = self
-            .slots
-            .iter()
-            .flat_map(|slot| slot.candidate.batch.header.ops.iter().map(|op| (op, slot.term)));
-        ops.filter_map(|(op, term)| if let Op::Carve(child) = op { Some((*child, term)) } else { None })
-    }
-
     pub(super) fn unapplied_sections(&self) -> impl Iterator<Item = &Section> {
         self.slots.iter().flat_map(|slot| &slot.candidate.batch.header.sections)
     }
@@ -143,7 +135,6 @@ impl Replica {
         while self.checked < self.slots.len()
             && self.import.is_none()
             && !self.raft.is_disputed()
-            && !self.lets_others_draw_level(host.now.elapsed)
             && !host.storage.is_backlogged(&host.tuning)
         {
             // The batches that wait share the workers, so a member that is behind checks each in one piece.
@@ -265,14 +256,11 @@ impl Replica {
 
     /// Hands committed batches to the index. They need not be flushed here yet: an update waits for that.
     pub(super) fn apply(&mut self, host: &mut Host) {
-        self.note_reached();
         while self.checked > 0 && self.applied < self.raft.commit() {
             let slot = self.slots.pop_front().expect("a checked slot");
             (self.applied, self.checked) = (self.applied + 1, self.checked - 1);
             self.ledger.time = slot.time().unwrap_or(self.ledger.time);
             self.clock.settle(self.ledger.time, host.now.elapsed);
-            self.apply_adoption();
-            self.note_reached();
             let batch = slot.candidate.batch;
             for growth in slot.growths {
                 let report_by = host.now.elapsed + host.tuning.pulse_every;

@@ -14,7 +14,6 @@ use crate::message::{MemberMessage, Offer, Want};
 use crate::record::Row;
 use keelway_format::Member;
 use keelway_marks::{mark, rule};
-use keelway_raft::{Index, Term};
 use std::time::Duration;
 
 pub(super) const ASK_EVERY: Duration = Duration::from_millis(100);
@@ -86,12 +85,6 @@ pub(super) struct LateWitness {
 }
 
 impl Replica {
-    /// A log that has missed a restore may be long enough, and yet of the history that the restore has lost.
-    pub(super) fn may_witness(&self, index: Index, term: Term) -> bool {
-        index <= self.applied
-            && !(self.raft.ends_before_leap(term) && rule("core.witnesses_share_the_history"))
-    }
-
     /// A catch-up from `source` is ending with no witness.
     pub(super) fn owe_a_witness(&mut self, source: Member, host: &mut Host) {
         let owed = host
@@ -126,7 +119,7 @@ impl Replica {
                 LateWitness { ask_at: host.now.elapsed + ASK_LATER_EVERY, token: Some(token) };
             let is_third = |voter: &Member| voter.node != source && *voter != self.seat.member;
             for voter in self.raft.config().all_voters().filter(is_third) {
-                let want = Want::Witness(self.applied, self.raft.term());
+                let want = Want::Witness(self.applied);
                 host.out.post(self.envelope(voter), MemberMessage::Fetch { stamp: 0, token, want });
             }
         }

@@ -318,8 +318,7 @@ fn forget(committees: &Committees, host: &mut Host) -> Option<Chore> {
         return None;
     }
     let ready = host.upkeep.left.iter().find_map(|(&committee, &(epoch, from))| {
-        let kept =
-            committees.kept_under(committee, &host.directory).filter(|_| epoch <= host.storage.indexed)?;
+        let kept = committees.kept_under(committee).filter(|_| epoch <= host.storage.indexed)?;
         let goes = |ns: NsId| committee.covers(ns) && !kept.iter().any(|child| child.covers(ns));
         host.spaces.put_to_sleep(goes).then_some((committee, from, kept))
     });

@@ -42,9 +42,8 @@ pub enum Command {
     },
     /// Give your word that this node's disk was never restored from a copy, so that it counts at once
     Vouch(Flags),
-    /// Give your word that no other node holds later data than this copy and its fellow members do, and that
-    /// any folders they were moved from are deleted
-    ConfirmRestore(Flags),
+    /// Disable a stopped node's data folder before you copy it to another disk or host. Start the copy with --arrive
+    Depart(Flags),
     /// List what each app has put on this node, the heaviest first
     Apps(Flags),
     /// Stop this node from taking an app's writes, apart from revocations and the like
@@ -139,14 +138,12 @@ impl Command {
                 out.result(&json!({"vouched": true}), "vouched, until the node has rejoined or next starts")
                     .map(|()| Exit::Done)
             }
-            Self::ConfirmRestore(flags) => {
-                let admin = AdminPort::of(&flags.load()?, http(context))?;
-                admin.post("/confirm-restore", json!({})).await.context(NO_ADMIN)?;
-                out.result(
-                    &json!({"confirmed": true}),
-                    "confirmed: its committees go on once all their members run",
-                )
-                .map(|()| Exit::Done)
+            Self::Depart(flags) => {
+                let data = flags.load()?.data;
+                keelway_node::departure::depart(&data)?;
+                let text = "has departed: copy it, start one copy with `keelway node run --arrive`, and delete the rest";
+                out.result(&json!({"departed": data}), format_args!("{} {text}", data.display()))
+                    .map(|()| Exit::Done)
             }
             Self::Apps(flags) => {
                 let admin = AdminPort::of(&flags.load()?, http(context))?;

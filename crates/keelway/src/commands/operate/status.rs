@@ -124,20 +124,20 @@ pub fn list_stalls(out: &mut Out, survey: &Survey, stalls: &[Stall], has: &str) 
         if !outrun.is_empty() {
             out.text(format_args!(
                 "  the data of {} ends before a change of members that is known to have happened. Start a member that has \
-                 later data. If none is left, see \"Backups of different ages\" in the manual for operators",
+                 later data. If none is left, the stewards must recover the committee: see `keelway recover --help`",
                 outrun.join(", ")
             ))?;
         } else if !copied.is_empty() {
             out.text(format_args!(
-                "  {} run on copies of their data. If the committee has moved to other nodes since, start those. Only once \
-                 every node that holds later data runs, run `keelway node confirm-restore` on each. If they still wait \
-                 then, their backups may be of a history that a restore has undone, and their logs say what to do",
+                "  {} run on copies of their data. If the committee has moved to other nodes since, start those. \
+                 If the folders were moved, run `keelway node depart` on the originals, copy them again and use --arrive. \
+                 If the originals are lost, the stewards must recover the committee: see `keelway recover --help`",
                 copied.join(", ")
             ))?;
         } else if !restored.is_empty() {
             out.text(format_args!(
                 "  {} run on copies of their data, and do not count until the committee has met again. Start the members \
-                 that it waits for. If their data is lost, see \"A copy beside a lost member\" in the manual for operators",
+                 that it waits for. If their data is lost, the stewards must recover the committee: see `keelway recover --help`",
                 restored.join(", ")
             ))?;
         }
