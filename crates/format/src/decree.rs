@@ -32,6 +32,8 @@ pub struct Decree {
     pub era: Era,
     /// The nodes that the recovery does not wait for.
     pub lost: Vec<PublicKey>,
+    /// The key with which the holders of the plan have nodes forget the old data and load the seeds.
+    pub courier: PublicKey,
     /// By ascending prefix.
     pub committees: Vec<Decreed>,
 }
@@ -124,6 +126,11 @@ impl ProvenDecree {
     /// The stewards who signed it.
     pub fn stewards(&self) -> &Owners {
         self.lineage.last().expect("a network has founders")
+    }
+
+    /// Whether the signers are `stewards`, or their successors.
+    pub fn descends_from(&self, stewards: &Owners) -> bool {
+        self.lineage.contains(stewards)
     }
 
     /// Whether the signers are those of `earlier`, or their successors.

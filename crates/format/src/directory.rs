@@ -152,6 +152,27 @@ impl Directory {
         lines.into_iter().flat_map(|(_, links)| links).filter_map(Link::handover)
     }
 
+    /// The first `limit` handovers after a committee's generation, of every era, by committee and generation.
+    pub fn handovers_after(
+        &self,
+        after: Option<(Prefix, u64)>,
+        limit: usize,
+    ) -> impl Iterator<Item = &Handover> {
+        let place = |handover: &&Handover| (handover.item.committee, handover.item.generation);
+        let mut found = Vec::new();
+        for map in self.replaced.values().chain([&self.committees]) {
+            let links = map.range(after.unwrap_or_default().0..).flat_map(|(_, links)| links);
+            found.extend(links.filter_map(Link::handover).filter(|one| Some(place(one)) > after).take(limit));
+        }
+        found.sort_by_key(place);
+        found.into_iter().take(limit)
+    }
+
+    /// The handover that bore a living committee. A founded or decreed one has none.
+    pub fn birth(&self, committee: &Prefix) -> Option<&Handover> {
+        self.committees.get(committee)?.first()?.handover()
+    }
+
     /// The handovers that lead to `committee`'s latest charter from the start of its era, oldest first.
     pub fn chain(&self, committee: &Prefix) -> Vec<Handover> {
         self.chain_to(self.latest(committee)).into_iter().cloned().collect()

@@ -126,6 +126,8 @@ pub(crate) enum Domain {
     Name = 14,
     Weights = 15,
     Ticket = 16,
+    Call = 24,
+    Answer = 25,
 }
 
 impl Hash {

@@ -21,6 +21,7 @@ mod page;
 mod policy;
 mod prefix;
 mod proof;
+pub mod recovery;
 mod seen;
 mod signature;
 mod ticket;

@@ -22,6 +22,7 @@ pub enum Purpose {
     Token,
     Batch,
     Ticket,
+    Recovery,
 }
 
 impl Purpose {
@@ -33,6 +34,7 @@ impl Purpose {
             Self::Token => b"keelway1 token",
             Self::Batch => b"keelway1 batch",
             Self::Ticket => b"keelway1 tickt",
+            Self::Recovery => b"keelway1 recov",
         }
     }
 

@@ -14,6 +14,7 @@ use crate::outcome::{Decline, Verdict};
 use crate::page::{Page, PolicyPage};
 use crate::policy::FirstPolicy;
 use crate::proof::Proof;
+use crate::recovery::{Call, SignedAnswer};
 use crate::ticket::Ticket;
 use crate::token::Token;
 use crate::write::Write;
@@ -49,6 +50,11 @@ pub enum Request {
     Ping,
     /// Shows the node a ticket, for the creations that follow. It has no answer.
     Ticket(Box<Ticket>),
+    /// Answered by [`Reply::Recovered`], or declined as busy. It is for the node that gets it, and goes no further.
+    Recover {
+        tag: Tag,
+        call: Box<Call>,
+    },
 }
 
 /// Every query is answered from a head that was certified after the query reached the leader.
@@ -120,6 +126,10 @@ pub enum Reply {
     Decree {
         tag: Tag,
         proof: Arc<DecreeProof>,
+    },
+    Recovered {
+        tag: Tag,
+        answer: Box<SignedAnswer>,
     },
 }
 

@@ -291,7 +291,7 @@ impl Client {
             Reply::Live(page) => self.reads.live(link, page)?,
             Reply::Policy { tag, page } => self.policy_page(tag, &page)?,
             Reply::Located { tag, location } => self.located(tag, location)?,
-            Reply::Decree { .. } => {}
+            Reply::Decree { .. } | Reply::Recovered { .. } => {}
         }
         Ok(())
     }
@@ -314,7 +314,8 @@ impl Client {
             | Reply::Founding(_)
             | Reply::Declined { .. }
             | Reply::Located { .. }
-            | Reply::Decree { .. } => None,
+            | Reply::Decree { .. }
+            | Reply::Recovered { .. } => None,
         }
     }
 

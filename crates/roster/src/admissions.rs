@@ -1,7 +1,7 @@
 //! Whether an operator's admission still stands, by the roster's own policy.
 
-use crate::Standing;
-use keelway_format::{Action, Change, Entry, Network, PublicKey, Role};
+use crate::{Recoveries, Standing};
+use keelway_format::{Action, Change, DecreeProof, Entry, Network, Owners, PublicKey, Role};
 use keelway_log::Policy;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -13,6 +13,7 @@ pub struct Admissions {
     founders: BTreeSet<PublicKey>,
     /// The operators whose admissions have fallen, with the standing that each of their nodes had.
     pub fallen: BTreeMap<PublicKey, BTreeMap<PublicKey, Standing>>,
+    pub recoveries: Recoveries,
 }
 
 impl PartialEq for Admissions {
@@ -24,8 +25,10 @@ impl PartialEq for Admissions {
 impl Eq for Admissions {}
 
 impl Admissions {
-    /// Takes in an entry, and returns whether it bears on admissions. Those that do are enough to rebuild the policy.
+    /// Takes in an entry, and returns whether it bears on admissions or recoveries. Those that do are enough to
+    /// rebuild this.
     pub fn take(&mut self, entry: &Entry) -> bool {
+        let is_recovery = self.recoveries.take(&entry.write, self.decrees_in(entry));
         let bears = match (&entry.write.body.action, &self.policy) {
             (Action::Create(first), None) => {
                 if let Network::Founding(genesis) = &first.network {
@@ -44,7 +47,18 @@ impl Admissions {
         if bears {
             Policy::fold(&mut self.policy, &entry.write, entry.seq);
         }
-        bears
+        bears || is_recovery
+    }
+
+    /// None before entry 1.
+    pub fn stewards(&self) -> Option<&Owners> {
+        self.policy.as_deref().map(Policy::owners)
+    }
+
+    /// The decrees that the next entry records, if the stewards have signed it.
+    pub(crate) fn decrees_in(&self, entry: &Entry) -> Vec<DecreeProof> {
+        let is_stewards = self.stewards().is_some_and(|stewards| stewards.are_signers(&entry.write.signers));
+        if is_stewards { self.recoveries.decrees_in(&entry.write) } else { Vec::new() }
     }
 
     pub(crate) fn has_fallen(&self, operator: &PublicKey) -> bool {

@@ -6,7 +6,8 @@
 use crate::{Admissions, Record, Standing};
 use borsh::{BorshDeserialize, BorshSerialize};
 use keelway_format::{
-    Action, Author, Change, Entry, Genesis, Handover, NodeInfo, PublicKey, Role, Seq, decode, limits,
+    Action, Author, Change, DecreeProof, Entry, Genesis, Handover, NodeInfo, PublicKey, Role, Seq, decode,
+    limits,
 };
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -39,6 +40,8 @@ pub struct Folded {
     pub nodes: Vec<PublicKey>,
     /// Not checked yet.
     pub handovers: Vec<Handover>,
+    /// The stewards have signed the entry, but these are not checked yet.
+    pub decrees: Vec<DecreeProof>,
     /// Whether a stored roster must keep the entry, for [`Admissions::take`].
     pub is_kept: bool,
 }
@@ -85,6 +88,7 @@ impl Roster {
             return Folded::default();
         }
         self.size = entry.seq;
+        let decrees = self.admissions.decrees_in(entry);
         let is_kept = self.admissions.take(entry);
         let record = entry.write.payload().and_then(|payload| decode(payload).ok());
         let folded = match (&entry.write.body.action, entry.write.author(), record) {
@@ -92,9 +96,12 @@ impl Roster {
             (_, Author::Key(signer), Some(record)) if self.check(signer, &record).is_ok() => {
                 self.record(signer, record)
             }
+            (_, Author::Owners, Some(Record::Handovers(handovers))) => {
+                Folded { handovers, ..Folded::default() }
+            }
             _ => Folded::default(),
         };
-        Folded { is_kept, ..folded }
+        Folded { is_kept, decrees, ..folded }
     }
 
     /// Gives a fold that kept no admissions those of these policy entries, which must be all up to its size. It is for a
@@ -149,7 +156,7 @@ impl Roster {
             }
             Record::Standing(node, _) => is_own(listed(node)?),
             Record::Disk(_) => listed(&signer).map(drop),
-            Record::Handovers(_) => Ok(()),
+            Record::Handovers(_) | Record::Decree(_) | Record::Decrees(_) => Ok(()),
         }
     }
 
@@ -193,6 +200,7 @@ impl Roster {
                 folded.nodes.push(signer);
             }
             Record::Handovers(handovers) => folded.handovers = handovers,
+            Record::Decree(_) | Record::Decrees(_) => {}
         }
         folded
     }

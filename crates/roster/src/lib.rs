@@ -10,7 +10,9 @@ mod admissions;
 mod fold;
 pub mod placement;
 mod record;
+mod recoveries;
 
 pub use admissions::Admissions;
 pub use fold::{Folded, Ignored, Listing, Roster};
 pub use record::{Record, Standing, admission, dismissal};
+pub use recoveries::Recoveries;

@@ -1,7 +1,9 @@
 //! What the roster's entries say.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use keelway_format::{Action, Change, DiskId, Grants, Handover, NodeInfo, PublicKey, Role, encode};
+use keelway_format::{
+    Action, Change, Decree, DecreeProof, DiskId, Grants, Handover, NodeInfo, PublicKey, Role, encode,
+};
 use std::fmt;
 
 /// The payload of a data entry. A build skips the kinds that it does not know, so new ones go last.
@@ -17,6 +19,10 @@ pub enum Record {
     Disk(DiskId),
     /// From any writer, oldest first. They prove themselves, and whoever uses them checks them.
     Handovers(Vec<Handover>),
+    /// From the stewards. The entry itself is its proof, with the rotations before it.
+    Decree(Decree),
+    /// From the stewards: the earlier decrees that a recovered roster lacks.
+    Decrees(Vec<DecreeProof>),
 }
 
 impl Record {

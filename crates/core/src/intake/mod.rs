@@ -152,7 +152,7 @@ pub(crate) fn check(requests: Vec<Unchecked>) -> Vec<Checked> {
                 (tag, What::Query(Arc::new(Question { ns, token, query })))
             }
             Request::Cancel { tag } => return Some(Checked::Cancel(asker, tag)),
-            Request::Founding | Request::Ping | Request::Ticket(_) => return None,
+            Request::Founding | Request::Ping | Request::Ticket(_) | Request::Recover { .. } => return None,
         };
         Some(Checked::Ask { ask: Ask { asker, tag, bytes, came_at, what }, committee, validity: Ok(()) })
     };

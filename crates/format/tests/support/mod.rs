@@ -101,6 +101,6 @@ pub fn roster_write(network: NsId, signer: u8, action: Action) -> Write {
 
 /// A decree that the founding steward has signed.
 pub fn decree(network: NsId, era: Era, committees: Vec<Decreed>) -> Arc<DecreeProof> {
-    let decree = Decree { era, lost: vec![node_key(0).public()], committees };
+    let decree = Decree { era, lost: vec![node_key(0).public()], courier: node_key(1).public(), committees };
     Arc::new(DecreeProof { rotations: Vec::new(), write: roster_write(network, 198, decree.action()) })
 }
