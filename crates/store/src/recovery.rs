@@ -49,6 +49,13 @@ pub fn disk_id(disk: &Disk) -> Result<DiskId> {
     }
 }
 
+/// Visits the caller's own rows, by key. It changes nothing.
+pub fn scan_meta(disk: &Disk, mut visit: impl FnMut(&[u8], &[u8]) -> Result<()>) -> Result<()> {
+    rows::scan(&*disk.index.view()?, Key::meta(&[]), Key::after_meta(), |key, value| {
+        visit(&key[1..], value).map(Continue)
+    })
+}
+
 fn journal_missing() -> StoreError {
     StoreError::Damaged("the journal is missing".into())
 }
@@ -84,9 +91,9 @@ pub fn open_with(
     let start = if is_plain_restart { tail.header.start } else { next_start(tail.header.start) };
 
     let mut meta = Vec::new();
-    rows::scan(&*step.view, Key::meta(&[]), Key::after_meta(), |key, value| {
-        meta.push((key[1..].to_vec(), value.to_vec()));
-        Ok(Continue(()))
+    scan_meta(disk, |key, value| {
+        meta.push((key.to_vec(), value.to_vec()));
+        Ok(())
     })?;
 
     // The journal's note must not come to vouch for a disk that it did not vouch for before.

@@ -1,5 +1,6 @@
 //! What keeps old disks from bringing back a committee that has been replaced.
 
+pub(crate) mod backup;
 pub(crate) mod inquiry;
 pub(crate) mod leaps;
 

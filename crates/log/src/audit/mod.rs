@@ -4,11 +4,13 @@
 //! receipt ([`receipt_file`]) and evidence of a fork ([`Fork`]). [`verify`] checks any of them.
 //! `docs/formats.md` has the layout.
 
+mod copy;
 mod export;
 mod file;
 mod fork;
 mod verify;
 
+pub use copy::{CopyAudit, CopyError, Mark, Signed};
 pub use export::{ExportWriter, receipt_file};
 pub use file::{MAGIC, Record, VERSION};
 pub use fork::{Conflict, Evidence, Fork, History};

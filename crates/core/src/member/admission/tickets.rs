@@ -18,7 +18,7 @@ pub(super) struct Use {
 pub(crate) struct Standing {
     pub(super) used: Use,
     /// In the order in which their operators first came.
-    pub(super) tickets: Vec<Ticket>,
+    pub tickets: Vec<Ticket>,
     pub(super) blocked: bool,
 }
 

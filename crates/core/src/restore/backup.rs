@@ -1,0 +1,30 @@
+//! Begins a backup from a disk alone, so that a running node and a stopped folder are read alike.
+
+use crate::admission::Standing;
+use crate::record::Row;
+use keelway_format::{Directory, FirstPolicy, Handover, Prefix, PublicKey, Time, decode};
+use keelway_recover::{Backup, Range, Source};
+use keelway_store::{Disk, StoreError};
+use std::sync::Arc;
+
+/// A backup of what the index of `node` holds under `prefix`. It blocks while it reads, and changes nothing.
+pub fn begin_backup(
+    disk: &Disk,
+    founding: Arc<FirstPolicy>,
+    node: PublicKey,
+    time: Time,
+    prefix: Prefix,
+) -> Result<Backup, StoreError> {
+    let mut directory = Directory::new(founding).map_err(|error| StoreError::Damaged(error.to_string()))?;
+    let (mut handovers, mut tickets) = (Vec::<Handover>::new(), Vec::new());
+    keelway_store::scan_meta(disk, |key, value| {
+        match decode(key)? {
+            Row::Handover(..) => handovers.push(decode(value)?),
+            Row::App(_) => tickets.extend(decode::<Standing>(value)?.tickets),
+            _ => {}
+        }
+        Ok(())
+    })?;
+    handovers.into_iter().for_each(|handover| directory.restore(handover));
+    Ok(Backup::new(Source { node, time, directory, tickets }, Range::new(prefix, &[])))
+}

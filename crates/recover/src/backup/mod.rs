@@ -1,0 +1,88 @@
+//! A backup: one node's applied entries under one prefix, with all that proves them.
+//!
+//! The file holds a [`Record::Start`], the node's decrees, handovers and tickets, its namespaces, and a
+//! [`Record::End`]. The roster is the first namespace, and the others ascend by ID. A namespace is a [`Claim`], the
+//! remains of its trimmed entries, and then the rest of them.
+//!
+//! A trim can overtake a backup that runs online. The namespace then starts again, and its last claim counts.
+
+pub(crate) mod check;
+mod export;
+pub(crate) mod read;
+mod write;
+
+pub use check::{Spread, Task, in_turn};
+pub use export::{ExportError, Exported, export};
+pub use read::{BackupError, Contents, is_backup, skim, verify};
+pub use write::{Backup, Source};
+
+use crate::frames::Kind;
+use borsh::{BorshDeserialize, BorshSerialize};
+use keelway_format::{
+    Certified, DecreeProof, Era, FirstPolicy, Handover, Hash, Head, NsId, Prefix, PublicKey, Run, Seq,
+    Ticket, Time,
+};
+use keelway_store::Remains;
+use std::sync::Arc;
+
+const BACKUP: Kind = Kind { magic: *b"keelwayb", name: "backup" };
+
+/// Backups are stored, so new kinds go last.
+#[derive(Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Record {
+    Remains(Box<Remains>),
+    Entries(Entries),
+    Start { founding: Arc<FirstPolicy>, origin: Origin },
+    Decree(Arc<DecreeProof>),
+    Handover(Box<Handover>),
+    Ticket(Box<Ticket>),
+    Namespace(Box<Claim>),
+    End,
+}
+
+impl Record {
+    /// Whether these bytes encode one of the first two kinds, which hold a namespace's data.
+    fn is_data(encoded: &[u8]) -> bool {
+        matches!(encoded, [0 | 1, ..])
+    }
+}
+
+/// Who made a backup, when, and of what. Nothing proves it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Origin {
+    pub node: PublicKey,
+    pub time: Time,
+    pub prefix: Prefix,
+}
+
+/// Consecutive entries of the namespace that was claimed last.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Entries {
+    pub first: Seq,
+    pub runs: Vec<Run>,
+    /// The last of them that is an old use of an invitation.
+    pub old_through: Option<Seq>,
+}
+
+/// What a backup says of its copy of a namespace. Copies are ranked by their claims, and the best is then checked.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Claim {
+    pub ns: NsId,
+    /// 0 if the namespace left the node while it was being read.
+    pub size: Seq,
+    pub root: Hash,
+    /// The era of its latest `Resume`.
+    pub resumed: Era,
+    /// The first entry that no trim or retention has dropped.
+    pub floor: Seq,
+    /// Whether a retention has set that floor, and not an entry.
+    pub is_retained: bool,
+    pub head: Option<Certified<Head>>,
+    /// False if the node was copying trimmed entries, and had not reached the trim that allows that. No data follows.
+    pub is_usable: bool,
+}
+
+/// The order of a backup's namespaces.
+pub(crate) fn place(ns: NsId, network: NsId) -> (bool, NsId) {
+    (ns != network, ns)
+}

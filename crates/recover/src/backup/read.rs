@@ -1,0 +1,198 @@
+//! Reads a backup: its preface, and then one namespace after another.
+
+use super::check::{Checker, Spread};
+use super::{BACKUP, Claim, Entries, Origin, Record, place};
+use crate::frames::{FileError, FrameReader};
+use keelway_format::{Directory, FirstPolicy, NsId, ProofError, Seq, Ticket};
+use keelway_log::audit::CopyError;
+use keelway_store::Remains;
+use std::io::{Read, Seek};
+use std::sync::Arc;
+
+#[derive(Debug, thiserror::Error)]
+pub enum BackupError {
+    #[error(transparent)]
+    File(#[from] FileError),
+    #[error("it is a backup of network {0}, not of this one")]
+    OtherNetwork(NsId),
+    #[error("its decrees, handovers or heads are not proved: {0}")]
+    Proof(#[from] ProofError),
+    #[error("its copy of namespace {ns} is false: {why}")]
+    False { ns: NsId, why: CopyError },
+    #[error("its copy of namespace {0} is not what it claims to be")]
+    NotAsClaimed(NsId),
+}
+
+/// Whether a file that starts with these bytes is meant as a backup.
+pub fn is_backup(start: &[u8]) -> bool {
+    start.starts_with(&BACKUP.magic)
+}
+
+/// A backup's copy of one namespace.
+#[derive(Clone, Debug)]
+pub(crate) struct Copy {
+    pub claim: Claim,
+    /// The offsets of its frames of data.
+    data: std::ops::Range<u64>,
+}
+
+pub(crate) enum Data {
+    Remains(Box<Remains>),
+    Entries(Entries),
+}
+
+pub(crate) struct Reader<R> {
+    frames: FrameReader<R>,
+    network: NsId,
+    pub origin: Origin,
+    pub tickets: Vec<Ticket>,
+    /// The next namespace's claim, and the offset of the frame after it.
+    ahead: Option<(Box<Claim>, u64)>,
+}
+
+impl<R: Read + Seek> Reader<R> {
+    /// Reads the first record. [`Reader::read_preface`] comes next.
+    pub fn open(file: R, network: NsId) -> Result<(Self, Arc<FirstPolicy>), BackupError> {
+        let mut frames = FrameReader::open(file, BACKUP)?;
+        let Record::Start { founding, origin } = frames.next()? else { return Err(frames.damaged().into()) };
+        if founding.id() != network {
+            return Err(BackupError::OtherNetwork(founding.id()));
+        }
+        Ok((Self { frames, network, origin, tickets: Vec::new(), ahead: None }, founding))
+    }
+
+    /// Opens a backup as far as its namespaces, with a directory of its own.
+    pub fn open_alone(file: R, network: NsId) -> Result<(Self, Directory), BackupError> {
+        let (mut reader, founding) = Self::open(file, network)?;
+        let mut directory = Directory::new(founding)?;
+        reader.read_preface(&mut directory)?;
+        Ok((reader, directory))
+    }
+
+    /// Teaches `directory` the backup's decrees and handovers.
+    pub fn read_preface(&mut self, directory: &mut Directory) -> Result<(), BackupError> {
+        loop {
+            match self.frames.next()? {
+                Record::Decree(proof) => _ = directory.learn_decree(&proof)?,
+                Record::Handover(handover) => _ = directory.learn(&handover)?,
+                Record::Ticket(ticket) => self.tickets.push(*ticket),
+                other => return Ok(self.look_ahead(other)?),
+            }
+        }
+    }
+
+    fn look_ahead(&mut self, record: Record) -> Result<(), FileError> {
+        match record {
+            Record::Namespace(claim) if claim.is_possible() => self.ahead = Some((claim, self.frames.end)),
+            Record::End => self.frames.expect_end()?,
+            _ => return Err(self.frames.damaged()),
+        }
+        Ok(())
+    }
+
+    /// Passes over the next namespace, checking only its frames' checksums.
+    pub fn next_copy(&mut self) -> Result<Option<Copy>, FileError> {
+        while let Some((claim, from)) = self.ahead.take() {
+            self.frames.go_to(from)?;
+            while Record::is_data(self.frames.advance()?) {}
+            let copy = Copy { claim: *claim, data: from..self.frames.at };
+            self.look_ahead(self.frames.decode()?)?;
+            let next = self.ahead.as_ref().map(|(next, _)| place(next.ns, self.network));
+            match next.map(|next| next.cmp(&place(copy.claim.ns, self.network))) {
+                Some(std::cmp::Ordering::Less) => return Err(self.frames.damaged()),
+                Some(std::cmp::Ordering::Equal) => {}
+                _ if copy.claim.size == 0 => {}
+                _ => return Ok(Some(copy)),
+            }
+        }
+        Ok(None)
+    }
+
+    /// Shows `take` the data of a copy that this reader has passed.
+    pub fn read<E>(
+        &mut self,
+        copy: &Copy,
+        blame: impl Fn(BackupError) -> E,
+        mut take: impl FnMut(Data) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let blame = |error: FileError| blame(error.into());
+        self.frames.go_to(copy.data.start).map_err(blame)?;
+        while self.frames.end < copy.data.end {
+            match self.frames.next().map_err(blame)? {
+                Record::Remains(part) => take(Data::Remains(part))?,
+                Record::Entries(entries) => take(Data::Entries(entries))?,
+                _ => return Err(blame(self.frames.damaged())),
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Claim {
+    fn is_possible(&self) -> bool {
+        self.size < Seq::MAX / 2
+            && (1..=self.size + 1).contains(&self.floor)
+            && self.head.as_ref().is_none_or(|head| head.item.ns == self.ns && head.item.size <= self.size)
+    }
+
+    /// Its certified head, if `directory` knows the signers. A node stores a head a moment before it
+    /// learns a new charter.
+    pub fn certified(
+        &self,
+        directory: &Directory,
+    ) -> Option<&keelway_format::Certified<keelway_format::Head>> {
+        self.head.as_ref().filter(|head| {
+            let signed = &head.certificate.statement;
+            directory.charter(&signed.committee, signed.generation).is_some()
+        })
+    }
+}
+
+/// What a backup holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Contents {
+    pub origin: Origin,
+    pub namespaces: u64,
+    /// Those that are not trimmed.
+    pub entries: u64,
+    /// The entries past their namespaces' certified heads. Only their writers' signatures and rights prove them.
+    pub uncertified: u64,
+    /// The namespaces that the node was still copying, and that no recovery can use.
+    pub unfinished: u64,
+}
+
+/// Counts what a backup claims to hold, and checks that it is whole. It proves no entry.
+pub fn skim(network: NsId, file: impl Read + Seek) -> Result<Contents, BackupError> {
+    walk(network, file, None)
+}
+
+/// Checks every entry of a backup, from the network ID alone.
+pub fn verify(network: NsId, file: impl Read + Seek, spread: Spread) -> Result<Contents, BackupError> {
+    walk(network, file, Some(spread))
+}
+
+fn walk(network: NsId, file: impl Read + Seek, spread: Option<Spread>) -> Result<Contents, BackupError> {
+    let (mut reader, directory) = Reader::open_alone(file, network)?;
+    let mut checker = spread.map(|spread| Checker::new(&directory, spread));
+    let mut contents =
+        Contents { origin: reader.origin, namespaces: 0, entries: 0, uncertified: 0, unfinished: 0 };
+    while let Some(copy) = reader.next_copy()? {
+        let claim = &copy.claim;
+        if !claim.is_usable {
+            contents.unfinished += 1;
+            continue;
+        }
+        let certified = claim.certified(&directory).map_or(0, |head| head.item.size);
+        contents.namespaces += 1;
+        contents.entries = contents.entries.saturating_add(claim.size + 1 - claim.floor);
+        contents.uncertified =
+            contents.uncertified.saturating_add(claim.size - certified.max(claim.floor - 1));
+        if let Some(checker) = &mut checker {
+            checker.begin((0, claim), &[]);
+            reader.read(&copy, |error| error, |data| checker.take(data).map_err(|fault| *fault.error))?;
+            checker.end().map_err(|fault| *fault.error)?;
+        }
+    }
+    checker.map_or(Ok(()), |mut checker| checker.finish()).map_err(|fault| *fault.error)?;
+    Ok(contents)
+}
