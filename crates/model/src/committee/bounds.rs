@@ -1,6 +1,6 @@
 //! How much may happen in one search, and the rules that a search may remove.
 
-use crate::replica::{Member, Members, Term};
+use super::replica::{Member, Members, Term};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Rule {
@@ -38,36 +38,32 @@ pub enum Rule {
     EmptyFounderCounts,
     /// "Every member" is no quorum if a majority of them are known copies that have not rejoined.
     CopiesMakeNoQuorum,
-    /// Such a copy counts an empty replica as one more, whatever that node was once told by an operator.
-    EmptyReplicasConfirmNoCopy,
     /// A vouch ends with the rejoin, and counts only while no later start has rejoined.
     VouchesEnd,
     /// A change of members begins only once a majority of the new ones have answered, ungated.
     NewVotersAreMustered,
-    /// A charter is adopted only if all its members run on copies that an operator has confirmed.
-    AdoptionNeedsEveryMember,
-    /// And only if they meet every majority of the adopting log's voters.
-    AdoptersMeetEveryMajority,
     /// A known copy that has not rejoined takes no vouch.
     CopiesTakeNoVouch,
-    /// The election after a confirmed restore leaps past the terms of the lost history.
-    TermsLeap,
-    /// It leaps to a term that goes by the clock, so that a later restore leaps further.
-    LeapsGoByTheClock,
-    /// By the time that a majority's clocks have reached.
-    LeapsGoByMostClocks,
-    /// A log that has leapt ignores the charters that it lacks from before the leap.
-    EarlierChartersAreIgnored,
-    /// But no others.
-    LaterChartersAreHeeded,
-    /// Nor one whose committee's leader speaks to it.
-    LivingLeadersPrevail,
-    /// A copy whose log contradicts its leader's starts afresh.
-    LostLogsAreDiscarded,
-    /// So does one that is offered state from after a leap that it has not made.
-    NoCatchUpAcrossALeap,
-    /// And one whose catch-up had taken its index past its log before a leap.
-    CopiesAreOnRecord,
+    /// Whoever counts a cold quorum needs a clearance, for the starts that had answered before it asked.
+    Clearance,
+    /// A leader leaves a joint charter only once that is recorded outside.
+    RecordBeforeLeave,
+    /// A log reaches a certificate only with an entry of its term at its index.
+    ReachComparesTerms,
+    /// The uncommitted tail counts for that.
+    TailReaches,
+    /// A parent takes a roll call for as long as the child that takes the roster from it has not started.
+    RollCallUntilBirth,
+    /// A member that has stored a decree stops the replaced replicas.
+    Fence,
+    /// The roster holds a decree before its era begins, and then clears no replaced committee.
+    DecreeInRoster,
+    /// Storing a decree advances the flush counter that the note holds.
+    DecreeAdvancesNote,
+    /// A joint entry needs the approvals of a majority of the present members.
+    Approvals,
+    /// A member goes along with a joint entry that has them, whatever it thinks by then.
+    NeverWithheld,
 }
 
 /// One search. Members are numbered from 0.
@@ -95,8 +91,16 @@ pub struct Bounds {
     pub pauses: bool,
     /// A restore is of files, which the member can tell. Otherwise it is of an image.
     pub restores_show: bool,
-    /// All the restorable members may be backed up at one moment, and copies may adopt a later charter.
-    pub adoptions: bool,
+    /// Members are restored only once the move has finished or the new era has begun, so that a majority of them may be.
+    pub late_restores: bool,
+    /// Cold quorums ask for clearances. Otherwise they go ahead, which allows more and takes fewer states.
+    pub cold_starts: bool,
+    /// The carve-out hands the roster to the child.
+    pub child_takes_roster: bool,
+    /// The stewards may replace the parent by a decree that names these members lost.
+    pub named_lost: Option<Members>,
+    /// The move needs approvals. Otherwise every member has given one.
+    pub approvals: bool,
     /// The members that never say anything.
     pub dead: Members,
     pub vouches: u8,
@@ -118,7 +122,11 @@ impl Bounds {
         moves: false,
         pauses: false,
         restores_show: false,
-        adoptions: false,
+        late_restores: false,
+        cold_starts: false,
+        child_takes_roster: false,
+        named_lost: None,
+        approvals: false,
         dead: Members::NONE,
         vouches: 0,
         without: None,

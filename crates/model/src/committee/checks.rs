@@ -1,9 +1,9 @@
 //! The searches that the tests run, and wider ones that are run by hand.
 
-use crate::replica::Members;
-use crate::{Bounds, ELECTABLE, NO_LOSS, ONE_LEADER, ONE_OWNER};
+use super::replica::Members;
+use super::{APPROVED, Bounds, ELECTABLE, NO_LOSS, ONE_LEADER, ONE_OWNER, REPLACED};
 
-pub const PROMISES: &[&str] = &[NO_LOSS, ONE_LEADER, ONE_OWNER, ELECTABLE];
+pub const PROMISES: &[&str] = &[NO_LOSS, ONE_LEADER, ONE_OWNER, APPROVED, ELECTABLE];
 
 const ONE_RESTORE: Bounds = Bounds { restorable: Members::of(&[1]), ..Bounds::CALM };
 const MOVE: Option<Members> = Some(Members::of(&[1, 2, 3]));
@@ -51,18 +51,28 @@ pub const LONE_FOUNDER: Bounds = Bounds {
 pub const UNBORN_CHILD: Bounds =
     Bounds { restorable: Members::of(&[0, 1]), backups: false, terms: [1, 1], ..FILES };
 
-/// One seat moves after all are backed up, and any of the new members may be restored and confirmed.
-pub const ADOPTION: Bounds = Bounds {
-    new_voters: MOVE,
-    restorable: Members::of(&[1, 2, 3]),
-    backups: false,
-    adoptions: true,
-    terms: [1, 0],
-    ..FILES
+const COLD: Bounds = Bounds { cold_starts: true, ..Bounds::CALM };
+/// The founders leave for a fourth member. Two of them then return from images, and the third may be a deposed leader.
+pub const FORMER_IMAGES: Bounds = Bounds {
+    new_voters: Some(Members::of(&[3])),
+    restorable: Members::of(&[1, 2]),
+    late_restores: true,
+    writes: 1,
+    ..COLD
 };
-/// The same, where only one member stays.
-pub const LONE_ADOPTER: Bounds =
-    Bounds { new_voters: Some(Members::of(&[2])), restorable: Members::of(&[2]), ..ADOPTION };
+pub const POWER_CUT_IN_A_MOVE: Bounds =
+    Bounds { voters: Members::of(&[0, 1]), new_voters: Some(Members::of(&[1, 2])), reboots: 1, ..COLD };
+pub const POWER_CUT_IN_A_BIRTH: Bounds =
+    Bounds { voters: Members::of(&[0, 1]), terms: [2, 1], child_takes_roster: true, reboots: 2, ..COLD };
+/// One member is named lost and runs on. The others store the decree, and may then return from images.
+pub const DECREE: Bounds = Bounds {
+    terms: [1, 0],
+    named_lost: Some(Members::of(&[0])),
+    late_restores: true,
+    restorable: Members::of(&[1, 2]),
+    ..COLD
+};
+pub const APPROVAL: Bounds = Bounds { approvals: true, terms: [1, 0], ..CHANGE };
 
 /// A majority may be restored in these, and then rightly waits for an operator. So nobody need be electable.
 const MANY_COPIES: &[(&str, Bounds)] = &[
@@ -70,10 +80,10 @@ const MANY_COPIES: &[(&str, Bounds)] = &[
     ("two restores", TWO_RESTORES),
     ("lone founder", LONE_FOUNDER),
     ("unborn child", UNBORN_CHILD),
-    ("adoption", ADOPTION),
-    ("lone adopter", LONE_ADOPTER),
+    ("former images", FORMER_IMAGES),
+    ("decree", DECREE),
 ];
-const SAFETY: &[&str] = &[NO_LOSS, ONE_LEADER, ONE_OWNER];
+const SAFETY: &[&str] = &[NO_LOSS, ONE_LEADER, ONE_OWNER, REPLACED];
 
 /// Each search that the tests run, with what it must keep.
 pub fn quick() -> impl Iterator<Item = (&'static str, Bounds, &'static [&'static str])> {
@@ -96,13 +106,31 @@ const QUICK: &[(&str, Bounds)] = &[
     ("vouch and pause", VOUCH_AND_PAUSE),
     ("vouch for a copy", VOUCH_FOR_A_COPY),
     ("shrink", SHRINK),
+    ("power cut in a move", POWER_CUT_IN_A_MOVE),
+    ("power cut in a birth", POWER_CUT_IN_A_BIRTH),
+    ("approval", APPROVAL),
 ];
 
-pub const WIDE: &[(&str, Bounds)] = &[
+/// Each search that takes too long for a test, with what it must keep.
+pub fn wide() -> impl Iterator<Item = (&'static str, Bounds, &'static [&'static str])> {
+    let whole = WIDE.iter().map(|(name, bounds)| (*name, *bounds, PROMISES));
+    whole.chain(WIDE_WITH_MANY_COPIES.iter().map(|(name, bounds)| (*name, *bounds, SAFETY)))
+}
+
+const WIDE: &[(&str, Bounds)] = &[
     ("restore, 3 terms", Bounds { terms: [3, 0], lost_answers: true, ..RESTORE }),
     ("moved disk, 3 terms", Bounds { terms: [3, 0], lost_answers: true, restarts: 1, ..MOVED_DISK }),
     ("five, 2 terms", Bounds { terms: [2, 0], writes: 0, ..FIVE }),
     ("change and restore, 2 terms", Bounds { terms: [2, 0], ..CHANGE_AND_RESTORE }),
     ("carve-out and moved disk", Bounds { moves: true, ..CARVE_OUT }),
     ("carve-out and change", Bounds { terms: [1, 1], ..CHANGE_AND_RESTORE }),
+    ("power cut in a move of three", Bounds { new_voters: MOVE, reboots: 2, terms: [1, 0], ..COLD }),
+    ("approval, 2 terms", Bounds { terms: [2, 0], ..APPROVAL }),
+];
+
+const WIDE_WITH_MANY_COPIES: &[(&str, Bounds)] = &[
+    ("reboot and former images", Bounds { reboots: 1, writes: 0, ..FORMER_IMAGES }),
+    ("decree, 2 terms", Bounds { terms: [2, 0], ..DECREE }),
+    ("decree and backups", Bounds { backups: true, reboots: 1, ..DECREE }),
+    ("decree in a move", Bounds { new_voters: MOVE, ..DECREE }),
 ];

@@ -1,8 +1,10 @@
 //! Elections, replication and commits. Each step returns `None` if it cannot happen.
 
-use crate::replica::{Answer, Entry, Gate, Index, Kind, MAX_MEMBERS, Member, Members, Replica, Role, Term};
-use crate::state::{Broken, Committee, OldCopy, State};
-use crate::{Bounds, Rule};
+use super::replica::{
+    Answer, Entry, Index, Kind, MAX_MEMBERS, Member, Members, Replica, Role, Standing, Term,
+};
+use super::state::{Broken, Committee, OldCopy, State};
+use super::{Bounds, Rule};
 
 impl Bounds {
     pub(crate) fn vote(
@@ -13,6 +15,7 @@ impl Bounds {
         term: Term,
         voter: Member,
     ) -> Option<()> {
+        require(self.listens(state, committee, candidate, voter))?;
         let ballot = (candidate, state.node(candidate).start);
         let asker = state.replica_mut(committee, candidate)?;
         require(self.may_campaign(asker, candidate) && asker.config(self)?.is_voter(voter))?;
@@ -30,11 +33,25 @@ impl Bounds {
 
         let answer = state.answer(self, committee, voter, 0);
         state.replica_mut(committee, candidate)?.answers[usize::from(voter)] = Some(answer);
-        if self.has_answers(state, committee, candidate, 0) {
-            self.lead(state, committee, candidate)
-        } else {
-            Some(())
+        self.count(state, committee, candidate)
+    }
+
+    /// Acts on the answers that a candidate or a leader has.
+    pub(crate) fn count(&self, state: &mut State, committee: Committee, counter: Member) -> Option<()> {
+        match state.replica(committee, counter)?.role {
+            Role::Candidate if self.has_answers(state, committee, counter, 0) => {
+                self.lead(state, committee, counter)
+            }
+            Role::Leader => self.commit(state, committee, counter),
+            _ => Some(()),
         }
+    }
+
+    /// Whether both replicas run, and `to` goes along with the log of `from`.
+    fn listens(&self, state: &State, committee: Committee, from: Member, to: Member) -> bool {
+        !self.is_stopped(state, from)
+            && !self.is_stopped(state, to)
+            && !self.withholds(state, committee, from, to)
     }
 
     fn may_campaign(&self, replica: &Replica, member: Member) -> bool {
@@ -43,7 +60,12 @@ impl Bounds {
     }
 
     /// The latest answers that `member` has, with its own.
-    fn answers(&self, state: &State, committee: Committee, member: Member) -> [Option<Answer>; MAX_MEMBERS] {
+    pub(crate) fn answers(
+        &self,
+        state: &State,
+        committee: Committee,
+        member: Member,
+    ) -> [Option<Answer>; MAX_MEMBERS] {
         let replica = state.replica(committee, member).expect("it campaigns or leads");
         let mut answers = replica.answers;
         answers[usize::from(member)] = Some(state.answer(self, committee, member, replica.last_index()));
@@ -53,7 +75,8 @@ impl Bounds {
     /// Whether `member` has a quorum of answers that reach `index`.
     fn has_answers(&self, state: &State, committee: Committee, member: Member, index: Index) -> bool {
         let answers = self.answers(state, committee, member);
-        self.is_quorum(state, committee, member, |voter| {
+        let is_cleared = |voter, said| self.is_cleared(state, committee, member, voter, said);
+        self.is_quorum(state, committee, member, is_cleared, |voter| {
             answers[usize::from(voter)].filter(|answer| answer.index >= index)
         })
     }
@@ -63,20 +86,19 @@ impl Bounds {
         state: &State,
         committee: Committee,
         member: Member,
+        is_cleared: impl Fn(Member, Answer) -> bool,
         answer: impl Fn(Member) -> Option<Answer>,
     ) -> bool {
         let counter = state.replica(committee, member);
         let Some((counter, config)) = counter.and_then(|it| Some((it, it.config(self)?))) else {
             return false;
         };
-        let is_copy = state.answer(self, committee, member, 0).is_copy;
-        // The worst case: an empty replica's node was confirmed long ago, and so does not say that it is a copy.
-        let may_be_old = |said: Answer| match said.gate {
-            Gate::Empty if is_copy => self.has(Rule::EmptyReplicasConfirmNoCopy),
-            _ => said.is_copy,
-        };
         config.has_quorum(self, |voter| {
-            answer(voter).map(|said| (counter.believes(self, voter, said), may_be_old(said)))
+            answer(voter).map(|said| Standing {
+                is_ungated: counter.believes(self, voter, said),
+                is_copy: said.is_copy,
+                is_cleared: is_cleared(voter, said),
+            })
         })
     }
 
@@ -125,10 +147,21 @@ impl Bounds {
         let child_is_pending =
             has(Kind::CarveOut) && state.history[Committee::Child as usize].committed.is_empty();
         let is_next = committee == Committee::Parent && !has(kind);
+        require(!self.is_stopped(state, leader))?;
         require(match kind {
             Kind::Write => state.used.writes < self.writes,
-            Kind::Joint => is_next && is_settled && !child_is_pending && self.is_mustered(state, leader)?,
-            Kind::Leave => is_next && is_settled && replica.find(Kind::Joint)? <= replica.commit,
+            Kind::LateWrite => is_next && self.has_era_begun(state),
+            Kind::Joint => {
+                let is_approved = self.is_approved(state) || !self.has(Rule::Approvals);
+                is_next
+                    && is_settled
+                    && is_approved
+                    && !child_is_pending
+                    && self.is_mustered(state, leader)?
+            }
+            Kind::Leave => {
+                is_next && is_settled && replica.find(Kind::Joint)? <= replica.commit && self.may_leave(state)
+            }
             Kind::CarveOut => is_next && self.terms[1] > 0 && replica.config(self)?.outgoing == Members::NONE,
             Kind::Rejoin(..) => false,
         })?;
@@ -142,11 +175,11 @@ impl Bounds {
     fn is_mustered(&self, state: &State, leader: Member) -> Option<bool> {
         let (voters, replica) = (self.new_voters?, state.replica(Committee::Parent, leader)?);
         let answers = self.answers(state, Committee::Parent, leader);
-        let counts = |voter: &Member| {
-            answers[usize::from(*voter)].is_some_and(|said| replica.believes(self, *voter, said))
+        let counts = |voter: Member| {
+            answers[usize::from(voter)].is_some_and(|said| replica.believes(self, voter, said))
         };
         let is_asked = self.dead != Members::NONE && self.has(Rule::NewVotersAreMustered);
-        Some(!is_asked || voters.iter().filter(counts).count() > voters.iter().count() / 2)
+        Some(!is_asked || voters.has_majority(counts))
     }
 
     pub(crate) fn replicate(
@@ -157,6 +190,7 @@ impl Bounds {
         follower: Member,
         answered: bool,
     ) -> Option<()> {
+        require(self.listens(state, committee, leader, follower))?;
         let source = *state.replica(committee, leader)?;
         let is_voter = source.config(self)?.is_voter(follower);
         require(is_voter || committee == Committee::Parent && self.new_voters?.has(follower))?;
@@ -209,25 +243,28 @@ impl Bounds {
     }
 
     /// Whether each committee could elect somebody with every living member up. While none is dead and no start ID has
-    /// changed, it must also manage with any one member down.
+    /// changed, three or more must also manage with any one member down.
     pub(crate) fn is_electable(&self, state: &State) -> bool {
         let same_starts = state.starts == [0; MAX_MEMBERS] && !state.copies.contains(&OldCopy::Restored);
-        let mut outages =
-            self.members().filter(|_| same_starts && self.dead == Members::NONE).map(Some).chain([None]);
+        let has_spare = self.dead == Members::NONE && self.voters.iter().count() > 2;
+        let mut outages = self.members().filter(|_| same_starts && has_spare).map(Some).chain([None]);
         outages.all(|down| {
             [Committee::Parent, Committee::Child].iter().all(|it| self.can_elect(state, *it, down))
         })
     }
 
-    fn can_elect(&self, state: &State, committee: Committee, down: Option<Member>) -> bool {
+    pub(crate) fn can_elect(&self, state: &State, committee: Committee, down: Option<Member>) -> bool {
         let log_end = |member| state.replica(committee, member).copied().unwrap_or_default().log_end();
         let up = || self.living().filter(|member| Some(*member) != down);
         let wins = |member: Member| {
             let stands =
                 state.replica(committee, member).is_some_and(|replica| self.may_campaign(replica, member));
+            let is_cleared = |_, _| !self.cold_starts || self.would_clear(state, committee, member);
             stands
-                && self.is_quorum(state, committee, member, |voter| {
-                    let grants = up().any(|one| one == voter) && log_end(member) >= log_end(voter);
+                && self.is_quorum(state, committee, member, is_cleared, |voter| {
+                    let grants = up().any(|one| one == voter)
+                        && log_end(member) >= log_end(voter)
+                        && self.listens(state, committee, member, voter);
                     grants.then(|| state.answer(self, committee, voter, 0))
                 })
         };

@@ -1,7 +1,8 @@
 //! Every promise holds within the quick bounds, and every rule is needed for one of them.
 
-use keelway_model::checks::*;
-use keelway_model::{Bounds, ELECTABLE, Eras, NO_FORK, NO_LOSS, ONE_LEADER, ONE_OWNER, Rule, search};
+use keelway_model::committee::checks::*;
+use keelway_model::committee::{APPROVED, Bounds, ELECTABLE, NO_LOSS, ONE_LEADER, ONE_OWNER, REPLACED, Rule};
+use keelway_model::search;
 
 const THREADS: usize = 2;
 
@@ -38,12 +39,20 @@ fn every_rule_is_needed() {
         (Rule::CopiesMakeNoQuorum, FORMER_MEMBERS, NO_LOSS),
         (Rule::CopiesMakeNoQuorum, TWO_RESTORES, NO_LOSS),
         (Rule::CopiesMakeNoQuorum, LONE_FOUNDER, NO_LOSS),
-        (Rule::EmptyReplicasConfirmNoCopy, UNBORN_CHILD, ONE_LEADER),
+        (Rule::CopiesMakeNoQuorum, UNBORN_CHILD, ONE_LEADER),
         (Rule::VouchesEnd, VOUCH_AND_PAUSE, NO_LOSS),
         (Rule::CopiesTakeNoVouch, VOUCH_FOR_A_COPY, NO_LOSS),
         (Rule::NewVotersAreMustered, SHRINK, ELECTABLE),
-        (Rule::AdoptionNeedsEveryMember, ADOPTION, NO_LOSS),
-        (Rule::AdoptersMeetEveryMajority, LONE_ADOPTER, NO_LOSS),
+        (Rule::Clearance, FORMER_IMAGES, NO_LOSS),
+        (Rule::RecordBeforeLeave, FORMER_IMAGES, NO_LOSS),
+        (Rule::ReachComparesTerms, FORMER_IMAGES, NO_LOSS),
+        (Rule::TailReaches, POWER_CUT_IN_A_MOVE, ELECTABLE),
+        (Rule::RollCallUntilBirth, POWER_CUT_IN_A_BIRTH, ELECTABLE),
+        (Rule::Fence, DECREE, REPLACED),
+        (Rule::DecreeInRoster, DECREE, REPLACED),
+        (Rule::DecreeAdvancesNote, DECREE, REPLACED),
+        (Rule::Approvals, APPROVAL, APPROVED),
+        (Rule::NeverWithheld, APPROVAL, ELECTABLE),
     ];
     let unneeded = needs.into_iter().filter(|(rule, bounds, promise)| {
         let search = search(Bounds { without: Some(*rule), ..*bounds }, &[promise], THREADS);
@@ -52,27 +61,4 @@ fn every_rule_is_needed() {
         steps.is_none()
     });
     assert_eq!(unneeded.map(|(rule, ..)| rule).collect::<Vec<_>>(), []);
-}
-
-#[test]
-fn histories_are_told_apart_and_each_rule_for_that_is_needed() {
-    let whole = search(Eras::default(), &[NO_LOSS, NO_FORK], THREADS);
-    println!("eras: {} states", whole.states);
-    assert_eq!(whole.counterexample, None);
-    assert!(whole.states > 1000, "it explores next to nothing");
-    for (rule, promise) in [
-        (Rule::TermsLeap, NO_LOSS),
-        (Rule::LeapsGoByTheClock, NO_LOSS),
-        (Rule::LeapsGoByMostClocks, NO_LOSS),
-        (Rule::EarlierChartersAreIgnored, NO_LOSS),
-        (Rule::LaterChartersAreHeeded, NO_FORK),
-        (Rule::LivingLeadersPrevail, NO_FORK),
-        (Rule::LostLogsAreDiscarded, NO_LOSS),
-        (Rule::NoCatchUpAcrossALeap, NO_LOSS),
-        (Rule::CopiesAreOnRecord, NO_LOSS),
-    ] {
-        let found = search(Eras { without: Some(rule) }, &[promise], THREADS).counterexample;
-        println!("without {rule:?}: {found:?}");
-        assert!(found.is_some(), "{rule:?} is not needed");
-    }
 }

@@ -1,7 +1,8 @@
 //! Everything that exists in one state of the model.
 
-use crate::replica::{Answer, Config, Gate, Index, Kind, Log, MAX_MEMBERS, Member, Members, Replica, Start};
-use crate::{Bounds, Rule};
+use super::outside::Outside;
+use super::replica::{Answer, Config, Gate, Index, Kind, Log, MAX_MEMBERS, Member, Members, Replica, Start};
+use super::{Bounds, Rule};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Committee {
@@ -10,12 +11,14 @@ pub enum Committee {
 }
 
 /// A running member, or a copy of its disk.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Node {
     pub start: Start,
     pub vouched: bool,
     /// The first start since its files were last copied.
     pub copied_at: Option<Start>,
+    /// It has stored the decree.
+    pub is_fenced: bool,
     pub replicas: [Option<Replica>; 2],
 }
 
@@ -64,26 +67,25 @@ pub struct State {
     pub history: [History; 2],
     pub broken: Option<Broken>,
     pub used: Used,
-    /// How many entries were committed when all members were backed up.
-    pub backed_up: Index,
+    pub outside: Outside,
+    /// The members that have signed an approval of the move, and those that would no longer sign one.
+    pub approvers: Members,
+    pub regretters: Members,
 }
 
 impl Node {
     pub fn founder(bounds: &Bounds) -> Self {
         let birth = Config { voters: bounds.voters, outgoing: Members::NONE, rejoins: [0; MAX_MEMBERS] };
         Self {
-            start: 0,
-            vouched: false,
-            copied_at: None,
             replicas: [Some(Replica { birth: Some(birth), ..Replica::default() }), None],
+            ..Self::default()
         }
     }
 }
 
 impl State {
     pub fn founded(bounds: &Bounds) -> Self {
-        let mut nodes =
-            [Node { start: 0, vouched: false, copied_at: None, replicas: [None; 2] }; MAX_MEMBERS];
+        let mut nodes = [Node::default(); MAX_MEMBERS];
         bounds.members().for_each(|member| nodes[usize::from(member)] = Node::founder(bounds));
         Self {
             nodes,
@@ -92,7 +94,9 @@ impl State {
             history: Default::default(),
             broken: None,
             used: Used::default(),
-            backed_up: 0,
+            outside: Outside::default(),
+            approvers: Members::NONE,
+            regretters: Members::NONE,
         }
     }
 
@@ -126,7 +130,8 @@ impl State {
         }
     }
 
-    pub fn is_carved_out(&self) -> bool {
-        self.history[Committee::Parent as usize].committed.iter().any(|entry| entry.kind == Kind::CarveOut)
+    /// Whether the parent has committed an entry of this kind.
+    pub fn has_committed(&self, kind: Kind) -> bool {
+        self.history[Committee::Parent as usize].committed.iter().any(|entry| entry.kind == kind)
     }
 }

@@ -1,9 +1,9 @@
 //! What hosts and operators do: restarts, the restart note, old copies, vouching, and the birth of a child.
 
-use crate::consensus::require;
-use crate::replica::{Kind, Member, Replica};
-use crate::state::{Committee, Node, OldCopy, State};
-use crate::{Action, Bounds, Rule};
+use super::consensus::require;
+use super::replica::{Kind, Member, Replica};
+use super::state::{Committee, Node, OldCopy, State};
+use super::{Action, Bounds, Rule};
 
 impl Bounds {
     pub(crate) fn host_actions(&self, state: &State, member: Member, actions: &mut Vec<Action>) {
@@ -17,15 +17,17 @@ impl Bounds {
             && !is_refused
             && state.node(member).start > 0
             && !state.node(member).vouched;
+        let may_restore =
+            !self.late_restores || state.has_committed(Kind::Leave) || self.has_era_begun(state);
         let possible = [
             (Action::Replay(member), self.terms[1] > 0),
-            (Action::HearOfBirth(member), state.is_carved_out()),
+            (Action::HearOfBirth(member), state.has_committed(Kind::CarveOut)),
             (Action::Restart(member), state.used.restarts < self.restarts),
             (Action::Reboot(member), state.used.reboots < self.reboots),
             (Action::BackUp(member), restorable && not_taken && self.backups),
             (Action::MoveDisk(member), restorable && not_taken && self.moves),
             (Action::Pause(member), restorable && not_taken && self.pauses),
-            (Action::Restore(member), restorable && *copy != OldCopy::Restored),
+            (Action::Restore(member), restorable && may_restore && *copy != OldCopy::Restored),
             (Action::Vouch(member), may_vouch && state.used.vouches < self.vouches),
         ];
         actions.extend(possible.into_iter().filter_map(|(action, possible)| possible.then_some(action)));
@@ -39,7 +41,8 @@ impl Bounds {
     }
 
     pub(crate) fn restore(&self, state: &mut State, member: Member) -> Option<()> {
-        let latest = state.node(member).on_disk();
+        let mut latest = state.node(member).on_disk();
+        latest.is_fenced &= self.has(Rule::DecreeAdvancesNote);
         // The note has the start ID and the flush counter of the last disk that ran on its host.
         // A member that can tell a copy drops it.
         let matches = |old: &Node| {
@@ -93,7 +96,7 @@ impl Node {
     fn on_disk(mut self) -> Self {
         self.vouched = false;
         for replica in self.replicas.iter_mut().flatten() {
-            replica.commit = 0;
+            (replica.commit, replica.cleared) = (0, None);
             replica.step_down();
         }
         self

@@ -2,7 +2,7 @@
 
 use tinyvec::ArrayVec;
 
-use crate::{Bounds, Rule};
+use super::{Bounds, Rule};
 
 pub const MAX_MEMBERS: usize = 5;
 /// No check's bounds allow a longer log. One that did would panic, not cut the search short.
@@ -17,7 +17,7 @@ pub type Start = u8;
 pub type Log = ArrayVec<[Entry; MAX_ENTRIES]>;
 
 /// A set of members.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Members(u8);
 
 impl Members {
@@ -38,6 +38,10 @@ impl Members {
         self.0 >> member & 1 == 1
     }
 
+    pub fn has_majority(self, test: impl Fn(Member) -> bool) -> bool {
+        2 * self.iter().filter(|member| test(*member)).count() > self.iter().count()
+    }
+
     pub fn iter(self) -> impl Iterator<Item = Member> {
         (0..MAX_MEMBERS as Member).filter(move |member| self.has(*member))
     }
@@ -47,6 +51,8 @@ impl Members {
 pub enum Kind {
     #[default]
     Write,
+    /// A write that is sent after the era of the decree has begun.
+    LateWrite,
     Rejoin(Member, Start),
     Joint,
     Leave,
@@ -66,19 +72,28 @@ pub struct Config {
     pub rejoins: [Start; MAX_MEMBERS],
 }
 
+/// How a counter takes one member's answer.
+#[derive(Clone, Copy, Default)]
+pub struct Standing {
+    pub is_ungated: bool,
+    pub is_copy: bool,
+    pub is_cleared: bool,
+}
+
 impl Config {
     pub fn is_voter(&self, member: Member) -> bool {
         self.voters.with(self.outgoing).has(member)
     }
 
-    /// `answer` is `None` for a voter that does not agree, or else whether it counts as ungated and is a known copy.
-    pub fn has_quorum(&self, bounds: &Bounds, answer: impl Fn(Member) -> Option<(bool, bool)>) -> bool {
+    /// `answer` is `None` for a voter that does not agree.
+    pub fn has_quorum(&self, bounds: &Bounds, answer: impl Fn(Member) -> Option<Standing>) -> bool {
         let agrees = |half: Members| {
             let size = half.iter().count();
-            let answers: ArrayVec<[(bool, bool); MAX_MEMBERS]> = half.iter().filter_map(&answer).collect();
-            let ungated = answers.iter().filter(|(ungated, _)| *ungated || !bounds.has(Rule::Gate)).count();
-            let copies = answers.iter().filter(|(ungated, is_copy)| *is_copy && !ungated).count();
-            let is_founded = copies <= size / 2 || !bounds.has(Rule::CopiesMakeNoQuorum);
+            let answers: ArrayVec<[Standing; MAX_MEMBERS]> = half.iter().filter_map(&answer).collect();
+            let ungated = answers.iter().filter(|one| one.is_ungated || !bounds.has(Rule::Gate)).count();
+            let copies = answers.iter().filter(|one| one.is_copy && !one.is_ungated).count();
+            let is_founded = (copies <= size / 2 || !bounds.has(Rule::CopiesMakeNoQuorum))
+                && answers.iter().all(|one| one.is_ungated || one.is_cleared);
             let excused = usize::from(!bounds.has(Rule::LostMembersCount));
             ungated > size / 2
                 || answers.len() + excused >= size && is_founded && bounds.has(Rule::EveryMemberIsAQuorum)
@@ -114,7 +129,7 @@ pub enum Role {
     Leader,
 }
 
-/// `commit`, `role` and `answers` are in memory. The rest is on disk.
+/// `commit`, `role`, `answers` and `cleared` are in memory. The rest is on disk.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Replica {
     /// `None` in an empty replica.
@@ -127,6 +142,8 @@ pub struct Replica {
     pub commit: Index,
     pub role: Role,
     pub answers: [Option<Answer>; MAX_MEMBERS],
+    /// The starts that its latest clearance names.
+    pub cleared: Option<[Option<Start>; MAX_MEMBERS]>,
 }
 
 impl Replica {
@@ -150,7 +167,7 @@ impl Replica {
                 Kind::Rejoin(member, start) => config.rejoins[usize::from(member)] = start,
                 Kind::Joint => (config.outgoing, config.voters) = (config.voters, bounds.new_voters?),
                 Kind::Leave => config.outgoing = Members::NONE,
-                Kind::Write | Kind::CarveOut => {}
+                Kind::Write | Kind::LateWrite | Kind::CarveOut => {}
             }
         }
         Some(config)

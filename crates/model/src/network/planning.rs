@@ -1,0 +1,110 @@
+//! The stewards plan a recovery from the nodes that answer, and sign its decree.
+
+use super::judge::Broken;
+use super::lines::{Line, NS};
+use super::nodes::Nodes;
+use super::state::{Decree, Facts, Group, Source, State};
+use super::{Action, Bounds, Out, Rule};
+
+impl Bounds {
+    pub(super) fn plans(&self, state: &State, out: Out) {
+        let running = self.nodes & !state.dead;
+        for unheard in
+            running.subsets().filter(|set| state.budget.recoveries > 0 && set.count() <= self.unheard)
+        {
+            let heard = running & !unheard;
+            for (prefix, members) in self.heirs.iter().filter(|(_, members)| heard.has_all(*members)) {
+                if let Some(decree) = self.draft(state, *prefix, heard) {
+                    self.sign(state, Decree { named: *members, ..decree }, heard, out);
+                }
+            }
+        }
+    }
+
+    /// The decree for `prefix` without its members and seed, unless that committee works.
+    fn draft(&self, state: &State, prefix: u8, heard: Nodes) -> Option<Decree> {
+        let mut known = self.facts_of(state, heard);
+        known.decrees |= 1;
+        for (d, _) in state.signed().filter(|_| self.has(Rule::StewardsRemember)) {
+            self.learn_decree(state, &mut known, d);
+        }
+        let is_current = |(g, group): &(usize, &Group)| {
+            known.has_decree(group.decree.into())
+                && is_born(&known, group)
+                && !self.is_fenced_by(state, &known, *g)
+        };
+        let works = |g: usize, group: &Group| {
+            let (members, outgoing) = group.charter(known.proven[g].max(1));
+            let sound = heard & !group.forgot;
+            !group.holders(|held| held > 0).is_empty()
+                && sound.is_most_of(members)
+                && (outgoing.is_empty() || sound.is_most_of(outgoing))
+        };
+        let current = || state.all().filter(is_current);
+        let (_, old) = current().filter(|(g, group)| group.prefix == prefix && !works(*g, group)).last()?;
+        let kept = current()
+            .filter(|(g, group)| group.prefix > prefix && works(*g, group) && self.has(Rule::KeepsLiving));
+        let earlier = state.signed().filter(|(d, _)| known.has_decree(*d));
+        Some(Decree {
+            era: earlier.map(|(_, one)| one.era).max().unwrap_or(0) + 1,
+            prefix,
+            end: kept.map(|(_, group)| group.prefix).fold(old.end, u8::min),
+            group: state.group_count,
+            lost: self.nodes & !heard,
+            known,
+            ..Decree::default()
+        })
+    }
+
+    fn sign(&self, state: &State, mut decree: Decree, heard: Nodes, out: Out) {
+        let Decree { prefix, end, named: members, lost, .. } = decree;
+        let mut next = *state;
+        for ns in prefix..end {
+            let sources = self.sources(state, heard, ns);
+            let read = |source: &Source| self.read(state, *source, ns);
+            let best =
+                sources.iter().copied().max_by_key(|source| self.rank(&read(source))).unwrap_or_default();
+            let is_conflict = |source: &Source| match self.has(Rule::CopiesMayPartAtResume) {
+                true => !state.part_by_consent(&read(&best), &read(source)),
+                false => read(&best).parting(&read(source)).is_some(),
+            };
+            if best.unsaved == 0 && sources.iter().any(|source| source.unsaved == 0 && is_conflict(source)) {
+                next.broken = Some(Broken::NoPlanCanBeMade);
+            }
+            decree.seed[usize::from(ns)] = best;
+        }
+        for (h, group) in state.all().filter(|_| decree.covers(self.roster)) {
+            next.groups[h].is_forgotten |= decree.known.proven[h] < group.last_joint(group.len);
+        }
+        next.add(Group::new(prefix, end, state.decree_count, members));
+        next.decrees[usize::from(state.decree_count)] = decree;
+        next.decree_count += 1;
+        next.budget.recoveries -= 1;
+        next.broken = next.broken.or(self.judge_plan(state, &next, heard));
+        out(Action::Sign { prefix, end, members, lost }, &next);
+    }
+
+    pub(super) fn rank(&self, line: &Line) -> (u8, usize) {
+        (if self.has(Rule::ResumeOutranksSize) { line.resumed().0 } else { 0 }, line.len())
+    }
+
+    /// The copies of `ns` that these nodes hand over, and that a plan believes.
+    pub(super) fn sources(&self, state: &State, nodes: Nodes, ns: u8) -> Vec<Source> {
+        let mut sources = Vec::new();
+        for (g, group) in state.all().filter(|(_, group)| group.covers(ns)) {
+            for node in (nodes & group.holders(|held| held > 0)).iter() {
+                let has_tail = group.strays.has(node) && ns == NS && !self.has(Rule::CommittedOnly);
+                sources.push(Source { group: g as u8, len: group.held[node], unsaved: has_tail.into() });
+            }
+        }
+        // An operator drops the last entry of its copy, and adds two well-signed writes that no head covers.
+        let may_forge = ns == NS && state.budget.forgeries > 0 && !self.has(Rule::ExtendsCertifiedHeads);
+        let honest = sources.last().copied().filter(|source| may_forge && source.len > 1);
+        sources.extend(honest.map(|source| Source { len: source.len - 1, unsaved: 2, ..source }));
+        sources
+    }
+}
+
+pub(super) fn is_born(known: &Facts, group: &Group) -> bool {
+    group.birth.is_none_or(|(parent, born_at)| known.proven[usize::from(parent)] >= born_at)
+}
