@@ -55,7 +55,7 @@ impl Holding {
 }
 
 /// The era of the latest `Resume` among these entries, or 0.
-pub(crate) fn resumed_in(entries: &[Entry]) -> Era {
+fn resumed_in(entries: &[Entry]) -> Era {
     let era = |entry: &Entry| match &entry.write.body.action {
         Action::Change(change) if let Change::Resume { era, .. } = **change => Some(era),
         _ => None,

@@ -1,15 +1,27 @@
 //! The operators' and stewards' side of a recovery.
 //!
+//! A [`Backup`] copies one node's applied entries. [`plan`] merges backups into the seeds of new committees, and drafts
+//! the decree that names them. Once the stewards have signed it, [`apply`] takes it to the nodes.
+//!
 //! It has no sockets, clocks or randomness, so the simulator runs the same code as the command line.
 
+mod apply;
 pub mod backup;
+mod error;
 mod frames;
 mod holdings;
+mod network;
+mod plan;
 mod seed;
+mod seed_file;
 
+pub use apply::{Applied, apply};
 pub use backup::{Backup, Source};
+pub use error::{Error, Named, Stopped};
 pub use frames::FileError;
 pub use holdings::{Range, holdings};
+pub use network::Network;
+pub use plan::{Findings, Options, PassedOver, Plan, Tail, Taken, Totals, is_plan, plan};
 pub use seed::{Piece, SeedPart};
 
 use keelway_format::Hash;

@@ -81,7 +81,6 @@ impl Entries {
 }
 
 /// What is wrong, and with which backup.
-#[expect(dead_code)]
 pub(crate) struct Fault {
     pub source: Source,
     /// The other backup, if the fault is that the two differ.

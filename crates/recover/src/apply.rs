@@ -1,0 +1,326 @@
+//! Carries out a signed plan.
+//!
+//! It keeps no state: each step can be repeated, and the nodes say how far they have come. No node forgets or loads
+//! anything until every node of the plan has stored the decree, stopped, and been found to hold nothing that the plan
+//! lacks. So a new member that is past [`Stage::Stored`] proves that an earlier run made those checks.
+
+use crate::error::{Error, Named};
+use crate::network::{Caller, Held, Network, Next, Patience, named};
+use crate::plan::roster::RosterCopy;
+use crate::plan::{Plan, unheard};
+use crate::seed_file::{Coverage, Seeds};
+use keelway_format::recovery::{Answer, Stage, Step, Survey};
+use keelway_format::{
+    Decree, Decreed, Directory, Handover, Hash, NodeInfo, Prefix, ProofError, PublicKey, SecretKey, Verdict,
+    encode, era_of,
+};
+use keelway_marks::{mark, rule};
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::{Read, Seek};
+
+/// Once the checks have passed, a node that misses this many calls in a row is left to catch up by itself.
+const TRIES: u32 = 10;
+
+#[derive(Clone, Debug, Default)]
+pub struct Applied {
+    /// The nodes that fell silent after the checks. A repeat finishes their part.
+    pub unfinished: Named,
+}
+
+struct Run<'a, N, R> {
+    caller: Caller<'a, N>,
+    plan: &'a Plan,
+    decree: &'a Decree,
+    /// All that the plan knew.
+    directory: Directory,
+    seeds: Seeds<R>,
+    nodes: Vec<&'a NodeInfo>,
+    /// Who holds something in each new committee's range, and how much of it the seed keeps. None unless this run
+    /// has made the checks.
+    held: Option<BTreeMap<(Prefix, PublicKey), Coverage>>,
+    unfinished: BTreeSet<PublicKey>,
+}
+
+/// Returns once each new committee has a majority of its members, and the roster holds the decree.
+pub fn apply(net: &mut impl Network, plan: &Plan, seed: impl Read + Seek) -> Result<Applied, Error> {
+    plan.check_signed()?;
+    let (decree, mut directory) = (plan.decree(), Directory::new(plan.founding().clone())?);
+    let seeds = Seeds::open(seed, decree, &mut directory)?;
+    let courier = SecretKey::from_seed(plan.head.courier);
+    let caller =
+        Caller { net, network: plan.network(), courier: Some(&courier), patience: Patience::Tries(2) };
+    let nodes = plan.nodes().iter().collect();
+    let (held, unfinished) = Default::default();
+    let mut run = Run { caller, plan, decree, directory, seeds, nodes, held, unfinished };
+
+    let roster = Prefix::whole(plan.network());
+    let (first, rest): (Vec<_>, Vec<_>) = decree.committees.iter().partition(|new| new.replaces(&roster));
+    if run.has_begun()? {
+        mark("recover.apply_went_on");
+    } else {
+        run.caller.patience = Patience::Endless;
+        run.check_before_any_change()?;
+        if first.is_empty() && rule("recover.decrees_are_recorded_first") {
+            run.record()?;
+            run.check_roster()?;
+        }
+        run.store()?;
+        if rule("recover.stopped_nodes_are_heard_again") {
+            run.check_nodes()?;
+        }
+    }
+    run.caller.patience = Patience::Tries(TRIES);
+    first.iter().try_for_each(|new| run.seed(new))?;
+    if !first.is_empty() {
+        run.record()?;
+    }
+    rest.iter().try_for_each(|new| run.seed(new))?;
+    decree.committees.iter().try_for_each(|new| run.clear_others(new))?;
+    Ok(Applied { unfinished: named(plan.nodes().iter().filter(|node| run.unfinished.contains(&node.key))) })
+}
+
+fn plan_again(why: String) -> Result<(), Error> {
+    mark("recover.plan_again");
+    Err(Error::PlanAgain(why))
+}
+
+impl<'a, N: Network, R: Read + Seek> Run<'a, N, R> {
+    fn members(&self, new: &Decreed) -> Vec<&'a NodeInfo> {
+        let is_member = |node: &&NodeInfo| new.members.iter().any(|(member, _)| member.node == node.key);
+        self.nodes.iter().copied().filter(is_member).collect()
+    }
+
+    /// Surveys the plan's nodes, and stops if one holds a decree that rules this one out.
+    fn survey(&mut self) -> Result<(BTreeMap<PublicKey, Survey>, Directory), Error> {
+        let surveys = self.caller.survey(&self.nodes)?;
+        let holders =
+            self.nodes.iter().zip(&surveys).filter_map(|(node, survey)| Some((*node, survey.as_ref()?)));
+        let mut known = self.directory.clone();
+        known.learn_decree(&self.plan.proof())?;
+        match self.caller.learn_decrees(holders, Some(self.decree.era), &mut known) {
+            Err(Error::Decrees(ProofError::ForkedDecree { era })) => {
+                plan_again(format!("another decree has era {era}"))?
+            }
+            learned => learned?,
+        }
+        if let Some(new) =
+            self.decree.committees.iter().find(|new| known.era_at(&new.committee) > self.decree.era)
+        {
+            let (committee, era) = (new.committee, known.era_at(&new.committee));
+            return Err(Error::Superseded { committee, era });
+        }
+        let answered = self.nodes.iter().zip(surveys).filter_map(|(node, survey)| Some((node.key, survey?)));
+        Ok((answered.collect(), known))
+    }
+
+    /// Whether some new member has gone past storing the decree. Those that have lost their disks are given up.
+    fn has_begun(&mut self) -> Result<bool, Error> {
+        let (surveys, _) = self.survey()?;
+        let (era, mut openings, mut has_begun) = (self.decree.era, Vec::new(), false);
+        let has_stored =
+            |node: &&NodeInfo| surveys.get(&node.key).is_some_and(|survey| survey.eras.contains(&era));
+        for new in &self.decree.committees {
+            let step = Step::Stage { era, committee: new.committee };
+            let has_disk = |node: &&NodeInfo| {
+                new.members
+                    .iter()
+                    .any(|(member, _)| (member.node, member.disk) == (node.key, surveys[&node.key].disk))
+            };
+            openings.extend(
+                self.nodes
+                    .iter()
+                    .copied()
+                    .filter(has_stored)
+                    .filter(has_disk)
+                    .map(|node| (node, step.clone())),
+            );
+        }
+        self.caller.converse(openings, |_, answer| {
+            has_begun |= matches!(answer, Answer::Stage(stage) if stage != Stage::Stored);
+            Ok(Next::Done)
+        })?;
+        if has_begun {
+            self.unfinished.extend(self.nodes.iter().filter(|node| !has_stored(node)).map(|node| node.key));
+        }
+        Ok(has_begun)
+    }
+
+    /// Finds a plan out of date while that still costs nothing.
+    fn check_before_any_change(&mut self) -> Result<(), Error> {
+        let (surveys, _) = self.survey()?;
+        let is_stored = surveys.values().any(|survey| survey.eras.contains(&self.decree.era));
+        for new in &self.decree.committees {
+            let is_as_planned = |member: &keelway_format::Member| {
+                let survey = &surveys[&member.node];
+                survey.disk == member.disk && (is_stored || new.members.contains(&(*member, survey.start)))
+            };
+            if !new.charter(self.decree.era).is_majority(is_as_planned) {
+                plan_again(format!(
+                    "most new members of committee {} have rebooted or lost their disks",
+                    new.committee
+                ))?;
+            }
+        }
+        if is_stored {
+            return Ok(());
+        }
+        let is_replaced = |seat: &&keelway_format::recovery::Seat| {
+            era_of(seat.generation) < self.decree.era && self.decree.replaces(&seat.committee)
+        };
+        match surveys.values().flat_map(|survey| &survey.seats).filter(is_replaced).find(|seat| seat.leads) {
+            Some(seat) => plan_again(format!("committee {} has a leader again", seat.committee)),
+            None => self.check_nodes(),
+        }
+    }
+
+    /// Stops on a decree, a charter or an entry that the nodes hold and the plan lacks.
+    fn check_nodes(&mut self) -> Result<(), Error> {
+        let (_, known) = self.survey()?;
+        known.decrees().try_for_each(|known| self.check_decree("a node", &known.decree))?;
+        let (decree, directory) = (self.decree, &mut self.directory);
+        self.caller.charters(&self.nodes, |node, handover| {
+            check_handover(&node.name, handover, decree, directory)
+        })?;
+        let held = self.caller.holdings(&self.nodes, &decree.committees)?;
+        let unheard = unheard(&held, &self.seeds.sources);
+        if !unheard.0.is_empty() && rule("recover.seeds_are_checked_again") {
+            plan_again(format!("no backup in it holds what is on {unheard}"))?;
+        }
+        let coverage = |Held { committee, node, digest }| {
+            (
+                (committee, node.key),
+                self.seeds.sources.get(&(committee, digest)).copied().unwrap_or(Coverage::Some),
+            )
+        };
+        self.held = Some(held.into_iter().map(coverage).collect());
+        Ok(())
+    }
+
+    /// The same for the roster, which must hold this decree in its latest era.
+    fn check_roster(&mut self) -> Result<(), Error> {
+        let entries = self.persist(|net| net.read_roster())?;
+        let roster = RosterCopy::new(&entries, &self.directory);
+        let first = roster.decrees().find(|decree| decree.era == self.decree.era);
+        if first.as_ref() != Some(self.decree) || !roster.is_of_latest_era(&self.directory) {
+            plan_again(format!("the roster has not taken it as the decree of era {}", self.decree.era))?;
+        }
+        roster.decrees().try_for_each(|decree| self.check_decree("the roster", &decree))?;
+        let mut handovers = roster.handovers.iter();
+        handovers
+            .try_for_each(|handover| check_handover("the roster", handover, self.decree, &mut self.directory))
+    }
+
+    fn check_decree(&self, holder: &str, other: &Decree) -> Result<(), Error> {
+        if other.era < self.decree.era && self.directory.decree(other.era).is_none() {
+            return plan_again(format!("{holder} holds a decree of era {} that it lacks", other.era));
+        }
+        Ok(())
+    }
+
+    /// Repeats a question to the roster's committee until it is answered.
+    fn persist<T>(
+        &mut self,
+        mut ask: impl FnMut(&mut N) -> Result<Option<T>, crate::Stopped>,
+    ) -> Result<T, Error> {
+        for failures in 1.. {
+            if let Some(answer) = ask(self.caller.net)? {
+                return Ok(answer);
+            }
+            self.caller.net.pause(failures).or(Err(Error::RosterSilent))?;
+        }
+        Err(Error::RosterSilent)
+    }
+
+    fn record(&mut self) -> Result<(), Error> {
+        for write in &self.plan.writes {
+            if let Verdict::Refused(why) = self.persist(|net| net.submit(write))? {
+                return Err(Error::RosterRefuses(why));
+            }
+        }
+        Ok(())
+    }
+
+    /// Has every node store the earlier decrees, and then this one.
+    fn store(&mut self) -> Result<(), Error> {
+        let earlier = Vec::from_iter(self.directory.decrees().map(|known| known.proof.clone()));
+        for proof in earlier.into_iter().chain([self.plan.proof()]) {
+            let openings = self.nodes.iter().map(|node| (*node, Step::Store(proof.clone()))).collect();
+            self.caller.converse(openings, |_, answer| {
+                Ok(if answer == Answer::Stored { Next::Done } else { Next::Unfit })
+            })?;
+        }
+        Ok(())
+    }
+
+    /// Has the members forget the range, and load its seed.
+    fn seed(&mut self, new: &Decreed) -> Result<(), Error> {
+        let members = self.members(new);
+        self.clear(new, &members)?;
+        if !new.charter(self.decree.era).is_majority(|member| !self.unfinished.contains(&member.node)) {
+            return Err(Error::Silent(named(
+                members.into_iter().filter(|node| self.unfinished.contains(&node.key)),
+            )));
+        }
+        Ok(())
+    }
+
+    fn clear_others(&mut self, new: &Decreed) -> Result<(), Error> {
+        let members = self.members(new);
+        let may_hold = |node: &&NodeInfo| {
+            self.held.as_ref().is_none_or(|held| held.contains_key(&(new.committee, node.key)))
+        };
+        let others = self.nodes.iter().copied().filter(|node| !members.contains(node)).filter(may_hold);
+        self.clear(new, &Vec::from_iter(others))
+    }
+
+    /// Takes these nodes to [`Stage::Done`], or notes them as unfinished.
+    fn clear(&mut self, new: &Decreed, nodes: &[&NodeInfo]) -> Result<(), Error> {
+        let (era, committee) = (self.decree.era, new.committee);
+        let nodes = Vec::from_iter(nodes.iter().copied().filter(|node| !self.unfinished.contains(&node.key)));
+        let clear = |node: &NodeInfo| {
+            let archive = self
+                .held
+                .as_ref()
+                .is_none_or(|held| held.get(&(committee, node.key)) == Some(&Coverage::Some));
+            Step::Clear { era, committee, archive }
+        };
+        // Members load side by side, so they mostly await the same part.
+        let (seeds, mut last) = (&mut self.seeds, None::<(Hash, Step)>);
+        let silent =
+            self.caller.converse(nodes.iter().map(|node| (*node, clear(node))).collect(), |at, answer| {
+                Ok(match answer {
+                    Answer::Stage(Stage::Done) => Next::Done,
+                    Answer::Stage(Stage::Loading { next }) => {
+                        if last.as_ref().is_none_or(|(hash, _)| *hash != next) {
+                            let load =
+                                |part| (next, Step::Load { era, committee, part: encode(&part).into() });
+                            last = seeds.part(next)?.map(load);
+                        }
+                        last.clone().map_or(Next::Unfit, |(_, step)| Next::Ask(step))
+                    }
+                    Answer::Stage(Stage::Stored | Stage::Clearing) => Next::Ask(clear(nodes[at])),
+                    _ => Next::Unfit,
+                })
+            })?;
+        self.unfinished.extend(silent.into_iter().map(|at| nodes[at].key));
+        Ok(())
+    }
+}
+
+/// Stops on a move or a birth that a replaced committee has certified, and that the plan lacks.
+fn check_handover(
+    holder: &str,
+    handover: &Handover,
+    decree: &Decree,
+    directory: &mut Directory,
+) -> Result<(), Error> {
+    let signed = &handover.certificate.statement;
+    let is_replaced = signed.era() < decree.era && decree.replaces(&signed.committee);
+    if directory.learn(handover) == Ok(true) && is_replaced && rule("recover.charters_are_checked_again") {
+        return plan_again(format!(
+            "{holder} knows of later members of committee {}",
+            handover.item.committee
+        ));
+    }
+    Ok(())
+}

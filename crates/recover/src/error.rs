@@ -1,0 +1,85 @@
+//! Why a plan cannot be made or applied. Each message names its cure.
+
+use crate::backup::BackupError;
+use crate::frames::FileError;
+use keelway_format::{Era, NsId, Prefix, ProofError, PublicKey, Refusal};
+use std::{fmt, io};
+
+/// Some nodes, by key and name.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Named(pub Vec<(PublicKey, String)>);
+
+impl fmt::Display for Named {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        const SHOWN: usize = 20;
+        let names =
+            Vec::from_iter(self.0.iter().take(SHOWN).map(|(_, name)| name.escape_debug().to_string()));
+        write!(f, "{}", names.join(", "))?;
+        if self.0.len() > SHOWN { write!(f, " and {} more", self.0.len() - SHOWN) } else { Ok(()) }
+    }
+}
+
+/// The driver has given up, or has crashed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("it was stopped before the end, and can be repeated")]
+pub struct Stopped;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error(transparent)]
+    Stopped(#[from] Stopped),
+    #[error("{name}: {why}")]
+    Backup { name: String, why: Box<BackupError> },
+    #[error(
+        "{one} and {other} hold different histories of namespace {ns}, and neither has a later resume: \
+         find out which is right, and leave the other out"
+    )]
+    Conflict { ns: NsId, one: String, other: String },
+    #[error("the seed: {0}")]
+    Seed(#[from] FileError),
+    #[error("the seed belongs to another plan: use the one that `recover plan` wrote beside this one")]
+    OtherSeed,
+    #[error("the seed cannot be written: {0}")]
+    Unwritten(io::Error),
+    #[error("the earlier decrees do not fit together: {0}")]
+    Decrees(#[from] ProofError),
+    #[error("no node is named {0}: give its name in the roster, or its key")]
+    NoSuchNode(String),
+    #[error("no committee has the prefix {0}: `keelway status` lists those that are stalled")]
+    NoSuchCommittee(Prefix),
+    #[error("committee {0} has a leader, so no decree may replace it")]
+    Certifies(Prefix),
+    #[error(
+        "every committee has a majority that answers with its data, so there is nothing to recover. \
+         `keelway status` says what a stalled one waits for, and --replace PREFIX gives it up"
+    )]
+    NothingLost,
+    #[error("no answer from {0}: start each, on a new disk if need be, or name it with --lost in a new plan")]
+    Silent(Named),
+    #[error("no backup holds what is on {0}: run `keelway node backup` there, and add the files")]
+    NeedsBackups(Named),
+    #[error("no node that answers can take a seat: start one that the roster lists")]
+    NoMembers,
+    #[error("the roster's committee does not answer: see `keelway status`, and repeat this once it does")]
+    RosterSilent,
+    #[error("the roster refuses the plan ({0}): plan again")]
+    RosterRefuses(Refusal),
+    #[error(
+        "{0} knows of a change of stewards that this copy of the roster lacks: add a later backup of the roster"
+    )]
+    FormerStewards(String),
+    #[error("the decree would take {0} bytes, more than an entry holds: recover fewer committees at once")]
+    TooLarge(usize),
+    #[error(
+        "{needed} of the stewards must sign the plan, and it has {signed}: they run `keelway sign` on it"
+    )]
+    Unsigned { signed: usize, needed: u8 },
+    #[error("the plan is out of date, because {0}: plan again")]
+    PlanAgain(String),
+    #[error(
+        "the decree of era {era} has replaced this plan's committee {committee}: apply that plan instead"
+    )]
+    Superseded { committee: Prefix, era: Era },
+    #[error("{node} refuses: {}", .why.escape_debug())]
+    Refused { node: String, why: String },
+}

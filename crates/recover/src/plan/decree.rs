@@ -1,0 +1,80 @@
+//! Drafts the decree: its committees, their members, and the nodes that must store it.
+
+use super::inquest::Inquest;
+use crate::error::Error;
+use keelway_format::{Charter, Decree, Decreed, Directory, Hash, Member, Prefix, PrefixMap, PublicKey};
+use keelway_marks::rule;
+use keelway_roster::placement::{self, Seat, Wishes};
+use keelway_roster::{Roster, Standing};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// A spare takes a seat only if that spreads the members better.
+const SPARE_LOAD: u32 = 1 << 24;
+
+/// A new committee for each harmed one, with no members yet. It keeps each child, whether that lives or is decreed
+/// beside it. A harmed child of one namespace joins its harmed parent instead, since there can be very many.
+pub(super) fn committees(directory: &Directory, harmed: &BTreeSet<Prefix>) -> Vec<Decreed> {
+    let living = PrefixMap::from_iter(directory.charters().map(|charter| (charter.committee, ())));
+    let mut keeps = BTreeMap::<Prefix, Vec<Prefix>>::new();
+    for committee in living.keys() {
+        let parent = living.covering(*committee.ids().start()).find(|(one, _)| one.is_above(committee));
+        let is_harmed = harmed.contains(committee);
+        if let Some(keeps) = parent.and_then(|(parent, _)| keeps.get_mut(parent)) {
+            if (is_harmed && committee.bit_len() == Prefix::WHOLE_ID_BITS)
+                || !rule("recover.living_children_are_kept")
+            {
+                continue;
+            }
+            keeps.push(*committee);
+        }
+        keeps.extend(is_harmed.then_some((*committee, Vec::new())));
+    }
+    let decreed =
+        |(committee, keeps)| Decreed { committee, keeps, members: Vec::new(), seed: Hash::default() };
+    keeps.into_iter().map(decreed).collect()
+}
+
+/// Seats the nodes that answer and that `roster` lets sit, by the rules that committees use for themselves.
+pub(super) fn seat(
+    decree: &mut Decree,
+    inquest: &Inquest,
+    roster: &Roster,
+    size: usize,
+) -> Result<(), Error> {
+    let mut candidates = Vec::new();
+    for (node, survey) in inquest.answering() {
+        let Some(listing) = roster.nodes.get(&node.key).filter(|one| one.standing.may_sit()) else {
+            continue;
+        };
+        let kept = survey.seats.iter().filter(|seat| !decree.replaces(&seat.committee)).count() as u32;
+        let load = kept.min(SPARE_LOAD) + if listing.standing == Standing::Spare { SPARE_LOAD } else { 0 };
+        let (node, is_outgrown) = (&listing.info, survey.is_disk_full);
+        candidates.push(Seat { node, load, reluctant: false, is_absent: false, is_outgrown });
+    }
+    for (salt, new) in (0..).zip(&mut decree.committees) {
+        let wishes = Wishes { size, spread: true, salt, ..Wishes::default() };
+        let chosen = placement::plan(&[], &candidates, wishes).ok_or(Error::NoMembers)?.members;
+        candidates.iter_mut().filter(|one| chosen.contains(&one.node.key)).for_each(|one| one.load += 1);
+        let member = |(number, node)| {
+            let survey = &inquest.surveys[&node];
+            (Member { number, node, disk: survey.disk }, survey.start)
+        };
+        new.members = (0..).zip(chosen).map(member).collect();
+    }
+    Ok(())
+}
+
+/// Whether every node must store the decree. A former committee of the roster may come back and take a roll call.
+pub(super) fn concerns_all(decree: &Decree, directory: &Directory) -> bool {
+    decree.committees.iter().any(|new| new.committee.covers(directory.network()))
+}
+
+/// The nodes that any charter which the decree replaces has ever seated.
+pub(super) fn ever_seated(decree: &Decree, directory: &Directory) -> BTreeSet<PublicKey> {
+    let founded =
+        directory.genesis().committees.iter().filter_map(|(prefix, _)| directory.charter(prefix, 0));
+    let handed = directory.handovers().map(|handover| &handover.item);
+    let decreed: Vec<Charter> = directory.decrees().flat_map(|known| known.decree.charters()).collect();
+    let replaced = founded.chain(handed).chain(&decreed).filter(|one| decree.replaces(&one.committee));
+    replaced.flat_map(Charter::everyone).map(|member| member.node).collect()
+}

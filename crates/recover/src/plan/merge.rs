@@ -1,0 +1,265 @@
+//! Chooses each namespace's copy among the backups, checks it, and writes it to the seeds.
+//!
+//! The copy with the latest `Resume` wins, and then the longest. It must extend every other copy that has the same
+//! `Resume`, and each of their certified heads. The backups are merged by ID, so memory does not grow with them.
+
+use crate::backup::check::{Checker, Fault};
+use crate::backup::read::{Copy, Data, Reader};
+use crate::backup::{BackupError, Claim, Entries, Origin, Spread};
+use crate::error::Error;
+use crate::holdings::Holding;
+use crate::seed::Piece;
+use crate::seed_file::{Coverage, SeedWriter, Sources};
+use keelway_format::{Decree, Directory, Entry, Era, Hash, NsId, Prefix, PrefixMap, Seq, Ticket};
+use keelway_marks::{mark, rule};
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::io::{self, Read, Seek};
+
+/// What the backups give one new committee.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Totals {
+    pub namespaces: u64,
+    /// Those that are not trimmed.
+    pub entries: u64,
+}
+
+/// Entries that a seed takes although no certificate covers them.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Tail {
+    pub ns: NsId,
+    pub first: Seq,
+    pub last: Seq,
+    /// The position of the backup that they come from.
+    pub backup: usize,
+}
+
+/// A copy that a seed leaves out, and that is no part of the one that it takes.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct PassedOver {
+    pub ns: NsId,
+    pub size: Seq,
+    pub backup: usize,
+    /// The era of the later `Resume` in the copy that is taken. None if this one is unfinished.
+    pub resumed_in: Option<Era>,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Taken {
+    pub totals: BTreeMap<Prefix, Totals>,
+    pub tails: Vec<Tail>,
+    pub passed_over: Vec<PassedOver>,
+}
+
+pub(super) struct Backups<R> {
+    names: Vec<String>,
+    readers: Vec<Reader<R>>,
+    network: NsId,
+    /// Each backup's next copy, and its copy of the roster until the merge reaches that.
+    ahead: BTreeMap<NsId, Vec<(usize, Copy)>>,
+}
+
+impl Claim {
+    fn rank(&self) -> (Era, Seq) {
+        (if rule("recover.resume_outranks_size") { self.resumed } else { 0 }, self.size)
+    }
+
+    /// A namespace that was lost whole and created again has another first entry, and that is no conflict.
+    fn is_meant_as_prefix_of(&self, best: &Self) -> bool {
+        self.resumed == best.resumed && self.size <= best.size && (self.size > 1 || self.root == best.root)
+    }
+}
+
+impl<R: Read + Seek> Backups<R> {
+    /// Teaches `directory` the backups' decrees and handovers.
+    pub fn open(files: Vec<(String, R)>, directory: &mut Directory) -> Result<Self, Error> {
+        let network = directory.network();
+        let mut backups = Self { names: Vec::new(), readers: Vec::new(), network, ahead: BTreeMap::new() };
+        for (at, (name, file)) in files.into_iter().enumerate() {
+            backups.names.push(name);
+            let reader = Reader::open(file, network).and_then(|(mut reader, _)| {
+                reader.read_preface(directory)?;
+                Ok(reader)
+            });
+            backups.readers.push(reader.map_err(|why| blame(&backups.names[at], why))?);
+            while backups.advance(at)? == Some(network) {}
+        }
+        Ok(backups)
+    }
+
+    pub fn origins(&self) -> Vec<Origin> {
+        self.readers.iter().map(|reader| reader.origin).collect()
+    }
+
+    fn advance(&mut self, at: usize) -> Result<Option<NsId>, Error> {
+        let copy = self.readers[at].next_copy().map_err(|why| blame(&self.names[at], why.into()))?;
+        Ok(copy.map(|copy| {
+            let ns = copy.claim.ns;
+            self.ahead.entry(ns).or_default().push((at, copy));
+            ns
+        }))
+    }
+
+    /// The checked entries of the best copy of the roster.
+    pub fn roster(&mut self, directory: &Directory, spread: Spread) -> Result<Vec<Entry>, Error> {
+        let copies = self.ahead.get(&self.network).cloned().unwrap_or_default();
+        let (mut checker, mut entries) = (Checker::new(directory, spread), Vec::new());
+        self.take_best(&copies, &mut checker, |data| {
+            match data {
+                Data::Remains(part) => entries.extend_from_slice(&part.policy),
+                Data::Entries(more) => entries.extend(more.open().unwrap_or_default()),
+            }
+            Ok(())
+        })?;
+        checker.finish().map_err(|fault| explain(&self.names, fault))?;
+        Ok(entries)
+    }
+
+    /// Gives the best of these copies to `checker` and to `take`, and returns it.
+    fn take_best<'c>(
+        &mut self,
+        copies: &'c [(usize, Copy)],
+        checker: &mut Checker,
+        mut take: impl FnMut(&Data) -> Result<(), Error>,
+    ) -> Result<Option<(usize, &'c Claim)>, Error> {
+        let usable = copies.iter().filter(|(_, copy)| copy.claim.is_usable);
+        let Some((at, best)) =
+            usable.max_by_key(|(at, copy)| (copy.claim.rank(), Reverse((copy.claim.floor, *at))))
+        else {
+            return Ok(None);
+        };
+        let others =
+            copies.iter().filter(|(other, _)| other != at).map(|(other, copy)| (*other, &copy.claim));
+        let prefixes = Vec::from_iter(others.filter(|(_, claim)| claim.is_meant_as_prefix_of(&best.claim)));
+        checker.begin((*at, &best.claim), &prefixes);
+        let names = &self.names;
+        let take =
+            |data| take(&data).and_then(|()| checker.take(data).map_err(|fault| explain(names, fault)));
+        self.readers[*at].read(best, |why| blame(&names[*at], why), take)?;
+        checker.end().map_err(|fault| explain(names, fault))?;
+        Ok(Some((*at, &best.claim)))
+    }
+
+    /// Writes the seeds of the decree's committees, and fills in their hashes.
+    pub fn merge(
+        mut self,
+        decree: &mut Decree,
+        (directory, spread): (&Directory, Spread),
+        out: impl io::Write,
+    ) -> Result<(Taken, Sources), Error> {
+        let mut seeds = SeedWriter::new(out, decree.courier, directory)?;
+        let (mut checker, mut taken) = (Checker::new(directory, spread), Taken::default());
+        let mut held = BTreeMap::<(Prefix, usize), (Hash, Coverage)>::new();
+        let committees = PrefixMap::from_iter(decree.committees.iter().map(|new| (new.committee, new)));
+        while let Some((ns, copies)) = self.ahead.pop_first() {
+            let owner = committees.longest(ns).filter(|(_, new)| new.replaces(&Prefix::whole(ns)));
+            if let Some((&committee, _)) = owner {
+                let best =
+                    self.take_best(&copies, &mut checker, |data| seeds.add(committee, piece(ns, data)))?;
+                if let Some((_, claim)) = best.filter(|(_, claim)| claim.is_retained) {
+                    seeds.add(committee, Piece::Floor { ns, floor: claim.floor })?;
+                }
+                let kept = taken.note(committee, &copies, best, directory);
+                for ((at, Copy { claim, .. }), is_kept) in copies.iter().zip(kept) {
+                    let (digest, coverage) =
+                        held.entry((committee, *at)).or_insert((Hash::default(), Coverage::All));
+                    Holding { ns, size: claim.size, root: claim.root, resumed: claim.resumed }.add_to(digest);
+                    *coverage = if is_kept { *coverage } else { Coverage::Some };
+                }
+            }
+            for (at, _) in copies.iter().filter(|_| ns != directory.network()) {
+                self.advance(*at)?;
+            }
+        }
+        checker.finish().map_err(|fault| explain(&self.names, fault))?;
+        let tickets = self.tickets();
+        for new in &decree.committees {
+            tickets
+                .iter()
+                .try_for_each(|ticket| seeds.add(new.committee, Piece::Ticket(Box::new(*ticket))))?;
+        }
+        let sources =
+            held.into_iter().map(|((committee, _), (digest, coverage))| ((committee, digest), coverage));
+        let sources = sources.collect();
+        seeds.finish(decree, &sources)?;
+        Ok((taken, sources))
+    }
+
+    /// Each operator's latest ticket for each app.
+    fn tickets(&self) -> Vec<Ticket> {
+        let mut latest = BTreeMap::<_, Ticket>::new();
+        for ticket in self.readers.iter().flat_map(|reader| &reader.tickets) {
+            let key = (ticket.app, ticket.operator);
+            if latest.get(&key).is_none_or(|held| held.issued < ticket.issued)
+                && ticket.claim(self.network).holds()
+            {
+                latest.insert(key, *ticket);
+            }
+        }
+        latest.into_values().collect()
+    }
+}
+
+impl Taken {
+    /// Returns whether the seed holds all of each copy.
+    fn note(
+        &mut self,
+        committee: Prefix,
+        copies: &[(usize, Copy)],
+        best: Option<(usize, &Claim)>,
+        directory: &Directory,
+    ) -> Vec<bool> {
+        let (mut kept, mut certified) = (Vec::new(), 0);
+        for (backup, Copy { claim, .. }) in copies {
+            let is_prefix = best.is_some_and(|(_, best)| claim.is_meant_as_prefix_of(best));
+            let is_creation = best.is_some() && claim.size == 1;
+            if is_prefix {
+                certified = certified.max(claim.certified(directory).map_or(0, |head| head.item.size));
+            } else if !is_creation {
+                mark("recover.copy_passed_over");
+                let resumed_in = best.map(|(_, best)| best.resumed).filter(|era| *era > claim.resumed);
+                self.passed_over.push(PassedOver {
+                    ns: claim.ns,
+                    size: claim.size,
+                    backup: *backup,
+                    resumed_in,
+                });
+            }
+            kept.push(is_prefix || is_creation);
+        }
+        if let Some((backup, &Claim { ns, size, floor, .. })) = best {
+            let totals = self.totals.entry(committee).or_default();
+            totals.namespaces += 1;
+            totals.entries = totals.entries.saturating_add(size + 1 - floor);
+            self.tails.extend((certified < size).then_some(Tail {
+                ns,
+                first: certified + 1,
+                last: size,
+                backup,
+            }));
+        }
+        kept
+    }
+}
+
+fn piece(ns: NsId, data: &Data) -> Piece {
+    match data {
+        Data::Remains(part) => Piece::Remains(part.clone()),
+        Data::Entries(Entries { first, runs, old_through }) => {
+            Piece::Entries { ns, first: *first, runs: runs.clone(), old_through: *old_through }
+        }
+    }
+}
+
+fn blame(name: &str, why: BackupError) -> Error {
+    Error::Backup { name: name.into(), why: Box::new(why) }
+}
+
+fn explain(names: &[String], Fault { source, against, error }: Fault) -> Error {
+    match (against, *error) {
+        (Some(other), BackupError::False { ns, .. }) => {
+            Error::Conflict { ns, one: names[source].clone(), other: names[other].clone() }
+        }
+        (_, why) => blame(&names[source], why),
+    }
+}

@@ -1,0 +1,204 @@
+//! Plans a recovery. It changes nothing on any node.
+//!
+//! A plan learns all that the backups, the roster and the nodes can prove. It replaces each committee that has lost its
+//! majority, and seeds it with the best copies in the backups. Every node that such a committee ever seated must answer
+//! or be named lost, and must hold nothing there that no backup does.
+
+mod decree;
+mod file;
+mod inquest;
+mod merge;
+pub(crate) mod roster;
+
+pub use file::{Plan, is_plan};
+pub use merge::{PassedOver, Tail, Taken, Totals};
+
+use crate::backup::{Origin, Spread};
+use crate::error::{Error, Named};
+use crate::network::{Caller, Held, Network, Patience, named};
+use crate::seed_file::Sources;
+use inquest::Inquest;
+use keelway_format::{
+    Decree, DecreeProof, Directory, Era, FirstPolicy, Prefix, PublicKey, SecretKey, limits,
+};
+use keelway_marks::{mark, rule};
+use merge::Backups;
+use roster::RosterCopy;
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::{self, Read, Seek};
+use std::sync::Arc;
+
+/// A node that misses this many calls in a row is silent.
+const TRIES: u32 = 2;
+
+pub struct Options<'a> {
+    pub founding: Arc<FirstPolicy>,
+    /// A fresh key, for this plan alone.
+    pub courier: SecretKey,
+    /// The nodes not to wait for, by name or key.
+    pub lost: Vec<String>,
+    /// Whether that goes for every node that does not answer.
+    pub lost_silent: bool,
+    /// Nodes, by name or key, that answer at other URLs than the roster lists.
+    pub urls: Vec<(String, String)>,
+    /// Committees to replace although a majority of their members answers with data.
+    pub replace: Vec<Prefix>,
+    /// Every decree that a steward has signed for this network, whether or not it was applied.
+    pub earlier: Vec<Arc<DecreeProof>>,
+    pub spread: Spread<'a>,
+}
+
+/// What the stewards should know before they sign.
+#[derive(Clone, Debug)]
+pub struct Findings {
+    /// Of each backup, in the order given.
+    pub origins: Vec<Origin>,
+    pub taken: Taken,
+    /// The nodes that are named lost, and answer.
+    pub answering_lost: Named,
+}
+
+/// Makes an unsigned plan from the named `backups`, and writes its seeds to `seed`.
+pub fn plan(
+    net: &mut impl Network,
+    options: Options,
+    backups: Vec<(String, impl Read + Seek)>,
+    seed: impl io::Write,
+) -> Result<(Plan, Findings), Error> {
+    let mut directory = Directory::new(options.founding.clone())?;
+    let mut backups = Backups::open(backups, &mut directory)?;
+    let live = net.read_roster()?.map(|entries| RosterCopy::new(&entries, &directory));
+    let saved = RosterCopy::new(&backups.roster(&directory, options.spread)?, &directory);
+    let mut caller =
+        Caller { net, network: directory.network(), courier: None, patience: Patience::Tries(TRIES) };
+    let mut inquest =
+        Inquest::hold(&mut caller, (&live.as_ref().unwrap_or(&saved).fold, live.is_some()), &options.urls)?;
+    let mut lost = options.lost.iter().map(|text| inquest.find(text)).collect::<Result<BTreeSet<_>, _>>()?;
+    let (mut led, answering_lost) =
+        (inquest.led(), inquest.name(inquest.surveys.keys().copied().filter(|key| lost.contains(key))));
+    inquest.surveys.retain(|key, _| !lost.contains(key));
+
+    let rosters = Vec::from_iter(live.iter().chain([&saved]));
+    let era = learn(&mut caller, &inquest, &rosters, &options.earlier, &led, &mut directory)?;
+    if live.as_ref().is_some_and(|live| live.is_of_latest_era(&directory)) {
+        let charter = directory.owner(directory.network());
+        led.insert((charter.committee, charter.era()));
+    }
+    let committees = decree::committees(&directory, &given_up(&inquest, &options.replace, &led, &directory)?);
+    let mut decree = Decree { era, lost: Vec::new(), courier: options.courier.public(), committees };
+    let is_roster_lost = decree.replaces(&Prefix::whole(directory.network()));
+    let roster = if is_roster_lost { saved } else { live.ok_or(Error::RosterSilent)? };
+    check_stewards(&roster, &inquest, &directory)?;
+
+    let mut concerned = decree::ever_seated(&decree, &directory);
+    concerned.extend(inquest.nodes.keys().filter(|_| decree::concerns_all(&decree, &directory)));
+    let is_awaited = |key: &PublicKey| !(lost.contains(key) || inquest.retired.contains(key));
+    let silent =
+        concerned.iter().copied().filter(|key| is_awaited(key) && !inquest.surveys.contains_key(key));
+    let silent = Vec::from_iter(silent);
+    if !silent.is_empty() && !options.lost_silent {
+        return Err(Error::Silent(inquest.name(silent)));
+    }
+    lost.extend(silent);
+    decree.lost.extend(&lost);
+    decree::seat(&mut decree, &inquest, &roster.fold, directory.genesis().settings.members.into())?;
+    concerned.extend(decree.committees.iter().flat_map(|new| &new.members).map(|(member, _)| member.node));
+    let nodes = Vec::from_iter(
+        inquest.answering().map(|(node, _)| node).filter(|node| concerned.contains(&node.key)),
+    );
+    let bytes = borsh::object_length(&decree).expect("a decree has a length");
+    if bytes >= limits::PAYLOAD_BYTES {
+        return Err(Error::TooLarge(bytes));
+    }
+
+    let origins = backups.origins();
+    let (taken, sources) = backups.merge(&mut decree, (&directory, options.spread), seed)?;
+    let unheard = unheard(&caller.holdings(&nodes, &decree.committees)?, &sources);
+    if !unheard.0.is_empty() && rule("recover.plans_hear_every_node") {
+        return Err(Error::NeedsBackups(unheard));
+    }
+    let writes = roster.writes_for(&decree, &directory);
+    let head = file::Head {
+        founding: options.founding,
+        rotations: roster.rotations,
+        stewards: roster.stewards,
+        courier: options.courier.seed(),
+        nodes: nodes.into_iter().cloned().collect(),
+        lost: inquest.name(lost).0,
+    };
+    Ok((
+        Plan::new(head, writes).expect("it was made by the rules"),
+        Findings { origins, taken, answering_lost },
+    ))
+}
+
+/// Teaches `directory` every decree and handover that is to be had, and returns the next era.
+///
+/// A decree that only a steward remembers counts as in force, unless a committee that it would replace still has a
+/// leader. A handover that does not follow is left out: a restore by 0.4.0 could undo one.
+fn learn(
+    caller: &mut Caller<impl Network>,
+    inquest: &Inquest,
+    rosters: &[&RosterCopy],
+    earlier: &[Arc<DecreeProof>],
+    led: &BTreeSet<(Prefix, Era)>,
+    directory: &mut Directory,
+) -> Result<Era, Error> {
+    rosters.iter().flat_map(|roster| &roster.decrees).for_each(|proof| _ = directory.learn_decree(proof));
+    caller.learn_decrees(inquest.answering(), None, directory)?;
+    let mut last = directory.decrees().map(|known| known.decree.era).max().unwrap_or(0);
+    for proof in earlier.iter().filter(|_| rule("recover.stewards_remember")) {
+        let Some(decree) = Decree::of(&proof.write) else { continue };
+        last = last.max(decree.era);
+        if led.iter().any(|(committee, era)| *era < decree.era && decree.replaces(committee)) {
+            mark("recover.decree_was_abandoned");
+        } else {
+            _ = directory.learn_decree(proof);
+        }
+    }
+    rosters.iter().flat_map(|roster| &roster.handovers).for_each(|handover| _ = directory.learn(handover));
+    let nodes = Vec::from_iter(inquest.answering().map(|(node, _)| node));
+    let silent = caller.charters(&nodes, |_, handover| Ok(_ = directory.learn(handover)))?;
+    if !silent.is_empty() {
+        return Err(Error::Silent(named(silent.into_iter().map(|at| nodes[at]))));
+    }
+    Ok(last.saturating_add(1))
+}
+
+/// The committees to replace: those that are harmed or named, and have no leader.
+fn given_up(
+    inquest: &Inquest,
+    replace: &[Prefix],
+    led: &BTreeSet<(Prefix, Era)>,
+    directory: &Directory,
+) -> Result<BTreeSet<Prefix>, Error> {
+    let has_leader = |committee: &Prefix| {
+        directory.latest(committee).is_some_and(|latest| led.contains(&(*committee, latest.era())))
+    };
+    let mut harmed = inquest.harmed(directory);
+    harmed.retain(|committee| !has_leader(committee));
+    for committee in replace {
+        directory.latest(committee).ok_or(Error::NoSuchCommittee(*committee))?;
+        if has_leader(committee) {
+            return Err(Error::Certifies(*committee));
+        }
+        harmed.insert(*committee);
+    }
+    if harmed.is_empty() { Err(Error::NothingLost) } else { Ok(harmed) }
+}
+
+/// Nodes and clients take no decree from stewards whom they know to have been succeeded.
+fn check_stewards(roster: &RosterCopy, inquest: &Inquest, directory: &Directory) -> Result<(), Error> {
+    let of_nodes = inquest.answering().map(|(node, survey)| (node.name.clone(), &survey.rotations));
+    let of_decrees = directory
+        .decrees()
+        .map(|known| (format!("the decree of era {}", known.decree.era), &known.proof.rotations));
+    let later = of_nodes.chain(of_decrees).find(|(_, rotations)| rotations.len() > roster.rotations.len());
+    later.map_or(Ok(()), |(who, _)| Err(Error::FormerStewards(who)))
+}
+
+/// The nodes that hold something other than any backup does.
+pub(crate) fn unheard(held: &[Held], sources: &Sources) -> Named {
+    let unheard = held.iter().filter(|held| !sources.contains_key(&(held.committee, held.digest)));
+    named(BTreeMap::from_iter(unheard.map(|held| (held.node.key, held.node))).into_values())
+}

@@ -1,0 +1,103 @@
+//! What a copy of the roster tells a plan, and what the stewards must add to it.
+
+use keelway_format::{
+    Action, Body, Change, Decree, DecreeProof, Directory, Entry, Era, Handover, Owners, Prefix, PublicKey,
+    Time, Write, WriteId, limits,
+};
+use keelway_marks::rule;
+use keelway_roster::{Record, Recoveries, Roster};
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+/// The end of the year 9999. A signed plan does not expire, since only the nodes can tell that it is out of date.
+const NEVER: Time = Time(253_402_300_799_000);
+/// The roster's entries stay well within the largest payload.
+const RECORD_BYTES: usize = limits::PAYLOAD_BYTES / 2;
+
+pub(crate) struct RosterCopy {
+    pub fold: Roster,
+    pub rotations: Vec<Write>,
+    pub stewards: Owners,
+    /// The era of its latest `Resume`.
+    pub resumed: Era,
+    /// The decrees and handovers in its entries, in order. They are not checked yet.
+    pub decrees: Vec<Arc<DecreeProof>>,
+    pub handovers: Vec<Handover>,
+}
+
+impl RosterCopy {
+    pub fn new(entries: &[Entry], directory: &Directory) -> Self {
+        let (mut fold, mut decrees, mut handovers) =
+            (Roster::founded(directory.genesis()), Vec::new(), Vec::new());
+        for entry in entries {
+            let folded = fold.fold(entry);
+            decrees.extend(folded.decrees.into_iter().map(Arc::new));
+            handovers.extend(folded.handovers);
+        }
+        let stewards = fold.admissions.stewards().unwrap_or(&directory.founding().owners).clone();
+        let Recoveries { rotations, resumed, .. } = fold.admissions.recoveries.clone();
+        Self { fold, rotations, stewards, resumed, decrees, handovers }
+    }
+
+    /// The decrees that it holds. The first for an era is the one that counts.
+    pub fn decrees(&self) -> impl Iterator<Item = Decree> {
+        self.decrees.iter().filter_map(|proof| Decree::of(&proof.write))
+    }
+
+    /// Whether only the roster's latest committee can have served it: no other takes that era's `Resume`.
+    pub fn is_of_latest_era(&self, directory: &Directory) -> bool {
+        self.resumed >= directory.era_at(&Prefix::whole(directory.network()))
+    }
+
+    /// The stewards' writes, unsigned. A recovered roster takes their `Resume` and all that it has lost before the
+    /// decree, and each write waits for the one before it.
+    pub fn writes_for(&self, decree: &Decree, directory: &Directory) -> Vec<Write> {
+        let whole = Prefix::whole(directory.network());
+        let era = if decree.replaces(&whole) { decree.era } else { directory.era_at(&whole) };
+        let held = BTreeSet::from_iter(self.decrees().map(|decree| decree.era));
+        let is_recovered = self.resumed < era || (era > 0 && !held.contains(&era));
+        let mut actions = Vec::new();
+        actions.extend((self.resumed < era).then(|| Action::change(Change::Resume { era, open: true })));
+        let lacking = directory.decrees().filter(|known| !held.contains(&known.decree.era));
+        let (own, others): (Vec<_>, Vec<_>) = lacking.partition(|known| known.decree.era == era);
+        let record =
+            |known: &keelway_format::ProvenDecree| Record::Decrees(vec![(*known.proof).clone()]).action();
+        actions.extend(others.into_iter().map(record));
+        if is_recovered && rule("recover.rosters_take_handovers") {
+            let held = BTreeSet::from_iter(
+                self.handovers.iter().map(|one| (one.item.committee, one.item.generation)),
+            );
+            let lacking = directory
+                .handovers()
+                .filter(|one| !held.contains(&(one.item.committee, one.item.generation)));
+            actions.extend(in_records(lacking).map(|handovers| Record::Handovers(handovers).action()));
+        }
+        actions.extend(own.into_iter().map(record));
+        actions.push(decree.action());
+
+        let body = |at: usize, action| Body::new(directory.network(), id(decree.courier, at), action);
+        let create = (self.fold.size == 0)
+            .then(|| body(0, Action::Create(Box::new((**directory.founding()).clone()))));
+        let chained = (1..).zip(actions).map(|(at, action)| Body {
+            after: (at > 1).then(|| id(decree.courier, at - 1)),
+            ..body(at, action)
+        });
+        create.into_iter().chain(chained).map(|body| body.with_shares(Vec::new())).collect()
+    }
+}
+
+fn id(courier: PublicKey, at: usize) -> WriteId {
+    WriteId::Named { deadline: NEVER, name: crate::hash("keelway plan", &(courier, at as u64)).short() }
+}
+
+fn in_records<'a>(handovers: impl Iterator<Item = &'a Handover>) -> impl Iterator<Item = Vec<Handover>> {
+    let mut handovers = handovers.peekable();
+    std::iter::from_fn(move || {
+        let (mut record, mut bytes) = (Vec::new(), 0);
+        while let Some(handover) = handovers.next_if(|_| bytes < RECORD_BYTES) {
+            bytes += borsh::object_length(handover).expect("a handover has a length");
+            record.push(handover.clone());
+        }
+        (!record.is_empty()).then_some(record)
+    })
+}
