@@ -4,14 +4,13 @@
 mod cluster;
 mod disks;
 mod messages;
-#[allow(dead_code, reason = "the tests use the rest")]
 #[path = "../../crates/format/tests/support/mod.rs"]
 mod support;
 mod verifiers;
 
 pub use cluster::node;
 pub use disks::{disk, records};
-pub use messages::{file, peer, reply, request, roster, text};
+pub use messages::{decree, file, peer, reply, request, roster, text};
 pub use verifiers::verifiers;
 
 use cluster::Step;

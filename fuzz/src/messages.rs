@@ -72,8 +72,29 @@ pub fn reply(bytes: &[u8]) {
             Reply::Located { location, .. } => {
                 location.chain.iter().for_each(|handover| drop(directory.learn(handover)));
             }
+            Reply::Decree { proof, .. } => drop(directory.learn_decree(&proof)),
             _ => {}
         }
+    }
+}
+
+/// Decrees, each signed here by the steward, so that the fuzzer reaches what a directory does with them.
+pub fn decree(bytes: &[u8]) {
+    let (mut directory, mut learned) = (DIRECTORY.clone(), Vec::new());
+    for decree in canonical::<Decree>(bytes) {
+        let write = support::roster_write(directory.network(), 198, decree.action());
+        assert_eq!(Decree::of(&write).as_ref(), Some(&decree));
+        if directory.learn_decree(&DecreeProof { rotations: Vec::new(), write }.into()).is_ok() {
+            learned.push(decree);
+        }
+    }
+    let named = learned.iter().flat_map(|decree| &decree.committees);
+    for prefix in named.flat_map(|new| new.keeps.iter().chain([&new.committee])) {
+        let replacing = learned.iter().filter(|decree| decree.replaces(prefix));
+        assert_eq!(directory.era_at(prefix), replacing.map(|decree| decree.era).max().unwrap_or(0));
+        let owner = directory.owner(*prefix.ids().end());
+        assert_eq!(owner.era(), directory.era_at(&owner.committee));
+        let _ = (directory.reach(prefix), directory.chain(prefix));
     }
 }
 
@@ -135,6 +156,10 @@ pub fn seeds() -> Vec<(&'static str, Vec<u8>)> {
         |(target, file, list)| vectors(file, list, "/bytes").into_iter().map(move |bytes| (target, bytes));
     let mut seeds: Vec<_> = lists.into_iter().flat_map(listed).collect();
 
+    seeds.push(("reply", vectors("eras", "replies", "/bytes").concat()));
+    seeds.extend(vectors("eras", "files", "/bytes").into_iter().map(|file| ("file", file)));
+    let proofs = vectors("eras", "steps", "/bytes").into_iter().filter_map(|bytes| decode::<DecreeProof>(&bytes).ok());
+    seeds.push(("decree", proofs.filter_map(|proof| Decree::of(&proof.write)).flat_map(|decree| encode(&decree)).collect()));
     let life = published_writes().into_iter().flat_map(|write| encode(&Request::Write { tag: 1, write }));
     seeds.push(("request", life.collect()));
     seeds.push(("file", encode(&(DIRECTORY.founding(), support::move_away(DIRECTORY.network()).to_vec()))));
@@ -144,7 +169,7 @@ pub fn seeds() -> Vec<(&'static str, Vec<u8>)> {
         [&Token::sign(&key, ns, Time(1)), &Prefix::of(ns, 13), &ns, &DiskId([7; 16]), &auto];
     seeds.extend(texts.map(|text| ("text", text.to_string().into_bytes())));
     seeds.push(("text", Invitation::sign(&key, ns, key.public(), true, Time(1)).to_string().into_bytes()));
-    seeds.push(("text", Cursor { ns, seq: 7, root: Some(Hash([7; 32])) }.to_string().into_bytes()));
+    seeds.push(("text", Cursor { ns, seq: 7, root: Some(Hash([7; 32])), era: 1 }.to_string().into_bytes()));
     seeds
 }
 

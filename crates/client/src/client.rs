@@ -11,7 +11,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use keelway_format::wire::Location;
 use keelway_format::{
-    Action, Certified, Change, FirstPolicy, Grants, Head, NodeInfo, NsId, PolicyPage, PublicKey, Role,
+    Action, Certified, Change, Era, FirstPolicy, Grants, Head, NodeInfo, NsId, PolicyPage, PublicKey, Role,
     SecretKey, Time, Write,
 };
 use keelway_log::{PolicyTrail, audit};
@@ -35,6 +35,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 pub struct Client {
     shared: Arc<Shared>,
     pub(crate) timeout: Duration,
+    pub(crate) accept_era: Era,
 }
 
 #[derive(Debug)]
@@ -94,11 +95,13 @@ impl Client {
         options.urls.first().ok_or(ConnectError::NoUrls)?;
         options.urls.iter().try_for_each(|url| NodeUrl::parse(url).map(drop))?;
         let (trust, tuning, timeout) = (options.trust.clone(), options.tuning, options.timeout);
+        let accept_era = options.accept_era;
         let (messages, status) = Driver::spawn(options);
         let (last_id, writers, changes) = Default::default();
         Ok(Self {
             shared: Arc::new(Shared { messages, status, trust, tuning, last_id, writers, changes }),
             timeout,
+            accept_era,
         })
     }
 
@@ -135,7 +138,7 @@ impl Client {
     /// A handle on the same connection with another time-out.
     #[must_use]
     pub fn with_timeout(&self, timeout: Duration) -> Self {
-        Self { shared: self.shared.clone(), timeout }
+        Self { timeout, ..self.clone() }
     }
 
     pub fn network(&self) -> NsId {
@@ -270,6 +273,9 @@ impl Client {
 
     /// As [`Client::send`]. `done` runs once, on the connection's task, and must not block.
     pub fn send_with(&self, draft: Draft, done: impl FnOnce(Written) + Send + 'static) {
+        if self.accept_era > 0 && matches!(draft.action, Action::Create(_)) {
+            return self.create_and_resume(draft, done);
+        }
         self.start_write(Command::Write { draft, timeout: self.timeout }, done);
     }
 
@@ -303,7 +309,7 @@ impl Client {
         Some(audit::receipt_file(&self.trust().directory()?, &receipt, written.write.as_ref()))
     }
 
-    fn start_write(&self, command: Command, done: impl FnOnce(Written) + Send + 'static) {
+    pub(crate) fn start_write(&self, command: Command, done: impl FnOnce(Written) + Send + 'static) {
         self.command(self.id(), command, Some(Listener::Write(Callback::new(done))));
     }
 }

@@ -28,6 +28,7 @@ mod client;
 #[doc(hidden)]
 pub mod dial;
 mod driver;
+mod eras;
 mod identity;
 mod metered;
 mod options;
@@ -51,7 +52,7 @@ pub use keelway_format as format;
 pub use keelway_log::{PolicyTrail, audit};
 pub use keelway_protocol::{
     Access, Batch, Cursor, Doubt, Draft, Fault, HeldReceipt, Outcome, ParseCursorError, Read, ReadError,
-    Start, Trust, TrustError, Tuning, Written,
+    Recovery, Start, Trust, TrustError, Tuning, Written,
 };
 pub use options::{ConnectError, Options};
 pub use reader::Reader;

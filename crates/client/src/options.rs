@@ -1,6 +1,6 @@
 //! How to connect, and why that can fail.
 
-use keelway_format::{NsId, limits};
+use keelway_format::{Era, NsId, limits};
 use keelway_protocol::{Fault, Trust, Tuning};
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
@@ -18,6 +18,9 @@ pub struct Options {
     /// Whether a founder's key counts at its first address without a look at the roster, and so also once it has
     /// retired. It is for operators' tools, which send nothing private and must work while the roster is down.
     pub believe_founders: bool,
+    /// The latest era in which a creation also resumes its new namespace, which would otherwise start frozen.
+    /// Setting it accepts that a namespace of the same name may have been lost in that recovery.
+    pub accept_era: Era,
     pub tuning: Tuning,
     /// In place of the system's root certificates and the roster, for URLs that name no key.
     pub tls: Option<Arc<rustls::ClientConfig>>,
@@ -37,6 +40,7 @@ impl Options {
             timeout: Duration::from_millis(limits::DEFAULT_DEADLINE_MS),
             discover: true,
             believe_founders: false,
+            accept_era: 0,
             tuning: Tuning::default(),
             tls: None,
             lies: None,

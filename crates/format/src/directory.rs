@@ -178,9 +178,9 @@ impl Directory {
         self.chain_to(self.latest(committee)).into_iter().cloned().collect()
     }
 
-    /// The handovers that lead to the charter under which `certificate` was signed, oldest first.
-    pub fn chain_for(&self, certificate: &Certificate) -> Vec<&Handover> {
-        self.chain_to(self.charter(&certificate.statement.committee, certificate.statement.generation))
+    /// The same for the committee at that prefix in `era`, which may have been replaced.
+    pub fn chain_in(&self, committee: &Prefix, era: Era) -> Vec<&Handover> {
+        self.chain_to(self.line(committee, era).and_then(|links| links.last()).map(Link::charter))
     }
 
     /// The whole chain if it is within `max_bytes`, or else its newest part. Whoever cannot join that to

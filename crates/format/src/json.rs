@@ -77,6 +77,22 @@ impl Role {
     }
 }
 
+/// What a decree means to a reader.
+#[derive(Debug, serde::Serialize)]
+pub struct DecreeJson<'a> {
+    pub era: crate::Era,
+    /// The keys of the nodes that were named lost.
+    pub lost: &'a [PublicKey],
+    pub committees: Vec<crate::Prefix>,
+}
+
+impl<'a> DecreeJson<'a> {
+    pub fn new(decree: &'a crate::Decree) -> Self {
+        let committees = decree.committees.iter().map(|new| new.committee).collect();
+        Self { era: decree.era, lost: &decree.lost, committees }
+    }
+}
+
 impl Action {
     pub fn kind(&self) -> &'static str {
         match self {

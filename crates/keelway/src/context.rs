@@ -7,7 +7,7 @@ use crate::files;
 use crate::home::{DEV, Home, Label, Profile};
 use anyhow::{Context as _, Result, bail};
 use keelway_client::{Access, Client, Options, Read, ReadError, Start, Trust};
-use keelway_format::{Directory, FirstPolicy, NsId, SecretKey, Seq};
+use keelway_format::{Directory, Era, FirstPolicy, NsId, SecretKey, Seq};
 use keelway_log::PolicyTrail;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -93,11 +93,19 @@ impl Context {
 
     /// Makes `name` stand for `ns` in the profile.
     pub fn remember(&self, name: &str, ns: NsId) -> Result<()> {
+        self.edit_profile(|profile| _ = profile.names.insert(name.into(), ns))
+    }
+
+    pub fn accept_era(&self) -> Era {
+        self.profile().map_or(0, |profile| profile.accept_era)
+    }
+
+    pub fn edit_profile(&self, edit: impl FnOnce(&mut Profile)) -> Result<()> {
         let (label, _) =
             self.profile.as_ref().context("names are kept in a profile: see `keelway profile add`")?;
         self.home.edit_profile(label, |profile| {
             let mut profile = profile.context("the profile has been removed")?;
-            profile.names.insert(name.into(), ns);
+            edit(&mut profile);
             Ok(profile)
         })
     }
@@ -118,7 +126,10 @@ impl Context {
         let founding = self.home.founding(network);
         self.founding_was_cached.get_or_init(|| founding.is_some());
         let trust = founding.map_or(Ok(Trust::new(network)), |founding| Trust::founded(founding.into()))?;
+        // One that does not check is passed over, and is fetched again when it is met.
+        self.home.decrees(network).iter().for_each(|proof| drop(trust.learn_decree(proof)));
         let client = Client::start(Options {
+            accept_era: self.accept_era(),
             timeout: self.global.timeout,
             believe_founders: self.is_operating,
             ..Options::with_trust(urls, trust)
@@ -154,13 +165,16 @@ impl Context {
         Some(format!("{why}{}", if is_dev { ". `keelway dev --detach` starts the dev network" } else { "" }))
     }
 
-    /// Keeps what a command has learnt: the network's first policy, and evidence of a fork.
+    /// Keeps what a command has learnt: the network's first policy, its decrees, and evidence of a fork.
     pub fn finish(&self, result: Result<Exit>) -> Result<Exit> {
-        if self.founding_was_cached.get() == Some(&false)
-            && let Ok(directory) = self.directory()
-        {
-            // Without the cache the next command costs one more round trip, and no more.
-            let _ = self.home.keep_founding(directory.founding());
+        if let Some(directory) = self.client.get().and_then(|client| client.trust().directory()) {
+            // Without the cache the next command starts as a new client does.
+            if self.founding_was_cached.get() == Some(&false) {
+                let _ = self.home.keep_founding(directory.founding());
+            }
+            for known in directory.decrees() {
+                let _ = self.home.keep_decree(directory.network(), known.decree.era, &known.proof);
+            }
         }
         let Some(ReadError::Fork(fork)) = result.as_ref().err().and_then(|error| error.downcast_ref()) else {
             return result;

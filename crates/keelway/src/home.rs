@@ -2,14 +2,14 @@
 
 use crate::{files, keys};
 use anyhow::{Context, Result, anyhow, bail};
-use keelway_format::{FirstPolicy, NsId, PublicKey, SecretKey, decode, encode};
+use keelway_format::{DecreeProof, Era, FirstPolicy, NsId, PublicKey, SecretKey, decode, encode};
 use keelway_node::durable::{self, Readers};
 use keelway_node::keyfile;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::path::PathBuf;
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 use std::{fmt, str::FromStr};
 
 /// The name of the key and of the profile that `keelway dev` makes.
@@ -53,9 +53,16 @@ pub struct Profile {
     pub nodes: Vec<String>,
     /// Signs unless `--key` says otherwise. A name stands for this key's namespace of that name.
     pub key: Option<Label>,
+    /// The latest era in which `ns create` also resumes what it creates.
+    #[serde(default, skip_serializing_if = "is_first_era")]
+    pub accept_era: Era,
     /// Names that stand for other namespaces.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub names: BTreeMap<String, NsId>,
+}
+
+fn is_first_era(era: &Era) -> bool {
+    *era == 0
 }
 
 pub struct Home {
@@ -180,6 +187,18 @@ impl Home {
     pub fn founding(&self, network: NsId) -> Option<FirstPolicy> {
         let bytes = fs::read(self.path.join(format!("networks/{network}"))).ok()?;
         decode(&bytes).ok().filter(|founding: &FirstPolicy| founding.id() == network)
+    }
+
+    /// The decrees that earlier commands have met, so that later ones refuse the replaced committees too.
+    pub fn decrees(&self, network: NsId) -> Vec<Arc<DecreeProof>> {
+        let files = fs::read_dir(self.path.join(format!("networks/{network}.decrees"))).into_iter().flatten();
+        files.filter_map(|file| decode(&fs::read(file.ok()?.path()).ok()?).ok()).collect()
+    }
+
+    /// Each decree has its own file, so commands that run together lose none.
+    pub fn keep_decree(&self, network: NsId, era: Era, proof: &DecreeProof) -> Result<()> {
+        let path = self.folder(&format!("networks/{network}.decrees"))?.join(era.to_string());
+        if path.exists() { Ok(()) } else { files::replace(&path, encode(proof)) }
     }
 
     pub fn keep_founding(&self, founding: &FirstPolicy) -> Result<()> {

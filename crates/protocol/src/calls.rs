@@ -127,15 +127,6 @@ impl<T> Calls<T> {
         self.change(tag, |call| call.give_up = give_up);
     }
 
-    /// Puts the calls that are picked out of time, for this reason.
-    pub fn give_up_on(&mut self, pick: impl Fn(&T) -> bool, doubt: Doubt) {
-        for tag in self.tags() {
-            if pick(&self.open[&tag].what) {
-                self.change(tag, |call| (call.give_up, call.doubt) = (Duration::ZERO, doubt));
-            }
-        }
-    }
-
     /// The time that the call has waited so far is not held against the node.
     pub fn excuse(&mut self, tag: Tag) {
         self.change(tag, |call| call.since = None);

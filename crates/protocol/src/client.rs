@@ -1,12 +1,10 @@
 //! The client's state machine: it routes commands and replies, and lets no certificate by unchecked.
 
-use crate::agreement::Agreement;
 use crate::api::{Answer, Command, Config, Event, Id, Input, Now, Output, Question};
 use crate::calls::{NEVER, Stage};
+use crate::eras::Height;
 use crate::job::Finished;
 use crate::link::{Fault, Link, Need};
-use crate::outcome::Doubt;
-use crate::policy::PolicyFetch;
 use crate::queries::{Asker, HEAD, Open};
 use crate::read::{Access, ReadError};
 use crate::reads::Reads;
@@ -14,7 +12,7 @@ use crate::trust::Trust;
 use crate::writer::Writer;
 use crate::writes::Writes;
 use keelway_format::wire::{Location, Query, Reply, Tag};
-use keelway_format::{Certificate, Decline, NsId, PolicyPage, Prefix, ProofError, Time};
+use keelway_format::{Certificate, Decline, Decree, DecreeProof, NsId, PolicyPage, Prefix, ProofError, Time};
 use keelway_marks::{mark, rule};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -35,12 +33,9 @@ pub struct Client {
     link: Link,
     writes: Writes,
     reads: Reads,
-    policies: BTreeMap<Tag, PolicyFetch>,
     /// Replies from committees whose charters are being asked for, each with its count of waits.
     parked: BTreeMap<Prefix, Vec<(Reply, u8)>>,
     parked_bytes: usize,
-    /// The nodes that have shown another charter than the one that is known, since each committee last proved anything.
-    forks: BTreeMap<Prefix, Agreement>,
     /// The namespace whose leader to stay with.
     leader_of: Option<NsId>,
     /// The leader's URL that the client last moved to, and until when it will not move there again.
@@ -57,10 +52,8 @@ impl Client {
             link: Link::new(config, trust, entropy),
             writes: Writes::default(),
             reads: Reads::default(),
-            policies: BTreeMap::new(),
             parked: BTreeMap::new(),
             parked_bytes: 0,
-            forks: BTreeMap::new(),
             leader_of: None,
             tried_leader: None,
         }
@@ -141,7 +134,7 @@ impl Client {
             if self.reads.extend(&self.link, tag) {
                 continue;
             }
-            match self.drop_query(tag) {
+            match self.reads.queries.cancel(&mut self.link, tag) {
                 Some(Asker::Reader(id)) => self.reads.end(&mut self.link, id, Err(ReadError::Timeout(doubt))),
                 Some(Asker::Caller(id)) => {
                     self.link.emit(Event::Answered(id, Err(ReadError::Timeout(doubt))))
@@ -172,7 +165,7 @@ impl Client {
             let Some(call) = self.reads.queries.calls.get_mut(tag) else { continue };
             if let Asker::Charters(_) | Asker::Dialler | Asker::Clock(_) = call.what.asker {
                 self.reads.queries.calls.remove(tag);
-            } else if let Some(fetch) = self.policies.get_mut(&tag) {
+            } else if let Some(fetch) = &mut call.what.policy {
                 if lied {
                     // The pages so far are unproved, and may be why the node was left.
                     fetch.start_over();
@@ -214,19 +207,15 @@ impl Client {
             Command::Read(read) => self.reads.open(link, id, read),
             Command::Consumed { bytes } => self.reads.consumed(link, id, bytes),
             Command::Ask { ns, access, question, timeout } => {
-                let about = |query| Open::new(Asker::Caller(id), ns, query, access);
                 let open = match question {
-                    Question::Head => about(HEAD),
-                    Question::Policy => about(Query::Policy { from: 1 }),
-                    Question::Locate => about(Query::Locate),
+                    Question::Head => Open::new(Asker::Caller(id), ns, HEAD, access),
+                    Question::Policy => Open::whole_policy(Asker::Caller(id), ns, access, Some(timeout)),
+                    Question::Locate => Open::new(Asker::Caller(id), ns, Query::Locate, access),
                     Question::Time => Open::fresh_time(Asker::Caller(id), ns, HEAD, link),
                     Question::Doubt => Open::fresh_time(Asker::Caller(id), ns, Query::DOUBT, link),
                 };
                 let give_up = link.after(timeout);
-                let tag = self.reads.queries.ask(link, open, give_up);
-                if question == Question::Policy {
-                    self.policies.insert(tag, PolicyFetch::new(timeout));
-                }
+                self.reads.queries.ask(link, open, give_up);
             }
             Command::Cancel => {
                 self.reads.close(link, id);
@@ -252,17 +241,15 @@ impl Client {
             match self.link.trust.verify(certificate) {
                 Err(_) if !rule("client-checks-certificates") => {}
                 Err(ProofError::UnknownCharter { committee, .. }) if parkings < PARKINGS => {
-                    return self.park(committee, ns, reply, parkings + 1);
+                    return self.park(committee, ns, Query::Locate, reply, parkings + 1);
                 }
-                // The node's chain shows whether it lies, or the committee has other members under this number.
-                Err(ProofError::NoMajority) if parkings == 0 && self.link.trust.is_handed(certificate) => {
-                    return self.park(certificate.statement.committee, ns, reply, 1);
+                Err(ProofError::UnknownEra { era }) if parkings < PARKINGS => {
+                    let committee = certificate.statement.committee;
+                    return self.park(committee, ns, Query::Decree { era }, reply, parkings + 1);
                 }
                 checked => checked.map_err(Fault::lie)?,
             }
-            if !self.forks.is_empty() {
-                self.forks.remove(&self.link.trust.committee(ns));
-            }
+            self.link.trust.check_era(certificate, ns).map_err(Fault::lie)?;
         }
         if let Some((tag, error)) = self.check_head(&reply)? {
             return self.fail_query(tag, error);
@@ -291,7 +278,8 @@ impl Client {
             Reply::Live(page) => self.reads.live(link, page)?,
             Reply::Policy { tag, page } => self.policy_page(tag, &page)?,
             Reply::Located { tag, location } => self.located(tag, location)?,
-            Reply::Decree { .. } | Reply::Recovered { .. } => {}
+            Reply::Decree { tag, proof } => self.decreed(tag, &proof)?,
+            Reply::Recovered { .. } => {}
         }
         Ok(())
     }
@@ -331,14 +319,22 @@ impl Client {
     }
 
     /// Keeps a reply until the node has shown how its signers came to be the committee.
-    fn park(&mut self, committee: Prefix, ns: NsId, reply: Reply, parkings: u8) -> Result<(), Fault> {
+    fn park(
+        &mut self,
+        committee: Prefix,
+        ns: NsId,
+        query: Query,
+        reply: Reply,
+        parkings: u8,
+    ) -> Result<(), Fault> {
         mark("protocol.unknown-charter");
         self.parked_bytes += parked_size(&reply);
         if self.parked_bytes > PARKED_BYTES {
             return Err(Fault::Stalled);
         }
         let parked = self.parked.entry(committee).or_insert_with(|| {
-            self.reads.queries.ask(&mut self.link, locate(Asker::Charters(committee), ns), NEVER);
+            let open = Open::new(Asker::Charters(committee), ns, query, Access::Public);
+            self.reads.queries.ask(&mut self.link, open, NEVER);
             self.link.wait_out_backlog();
             Vec::new()
         });
@@ -364,9 +360,9 @@ impl Client {
             (Err(ProofError::UnknownCharter { .. }), Query::Locate) if rule("long-chains-are-fetched") => {
                 true
             }
-            (Err(error @ ProofError::ForkedCharter { .. }), _) => {
-                self.note_fork(trust.committee(open.ns));
-                return Err(Fault::lie(error));
+            (Err(ProofError::UnknownEra { era }), _) => {
+                self.reads.queries.replace(&mut self.link, tag, Query::Decree { era });
+                return Ok(());
             }
             (Err(error), _) => return Err(Fault::lie(error)),
             (Ok(()), Query::LocateAfter(known)) => trust.reach(open.ns) != known,
@@ -403,14 +399,16 @@ impl Client {
         Ok(())
     }
 
-    /// Ends a committee's requests once several nodes agree against the client. It cannot go over to their charter,
-    /// since a majority of former members could have signed that.
-    fn note_fork(&mut self, committee: Prefix) {
-        if self.forks.entry(committee).or_default().is_reached_with(&self.link.nodes) {
-            let is_its = |ns| self.link.trust.committee(ns) == committee;
-            self.writes.give_up_on(is_its, Doubt::Diverged);
-            self.reads.queries.calls.give_up_on(|open| is_its(open.ns), Doubt::Diverged);
+    /// A decree is only ever asked for on the way to a committee's charters.
+    fn decreed(&mut self, tag: Tag, proof: &Arc<DecreeProof>) -> Result<(), Fault> {
+        let Some(open) = self.reads.queries.expecting(tag) else { return Ok(()) };
+        if Decree::of(&proof.write).is_none_or(|decree| open.query != Query::Decree { era: decree.era }) {
+            return Err(Fault::lie("it answered another question"));
         }
+        mark("protocol.decree-fetched");
+        self.link.trust.learn_decree(proof).map_err(Fault::lie)?;
+        self.reads.queries.replace(&mut self.link, tag, Query::Locate);
+        Ok(())
     }
 
     fn policy_page(&mut self, tag: Tag, page: &PolicyPage) -> Result<(), Fault> {
@@ -422,28 +420,30 @@ impl Client {
             self.reads.queries.calls.remove(tag);
             return Ok(());
         }
-        let (Asker::Caller(id), Query::Policy { .. }) = (open.asker, open.query) else {
+        let (asker, queries) = (open.asker, &mut self.reads.queries);
+        let Some(fetch) = queries.calls.get_mut(tag).and_then(|call| call.what.policy.as_mut()) else {
             return Err(Fault::lie("it answered another question"));
         };
-        let Some(fetch) = self.policies.get_mut(&tag) else { return Ok(()) };
-        if let Some(whole) = fetch.add(page)? {
-            self.reads.queries.calls.remove(tag);
-            self.policies.remove(&tag);
-            self.reads.view.raise(whole.head.item.ns, whole.head.item.size);
-            self.link.progressed();
-            let exists = whole.head.item.size > 0;
-            self.link.emit(Event::Answered(
-                id,
-                exists.then_some(Answer::Policy(whole)).ok_or(ReadError::NotFound),
-            ));
-        } else if let Some(fetch) = self.policies.remove(&tag)
-            && let queries = &mut self.reads.queries
-            && let Some(next) = queries.replace(&mut self.link, tag, Query::Policy { from: fetch.next() })
-        {
-            if fetch.earns_time() {
-                queries.calls.set_give_up(next, self.link.after(fetch.timeout));
+        let Some(whole) = fetch.add(page)? else {
+            let (from, timeout) = (fetch.next(), fetch.timeout.filter(|_| fetch.earns_time()));
+            if let Some((next, timeout)) =
+                queries.replace(&mut self.link, tag, Query::Policy { from }).zip(timeout)
+            {
+                queries.calls.set_give_up(next, self.link.after(timeout));
             }
-            self.policies.insert(next, fetch);
+            return Ok(());
+        };
+        queries.calls.remove(tag);
+        self.reads.view.raise(whole.head.item.ns, Height::of(&whole.head));
+        self.link.progressed();
+        match asker {
+            Asker::Reader(id) => self.reads.weigh_loss(&mut self.link, id, &whole),
+            Asker::Caller(id) => {
+                let exists = whole.head.item.size > 0;
+                let answer = exists.then_some(Answer::Policy(whole)).ok_or(ReadError::NotFound);
+                self.link.emit(Event::Answered(id, answer));
+            }
+            _ => {}
         }
         Ok(())
     }
@@ -456,18 +456,13 @@ impl Client {
                 self.reads.fail(&mut self.link, id, error)?;
             }
             Some(Asker::Caller(id)) => {
-                self.drop_query(tag);
+                self.reads.queries.cancel(&mut self.link, tag);
                 self.link.emit(Event::Answered(id, Err(error)));
             }
             Some(Asker::Clock(_)) => return Err(Fault::lie("it would not tell the time")),
             _ => {}
         }
         Ok(())
-    }
-
-    fn drop_query(&mut self, tag: Tag) -> Option<Asker> {
-        self.policies.remove(&tag);
-        self.reads.queries.cancel(&mut self.link, tag)
     }
 }
 

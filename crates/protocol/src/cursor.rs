@@ -1,6 +1,6 @@
 //! Where a reader's consumer has got to.
 
-use keelway_format::{Entry, Frontier, Hash, NsId, Page, Seq};
+use keelway_format::{Entry, Era, Frontier, Hash, NsId, Page, Seq};
 use std::{fmt, str::FromStr, sync::Arc};
 
 /// A place in a namespace, to save as text and resume from.
@@ -12,6 +12,8 @@ pub struct Cursor {
     /// The root of entries 1 to `seq`. With it, a resumed read proves that it goes on with the same
     /// history. A place that [is ahead](Cursor::is_ahead) has a mark here.
     pub root: Option<Hash>,
+    /// The era in which those entries were read. It is 0 unless the namespace has been recovered.
+    pub era: Era,
 }
 
 /// Stands in for the root of entries that did not exist yet.
@@ -20,7 +22,7 @@ const AHEAD_TEXT: &str = "ahead";
 
 impl Cursor {
     pub(crate) fn ahead(ns: NsId, seq: Seq) -> Self {
-        Self { ns, seq, root: Some(AHEAD) }
+        Self { ns, seq, root: Some(AHEAD), era: 0 }
     }
 
     /// Whether its read was to start past the log's end. It then says nothing of what the log holds.
@@ -33,25 +35,30 @@ impl fmt::Display for Cursor {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}:{}", self.ns, self.seq)?;
         match self.root {
-            Some(AHEAD) => write!(f, ":{AHEAD_TEXT}"),
-            Some(root) => write!(f, ":{root}"),
-            None => Ok(()),
+            Some(AHEAD) => write!(f, ":{AHEAD_TEXT}")?,
+            Some(root) => write!(f, ":{root}")?,
+            None => {}
         }
+        if self.era > 0 { write!(f, "@{}", self.era) } else { Ok(()) }
     }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("a cursor is NAMESPACE:NUMBER or NAMESPACE:NUMBER:ROOT, as a reader printed it")]
+#[error(
+    "a cursor is NAMESPACE:NUMBER or NAMESPACE:NUMBER:ROOT, with @ERA after a recovery, as a reader printed it"
+)]
 pub struct ParseCursorError;
 
 impl FromStr for Cursor {
     type Err = ParseCursorError;
     fn from_str(text: &str) -> Result<Self, ParseCursorError> {
-        let mut parts = text.trim_start_matches('\u{feff}').trim().splitn(3, ':');
+        let text = text.trim_start_matches('\u{feff}').trim();
+        let (place, era) = text.split_once('@').unwrap_or((text, "0"));
+        let mut parts = place.splitn(3, ':');
         let mut parse = || {
             let (ns, seq) = (parts.next()?.parse().ok()?, parts.next()?.parse().ok()?);
             let root = |text: &str| if text == AHEAD_TEXT { Ok(AHEAD) } else { text.parse() };
-            Some(Self { ns, seq, root: parts.next().map(root).transpose().ok()? })
+            Some(Self { ns, seq, root: parts.next().map(root).transpose().ok()?, era: era.parse().ok()? })
         };
         parse().ok_or(ParseCursorError)
     }
@@ -74,7 +81,7 @@ impl Place {
 
     /// The consumer has had entry `seq` of a page that a read delivered.
     pub fn advance(&mut self, page: &Arc<Page>, seq: Seq) {
-        self.cursor.seq = seq;
+        (self.cursor.seq, self.cursor.era) = (seq, page.head.certificate.statement.era());
         if seq == page.head.item.size {
             // A reader that has caught up may now be idle for long, and needs no page for its root.
             (self.cursor.root, self.page, self.walk) = (Some(page.head.item.root), None, None);

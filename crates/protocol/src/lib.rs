@@ -5,7 +5,8 @@
 //! - `Saved` and `Refused` come only from a certificate over the exact bytes that were sent, or
 //!   from its own check of those bytes;
 //! - a read yields consecutive entries of one certified history, or ends with an error;
-//! - no answer shows a namespace shorter than this client has already seen it.
+//! - no answer shows a namespace shorter than this client has already seen it, unless the stewards have
+//!   decreed a later era. From then on, it believes none of the committees that they replaced.
 //!
 //! A node that is dead, slow or lying costs time: the client moves to the next one and sends its
 //! open requests again, byte for byte.
@@ -17,6 +18,7 @@ mod client;
 mod clock;
 mod cursor;
 mod drafted;
+mod eras;
 mod groups;
 mod job;
 mod link;
@@ -37,6 +39,7 @@ mod writes;
 pub use api::{Answer, Command, Config, Conn, Draft, Event, Id, Input, Now, Output, Question, Tuning};
 pub use client::Client;
 pub use cursor::{Cursor, ParseCursorError, Place};
+pub use eras::{Recovery, resumption};
 pub use job::{Done, Job};
 pub use link::Fault;
 pub use outcome::{Doubt, Outcome, Written};

@@ -43,11 +43,6 @@ pub enum Doubt {
     Overloaded,
     #[error("the client was shut down")]
     Stopped,
-    #[error(
-        "the nodes show another change of members than this client has seen, as after a restore from backups, \
-         and only a new client can follow them"
-    )]
-    Diverged,
 }
 
 impl Doubt {
@@ -56,13 +51,8 @@ impl Doubt {
         match self {
             Self::Busy | Self::Overloaded => "busy",
             Self::Unavailable => "unavailable",
-            Self::Diverged => "diverged",
             Self::Unreachable | Self::NoAnswer | Self::Stopped => "timeout",
         }
-    }
-
-    pub(crate) fn cure(self) -> &'static str {
-        if self == Self::Diverged { "restart the program" } else { "try again" }
     }
 }
 

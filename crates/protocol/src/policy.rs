@@ -11,7 +11,7 @@ const RESTARTS: u8 = 3;
 #[derive(Default)]
 pub(crate) struct PolicyFetch {
     /// How long each page may take.
-    pub timeout: Duration,
+    pub timeout: Option<Duration>,
     /// Whether some of the pages came from an earlier connection, so that a mismatch blames no node.
     pub is_mixed: bool,
     /// How often it has begun again.
@@ -22,7 +22,7 @@ pub(crate) struct PolicyFetch {
 }
 
 impl PolicyFetch {
-    pub fn new(timeout: Duration) -> Self {
+    pub fn new(timeout: Option<Duration>) -> Self {
         Self { timeout, ..Self::default() }
     }
 

@@ -4,13 +4,15 @@
 use crate::agreement::Agreement;
 use crate::api::{Answer, Event, Id};
 use crate::calls::{Calls, NEVER, Stage};
+use crate::eras::Height;
 use crate::link::{Fault, Link};
 use crate::nodes::Nodes;
 use crate::outcome::Doubt;
+use crate::policy::PolicyFetch;
 use crate::read::{Access, ReadError};
 use crate::view::View;
 use keelway_format::wire::{Query, Request, Tag};
-use keelway_format::{Certified, Decline, Head, NotYet, NsId, Page, Prefix, Seq, Time, Token, challenge};
+use keelway_format::{Certified, Decline, Head, NotYet, NsId, Page, Prefix, Time, Token, challenge};
 use keelway_marks::{mark, rule};
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
@@ -23,13 +25,15 @@ const TIME_WITHIN: Duration = Duration::from_secs(10);
 /// The most of the reads' queries that a node owes answers to. Their heads must fit its buffer for one
 /// connection, whatever the link's speed.
 const READS_ASKED: usize = 2048;
+/// How long a follow waits before it asks again whether its namespace is still frozen.
+const THAW_POLL_MS: u32 = 1000;
 
 /// Who wants the answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Asker {
     Reader(Id),
     Caller(Id),
-    /// The client, to learn this committee's charters.
+    /// The client, to learn this committee's charters and their decree.
     Charters(Prefix),
     /// The client, to move to the leader.
     Dialler,
@@ -44,15 +48,17 @@ pub(crate) struct Open {
     pub ns: NsId,
     pub query: Query,
     access: Access,
-    /// The size that the asker knows the namespace to have reached, such as a cursor's.
-    pub known_size: Seq,
+    /// What the asker knows the namespace to have reached, such as a cursor's place.
+    pub known: Height,
+    /// The pages so far, if the whole policy is wanted.
+    pub policy: Option<Box<PolicyFetch>>,
     /// Whether it is open past its time-out, because the link is busy with pages.
     pub is_overdue: bool,
     /// Whether it was last turned away for its committee's clocks, which no other page explains.
     pub waits_for_clocks: bool,
     /// What the client had seen of the namespace when it first sent the query on this connection. It is
     /// not raised for a later sending, which the answer to an earlier one may meet.
-    floor: Option<Seq>,
+    floor: Option<Height>,
     /// How many answers in a row have shown less than that.
     low_heads: Agreement,
     /// The follow whose place this one takes. It runs on at the node until this one has an answer.
@@ -66,13 +72,20 @@ impl Open {
             ns,
             query,
             access,
-            known_size: 0,
+            known: Height::default(),
+            policy: None,
             is_overdue: false,
             waits_for_clocks: false,
             floor: None,
             low_heads: Agreement::default(),
             replaces: None,
         }
+    }
+
+    /// Asks for every policy entry. Each page may take `timeout`.
+    pub fn whole_policy(asker: Asker, ns: NsId, access: Access, timeout: Option<Duration>) -> Self {
+        let policy = Some(Box::new(PolicyFetch::new(timeout)));
+        Self { policy, ..Self::new(asker, ns, Query::Policy { from: 1 }, access) }
     }
 
     /// Whether its answer may be large, and so be slow on a link that works.
@@ -95,15 +108,21 @@ impl Open {
     /// Checks that a head is for this namespace, and no lower than the client knows it to be. One node that
     /// shows less may be replaying an old answer. If the others agree, the query ends with the error returned.
     pub fn check_head(&mut self, head: &Certified<Head>, nodes: &Nodes) -> Result<Option<ReadError>, Fault> {
-        let (size, seen) = (head.item.size, self.floor.unwrap_or(0).max(self.known_size));
+        let (shown, floor) = (Height::of(head), self.floor.unwrap_or_default().max(self.known));
+        let (size, seen) = (shown.size, floor.size);
         if head.item.ns != self.ns {
             return Err(Fault::lie("it answered for another namespace"));
-        } else if size >= seen || !rule("view-never-goes-back") {
+        } else if shown >= floor || !rule("view-never-goes-back") {
             self.low_heads = Agreement::default();
             return Ok(None);
         }
         head.check_inclusion().map_err(Fault::lie)?;
-        if !self.low_heads.is_reached_with(nodes) {
+        if shown.era < floor.era {
+            return Err(Fault::lie(format!(
+                "it answered from era {}, which era {} has ended",
+                shown.era, floor.era
+            )));
+        } else if !self.low_heads.is_reached_with(nodes) {
             return Err(Fault::lie(format!("it showed {size} entries where there are {seen}")));
         }
         Ok(Some(ReadError::Behind { size, seen }))
@@ -147,11 +166,11 @@ impl Queries {
         Some(self.ask(link, Open { query, is_overdue: false, ..call.what }, give_up))
     }
 
-    /// Asks for a running follow afresh, with a head of at least `known_size`. Its tag is new, because a gateway
+    /// Asks for a running follow afresh, with a head of at least `known`. Its tag is new, because a gateway
     /// renews grants by itself, and one that is already on its way may show less.
-    pub fn reopen(&mut self, link: &mut Link, tag: Tag, known_size: Seq) -> Option<Tag> {
+    pub fn reopen(&mut self, link: &mut Link, tag: Tag, known: Height) -> Option<Tag> {
         let open = self.calls.remove(tag)?.what;
-        Some(self.ask(link, Open { known_size, replaces: Some(tag), ..open }, NEVER))
+        Some(self.ask(link, Open { known, replaces: Some(tag), ..open }, NEVER))
     }
 
     pub fn answered(&mut self, link: &mut Link, tag: Tag) {
@@ -190,8 +209,15 @@ impl Queries {
                 (Doubt::Busy, 0)
             }
             (Decline::Busy { retry_ms }, _) => (Doubt::Busy, retry_ms),
+            // A follow that has started waits for the owners, as it does through any other outage.
+            (Decline::NotYet(NotYet::Frozen { era }), _) if self.has_time_limit(tag) => {
+                return Ok(Some(ReadError::Frozen { era }));
+            }
+            (Decline::NotYet(NotYet::Frozen { .. }), _) => (Doubt::Unavailable, THAW_POLL_MS),
             (Decline::Unavailable | Decline::NotYet(_), _) => (Doubt::Unavailable, 0),
-            _ if open.query.locates() => return Err(Fault::lie("it would not locate a namespace")),
+            _ if open.query.locates() || matches!(open.query, Query::Decree { .. }) => {
+                return Err(Fault::lie("it would not locate a namespace"));
+            }
             (Decline::TokenTime { now }, Access::Key(_)) => {
                 mark("protocol.token-renewed");
                 self.correct_tokens(link, open.ns, now);
@@ -218,6 +244,13 @@ impl Queries {
             self.calls.set(tag, Stage::Resting(until));
         }
         Ok(None)
+    }
+
+    /// Whether a caller or a reader waits for the query, and not for ever.
+    fn has_time_limit(&self, tag: Tag) -> bool {
+        self.calls.get(tag).is_some_and(|call| {
+            call.give_up() != NEVER && matches!(call.what.asker, Asker::Reader(_) | Asker::Caller(_))
+        })
     }
 
     /// The connection is gone, and with it every answer to an earlier sending.
@@ -272,7 +305,7 @@ impl Queries {
             && let Some(open) = self.calls.send(tag, link.now.elapsed)
         {
             open.floor.take_if(|_| !rule("floor-of-first-sending"));
-            open.floor.get_or_insert(view.size(open.ns));
+            open.floor.get_or_insert(view.height(open.ns));
             let token = match &open.access {
                 Access::Public => None,
                 Access::Token(token) => Some(*token),

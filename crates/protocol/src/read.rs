@@ -1,8 +1,9 @@
 //! What a reader asks for and gets.
 
 use crate::cursor::Cursor;
+use crate::eras::Recovery;
 use crate::outcome::Doubt;
-use keelway_format::{Entry, Frontier, NsId, Page, SecretKey, Seq, Token};
+use keelway_format::{Entry, Era, Frontier, NotYet, NsId, Page, SecretKey, Seq, Token};
 use keelway_log::{
     TrailError,
     audit::{Evidence, Fork},
@@ -137,7 +138,7 @@ pub(crate) fn tree_after(page: &Page, entries: &[Entry], seq: Seq) -> Frontier {
     tree
 }
 
-/// Why a read ended early. `NotReader`, `TokenExpired`, `Trimmed` and `Deleted` are a node's word.
+/// Why a read ended early. `NotReader`, `TokenExpired`, `Trimmed`, `Deleted` and `Frozen` are a node's word.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ReadError {
     #[error("there is no such namespace: create it, or ask to wait for it")]
@@ -150,21 +151,32 @@ pub enum ReadError {
     Trimmed { floor: Seq },
     #[error("the namespace was deleted at {at}")]
     Deleted { at: Seq },
-    #[error("{0}: {cure}", cure = .0.cure())]
+    #[error("{0}: try again")]
     Timeout(Doubt),
     #[error("the committee certified two different histories of the namespace: keep the evidence")]
     Fork(Box<Fork>),
-    #[error("entries 1 to {at} are not the ones that the cursor was saved after")]
-    Diverged { at: Seq },
-    #[error(
-        "the log ends at entry {size}, but entry {seen} was seen before: if the network was restored from a \
-         backup, start a new client and read without the cursor"
-    )]
+    #[error("{}", NotYet::Frozen { era: *era })]
+    Frozen { era: Era },
+    /// With a `recovery`, a decree explains it.
+    #[error("{}", divergence(*at, recovery.as_deref()))]
+    Diverged { at: Seq, recovery: Option<Box<Recovery>> },
+    #[error("the log ends at entry {size}, but entry {seen} was seen before, and no decree explains that")]
     Behind { size: Seq, seen: Seq },
     #[error("the committee certified a policy that breaks the rules: {0}")]
     BadPolicy(TrailError),
     #[error("the client was shut down")]
     Stopped,
+}
+
+fn divergence(at: Seq, recovery: Option<&Recovery>) -> String {
+    match recovery {
+        None => format!("entries 1 to {at} are not the ones that the cursor was saved after"),
+        Some(Recovery { decree, cursor }) => format!(
+            "the stewards recovered the namespace in era {}, and of the {at} entries that were seen before, only \
+             the first {} are known to remain: undo the others, and go on from the cursor {cursor}",
+            decree.era, cursor.seq
+        ),
+    }
 }
 
 impl ReadError {

@@ -3,14 +3,18 @@
 //! Each page proves its entries and the tree before them. The reader keeps the tree after the last
 //! entry that it delivered, and takes a page only if the two trees are the same. So what it delivers
 //! is one history, whichever nodes and certificates it came from.
+//!
+//! When a later era begins, the reader goes back to where it was before its first head, with a cursor at the last
+//! entry that it delivered. So a running read is checked against the recovered log just as a resumed one is.
 
 use crate::cursor::Cursor;
+use crate::eras::Height;
 use crate::job::Opened;
 use crate::link::Link;
 use crate::read::{Batch, Read, ReadError, Start, tree_after, weight, weight_of};
 use crate::read_ahead::Share;
 use keelway_format::wire::Tag;
-use keelway_format::{Certified, Frontier, Head, Page, Seq, limits};
+use keelway_format::{Certified, Era, Frontier, Head, Page, Seq, limits};
 use keelway_marks::rule;
 use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
 
@@ -40,10 +44,14 @@ pub(crate) struct Reader {
     position: Option<Seq>,
     /// The first head, until the consumer has been told where the read starts.
     unannounced: Option<Box<Certified<Head>>>,
+    is_announced: bool,
+    /// The end of a range that was fixed in an earlier era, or 0.
+    promised: Seq,
     heads_sought: u8,
     /// An empty page that proves the tree at `position`.
     witness: Option<Arc<Page>>,
-    /// The largest certified size.
+    /// The latest era that it has met, and the largest certified size in that.
+    era: Era,
     size: Seq,
     /// Pages ahead of `position`, by their first numbers.
     early: BTreeMap<Seq, Opened>,
@@ -64,8 +72,11 @@ impl Reader {
             is_stalled: false,
             position: None,
             unannounced: None,
+            is_announced: false,
+            promised: 0,
             heads_sought: 0,
             witness: None,
+            era: 0,
             size: 0,
             early: BTreeMap::new(),
             early_bytes: 0,
@@ -96,7 +107,7 @@ impl Reader {
         if !self.read.follow {
             self.read.to = Some(self.last().min(size));
         }
-        self.unannounced = Some(Box::new(head.clone()));
+        self.unannounced = (!self.is_announced).then(|| Box::new(head.clone()));
     }
 
     /// Whether the start may yet move past trimmed entries.
@@ -131,14 +142,51 @@ impl Reader {
     pub fn announce(&mut self) -> Option<(Certified<Head>, Cursor)> {
         let is_settled = !self.is_seeking();
         let head = self.unannounced.take_if(|_| is_settled)?;
+        self.is_announced = true;
         let (ns, seq) = (self.read.ns, self.delivered());
         let root = match self.read.from {
             _ if seq > self.size => return Some((*head, Cursor::ahead(ns, seq))),
-            Start::After(Cursor { root: Some(root), .. }) => Some(root),
+            Start::After(cursor @ Cursor { root: Some(_), .. }) => return Some((*head, cursor)),
             _ if seq == head.item.size => Some(head.item.root),
             _ => self.early.get(&(seq + 1)).map(|next| next.page.left.root()),
         };
-        Some((*head, Cursor { ns, seq, root }))
+        Some((*head, Cursor { ns, seq, root, era: self.era }))
+    }
+
+    /// Forgets all that it has not delivered, so that it can be opened again from there.
+    pub fn go_back(&mut self) {
+        if let Some(seq) = self.position.take().filter(|_| self.is_announced) {
+            let cursor = Cursor { ns: self.read.ns, seq, root: None, era: self.era };
+            self.read.from = match (self.witness.take(), self.read.from) {
+                (Some(witness), _) => Start::After(Cursor { root: Some(witness.left.root()), ..cursor }),
+                (None, unchecked @ Start::After(_)) => unchecked,
+                (None, _) if seq > self.size => Start::At(seq.saturating_add(1)),
+                (None, _) => Start::After(cursor),
+            };
+        }
+        (self.unannounced, self.size) = (None, 0);
+        self.shed(0);
+    }
+
+    pub fn enter(&mut self, era: Era) {
+        if self.is_announced && !self.read.follow {
+            self.promised = self.last();
+        }
+        self.go_back();
+        self.era = era;
+    }
+
+    /// Its cursor, if that is from before a recovery, and the last entry that its consumer has had or been promised.
+    pub fn earlier_cursor(&self) -> Option<(Cursor, Seq)> {
+        match self.read.from {
+            Start::After(cursor) if cursor.era < self.era => Some((cursor, cursor.seq.max(self.promised))),
+            _ => None,
+        }
+    }
+
+    /// How long a query may take. A follow that has started has no limit.
+    pub fn timeout(&self) -> Option<std::time::Duration> {
+        self.read.timeout.filter(|_| !(self.read.follow && self.is_announced))
     }
 
     pub fn has_started(&self) -> bool {
@@ -149,8 +197,8 @@ impl Reader {
         self.has_started() && self.delivered() >= self.last()
     }
 
-    pub fn size(&self) -> Seq {
-        self.size
+    pub fn height(&self) -> Height {
+        Height { era: self.era, size: self.size }
     }
 
     pub fn grow(&mut self, size: Seq) {
@@ -257,7 +305,7 @@ impl Reader {
                 Err(ReadError::fork(ours, page))
             }
             (None, Start::After(Cursor { root: Some(root), .. })) if root != theirs.root() => {
-                Err(ReadError::Diverged { at: theirs.size() })
+                Err(ReadError::Diverged { at: theirs.size(), recovery: None })
             }
             _ => Ok(()),
         }

@@ -5,6 +5,8 @@
 
 use crate::api::{Answer, Event, Id};
 use crate::calls::{NEVER, Stage};
+use crate::cursor::Cursor;
+use crate::eras::{Height, Recovery, shared_entries};
 use crate::groups::{Group, Groups};
 use crate::job::{Opened, Work};
 use crate::link::{Fault, Link};
@@ -15,7 +17,7 @@ use crate::read_ahead::Budget;
 use crate::reader::{PAGE_WEIGHT, Reader};
 use crate::view::View;
 use keelway_format::wire::{Query, Tag};
-use keelway_format::{Decline, NsId, Page, ProofError};
+use keelway_format::{Decline, Era, NsId, Page, PolicyPage, ProofError};
 use keelway_marks::{mark, rule};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::{sync::Arc, time::Duration};
@@ -66,7 +68,7 @@ impl Reads {
         if let Start::After(cursor) = read.from
             && cursor.ns != read.ns
         {
-            return link.emit(Event::Ended(id, Err(ReadError::Diverged { at: cursor.seq })));
+            return link.emit(Event::Ended(id, Err(ReadError::Diverged { at: cursor.seq, recovery: None })));
         }
         if let Start::After(cursor) = read.from
             && cursor.is_ahead()
@@ -78,9 +80,15 @@ impl Reads {
             self.audit_at.get_or_insert(link.after(link.tuning.audit_every));
         }
         read.group.into_iter().for_each(|number| self.groups.join(number));
-        let mut reader = Reader::new(read);
-        let Read { ns, ref access, to, follow, wait, timeout, group, .. } = reader.read;
-        let allowance = self.budget.allowance(&reader.share, self.readers.len() + 1, &link.tuning);
+        self.readers.insert(id, Reader::new(read));
+        self.ask_for_start(link, id);
+    }
+
+    fn ask_for_start(&mut self, link: &mut Link, id: Id) {
+        let reads = self.readers.len();
+        let Some(reader) = self.readers.get_mut(&id) else { return };
+        let Read { ns, ref access, to, follow, wait, group, .. } = reader.read;
+        let allowance = self.budget.allowance(&reader.share, reads, &link.tuning);
         let query = match reader.fixed_start() {
             _ if follow => Query::Follow,
             Some(from) if group.is_none() => {
@@ -89,16 +97,61 @@ impl Reads {
             }
             _ => HEAD,
         };
-        let give_up = timeout.filter(|_| !wait).map_or(NEVER, |timeout| link.after(timeout));
+        let give_up = reader.timeout().filter(|_| !wait).map_or(NEVER, |timeout| link.after(timeout));
         let mut open = Open::new(Asker::Reader(id), ns, query, access.clone());
         if let Start::After(cursor) = reader.read.from {
-            open.known_size = cursor.seq;
+            open.known = Height { era: cursor.era, size: cursor.seq };
         }
         reader.opener = Some(self.queries.ask(link, open, give_up));
         if matches!(query, Query::Read { limit: 1.., .. }) && !wait {
             self.budget.charge(&mut reader.share, allowance.min(PAGE_WEIGHT), &link.tuning);
         }
-        self.readers.insert(id, reader);
+    }
+
+    /// Whether a reader can take a page of `era`. One that had started in an earlier era starts again instead.
+    fn meets(&mut self, link: &mut Link, id: Id, era: Era) -> bool {
+        let Some(reader) = self.readers.get_mut(&id) else { return false };
+        let has_started = reader.has_started();
+        if era <= reader.height().era {
+            return era == reader.height().era;
+        }
+        reader.enter(era);
+        if has_started {
+            mark("protocol.era-met");
+            cancel_queries(&mut self.queries, link, reader);
+            self.ask_for_start(link, id);
+        }
+        !has_started
+    }
+
+    /// Stops a reader whose cursor is from an earlier era, until the policy shows where the two logs part.
+    fn ask_what_was_lost(&mut self, link: &mut Link, id: Id) {
+        let Some(reader) = self.readers.get_mut(&id) else { return };
+        reader.go_back();
+        cancel_queries(&mut self.queries, link, reader);
+        let (Read { ns, access, .. }, timeout) = (&reader.read, reader.timeout());
+        let give_up = timeout.map_or(NEVER, |timeout| link.after(timeout));
+        let open = Open::whole_policy(Asker::Reader(id), *ns, access.clone(), timeout);
+        reader.opener = Some(self.queries.ask(link, open, give_up));
+    }
+
+    /// Ends that reader, unless its cursor had no root to go by and all its entries turn out to remain.
+    pub fn weigh_loss(&mut self, link: &mut Link, id: Id, policy: &PolicyPage) {
+        let Some(reader) = self.readers.get_mut(&id) else { return };
+        let Some((cursor, at)) = reader.earlier_cursor() else { return };
+        let (era, shared) = (Height::of(&policy.head).era, shared_entries(policy, cursor.era));
+        let seq = if shared < at {
+            shared.min(cursor.seq)
+        } else if cursor.root.is_none() {
+            reader.read.from = Start::After(Cursor { era, ..cursor });
+            return self.ask_for_start(link, id);
+        } else {
+            // The namespace was lost whole, and created again.
+            0
+        };
+        let cursor = Cursor { seq, root: None, era, ..cursor };
+        let recovery = link.trust.decree(era).map(|decree| Box::new(Recovery { decree, cursor }));
+        self.end(link, id, Err(ReadError::Diverged { at, recovery }));
     }
 
     pub fn consumed(&mut self, link: &mut Link, id: Id, bytes: usize) {
@@ -132,9 +185,7 @@ impl Reads {
         if self.followers.is_empty() {
             self.audit_at = None;
         }
-        for tag in reader.opener.into_iter().chain(std::mem::take(&mut reader.asked).into_keys()) {
-            self.queries.cancel(link, tag);
-        }
+        cancel_queries(&mut self.queries, link, &mut reader);
         reader.shed(0);
         Some(reader)
     }
@@ -258,9 +309,12 @@ impl Reads {
         }
         mark("protocol.live-page-passed-over");
         page.head.check_inclusion().map_err(Fault::lie)?;
-        self.view.raise(ns, page.head.item.size);
+        let height = Height::of(&page.head);
+        self.view.raise(ns, height);
         for id in self.followers_of(ns).collect::<Vec<_>>() {
-            if let Some(reader) = self.readers.get_mut(&id) {
+            if self.meets(link, id, height.era)
+                && let Some(reader) = self.readers.get_mut(&id)
+            {
                 reader.lively = true;
                 reader.grow(page.head.item.size);
                 self.advance(link, id);
@@ -314,7 +368,7 @@ impl Reads {
             && let Some(reader) = self.readers.get_mut(&id)
         {
             self.audited = Some((id, true));
-            reader.opener = self.queries.reopen(link, tag, reader.size());
+            reader.opener = self.queries.reopen(link, tag, reader.height());
         }
     }
 
@@ -368,11 +422,12 @@ impl Reads {
 
     fn take(&mut self, link: &mut Link, to: Recipient, opened: Opened) -> Result<(), Fault> {
         link.progressed();
-        let fork = self.view.witness(&opened.end);
+        let (fork, era) = (self.view.witness(&opened.end), Height::of(&opened.page.head).era);
         let tag = match to {
             Recipient::Query(tag) => tag,
             Recipient::Followers(granted) => {
-                let followers: Vec<Id> = self.followers_of(opened.page.head.item.ns).collect();
+                let mut followers: Vec<Id> = self.followers_of(opened.page.head.item.ns).collect();
+                followers.retain(|id| self.meets(link, *id, era));
                 for (opened, id) in std::iter::repeat_n(opened, followers.len()).zip(followers) {
                     self.take_live(
                         link,
@@ -385,7 +440,13 @@ impl Reads {
             }
         };
         match (self.queries.calls.get(tag).map(|call| call.what.asker), fork) {
-            (Some(Asker::Reader(id)), Ok(())) => return self.take_answer(link, id, tag, opened),
+            (Some(Asker::Reader(id)), Ok(())) if self.meets(link, id, era) => {
+                return self.take_answer(link, id, tag, opened);
+            }
+            // A live page of a later era has overtaken the first answer.
+            (Some(Asker::Reader(_)), Ok(())) if self.queries.calls.get(tag).is_some() => {
+                return Err(Fault::Stalled);
+            }
             (Some(Asker::Reader(id)), Err(fork)) => self.end(link, id, Err(fork)),
             (Some(Asker::Caller(id)), fork) => {
                 self.queries.calls.remove(tag);
@@ -420,7 +481,12 @@ impl Reads {
             return Ok(());
         }
         if !reader.has_started() {
-            if size == 0 && reader.read.wait {
+            if let Some((cursor, seen)) = reader.earlier_cursor()
+                && (size < seen || (cursor.root.is_none() && cursor.seq > 0))
+            {
+                self.ask_what_was_lost(link, id);
+                return Ok(());
+            } else if size == 0 && reader.read.wait {
                 // All of a namespace that does not exist yet is new.
                 match reader.read.from {
                     Start::Next if reader.read.follow => reader.read.from = Start::At(1),
@@ -440,7 +506,7 @@ impl Reads {
             self.queries.calls.keep_open(tag);
             if self.audited == Some((id, true)) {
                 self.audited = Some((id, false));
-                withheld = size > reader.size() && !reader.lively;
+                withheld = size > reader.height().size && !reader.lively;
             }
         } else {
             self.queries.calls.remove(tag);
@@ -475,6 +541,9 @@ impl Reads {
                 Ok(Some(batch)) => link.emit(Event::Entries(id, batch)),
                 Ok(None) if reader.is_done() => return self.end(link, id, Ok(())),
                 Ok(None) => break,
+                Err(ReadError::Diverged { .. }) if reader.earlier_cursor().is_some() => {
+                    return self.ask_what_was_lost(link, id);
+                }
                 Err(error) => return self.end(link, id, Err(error)),
             }
         }
@@ -505,6 +574,12 @@ impl Reads {
                 self.queries.ask(link, Open::new(Asker::Reader(id), ns, query, access.clone()), give_up);
             reader.asked.insert(tag, range);
         }
+    }
+}
+
+fn cancel_queries(queries: &mut Queries, link: &mut Link, reader: &mut Reader) {
+    for tag in reader.opener.take().into_iter().chain(std::mem::take(&mut reader.asked).into_keys()) {
+        queries.cancel(link, tag);
     }
 }
 

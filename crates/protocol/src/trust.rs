@@ -1,11 +1,13 @@
 //! What clients in one process know of a network: who may sign, and what they have signed lately.
 
+use borsh::BorshDeserialize;
 use keelway_format::{
-    Certificate, DecodeError, Directory, FirstPolicy, Handover, NsId, Prefix, ProofError, Reach, decode,
-    encode,
+    Certificate, DecodeError, Decree, DecreeProof, Directory, Era, FirstPolicy, Handover, NsId, Prefix,
+    ProofError, Reach, decode, decode_all, encode, encode_into,
 };
-use std::fmt;
-use std::sync::{Arc, Mutex, OnceLock, RwLock, RwLockReadGuard};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex, OnceLock, RwLock, RwLockReadGuard, RwLockWriteGuard};
+use std::{fmt, io};
 
 /// How many verified certificates are remembered.
 const CACHE_SLOTS: usize = 1024;
@@ -30,7 +32,24 @@ pub struct Trust(Arc<Shared>);
 struct Shared {
     network: NsId,
     directory: OnceLock<RwLock<Directory>>,
+    /// Whether the directory holds a decree. Until it does, a remembered certificate costs no look at it.
+    has_decrees: AtomicBool,
     verified: [Mutex<Option<Arc<Certificate>>>; CACHE_SLOTS],
+}
+
+/// The decrees run to the end with no count, so that what a release without them saved still loads.
+struct Saved {
+    founding: Arc<FirstPolicy>,
+    handovers: Vec<Handover>,
+    decrees: Vec<Arc<DecreeProof>>,
+}
+
+impl BorshDeserialize for Saved {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let ((founding, handovers), mut rest) = (BorshDeserialize::deserialize_reader(reader)?, Vec::new());
+        reader.read_to_end(&mut rest)?;
+        Ok(Self { founding, handovers, decrees: decode_all(&rest).map_err(io::Error::other)? })
+    }
 }
 
 /// Each member makes a batch's certificate from the signatures that reached it first, so one statement has several.
@@ -46,7 +65,7 @@ fn slot_of(certificate: &Certificate) -> usize {
 impl Trust {
     pub fn new(network: NsId) -> Self {
         let verified = std::array::from_fn(|_| Mutex::new(None));
-        Self(Arc::new(Shared { network, directory: OnceLock::new(), verified }))
+        Self(Arc::new(Shared { network, directory: OnceLock::new(), has_decrees: false.into(), verified }))
     }
 
     /// Trusts the network that this policy founds.
@@ -67,7 +86,7 @@ impl Trust {
     }
 
     /// Checks a certificate's signatures. A thread that finds another checking the same one waits
-    /// for that result.
+    /// for that result. [`Trust::check_era`] says whether its signers still count.
     pub fn verify(&self, certificate: &Arc<Certificate>) -> Result<(), ProofError> {
         let mut verified = self.0.verified[slot_of(certificate)].lock().expect(POISONED);
         if verified.as_ref() != Some(certificate) {
@@ -77,23 +96,56 @@ impl Trust {
         Ok(())
     }
 
+    /// Checks that a certificate is of the era that `ns` is in, by the decrees that are known now.
+    pub fn check_era(&self, certificate: &Certificate, ns: NsId) -> Result<(), ProofError> {
+        if !self.0.has_decrees.load(Ordering::Acquire)
+            || !keelway_marks::rule("replaced-committees-are-refused")
+        {
+            return Ok(());
+        }
+        let era = self.read().ok_or(ProofError::BadGenesis)?.era_at(&Prefix::whole(ns));
+        match certificate.statement.era().cmp(&era) {
+            std::cmp::Ordering::Less => {
+                Err(ProofError::Replaced { committee: certificate.statement.committee, era })
+            }
+            std::cmp::Ordering::Equal => Ok(()),
+            std::cmp::Ordering::Greater => Err(ProofError::WrongCommittee),
+        }
+    }
+
+    /// Checks a decree and adds it.
+    pub fn learn_decree(&self, proof: &Arc<DecreeProof>) -> Result<(), ProofError> {
+        let mut directory = self.write()?;
+        directory.learn_decree(proof)?;
+        self.0.has_decrees.store(true, Ordering::Release);
+        Ok(())
+    }
+
+    /// The decree that began `era`, if it has been met.
+    pub fn decree(&self, era: Era) -> Option<Decree> {
+        Some(self.read()?.decree(era)?.decree.clone())
+    }
+
     /// Checks handovers, oldest first, and adds them.
     pub fn learn(&self, chain: &[Handover]) -> Result<(), ProofError> {
-        let mut directory = self.0.directory.get().ok_or(ProofError::BadGenesis)?.write().expect(POISONED);
+        let mut directory = self.write()?;
         chain.iter().try_for_each(|handover| directory.learn(handover).map(drop))
     }
 
-    /// The founding policy and every handover, for [`Trust::load`].
+    /// The founding policy and every handover and decree, for [`Trust::load`].
     pub fn to_bytes(&self) -> Option<Vec<u8>> {
         let directory = self.read()?;
         let handovers: Vec<&Handover> = directory.handovers().collect();
-        Some(encode(&(directory.founding(), handovers)))
+        let mut bytes = encode(&(directory.founding(), handovers));
+        directory.decrees().for_each(|known| encode_into(&known.proof, &mut bytes));
+        Some(bytes)
     }
 
     /// Takes in what [`Trust::to_bytes`] gave, checking it as if a node had sent it.
     pub fn load(&self, bytes: &[u8]) -> Result<(), TrustError> {
-        let (founding, handovers): (Arc<FirstPolicy>, Vec<Handover>) = decode(bytes)?;
+        let Saved { founding, handovers, decrees } = decode(bytes)?;
         self.found(founding)?;
+        decrees.iter().try_for_each(|proof| self.learn_decree(proof))?;
         Ok(self.learn(&handovers)?)
     }
 
@@ -115,16 +167,13 @@ impl Trust {
         self.read().map(|directory| directory.owner(ns).committee).unwrap_or_default()
     }
 
-    /// Whether the charter that a certificate names came in a handover, which a restore may have undone.
-    pub(crate) fn is_handed(&self, certificate: &Certificate) -> bool {
-        let signed = &certificate.statement;
-        self.read()
-            .is_some_and(|directory| directory.handover(&signed.committee, signed.generation).is_some())
-    }
-
     /// How much is known of the chain that leads to `ns`.
     pub(crate) fn reach(&self, ns: NsId) -> Reach {
         self.read().map(|directory| directory.reach(&Prefix::whole(ns))).unwrap_or_default()
+    }
+
+    fn write(&self) -> Result<RwLockWriteGuard<'_, Directory>, ProofError> {
+        Ok(self.0.directory.get().ok_or(ProofError::BadGenesis)?.write().expect(POISONED))
     }
 
     fn read(&self) -> Option<RwLockReadGuard<'_, Directory>> {

@@ -1,7 +1,8 @@
-//! How far this client has seen each namespace, so that its view never goes backward.
+//! How far this client has seen each namespace, so that its view never goes backward within an era.
 
+use crate::eras::Height;
 use crate::read::ReadError;
-use keelway_format::{NsId, Page, Seq};
+use keelway_format::{NsId, Page};
 use std::{collections::BTreeMap, sync::Arc};
 
 /// At least this many of the most recently used namespaces are remembered, and at most twice that.
@@ -9,7 +10,7 @@ const NAMESPACES: usize = 65_536;
 
 #[derive(Clone, Default)]
 struct Seen {
-    size: Seq,
+    height: Height,
     /// An empty page under the largest head.
     witness: Option<Arc<Page>>,
 }
@@ -21,24 +22,24 @@ pub(crate) struct View {
 }
 
 impl View {
-    /// The highest number from any receipt or head.
-    pub fn size(&self, ns: NsId) -> Seq {
-        self.recent.get(&ns).or_else(|| self.older.get(&ns)).map_or(0, |seen| seen.size)
+    /// The highest from any receipt or head.
+    pub fn height(&self, ns: NsId) -> Height {
+        self.recent.get(&ns).or_else(|| self.older.get(&ns)).map(|seen| seen.height).unwrap_or_default()
     }
 
-    pub fn raise(&mut self, ns: NsId, size: Seq) {
+    pub fn raise(&mut self, ns: NsId, height: Height) {
         let seen = self.entry(ns);
-        seen.size = seen.size.max(size);
+        seen.height = seen.height.max(height);
     }
 
-    /// Takes in a verified page's head, unless one of the same size had another root.
+    /// Takes in a verified page's head, unless one of the same era and size had another root.
     pub fn witness(&mut self, page: &Arc<Page>) -> Result<(), ReadError> {
-        let head = page.head.item;
+        let (head, height) = (page.head.item, Height::of(&page.head));
         let seen = self.entry(head.ns);
-        seen.size = seen.size.max(head.size);
+        seen.height = seen.height.max(height);
         match &seen.witness {
-            Some(ours) if ours.head.item.size > head.size => {}
-            Some(ours) if ours.head.item.size == head.size && ours.head.item.root != head.root => {
+            Some(ours) if Height::of(&ours.head) > height => {}
+            Some(ours) if Height::of(&ours.head) == height && ours.head.item.root != head.root => {
                 return Err(ReadError::fork(ours, page));
             }
             _ => seen.witness = Some(page.clone()),

@@ -6,6 +6,7 @@
 use crate::api::{Draft, Event, Id};
 use crate::calls::{Calls, NEVER, Stage};
 use crate::drafted::Drafted;
+use crate::eras::Height;
 use crate::job::Work;
 use crate::link::{Fault, Link};
 use crate::outcome::{Doubt, Outcome, Written};
@@ -117,15 +118,6 @@ impl Writes {
         Some(self.calls.get(tag)?.what.signed.as_ref()?.0.body.ns)
     }
 
-    /// The open writes to these namespaces end as unknown at the next poll.
-    pub fn give_up_on(&mut self, pick: impl Fn(NsId) -> bool, doubt: Doubt) {
-        let ns = |open: &Open| {
-            let signed = open.signed.as_ref().map(|(write, _)| write.body.ns);
-            signed.or(open.draft.as_ref().map(|drafted| drafted.draft.ns))
-        };
-        self.calls.give_up_on(|open| ns(open).is_some_and(&pick), doubt);
-    }
-
     /// Takes verdicts whose certificate's signatures are checked.
     pub fn judged(&mut self, link: &mut Link, view: &mut View, reply: Verdicts) -> Result<(), Fault> {
         let Verdicts { verdicts, proof, certificate } = reply;
@@ -144,11 +136,14 @@ impl Writes {
             let items = receipts.iter().map(|(position, receipt)| (*position, receipt));
             certificate.covers(items, &proof).map_err(Fault::lie)?;
         }
+        let check_era = |(_, receipt): &(u32, Receipt)| link.trust.check_era(&certificate, receipt.ns);
+        receipts.iter().try_for_each(check_era).map_err(Fault::lie)?;
         link.progressed();
+        let era = certificate.statement.era();
         let batch = Arc::new(Receipts { receipts, proof, certificate });
         for (at, judged) in verdicts.iter().enumerate() {
             match judged.verdict {
-                Verdict::Saved(seq) => view.raise(batch.receipts[at].1.ns, seq),
+                Verdict::Saved(seq) => view.raise(batch.receipts[at].1.ns, Height { era, size: seq }),
                 Verdict::Refused(Refusal::Expired { now }) => {
                     link.clock.certify(link.now, batch.certificate.statement.committee, now);
                     if self.sign_again(link, judged.tag) {

@@ -307,8 +307,10 @@ impl Workload {
             self.dice.pick(&[Access::Public, (&key).into(), (&app.owner).into(), (&app.owner).into()]);
         let readings: Vec<_> = world.calls.readings.iter().filter(|(_, reading)| reading.ns == ns).collect();
         let earlier = (!readings.is_empty()).then(|| self.dice.pick(&readings));
-        let head = earlier.and_then(|(_, reading)| reading.head.as_ref()).map(|head| head.item);
-        let resumed = head.map(|head| Start::After(Cursor { ns, seq: head.size, root: Some(head.root) }));
+        let resumed = earlier.and_then(|(_, reading)| reading.head.as_ref()).map(|head| {
+            let era = head.certificate.statement.era();
+            Start::After(Cursor { ns, seq: head.item.size, root: Some(head.item.root), era })
+        });
         let starts =
             [Start::At(1), Start::At(self.dice.within(1..=20)), Start::Last, resumed.unwrap_or(Start::Next)];
         let read = Read { access: access.clone(), from: self.dice.pick(&starts), ..Read::new(ns) };

@@ -28,6 +28,9 @@ pub struct Args {
     /// An operator's ticket, or its file. It is kept for later commands
     #[arg(long, value_name = "TEXT|FILE", allow_hyphen_values = true)]
     ticket: Option<String>,
+    /// After a recovery of this era or an earlier one, resume it at once [default: the profile's]
+    #[arg(long, value_name = "ERA", conflicts_with = "propose")]
+    accept_era: Option<keelway_format::Era>,
     #[command(flatten)]
     settings: Settings,
     /// The owners, with commas, who must then `keelway sign` the proposal [default: the key that signs]
@@ -106,7 +109,7 @@ impl Args {
         self.settings.check_placement(context).await?;
         let mut creator = Creator {
             context,
-            client: context.client()?,
+            client: &context.client()?.with_accept_era(self.accept_era.unwrap_or(context.accept_era())),
             signer: context.signer()?,
             settings,
             flags: &self.settings,
@@ -147,6 +150,7 @@ impl Args {
             return unknown_if_unheard(Err(error));
         }
         adopt_name(context, &self.name, ns).await?;
+        super::resume::note_if_frozen(context, ns, &self.name).await?;
         if self.settings.own_committee == Some(true) && !signals::is_deferred() {
             await_own_committee(context, ns).await;
         }

@@ -16,6 +16,7 @@ mod proposal;
 mod proposed;
 mod proxy;
 mod read;
+mod resume;
 mod revocable;
 mod rights;
 mod setter;

@@ -51,6 +51,8 @@ pub enum Command {
     Rotate(Handing),
     /// Take over a namespace, as the keys that `ns set --recovery` named
     Recover(Handing),
+    /// Let a namespace go on after the network was recovered, though its last entries may be lost
+    Resume(super::resume::Args),
     /// Put a namespace on chosen nodes, as the operator of the node that leads it
     Move(super::operate::relocate::Args),
     /// Make a name stand for somebody else's namespace, in this profile
@@ -240,6 +242,7 @@ impl Command {
         let new_owners = |keys: &[String], threshold| owners(&context.home, keys, threshold, "--threshold");
         let (target, change) = match self {
             Self::Create(args) => return args.run(context, out).await,
+            Self::Resume(args) => return args.run(context, out).await,
             Self::Move(args) => return args.run(context, out).await,
             Self::Show { ns } => return show(context, out, context.ns(&ns)?).await,
             Self::Policy { ns, keys } => return policy(context, out, context.ns(&ns)?, keys).await,
@@ -296,14 +299,18 @@ async fn show(context: &Context, out: &mut Out, ns: NsId) -> Result<Exit> {
         let node = location.members.iter().find(|node| node.key == key);
         node.map_or_else(|| key.to_string(), |node| node.name.clone())
     };
-    out.fields(&json!({
+    let mut fields = json!({
         "ns": ns,
         "last_seq": location.size,
         "committee": charter.committee.to_string(),
         "own_committee": charter.committee == Prefix::whole(ns),
         "members": charter.members.iter().map(|member| name(member.node)).collect::<Vec<_>>(),
         "leader": name(location.leader),
-    }))?;
+    });
+    if charter.era() > 0 {
+        fields["era"] = charter.era().into();
+    }
+    out.fields(&fields)?;
     Ok(Exit::Done)
 }
 

@@ -48,8 +48,13 @@ fn add(name: &Label, old: Option<Profile>, given: &Global) -> Result<Profile> {
     let network = given.network.or(old.as_ref().map(|old| old.network)).ok_or_else(|| {
         Exit::Usage.because("a new profile needs --network ID, which the network's operators publish")
     })?;
-    let mut profile =
-        old.unwrap_or(Profile { network, nodes: Vec::new(), key: None, names: Default::default() });
+    let mut profile = old.unwrap_or(Profile {
+        network,
+        nodes: Vec::new(),
+        key: None,
+        accept_era: 0,
+        names: Default::default(),
+    });
     ensure!(
         profile.network == network,
         "profile {name} is for network {}: pick another name",
@@ -79,7 +84,13 @@ pub fn dev(args: keelway_devnet::Args, global: &Global) -> Result<Exit> {
             let (network, nodes) = (devnet.network(), devnet.urls());
             Ok(match old.filter(|old| old.network == network) {
                 Some(old) => Profile { nodes, ..old },
-                None => Profile { network, nodes, key: Some(name.clone()), names: Default::default() },
+                None => Profile {
+                    network,
+                    nodes,
+                    key: Some(name.clone()),
+                    accept_era: 0,
+                    names: Default::default(),
+                },
             })
         })?;
         if let Some(current) = global.profile.clone().or(home.current()?).filter(|current| *current != name) {

@@ -4,7 +4,7 @@ use crate::{context::Context, exit::Exit, files::Output, print, print::Escaped, 
 use anyhow::{Context as _, Result, ensure};
 use keelway_client::{Access, Client, Read, ReadError, Reader, Written};
 use keelway_format::{
-    Hash, NsId, PolicyPage, Receipt, Seq, Verdict, Write, json::EntryJson, next_policy_hash,
+    Era, Hash, NsId, PolicyPage, Receipt, Seq, Verdict, Write, json::EntryJson, next_policy_hash,
 };
 use keelway_log::audit::{self, AuditError, Chunk, ExportWriter, Report, Summary};
 use rayon::prelude::*;
@@ -159,7 +159,7 @@ impl Verify {
         bar.finish_and_clear();
         match checked {
             Ok(Report::Export(summary)) => show_export(out, &summary)?,
-            Ok(Report::Receipt { receipt, write }) => show_receipt(out, receipt, write)?,
+            Ok(Report::Receipt { receipt, write, era }) => show_receipt(out, receipt, write, era)?,
             Ok(Report::Fork(conflict)) => {
                 let json = json!({"valid": true, "kind": "fork", "conflict": conflict.to_string()});
                 out.result(&json, format_args!("verified evidence of a fork: {conflict}"))?;
@@ -176,16 +176,22 @@ impl Verify {
     }
 }
 
-fn show_export(out: &mut Out, Summary { head, first, .. }: &Summary) -> Result<()> {
-    let json = json!({"valid": true, "kind": "export", "ns": head.ns, "first_seq": first, "last_seq": head.size,
-                      "root": head.root, "time": head.time.0});
-    out.result(
-        &json,
-        format_args!("verified {} of {}, as of {}", span(*first, head.size), head.ns, head.time),
-    )
+fn show_export(out: &mut Out, Summary { head, first, era, resumed, .. }: &Summary) -> Result<()> {
+    let mut json = json!({"valid": true, "kind": "export", "ns": head.ns, "first_seq": first, "last_seq": head.size,
+                          "root": head.root, "time": head.time.0});
+    let mut text = format!("verified {} of {}, as of {}", span(*first, head.size), head.ns, head.time);
+    if *era > 0 {
+        json["era"] = json!(era);
+        json["resumed"] = resumed.iter().map(|(era, seq)| json!({"era": era, "seq": seq})).collect();
+        text += &format!(", in era {era}");
+        text.extend(
+            resumed.iter().map(|(era, seq)| format!("; its owners resumed era {era} at entry {seq}")),
+        );
+    }
+    out.result(&json, text)
 }
 
-fn show_receipt(out: &mut Out, receipt: Receipt, write: Option<Box<Write>>) -> Result<()> {
+fn show_receipt(out: &mut Out, receipt: Receipt, write: Option<Box<Write>>, era: Era) -> Result<()> {
     let outcome = keelway_client::Outcome::from(receipt.verdict);
     let (word, seq, reason) = match receipt.verdict {
         Verdict::Saved(seq) => ("saved", Some(seq), None),
@@ -193,6 +199,9 @@ fn show_receipt(out: &mut Out, receipt: Receipt, write: Option<Box<Write>>) -> R
     };
     let mut json = json!({"valid": true, "kind": "receipt", "ns": receipt.ns, "outcome": word, "seq": seq, "reason": reason});
     let mut text = format!("verified a receipt from {}: {outcome}", receipt.ns);
+    if era > 0 {
+        (json["era"], text) = (era.into(), format!("{text}, in era {era}"));
+    }
     // A repeated creation is answered "saved at 1", and the entry may be another owner's.
     if seq == Some(1) {
         text = format!("{text}; the namespace exists");

@@ -1,7 +1,9 @@
 //! Writes exports and receipts. Nothing is checked here but the order: [`super::verify`] does that.
 
 use super::file::{FileWriter, Record, small_file};
-use keelway_format::{Certified, Directory, Entry, Head, Page, Receipt, Seq, Write, limits, wire::Query};
+use keelway_format::{
+    Certified, Directory, Entry, Era, Head, Page, Receipt, Seq, Write, limits, wire::Query,
+};
 use std::{io, sync::Arc};
 
 /// A write's receipt as a file. With the write in it, the file also shows who wrote what.
@@ -15,6 +17,7 @@ pub struct ExportWriter<W> {
     file: FileWriter<W>,
     next: Seq,
     size: Seq,
+    era: Era,
 }
 
 impl<W: io::Write> ExportWriter<W> {
@@ -46,7 +49,7 @@ impl<W: io::Write> ExportWriter<W> {
             }
             file.put(&Record::Policy(entries))?;
         }
-        Ok(Self { file, next: first, size })
+        Ok(Self { file, next: first, size, era: head.certificate.statement.era() })
     }
 
     /// The read that yields the next page, or None when the export is whole.
@@ -57,7 +60,9 @@ impl<W: io::Write> ExportWriter<W> {
 
     /// Adds the answer to [`ExportWriter::query`]. `directory` must know the page's signers.
     pub fn page(&mut self, page: &Arc<Page>, directory: &Directory) -> io::Result<()> {
-        if page.first() != self.next || page.last() > self.size {
+        if page.head.certificate.statement.era() != self.era {
+            return Err(io::Error::other("the namespace was recovered during the export: start it again"));
+        } else if page.first() != self.next || page.last() > self.size {
             let (first, last, next, size) = (page.first(), page.last(), self.next, self.size);
             return Err(io::Error::other(format!(
                 "the export needs entries {next} to {size}, not {first} to {last}"

@@ -3,8 +3,8 @@
 use super::fork::Fork;
 use borsh::{BorshDeserialize, BorshSerialize};
 use keelway_format::{
-    Certificate, Certified, Directory, Entry, FirstPolicy, Handover, Head, Page, Prefix, Receipt, Seq, Write,
-    encode, limits,
+    Certificate, Certified, DecreeProof, Directory, Entry, Era, FirstPolicy, Handover, Head, Page, Prefix,
+    Receipt, Seq, Write, encode, limits,
 };
 use std::collections::BTreeSet;
 use std::io::{self, Read};
@@ -13,7 +13,7 @@ use std::sync::Arc;
 pub const MAGIC: [u8; 8] = *b"keelway\0";
 pub const VERSION: u16 = 1;
 
-/// The founding policy comes first, and each handover before the first certificate that needs it.
+/// The founding policy comes first, and each decree and handover before the first certificate that needs it.
 /// A file has one subject: an `Export`, a `Receipt` or a `Fork`.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Record {
@@ -34,18 +34,20 @@ pub enum Record {
     Fork(Box<Fork>),
     /// In an export, before its entries: the number of the last [old use](keelway_format::Expiry) of an invitation.
     OldThrough(Seq),
+    Decree(Arc<DecreeProof>),
 }
 
 pub(super) struct FileWriter<W> {
     pub out: W,
     /// The charters that the file proves so far.
     charters: BTreeSet<(Prefix, u64)>,
+    eras: BTreeSet<Era>,
 }
 
 impl<W: io::Write> FileWriter<W> {
     pub fn new(mut out: W, directory: &Directory) -> io::Result<Self> {
         (MAGIC, VERSION).serialize(&mut out)?;
-        let mut file = Self { out, charters: BTreeSet::new() };
+        let mut file = Self { out, charters: BTreeSet::new(), eras: BTreeSet::new() };
         file.put(&Record::Founding(directory.founding().clone()))?;
         Ok(file)
     }
@@ -54,13 +56,16 @@ impl<W: io::Write> FileWriter<W> {
         encode(record).serialize(&mut self.out)
     }
 
-    /// Writes the handovers that lead to the certificate's signers, unless the file has them.
+    /// Writes the decree and handovers that lead to the certificate's signers, unless the file has them.
     pub fn introduce(&mut self, certificate: &Certificate, directory: &Directory) -> io::Result<()> {
         let signed = &certificate.statement;
+        if let Some(known) = directory.decree(signed.era()).filter(|_| self.eras.insert(signed.era())) {
+            self.put(&Record::Decree(known.proof.clone()))?;
+        }
         if !self.charters.contains(&(signed.committee, signed.generation)) {
-            for handover in directory.chain(&signed.committee) {
+            for handover in directory.chain_in(&signed.committee, signed.era()) {
                 if self.charters.insert((handover.item.committee, handover.item.generation)) {
-                    self.put(&Record::Handover(Box::new(handover)))?;
+                    self.put(&Record::Handover(Box::new(handover.clone())))?;
                 }
             }
         }

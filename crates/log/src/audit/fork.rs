@@ -2,6 +2,7 @@
 //!
 //! A [`Conflict`] is never found between the words of honest members, so whoever shows one has
 //! proved that a majority of a committee broke the protocol. The evidence holds no payloads.
+//! Two eras may differ, since that is what a recovery does.
 
 use super::file::{Record, small_file};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -82,6 +83,9 @@ impl Fork {
         let Self(a, b) = self;
         a.check(directory)?;
         b.check(directory)?;
+        if a.certificate().statement.era() != b.certificate().statement.era() {
+            return Ok(None);
+        }
         if let (Evidence::Handover(a), Evidence::Handover(b)) = (a, b) {
             let (committee, generation) = (a.item.committee, a.item.generation);
             let differ = (committee, generation) == (b.item.committee, b.item.generation) && a.item != b.item;
@@ -121,7 +125,7 @@ impl Evidence {
         Self::Receipt { receipt, write: Box::new(write.stripped()) }
     }
 
-    fn certificate(&self) -> &Certificate {
+    pub(super) fn certificate(&self) -> &Certificate {
         match self {
             Self::Certificate(certificate) => certificate,
             Self::History(history) | Self::Entry { history, .. } => &history.head.certificate,
@@ -139,7 +143,7 @@ impl Evidence {
 
     fn check(&self, directory: &Directory) -> Result<(), ProofError> {
         match self {
-            Self::Certificate(certificate) => directory.verify(certificate),
+            Self::Certificate(certificate) => directory.verify_past(certificate),
             Self::History(history) => history.check(directory),
             Self::Entry { history, entry } => {
                 let is_leaf = history.leaf(entry.seq) == Some(entry.leaf());
@@ -194,7 +198,7 @@ pub(super) fn check_receipt(
     receipt: &Certified<Receipt>,
     write: Option<&Write>,
 ) -> Result<(), ProofError> {
-    directory.verify_item(receipt)?;
+    directory.verify_past_item(receipt)?;
     let is_named = |write: &Write| (write.body.ns, write.hash()) == (receipt.item.ns, receipt.item.write);
     if write.is_none_or(is_named) { Ok(()) } else { Err(ProofError::NotUnderRoot) }
 }
@@ -210,7 +214,7 @@ impl History {
     }
 
     fn check(&self, directory: &Directory) -> Result<(), ProofError> {
-        directory.verify_item(&self.head)?;
+        directory.verify_past_item(&self.head)?;
         let Some((_, _, right)) = &self.span else { return Ok(()) };
         let root = self.tree_at(self.last()).and_then(|tree| tree.root_at(self.head.item.size, right));
         fits(root == Some(self.head.item.root))

@@ -11,7 +11,8 @@ use crate::policy::Policy;
 use crate::replay::{BadEntry, Fault, Prepared, Replay, prepare};
 use borsh::BorshDeserialize;
 use keelway_format::{
-    Certified, Directory, Entry, Frontier, Head, NsId, Page, ProofError, Receipt, Seq, Write, decode,
+    Action, Certified, Change, Directory, Entry, Era, Frontier, Head, NotYet, NsId, Page, ProofError,
+    Receipt, Seq, Write, decode,
 };
 use std::io::{self, Read};
 
@@ -44,6 +45,8 @@ pub enum AuditError {
     LeftOut { floor: Seq, first: Seq },
     #[error("both pieces of evidence are genuine, but they do not conflict")]
     NoConflict,
+    #[error("the two pieces of evidence are from eras {0} and {1}, and a recovery between them is no fork")]
+    BetweenEras(Era, Era),
 }
 
 impl AuditError {
@@ -67,6 +70,8 @@ pub enum Report {
     Receipt {
         receipt: Receipt,
         write: Option<Box<Write>>,
+        /// A later recovery may have lost the write.
+        era: Era,
     },
     Fork(Conflict),
 }
@@ -74,6 +79,10 @@ pub enum Report {
 #[derive(Clone, Debug)]
 pub struct Summary {
     pub head: Head,
+    /// The era in which the head was certified.
+    pub era: Era,
+    /// Each era in which the owners resumed the namespace, with the number of its first `Resume`.
+    pub resumed: Vec<(Era, Seq)>,
     /// Every entry from here to the head's size was checked. Below it, only policy entries were.
     pub first: Seq,
     /// The policy after the head. None if the namespace does not exist.
@@ -224,6 +233,8 @@ enum Subject {
 
 struct Export {
     head: Head,
+    era: Era,
+    resumed: Vec<(Era, Seq)>,
     first: Seq,
     next: Seq,
     /// After the last page.
@@ -235,29 +246,42 @@ impl Verifier {
     fn apply(&mut self, part: Part) -> Result<(), AuditError> {
         let directory = &mut self.directory;
         match (part, &mut self.subject) {
+            (Part::Other(Record::Decree(proof)), _) => drop(directory.learn_decree(&proof)?),
             (Part::Other(Record::Handover(handover)), _) => drop(directory.learn(&handover)?),
             (Part::Other(Record::Export { head, first }), Subject::Awaited)
                 if head.item.size < Seq::MAX && (1..=head.item.size + 1).contains(&first) =>
             {
-                directory.verify_item(&head)?;
+                directory.verify_past_item(&head)?;
+                let (era, resumed) = (head.certificate.statement.era(), Vec::new());
                 let (head, replay) = (head.item, Replay::new(directory.network(), head.item.ns));
-                self.subject =
-                    Subject::Export(Box::new(Export { head, first, next: first, tree: None, replay }));
+                self.subject = Subject::Export(Box::new(Export {
+                    head,
+                    era,
+                    resumed,
+                    first,
+                    next: first,
+                    tree: None,
+                    replay,
+                }));
             }
             (Part::Other(Record::OldThrough(seq)), Subject::Export(export)) => {
                 export.replay.old_through = seq
             }
             (Part::Policy(entries), Subject::Export(export)) => {
                 entries.iter().try_for_each(|entry| export.replay.step_policy(entry, export.first - 1))?;
+                entries.iter().try_for_each(|entry| export.note_resume(entry))?;
             }
             (Part::Page(page), Subject::Export(export)) => export.apply(*page, directory)?,
             (Part::Other(Record::Receipt { receipt, write }), Subject::Awaited) => {
                 check_receipt(directory, &receipt, write.as_deref())?;
                 let write = write.filter(|write| write.proves_its_kind());
-                self.subject = Subject::Proved(Report::Receipt { receipt: receipt.item, write });
+                let era = receipt.certificate.statement.era();
+                self.subject = Subject::Proved(Report::Receipt { receipt: receipt.item, write, era });
             }
             (Part::Other(Record::Fork(fork)), Subject::Awaited) => {
-                let conflict = fork.check(directory)?.ok_or(AuditError::NoConflict)?;
+                let [a, b] = [&fork.0, &fork.1].map(|evidence| evidence.certificate().statement.era());
+                let none = if a == b { AuditError::NoConflict } else { AuditError::BetweenEras(a, b) };
+                let conflict = fork.check(directory)?.ok_or(none)?;
                 self.subject = Subject::Proved(Report::Fork(conflict));
             }
             _ => return Err(self.damaged()),
@@ -290,12 +314,13 @@ impl Export {
                 return Err(BadEntry { seq: entry.seq, fault: Fault::NoPayload }.into());
             }
             self.replay.step(entry)?;
+            self.note_resume(entry)?;
         }
         if !page.is_whole {
             return Err(BadEntry { seq: last + 1, fault: Fault::Unreadable }.into());
         }
         let unproved = |why| AuditError::Entries { first, last, why };
-        directory.verify_item(&page.head).map_err(unproved)?;
+        directory.verify_past_item(&page.head).map_err(unproved)?;
         let follows = self.tree.as_ref().is_none_or(|tree| *tree == page.left);
         if !(follows && page.fits_head && page.head.item.ns == self.head.ns && last <= self.head.size) {
             return Err(unproved(ProofError::BadEntries));
@@ -304,8 +329,22 @@ impl Export {
         Ok(())
     }
 
+    /// No committee takes a `Resume` for an era after its own.
+    fn note_resume(&mut self, entry: &Prepared) -> Result<(), BadEntry> {
+        if let Action::Change(change) = &entry.write.body.action
+            && let Change::Resume { era, .. } = **change
+            && self.resumed.last().is_none_or(|(last, _)| *last < era)
+        {
+            if era > self.era {
+                return Err(BadEntry { seq: entry.seq, fault: Fault::NotAllowed(NotYet::NotEntitled) });
+            }
+            self.resumed.push((era, entry.seq));
+        }
+        Ok(())
+    }
+
     fn finish(self) -> Result<Report, AuditError> {
-        let Self { head, first, tree, replay, .. } = self;
+        let Self { head, era, resumed, first, tree, replay, .. } = self;
         // An export by 0.2.0 does not say that its invitations are old uses.
         let has_policy = [replay.policy_hash, replay.old_policy_hash].contains(&head.policy_hash);
         if tree.is_some_and(|tree| tree.root() != head.root) || !has_policy {
@@ -315,6 +354,6 @@ impl Export {
         if let Some(policy) = policy.as_ref().filter(|policy| !policy.may_start_at(first)) {
             return Err(AuditError::LeftOut { floor: policy.floor(), first });
         }
-        Ok(Report::Export(Summary { head, first, policy, unseen_predecessors }))
+        Ok(Report::Export(Summary { head, era, resumed, first, policy, unseen_predecessors }))
     }
 }

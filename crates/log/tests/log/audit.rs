@@ -212,7 +212,7 @@ fn a_receipt_is_a_small_file_that_holds_only_for_its_write() {
     let receipt = room.receipt(4, write, Verdict::Saved(4));
     let file = audit::receipt_file(&room.directory, &receipt, Some(write));
     assert!(file.len() < 2048);
-    let Ok(Report::Receipt { receipt: proved, write: shown }) = verify(room.network(), &file) else {
+    let Ok(Report::Receipt { receipt: proved, write: shown, era: 0 }) = verify(room.network(), &file) else {
         panic!("no receipt")
     };
     assert_eq!((proved, shown.as_deref()), (receipt.item, Some(write)));

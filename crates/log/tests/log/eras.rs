@@ -1,8 +1,10 @@
 //! A recovered namespace takes nothing until its owners resume it.
 
 use crate::room::*;
+use crate::support::{Quorum, decree, decreed};
 use keelway_format::*;
 use keelway_log::Decision;
+use keelway_log::audit::{self, AuditError, Evidence, Fork, Report};
 
 const ADMIN: u8 = 4;
 const NOT_ENTITLED: Decision = Decision::NotYet(NotYet::NotEntitled);
@@ -91,4 +93,60 @@ fn only_owners_get_in_while_it_is_frozen_or_shut() {
     room.must(&[OWNER], resume(1, true));
     assert_eq!(readers(&room), [true, true]);
     room.must(&[ADMIN], bid());
+}
+
+/// The same entries under the new members of a decree.
+pub fn recovered(mut room: Room, era: Era) -> Room {
+    let proof = decree(room.network(), era, vec![decreed(Prefix::default(), &[], &[3, 4, 5])]);
+    room.directory.learn_decree(&proof).unwrap();
+    room.quorum = Quorum::new(room.network(), first_generation(era), &[3, 4]);
+    room
+}
+
+#[test]
+fn an_export_carries_its_decree_and_names_each_era() {
+    let mut room = recovered(staffed(), 1);
+    room.must(&[OWNER], resume(1, false));
+    room.must(&[OWNER], resume(1, true));
+    let mut room = recovered(room, 3);
+    room.must(&[OWNER], resume(3, true));
+    room.must(&[OWNER], keep_for_a_day());
+    for first in [1, 6] {
+        let Ok(Report::Export(summary)) = verify(room.network(), &room.export(first, 2)) else {
+            panic!("no export")
+        };
+        assert_eq!((summary.era, summary.resumed), (3, vec![(1, 3), (3, 5)]));
+    }
+    room.must(&[OWNER], resume(4, true));
+    assert_eq!(verify(room.network(), &room.export(1, 2)).unwrap_err().first_bad_entry(), Some(7));
+}
+
+#[test]
+fn a_receipt_of_a_replaced_committee_still_shows_what_it_said() {
+    let mut room = staffed();
+    crate::support::move_away(room.network()).iter().for_each(|step| _ = room.directory.learn(step));
+    room.quorum = Quorum::new(room.network(), 2, &[3, 4]);
+    let write = room.entries[1].write.clone();
+    let old = room.receipt(2, &write, Verdict::Saved(2));
+    let room = recovered(room, 1);
+    for (receipt, expected) in [(old, 0), (room.receipt(2, &write, Verdict::Saved(2)), 1)] {
+        let file = audit::receipt_file(&room.directory, &receipt, Some(&write));
+        assert!(matches!(verify(room.network(), &file), Ok(Report::Receipt { era, .. }) if era == expected));
+    }
+}
+
+#[test]
+fn two_eras_may_differ_and_one_may_not() {
+    let grown = |mut room: Room, action| {
+        room.must(&[OWNER], action);
+        room
+    };
+    let lost = grown(staffed(), bid());
+    let [open, shut] = [true, false].map(|open| grown(recovered(staffed(), 1), resume(1, open)));
+    let against = |other: &Room| {
+        let fork = Fork(Evidence::head(other.head()), Evidence::head(open.head()));
+        verify(open.network(), &fork.to_file(&open.directory))
+    };
+    assert!(matches!(against(&lost), Err(AuditError::BetweenEras(0, 1))));
+    assert!(matches!(against(&shut), Ok(Report::Fork(_))));
 }

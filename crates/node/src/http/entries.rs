@@ -9,7 +9,7 @@ use axum::extract::{Extension, State};
 use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use futures::{StreamExt, stream};
-use keelway_format::{Entry, NsId, Seq, json::EntryJson};
+use keelway_format::{Entry, Era, NsId, Seq, json::EntryJson};
 use keelway_protocol::{Command, Cursor, Doubt, Event, Read, ReadError, Start};
 use serde::{Deserialize, Serialize};
 use std::convert::Infallible;
@@ -34,6 +34,7 @@ const EVENTS: &str = "text/event-stream";
 #[serde(deny_unknown_fields)]
 pub struct Reading {
     from: Option<String>,
+    era: Option<Era>,
     to: Option<Seq>,
     limit: Option<NonZeroU64>,
     wait: Option<Span>,
@@ -47,6 +48,8 @@ struct Range<'a> {
     entries: Vec<EntryJson<'a>>,
     next: Seq,
     last_seq: Seq,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    era: Option<Era>,
 }
 
 pub async fn get(
@@ -56,8 +59,7 @@ pub async fn get(
     Params(reading): Params<Reading>,
     headers: HeaderMap,
 ) -> Result<Response, Problem> {
-    let (from, access) =
-        (start(ns, reading.from.as_deref(), &headers)?, access(reading.token.as_deref(), &headers)?);
+    let (from, access) = (start(ns, &reading, &headers)?, access(reading.token.as_deref(), &headers)?);
     let mut read = Read { access, from, to: reading.to, timeout: Some(reading.timeout.0), ..Read::new(ns) };
     if headers
         .get(header::ACCEPT)
@@ -66,13 +68,20 @@ pub async fn get(
     {
         // A browser gives up for good on any other status, and shows the page no body.
         return events(&api, account, read.follow()).await.or_else(|error| match from {
-            Start::After(place) => Ok(event_stream(Body::from(as_problem_event(error, Some(place.seq))))),
+            Start::After(place) => {
+                Ok(event_stream(Body::from(as_problem_event(error, Some(EventId(place.seq, place.era))))))
+            }
             _ => Err(error.into()),
         });
     }
     let limit = reading.limit.map_or(DEFAULT_LIMIT, |limit| limit.get().min(MAX_LIMIT));
-    if let Start::At(first) = from {
-        read.to = Some(first.max(1).saturating_add(limit - 1).min(reading.to.unwrap_or(Seq::MAX)));
+    let first = match from {
+        Start::At(first) => Some(first.max(1)),
+        Start::After(place) => Some(place.seq + 1),
+        Start::Earliest | Start::Last | Start::Next => None,
+    };
+    if let Some(first) = first {
+        read.to = Some(first.saturating_add(limit - 1).min(reading.to.unwrap_or(Seq::MAX)));
     }
     read.follow = reading.wait.is_some();
     range(
@@ -88,12 +97,21 @@ fn last_event_id(headers: &HeaderMap) -> Option<&HeaderValue> {
 }
 
 /// A browser that reconnects repeats its first URL, so `Last-Event-ID` beats `from`.
-fn start(ns: NsId, from: Option<&str>, headers: &HeaderMap) -> Result<Start, Problem> {
+fn start(ns: NsId, reading: &Reading, headers: &HeaderMap) -> Result<Start, Problem> {
+    let after = |seq, era| Start::After(Cursor { ns, seq, root: None, era });
     if let Some(id) = last_event_id(headers) {
-        let seq = id.to_str().ok().and_then(|id| id.parse().ok()).filter(|seq| *seq < Seq::MAX);
-        let resumed = seq.map(|seq| Start::After(Cursor { ns, seq, root: None }));
+        let place = id.to_str().ok().and_then(EventId::parse).filter(|place| place.0 < Seq::MAX);
+        let resumed = place.map(|EventId(seq, era)| after(seq, era));
         return resumed.ok_or_else(|| Problem::bad_request("Last-Event-ID is an entry's number"));
     }
+    match (first_entry(reading.from.as_deref())?, reading.era) {
+        (start, None) => Ok(start),
+        (Start::At(first), Some(era)) => Ok(after(first.saturating_sub(1), era)),
+        (_, Some(_)) => Err(Problem::bad_request("era goes with a number in from")),
+    }
+}
+
+fn first_entry(from: Option<&str>) -> Result<Start, Problem> {
     match from.unwrap_or("1") {
         "earliest" => Ok(Start::Earliest),
         "last" => Ok(Start::Last),
@@ -128,9 +146,15 @@ async fn range(mut feed: Feed, limit: usize, wait: Duration) -> Result<Response,
     }
     entries.truncate(limit);
     let (next, last_seq) = (first + entries.len() as Seq, feed.last_seq);
+    let era = Some(feed.era).filter(|era| *era > 0);
     drop(feed);
     let encode = move || {
-        serde_json::to_vec(&Range { entries: entries.iter().map(EntryJson::new).collect(), next, last_seq })
+        serde_json::to_vec(&Range {
+            entries: entries.iter().map(EntryJson::new).collect(),
+            next,
+            last_seq,
+            era,
+        })
     };
     let body = compute(bytes <= SMALL_BYTES, encode).await.expect("entries are JSON");
     Ok(([(header::CONTENT_TYPE, "application/json"), (header::CACHE_CONTROL, "no-store")], body)
@@ -150,7 +174,8 @@ async fn events(api: &Api, account: Arc<Account>, read: Read) -> Result<Response
         let mut feed = feed?;
         match feed.more().await {
             Ok(Some((entries, bytes))) => {
-                Some((compute(bytes <= SMALL_BYTES, move || as_events(&entries)).await, Some(feed)))
+                let era = feed.era;
+                Some((compute(bytes <= SMALL_BYTES, move || as_events(&entries, era)).await, Some(feed)))
             }
             Ok(None) => None,
             Err(error) => Some((as_problem_event(error, feed.place()), None)),
@@ -175,21 +200,40 @@ fn event_stream(body: Body) -> Response {
 
 /// A page that leaves its stream open after a problem has it reopened by the browser, which is told how soon.
 /// The event repeats the reader's place, which a connection's first event would otherwise erase.
-fn as_problem_event(error: ReadError, place: Option<Seq>) -> Vec<u8> {
+fn as_problem_event(error: ReadError, place: Option<EventId>) -> Vec<u8> {
     let Problem { status, body } = error.into();
     let retry = if status == StatusCode::SERVICE_UNAVAILABLE { RETRY_OUTAGE } else { RETRY_REFUSAL };
     format!("retry: {}\n{}event: problem\ndata: {body}\n\n", retry.as_millis(), id_line(place)).into()
 }
 
-fn id_line(place: Option<Seq>) -> String {
+/// An entry's number, and the era in which it was read: `7`, or `7@1` after a recovery.
+struct EventId(Seq, Era);
+
+impl EventId {
+    fn parse(text: &str) -> Option<Self> {
+        let (seq, era) = text.split_once('@').unwrap_or((text, "0"));
+        Some(Self(seq.parse().ok()?, era.parse().ok()?))
+    }
+}
+
+impl std::fmt::Display for EventId {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self {
+            Self(seq, 0) => write!(f, "{seq}"),
+            Self(seq, era) => write!(f, "{seq}@{era}"),
+        }
+    }
+}
+
+fn id_line(place: Option<EventId>) -> String {
     place.map_or(":\n".into(), |place| format!("id: {place}\n"))
 }
 
 /// JSON holds no raw line break, so no payload can end its event or forge another.
-fn as_events(entries: &[Entry]) -> Vec<u8> {
+fn as_events(entries: &[Entry], era: Era) -> Vec<u8> {
     let mut text = Vec::new();
     for entry in entries {
-        write!(text, "id: {}\ndata: ", entry.seq).expect("memory takes any text");
+        write!(text, "id: {}\ndata: ", EventId(entry.seq, era)).expect("memory takes any text");
         serde_json::to_writer(&mut text, &EntryJson::new(entry)).expect("an entry is JSON");
         text.extend_from_slice(b"\n\n");
     }
@@ -200,6 +244,8 @@ fn as_events(entries: &[Entry]) -> Vec<u8> {
 pub struct Feed {
     local: Local,
     pub next: Seq,
+    /// The era in which the entries before `next` were read.
+    era: Era,
     last_seq: Seq,
     timeout: Duration,
     account: Arc<Account>,
@@ -210,8 +256,8 @@ pub struct Feed {
 impl Feed {
     /// Where a browser is to resume. A place past the log's end would later pass for an entry
     /// that was seen, so the browser is left to come back with its `from`.
-    fn place(&self) -> Option<Seq> {
-        Some(self.next - 1).filter(|place| *place <= self.last_seq)
+    fn place(&self) -> Option<EventId> {
+        Some(EventId(self.next - 1, self.era)).filter(|place| place.0 <= self.last_seq)
     }
 
     pub async fn open(api: &Api, account: Arc<Account>, read: Read) -> Result<Self, ReadError> {
@@ -223,6 +269,7 @@ impl Feed {
                     return Ok(Self {
                         local,
                         next: cursor.seq + 1,
+                        era: if cursor.is_ahead() { head.certificate.statement.era() } else { cursor.era },
                         last_seq: head.item.size,
                         timeout,
                         account,
@@ -242,7 +289,9 @@ impl Feed {
                 Event::Entries(_, batch) => {
                     self.local.command(Command::Consumed { bytes: batch.weight() });
                     self.next += batch.entries.len() as Seq;
-                    self.last_seq = self.last_seq.max(batch.page.head.item.size);
+                    let head = &batch.page.head;
+                    (self.era, self.last_seq) =
+                        (self.era, self.last_seq).max((head.certificate.statement.era(), head.item.size));
                     self.ahead = Some(self.account.hold(self.local.bytes_ahead()));
                     return Ok(Some((batch.entries, batch.page.payload_bytes())));
                 }

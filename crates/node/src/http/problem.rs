@@ -3,8 +3,8 @@
 use axum::Json;
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
-use keelway_format::{NotYet, Refusal};
-use keelway_protocol::{Doubt, ReadError};
+use keelway_format::{NotYet, Refusal, json::DecreeJson};
+use keelway_protocol::{Doubt, ReadError, Recovery};
 use serde::Serialize;
 use serde_json::{Value, json};
 use std::fmt::Display;
@@ -69,6 +69,16 @@ impl From<ReadError> for Problem {
             }
             ReadError::Timeout(doubt) => doubt.into(),
             ReadError::Stopped => Doubt::Stopped.into(),
+            ReadError::Frozen { era } => NotYet::Frozen { era }.into(),
+            ReadError::Diverged { recovery: Some(ref recovery), .. } => {
+                let Recovery { decree, cursor } = &**recovery;
+                let hint = "undo the entries from `next` on, and read again from `next`, in `era`";
+                let problem = new(StatusCode::CONFLICT, "diverged", hint);
+                problem
+                    .with("next", cursor.seq + 1)
+                    .with("era", cursor.era)
+                    .with("decree", DecreeJson::new(decree))
+            }
             ReadError::Behind { size, .. } => {
                 new(StatusCode::BAD_GATEWAY, "broken_promise", "read from the start").with("last_seq", size)
             }
@@ -83,10 +93,7 @@ impl From<ReadError> for Problem {
 
 impl From<Doubt> for Problem {
     fn from(doubt: Doubt) -> Self {
-        let cure = match doubt {
-            Doubt::Diverged => "restart the proxy, and send the same request again",
-            _ => "send the same request again, to this node or any other",
-        };
+        let cure = "send the same request again, to this node or any other";
         Self::new(StatusCode::SERVICE_UNAVAILABLE, doubt.code(), doubt, cure)
     }
 }

@@ -27,6 +27,7 @@ pub struct Committee {
     pub time: Time,
     pub chain: Vec<Handover>,
     pub leader: u32,
+    pub decrees: BTreeMap<Era, Arc<DecreeProof>>,
     charter: Charter,
     logs: BTreeMap<NsId, (Log, Vec<Entry>)>,
     ids: BTreeMap<(NsId, IdKey), Seen>,
@@ -48,6 +49,7 @@ impl Committee {
             time,
             chain: Vec::new(),
             leader: 0,
+            decrees: BTreeMap::new(),
             charter,
             logs: BTreeMap::new(),
             ids: BTreeMap::new(),
@@ -68,6 +70,20 @@ impl Committee {
         self.charter = Directory::new(self.founding.clone()).unwrap().owner(NsId::default()).clone();
         (self.chain, self.leader) = (Vec::new(), 0);
         self.move_by(6);
+    }
+
+    /// The steward decrees three new members, who start from this copy.
+    pub fn recovered(mut self, era: Era) -> Self {
+        self.leader = 20 * era;
+        let seat = |number| (Member { number, node: node(number).key, disk: DiskId::default() }, [0; 16]);
+        let members = (self.leader..self.leader + 3).map(seat).collect();
+        let new = Decreed { committee: Prefix::default(), keeps: Vec::new(), members, seed: Hash::default() };
+        (self.charter, self.chain) = (new.charter(era), Vec::new());
+        let decree = Decree { era, lost: Vec::new(), courier: key(0).public(), committees: vec![new] };
+        let id = WriteId::from_text("decree", Time(0));
+        let write = Body::new(self.founding.id(), id, decree.action()).sign(&key(0));
+        self.decrees.insert(era, Arc::new(DecreeProof { rotations: Vec::new(), write }));
+        self
     }
 
     fn move_by(&mut self, seats: u32) {
@@ -97,7 +113,7 @@ impl Committee {
             let predecessor =
                 write.body.after.is_none_or(|id| self.ids.contains_key(&(ns, id.key(write.author()))));
             let known = Known { own: self.ids.get(&(ns, write.id_key())).copied(), predecessor };
-            let verdict = match log.judge(&write, self.time, known) {
+            let verdict = match log.in_era(self.charter.era(), &write, log.judge(&write, self.time, known)) {
                 Decision::Accept => {
                     let seq = log.append(&write, self.time, |_, _| {});
                     self.ids.insert((ns, write.id_key()), write.seen_at(seq));
@@ -128,7 +144,10 @@ impl Committee {
         let in_time = self.time..=self.time.plus_ms(limits::TOKEN_AHEAD_MS);
         let reader = token.filter(|token| token.claim(ns).holds()).map(|token| token.key);
         match query {
-            Query::Decree { .. } => Reply::Declined { tag, why: Decline::Unavailable },
+            Query::Decree { era } => match self.decrees.get(&era) {
+                Some(proof) => Reply::Decree { tag, proof: proof.clone() },
+                None => Reply::Declined { tag, why: Decline::Unavailable },
+            },
             Query::Locate | Query::LocateAfter(_) => {
                 let members = self.charter.members.iter().map(|member| node(member.number)).collect();
                 let (chain, leader, size) =
@@ -143,6 +162,11 @@ impl Committee {
             }
             _ if query != Query::TIME && policy.is_some_and(|policy| !policy.may_read(reader.as_ref())) => {
                 Reply::Declined { tag, why: Decline::NotReader }
+            }
+            _ if policy.is_some_and(|policy| !policy.may_read_in(self.charter.era(), reader.as_ref()))
+                && query != Query::TIME =>
+            {
+                Reply::Declined { tag, why: Decline::NotYet(NotYet::Frozen { era: self.charter.era() }) }
             }
             Query::Read { from, limit: 1.. } if let Some(floor) = floor.filter(|floor| from < *floor) => {
                 Reply::Declined { tag, why: Decline::Trimmed { floor } }

@@ -130,23 +130,6 @@ fn a_page_whose_charter_does_not_come_times_out() {
 }
 
 #[test]
-fn a_client_that_knows_a_move_which_a_restore_has_undone_says_so_at_once() {
-    for later_moves in 0..2 {
-        let mut world = World::new(&["one", "other", "third"]);
-        world.committee.replace_members();
-        let follow = world.command(Command::Read(world.all().follow()));
-        world.run_for(secs(1));
-        world.committee.move_elsewhere();
-        (0..later_moves).for_each(|_| world.committee.replace_members());
-        let write = world.signed(Action::data("bid"));
-        let write = world.command(Command::Submit { write, timeout: TIMEOUT });
-        world.run_for(secs(2));
-        assert_eq!(world.written(write).outcome, Outcome::Unknown(Doubt::Diverged));
-        assert_eq!(world.ended(follow), Some(Err(ReadError::Timeout(Doubt::Diverged))));
-    }
-}
-
-#[test]
 fn one_node_that_shows_another_move_ends_nothing() {
     let mut world = World::new(&["bad", "other"]);
     let mut revived = world.committee.clone();

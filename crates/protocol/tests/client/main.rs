@@ -3,6 +3,7 @@
 mod blame;
 mod committee;
 mod connection;
+mod eras;
 mod floors;
 mod groups;
 mod interruptions;

@@ -21,7 +21,11 @@ fn a_place_from_before_the_first_entry_does_not_resume_on_another_history() {
         assert_eq!(world.ended(id), Some(Ok(())));
         let mut restored = history("second", 5);
         let id = restored.read(restored.all().start(Start::After(cursor)));
-        assert_eq!(restored.ended(id), Some(Err(ReadError::Diverged { at: cursor.seq })), "{start:?}");
+        assert_eq!(
+            restored.ended(id),
+            Some(Err(ReadError::Diverged { at: cursor.seq, recovery: None })),
+            "{start:?}"
+        );
     }
 }
 

@@ -202,7 +202,7 @@ fn a_cursor_resumes_its_own_history_and_no_other() {
     let mut world = World::new(&["good"]);
     let before = world.committee.clone();
     world.others_write(9);
-    let mut place = Place::new(Cursor { ns: world.ns, seq: 0, root: None });
+    let mut place = Place::new(Cursor { ns: world.ns, seq: 0, root: None, era: 0 });
     place.advance(&world.committee.page(world.ns, 1, 7), 4);
     let cursor: Cursor = format!("\u{feff}{}\r\n", place.cursor()).parse().unwrap();
     let id = world.read(world.all().start(Start::After(cursor)));
@@ -210,12 +210,15 @@ fn a_cursor_resumes_its_own_history_and_no_other() {
     assert_eq!("auction:4".parse::<Cursor>(), Err(ParseCursorError));
     let id =
         world.read(world.all().start(Start::After(Cursor { ns: NsId::default(), root: None, ..cursor })));
-    assert_eq!(world.ended(id), Some(Err(ReadError::Diverged { at: 4 })));
+    assert_eq!(world.ended(id), Some(Err(ReadError::Diverged { at: 4, recovery: None })));
 
     world.committee = before;
     world.others_write(12);
     let id = world.read(world.all().start(Start::After(cursor)));
-    assert_eq!((world.entries(id), world.ended(id)), (vec![], Some(Err(ReadError::Diverged { at: 4 }))));
+    assert_eq!(
+        (world.entries(id), world.ended(id)),
+        (vec![], Some(Err(ReadError::Diverged { at: 4, recovery: None })))
+    );
 }
 
 #[test]

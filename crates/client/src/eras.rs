@@ -1,0 +1,58 @@
+//! Going on after a recovery. A recovered namespace is frozen until its owners resume it, and so is a new one.
+
+use crate::client::Client;
+use keelway_format::{Action, Change, Era, NsId, Refusal, SecretKey};
+use keelway_protocol::{Access, Command, Draft, Outcome, ReadError, Written, resumption};
+
+impl Client {
+    /// A handle on the same connection with another [`crate::Options::accept_era`].
+    #[must_use]
+    pub fn with_accept_era(&self, accept_era: Era) -> Self {
+        let mut client = self.clone();
+        client.accept_era = accept_era;
+        client
+    }
+
+    /// As its owner, lets a recovered namespace go on from the entries that it has, though later ones may be lost
+    /// and their numbers given again. Unless it is `open`, it admits only its owners until it is resumed again.
+    ///
+    /// It is safe to repeat: nothing is written, and None is returned, if the namespace is already as asked.
+    pub async fn resume(
+        &self,
+        ns: NsId,
+        owner: &SecretKey,
+        open: bool,
+    ) -> Result<Option<Written>, ReadError> {
+        let (era, is_due) = self.resumable(ns, owner.into(), open).await?;
+        Ok(if is_due { Some(self.change(ns, owner, Change::Resume { era, open }).await) } else { None })
+    }
+
+    /// The era that a namespace is in, and whether it lacks a `Resume` for that era which is as `open` as asked.
+    pub async fn resumable(&self, ns: NsId, access: Access, open: bool) -> Result<(Era, bool), ReadError> {
+        let policy = self.policy(ns, access).await?;
+        let era = policy.head.certificate.statement.era();
+        Ok((era, era > 0 && policy.entries.iter().rev().find_map(resumption) != Some((era, open))))
+    }
+
+    /// The `Resume` expects number 2, so it never thaws or opens a namespace that has a history.
+    pub(crate) fn create_and_resume(&self, draft: Draft, done: impl FnOnce(Written) + Send + 'static) {
+        let (client, number) = (self.clone(), self.open_changes().open());
+        let (ns, key) = (draft.ns, draft.key.clone());
+        self.start_write(Command::Write { draft, timeout: self.timeout }, move |created| {
+            let receipt = created.receipt.as_ref().filter(|_| created.saved().is_ok());
+            let era = receipt.map_or(0, |receipt| receipt.certificate().statement.era());
+            let finish = move |client: Client, written| {
+                done(written);
+                client.open_changes().settle(number);
+            };
+            if !(1..=client.accept_era).contains(&era) {
+                return finish(client, created);
+            }
+            let resume = Draft::shared(ns, key, Action::change(Change::Resume { era, open: true }));
+            client.clone().send_with(resume.expect_seq(2), move |resumed| match resumed.outcome {
+                Outcome::Saved(_) | Outcome::Refused(Refusal::SeqPassed { .. }) => finish(client, created),
+                _ => finish(client, resumed),
+            });
+        });
+    }
+}

@@ -1,0 +1,260 @@
+//! A recovery ends the reads that saw more, and costs everybody else a round trip.
+
+use crate::committee::{Committee, key};
+use crate::world::{TIMEOUT, World, editing};
+use keelway_format::wire::{Query, Reply, Request};
+use keelway_format::*;
+use keelway_protocol::*;
+use std::{sync::Arc, time::Duration};
+
+/// A namespace of 5 entries, and a backup of it.
+fn backed_up(urls: &[&str]) -> (World, Committee) {
+    let mut world = World::new(urls);
+    world.others_write(4);
+    let backup = world.committee.clone();
+    (world, backup)
+}
+
+fn recover(world: &mut World, backup: &Committee, era: Era) {
+    world.committee = backup.clone().recovered(era);
+    world.committee.time = world.log_time.plus_ms(world.elapsed.as_millis() as u64);
+    world.cut_connection();
+}
+
+fn resume(world: &mut World, era: Era) {
+    world.others_do(Action::change(Change::Resume { era, open: true }));
+}
+
+fn cursor_at(world: &mut World, seq: Seq) -> Cursor {
+    let id = world.read(world.all().from(seq + 1));
+    world.started(id).to_string().parse().unwrap()
+}
+
+/// The last entry that the read had seen, and where it is told to go on.
+#[track_caller]
+fn divergence(world: &World, id: Id, era: Era) -> (Seq, Cursor) {
+    let Some(Err(ReadError::Diverged { at, recovery: Some(recovery) })) = world.ended(id) else {
+        panic!("it ended as {:?}", world.ended(id))
+    };
+    assert_eq!((recovery.decree.era, recovery.cursor.era), (era, era));
+    (at, recovery.cursor.to_string().parse().unwrap())
+}
+
+fn bid(world: &mut World) -> Outcome {
+    let write = world.signed(Action::data("bid"));
+    let id = world.command(Command::Submit { write, timeout: TIMEOUT });
+    world.run();
+    world.written(id).outcome
+}
+
+fn lies(world: &World) -> usize {
+    world.faults().iter().filter(|fault| matches!(fault, Fault::Lied(_))).count()
+}
+
+#[test]
+fn a_follow_that_saw_more_is_told_by_one_node_and_can_go_on() {
+    // The new log is frozen, or shorter, as long or longer.
+    for new_entries in [None, Some(0), Some(2), Some(9)] {
+        let (mut world, backup) = backed_up(&["one", "dead"]);
+        world.is_hidden = |url| url == "dead";
+        let id = world.read(world.all().follow());
+        world.others_write(3);
+        world.run();
+        recover(&mut world, &backup, 1);
+        if let Some(count) = new_entries {
+            resume(&mut world, 1);
+            world.others_write(count);
+        }
+        world.run();
+        let (at, cursor) = divergence(&world, id, 1);
+        assert_eq!((world.entries(id).len(), at, cursor.seq, lies(&world)), (8, 8, 5, 0));
+        let id = world.read(world.all().start(Start::After(cursor)));
+        assert_eq!((&world.entries(id)[..], world.ended(id)), (&world.log()[5..], Some(Ok(()))));
+    }
+}
+
+#[test]
+fn a_follow_that_lost_nothing_goes_on_through_two_recoveries() {
+    for keeps_its_node in [false, true] {
+        let (mut world, _) = backed_up(&["one"]);
+        let id = world.read(world.all().follow());
+        for era in [1, 2] {
+            world.committee = world.committee.clone().recovered(era);
+            if !keeps_its_node {
+                world.cut_connection();
+            }
+            resume(&mut world, era);
+            world.others_write(10);
+            world.run();
+        }
+        assert_eq!((&world.entries(id)[..], world.ended(id), lies(&world)), (world.log(), None, 0));
+        assert_eq!(world.events.iter().filter(|event| matches!(event, Event::Started(..))).count(), 1);
+    }
+}
+
+#[test]
+fn a_cursor_is_judged_by_its_root_or_else_by_the_resume() {
+    for (seq, has_root) in [3, 5, 6, 8].into_iter().flat_map(|seq| [(seq, true), (seq, false)]) {
+        let (mut world, backup) = backed_up(&["one"]);
+        world.others_write(3);
+        let cursor = cursor_at(&mut world, seq);
+        recover(&mut world, &backup, 1);
+        resume(&mut world, 1);
+        world.others_write(1);
+        let id = world.read(
+            world.all().start(Start::After(Cursor { root: cursor.root.filter(|_| has_root), ..cursor })),
+        );
+        if seq <= 5 {
+            assert_eq!(
+                (&world.entries(id)[..], world.ended(id)),
+                (&world.log()[seq as usize..], Some(Ok(())))
+            );
+        } else {
+            let (at, cursor) = divergence(&world, id, 1);
+            assert_eq!((at, cursor.seq, world.entries(id)), (seq, 5, vec![]));
+        }
+    }
+}
+
+#[test]
+fn a_second_recovery_from_an_older_era_promises_no_entry() {
+    let (mut world, backup) = backed_up(&["one"]);
+    world.others_write(4);
+    let longer = world.committee.clone();
+    recover(&mut world, &backup, 1);
+    resume(&mut world, 1);
+    world.others_write(1);
+    let cursor = cursor_at(&mut world, 7);
+    assert!(cursor.to_string().ends_with("@1"));
+    recover(&mut world, &longer, 2);
+    resume(&mut world, 2);
+    for root in [cursor.root, None] {
+        let id = world.read(world.all().start(Start::After(Cursor { root, ..cursor })));
+        assert_eq!(divergence(&world, id, 2).1.seq, 0);
+    }
+}
+
+#[test]
+fn a_namespace_that_was_lost_whole_diverges_from_its_start() {
+    let mut world = World::new(&["one"]);
+    let cursor = cursor_at(&mut world, 1);
+    let empty = Committee::new(world.log_time);
+    recover(&mut world, &empty, 1);
+    let id = world.read(world.all().start(Start::After(cursor)));
+    assert_eq!(divergence(&world, id, 1).1.seq, 0);
+    world.others_do(Action::Create(
+        FirstPolicy::plain(world.trust.network(), world.owner.public(), "auction").into(),
+    ));
+    let id = world.read(world.all().start(Start::After(cursor)));
+    assert_eq!(divergence(&world, id, 1).1.seq, 0);
+}
+
+#[test]
+fn a_range_whose_end_is_lost_does_not_end_as_if_it_were_whole() {
+    let (mut world, _) = backed_up(&["bad"]);
+    world.others_write(5);
+    let backup = world.committee.clone();
+    world.others_write(10);
+    world.intercept = Box::new(|request| {
+        matches!(request, Request::Query { query: Query::Read { from: 2.., .. }, .. }).then(Vec::new)
+    });
+    let id = world.command(Command::Read(world.all()));
+    world.run_for(Duration::from_millis(100));
+    world.intercept = Box::new(|_| None);
+    recover(&mut world, &backup, 1);
+    world.run();
+    let (at, cursor) = divergence(&world, id, 1);
+    assert_eq!((world.entries(id).len(), at, cursor.seq), (7, 20, 7));
+}
+
+#[test]
+fn a_client_that_knows_a_lost_move_follows_the_new_members() {
+    for later_moves in 0..3 {
+        let (mut world, backup) = backed_up(&["one"]);
+        world.committee.replace_members();
+        assert_eq!(bid(&mut world), Outcome::Saved(6));
+        recover(&mut world, &backup, 1);
+        (0..later_moves).for_each(|_| world.committee.replace_members());
+        assert!(world.ask(Question::Locate).is_ok());
+        assert!(matches!(world.ask(Question::Head), Ok(Answer::Head(head)) if head.item.size == 5));
+        assert_eq!(bid(&mut world), Outcome::NotYet(NotYet::Frozen { era: 1 }));
+        resume(&mut world, 1);
+        assert_eq!((bid(&mut world), lies(&world)), (Outcome::Saved(7), 0));
+    }
+}
+
+#[test]
+fn a_replaced_majority_that_runs_on_is_refused() {
+    let (mut world, backup) = backed_up(&["bad"]);
+    let write = world.signed(Action::data("bid"));
+    let mut replaced = backup.clone();
+    recover(&mut world, &backup, 1);
+    assert!(world.ask(Question::Head).is_ok());
+    world.intercept = Box::new(move |request| match request {
+        Request::Write { tag, write } => Some(replaced.judge(vec![(*tag, write.clone())]).0),
+        Request::Query { tag, ns, token, query } => Some(vec![replaced.answer(*tag, *ns, *token, *query)]),
+        _ => None,
+    });
+    let id = world.command(Command::Submit { write, timeout: TIMEOUT });
+    world.run();
+    assert!(matches!(world.written(id).outcome, Outcome::Unknown(_)) && lies(&world) > 0);
+    let reloaded = Trust::new(world.trust.network());
+    reloaded.load(&world.trust.to_bytes().unwrap()).unwrap();
+    let old = backup.page(world.ns, 1, 0).head.certificate.clone();
+    assert!(matches!(reloaded.verify(&old), Err(ProofError::Replaced { era: 1, .. })));
+}
+
+#[test]
+fn a_certificate_that_was_verified_before_the_decree_is_refused_after_it() {
+    let (mut world, backup) = backed_up(&["bad"]);
+    let Ok(Answer::Head(old)) = world.ask(Question::Head) else { panic!("no head") };
+    world.trust.learn_decree(&backup.recovered(1).decrees[&1]).unwrap();
+    world.tamper = editing(move |reply| {
+        if let Reply::Page { page, .. } = reply {
+            Arc::make_mut(page).head = old.clone();
+        }
+    });
+    assert!(matches!(world.ask(Question::Head), Err(ReadError::Timeout(_))));
+}
+
+#[test]
+fn a_cursor_of_a_later_era_does_not_resume_among_the_replaced() {
+    let (mut world, _) = backed_up(&["one"]);
+    let cursor = Cursor { era: 1, ..cursor_at(&mut world, 3) };
+    let id = world.read(world.all().start(Start::After(cursor)));
+    assert!(world.entries(id).is_empty() && lies(&world) > 0);
+}
+
+#[test]
+fn a_decree_that_the_stewards_did_not_sign_ends_nothing() {
+    let (mut world, backup) = backed_up(&["bad", "good"]);
+    world.others_write(3);
+    let id = world.read(world.all().follow());
+    let mut forged = backup.recovered(1);
+    let proof = Arc::make_mut(forged.decrees.get_mut(&1).unwrap());
+    proof.write = proof.write.body.clone().sign(&key(9));
+    world.intercept = Box::new(move |request| match *request {
+        Request::Query { tag, ns, query, .. } => Some(vec![match query {
+            Query::Decree { .. } => forged.answer(tag, ns, None, query),
+            _ => Reply::Page { tag, page: forged.page(ns, 1, 0) },
+        }]),
+        _ => None,
+    });
+    assert!(world.ask(Question::Head).is_ok() && world.caught_one_lie());
+    assert_eq!((world.ended(id), world.trust.decree(1)), (None, None));
+}
+
+#[test]
+fn a_guest_is_told_that_it_is_frozen_and_its_follow_waits() {
+    let (mut world, _) = backed_up(&["one"]);
+    world.others_do(Action::change(Change::Grant { role: Role::Reader, keys: vec![key(2).public()] }));
+    let guest = Read::new(world.ns).key(&key(2)).timeout(TIMEOUT);
+    let follow = world.read(guest.clone().follow());
+    let backup = world.committee.clone();
+    recover(&mut world, &backup, 1);
+    let range = world.read(guest);
+    assert_eq!(world.ended(range), Some(Err(ReadError::Frozen { era: 1 })));
+    resume(&mut world, 1);
+    world.run();
+    assert_eq!((&world.entries(follow)[..], world.ended(follow)), (world.log(), None));
+}
