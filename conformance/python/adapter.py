@@ -16,6 +16,7 @@ READ_ERRORS = {
     keelway.NotReader: "not_reader",
     keelway.Trimmed: "trimmed",
     keelway.Deleted: "deleted",
+    keelway.Frozen: "frozen",
     keelway.ReadTimeout: "timeout",
     keelway.ProofFailed: "proof_failed",
 }
@@ -41,8 +42,12 @@ class Adapter:
     def url(self) -> Json:
         return {"url": self.client.url}
 
-    def create(self, key: keelway.Key, name: str) -> Json:
-        return {"ns": self.client.create(name, key=key)}
+    def create(self, key: keelway.Key, name: str, accept_era: int = 0) -> Json:
+        return {"ns": self.client.create(name, key=key, accept_era=accept_era)}
+
+    def resume(self, key: keelway.Key, ns: str, open: bool) -> Json:
+        saved = self.client.resume(ns, open=open, key=key)
+        return outcome(saved) if saved else {}
 
     def write(self, ns: str, data: str, **options: Any) -> Json:
         return outcome(self.client.write(ns, bytes.fromhex(data), **options))
@@ -108,6 +113,8 @@ def main() -> None:
             answer = getattr(adapter, call.pop("op"))(**call)
         except keelway.WriteError as error:
             answer = {"outcome": OUTCOMES[type(error)], "reason": error.reason, "id": error.id}
+        except keelway.Diverged as error:
+            answer = {"error": "diverged", "at": error.at, "era": error.decree.era, "cursor": error.cursor}
         except keelway.ReadError as error:
             answer = {"error": READ_ERRORS[type(error)]}
         print(json.dumps(answer), flush=True)

@@ -35,6 +35,10 @@ enum Op {
     Url,
     Create {
         name: String,
+        accept_era: Option<u32>,
+    },
+    Resume {
+        open: bool,
     },
     Write {
         data: String,
@@ -95,7 +99,7 @@ async fn main() -> Result<()> {
     println!("{{}}");
     for line in lines {
         let answer = adapter.call(serde_json::from_str(&line?)?).await;
-        println!("{}", answer.or_else(|error| error.downcast().map(|error| json!({"error": code(&error)})))?);
+        println!("{}", answer.or_else(|error| error.downcast().map(|error| failure(&error)))?);
     }
     Ok(())
 }
@@ -107,8 +111,12 @@ impl Adapter {
         let key = || given.as_ref().context("this needs a seed");
         Ok(match op {
             Op::Url => json!({"url": client.url()}),
-            Op::Create { name } => {
-                let (ns, created) = client.create(key()?, &name);
+            Op::Resume { open } => {
+                let written = client.resume(ns, key()?, open).await?;
+                written.map_or(json!({}), |written| self.outcome(&written))
+            }
+            Op::Create { name, accept_era } => {
+                let (ns, created) = client.with_accept_era(accept_era.unwrap_or(0)).create(key()?, &name);
                 created.await.saved()?;
                 json!({"ns": ns})
             }
@@ -206,10 +214,20 @@ fn entry(Entry { seq, time, write }: Entry) -> Value {
     json!({"seq": seq, "time": time.0, "kind": write.body.action.kind(), "signer": signer, "data": data})
 }
 
+fn failure(error: &ReadError) -> Value {
+    match error {
+        ReadError::Diverged { at, recovery: Some(recovery) } => {
+            json!({"error": "diverged", "at": at, "era": recovery.decree.era, "cursor": recovery.cursor.to_string()})
+        }
+        _ => json!({"error": code(error)}),
+    }
+}
+
 fn code(error: &ReadError) -> &'static str {
     match error {
         ReadError::NotFound => "no_namespace",
         ReadError::NotReader | ReadError::TokenExpired => "not_reader",
+        ReadError::Frozen { .. } => "frozen",
         ReadError::Trimmed { .. } => "trimmed",
         ReadError::Deleted { .. } => "deleted",
         ReadError::Timeout(_) | ReadError::Stopped => "timeout",

@@ -125,11 +125,23 @@ impl Connection {
         Ok(())
     }
 
-    fn create(&self, name: &str, key: &Key) -> PyResult<Task> {
-        let first = FirstPolicy::plain(self.0.client.network(), key.0.public(), name);
+    fn create(&self, name: &str, key: &Key, accept_era: u32) -> PyResult<Task> {
+        let client = self.0.open()?.with_accept_era(accept_era);
+        let first = FirstPolicy::plain(client.network(), key.0.public(), name);
         let ns = first.id();
-        let saved = self.send(Draft::shared(ns, key.0.clone(), Action::Create(first.into())))?;
+        let (done, saved) = self.reporter(ns, None);
+        client.send_with(Draft::shared(ns, key.0.clone(), Action::Create(first.into())), done);
         Ok(Task::new(saved.map_ok(move |_| ns.to_string())))
+    }
+
+    fn resume(&self, subject: Subject, key: &Key, open: bool) -> PyResult<Task> {
+        let key = key.0.clone();
+        self.0.ask(|client| async move {
+            let written = client.resume(subject.ns, &key, open).await;
+            let written = written.map_err(|error| subject.error(error, client.trust()))?;
+            let saved = |written| Failure::of_call(subject.ns, None).result(written, client.trust());
+            Ok::<_, Raised>(written.map(saved).transpose()?)
+        })
     }
 
     fn write(

@@ -1,6 +1,6 @@
 //! The client's errors as the exceptions of `keelway._errors`.
 
-use keelway_client::{ConnectError, Doubt, Outcome, ReadError, Trust, format::NsId};
+use keelway_client::{ConnectError, Outcome, ReadError, Trust, format::NsId};
 use pyo3::{exceptions::PyValueError, prelude::*};
 use std::{fmt::Display, str::FromStr};
 
@@ -11,7 +11,7 @@ mod python {
     macro_rules! import {
         ($($name:ident)*) => { $(pyo3::import_exception!(keelway._errors, $name);)* };
     }
-    import!(ConnectFailed Refused NotYet Unknown NotFound NotReader Trimmed Deleted ReadTimeout ProofFailed Closed);
+    import!(ConnectFailed Refused NotYet Unknown NotFound NotReader Trimmed Deleted ReadTimeout ProofFailed Diverged Frozen Closed);
 }
 
 pub fn closed() -> PyErr {
@@ -83,7 +83,12 @@ fn read_error(text: String, error: ReadError, trust: &Trust) -> PyErr {
         ReadError::NotReader | ReadError::TokenExpired => python::NotReader::new_err(text),
         ReadError::Trimmed { floor } => python::Trimmed::new_err((text, floor)),
         ReadError::Deleted { at } => python::Deleted::new_err((text, at)),
-        ReadError::Timeout(Doubt::Diverged) => python::ProofFailed::new_err((text, None::<Vec<u8>>)),
+        ReadError::Frozen { era } => python::Frozen::new_err((text, era)),
+        ReadError::Diverged { at, recovery: Some(recovery) } => {
+            let lost: Vec<String> = recovery.decree.lost.iter().map(|key| hex::encode(key.0)).collect();
+            let (decree, cursor) = ((recovery.decree.era, lost), recovery.cursor);
+            python::Diverged::new_err((text, at, cursor.seq, cursor.to_string(), decree))
+        }
         ReadError::Timeout(_) => python::ReadTimeout::new_err(text),
         ReadError::Fork(fork) => {
             python::ProofFailed::new_err((text, trust.directory().map(|directory| fork.to_file(&directory))))

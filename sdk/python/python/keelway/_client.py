@@ -99,9 +99,15 @@ class _Operations:
         """Shows an operator's ticket to every node, so that its key may create namespaces."""
         self._connection.use_ticket(ticket)
 
-    def _create(self, name: str, *, key: Key | None = None) -> Task[str]:
-        """Creates a private namespace and returns its ID. It is safe to repeat."""
-        return self._connection.create(name, self._signer(key))
+    def _create(self, name: str, *, key: Key | None = None, accept_era: int = 0) -> Task[str]:
+        """Creates a private namespace and returns its ID. It is safe to repeat. After a recovery a new
+        namespace starts frozen, unless `accept_era` is that recovery's era or a later one."""
+        return self._connection.create(name, self._signer(key), accept_era)
+
+    def _resume(self, ns: str, *, open: bool = True, key: Key | None = None) -> Task[Saved | None]:
+        """As its owner, lets a recovered namespace go on, though its last entries may be lost. Unless it is
+        `open`, it admits only its owners. Returns None if it is already as asked."""
+        return self._connection.resume(self._subject(ns), self._signer(key), open)
 
     def _write(
         self,
@@ -201,6 +207,7 @@ class Client(_Operations):
     time = blocking(_Operations._time)
     dial_leader = blocking(_Operations._dial_leader)
     create = blocking(_Operations._create)
+    resume = blocking(_Operations._resume)
     write = blocking(_Operations._write)
     grant = blocking(_Operations._grant)
     revoke = blocking(_Operations._revoke)
@@ -258,6 +265,7 @@ class AsyncClient(_Operations):
     time = awaiting(_Operations._time)
     dial_leader = awaiting(_Operations._dial_leader)
     create = taking(_Operations._create)
+    resume = awaiting(_Operations._resume)
     write = taking(_Operations._write)
     grant = taking(_Operations._grant)
     revoke = taking(_Operations._revoke)

@@ -1,5 +1,7 @@
 """What can go wrong. Each exception keeps its values in `args`, so it survives pickling."""
 
+from typing import NamedTuple
+
 
 class KeelwayError(Exception):
     def __str__(self) -> str:
@@ -79,3 +81,31 @@ class ProofFailed(ReadError):
     def __init__(self, message: str, evidence: bytes | None) -> None:
         super().__init__(message, evidence)
         self.evidence = evidence
+
+
+class Frozen(ReadError):
+    """The namespace was recovered in `era`, and only its owners may read it until they resume it."""
+
+    def __init__(self, message: str, era: int) -> None:
+        super().__init__(message, era)
+        self.era = era
+
+
+class Decree(NamedTuple):
+    """The stewards' decision to recover: the era that it began, and the keys of the nodes that were lost."""
+
+    era: int
+    lost: list[str]
+
+
+class Diverged(ProofFailed):
+    """A recovery has lost entries that this reader saw. It had come to `at`, and only those up to `kept`
+    remain. Undo the others, and read on with `resume=error.cursor`."""
+
+    def __init__(self, message: str, at: int, kept: int, cursor: str, decree: tuple[int, list[str]]) -> None:
+        super().__init__(message, None)
+        self.args = (message, at, kept, cursor, decree)
+        self.at = at
+        self.kept = kept
+        self.cursor = cursor
+        self.decree = Decree(*decree)
