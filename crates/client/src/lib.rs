@@ -30,6 +30,7 @@ pub mod dial;
 mod driver;
 mod eras;
 mod identity;
+mod line;
 mod metered;
 mod options;
 mod reader;
@@ -54,6 +55,7 @@ pub use keelway_protocol::{
     Access, Batch, Cursor, Doubt, Draft, Fault, HeldReceipt, Outcome, ParseCursorError, Read, ReadError,
     Recovery, Start, Trust, TrustError, Tuning, Written,
 };
+pub use line::Line;
 pub use options::{ConnectError, Options};
 pub use reader::Reader;
 pub use socket::network_of;

@@ -33,6 +33,15 @@ impl Output {
     }
 }
 
+pub fn open(path: &Path) -> Result<io::BufReader<fs::File>> {
+    fs::File::open(path).map(io::BufReader::new).with_context(|| format!("cannot read {}", path.display()))
+}
+
+/// Whether `is_kind` knows the first bytes of the regular file at `path`. A pipe is not read.
+pub fn starts_as(path: &Path, is_kind: fn(&[u8]) -> bool) -> bool {
+    path.is_file() && open(path).is_ok_and(|mut file| io::BufRead::fill_buf(&mut file).is_ok_and(is_kind))
+}
+
 pub fn replace(path: &Path, bytes: impl AsRef<[u8]>) -> Result<()> {
     durable::replace(path, Readers::Owner, bytes)
 }

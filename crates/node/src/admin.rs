@@ -68,6 +68,7 @@ pub fn server(
     trust: Trust,
     node: PublicKey,
 ) -> Server {
+    let founding = trust.directory().expect("a node knows its founding").founding().clone();
     let router = Router::new()
         .route("/drain", post(async |node: Node| obey(node, Command::Drain)))
         .route("/vouch", post(async |node: Node| obey(node, Command::Vouch)))
@@ -88,6 +89,7 @@ pub fn server(
             }),
         )
         .route("/block", post(block))
+        .route("/backup", crate::backup::route(founding, node))
         .route("/may-write", may_write(driver.clone(), trust, node))
         .route("/apps", get(async |State(driver): Node| Json(driver.apps())))
         .route_layer(middleware::from_fn_with_state(token, require_token))

@@ -66,7 +66,7 @@ pub struct Driver {
     pub runtime: Handle,
     pub clock: Clock,
     core: Mutex<Node>,
-    disk: Disk,
+    pub disk: Disk,
     marker: Marker,
     /// `None` asks the thread to give its memory back.
     journal: mpsc::Sender<Option<Job>>,

@@ -39,10 +39,14 @@ pub fn flush_copy(config: &Config) -> Result<()> {
     Ok(())
 }
 
+pub fn has_journal(data: &Path) -> bool {
+    fs::read_dir(data.join("journal")).is_ok_and(|mut segments| segments.next().is_some())
+}
+
 /// The identity of the data that `node` has already, if it has any. A node that has no key yet can have none.
 pub fn disk_of(config: &Config, node: Option<PublicKey>) -> Result<Option<DiskId>> {
     let (data, label) = (&config.data, config.data.join("label"));
-    if !fs::read_dir(data.join("journal")).is_ok_and(|mut segments| segments.next().is_some()) {
+    if !has_journal(data) {
         return Ok(None);
     }
     let is_named =

@@ -4,6 +4,7 @@
 //! to wake as few threads as it can on the way: `driver.rs` says how.
 
 mod admin;
+pub mod backup;
 mod caller;
 pub mod children;
 mod command;

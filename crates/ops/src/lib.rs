@@ -5,6 +5,7 @@
 
 mod card;
 pub mod doctor;
+pub mod recovery;
 pub mod relocate;
 pub mod roster;
 pub mod stop;

@@ -51,7 +51,7 @@ pub enum Error {
     Certifies(Prefix),
     #[error(
         "every committee has a majority that answers with its data, so there is nothing to recover. \
-         `keelway status` says what a stalled one waits for, and --replace PREFIX gives it up"
+         `keelway status` says what a stalled one waits for, and --give-up PREFIX replaces it all the same"
     )]
     NothingLost,
     #[error("no answer from {0}: start each, on a new disk if need be, or name it with --lost in a new plan")]

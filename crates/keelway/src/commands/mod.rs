@@ -57,13 +57,13 @@ pub enum UserCommand {
     /// Work on all of an app's namespaces, which its catalog lists
     #[command(subcommand)]
     App(app::Command),
-    /// Add an owner's signature to a proposed change, offline
+    /// Add an owner's signature to a proposed change or a recovery plan, offline
     Sign(proposal::Sign),
     /// Send a proposed change that enough owners have signed
     Submit(proposal::Submit),
     /// Save a namespace with its proofs
     Export(proof::Export),
-    /// Check an export, a receipt or evidence of a fork, offline
+    /// Check an export, a receipt, a backup or evidence of a fork, offline
     Verify(proof::Verify),
     /// Say whether a key may write at a number, from the policy entries alone
     MayWrite(proof::MayWrite),

@@ -1,5 +1,6 @@
 //! Receipts, `keelway export`, `verify` and `may-write`.
 
+use super::operate::backup;
 use crate::{context::Context, exit::Exit, files::Output, print, print::Escaped, print::Out};
 use anyhow::{Context as _, Result, ensure};
 use keelway_client::{Access, Client, Read, ReadError, Reader, Written};
@@ -57,12 +58,30 @@ pub struct Export {
     /// Replace that file if it exists
     #[arg(long)]
     replace: bool,
+    /// Take it from a file that `node backup` saved, and ask no node
+    #[arg(long, value_name = "FILE")]
+    backup: Option<PathBuf>,
 }
 
 impl Export {
     pub async fn run(self, context: &Context, out: &mut Out) -> Result<Exit> {
-        let (ns, client, access) = (context.ns(&self.ns)?, context.client()?, context.access()?);
+        let (ns, network) = (context.ns(&self.ns)?, context.network()?);
         let output = Output::open(&self.out, self.replace)?;
+        let (first, last) = match &self.backup {
+            Some(file) => {
+                backup::export(network, file, ns, &output).map(|saved| (saved.first, saved.last))?
+            }
+            None => Self::fetch(context, ns, &output).await?,
+        };
+        output.finish()?;
+        let text = format!("saved {} in {}", span(first, last), self.out.display());
+        out.result(&json!({"ns": ns, "network": network, "first_seq": first, "last_seq": last}), text)?;
+        Ok(Exit::Done)
+    }
+
+    /// Returns the numbers of the first entry and the last.
+    async fn fetch(context: &Context, ns: NsId, output: &Output) -> Result<(Seq, Seq)> {
+        let (client, access) = (context.client()?, context.access()?);
         let file = BufWriter::new(output.file.as_file());
         let (fetched, first, mut reader) = begin(client, ns, access).await?;
         let (head, last) = (&fetched.head, fetched.head.item.size);
@@ -81,13 +100,7 @@ impl Export {
         }
         bar.finish_and_clear();
         export.finish()?.flush()?;
-        output.finish()?;
-        let text = format!("saved {} in {}", span(first, last), self.out.display());
-        out.result(
-            &json!({"ns": ns, "network": client.network(), "first_seq": first, "last_seq": last}),
-            text,
-        )?;
-        Ok(Exit::Done)
+        Ok((first, last))
     }
 }
 
@@ -141,7 +154,7 @@ fn span(first: Seq, last: Seq) -> String {
 
 #[derive(clap::Args)]
 pub struct Verify {
-    /// An export, a receipt or evidence of a fork. Nothing but --network is trusted
+    /// An export, a receipt, a backup or evidence of a fork. Nothing but --network is trusted
     file: PathBuf,
 }
 
@@ -149,6 +162,9 @@ impl Verify {
     pub fn run(self, context: &Context, out: &mut Out) -> Result<Exit> {
         let network =
             context.network().or(Err(Exit::Usage.because("say which network you trust: --network ID")))?;
+        if crate::files::starts_as(&self.file, keelway_recover::backup::is_backup) {
+            return backup::verify(network, &self.file, out);
+        }
         let file = File::open(&self.file).with_context(|| format!("cannot read {}", self.file.display()))?;
         let bar = print::progress(0, BAR)?;
         let check_all = |chunks: Vec<Chunk>| chunks.into_par_iter().map(Chunk::check).collect();

@@ -128,7 +128,7 @@ pub fn propose(
 
 #[derive(clap::Args)]
 pub struct Sign {
-    /// What --propose saved
+    /// What --propose or `recover plan` saved
     file: PathBuf,
     /// Only print what would be signed
     #[arg(long)]
@@ -137,6 +137,9 @@ pub struct Sign {
 
 impl Sign {
     pub fn run(self, context: &Context, out: &mut Out) -> Result<Exit> {
+        if files::starts_as(&self.file, keelway_recover::is_plan) {
+            return super::operate::plans::sign(context, &self.file, self.show, out);
+        }
         let mut proposal = Proposal::load(context, &self.file)?;
         if !self.show {
             closing::refuse_past(proposal.actions())?;

@@ -1,7 +1,10 @@
 //! The commands of those who run a network. `keelway-ops` does the work.
 
+pub mod backup;
 mod network;
 mod node;
+pub mod plans;
+mod recover;
 pub mod relocate;
 mod status;
 
@@ -26,6 +29,9 @@ pub enum Command {
     /// Admit and remove operators, as a steward
     #[command(subcommand)]
     Operator(Operator),
+    /// Replace committees that have lost their majority, as a steward
+    #[command(subcommand)]
+    Recover(recover::Command),
 }
 
 #[derive(clap::Subcommand)]
@@ -52,6 +58,7 @@ impl Command {
         match self {
             Self::Status(args) => args.run(context, out).await,
             Self::Network(command) => command.run(context, out).await,
+            Self::Recover(command) => command.run(context, out).await,
             Self::Operator(command) => command.run(context, out).await,
         }
     }

@@ -44,6 +44,8 @@ pub enum Command {
     Vouch(Flags),
     /// Disable a stopped node's data folder before you copy it to another disk or host. Start the copy with --arrive
     Depart(Flags),
+    /// Save this node's entries with their proofs, while it runs or from its stopped folder
+    Backup(super::backup::Args),
     /// List what each app has put on this node, the heaviest first
     Apps(Flags),
     /// Stop this node from taking an app's writes, apart from revocations and the like
@@ -145,6 +147,7 @@ impl Command {
                 out.result(&json!({"departed": data}), format_args!("{} {text}", data.display()))
                     .map(|()| Exit::Done)
             }
+            Self::Backup(args) => args.run(context, out).await,
             Self::Apps(flags) => {
                 let admin = AdminPort::of(&flags.load()?, http(context))?;
                 for app in admin.get::<Vec<AppStatus>>("/apps").await.context(NO_ADMIN)? {

@@ -1,0 +1,112 @@
+//! `keelway node backup`, and what `verify` and `export` do with its file.
+
+use crate::files::{self, Output};
+use crate::{context::Context, exit::Exit, print, print::Out};
+use anyhow::{Context as _, Result};
+use bytesize::ByteSize;
+use keelway_format::{NsId, Prefix};
+use keelway_log::audit::{self, Chunk};
+use keelway_node::Flags;
+use keelway_ops::Http;
+use keelway_recover::FileError;
+use keelway_recover::backup::{self, BackupError, Contents, ExportError, Exported, Origin, Task};
+use rayon::prelude::*;
+use serde_json::{Value, json};
+use std::io::BufWriter;
+use std::path::{Path, PathBuf};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Where to save it. It holds private payloads
+    file: PathBuf,
+    /// Save only the namespaces of this committee and its children, as in a8/5
+    #[arg(long)]
+    prefix: Option<Prefix>,
+    /// Replace that file if it exists, once the new one is whole
+    #[arg(long)]
+    replace: bool,
+    #[command(flatten)]
+    flags: Flags,
+}
+
+impl Args {
+    pub async fn run(self, context: &Context, out: &mut Out) -> Result<Exit> {
+        let (config, mut output) = (self.flags.load()?, Output::open(&self.file, self.replace)?);
+        let (prefix, http) = (self.prefix.unwrap_or_default(), Http::new(context.global.timeout));
+        let (network, was_running) =
+            keelway_node::backup::save(&config, prefix, http, &mut output.file).await?;
+        let contents =
+            backup::skim(network, files::open(output.file.path())?).context("the new backup is not whole")?;
+        let bytes = output.file.as_file().metadata()?.len();
+        output.finish()?;
+        let mut json = describe(&contents);
+        (json["network"], json["bytes"], json["online"]) = (json!(network), json!(bytes), json!(was_running));
+        let (held, size, file) = (summary(&contents), ByteSize(bytes), self.file.display());
+        out.result(&json, format_args!("saved {held} in {file}, {size}")).map(|()| Exit::Done)
+    }
+}
+
+pub fn in_parallel(tasks: &mut [Task]) {
+    tasks.par_iter_mut().for_each(Task::run);
+}
+
+fn describe(contents: &Contents) -> Value {
+    let Contents { origin: Origin { node, time, prefix }, namespaces, entries, uncertified, unfinished } =
+        *contents;
+    json!({"kind": "backup", "node": node, "time": time.0, "prefix": prefix, "namespaces": namespaces,
+           "entries": entries, "uncertified": uncertified, "unfinished": unfinished})
+}
+
+fn summary(Contents { namespaces, entries, uncertified, unfinished, .. }: &Contents) -> String {
+    let mut text = format!("{entries} entries of {namespaces} namespaces");
+    if *uncertified > 0 {
+        text += &format!(" ({uncertified} of them past their certified heads)");
+    }
+    if *unfinished > 0 {
+        text += &format!(", without {unfinished} that the node was still copying,");
+    }
+    text
+}
+
+/// A file that cannot be read is a local failure, and any other fault in it a failed proof.
+pub fn blame(path: impl std::fmt::Display, why: &BackupError) -> anyhow::Error {
+    let exit = if matches!(why, BackupError::File(FileError::Io(_))) { Exit::Local } else { Exit::Broken };
+    exit.because(format_args!("{path}: {why}"))
+}
+
+pub fn verify(network: NsId, path: &Path, out: &mut Out) -> Result<Exit> {
+    match backup::verify(network, files::open(path)?, &in_parallel) {
+        Ok(contents) => {
+            let mut json = describe(&contents);
+            json["valid"] = json!(true);
+            let text = format!("verified a backup of {} as of {}", summary(&contents), contents.origin.time);
+            out.result(&json, text).map(|()| Exit::Done)
+        }
+        Err(why) => {
+            if out.json {
+                out.json(&json!({"valid": false, "kind": "backup", "message": why.to_string()}))?;
+            }
+            Err(blame(path.display(), &why))
+        }
+    }
+}
+
+/// Writes the backup's copy of `ns` as an export, and verifies that.
+pub fn export(network: NsId, path: &Path, ns: NsId, output: &Output) -> Result<Exported> {
+    let exported = backup::export(network, files::open(path)?, ns, BufWriter::new(output.file.as_file()));
+    let exported = exported.map_err(|error| match error {
+        ExportError::Backup(why) => blame(path.display(), &why),
+        ExportError::Io(_) => error.into(),
+        _ => Exit::NotYet.because(format_args!("{}: {error}", path.display())),
+    })?;
+    let check_all = |chunks: Vec<Chunk>| chunks.into_par_iter().map(Chunk::check).collect();
+    audit::verify(network, files::open(output.file.path())?, check_all, |_| {})
+        .map_err(|why| Exit::Broken.because(format_args!("{}: its copy is false: {why}", path.display())))?;
+    if exported.uncertified > 0 {
+        print::note(format_args!(
+            "{} later entries are left out, since no certificate covers them.",
+            exported.uncertified
+        ));
+    }
+    Ok(exported)
+}

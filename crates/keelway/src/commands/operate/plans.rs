@@ -1,0 +1,100 @@
+//! The files of recovery plans, and a steward's signing of them.
+//!
+//! A steward's home keeps each plan that it signs or applies, so that no two decrees share an era.
+
+use crate::{context::Context, exit::Exit, files, print::Out};
+use anyhow::{Context as _, Result, ensure};
+use keelway_format::{NsId, PublicKey};
+use keelway_recover::Plan;
+use serde_json::{Value, json};
+use std::fs;
+use std::path::{Path, PathBuf};
+
+pub fn load(path: &Path, network: Option<NsId>) -> Result<Plan> {
+    let (bytes, file) = (fs::read(path), path.display());
+    let plan = Plan::decode(&bytes.with_context(|| format!("cannot read {file}"))?);
+    let plan = plan.map_err(|why| Exit::Broken.because(format_args!("{file}: {why}")))?;
+    ensure!(
+        network.is_none_or(|network| network == plan.network()),
+        Exit::Broken.because(format!("{file} is a plan for network {}, not for this one", plan.network()))
+    );
+    Ok(plan)
+}
+
+/// The plans that this home has signed or applied, with their files.
+pub fn kept(context: &Context, network: NsId) -> Result<Vec<(PathBuf, Plan)>> {
+    let mut plans = Vec::new();
+    for file in fs::read_dir(context.home.folder(&format!("plans/{network}"))?)? {
+        let path = file?.path();
+        if path.extension().is_some_and(|extension| extension == "plan") {
+            plans.push((path.clone(), load(&path, Some(network))?));
+        }
+    }
+    Ok(plans)
+}
+
+pub fn keep(context: &Context, plan: &Plan) -> Result<()> {
+    let folder = context.home.folder(&format!("plans/{}", plan.network()))?;
+    let (decree, mut all) = (plan.decree(), plan.clone());
+    let path = folder.join(format!("era-{}-{}.plan", decree.era, hex::encode(&decree.courier.0[..8])));
+    if path.exists() {
+        all.join(&load(&path, None)?);
+    }
+    files::replace(&path, all.encode())
+}
+
+pub fn sign(context: &Context, path: &Path, is_shown_only: bool, out: &mut Out) -> Result<Exit> {
+    let mut plan = load(path, context.network().ok())?;
+    if !is_shown_only {
+        let (signer, era) = (context.signer()?, plan.decree().era);
+        for (file, other) in kept(context, plan.network())? {
+            ensure!(
+                other.decree().era < era || other.decree() == plan.decree(),
+                Exit::Refused.because(format!(
+                    "this plan is for era {era}, and you have signed another for era {}: plan again, with --after {}",
+                    other.decree().era,
+                    file.display()
+                ))
+            );
+        }
+        let why =
+            format!("{} is not a steward's key in this plan's roster: pick another with --key", signer.name);
+        ensure!(plan.sign(&signer.key), Exit::Refused.because(why));
+        keep(context, &plan)?;
+        files::replace(path, plan.encode())?;
+    }
+    if out.json { out.json(&describe(&plan)) } else { show(&plan, out) }.map(|()| Exit::Done)
+}
+
+pub fn describe(plan: &Plan) -> Value {
+    let node = |key: &PublicKey| json!({"key": key, "name": plan.name(key)});
+    let committees = plan.decree().committees.iter().map(|new| {
+        let members = Vec::from_iter(new.members.iter().map(|(member, _)| node(&member.node)));
+        json!({"committee": new.committee, "keeps": new.keeps, "members": members, "seed": new.seed})
+    });
+    json!({"network": plan.network(), "era": plan.decree().era, "committees": Vec::from_iter(committees),
+           "lost": Vec::from_iter(plan.decree().lost.iter().map(node)),
+           "signed_by": Vec::from_iter(plan.signers()), "threshold": plan.stewards().threshold})
+}
+
+/// No signature covers the nodes' names, so each comes with its key.
+pub fn show(plan: &Plan, out: &mut Out) -> Result<()> {
+    let node = |key: &PublicKey| format!("{key}  {}", plan.name(key).unwrap_or_default());
+    out.text(format_args!("Era {} of network {}", plan.decree().era, plan.network()))?;
+    for new in &plan.decree().committees {
+        let kept = if new.keeps.is_empty() {
+            String::new()
+        } else {
+            format!(", less its {} children,", new.keeps.len())
+        };
+        out.text(format_args!("Committee {}{kept} starts from seed {} on:", new.committee, new.seed))?;
+        new.members.iter().try_for_each(|(member, _)| out.text(format_args!("  {}", node(&member.node))))?;
+    }
+    plan.decree().lost.iter().try_for_each(|key| out.text(format_args!("Lost: {}", node(key))))?;
+    plan.signers().try_for_each(|key| out.text(format_args!("Signed by {key}")))?;
+    out.text(format_args!(
+        "It has {} of the {} signatures that it needs",
+        plan.signers().count(),
+        plan.stewards().threshold
+    ))
+}

@@ -1,0 +1,257 @@
+//! `keelway recover`
+
+use super::{backup, plans};
+use crate::files::{self, Output};
+use crate::{context::Context, exit::Exit, print, print::Out};
+use anyhow::{Result, ensure};
+use keelway_client::{Client, Trust};
+use keelway_format::Prefix;
+use keelway_ops::recovery::Sockets;
+use keelway_recover::{Error, FileError, Findings, Options, PassedOver, Plan, Tail, Totals};
+use serde_json::json;
+use std::io::{BufWriter, Write};
+use std::path::{Path, PathBuf};
+use tokio::task::block_in_place;
+
+/// As text, a plan lists this many namespaces of each kind. `--json` lists all.
+const LISTED: usize = 20;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Draft the decree that replaces each committee which has lost its majority. It changes nothing
+    Plan(PlanArgs),
+    /// Carry out a plan that the stewards have signed. It can be repeated
+    Apply(ApplyArgs),
+}
+
+#[derive(clap::Args)]
+pub struct PlanArgs {
+    /// What `node backup` saved: on each node that still has data, and at any earlier time
+    #[arg(value_name = "BACKUP")]
+    backups: Vec<PathBuf>,
+    /// Do not wait for these nodes, by name or key. What only they hold is lost
+    #[arg(long, value_name = "NODE", value_delimiter = ',')]
+    lost: Vec<String>,
+    /// Name as lost every node that is needed and does not answer
+    #[arg(long)]
+    lost_silent: bool,
+    /// Also replace this committee, which stays stalled although a majority answers with its data
+    #[arg(long, value_name = "PREFIX", value_delimiter = ',')]
+    give_up: Vec<Prefix>,
+    /// Where a node answers, if the roster lists another URL
+    #[arg(long, value_name = "NODE=URL", value_parser = node_and_url)]
+    at: Vec<(String, String)>,
+    /// A plan that a steward has signed elsewhere, whether or not it was applied
+    #[arg(long, value_name = "PLAN")]
+    after: Vec<PathBuf>,
+    /// Where to save the plan. Its data goes beside it, in FILE.seed
+    #[arg(long, value_name = "FILE")]
+    out: PathBuf,
+    /// Replace those files if they exist
+    #[arg(long)]
+    replace: bool,
+}
+
+#[derive(clap::Args)]
+pub struct ApplyArgs {
+    /// A signed plan, or several copies of one that stewards signed apart
+    #[arg(value_name = "PLAN", required = true)]
+    plans: Vec<PathBuf>,
+    /// The plan's data [default: PLAN.seed]
+    #[arg(long, value_name = "FILE")]
+    seed: Option<PathBuf>,
+}
+
+fn node_and_url(text: &str) -> Result<(String, String)> {
+    let (node, url) = text.split_once('=').ok_or(anyhow::anyhow!("write a node's name, = and its URL"))?;
+    keelway_client::dial::NodeUrl::parse(url)?;
+    Ok((node.into(), url.into()))
+}
+
+fn seed_of(plan: &Path) -> PathBuf {
+    plan.with_added_extension("seed")
+}
+
+impl Command {
+    pub async fn run(self, context: &Context, out: &mut Out) -> Result<Exit> {
+        match self {
+            Self::Plan(args) => args.run(context, out).await,
+            Self::Apply(args) => args.run(context, out),
+        }
+    }
+}
+
+impl PlanArgs {
+    async fn run(self, context: &Context, out: &mut Out) -> Result<Exit> {
+        let (mut output, seed) =
+            (Output::open(&self.out, self.replace)?, Output::open(&seed_of(&self.out), self.replace)?);
+        let (client, network) = (context.client()?, context.network()?);
+        let names = Vec::from_iter(self.backups.iter().map(|path| path.display().to_string()));
+        let backups = self.backups.iter().map(|path| files::open(path)).collect::<Result<Vec<_>>>()?;
+        let mut earlier =
+            Vec::from_iter(plans::kept(context, network)?.into_iter().map(|(_, plan)| plan.proof()));
+        for path in &self.after {
+            earlier.push(plans::load(path, Some(network))?.proof());
+        }
+        if client.trust().directory().is_none() {
+            client.ready().await?;
+        }
+        let options = Options {
+            founding: context.directory()?.founding().clone(),
+            courier: keelway_client::new_key(),
+            lost: self.lost,
+            lost_silent: self.lost_silent,
+            urls: self.at,
+            replace: self.give_up,
+            earlier,
+            spread: &backup::in_parallel,
+        };
+        let (mut sockets, to) =
+            (Sockets::new(client.clone(), context.global.timeout), BufWriter::new(seed.file.as_file()));
+        let backups = names.iter().cloned().zip(backups).collect();
+        let (plan, findings) =
+            block_in_place(|| keelway_recover::plan(&mut sockets, options, backups, to)).map_err(explain)?;
+        output.file.write_all(&plan.encode())?;
+        seed.finish()?;
+        output.finish()?;
+        if out.json {
+            out.json(&describe(&plan, &findings, &names))
+        } else {
+            show(&plan, &findings, &names, out)
+        }?;
+        out.flush()?;
+        if !findings.answering_lost.0.is_empty() {
+            let nodes = findings.answering_lost;
+            print::note(format_args!(
+                "Named lost, but answering: {nodes}. The plan gives them no seat, and takes nothing from them."
+            ));
+        }
+        let file = self.out.display();
+        print::note(format_args!(
+            "Nothing has changed yet. Stewards run `keelway sign {file}`, then `keelway recover apply {file}`."
+        ));
+        Ok(Exit::Done)
+    }
+}
+
+fn describe(
+    plan: &Plan,
+    Findings { origins, taken, answering_lost }: &Findings,
+    files: &[String],
+) -> serde_json::Value {
+    let mut json = plans::describe(plan);
+    for (at, new) in plan.decree().committees.iter().enumerate() {
+        let Totals { namespaces, entries } = taken.totals.get(&new.committee).copied().unwrap_or_default();
+        let committee = &mut json["committees"][at];
+        (committee["namespaces"], committee["entries"]) = (json!(namespaces), json!(entries));
+    }
+    let backups = origins.iter().zip(files);
+    json["backups"] =
+        backups.map(|(one, file)| json!({"file": file, "node": one.node, "time": one.time.0})).collect();
+    let tail = |&Tail { ns, first, last, backup }| json!({"ns": ns, "first_seq": first, "last_seq": last, "file": files[backup]});
+    json["uncertified"] = taken.tails.iter().map(tail).collect();
+    let passed_over = |&PassedOver { ns, size, backup, resumed_in }| json!({"ns": ns, "last_seq": size, "file": files[backup], "resumed_in": resumed_in});
+    json["passed_over"] = taken.passed_over.iter().map(passed_over).collect();
+    json["answering_lost"] =
+        answering_lost.0.iter().map(|(key, name)| json!({"key": key, "name": name})).collect();
+    json
+}
+
+fn show(
+    plan: &Plan,
+    Findings { origins, taken, .. }: &Findings,
+    files: &[String],
+    out: &mut Out,
+) -> Result<()> {
+    for (origin, file) in origins.iter().zip(files) {
+        let node = plan.name(&origin.node).map_or_else(|| origin.node.to_string(), String::from);
+        out.text(format_args!("{file} is of {node}, as of {}", origin.time))?;
+    }
+    for new in &plan.decree().committees {
+        let Totals { namespaces, entries } = taken.totals.get(&new.committee).copied().unwrap_or_default();
+        out.text(format_args!(
+            "Committee {} keeps {entries} entries of {namespaces} namespaces",
+            new.committee
+        ))?;
+    }
+    for Tail { ns, first, last, backup } in taken.tails.iter().take(LISTED) {
+        out.text(format_args!(
+            "No certificate covers entries {first} to {last} of {ns}, from {}",
+            files[*backup]
+        ))?;
+    }
+    for PassedOver { ns, size, backup, resumed_in } in taken.passed_over.iter().take(LISTED) {
+        let why = resumed_in.map_or("its node was still copying it".into(), |era| {
+            format!("another was resumed in era {era}")
+        });
+        out.text(format_args!(
+            "The copy of {ns} up to {size} in {} is left out, since {why}",
+            files[*backup]
+        ))?;
+    }
+    let unlisted = taken.tails.len().saturating_sub(LISTED) + taken.passed_over.len().saturating_sub(LISTED);
+    if unlisted > 0 {
+        out.text(format_args!("There are {unlisted} more such namespaces, which --json lists"))?;
+    }
+    plans::show(plan, out)
+}
+
+impl ApplyArgs {
+    fn run(self, context: &Context, out: &mut Out) -> Result<Exit> {
+        let mut plan = plans::load(&self.plans[0], Some(context.network()?))?;
+        for path in &self.plans[1..] {
+            let is_same = plan.join(&plans::load(path, None)?);
+            ensure!(
+                is_same,
+                "{} is another plan than {}: apply one",
+                path.display(),
+                self.plans[0].display()
+            );
+        }
+        let seed = files::open(&self.seed.unwrap_or_else(|| seed_of(&self.plans[0])))?;
+        let urls = context.global.node.iter().chain(plan.nodes().iter().map(|node| &node.url));
+        let options =
+            keelway_client::Options::with_trust(urls.cloned(), Trust::founded(plan.founding().clone())?);
+        let timeout = context.global.timeout;
+        let client = Client::start(keelway_client::Options { timeout, believe_founders: true, ..options })?;
+        if plan.signers().next().is_some() {
+            plans::keep(context, &plan)?;
+        }
+        let mut sockets = Sockets::new(client, timeout);
+        let applied =
+            block_in_place(|| keelway_recover::apply(&mut sockets, &plan, seed)).map_err(explain)?;
+        let (era, unfinished) = (plan.decree().era, &applied.unfinished);
+        let json = json!({"era": era, "committees": Vec::from_iter(plan.decree().committees.iter().map(|new| new.committee)),
+                          "unfinished": Vec::from_iter(unfinished.0.iter().map(|(_, name)| name))});
+        out.result(
+            &json,
+            format_args!("era {era} has begun: owners run `keelway ns resume` for its namespaces"),
+        )?;
+        if !unfinished.0.is_empty() {
+            print::note(format_args!(
+                "No answer from {unfinished} at the end. Each catches up when it is back."
+            ));
+        }
+        Ok(Exit::Done)
+    }
+}
+
+fn explain(error: Error) -> anyhow::Error {
+    let exit = match &error {
+        Error::Backup { name, why } => return backup::blame(name, why),
+        Error::Unwritten(_) | Error::Seed(FileError::Io(_)) | Error::TooLarge(_) => Exit::Local,
+        Error::NoSuchNode(_) | Error::NoSuchCommittee(_) => Exit::Usage,
+        Error::Conflict { .. } | Error::Seed(_) | Error::OtherSeed | Error::Decrees(_) => Exit::Broken,
+        Error::Stopped(_) | Error::Silent(_) | Error::RosterSilent => Exit::Unknown,
+        Error::NeedsBackups(_) | Error::NoMembers | Error::FormerStewards(_) | Error::Unsigned { .. } => {
+            Exit::NotYet
+        }
+        Error::Certifies(_)
+        | Error::NothingLost
+        | Error::RosterRefuses(_)
+        | Error::PlanAgain(_)
+        | Error::Superseded { .. }
+        | Error::Refused { .. } => Exit::Refused,
+    };
+    exit.because(error)
+}

@@ -1,0 +1,70 @@
+//! Makes a backup: from the folder of a node that is stopped, or through the admin port of one that runs.
+
+use crate::driver::Driver;
+use crate::http::Problem;
+use crate::panics::aside;
+use crate::{AdminPort, Config, Host, Http, folders, founding, keyfile};
+use anyhow::{Context, Result, ensure};
+use axum::body::Body;
+use axum::extract::{Query, State};
+use axum::http::StatusCode;
+use axum::routing::{MethodRouter, get};
+use keelway_core::begin_backup;
+use keelway_format::{FirstPolicy, NsId, Prefix, PublicKey};
+use keelway_store::StoreError;
+use serde::Deserialize;
+use std::io::Write;
+use std::sync::Arc;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Wanted {
+    #[serde(default)]
+    prefix: Prefix,
+}
+
+/// Streams a backup. Each step is read only once the caller has taken the last, and none holds up the core.
+pub(crate) fn route(founding: Arc<FirstPolicy>, node: PublicKey) -> MethodRouter<Arc<Driver>> {
+    get(async move |State(driver): State<Arc<Driver>>, Query(Wanted { prefix })| {
+        tracing::info!(%prefix, "making a backup");
+        let (disk, now) = (driver.disk.clone(), driver.clock.now().wall);
+        let begun = aside(move || Ok((begin_backup(&disk, founding, node, now, prefix)?, disk))).await;
+        let begun = begun.map_err(|why: StoreError| {
+            Problem::new(StatusCode::INTERNAL_SERVER_ERROR, "unreadable", why, "back up another member")
+        })?;
+        let steps = futures::stream::try_unfold(begun, |(mut backup, disk)| {
+            aside(move || {
+                let bytes =
+                    backup.next(&disk).inspect_err(|error| tracing::warn!(%error, "a backup failed"))?;
+                Ok::<_, StoreError>(bytes.map(|bytes| (bytes, (backup, disk))))
+            })
+        });
+        Ok::<_, Problem>(Body::from_stream(steps))
+    })
+}
+
+/// Writes what the node with these settings holds under `prefix`. Returns its network, and whether it was running.
+pub async fn save(config: &Config, prefix: Prefix, http: Http, out: &mut impl Write) -> Result<(NsId, bool)> {
+    let founding = founding::read(&config.network_file)?.founding().clone();
+    let (network, node, data) =
+        (founding.id(), keyfile::read(&config.key_file)?.public(), config.data.display());
+    folders::Label::check(&config.data, node, network)?;
+    ensure!(
+        folders::has_journal(&config.data),
+        "{data} holds no node's data: name the node's settings with --config"
+    );
+    let disk = match keelway_disk::open(&config.data, &folders::prepare_notes(config, node)?) {
+        Err(StoreError::Locked(_)) => {
+            let (admin, path) = (AdminPort::of(config, http)?, format!("/backup?prefix={prefix}"));
+            let cure = "the running node did not finish the backup: see its log, and try again";
+            return admin.download(&path, out).await.context(cure).map(|()| (network, true));
+        }
+        disk => disk.with_context(|| data.to_string())?,
+    };
+    keelway_store::disk_id(&disk).with_context(|| data.to_string())?;
+    let mut backup = begin_backup(&disk, founding, node, (Host::default().wall)(), prefix)?;
+    while let Some(bytes) = backup.next(&disk).with_context(|| data.to_string())? {
+        out.write_all(&bytes).context("cannot write the backup")?;
+    }
+    Ok((network, false))
+}
