@@ -128,6 +128,16 @@ pub enum Event {
          and start it with --new-disk"
     )]
     MissedRestore(Prefix),
+    #[error("stored the decree of era {0}, and stopped the committees that it replaces")]
+    Decreed(keelway_format::Era),
+    #[error(
+        "kept what a decree replaces in archive/{0}, in the data folder: delete that once no owner needs it"
+    )]
+    Archived(String),
+    #[error(
+        "cannot archive what a decree replaces under {committee}, and so cannot join its new era ({why})"
+    )]
+    NotArchived { committee: Prefix, why: String },
     #[error("joined committee {0}")]
     Joined(Prefix),
     #[error("left committee {0}")]

@@ -25,9 +25,13 @@ impl Host {
 
     /// As [`Host::learn`]. False if earlier handovers are missing, which `sender` is then asked for.
     pub fn learn_from(&mut self, sender: PublicKey, chain: &[Handover]) -> bool {
-        let (Err(ProofError::UnknownCharter { .. }), Some(last)) = (self.try_learn(chain), chain.last())
-        else {
-            return true;
+        let last = match (self.try_learn(chain), chain.last()) {
+            (Err(ProofError::UnknownCharter { .. }), Some(last)) => last,
+            (Err(ProofError::UnknownEra { era }), _) => {
+                self.ask_for_decrees(sender, vec![era]);
+                return false;
+            }
+            _ => return true,
         };
         if rule("core.long_chains_are_fetched") {
             mark("core.long_chain");

@@ -5,6 +5,7 @@ use crate::candidate::{self, Part};
 use crate::intake::{self, Checked, Side, Unchecked};
 use crate::message::Span;
 use crate::reads::{Reading, Served};
+use crate::restore::decrees::{Task, TaskDone};
 use crate::spaces::{Loaded, Lookup};
 use crate::upkeep::{Chore, Finished};
 use keelway_format::{Hashed, NsId, Prefix, Seq};
@@ -47,6 +48,7 @@ pub(crate) enum Work {
     },
     Read(Box<Reading>),
     Chore(Chore),
+    Recovery(Task),
     /// Finds which of these sizes the index falls short of.
     Compare {
         committee: Prefix,
@@ -76,6 +78,7 @@ pub(crate) enum Outcome {
     Loaded(Vec<Loaded>),
     Served(Box<Served>),
     Finished(Finished),
+    Recovery(TaskDone),
     Compared {
         committee: Prefix,
         token: u64,
@@ -88,6 +91,7 @@ impl Job {
         match &self.0 {
             Work::Flush(_) | Work::Renounce(_) => Lane::Journal,
             Work::Update(_) | Work::Tend => Lane::Index,
+            Work::Recovery(task) => task.lane(),
             Work::Chore(chore) if chore.writes() => Lane::Index,
             Work::CheckRequests { .. } | Work::CheckSuspects(..) | Work::CheckBatch { .. } => Lane::Cpu,
             Work::Load { .. } | Work::Read(_) | Work::Chore(_) | Work::Compare { .. } => Lane::Read,
@@ -101,7 +105,7 @@ impl Job {
         let (count, bytes) = match &self.0 {
             Work::CheckRequests { requests, .. } => (requests.len(), requests.iter().map(|r| r.bytes).sum()),
             // Never worth a turn of the node's own thread.
-            Work::CheckSuspects(..) => (usize::MAX, 0),
+            Work::CheckSuspects(..) | Work::Recovery(_) => (usize::MAX, 0),
             Work::CheckBatch { batch, part, .. } => (batch.write_count().div_ceil(part.of), batch.data.len()),
             _ => (0, 0),
         };
@@ -137,6 +141,7 @@ impl Work {
             Self::Load { network, lookups } => Outcome::Loaded(
                 lookups.into_iter().map(|one| one.run(disk, network)).collect::<Result<_, _>>()?,
             ),
+            Self::Recovery(task) => Outcome::Recovery(task.run(disk)?),
             Self::Chore(chore) => Outcome::Finished(chore.run(disk)?),
             Self::Read(reading) => Outcome::Served(Box::new(reading.run(disk)?)),
             Self::Compare { committee, token, sizes } => {

@@ -11,7 +11,7 @@ use rustix::io::retry_on_intr;
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{DirBuilderExt, FileExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
@@ -20,6 +20,9 @@ const RESERVE_BYTES: (u64, u64) = (256 << 10, 8 << 20);
 /// It reserves no more than this share of the free space.
 const FREE_BYTES_PER_RESERVED: u64 = 16;
 const SUSPECT: &str = "damaged";
+/// Beside the folder of segments.
+const ARCHIVE: &str = "archive";
+const DRAFT: &str = "unfinished";
 const EXTENSION: &str = ".segment";
 
 pub struct Folder {
@@ -177,6 +180,30 @@ impl Files for Folder {
 
     fn free_bytes(&self) -> Result<u64> {
         free_bytes(&self.path).map_err(at(&self.path))
+    }
+
+    fn write_draft(&self, offset: u64, bytes: &[u8]) -> Result<()> {
+        let folder = self.path.with_file_name(ARCHIVE);
+        let write = || {
+            fs::DirBuilder::new().recursive(true).mode(0o700).create(&folder)?;
+            let file =
+                File::options().write(true).create(true).truncate(offset == 0).open(folder.join(DRAFT))?;
+            file.write_all_at(bytes, offset)?;
+            file.sync_data()
+        };
+        write().map_err(at(&folder))
+    }
+
+    fn keep_draft(&self, name: &str) -> Result<()> {
+        let folder = self.path.with_file_name(ARCHIVE);
+        fs::rename(folder.join(DRAFT), folder.join(name)).map_err(at(&folder))?;
+        sync_folder(&folder)?;
+        sync_folder(&self.path.with_file_name("."))
+    }
+
+    fn drop_draft(&self) -> Result<()> {
+        let draft = self.path.with_file_name(ARCHIVE).join(DRAFT);
+        unless_missing(fs::remove_file(&draft)).map(drop).map_err(at(&draft))
     }
 
     fn is_suspect(&self) -> Result<bool> {

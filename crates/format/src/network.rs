@@ -88,6 +88,12 @@ impl Charter {
         self.members.iter().chain(self.outgoing.iter().filter(|old| !self.members.contains(old)))
     }
 
+    /// The charter with which a child of this committee is born.
+    #[must_use]
+    pub fn of_child(self, committee: Prefix) -> Self {
+        Self { committee, generation: crate::first_generation(self.era()), ..self }
+    }
+
     /// Whether those for whom `signed` holds are a majority, of each half when joint.
     pub fn is_majority(&self, signed: impl Fn(&Member) -> bool) -> bool {
         let majority = |half: &[Member]| 2 * half.iter().filter(|member| signed(member)).count() > half.len();

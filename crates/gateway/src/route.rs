@@ -13,7 +13,7 @@ use crate::outbox::Outbox;
 use crate::scrutiny::Probe;
 use crate::witnesses::Seat;
 use crate::{Context, Output};
-use keelway_format::{Prefix, PublicKey};
+use keelway_format::{Era, Prefix, PublicKey};
 use keelway_marks::{mark, rule};
 use keelway_peer::{Outlook, ToMember};
 use keelway_roster::placement::{salt, scramble};
@@ -75,7 +75,9 @@ pub(crate) struct Route {
     /// None while one is sought.
     pub member: Option<PublicKey>,
     pub leader: Option<PublicKey>,
+    /// Terms start again in each era.
     term: Option<u64>,
+    era: Era,
     /// None while the committee is quiet.
     pub pace: Option<Duration>,
     pub credit: Credit,
@@ -109,12 +111,14 @@ pub(crate) struct Route {
 }
 
 impl Route {
-    pub fn new(committee: Prefix, now: Duration) -> Self {
+    pub fn new(committee: Prefix, cx: Context<'_>) -> Self {
+        let now = cx.now;
         Self {
             committee,
             member: None,
             leader: None,
             term: None,
+            era: cx.directory.era_at(&committee),
             pace: None,
             credit: Credit::default(),
             avoided: Vec::new(),
@@ -376,7 +380,11 @@ impl Route {
 
     /// The committee has a new charter.
     pub fn learned(&mut self, out: &mut Outbox, cx: Context<'_>) {
-        let members: Vec<PublicKey> = self.members(cx).collect();
+        let era = cx.directory.era_at(&self.committee);
+        let is_anew = std::mem::replace(&mut self.era, era) < era && rule("gateway.eras_start_routes_over");
+        self.term.take_if(|_| is_anew);
+        // A node that sits in both eras has dropped what it held in the first.
+        let members: Vec<PublicKey> = self.members(cx).filter(|_| !is_anew).collect();
         self.avoided.retain(|node| members.contains(node));
         let used = self.targets.iter().map(|(node, _)| *node).chain(self.member).chain(self.leader);
         let gone: BTreeSet<_> = used.filter(|node| !members.contains(node)).collect();

@@ -52,7 +52,7 @@ impl Routes {
 
     /// Counts one more open request that waits for an answer.
     pub fn add(&mut self, committee: Prefix, me: PublicKey, cx: Context<'_>) {
-        let route = self.all.entry(committee).or_insert_with(|| Route::new(committee, cx.now));
+        let route = self.all.entry(committee).or_insert_with(|| Route::new(committee, cx));
         if route.waiting == 0 {
             self.active.insert(committee);
             self.check_at.get_or_insert(cx.now + STALL);

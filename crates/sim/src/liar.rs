@@ -21,7 +21,7 @@ use std::sync::Arc;
 const LIE_CHANCE: f64 = 0.3;
 
 /// A Raft message as it stands on the wire: two kinds, which are 0, around its committee, sender and receiver.
-type RaftWire = (u8, Prefix, Member, Member, u8, Message<Member>);
+type RaftWire = (u8, Prefix, Member, Member, (keelway_format::Era, u8), Message<Member>);
 
 /// A Raft message on its way between two nodes.
 #[derive(Debug)]
@@ -33,7 +33,7 @@ pub struct Overheard {
 }
 
 fn raft_wire(bytes: &[u8]) -> Option<RaftWire> {
-    decode::<RaftWire>(bytes).ok().filter(|wire| (wire.0, wire.4) == (0, 0))
+    decode::<RaftWire>(bytes).ok().filter(|wire| (wire.0, wire.4.1) == (0, 0))
 }
 
 /// Whether it is a live page or a range.

@@ -7,7 +7,7 @@ use crate::trace::say;
 use crate::world::World;
 use borsh::BorshSerialize;
 use keelway_core::{Input, PeerMessage};
-use keelway_format::{Member, Prefix, decode, encode};
+use keelway_format::{Era, Member, Prefix, decode, encode};
 use std::sync::LazyLock;
 
 /// No kind's shortest message is longer than this.
@@ -38,7 +38,8 @@ pub static KINDS: LazyLock<Vec<Kind>> = LazyLock::new(|| {
         }
         for kind in (0..=u8::MAX).map(|inner| kind(has_envelope, Some(inner))) {
             let Some(text) = kind.describe() else { break };
-            let (_, rest) = text.split_once(if has_envelope { "} }, " } else { "(" }).expect("it is nested");
+            let (_, rest) =
+                text.split_once(if has_envelope { "era: 0 }, " } else { "(" }).expect("it is nested");
             kinds.push(Kind { name: first_word(rest).into(), ..kind });
         }
     }
@@ -64,7 +65,7 @@ impl Kind {
         let mut kinds = KINDS.iter().filter(|kind| kind.outer == bytes[0]).peekable();
         let mut rest = &bytes[1..];
         if kinds.peek().is_some_and(|kind| kind.has_envelope) {
-            <Envelope as borsh::BorshDeserialize>::deserialize(&mut rest).expect("it was encoded");
+            <(Envelope, Era) as borsh::BorshDeserialize>::deserialize(&mut rest).expect("it was encoded");
         }
         let kind =
             kinds.find(|kind| kind.inner.is_none_or(|inner| inner == rest[0])).expect("it was encoded");
@@ -73,7 +74,7 @@ impl Kind {
 
     /// A message of this kind. The envelope is left out if the kind has none.
     fn message(&self, envelope: Envelope, body: &[u8]) -> Option<PeerMessage> {
-        let envelope = if self.has_envelope { encode(&envelope) } else { Vec::new() };
+        let envelope = if self.has_envelope { encode(&(envelope, Era::default())) } else { Vec::new() };
         decode(&[&[self.outer], &envelope[..], self.inner.as_slice(), body].concat()).ok()
     }
 

@@ -59,6 +59,18 @@ impl Files for Witness {
         self.memory.free_bytes()
     }
 
+    fn write_draft(&self, offset: u64, bytes: &[u8]) -> Result<()> {
+        self.memory.write_draft(offset, bytes)
+    }
+
+    fn keep_draft(&self, name: &str) -> Result<()> {
+        self.memory.keep_draft(name)
+    }
+
+    fn drop_draft(&self) -> Result<()> {
+        self.memory.drop_draft()
+    }
+
     fn is_suspect(&self) -> Result<bool> {
         self.memory.is_suspect()
     }

@@ -38,6 +38,15 @@ pub trait Files: Send + Sync {
 
     fn free_bytes(&self) -> Result<u64>;
 
+    /// Writes the next bytes of an archive, of which there is one draft at a time. At offset 0 it starts afresh.
+    fn write_draft(&self, offset: u64, bytes: &[u8]) -> Result<()>;
+
+    /// Makes the draft the archive of this name, in place of any other.
+    fn keep_draft(&self, name: &str) -> Result<()>;
+
+    /// Gives back the space of the draft, if there is one.
+    fn drop_draft(&self) -> Result<()>;
+
     /// Whether the folder is marked as one in which damage has been met.
     fn is_suspect(&self) -> Result<bool>;
 

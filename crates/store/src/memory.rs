@@ -36,6 +36,8 @@ pub struct Memory {
 pub struct Backup {
     segments: BTreeMap<Segment, Vec<u8>>,
     is_suspect: bool,
+    draft: Vec<u8>,
+    archives: BTreeMap<String, Vec<u8>>,
 }
 
 #[derive(Default)]
@@ -103,6 +105,11 @@ impl Memory {
         let is_limited = self.folder == JOURNAL && host.capacity_bytes < u64::MAX;
         let is_full = is_limited && host.used_bytes(JOURNAL) + bytes as u64 > host.capacity_bytes;
         if is_full { Err(StoreError::Full) } else { Ok(()) }
+    }
+
+    /// The archives, by name. They count toward no capacity.
+    pub fn archives(&self) -> BTreeMap<String, Vec<u8>> {
+        self.host().data.archives.clone()
     }
 
     pub fn backup(&self) -> Backup {
@@ -295,6 +302,21 @@ impl Files for Memory {
     fn free_bytes(&self) -> Result<u64> {
         let host = self.host();
         Ok(host.capacity_bytes.saturating_sub(host.used_bytes(JOURNAL)))
+    }
+
+    fn write_draft(&self, offset: u64, bytes: &[u8]) -> Result<()> {
+        self.change(|host| {
+            host.data.draft.truncate(offset as usize);
+            host.data.draft.extend_from_slice(bytes);
+        })
+    }
+
+    fn keep_draft(&self, name: &str) -> Result<()> {
+        self.change(|host| _ = host.data.archives.insert(name.into(), std::mem::take(&mut host.data.draft)))
+    }
+
+    fn drop_draft(&self) -> Result<()> {
+        self.change(|host| host.data.draft.clear())
     }
 
     fn is_suspect(&self) -> Result<bool> {

@@ -60,19 +60,19 @@ fn forget(step: &mut Step, ns: NsId, summary: &Summary) -> Result<()> {
     Ok(())
 }
 
-/// Forgets the first few thousand namespaces in `ids` that no prefix in `kept` covers, and returns
+/// Forgets the first few thousand namespaces in `ids` for which `goes` holds, and returns
 /// them and where to go on. It changes the index, so it runs between updates. It is not synced.
 /// `rows_of` names those of the caller's own rows that go with a namespace.
 pub fn forget_some(
     disk: &Disk,
     ids: RangeInclusive<NsId>,
-    kept: &[Prefix],
+    goes: impl Fn(NsId) -> bool,
     notes_refunds: bool,
     rows_of: impl Fn(NsId) -> Vec<Vec<u8>>,
 ) -> Result<(Vec<NsId>, Option<NsId>)> {
     let (mut step, mut gone) = (Step::next(disk)?, Vec::new());
     let next = scan_summaries(&*step.view.clone(), ids, FORGET_NAMESPACES, |ns, row| {
-        if !kept.iter().any(|prefix| prefix.covers(ns)) {
+        if goes(ns) {
             gone.push(ns);
             let summary = decode(row)?;
             forget(&mut step, ns, &summary)?;

@@ -154,6 +154,18 @@ impl Files for Faulty {
         self.real.remove(segment)
     }
 
+    fn write_draft(&self, offset: u64, bytes: &[u8]) -> Stored<()> {
+        self.real.write_draft(offset, bytes)
+    }
+
+    fn keep_draft(&self, name: &str) -> Stored<()> {
+        self.real.keep_draft(name)
+    }
+
+    fn drop_draft(&self) -> Stored<()> {
+        self.real.drop_draft()
+    }
+
     fn is_suspect(&self) -> Stored<bool> {
         self.real.is_suspect()
     }

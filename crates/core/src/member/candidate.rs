@@ -8,7 +8,7 @@ use crate::batch::{Batch, Op, Section};
 use crate::host::Host;
 use crate::job::Work;
 use crate::spaces::{Tip, WARM_WRITES};
-use keelway_format::{Action, Hash, Hashed, Item, Prefix, Receipt, Verdict, check_writes};
+use keelway_format::{Action, Era, Hash, Hashed, Item, Prefix, Receipt, Verdict, check_writes};
 use keelway_log::Decision;
 use keelway_marks::{mark, rule};
 use keelway_store::Growth;
@@ -94,7 +94,15 @@ impl Candidate {
                 _ => Stage::Verifying { token, parts: vec![None; of] },
             };
             for section in &self.batch.header.sections {
-                host.spaces.want(section.ns, committee, section.time, host.now.elapsed, &mut host.storage);
+                if !host.is_decreed_away(section.ns, committee) {
+                    host.spaces.want(
+                        section.ns,
+                        committee,
+                        section.time,
+                        host.now.elapsed,
+                        &mut host.storage,
+                    );
+                }
             }
         }
         match &self.stage {
@@ -136,6 +144,9 @@ impl Candidate {
         };
         let mut ready = true;
         for (section, _, writes) in sections() {
+            if host.is_decreed_away(section.ns, committee) {
+                continue;
+            }
             match host.spaces.want(section.ns, committee, section.time, host.now.elapsed, &mut host.storage) {
                 None => ready = false,
                 Some(tip) if is_behind(section, tip) => {}
@@ -151,14 +162,20 @@ impl Candidate {
         }
         let is_old = host.spaces.skipped_0_3 && !self.is_copy;
         let mut effects = Effects { growths: Vec::new(), leaves: Some(Vec::with_capacity(writes.len() + 1)) };
+        let era = (!self.is_copy).then(|| host.directory.era_at(&committee));
         for (section, at, writes) in sections() {
+            if host.is_decreed_away(section.ns, committee) {
+                mark("core.section_of_a_replaced_child");
+                effects.leaves = None;
+                continue;
+            }
             let tip = host.spaces.tip(section.ns).expect("it was awake a moment ago");
             let old_through = self.batch.header.ops.iter().filter_map(|op| match op {
                 Op::OldThrough { ns, seq } if *ns == section.ns => Some(*seq),
                 _ => None,
             });
             tip.log.set_old_through(old_through.max().unwrap_or(if is_old { u64::MAX } else { 0 }));
-            let repeated = repeat(section, at, writes, committee, tip, &mut effects);
+            let repeated = repeat(section, at, writes, (committee, era), tip, &mut effects);
             tip.log.set_old_through(0);
             if let Err(why) = repeated {
                 return Check::Invalid(why);
@@ -179,7 +196,7 @@ fn repeat(
     section: &Section,
     at: usize,
     writes: &[Hashed],
-    committee: Prefix,
+    (committee, era): (Prefix, Option<Era>),
     tip: &mut Tip,
     effects: &mut Effects,
 ) -> Result<(), &'static str> {
@@ -209,7 +226,7 @@ fn repeat(
         if nth % WARM_WRITES == 0 {
             growing.tip.warm(accepted[nth..].iter());
         }
-        if !growing.tip.allows(write, time) && rule("core.followers_repeat_checks") {
+        if !growing.tip.allows(write, time, era) && rule("core.followers_repeat_checks") {
             return Err("it accepts a write that the namespace does not");
         }
         state(Receipt { ns, write: write.hash, verdict: Verdict::Saved(growing.append(write)) }.leaf());
@@ -218,7 +235,7 @@ fn repeat(
     effects.growths.extend(growing.finish(at + skipped, section.accepted.len as usize - skipped));
     let mut is_stated = true;
     for write in judged {
-        match tip.judge(write, time) {
+        match tip.judge(write, time, era.unwrap_or_default()) {
             Decision::Final(verdict) => _ = state(Receipt { ns, write: write.hash, verdict }.leaf()),
             // Up to 0.3.0 these were settled whoever signed. The batch may be committed, so it stands, unsigned.
             Decision::NotYet(_) if was_once_settled(write, tip) => is_stated = false,

@@ -1,6 +1,6 @@
 //! The replicas that a node holds: their births, admissions and removals, and whose turn it is to run.
 //!
-//! A replica comes only from the founding policy, a carve-out that this node has applied, or an
+//! A replica comes only from the founding policy, a decree's seed, a carve-out that this node has applied, or an
 //! admission by a member of a verified charter. It never comes from a vote or an append, and never
 //! takes the place of one that is here or that this node has left under that member number.
 
@@ -9,9 +9,9 @@ use crate::backlog::Backlog;
 use crate::host::{Host, Notice};
 use crate::message::{Envelope, MemberMessage};
 use crate::record::{Origin, Record, Row, Seat, Step};
-use crate::replica::{Replica, Saved};
+use crate::replica::{Birth, Replica, Saved};
 use bytes::Bytes;
-use keelway_format::{DiskId, Handover, Member, NsId, Prefix, PrefixMap, PublicKey};
+use keelway_format::{DiskId, Era, Handover, Member, NsId, Prefix, PrefixMap, PublicKey, first_generation};
 use keelway_marks::{mark, rule};
 use keelway_raft::Message::{Ack, Doubt, Miss, Resign};
 use keelway_raft::Vote;
@@ -82,6 +82,11 @@ impl Committees {
 
     pub fn iter(&self) -> impl Iterator<Item = &Replica> {
         self.replicas.values().map(|replica| &**replica)
+    }
+
+    /// The replicas from this prefix on.
+    pub fn from(&self, start: Prefix) -> impl Iterator<Item = &Replica> {
+        self.replicas.range(start..).map(|(_, replica)| &**replica)
     }
 
     /// The nodes that sit with this one, some more than once.
@@ -158,7 +163,10 @@ impl Committees {
         origin: Origin,
         host: &mut Host,
     ) -> Option<&mut Replica> {
-        if self.replicas.contains_key(&committee) || self.has_left(&committee, seat.member) {
+        if self.replicas.contains_key(&committee)
+            || self.has_left(&committee, seat.member)
+            || is_replaced(&committee, seat, host)
+        {
             return None;
         }
         host.storage
@@ -172,25 +180,58 @@ impl Committees {
         self.touch(&committee)
     }
 
-    fn retire(&mut self, committee: Prefix, host: &mut Host) {
-        let Some(replica) = self.replicas.remove(&committee) else { return };
-        mark("core.retired");
-        host.restore.leaps.leave(&committee);
-        self.vacate(replica, Step::Retire, host);
-        host.out.event(Event::Left(committee));
+    /// Starts a replica of a committee that the founding policy or a decree begins. Its first member stands first.
+    pub fn found(&mut self, committee: Prefix, seat: Seat, birth: Birth, host: &mut Host) {
+        let is_first = birth.config.voters.first() == Some(&seat.member);
+        match self.create(committee, seat, birth.origin(), host).filter(|replica| !replica.raft.gated()) {
+            Some(replica) if is_first => replica.raft.campaign(host.now.elapsed),
+            Some(replica) => replica.defers_until = host.now.elapsed + host.tuning.head_start,
+            None => {}
+        }
     }
 
-    fn vacate(&mut self, replica: Box<Replica>, step: Step, host: &mut Host) {
-        let committee = replica.committee;
+    /// Drops the replicas that a new decree replaces, and their tombstones, in the update that stores the decree.
+    /// Their namespaces stay in the index.
+    pub fn stop_replaced(&mut self, host: &mut Host) {
+        for era in std::mem::take(&mut host.restore.decrees.fresh) {
+            self.unborn.retain(|child, (_, seat, _)| !is_replaced(child, *seat, host));
+            for (committee, _) in self.tombstones.extract_if(.., |one, _| host.directory.era_at(one) == era) {
+                host.storage.delete(Row::Tombstone(committee));
+            }
+            let replaced = self.iter().filter(|one| is_replaced(&one.committee, one.seat, host));
+            for committee in Vec::from_iter(replaced.map(|one| one.committee)) {
+                mark("core.replica_replaced");
+                self.remove(committee, host);
+            }
+            host.viable.retain(|child| host.directory.era_at(child) != era);
+            // A parent that lags may be copying namespaces that it must now leave alone.
+            let decree = host.directory.decree(era).expect("it was stored");
+            let parents = decree.decree.committees.iter().flat_map(|new| self.ancestors(new.committee));
+            for parent in BTreeSet::from_iter(parents) {
+                self.touch(&parent).expect("it was listed").end_import();
+            }
+        }
+    }
+
+    fn retire(&mut self, committee: Prefix, host: &mut Host) {
+        let Some(seat) = self.get(&committee).map(|replica| replica.seat) else { return };
+        mark("core.retired");
+        self.remove(committee, host);
+        self.tombstones.insert(committee, seat.member.number);
+        host.storage.append(&Record::Replica(committee, Step::Retire), Bytes::new());
+        host.upkeep.leave(committee, host.storage.sync());
+    }
+
+    fn remove(&mut self, committee: Prefix, host: &mut Host) {
+        let replica = self.replicas.remove(&committee).expect("it has a seat");
+        host.restore.leaps.leave(&committee);
         self.backlog.set(committee, 0);
-        self.tombstones.insert(committee, replica.seat.member.number);
         if let Some(at) = replica.timer {
             self.timers.remove(&(at, committee));
         }
         replica.retire(host);
-        host.storage.append(&Record::Replica(committee, step), Bytes::new());
         host.storage.touch();
-        host.upkeep.leave(committee, host.storage.sync());
+        host.out.event(Event::Left(committee));
         self.unsaved.insert(committee);
         for ancestor in self.ancestors(committee) {
             self.replicas.get_mut(&ancestor).expect("it was listed").stamp = host.random.next_u64();
@@ -198,7 +239,7 @@ impl Committees {
     }
 
     pub fn receive(&mut self, envelope: Envelope, message: MemberMessage, host: &mut Host) {
-        let Envelope { committee, from, to } = envelope;
+        let Envelope { committee, from, to, era } = envelope;
         let is_for_this_disk = to.disk == self.disk;
         if to.node != host.out.me || !(is_for_this_disk || rule("core.lost_disks_resign")) {
             return;
@@ -232,7 +273,7 @@ impl Committees {
                 if seated && self.is_vacated(&committee) && host.upkeep.has_yet_to_forget(&committee) => {}
             message if seated => self.touch(&committee).expect("it is seated").receive(from, message, host),
             MemberMessage::Raft(_) | MemberMessage::Offer(_) | MemberMessage::BareOffer(_) => {
-                if let Some(parent) = self.bearer(committee) {
+                if let Some(parent) = self.bearer(committee, era) {
                     let is_unborn = self.unborn.contains_key(&committee);
                     if self.is_stranded(parent, committee, host) {
                         host.out.post(envelope.back(), MemberMessage::Missing);
@@ -256,12 +297,12 @@ impl Committees {
 
     /// The committee here that will yet make this child from its own state. An empty replica must not
     /// forestall that, since this node may be part of the only majority that holds the child's entries.
-    fn bearer(&self, child: Prefix) -> Option<Prefix> {
+    fn bearer(&self, child: Prefix, era: Era) -> Option<Prefix> {
         self.ancestors(child).into_iter().find(|ancestor| {
             let ancestor = &self.replicas[ancestor];
             let has_state = ancestor.applied > 0 && !self.tombstones.contains_key(&child);
             let to_come = !ancestor.carved.has(&child) || ancestor.carved.is_pending(&child);
-            has_state && to_come || self.is_being_born(child)
+            ancestor.seat.era() == era && (has_state && to_come || self.is_being_born(child))
         })
     }
 
@@ -279,15 +320,18 @@ impl Committees {
     }
 
     fn admit(&mut self, envelope: Envelope, generation: u64, chain: &[Handover], host: &mut Host) {
-        let Envelope { committee, from, to } = envelope;
+        let Envelope { committee, from, to, era } = envelope;
         if !host.learn_from(from.node, chain) {
             return;
         }
-        let Some(charter) = host.directory.latest(&committee) else { return };
+        let Some(charter) = host.directory.latest(&committee).filter(|charter| charter.era() == era) else {
+            return;
+        };
         let has = |member| charter.everyone().any(|one| *one == member);
-        let seat = Seat { member: to, generation: generation.min(charter.generation + 1) };
+        let seat =
+            Seat { member: to, generation: generation.clamp(first_generation(era), charter.generation + 1) };
         let is_to_come =
-            self.bearer(committee).is_some_and(|bearer| !self.is_stranded(bearer, committee, host));
+            self.bearer(committee, era).is_some_and(|bearer| !self.is_stranded(bearer, committee, host));
         if !has(from) || (!has(to) && charter.generation > generation) || is_to_come {
             return;
         }
@@ -300,7 +344,11 @@ impl Committees {
                 && !has(old.seat.member)
                 && !old.raft.config().is_voter(old.seat.member)
         };
-        if self.get(&committee).is_some_and(is_spent) {
+        let is_spent = self.get(&committee).is_some_and(is_spent);
+        if !host.makes_room_for(committee, self.disk) {
+            return mark("core.admission_waits_for_clearing");
+        }
+        if is_spent {
             self.retire(committee, host);
         }
         if self.create(committee, seat, Origin::default(), host).is_some() {
@@ -312,8 +360,9 @@ impl Committees {
     /// The directory has a new charter for `committee`.
     pub fn learned(&mut self, committee: Prefix, host: &mut Host) {
         self.dirty.extend(self.ancestors(committee));
-        if let Some(birth) = host.directory.handover(&committee, 0).map(|birth| birth.certificate.statement)
+        if let Some(birth) = host.directory.birth(&committee).map(|birth| birth.certificate.statement)
             && let Some(parent) = self.replicas.get_mut(&birth.committee)
+            && (parent.seat.era() == birth.era() || !rule("core.eras_do_not_mix"))
         {
             parent.raft.learn_commit(birth.index, birth.term);
         }
@@ -383,10 +432,14 @@ impl Committees {
     /// Plans the children that this committee has carved out and that are not here yet.
     fn conceive(&mut self, committee: Prefix, host: &mut Host) {
         let parent = &self.replicas[&committee];
-        let seat = Seat { member: parent.seat.member, generation: 0 };
+        let seat = Seat { member: parent.seat.member, generation: first_generation(parent.seat.era()) };
         for (child, birth) in &parent.ledger.births {
             let is_new = !(self.replicas.contains_key(child) || self.unborn.contains_key(child));
-            if is_new && birth.config.is_voter(seat.member) && !self.has_left(child, seat.member) {
+            if is_new
+                && !is_replaced(child, seat, host)
+                && birth.config.is_voter(seat.member)
+                && !self.has_left(child, seat.member)
+            {
                 let mut origin = birth.clone().origin();
                 if !rule("core.child_inherits_gate") {
                     origin.base.config.rejoins.retain(|(member, _)| *member != seat.member);
@@ -435,4 +488,8 @@ impl Committees {
     pub fn deadline(&self) -> Option<Duration> {
         self.timers.first().map(|(at, _)| *at)
     }
+}
+
+fn is_replaced(committee: &Prefix, seat: Seat, host: &Host) -> bool {
+    seat.era() < host.directory.era_at(committee) && rule("core.decrees_stop_replicas")
 }

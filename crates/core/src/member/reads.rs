@@ -407,7 +407,7 @@ mod tests {
     #[test]
     fn a_line_that_waits_for_the_index_holds_up_no_other_and_keeps_its_order() {
         let member = Member { number: 0, node: PublicKey([0; 32]), disk: DiskId(Default::default()) };
-        let envelope = Envelope { committee: Prefix::default(), from: member, to: member };
+        let envelope = Envelope { committee: Prefix::default(), from: member, to: member, era: 0 };
         let mut queue = Queue::default();
         for (token, (ns, epoch)) in (0..).zip([(1, 5), (1, 0), (2, 0), (2, 0), (3, 6)]) {
             queue.push(Some(NsId([ns; 32])), epoch, Reading::Witness(Fetcher { envelope, stamp: 0, token }));

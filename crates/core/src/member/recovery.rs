@@ -22,6 +22,7 @@ pub(crate) struct Recovered {
     pub tombstones: BTreeMap<Prefix, u32>,
     pub retention: Retentions,
     pub wishes: crate::repair::Wishes,
+    pub decrees: crate::restore::decrees::Decrees,
     pub scrubber: keelway_store::Scrubber,
     pub apps: Vec<(PublicKey, Standing)>,
     /// The pieces so far of a long record.
@@ -41,6 +42,7 @@ pub(crate) fn recover(
     folded: &mut Folded,
 ) -> Result<Recovered, StoreError> {
     let mut recovered = Recovered::default();
+    restore_decrees(rows, directory)?;
     // Keys sort by kind, so each replica's row comes before its other rows.
     for (key, value) in rows {
         match decode(key).map_err(damaged)? {
@@ -73,6 +75,10 @@ pub(crate) fn recover(
             | Row::Admission(_)
             | Row::Fallen) => folded.restore(row, value, directory.genesis()).map_err(damaged)?,
             Row::App(app) => recovered.apps.push((app, decode(value).map_err(damaged)?)),
+            Row::Decree(_) => {}
+            Row::Range(era, committee) => {
+                recovered.decrees.restore((era, committee), decode(value).map_err(damaged)?)
+            }
             Row::Scrubbed => recovered.scrubber = decode(value).map_err(damaged)?,
             Row::Wish(ns) => _ = recovered.wishes.open.insert(ns),
             Row::Handover(..) => directory.restore(decode(value).map_err(damaged)?),
@@ -82,6 +88,14 @@ pub(crate) fn recover(
         recovered.replay(at, bytes, epoch, false)?;
     }
     Ok(recovered)
+}
+
+/// An era's handovers rest on its decree, so the decrees are read before any other row.
+fn restore_decrees(rows: &[(Vec<u8>, Vec<u8>)], directory: &mut Directory) -> Result<(), StoreError> {
+    for (_, value) in rows.iter().filter(|(key, _)| matches!(decode(key), Ok(Row::Decree(_)))) {
+        directory.learn_decree(&decode(value).map_err(damaged)?).map_err(damaged)?;
+    }
+    Ok(())
 }
 
 impl Recovered {

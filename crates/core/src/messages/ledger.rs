@@ -103,7 +103,8 @@ impl BorshDeserialize for Birth {
 impl Birth {
     /// Logs start after index 1, so that an empty replica, at 0, always has to catch up.
     pub fn origin(self) -> Origin {
-        let config = Config { generation: 0, learners: Vec::new(), ..self.config };
+        let generation = keelway_format::first_generation(keelway_format::era_of(self.config.generation));
+        let config = Config { generation, learners: Vec::new(), ..self.config };
         let ledger =
             Ledger { time: self.time, early: self.early, next_number: self.next_number, ..Ledger::default() };
         Origin { base: Base { index: 1, term: self.term, config }, ledger, carved: self.carved }

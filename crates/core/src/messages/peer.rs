@@ -10,8 +10,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use keelway_format::wire::{Reply, Tag};
 use keelway_format::{
-    Certificate, Decline, DecodeError, Entry, Handover, Member, NsId, Prefix, PublicKey, Reach, Retention,
-    Seq, Signature, Ticket, Time,
+    Certificate, Decline, DecodeError, DecreeProof, Entry, Era, Handover, Member, NsId, Prefix, PublicKey,
+    Reach, Retention, Seq, Signature, Ticket, Time,
 };
 use keelway_peer::{Packer, Session, ToGateway, ToMember, Unpacker};
 use keelway_raft::{Base, Index, Standing, Term};
@@ -166,6 +166,11 @@ pub(crate) enum Message {
     /// Asks for the first ticket that the receiver holds for this app. Answered by `ThisTicket`.
     WhichTicket(PublicKey),
     ThisTicket(PublicKey, keelway_format::DiskId, Option<Box<Ticket>>),
+    /// The eras of the decrees that the sender holds.
+    Eras(Vec<Era>),
+    /// Answered by `Decree`.
+    WhichDecree(Era),
+    Decree(Arc<DecreeProof>),
 }
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
@@ -173,6 +178,8 @@ pub(crate) struct Envelope {
     pub committee: Prefix,
     pub from: Member,
     pub to: Member,
+    /// A later era's members may have the same numbers and terms.
+    pub era: Era,
 }
 
 impl Envelope {

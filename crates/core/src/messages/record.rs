@@ -5,7 +5,7 @@
 
 use super::ledger::Ledger;
 use borsh::{BorshDeserialize, BorshSerialize};
-use keelway_format::{Charter, Member, NsId, Prefix, PublicKey};
+use keelway_format::{Charter, Era, Hash, Member, NsId, Prefix, PublicKey, Time};
 use keelway_raft::{Base, Config, Index, Term, Vote};
 use keelway_store::Pos;
 
@@ -56,6 +56,12 @@ pub(crate) struct Seat {
     pub member: Member,
     /// The generation in which it was admitted. A later charter that leaves it out removes it.
     pub generation: u64,
+}
+
+impl Seat {
+    pub fn era(&self) -> Era {
+        keelway_format::era_of(self.generation)
+    }
 }
 
 /// A committed position, and the committee's own state there.
@@ -111,6 +117,27 @@ pub(crate) enum Row {
     LostListing(PublicKey),
     /// Only 0.4.0 wrote it, and it is ignored.
     Copied(Prefix),
+    /// A decree, with its proof.
+    Decree(Era),
+    /// The [`Progress`] of a decreed committee's namespaces.
+    Range(Era, Prefix),
+}
+
+/// How far a node has come in making a decreed committee's namespaces those of the new era.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Progress {
+    Archiving,
+    Forgetting,
+    /// It awaits the part of the seed that has this hash. `time` is the latest stamp so far.
+    Loading {
+        next: Hash,
+        time: Time,
+    },
+    /// It takes its seat once this is on disk.
+    Loaded {
+        time: Time,
+    },
+    Done,
 }
 
 impl Row {

@@ -121,7 +121,7 @@ impl Node {
         envelope: Envelope,
         Forward { term, mark: asked, requests }: Forward,
     ) {
-        let Envelope { committee, from, to } = envelope;
+        let Envelope { committee, from, to, .. } = envelope;
         let is_for_this_leader = self.committees.get(&committee).is_some_and(|replica| {
             let raft = &replica.raft;
             raft.me() == to && raft.is_leader() && raft.term() == term && raft.config().is_voter(from)

@@ -17,6 +17,7 @@ use crate::message::{Got, MemberMessage, Message};
 use crate::reads::Served;
 use crate::repair::{self, Reviewer};
 use crate::replica::Replica;
+use crate::restore::decrees::Desk;
 use crate::roster::Errands;
 use crate::upkeep::{self};
 use crate::{Event, Input, Now, Output};
@@ -31,6 +32,7 @@ pub struct Node {
     /// For the requests that gateways send to the leaders here.
     intake: Intake,
     committees: Committees,
+    desk: Desk,
     doubts: Doubts,
     errands: Errands,
     reviewer: Reviewer,
@@ -53,6 +55,7 @@ impl Node {
                 if self.broken.remove(&from) && keelway_marks::rule("core.broken_links_are_told") {
                     self.host.out.send(from, Message::ReaskAll);
                 }
+                self.host.tell_eras(from);
                 self.host.clocks.tell(from, crate::clocks::TELL_EVERY, now, &mut self.host.out);
                 self.on_message(from, message.0);
             }
@@ -67,6 +70,7 @@ impl Node {
                 self.host.control.reports.link_broke(node);
                 self.inquiry.link_broke(node, now.elapsed);
                 self.host.clocks.link_broke(node);
+                self.host.tell_eras_again(node);
                 self.distrust(node, true);
             }
             Input::Stranger(from, introduction) => self.host.meet(from, *introduction),
@@ -89,6 +93,14 @@ impl Node {
             _ if host.ignores(from, &message) => {}
             Message::Member(envelope, _) | Message::Forward(envelope, _)
                 if envelope.from.node != from && keelway_marks::rule("core.envelopes_name_their_sender") => {}
+            Message::Member(envelope, _) | Message::Forward(envelope, _)
+                if !host.is_of_this_era(&envelope) => {}
+            Message::Eras(eras) => host.ask_for_decrees(from, eras),
+            Message::WhichDecree(era) => host.send_decree(from, era),
+            Message::Decree(proof) => {
+                host.hear_decree(&proof);
+                committees.stop_replaced(host);
+            }
             Message::Member(envelope, message) => committees.receive(envelope, message, host),
             Message::Chain(handovers) => _ = host.learn_from(from, &handovers),
             Message::ChainAfter(committee, known) => {
@@ -192,8 +204,10 @@ impl Node {
                 self.intake_of(side).queue.done(ticket, requests)
             }
             Outcome::CheckedSuspects(side, requests) => self.intake_of(side).quarantine.done(requests),
-            Outcome::CheckedBatch { committee, part, writes } => {
-                if let Some(replica) = committees.touch(&committee) {
+            Outcome::CheckedBatch { committee, part, mut writes } => {
+                if !self.desk.verified(part, &mut writes)
+                    && let Some(replica) = committees.touch(&committee)
+                {
                     replica.verified(part, writes);
                 }
             }
@@ -202,6 +216,10 @@ impl Node {
                 if let Some(replica) = committees.touch(&committee) {
                     replica.compared(token, lacking);
                 }
+            }
+            Outcome::Recovery(done) => {
+                self.desk.done(done, host);
+                committees.stop_replaced(host);
             }
             Outcome::Finished(finished) => upkeep::finished(finished, committees, host),
             Outcome::Served(served) => {
@@ -245,6 +263,7 @@ impl Node {
             }
             self.committees.fire_timers(now.elapsed);
             self.take_checked();
+            self.desk.poll(&mut self.committees, &mut self.host);
             upkeep::dispatch(&mut self.committees, &mut self.host);
             self.inquiry.poll(&mut self.committees, &mut self.host);
             self.reviewer.poll(&mut self.committees, &mut self.errands, &mut self.host);
@@ -273,6 +292,7 @@ impl Node {
             self.handle(self.host.now, input);
         }
         let Self { host, edge: Edge { gateway, .. }, committees, .. } = self;
+        committees.stop_replaced(host);
         let learned = std::mem::take(&mut host.learned);
         if !learned.is_empty() {
             learned.iter().for_each(|committee| committees.learned(*committee, host));
@@ -323,6 +343,7 @@ impl Node {
         let Host { link: Link { liveness, .. }, storage, spaces, tuning, .. } = &self.host;
         let own = [
             self.committees.deadline(),
+            self.desk.deadline(&self.host),
             self.doubts.deadline(),
             self.edge.gateway.deadline(),
             liveness.deadline(),

@@ -77,6 +77,7 @@ impl Node {
             restore: Restore {
                 // Trap 18: a matching note keeps each gate as it was, open or closed.
                 vouched: is_plain_restart && !rule("core.note_lifts_no_gate"),
+                decrees: recovered.decrees,
                 leaps: Default::default(),
                 is_inquiring: rule("core.rebooted_members_inquire"),
             },
@@ -103,6 +104,7 @@ impl Node {
             edge: Edge::new(gateway),
             intake: Intake::new(Side::Member),
             committees,
+            desk: Default::default(),
             doubts: Default::default(),
             errands: Errands::default(),
             reviewer: Reviewer::default(),
@@ -127,21 +129,9 @@ impl Node {
             let rejoins = charter.members.iter().map(|member| (*member, StartId(member.disk.0))).collect();
             let next_number = charter.members.len() as u32;
             let config = keelway_raft::Config { voters: charter.members, rejoins, ..Default::default() };
-            let origin = Birth {
-                config,
-                term: 0,
-                time: Time(0),
-                early: Default::default(),
-                next_number,
-                carved: Vec::new(),
-            }
-            .origin();
-            let replica = committees.create(charter.committee, Seat { member, generation: 0 }, origin, host);
-            match replica.filter(|replica| !replica.raft.gated()) {
-                Some(replica) if member.number == 0 => replica.raft.campaign(host.now.elapsed),
-                Some(replica) => replica.defers_until = host.now.elapsed + host.tuning.head_start,
-                None => {}
-            }
+            let (time, early) = (Time(0), Default::default());
+            let birth = Birth { config, term: 0, time, early, next_number, carved: Vec::new() };
+            committees.found(charter.committee, Seat { member, generation: 0 }, birth, host);
         }
     }
 }

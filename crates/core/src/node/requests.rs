@@ -4,8 +4,9 @@ use super::Node;
 use crate::edge::Edge;
 use crate::host::{Host, Notice};
 use crate::intake::{Checked, Intake};
+use crate::restore::decrees::Desk;
 use crate::{Lane, Output, Session};
-use keelway_format::wire::{Reply, Request};
+use keelway_format::wire::{Query, Reply, Request};
 use keelway_format::{Decline, Prefix, Ticket};
 use keelway_marks::{mark, rule};
 use keelway_peer::{Ask, Asker};
@@ -36,6 +37,10 @@ impl Node {
                 Edge::hello(session, time, &view, &mut cx);
             }
             Request::Founding => host.out.reply(session, Reply::Founding(host.directory.founding().clone())),
+            Request::Recover { tag, call } => self.desk.call((session, tag), *call, &self.committees, host),
+            Request::Query { tag, query: Query::Decree { era }, .. } => {
+                Desk::show_decree((session, tag), era, host)
+            }
             Request::Ticket(ticket) => {
                 show_ticket(&mut edge.intake, Asker::direct(host.out.me, session), *ticket, host)
             }

@@ -16,15 +16,19 @@ pub fn begin_backup(
     prefix: Prefix,
 ) -> Result<Backup, StoreError> {
     let mut directory = Directory::new(founding).map_err(|error| StoreError::Damaged(error.to_string()))?;
-    let (mut handovers, mut tickets) = (Vec::<Handover>::new(), Vec::new());
+    let (mut decrees, mut handovers, mut tickets) = (Vec::new(), Vec::<Handover>::new(), Vec::new());
     keelway_store::scan_meta(disk, |key, value| {
         match decode(key)? {
             Row::Handover(..) => handovers.push(decode(value)?),
+            Row::Decree(_) => decrees.push(decode(value)?),
             Row::App(_) => tickets.extend(decode::<Standing>(value)?.tickets),
             _ => {}
         }
         Ok(())
     })?;
+    for proof in &decrees {
+        directory.learn_decree(proof).map_err(|error| StoreError::Damaged(error.to_string()))?;
+    }
     handovers.into_iter().for_each(|handover| directory.restore(handover));
     Ok(Backup::new(Source { node, time, directory, tickets }, Range::new(prefix, &[])))
 }

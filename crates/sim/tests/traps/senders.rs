@@ -30,6 +30,7 @@ const SENDERS: &[(Sender, &[&str], &[&str])] = &[
     (Anybody, &["Sound", "Sounded"], &["Sounded"]),
     (Anybody, &["WhichTicket"], &["ThisTicket"]),
     (Anybody, &["Describe"], &["Listed"]),
+    (Anybody, &["Eras", "WhichDecree", "Decree"], &["WhichDecree", "Decree"]),
     (Anybody, &["ReaskAll", "Reask", "Unfollow", "Leave"], &[]),
     (Anybody, &["Watch", "Unwatch"], &[]),
     (Anybody, &["Ask", "Probe", "Who", "Whose"], &["Serving", "Reask", "Chain"]),

@@ -100,7 +100,11 @@ fn use_everything(disk: &Disk, twins: &[Twin]) {
     let mut cleaner = Cleaner::default();
     cleaner.notes_refunds = true;
     assert!((0..1000).any(|_| cleaner.step(disk, Pos(u64::MAX)) != Ok(true)), "the cleaner comes to rest");
-    _ = (refunds(disk), usage(disk), forget_some(disk, Prefix::default().ids(), &[], true, |_| Vec::new()));
+    _ = (
+        refunds(disk),
+        usage(disk),
+        forget_some(disk, Prefix::default().ids(), |_| true, true, |_| Vec::new()),
+    );
 }
 
 #[test]

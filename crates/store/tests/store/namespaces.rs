@@ -141,9 +141,14 @@ fn listing_and_forgetting_go_by_prefix() {
         list(&store.disk, all.clone(), Time(3), 2),
         Ok((vec![listed(2), listed(3)], Some(twins[4].ns)))
     );
-    let (gone, next) =
-        forget_some(&store.disk, Prefix::nth(1, 1).ids(), &[Prefix::nth(6, 3)], false, |_| Vec::new())
-            .unwrap();
+    let (gone, next) = forget_some(
+        &store.disk,
+        Prefix::nth(1, 1).ids(),
+        |ns| !Prefix::nth(6, 3).covers(ns),
+        false,
+        |_| Vec::new(),
+    )
+    .unwrap();
     assert!(next.is_none() && !gone.is_empty() && gone.iter().all(|ns| size(&store.disk, *ns) == Ok(0)));
     assert_eq!(list(&store.disk, all, Time(0), 99), Ok(([0, 1, 2, 3, 6].map(listed).to_vec(), None)));
 }

@@ -19,7 +19,7 @@ use crate::message::Message;
 use crate::record::Row;
 use history::History;
 use keelway_format::{
-    DecodeError, Directory, Entry, Genesis, Handover, NodeInfo, Prefix, PublicKey, Seq, decode,
+    DecodeError, Directory, Entry, Genesis, Handover, NodeInfo, Prefix, PublicKey, Seq, decode, era_of,
 };
 use keelway_marks::{mark, rule};
 use keelway_roster::{Listing, Roster, Standing};
@@ -111,12 +111,20 @@ impl Folded {
     }
 
     /// The handovers that the roster lacks for `committee`. A namespace's own committee is left out until
-    /// it moves: there can be millions, and until then its parent's members answer for it.
+    /// it moves or a decree replaces its parent: there can be millions, and until then its parent's members answer for it.
     pub fn unposted(&self, committee: Prefix, directory: &Directory) -> Vec<Handover> {
-        let is_posted =
-            |committee, generation| self.posted.get(&committee).is_some_and(|at| *at >= generation);
+        let is_posted = |committee, generation| {
+            self.posted
+                .get(&committee)
+                .is_some_and(|at| *at >= generation && era_of(*at) == era_of(generation))
+        };
         let is_due = directory.latest(&committee).is_some_and(|latest| {
-            let is_news = latest.generation > 0 || committee.bit_len() < Prefix::WHOLE_ID_BITS;
+            let has_lost_parent = directory.birth(&committee).is_some_and(|birth| {
+                birth.item.era() < directory.era_at(&birth.certificate.statement.committee)
+                    && rule("core.kept_children_are_posted")
+            });
+            let is_news =
+                !latest.is_first() || has_lost_parent || committee.bit_len() < Prefix::WHOLE_ID_BITS;
             is_news && latest.outgoing.is_empty() && !is_posted(committee, latest.generation)
         });
         let mut chain = if is_due { directory.chain(&committee) } else { Vec::new() };
@@ -203,6 +211,11 @@ impl Host {
                 if listing.standing != Standing::Retired {
                     book_changed |=
                         self.nodes.insert(node, listing.info.clone()).as_ref() != Some(&listing.info);
+                }
+            }
+            for proof in folded.decrees {
+                if self.learn_decree(&proof.into()).is_err() {
+                    mark("core.decree_refused");
                 }
             }
             self.learn(&folded.handovers);

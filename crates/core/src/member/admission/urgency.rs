@@ -4,7 +4,6 @@
 
 use crate::spaces::Tip;
 use keelway_format::{Hashed, Time};
-use keelway_log::Decision;
 use keelway_marks::rule;
 use keelway_peer::{is_long_list, is_revocation};
 
@@ -24,7 +23,7 @@ impl Urgency {
         if !rule("core.urgency_comes_from_rights") {
             return if is_revocation(write) { Self::Revocation } else { Self::Ordinary };
         }
-        let is_accepted = |tip: &&Tip| tip.judge(write, time) == Decision::Accept;
+        let is_accepted = |tip: &&Tip| tip.allows(write, time, None);
         match tip.filter(is_accepted).and_then(|tip| tip.log.policy()) {
             Some(policy) if policy.takes_rights_away(&write.body.action) => Self::Revocation,
             Some(policy) if policy.is_governed_by(write) && !is_long_list(write) => Self::Change,

@@ -70,11 +70,13 @@ impl Awaited {
             if follows.is_none() && !feed.has(ns) {
                 continue;
             }
+            let era = host.era_of(ns);
             let Some(tip) = host.spaces.tip(ns).filter(|tip| tip.log.size() + 1 == section.end()) else {
                 return false;
             };
             let policy = tip.log.policy().filter(|policy| policy.deleted_at().is_none());
-            let may_read = |reader: &Reader| policy.is_some_and(|policy| policy.may_read(reader.as_ref()));
+            let may_read =
+                |reader: &Reader| policy.is_some_and(|policy| policy.may_read_in(era, reader.as_ref()));
             let (tree, is_public) = (tip.log.tree(), may_read(&None));
             let publication = feed.advance(ns, tree, changed.contains(&ns), may_read);
             for (gateway, reader) in follows.iter().flatten().filter(|(_, reader)| may_read(reader)) {

@@ -26,7 +26,7 @@ use forwarder::Forwarder;
 use keelway_feed::{Feed, Watchers};
 use keelway_format::challenge::Period;
 use keelway_format::wire::{Query, Reply, Request};
-use keelway_format::{Certificate, ItemTree, Member, NsId, Prefix, PublicKey, Statement, Time};
+use keelway_format::{Certificate, Era, ItemTree, Member, NsId, Prefix, PublicKey, Statement, Time};
 use keelway_marks::{mark, rule};
 use keelway_peer::{Forwarded, Outlook, Throttle, ToGateway};
 use keelway_raft::{Config, Index, Term};
@@ -47,6 +47,7 @@ const NAMESPACES_PER_UNFOLLOW: usize = 4096;
 pub(crate) struct Frontend {
     committee: Prefix,
     me: Member,
+    era: Era,
     /// The term and the leader, while this member can serve.
     serving: Option<(Term, Member)>,
     /// The same, if this member has given that leader up, and whether it has asked since if the leader hears it.
@@ -101,10 +102,11 @@ impl SignaturesDue {
 }
 
 impl Frontend {
-    pub fn new(committee: Prefix, me: Member) -> Self {
+    pub fn new(committee: Prefix, me: Member, era: Era) -> Self {
         Self {
             committee,
             me,
+            era,
             serving: None,
             doubted: None,
             throttle: Throttle::default(),
@@ -170,7 +172,7 @@ impl Frontend {
     }
 
     fn envelope(&self, to: Member) -> Envelope {
-        Envelope { committee: self.committee, from: self.me, to }
+        Envelope { committee: self.committee, from: self.me, to, era: self.era }
     }
 
     /// `gateway` wants to hear when this member can serve.

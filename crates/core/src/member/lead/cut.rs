@@ -15,8 +15,8 @@ use crate::replica::Replica;
 use crate::spaces::{Tip, WARM_WRITES};
 use keelway_format::wire::Query;
 use keelway_format::{
-    Decline, Hash, Hashed, Item, ItemTree, NotYet, NsId, Placement, Prefix, Receipt, Retention, Seq, Time,
-    Token, Verdict, challenge,
+    Decline, Era, Hash, Hashed, Item, ItemTree, NotYet, NsId, Placement, Prefix, Receipt, Retention, Seq,
+    Time, Token, Verdict, challenge,
 };
 use keelway_log::Decision;
 use keelway_marks::{mark, rule};
@@ -58,6 +58,7 @@ struct Draft {
 struct Turn<'a> {
     ns: NsId,
     committee: Prefix,
+    era: Era,
     /// About how many bytes of requests to take.
     share: usize,
     /// The lowest number that its retention leaves to be read, if the members are known to agree on it.
@@ -89,7 +90,7 @@ impl Draft {
 impl Lead {
     /// Gives each ready namespace a turn, and proposes what comes of it, if anything does.
     pub(super) fn cut(&mut self, stamp: Stamp, replica: &mut Replica, host: &mut Host) {
-        let (now, committee) = (host.now.elapsed, replica.committee);
+        let (now, committee, era) = (host.now.elapsed, replica.committee, replica.seat.era());
         let bar_to_data = replica.bar_to_data(host);
         let mut draft = Draft { index: replica.raft.last_index() + 1, stamp, ..Draft::default() };
         draft.header.time = stamp.time;
@@ -137,7 +138,7 @@ impl Lead {
                 self.section(
                     &mut draft,
                     &mut queue,
-                    Turn { ns, committee, share, floor, tip, apps, roster, tuning, now },
+                    Turn { ns, committee, era, share, floor, tip, apps, roster, tuning, now },
                 );
                 draft.answers.bulk_bytes += if is_bulk { draft.writes.len() - before } else { 0 };
                 let placement = tip.log.policy().map(|policy| policy.placement());
@@ -219,7 +220,7 @@ impl Lead {
     /// Takes a share of one namespace's requests. It must state the same items, in the
     /// same order, as a follower's `candidate::repeat`.
     fn section(&mut self, draft: &mut Draft, queue: &mut Queue, turn: Turn<'_>) {
-        let Turn { ns, committee, share, floor, tip, apps, roster, tuning, now } = turn;
+        let Turn { ns, committee, era, share, floor, tip, apps, roster, tuning, now } = turn;
         let (time, start, until) = (draft.header.time, draft.writes.len(), draft.bytes + share);
         let mut section = Section::new(ns, tip.log.size() + 1, time);
         let (mut judged, mut has_other): (Vec<(Ask, Arc<Hashed>)>, _) = (Vec::new(), false);
@@ -228,7 +229,7 @@ impl Lead {
         // A revocation opens a section, so a reader that it cuts off has had every entry before it.
         let may_go = |write: &Hashed, tip: &Tip, has_other: bool| {
             let lands =
-                || tip.judge(write, time) == Decision::Accept || !rule("core.refusals_end_no_section");
+                || tip.judge(write, time, era) == Decision::Accept || !rule("core.refusals_end_no_section");
             tip.can_judge(write) && !(has_other && is_revocation(write) && lands())
         };
         while draft.bytes <= until
@@ -251,7 +252,7 @@ impl Lead {
             draft.waited_byte_us += ask.bytes as u64 * waited.as_micros() as u64;
             self.pool.took(ShortKey::of(ask.asker.gateway), ask.bytes, now);
             apps.adopt_tickets(write);
-            match growing.tip.judge(write, time) {
+            match growing.tip.judge(write, time, era) {
                 Decision::Accept
                     if let Some(why) = draft.bar_to_data
                         && !growing.tip.log.is_free(&write.body.action) =>
@@ -295,7 +296,7 @@ impl Lead {
         }
         draft.growths.extend(growing.finish(start, section.accepted.len as usize));
         for (ask, write) in judged {
-            if let Decision::Final(verdict) = tip.judge(&write, time) {
+            if let Decision::Final(verdict) = tip.judge(&write, time, era) {
                 draft.writes.push(&write.stripped(), &mut section.judged);
                 draft.settle(&ask, &write, verdict);
             } else {
@@ -306,9 +307,13 @@ impl Lead {
         for ask in queue.take_queries() {
             let What::Query(question) = &ask.what else { unreachable!("writes have their own list") };
             let is_nodes_own = ask.asker.session.is_own();
-            let (query, permit) = match permit(question, is_nodes_own, tip, floor, draft.stamp) {
+            let (query, permit) = match permit(question, is_nodes_own, tip, floor, draft.stamp, era) {
                 Err(Decline::NotReader)
-                    if is_nodes_own && let Some(rest) = arrears(question, tip.log.policy()) =>
+                    if is_nodes_own
+                        && let Some(rest) = arrears(
+                            question,
+                            tip.log.policy().filter(|policy| !policy.is_frozen(era) && !policy.is_shut()),
+                        ) =>
                 {
                     (rest, Ok(()))
                 }
@@ -373,6 +378,7 @@ fn permit(
     tip: &Tip,
     floor: Option<Seq>,
     stamp: Stamp,
+    era: Era,
 ) -> Result<(), Decline> {
     let Some(policy) = tip.log.policy() else {
         return match (question.query, stamp.doubt()) {
@@ -390,7 +396,7 @@ fn permit(
         return Ok(());
     }
     question.token.map_or(Ok(()), |token| stamp.check_token(token.expires))?;
-    if !policy.may_read(question.token.as_ref().map(|token| &token.key)) {
+    if !policy.may_read_in(era, question.token.as_ref().map(|token| &token.key)) {
         return Err(Decline::NotReader);
     }
     if question.token.is_some_and(|token| stamp.leaves_open(token.expires)) && !policy.may_read(None) {

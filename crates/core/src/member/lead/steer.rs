@@ -211,12 +211,12 @@ impl Lead {
         }
         self.certifying.retain(|one| *one != committee && replica.ledger.births.contains_key(one));
         for child in replica.ledger.births.keys() {
-            match host.directory.handover(child, 0) {
+            match host.directory.birth(child) {
                 Some(_) if self.certifying.insert(*child) => {
                     self.ops.push(Op::Record(host.directory.chain_end(child, limits::CHAIN_BYTES)))
                 }
                 None if host.viable.contains(child) || !rule("core.child_commits_first") => {
-                    self.certify(Charter { committee: *child, generation: 0, ..charter(committee, config) });
+                    self.certify(charter(committee, config).of_child(*child));
                 }
                 _ => {}
             }

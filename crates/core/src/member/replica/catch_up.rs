@@ -130,7 +130,7 @@ impl Replica {
             Want::Births(start) => {
                 let mut children = self.carved.from(start);
                 let some = children.by_ref().take(BIRTHS_PER_STEP);
-                let births = some.filter_map(|child| host.directory.handover(&child, 0)).cloned().collect();
+                let births = some.filter_map(|child| host.directory.birth(&child)).cloned().collect();
                 return answer(Got::Births { births, next: children.next() });
             }
             Want::Floors(from) if self.committee.covers(from) => {

@@ -130,7 +130,10 @@ impl Certifier {
                     );
                 } else {
                     let signed = MemberMessage::Signed { term, index, standing, signature };
-                    host.out.post(Envelope { committee, from: me, to }, signed);
+                    host.out.post(
+                        Envelope { committee, from: me, to, era: host.directory.era_at(&committee) },
+                        signed,
+                    );
                 }
             }
         }

@@ -133,7 +133,7 @@ impl Replica {
             Op::Certify(stated) if *stated == own() => Ok(Some(stated.leaf())),
             Op::Certify(stated)
                 if self.carved.all.contains_key(&stated.committee)
-                    && *stated == (Charter { committee: stated.committee, generation: 0, ..own() }) =>
+                    && *stated == own().of_child(stated.committee) =>
             {
                 Ok(Some(stated.leaf()))
             }
@@ -173,6 +173,7 @@ impl Replica {
             Op::Sure => self.ledger.early.close(self.ledger.time),
             Op::Narrower { width_ms } => self.ledger.early.narrow(self.ledger.time, *width_ms),
             Op::Ticket(ticket) => _ = host.apps.keep(**ticket, &mut host.storage),
+            Op::Trim { ns, .. } if host.is_decreed_away(*ns, self.committee) => {}
             Op::Trim { ns, floor, .. } => host.upkeep.trim_to_agreed(*ns, *floor, &mut host.storage),
             Op::Certify(_) | Op::OldThrough { .. } => {}
             Op::Record(handovers) => {
@@ -191,7 +192,8 @@ impl Replica {
     pub fn heed_latest_charter(&mut self, host: &mut Host) {
         let generation = host.directory.latest(&self.committee).map_or(0, |latest| latest.generation);
         // A birth is certified by the parent.
-        let Some(handover) = host.directory.handover(&self.committee, generation).filter(|_| generation > 0)
+        let Some(handover) =
+            host.directory.handover(&self.committee, generation).filter(|one| !one.item.is_first())
         else {
             return;
         };

@@ -150,7 +150,7 @@ impl Replica {
             trips: trips::Trips::default(),
             tickets: VecDeque::new(),
             lead: None,
-            frontend: Frontend::new(committee, seat.member),
+            frontend: Frontend::new(committee, seat.member, seat.era()),
             import: None,
             rounds: Rounds::default(),
             late_witness: Default::default(),
@@ -173,7 +173,7 @@ impl Replica {
     }
 
     pub fn envelope(&self, to: Member) -> Envelope {
-        Envelope { committee: self.committee, from: self.seat.member, to }
+        Envelope { committee: self.committee, from: self.seat.member, to, era: self.seat.era() }
     }
 
     pub fn receive(&mut self, from: Member, message: MemberMessage, host: &mut Host) {
@@ -489,6 +489,10 @@ impl Replica {
             let end = if rule("core.flush_before_answer") { host.storage.end() } else { Pos(0) };
             self.tickets.push_back((end, ticket));
         }
+    }
+
+    pub fn end_import(&mut self) {
+        self.import = None;
     }
 
     pub fn is_importing(&self) -> bool {

@@ -263,6 +263,10 @@ impl Replica {
             self.clock.settle(self.ledger.time, host.now.elapsed);
             let batch = slot.candidate.batch;
             for growth in slot.growths {
+                // A decree may have come since the batch was checked.
+                if host.is_decreed_away(growth.ns, self.committee) {
+                    continue;
+                }
                 let report_by = host.now.elapsed + host.tuning.pulse_every;
                 self.frontend.watchers.grew(growth.ns, growth.tree.size(), report_by);
                 host.apply(growth, &batch.data, slot.placed.body);

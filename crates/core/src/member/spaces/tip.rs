@@ -1,7 +1,7 @@
 //! One namespace in memory, which judges writes and takes entries.
 
 use crate::ids::Ids;
-use keelway_format::{Hashed, IdKey, NsId, Prefix, Refusal, Seq, Time, Verdict};
+use keelway_format::{Era, Hashed, IdKey, NsId, Prefix, Refusal, Seq, Time, Verdict};
 use keelway_log::{Decision, Known, Log};
 use keelway_marks::rule;
 use keelway_store::{Extent, Growth, Pos, Stored, TILE_LEVEL};
@@ -55,13 +55,15 @@ impl Tip {
         Known { own: seen.next().flatten(), predecessor: seen.all(|seen| seen.is_some()) }
     }
 
-    pub fn judge(&self, write: &Hashed, time: Time) -> Decision {
-        self.at_tip(self.log.judge(write, time, self.known(write)))
+    /// Judges a write as a committee of `era` does.
+    pub fn judge(&self, write: &Hashed, time: Time, era: Era) -> Decision {
+        self.log.in_era(era, write, self.at_tip(self.log.judge(write, time, self.known(write))))
     }
 
-    /// Whether a write that a leader has given the next number may have it.
-    pub fn allows(&self, write: &Hashed, time: Time) -> bool {
-        self.at_tip(self.log.judge_numbered(write, time, self.known(write))) == Decision::Accept
+    /// Whether a write that a leader has given the next number may have it. A copied entry may be of any era.
+    pub fn allows(&self, write: &Hashed, time: Time, era: Option<Era>) -> bool {
+        let decision = self.at_tip(self.log.judge_numbered(write, time, self.known(write)));
+        era.map_or(decision, |era| self.log.in_era(era, write, decision)) == Decision::Accept
     }
 
     fn at_tip(&self, decision: Decision) -> Decision {

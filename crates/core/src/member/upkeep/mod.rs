@@ -17,6 +17,7 @@ use crate::host::Host;
 use crate::job::Work;
 use crate::record::Row;
 use crate::repair;
+use crate::restore::decrees::{self, Selection};
 use crate::storage::{CHECKPOINT_AFTER, Storage};
 use keelway_format::{Action, Change, Entry, NsId, Prefix, Retention, Seq, Time};
 use keelway_marks::{mark, rule};
@@ -41,8 +42,10 @@ pub(crate) enum Chore {
         committee: Prefix,
         from: NsId,
         kept: Vec<Prefix>,
+        selection: Selection,
         notes_refunds: bool,
     },
+    Clear(decrees::Forget),
     /// With the epoch that the index has reached.
     Retain(Vec<(NsId, Retention, Time)>, u64),
     /// With whether to begin a checkpoint, so that a restart does not undo the work.
@@ -58,6 +61,7 @@ pub(crate) enum Chore {
 
 pub(crate) enum Finished {
     Forgot { committee: Prefix, gone: Vec<NsId>, next: Option<NsId> },
+    Cleared(decrees::Forgot),
     Floors(Vec<(NsId, Retention, Time, Expiry)>, u64),
     Cleaned { cleaner: Cleaner, more: bool, free_bytes: u64, needs_tending: bool },
     Mended(NsId),
@@ -71,14 +75,16 @@ pub(crate) enum Finished {
 impl Chore {
     /// Whether it changes the index, and so must not run beside an update.
     pub fn writes(&self) -> bool {
-        matches!(self, Self::Forget { .. } | Self::Clean(..) | Self::Mend(..))
+        matches!(self, Self::Forget { .. } | Self::Clear(_) | Self::Clean(..) | Self::Mend(..))
     }
 
     pub fn run(self, disk: &Disk) -> Result<Finished, StoreError> {
         Ok(match self {
-            Self::Forget { committee, from, kept, notes_refunds } => {
+            Self::Clear(forget) => Finished::Cleared(forget.run(disk, retention::rows_of)?),
+            Self::Forget { committee, from, kept, selection, notes_refunds } => {
+                let goes = |ns| !kept.iter().any(|child| child.covers(ns)) && selection.has(ns);
                 let ids = from..=*committee.ids().end();
-                let (gone, next) = store::forget_some(disk, ids, &kept, notes_refunds, retention::rows_of)?;
+                let (gone, next) = store::forget_some(disk, ids, goes, notes_refunds, retention::rows_of)?;
                 Finished::Forgot { committee, gone, next }
             }
             Self::Retain(namespaces, epoch) => {
@@ -180,6 +186,11 @@ impl Upkeep {
         self.left.insert(committee, (epoch, *committee.ids().start()));
     }
 
+    /// The cleaner will have work once the index has reached `epoch`.
+    pub fn clean_after(&mut self, epoch: u64) {
+        self.clean_after.insert(epoch);
+    }
+
     pub fn is_down_to_the_last(&self, tuning: &Tuning) -> bool {
         self.free_bytes.is_some_and(|free| free < tuning.reserve_bytes / LAST_SHARE)
     }
@@ -273,6 +284,7 @@ pub(crate) fn dispatch(committees: &mut Committees, host: &mut Host) {
         .or_else(|| strays::seek(committees, host))
         .or_else(|| host.apps.take_refunds_due(host.storage.indexed).then_some(Chore::Refunds))
         .or_else(|| mend(host))
+        .or_else(|| decrees::next_to_forget(host).map(Chore::Clear))
         .or_else(|| forget(committees, host))
         .or_else(|| host.upkeep.has_retained.then(|| clean(host)).flatten())
         .or_else(|| retain(committees, host))
@@ -319,17 +331,20 @@ fn forget(committees: &Committees, host: &mut Host) -> Option<Chore> {
     }
     let ready = host.upkeep.left.iter().find_map(|(&committee, &(epoch, from))| {
         let kept = committees.kept_under(committee).filter(|_| epoch <= host.storage.indexed)?;
-        let goes = |ns: NsId| committee.covers(ns) && !kept.iter().any(|child| child.covers(ns));
-        host.spaces.put_to_sleep(goes).then_some((committee, from, kept))
+        let selection = Selection::of_leavings(committee, &host.directory, &host.restore.decrees);
+        let goes = |ns: NsId| {
+            committee.covers(ns) && !kept.iter().any(|child| child.covers(ns)) && selection.has(ns)
+        };
+        host.spaces.put_to_sleep(goes).then_some((committee, from, kept, selection))
     });
-    let Some((committee, from, kept)) = ready else {
+    let Some((committee, from, kept, selection)) = ready else {
         host.upkeep.resume_at = Some(host.now.elapsed + host.tuning.sleep_after);
         return None;
     };
     mark("core.namespaces_forgotten");
     host.upkeep.forgetting = Some(committee);
     let notes_refunds = host.apps.has_tickets() && rule("core.moves_are_refunded");
-    Some(Chore::Forget { committee, from, kept, notes_refunds })
+    Some(Chore::Forget { committee, from, kept, selection, notes_refunds })
 }
 
 /// Age is judged by the time that a majority's clocks have reached, even where log time is ahead of that.
@@ -420,6 +435,7 @@ pub(crate) fn finished(finished: Finished, committees: &mut Committees, host: &m
             committees.visit(|replica| replica.check_again(ns, host));
             host.spaces.reload(ns, host.now.elapsed);
         }
+        Finished::Cleared(forgot) => decrees::on_forgot(forgot, host),
         Finished::Strays(held) => strays::forget(held, committees, host),
         Finished::Refunds(refunds) => {
             apps.refund(refunds, storage);

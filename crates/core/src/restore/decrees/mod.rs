@@ -1,0 +1,144 @@
+//! A node's part in recovery by decree. `journal/decrees.md` has the reasons.
+//!
+//! A node that learns of a decree stores it and stops the replaced replicas at once (`spread`). Their namespaces stay
+//! in the index until the decree's courier says that the seed is complete, or the node is offered a seat in the new
+//! era. Only then are they archived and forgotten (`clearing`). A first member goes on to load the seed, and takes its
+//! seat as a founder does (`seeding`). The stewards' tools drive this through the client port (`desk`).
+//!
+//! Each decreed committee's [`Progress`] is a row of the index, which changes in order with the namespaces. So after
+//! any stop the row and the namespaces agree, and the work goes on from there.
+
+mod clearing;
+mod desk;
+mod seeding;
+mod spread;
+mod surveyor;
+mod tasks;
+
+pub(crate) use clearing::{Forget, Forgot, Selection, next_to_forget, on_forgot};
+pub(crate) use desk::Desk;
+pub(crate) use tasks::{Task, TaskDone};
+
+use crate::host::Host;
+use crate::messages::record::{Progress, Row};
+use keelway_format::{Decreed, Directory, DiskId, Era, Member, NsId, Prefix, PublicKey};
+use keelway_marks::{mark, rule};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+/// A first member that is offered its seat waits this long for the courier, and then copies from its leader instead.
+const COURIER_WAIT: Duration = Duration::from_secs(10);
+
+/// A decreed committee, which stands for the namespaces that it begins with.
+pub(crate) type RangeId = (Era, Prefix);
+
+#[derive(Default)]
+pub(crate) struct Decrees {
+    /// A range that is not here still holds what the earlier eras left.
+    ranges: BTreeMap<RangeId, Range>,
+    /// When each range's first member was offered its seat, unless the courier has called since.
+    offered_at: BTreeMap<RangeId, Duration>,
+    /// The decrees whose replaced replicas have yet to be stopped.
+    pub fresh: Vec<Era>,
+    /// The epoch at which the index holds every decree.
+    stored_at: u64,
+    /// The peers that have been told which decrees this node holds.
+    told: BTreeSet<PublicKey>,
+}
+
+#[derive(Clone, Copy)]
+struct Range {
+    progress: Progress,
+    /// The epoch at which the index holds `progress`.
+    epoch: u64,
+    /// Where forgetting goes on, unless it has reached the end.
+    forget_from: Option<NsId>,
+}
+
+impl Decrees {
+    /// Takes in a row of the index.
+    pub fn restore(&mut self, id: RangeId, progress: Progress) {
+        self.ranges.insert(id, Range { progress, epoch: 0, forget_from: Some(*id.1.ids().start()) });
+    }
+
+    fn progress(&self, id: RangeId) -> Option<Progress> {
+        self.ranges.get(&id).map(|range| range.progress)
+    }
+
+    fn is_done(&self, id: RangeId) -> bool {
+        self.progress(id) == Some(Progress::Done)
+    }
+
+    fn at(&self, progress: Progress) -> impl Iterator<Item = (RangeId, Range)> {
+        self.ranges
+            .iter()
+            .filter(move |(_, range)| range.progress == progress)
+            .map(|(id, range)| (*id, *range))
+    }
+}
+
+fn decreed(directory: &Directory, (era, committee): RangeId) -> Option<&Decreed> {
+    let committees = &directory.decree(era)?.decree.committees;
+    committees.binary_search_by_key(&committee, |one| one.committee).ok().map(|at| &committees[at])
+}
+
+/// This node's seat among the first members.
+fn first_seat(decreed: &Decreed, node: PublicKey, disk: DiskId) -> Option<Member> {
+    decreed
+        .members
+        .iter()
+        .map(|(member, _)| *member)
+        .find(|member| (member.node, member.disk) == (node, disk))
+}
+
+impl Host {
+    /// The era of the committee that orders `ns`, by the decrees that this node knows.
+    pub fn era_of(&self, ns: NsId) -> Era {
+        self.directory.era_at(&Prefix::whole(ns))
+    }
+
+    /// Whether a decree has taken `ns` from the history of `committee`, whose replica must then leave it alone. A
+    /// parent that lags may still have a replaced child's first entries before it.
+    pub fn is_decreed_away(&self, ns: NsId, committee: Prefix) -> bool {
+        self.directory.decrees().next().is_some()
+            && self.era_of(ns) > self.directory.era_at(&committee)
+            && rule("core.parents_leave_later_eras_alone")
+    }
+
+    /// Whether this node may take an empty seat on `committee`. If it may not yet, this starts the work toward that.
+    pub fn makes_room_for(&mut self, committee: Prefix, disk: DiskId) -> bool {
+        let era = self.directory.era_at(&committee);
+        let mut committees = self.directory.decree(era).into_iter().flat_map(|one| &one.decree.committees);
+        let Some(decreed) = committees.find(|one| one.replaces(&committee)) else { return true };
+        let (id, now, decrees) = ((era, decreed.committee), self.now.elapsed, &mut self.restore.decrees);
+        let awaits_courier = first_seat(decreed, self.out.me, disk).is_some()
+            && now < *decrees.offered_at.entry(id).or_insert(now) + COURIER_WAIT;
+        match decrees.ranges.get(&id).map(|range| (range.progress, range.epoch)) {
+            // The new replica's first record must not outlast the forgetting.
+            Some((Progress::Done, epoch)) => return epoch <= self.storage.synced,
+            _ if !rule("core.seats_wait_for_clearing") => return true,
+            _ if awaits_courier => {}
+            None => {
+                mark("core.cleared_for_a_seat");
+                self.advance(id, Progress::Archiving)
+            }
+            Some((Progress::Loading { .. }, _)) => {
+                mark("core.seed_given_up");
+                self.advance(id, Progress::Done)
+            }
+            Some((Progress::Archiving | Progress::Forgetting | Progress::Loaded { .. }, _)) => {}
+        }
+        false
+    }
+
+    fn advance(&mut self, id: RangeId, progress: Progress) {
+        self.storage.put(Row::Range(id.0, id.1), &progress);
+        // A part that a stop loses is sent again, so loading need not wait for the disk.
+        let is_loading = matches!(progress, Progress::Loading { .. });
+        let epoch = if is_loading { self.storage.next_epoch() } else { self.storage.sync() };
+        self.restore
+            .decrees
+            .ranges
+            .insert(id, Range { progress, epoch, forget_from: Some(*id.1.ids().start()) });
+    }
+}

@@ -1,0 +1,137 @@
+//! The slow steps of a recovery, as jobs.
+
+use super::RangeId;
+use crate::Lane;
+use crate::host::Host;
+use keelway_format::{
+    DecreeProof, Decreed, Entry, FirstPolicy, Frontier, Hash, NsId, ProofError, ProvenDecree, Seq, limits,
+};
+use keelway_marks::rule;
+use keelway_recover::{Backup, Range, Source, holdings};
+use keelway_store::{self as store, Disk, StoreError};
+use std::sync::Arc;
+
+pub(crate) enum Task {
+    Check(Arc<DecreeProof>, Arc<FirstPolicy>),
+    Holdings {
+        range: Range,
+        from: NsId,
+        digest: Hash,
+    },
+    Archive(Box<Archive>),
+    /// Reads the roster, which has this ID, from a seed that has been loaded.
+    Roster(RangeId, NsId),
+}
+
+pub(crate) enum TaskDone {
+    Checked(Result<Box<ProvenDecree>, ProofError>),
+    Holdings {
+        digest: Hash,
+        next: Option<NsId>,
+    },
+    /// A disk with no room for an archive goes on serving, so the error is no reason to stop.
+    Archived(Box<Archive>, Result<bool, StoreError>),
+    /// Empty if the roster cannot be read from entry 1.
+    Roster(RangeId, Vec<Entry>, Hash),
+}
+
+impl Task {
+    pub fn lane(&self) -> Lane {
+        if matches!(self, Self::Check(..)) { Lane::Cpu } else { Lane::Read }
+    }
+
+    pub fn run(self, disk: &Disk) -> Result<TaskDone, StoreError> {
+        Ok(match self {
+            Self::Check(proof, founding) => TaskDone::Checked(proof.check(&founding).map(Box::new)),
+            Self::Holdings { range, from, digest } => holdings(disk, &range, from, digest)
+                .map(|(digest, next)| TaskDone::Holdings { digest, next })?,
+            Self::Archive(mut archive) => {
+                let result = archive.step(disk);
+                if result.is_err() {
+                    disk.files.drop_draft()?;
+                }
+                TaskDone::Archived(archive, result)
+            }
+            Self::Roster(id, network) => {
+                let (entries, mut tree) = (read_whole(disk, network)?, Frontier::default());
+                entries.iter().for_each(|entry| tree.push(entry.leaf()));
+                TaskDone::Roster(id, entries, tree.root())
+            }
+        })
+    }
+}
+
+fn read_whole(disk: &Disk, ns: NsId) -> Result<Vec<Entry>, StoreError> {
+    let (size, mut entries) = (store::size(disk, ns)?, Vec::new());
+    while (entries.len() as Seq) < size {
+        let runs = match store::read_runs(disk, ns, entries.len() as Seq + 1, size, limits::PAGE_BYTES) {
+            Err(StoreError::Trimmed { .. }) => return Ok(Vec::new()),
+            runs => runs?,
+        };
+        for run in runs {
+            for write in run.decode()? {
+                entries.push(Entry { seq: entries.len() as Seq + 1, time: run.time, write });
+            }
+        }
+    }
+    Ok(entries)
+}
+
+/// A backup of one range, on its way into the node's own folder. A range with no namespace gets none.
+pub(crate) struct Archive {
+    pub(super) id: RangeId,
+    range: Range,
+    /// Where the search for a first namespace goes on, until one is found.
+    seek_from: Option<NsId>,
+    backup: Backup,
+    bytes: u64,
+    reserve_bytes: u64,
+}
+
+impl Archive {
+    pub(super) fn new(id: RangeId, decreed: &Decreed, host: &Host) -> Self {
+        let range = Range::new(decreed.committee, &decreed.keeps);
+        let source = Source {
+            node: host.out.me,
+            time: host.now.wall,
+            directory: host.directory.clone(),
+            tickets: Vec::new(),
+        };
+        Self {
+            id,
+            backup: Backup::new(source, range.clone()),
+            range,
+            seek_from: Some(*id.1.ids().start()),
+            bytes: 0,
+            reserve_bytes: host.tuning.reserve_bytes,
+        }
+    }
+
+    fn name(&self) -> String {
+        format!("before-era-{}-{}.kwb", self.id.0, self.id.1.to_string().replace('/', "-"))
+    }
+
+    /// The file's name, if there is one.
+    pub(super) fn written(&self) -> Option<String> {
+        (self.bytes > 0).then(|| self.name())
+    }
+
+    /// Returns whether it is whole.
+    fn step(&mut self, disk: &Disk) -> Result<bool, StoreError> {
+        if let Some(from) = self.seek_from {
+            let (digest, next) = holdings(disk, &self.range, from, Hash::default())?;
+            let is_found = digest != Hash::default() && rule("core.cleared_ranges_are_archived");
+            self.seek_from = next.filter(|_| !is_found);
+            return Ok(!is_found && next.is_none());
+        }
+        let Some(bytes) = self.backup.next(disk)? else {
+            return disk.files.keep_draft(&self.name()).map(|()| true);
+        };
+        if disk.files.free_bytes()? < self.reserve_bytes.saturating_add(bytes.len() as u64) {
+            return Err(StoreError::Full);
+        }
+        disk.files.write_draft(self.bytes, &bytes)?;
+        self.bytes += bytes.len() as u64;
+        Ok(false)
+    }
+}
