@@ -67,6 +67,11 @@ pub enum Command {
         committee: Prefix,
         nodes: Vec<PublicKey>,
     },
+    /// The owners' or the stewards' consents to the next move, if the members would not approve it by themselves.
+    Consent {
+        committee: Prefix,
+        consents: Vec<keelway_format::Consent>,
+    },
     /// Ping the fellow members, so that [`crate::Status::answered_ms_ago`] shows which of them can be reached.
     PingColleagues,
     /// Give the IDs under this prefix a committee of their own.
@@ -105,6 +110,11 @@ pub enum CommandError {
     WrongSize(usize),
     #[error("node {0} is drained or retired: choose another")]
     Drained(PublicKey),
+    #[error(
+        "the operator {0} would gain a majority of the seats, or more than its share: choose other operators' nodes, or \
+         add the consent of the namespace's owners or the stewards, from `keelway ns consent`"
+    )]
+    NeedsConsent(PublicKey),
     #[error(
         "this node's data is a copy, so the vouch does not count in the committees that have not taken it back ({0}): \
          bring back their other members. If those are lost, the stewards must recover the committees"
@@ -159,6 +169,10 @@ pub enum Event {
     ClockAhead(PublicKey),
     #[error("node {0} has gone silent")]
     Silent(PublicKey),
+    #[error(
+        "node {1} changes the members of committee {0} without their approval, and is not followed: tell the stewards"
+    )]
+    Unapproved(Prefix, PublicKey),
     #[error("changing the members of committee {committee}: {why}")]
     Moving { committee: Prefix, why: &'static str },
     #[error("giving {prefix} a committee of its own: {why}")]

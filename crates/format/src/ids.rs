@@ -126,6 +126,7 @@ pub(crate) enum Domain {
     Name = 14,
     Weights = 15,
     Ticket = 16,
+    Move = 17,
     Call = 24,
     Answer = 25,
 }

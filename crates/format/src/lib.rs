@@ -7,6 +7,7 @@
 mod certificate;
 pub mod challenge;
 mod codec;
+mod consent;
 mod decree;
 mod directory;
 mod ids;
@@ -31,6 +32,7 @@ mod write;
 
 pub use certificate::{Certificate, Certified, Head, Item, ProofError, Receipt, Statement};
 pub use codec::{DecodeError, decode, decode_all, encode, encode_into};
+pub use consent::{Consent, Move};
 pub use decree::{Decree, DecreeProof, Decreed, Era, ProvenDecree, era_of, first_generation};
 pub use directory::{Directory, Handover, Reach};
 pub use ids::{DiskId, Hash, NsId, ParseIdError, PublicKey, Seq, Time};

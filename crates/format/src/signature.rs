@@ -23,6 +23,7 @@ pub enum Purpose {
     Batch,
     Ticket,
     Recovery,
+    Move,
 }
 
 impl Purpose {
@@ -33,6 +34,7 @@ impl Purpose {
             Self::Invitation => b"keelway1 invit",
             Self::Token => b"keelway1 token",
             Self::Batch => b"keelway1 batch",
+            Self::Move => b"keelway1 seats",
             Self::Ticket => b"keelway1 tickt",
             Self::Recovery => b"keelway1 recov",
         }

@@ -12,7 +12,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use keelway_core::Command;
-use keelway_format::{Prefix, PublicKey};
+use keelway_format::{Consent, Prefix, PublicKey};
 use keelway_protocol::Trust;
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -39,6 +39,8 @@ impl Token {
 struct Move {
     committee: Prefix,
     nodes: Vec<PublicKey>,
+    #[serde(default)]
+    consents: Vec<Consent>,
 }
 
 #[derive(Deserialize)]
@@ -74,7 +76,10 @@ pub fn server(
         .route("/vouch", post(async |node: Node| obey(node, Command::Vouch)))
         .route(
             "/move",
-            post(async |node: Node, Json(Move { committee, nodes })| {
+            post(async |node: Node, Json(Move { committee, nodes, consents })| {
+                if !consents.is_empty() {
+                    _ = obey(node.clone(), Command::Consent { committee, consents })?;
+                }
                 obey(node, Command::Move { committee, nodes })
             }),
         )
@@ -104,9 +109,12 @@ pub fn server(
 fn obey(State(driver): Node, command: Command) -> Result<Json<Value>, Problem> {
     tracing::info!(?command, "admin call");
     let hint = "GET /status shows this node's committees and their leaders";
-    driver
-        .command(command)
-        .map_err(|why| Problem::new(StatusCode::CONFLICT, "command_refused", why, hint))?;
+    driver.command(command).map_err(|why| match why {
+        keelway_core::CommandError::NeedsConsent(_) => {
+            Problem::new(StatusCode::FORBIDDEN, "needs_consent", why, hint)
+        }
+        _ => Problem::new(StatusCode::CONFLICT, "command_refused", why, hint),
+    })?;
     Ok(Json(json!({ "started": true })))
 }
 

@@ -3,7 +3,7 @@
 use crate::AdminPort;
 use anyhow::{Context, Result, bail};
 use keelway_client::{Client, ReadError};
-use keelway_format::{NsId, Prefix, PublicKey};
+use keelway_format::{Consent, Move, NsId, Prefix, PublicKey};
 use serde::Deserialize;
 use serde_json::json;
 use std::collections::{BTreeMap, BTreeSet};
@@ -12,6 +12,12 @@ use std::time::Duration;
 const GLANCE: Duration = Duration::from_millis(100);
 /// How many commands in a row the leader may turn away. It does so while another change is under way.
 const REFUSALS: usize = 100;
+
+#[derive(Deserialize)]
+struct Problem {
+    code: String,
+    message: String,
+}
 
 #[derive(Deserialize)]
 struct Status {
@@ -42,9 +48,30 @@ async fn look(admins: impl Iterator<Item = &AdminPort>, committee: Prefix) -> Op
         .max_by_key(|one| (one.term, one.leads, one.applied))
 }
 
+/// The move that would take `ns` to `nodes`, from the latest charter that the client has been shown.
+pub fn next_move(client: &Client, ns: NsId, nodes: &[PublicKey]) -> Result<Move> {
+    let (trust, committee) = (client.trust(), Prefix::whole(ns));
+    let directory = trust.directory().context("no node has been reached")?;
+    let charter = directory.owner(ns);
+    let generation = if charter.committee == committee {
+        // A move that is under way ends first.
+        charter.generation + u64::from(!charter.outgoing.is_empty())
+    } else {
+        keelway_format::first_generation(charter.era())
+    };
+    Ok(Move::new(directory.network(), committee, generation, nodes.iter().copied()))
+}
+
 /// Gives `ns` a committee of its own if it has none, and returns once that has exactly `nodes` as members, to stay.
 /// `admins` are the admin ports that may be used. The move goes on if this is cancelled after it has begun.
-pub async fn to(client: &Client, admins: &[AdminPort], ns: NsId, nodes: &[PublicKey]) -> Result<()> {
+/// `consents` gives the signatures that go with a move.
+pub async fn to(
+    client: &Client,
+    admins: &[AdminPort],
+    ns: NsId,
+    nodes: &[PublicKey],
+    consents: impl Fn(&Move) -> Vec<Consent>,
+) -> Result<()> {
     let mut ports = BTreeMap::new();
     for admin in admins {
         ports.extend(admin.get::<Status>("/status").await.ok().map(|status| (status.node, admin)));
@@ -91,7 +118,11 @@ pub async fn to(client: &Client, admins: &[AdminPort], ns: NsId, nodes: &[Public
             });
         }
         let step = match is_own {
-            true => ("/move", json!({ "committee": committee, "nodes": nodes })),
+            true => {
+                let consents =
+                    Vec::from_iter(consents(&next_move(client, ns, nodes)?).iter().map(Consent::to_string));
+                ("/move", json!({ "committee": committee, "nodes": nodes, "consents": consents }))
+            }
             false => ("/carve", json!({ "prefix": committee })),
         };
         // A leader that takes over before the command has committed must be told again, even if it is the same node.
@@ -104,8 +135,11 @@ pub async fn to(client: &Client, admins: &[AdminPort], ns: NsId, nodes: &[Public
                     (begun, refusals) = (Some((step.0, location.leader, term)), 0);
                     has_moved |= is_own && !is_in_place;
                 }
-                Err(error) if refusals == REFUSALS => return Err(error),
-                Err(_) => refusals += 1,
+                Err(error) => match serde_json::from_str::<Problem>(&error.root_cause().to_string()) {
+                    Ok(problem) if problem.code == "needs_consent" => bail!(problem.message),
+                    _ if refusals == REFUSALS => return Err(error),
+                    _ => refusals += 1,
+                },
             },
             None if begun.is_some_and(|(path, ..)| path == step.0) => {}
             None => {

@@ -45,7 +45,7 @@ impl<M: Member> Raft<M> {
     /// Replaces the list of learners.
     pub fn set_learners(&mut self, now: Duration, learners: Vec<M>) -> Result<Index, ChangeError> {
         let config = Config { learners, ..self.settled_config()? };
-        self.change(now, config)
+        self.change(now, config, Bytes::new())
     }
 
     /// Calls on `voters`, and returns whether a majority of them have answered that call, ungated and caught up.
@@ -76,7 +76,8 @@ impl<M: Member> Raft<M> {
     /// Begins a change to `voters`. The newcomers among them stop being learners.
     ///
     /// It cannot be withdrawn, and nothing commits without a quorum of `voters`, so [`muster`](Self::muster) them first.
-    pub fn enter_joint(&mut self, now: Duration, voters: Vec<M>) -> Result<Index, ChangeError> {
+    /// `body` goes into the entry, for the other members' hosts.
+    pub fn enter_joint(&mut self, now: Duration, voters: Vec<M>, body: Bytes) -> Result<Index, ChangeError> {
         let mut config = self.settled_config()?;
         if config.is_joint() {
             return Err(ChangeError::Joint);
@@ -87,7 +88,7 @@ impl<M: Member> Raft<M> {
         config.learners.retain(|learner| !voters.contains(learner));
         config.outgoing = std::mem::replace(&mut config.voters, voters);
         config.generation = config.generation.saturating_add(1);
-        self.change(now, config)
+        self.change(now, config, body)
     }
 
     /// Ends a change of voters. A leader that is left out hands over once this commits.
@@ -98,7 +99,7 @@ impl<M: Member> Raft<M> {
         }
         config.outgoing.clear();
         config.generation = config.generation.saturating_add(1);
-        self.change(now, config)
+        self.change(now, config, Bytes::new())
     }
 
     /// Whether this leader would let `member` become a voter.
@@ -120,13 +121,13 @@ impl<M: Member> Raft<M> {
         if settled { Ok(tip.clone()) } else { Err(ChangeError::Busy) }
     }
 
-    fn change(&mut self, now: Duration, mut config: Config<M>) -> Result<Index, ChangeError> {
+    fn change(&mut self, now: Duration, mut config: Config<M>, body: Bytes) -> Result<Index, ChangeError> {
         config.rejoins =
             config.rejoins.iter().copied().filter(|(member, _)| config.is_member(*member)).collect();
         if !config.is_well_formed() {
             return Err(ChangeError::Malformed);
         }
-        Ok(self.append(now, Some(config), Bytes::new()))
+        Ok(self.append(now, Some(config), body))
     }
 
     /// Hands over to `to`, or else to the ungated voter that has most. Proposals are refused until that is done

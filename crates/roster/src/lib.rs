@@ -11,6 +11,7 @@ mod fold;
 pub mod placement;
 mod record;
 mod recoveries;
+pub mod shares;
 
 pub use admissions::Admissions;
 pub use fold::{Folded, Ignored, Listing, Roster};

@@ -439,7 +439,20 @@ impl Faults {
             Fault::Transfer => Command::Transfer { committee, to: self.dice.chance(0.7).then_some(keys[0]) },
             Fault::Move => {
                 let size = world.plan.members() + self.dice.pick(&[0, 0, 0, 1, 2]);
-                Command::Move { committee, nodes: keys.into_iter().take(size.min(7)).collect() }
+                let nodes: Vec<_> = keys.into_iter().take(size.min(7)).collect();
+                if let Some(replica) = world.replica(leader, committee).filter(|_| self.dice.chance(0.5)) {
+                    let asked = keelway_format::Move::new(
+                        world.network,
+                        committee,
+                        replica.generation,
+                        nodes.clone(),
+                    );
+                    world.command(
+                        leader,
+                        Command::Consent { committee, consents: vec![asked.sign(&world.roster.owner)] },
+                    );
+                }
+                Command::Move { committee, nodes }
             }
             _ => {
                 let ids: Vec<_> =

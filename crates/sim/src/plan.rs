@@ -17,6 +17,8 @@ pub struct Plan {
     pub sites: usize,
     /// Nodes that are in another node's site instead, each with that node.
     pub neighbours: BTreeMap<usize, usize>,
+    /// Nodes that an earlier node's operator runs, each with that node.
+    pub colleagues: BTreeMap<usize, usize>,
     /// The nodes that run the version before the latest.
     pub old_nodes: Vec<usize>,
     /// The nodes that are not among the founders, and wait for [`crate::World::join`]. They come after all that have seats.
@@ -48,6 +50,7 @@ impl Plan {
             committees: committees.iter().map(|seats| seats.to_vec()).collect(),
             sites: usize::MAX,
             neighbours: BTreeMap::new(),
+            colleagues: BTreeMap::new(),
             old_nodes: Vec::new(),
             latecomers: Vec::new(),
             own_committees: false,
@@ -73,12 +76,14 @@ impl Plan {
     pub(crate) fn random(dice: &mut Dice) -> Self {
         let members = dice.weighted(&[(1, 1), (3, 28), (5, 10), (7, 1)]);
         let nodes = members + dice.weighted(&[(0, 6), (1, 6), (2, 6), (3, 6), (6, 1)]);
+        let operators = dice.pick(&[nodes, nodes, nodes, 2, 3]);
         let committees = 0..dice.weighted(&[(1, 3), (2, 2), (4, 1)]);
         Self {
             nodes,
             committees: committees.map(|_| dice.shuffled(0..nodes)[..members].to_vec()).collect(),
             sites: dice.pick(&[usize::MAX, usize::MAX, 1, 3]),
             neighbours: BTreeMap::new(),
+            colleagues: (operators..nodes).map(|node| (node, node % operators)).collect(),
             old_nodes: dice.shuffled(0..nodes)[..dice.pick(&[0, 0, 0, nodes / 2])].to_vec(),
             latecomers: Vec::new(),
             own_committees: dice.chance(0.1),

@@ -87,7 +87,7 @@ pub struct World {
     pub hosts: Vec<Host>,
     /// It does not exist until somebody creates it.
     pub roster: App,
-    /// Each node has an operator of its own.
+    /// Each node's operator.
     pub operator_keys: Vec<SecretKey>,
     pub(crate) now: Duration,
     pub(crate) dice: Dice,
@@ -133,9 +133,10 @@ impl World {
         let (mut hosts, mut nodes, mut operators) = (Vec::new(), Vec::new(), Vec::new());
         for node in 0..=plan.nodes {
             let (key, disk, name) = (SecretKey::from_seed(dice.bytes()), DiskId(dice.bytes()), url_of(node));
-            operator_keys.push(SecretKey::from_seed(dice.bytes()));
+            let (own, colleague) = (SecretKey::from_seed(dice.bytes()), plan.colleagues.get(&node));
+            operator_keys.push(colleague.map_or(own, |first| SecretKey::clone(&operator_keys[*first])));
             let operator = operator_keys[node].public();
-            operators.push(Operator { key: operator, name: name.clone() });
+            operators.extend(colleague.is_none().then(|| Operator { key: operator, name: name.clone() }));
             let (site, address, url) = (url_of(plan.site_of(node)), name.clone(), name.clone());
             nodes.push(NodeInfo { key: key.public(), disk, name, operator, site, address, url });
             hosts.push(Host::new(key, disk, plan.segment_bytes, plan.flush));

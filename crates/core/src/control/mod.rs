@@ -8,4 +8,6 @@ pub(crate) struct Control {
     pub reports: repair::Reports,
     pub meter: repair::Meter,
     pub wishes: repair::Wishes,
+    /// The owners' or stewards' consents to each committee's next move. A restart forgets them.
+    pub consents: std::collections::BTreeMap<keelway_format::Prefix, Vec<keelway_format::Consent>>,
 }

@@ -1,6 +1,7 @@
 //! All that a node does as a member or a leader of committees.
 
 pub(crate) mod admission;
+pub(crate) mod approval;
 pub(crate) mod backlog;
 pub(crate) mod candidate;
 pub(crate) mod clocks;

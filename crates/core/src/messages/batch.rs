@@ -181,6 +181,11 @@ impl Batch {
         Ok(Self { header, writes_at: data.len() - rest.len(), data })
     }
 
+    /// An entry that changes the configuration holds no batch. Its body is the members' approvals, if it has one.
+    pub fn bytes_of(entry: &keelway_raft::Entry<Member>) -> Bytes {
+        if entry.config.is_some() { Bytes::new() } else { entry.data.clone() }
+    }
+
     pub(crate) fn time_of(data: &[u8]) -> Option<Time> {
         Time::deserialize(&mut &data[..]).ok()
     }

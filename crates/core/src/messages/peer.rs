@@ -226,6 +226,9 @@ pub(crate) enum MemberMessage {
     },
     /// An offer that would be too long with its lists of carved prefixes. They are left empty, to be fetched.
     BareOffer(Box<Offer>),
+    /// From the leader, with any consents that it was given. Answered by `Approved`, or not at all.
+    Propose(Box<keelway_format::Move>, Vec<keelway_format::Consent>),
+    Approved(keelway_format::Consent),
     /// From the leader.
     Manifest(Manifest),
     /// From the leader, to a follower that has somebody waiting for that batch.

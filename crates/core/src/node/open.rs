@@ -69,6 +69,7 @@ impl Node {
                 reports: Default::default(),
                 meter: Default::default(),
                 wishes: recovered.wishes,
+                consents: Default::default(),
             },
             learned: recovered.replicas.keys().copied().collect(),
             directory,

@@ -149,7 +149,9 @@ impl Node {
                 host.apps.block(*app, *blocked, &mut host.storage);
                 return Ok(());
             }
-            Command::Move { committee, .. } | Command::Transfer { committee, .. } => *committee,
+            Command::Move { committee, .. }
+            | Command::Consent { committee, .. }
+            | Command::Transfer { committee, .. } => *committee,
             Command::Carve { prefix } if committees.get(prefix).is_some() => {
                 return Err(CommandError::AlreadyCarved);
             }
@@ -161,6 +163,10 @@ impl Node {
         let mut lead = replica.lead.take().ok_or(CommandError::NotLeader)?;
         let result = match command {
             Command::Move { nodes, .. } => lead.move_to(&nodes, replica, host),
+            Command::Consent { consents, .. } => {
+                host.control.consents.insert(committee, consents);
+                Ok(())
+            }
             Command::Carve { prefix } => lead.carve(prefix, replica),
             Command::Transfer { to, .. } => {
                 let member =

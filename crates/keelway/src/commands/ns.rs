@@ -55,6 +55,8 @@ pub enum Command {
     Resume(super::resume::Args),
     /// Put a namespace on chosen nodes, as the operator of the node that leads it
     Move(super::operate::relocate::Args),
+    /// Allow a move that gives one operator a majority of the seats, as an owner or a steward
+    Consent(super::operate::relocate::Destination),
     /// Make a name stand for somebody else's namespace, in this profile
     Alias { name: String, ns: NsId },
 }
@@ -244,6 +246,7 @@ impl Command {
             Self::Create(args) => return args.run(context, out).await,
             Self::Resume(args) => return args.run(context, out).await,
             Self::Move(args) => return args.run(context, out).await,
+            Self::Consent(destination) => return destination.consent(context, out).await,
             Self::Show { ns } => return show(context, out, context.ns(&ns)?).await,
             Self::Policy { ns, keys } => return policy(context, out, context.ns(&ns)?, keys).await,
             Self::Set { ns, settings, delivery } => {

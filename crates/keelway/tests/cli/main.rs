@@ -7,6 +7,7 @@ mod exports;
 mod fates;
 mod founders;
 mod input;
+mod moves;
 mod output;
 mod proposals;
 mod relay;

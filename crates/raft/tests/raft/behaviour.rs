@@ -222,12 +222,15 @@ fn a_transfer_waits_for_its_target_and_gives_up_on_a_dead_one() {
 #[test]
 fn changes_go_one_at_a_time_and_rejoins_never_wait_for_them() {
     let mut world = World::led_by_a(&[A, B, C]);
-    let join = |raft: &mut Raft<Name>, now| raft.enter_joint(now, vec![B, C, D]);
+    let join = |raft: &mut Raft<Name>, now| raft.enter_joint(now, vec![B, C, D], Default::default());
     assert_eq!(world.act(B, join), Err(ChangeError::NotLeader));
     assert_eq!(world.act(A, join), Err(ChangeError::NotCaughtUp));
     assert_eq!(world.act(A, Raft::leave_joint), Err(ChangeError::NotJoint));
     assert_eq!(world.act(A, |raft, now| raft.set_learners(now, vec![B])), Err(ChangeError::Malformed));
-    assert_eq!(world.act(A, |raft, now| raft.enter_joint(now, vec![])), Err(ChangeError::Malformed));
+    assert_eq!(
+        world.act(A, |raft, now| raft.enter_joint(now, vec![], Default::default())),
+        Err(ChangeError::Malformed)
+    );
     world.add_learners(A, &[D]);
     world.only(&[A, B]);
     world.act(A, join).unwrap();

@@ -107,7 +107,11 @@ fn nonsense_from_members_causes_no_panic() {
                 2 => raft.compact(index, 0),
                 3 => _ = raft.propose(now, Bytes::new()),
                 4 => _ = raft.set_learners(now, nonsense.names()),
-                5 => _ = raft.enter_joint(now, nonsense.names()).or_else(|_| raft.leave_joint(now)),
+                5 => {
+                    _ = raft
+                        .enter_joint(now, nonsense.names(), Default::default())
+                        .or_else(|_| raft.leave_joint(now))
+                }
                 6..9 => raft.checked(now, index),
                 9..12 => raft.flushed(now, u64::MAX),
                 12 => {

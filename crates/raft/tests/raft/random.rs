@@ -158,7 +158,7 @@ impl Run {
         } else {
             let kept = config.voters.sample(&mut self.rng, self.size - config.learners.len());
             let voters = kept.chain(&config.learners).copied().collect();
-            self.world.input(leader, |raft, now| raft.enter_joint(now, voters));
+            self.world.input(leader, |raft, now| raft.enter_joint(now, voters, Default::default()));
         }
     }
 

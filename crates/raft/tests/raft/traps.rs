@@ -59,7 +59,7 @@ fn trap_11_one_half_of_a_joint_configuration_cannot_commit() {
         let mut world = World::led_by_a(&[A, B, C]);
         world.add_learners(A, &[D, E]);
         world.only(&[A, D, E]);
-        world.act(A, |raft, now| raft.enter_joint(now, vec![A, D, E])).unwrap();
+        world.act(A, |raft, now| raft.enter_joint(now, vec![A, D, E], Default::default())).unwrap();
         world.write(A, "x");
         world.only(&[B, C]);
         try_to_write_then_heal(world)
@@ -348,7 +348,7 @@ fn trap_26_a_learner_gets_committed_entries_only() {
         let mut world = World::led_by_a(&[A, B, C]);
         world.add_learners(A, &[D]);
         world.only(&[B, C, D]);
-        world.act(A, |raft, now| raft.enter_joint(now, vec![B, C, D])).unwrap();
+        world.act(A, |raft, now| raft.enter_joint(now, vec![B, C, D], Default::default())).unwrap();
         world.lose(|packet| packet.to == B && packet.carries_entries());
         assert!(world.elect(C));
         world.crash(C);

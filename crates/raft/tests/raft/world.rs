@@ -311,7 +311,7 @@ impl World {
     }
 
     pub fn change_voters(&mut self, leader: Name, voters: &[Name]) {
-        self.act(leader, |raft, now| raft.enter_joint(now, voters.to_vec()))
+        self.act(leader, |raft, now| raft.enter_joint(now, voters.to_vec(), Default::default()))
             .expect("newcomers have caught up");
         self.act(leader, Raft::leave_joint).expect("the joint configuration has committed");
         self.run(ms(10));

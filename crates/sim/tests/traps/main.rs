@@ -45,6 +45,7 @@ mod repair;
 mod restarts;
 mod restless;
 mod revivals;
+mod seizures;
 mod senders;
 mod shrinking;
 mod signatures;

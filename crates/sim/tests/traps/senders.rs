@@ -37,6 +37,8 @@ const SENDERS: &[(Sender, &[&str], &[&str])] = &[
     (Anybody, &["Join"], &["Elsewhere"]),
     (Member, &["Raft"], &["Missing", "Chain", "Raft"]),
     (Member, &["Forward"], &["Raft"]),
+    (Member, &["Approved"], &[]),
+    (Leader, &["Propose"], &[]),
     (Member, &["Signed", "Serving", "Echo", "Echoed", "Distance", "Unfollowed", "Viable"], &[]),
     (Member, &["Inherited", "OldUse"], &[]),
     (Member, &["Missing", "WhoIs", "Introduce", "Admit", "Dismiss", "Fetch"], &[]),

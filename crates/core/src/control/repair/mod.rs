@@ -114,7 +114,7 @@ impl Census {
     }
 }
 
-fn is_shared(committee: Prefix) -> bool {
+pub(crate) fn is_shared(committee: Prefix) -> bool {
     committee.bit_len() < Prefix::WHOLE_ID_BITS
 }
 

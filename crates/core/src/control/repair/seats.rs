@@ -1,10 +1,10 @@
 //! Which IDs a committee keeps, and which nodes it sits on.
 
 use super::{Care, Review, is_shared};
-use crate::Event;
 use crate::host::Host;
 use crate::lead::Lead;
 use crate::replica::Replica;
+use crate::{CommandError, Event};
 use keelway_format::{DiskId, Member, Placement, Prefix, PublicKey};
 use keelway_marks::{mark, rule};
 use keelway_roster::Standing;
@@ -71,7 +71,7 @@ impl Review<'_> {
         };
         // Splitting first means that each move copies only what will stay.
         let tidy = is_calm && split.is_none() && !replica.ledger.pinned;
-        let Some((plan, why)) = self.plan(lead, replica, scale, tidy, host) else {
+        let Some((plan, why)) = self.approvable_plan(lead, replica, scale, tidy, host) else {
             lead.care.absent_asked_at = None;
             return false;
         };
@@ -79,6 +79,45 @@ impl Review<'_> {
             self.carry_out(&plan, why, scale, lead, replica, host);
         }
         true
+    }
+
+    /// The best plan that the members can approve. One that they no longer can is called off.
+    fn approvable_plan(
+        &mut self,
+        lead: &Lead,
+        replica: &Replica,
+        scale: Scale,
+        tidy: bool,
+        host: &mut Host,
+    ) -> Option<(Plan, &'static str)> {
+        let mut favoured = Vec::new();
+        while let Some((plan, why)) = self.plan(lead, replica, (scale, tidy), &favoured, host) {
+            match replica.judge_move(&plan.members, host) {
+                Ok(()) => return Some((plan, why)),
+                Err(CommandError::NeedsConsent(operator)) if !favoured.contains(&operator) => {
+                    favoured.push(operator)
+                }
+                Err(why) => {
+                    self.unfinished |= why == CommandError::Busy;
+                    break;
+                }
+            }
+        }
+        let nodes = |members: &[Member]| Vec::from_iter(members.iter().map(|member| member.node));
+        let (present, aim) = (&replica.raft.config().voters, replica.aimed_at());
+        let is_hopeless = |host: &mut Host| {
+            matches!(
+                replica.judge_move(&nodes(aim), host),
+                Err(CommandError::NeedsConsent(_) | CommandError::WrongSize(_))
+            )
+        };
+        let is_under_way = aim.len() != present.len() || aim.iter().any(|member| !present.contains(member));
+        (is_under_way
+            && (!favoured.is_empty() || is_hopeless(host))
+            && rule("core.unapprovable_moves_are_called_off"))
+        .then(|| {
+            (Plan { members: nodes(present), newcomers: Vec::new() }, "the members cannot approve the move")
+        })
     }
 
     /// A chosen member that is let go never comes back, and it may seem absent only because it has not been asked
@@ -101,12 +140,13 @@ impl Review<'_> {
         now < *lead.care.absent_asked_at.get_or_insert(now) + 4 * host.tuning.repair.soon()
     }
 
+    /// The `favoured` operators get no more seats, and are the first to lose one.
     fn plan(
         &self,
         lead: &Lead,
         replica: &Replica,
-        scale: Scale,
-        tidy: bool,
+        (scale, tidy): (Scale, bool),
+        favoured: &[PublicKey],
         host: &Host,
     ) -> Option<(Plan, &'static str)> {
         let (roster, members) = (&host.control.folded.roster, replica.aimed_at());
@@ -151,11 +191,13 @@ impl Review<'_> {
         let seat = |member: &Member| {
             let load =
                 if let Scale::Room(_) = scale { u32::MAX } else { self.load(&member.node, scale, host) };
+            let node = &roster.nodes.get(&member.node)?.info;
             Some(Seat {
-                node: &roster.nodes.get(&member.node)?.info,
+                node,
                 load,
                 reluctant: must_go(member).is_some(),
-                is_absent: is_absent(member, replica, host) && rule("core.absent_members_go_first"),
+                is_absent: (is_absent(member, replica, host) && rule("core.absent_members_go_first"))
+                    || favoured.contains(&node.operator),
                 is_outgrown: false,
             })
         };
@@ -168,6 +210,8 @@ impl Review<'_> {
         let nodes = self.shortlist.iter().chain(by_site.take(super::SHORTLIST)).chain(on_new_disk);
         let mut candidates: Vec<Seat> =
             nodes.filter_map(|node| self.candidate(node, scale, replica, host)).collect();
+        let is_renewed = |one: &Seat| members.iter().any(|member| member.node == one.node.key);
+        candidates.retain(|one| !favoured.contains(&one.node.operator) || is_renewed(one));
         for candidate in candidates.iter_mut().filter(|_| rule("core.outgrown_nodes_are_spares")) {
             let is_same =
                 |disk: &DiskId| *disk == candidate.node.disk || !rule("core.new_disks_are_not_outgrown");
@@ -176,9 +220,8 @@ impl Review<'_> {
             candidate.reluctant |= candidate.is_outgrown;
         }
         // A chosen node that has a new disk takes its own seat again, however the members are spread.
-        let is_chosen = |one: &Seat| members.iter().any(|member| member.node == one.node.key);
-        if replica.ledger.pinned && candidates.iter().any(is_chosen) && rule("core.repairs_keep_the_pin") {
-            candidates.retain(is_chosen);
+        if replica.ledger.pinned && candidates.iter().any(is_renewed) && rule("core.repairs_keep_the_pin") {
+            candidates.retain(is_renewed);
         }
 
         let usual = usize::from(host.directory.genesis().settings.members);

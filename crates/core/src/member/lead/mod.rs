@@ -84,6 +84,7 @@ pub(crate) struct Lead {
     held_aim: Option<Vec<Member>>,
     /// The learners that it has dropped, and has yet to tell.
     dismissed: Vec<Member>,
+    pub approvals: crate::member::approval::Approvals,
 }
 
 impl Lead {
@@ -115,6 +116,7 @@ impl Lead {
             owes_pin: false,
             held_aim: None,
             dismissed: Vec::new(),
+            approvals: Default::default(),
         }
     }
 

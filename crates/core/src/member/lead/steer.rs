@@ -8,6 +8,7 @@ use super::Lead;
 use crate::CommandError;
 use crate::batch::Op;
 use crate::host::Host;
+use crate::member::approval::Approvals;
 use crate::message::MemberMessage;
 use crate::replica::{Replica, charter};
 use keelway_format::{Charter, Member, NsId, Placement, Prefix, PublicKey, limits};
@@ -149,6 +150,7 @@ impl Lead {
             return Err(CommandError::Drained(*node));
         }
         let members = self.seats(nodes, replica, host)?;
+        replica.judge_move(nodes, host)?;
         self.owes_pin &= rule("core.repeated_moves_wait_once");
         self.keep_aim(members, replica, host);
         Ok(())
@@ -232,7 +234,7 @@ impl Lead {
             && !carving
             && !aiming
             && !self.owes_pin
-            && move_on(replica, &mut self.dismissed, host)
+            && move_on(replica, &mut self.dismissed, &mut self.approvals, host)
         {
             replica.wake_by(host.now.elapsed);
         }
@@ -246,7 +248,12 @@ impl Lead {
 }
 
 /// Takes the next step toward the aim, if it can be taken now.
-fn move_on(replica: &mut Replica, dismissed: &mut Vec<Member>, host: &mut Host) -> bool {
+fn move_on(
+    replica: &mut Replica,
+    dismissed: &mut Vec<Member>,
+    approvals: &mut Approvals,
+    host: &mut Host,
+) -> bool {
     let (now, config, aim) = (host.now.elapsed, replica.raft.config(), &replica.ledger.aim);
     if !replica.is_moving() {
         return false;
@@ -265,8 +272,11 @@ fn move_on(replica: &mut Replica, dismissed: &mut Vec<Member>, host: &mut Host) 
         let stepped = replica.raft.set_learners(now, newcomers);
         dismissed.extend(dropped.into_iter().filter(|_| stepped.is_ok()));
         stepped
-    } else if replica.raft.muster(now, aim) {
-        replica.raft.enter_joint(now, aim.clone())
+    } else if let aim = aim.clone()
+        && let Some(body) = approvals.gather(replica, host)
+        && replica.raft.muster(now, &aim)
+    {
+        replica.raft.enter_joint(now, aim, body)
     } else {
         replica.wake_by(now + host.tuning.raft.step_down);
         return false;

@@ -211,6 +211,12 @@ impl Replica {
             MemberMessage::Certified(certificate) if is_leader => {
                 self.certifier.on_certified(&certificate, &self.raft)
             }
+            MemberMessage::Propose(proposal, consents) if is_leader => {
+                self.on_proposal(from, *proposal, consents, host)
+            }
+            MemberMessage::Approved(approval) if self.raft.config().is_voter(from) => {
+                self.lead.iter_mut().for_each(|lead| lead.approvals.hear(from, approval))
+            }
             MemberMessage::Survey if is_leader => self.measure_distances(host),
             MemberMessage::Echo(sent_us) => {
                 host.out.post(self.envelope(from), MemberMessage::Echoed(sent_us))
@@ -299,8 +305,9 @@ impl Replica {
         {
             crate::repair::warn(from.node, host);
         }
-        let mut too_early = false;
-        if let keelway_raft::Message::Append { term, prev_index, entries, commit, .. } = &mut message
+        let (mut too_early, mut is_unapproved) = (false, false);
+        if let keelway_raft::Message::Append { term, prev_index, prev_term, entries, commit, .. } =
+            &mut message
             && !entries.is_empty()
         {
             host.link.liveness.expect(from.node, now, &host.tuning);
@@ -310,11 +317,16 @@ impl Replica {
             if *term >= self.raft.term() && *prev_index <= self.raft.last_index() {
                 let settled = usize::try_from(commit.saturating_sub(*prev_index)).unwrap_or(usize::MAX);
                 too_early = self.has_future_batch(entries, *term, settled, host);
+                is_unapproved = !self.may_append((*prev_index, *prev_term), entries, host);
             }
         }
-        if too_early {
-            mark("core.leader_clock_ahead");
-            host.out.event(Event::ClockAhead(from.node));
+        if too_early || is_unapproved {
+            mark(if too_early { "core.leader_clock_ahead" } else { "core.change_of_voters_refused" });
+            host.out.event(if too_early {
+                Event::ClockAhead(from.node)
+            } else {
+                Event::Unapproved(self.committee, from.node)
+            });
             self.shunned = Some((from, now + SHUN_FOR));
             return self.raft.suspect(now, Vacancy::Rejection);
         }
@@ -363,7 +375,7 @@ impl Replica {
         let held = held.filter(|_| rule("core.clock_judges_only_rises")).unwrap_or_default();
         let mut latest = host.now.wall.max(held);
         entries.iter().enumerate().any(|(at, entry)| {
-            let (before, time) = (latest, Batch::time_of(&entry.data).unwrap_or_default());
+            let (before, time) = (latest, Batch::time_of(&Batch::bytes_of(entry)).unwrap_or_default());
             latest = latest.max(time);
             // A log that is ahead runs on by itself, and this member cannot know for how long between two batches.
             let ahead_ms = before.0.saturating_sub(host.now.wall.0).min(RUN_ON_MS);
@@ -577,6 +589,7 @@ impl Replica {
     /// Lets go of everything outside itself, as it is about to be dropped.
     pub fn retire(mut self, host: &mut Host) {
         self.rewind(host);
+        host.control.consents.remove(&self.committee);
         host.link.liveness.watch(&mut self.watched, None, host.now.elapsed, &host.tuning);
         if let Some(lead) = self.lead.take() {
             self.raft.resign(host.now.elapsed);

@@ -28,7 +28,12 @@ pub(super) struct Slot {
 
 impl Slot {
     pub fn new(entry: &Entry<Member>, placed: Placed) -> Self {
-        Self { term: entry.term, placed, candidate: Candidate::new(entry.data.clone()), growths: Vec::new() }
+        Self {
+            term: entry.term,
+            placed,
+            candidate: Candidate::new(Batch::bytes_of(entry)),
+            growths: Vec::new(),
+        }
     }
 
     /// None for Raft's own entries.

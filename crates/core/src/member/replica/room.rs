@@ -57,7 +57,7 @@ pub(super) struct Room {
 }
 
 fn has_data(entry: &Entry<Member>) -> bool {
-    Batch::parse(entry.data.clone()).is_ok_and(|batch| batch.has_data())
+    Batch::parse(Batch::bytes_of(entry)).is_ok_and(|batch| batch.has_data())
 }
 
 impl Room {

@@ -1,37 +1,65 @@
-//! `keelway ns move`.
+//! `keelway ns move` and `keelway ns consent`.
 
 use crate::{context::Context, exit::Exit, print::Out};
 use anyhow::{Result, ensure};
+use keelway_client::ReadError;
 use keelway_devnet::Devnet;
-use keelway_format::limits;
+use keelway_format::{Consent, Move, NsId, limits};
 use keelway_node::Config;
 use keelway_ops::{AdminPort, relocate, survey};
 use serde_json::json;
 use std::{collections::BTreeSet, path::PathBuf};
 
 #[derive(clap::Args)]
-pub struct Args {
+pub struct Destination {
     /// A namespace's name or ID
     ns: String,
     /// The nodes that are to order it, with commas
     #[arg(long, value_name = "NODE", required = true, value_delimiter = ',')]
     to: Vec<String>,
+}
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    destination: Destination,
+    /// What `ns consent` printed for an owner or a steward. The key that signs here consents too
+    #[arg(long, value_name = "TEXT", value_delimiter = ',')]
+    consent: Vec<Consent>,
     /// The settings of the node that leads it now, or of several [default: the dev network's, or else node.toml]
     #[arg(long, value_name = "FILE", value_delimiter = ',', env = "KEELWAY_NODE_CONFIG")]
     config: Vec<PathBuf>,
 }
 
-impl Args {
-    pub async fn run(self, context: &Context, out: &mut Out) -> Result<Exit> {
-        let (ns, client, http) = (context.ns(&self.ns)?, context.client()?, super::http(context));
-        let book = survey::book(client, &http).await?;
-        let nodes = self.to.iter().map(|name| survey::find(&book, name)).collect::<Result<Vec<_>>>()?;
-        let keys: Vec<_> = nodes.iter().map(|node| node.key).collect();
-        let fits = BTreeSet::from_iter(&keys).len() == keys.len() && keys.len() % 2 == 1;
+impl Destination {
+    async fn find(&self, context: &Context) -> Result<(NsId, Vec<survey::Node>)> {
+        let ns = context.ns(&self.ns)?;
+        let book = survey::book(context.client()?, &super::http(context)).await?;
+        let find = |name: &String| survey::find(&book, name).cloned();
+        let nodes = self.to.iter().map(find).collect::<Result<Vec<_>>>()?;
+        let distinct = BTreeSet::from_iter(nodes.iter().map(|node| node.key)).len();
         ensure!(
-            fits && (3..=limits::MEMBERS).contains(&keys.len()),
+            distinct == nodes.len() && distinct % 2 == 1 && (3..=limits::MEMBERS).contains(&distinct),
             Exit::Usage.because("name 3, 5 or 7 different nodes")
         );
+        Ok((ns, nodes))
+    }
+
+    pub async fn consent(self, context: &Context, out: &mut Out) -> Result<Exit> {
+        let (signer, client, (ns, nodes)) = (context.signer()?, context.client()?, self.find(context).await?);
+        ensure!(client.locate(ns).await?.size > 0, ReadError::NotFound);
+        let keys: Vec<_> = nodes.iter().map(|node| node.key).collect();
+        let consent = relocate::next_move(client, ns, &keys)?.sign(&signer.key);
+        out.result(&json!({"ns": ns, "consent": consent.to_string()}), consent)?;
+        Ok(Exit::Done)
+    }
+}
+
+impl Args {
+    pub async fn run(self, context: &Context, out: &mut Out) -> Result<Exit> {
+        let (client, http, (ns, nodes)) =
+            (context.client()?, super::http(context), self.destination.find(context).await?);
+        let keys: Vec<_> = nodes.iter().map(|node| node.key).collect();
         for node in &nodes {
             let answer = http.get::<serde_json::Value>(&node.url, "/v1/network").await;
             ensure!(
@@ -42,7 +70,11 @@ impl Args {
         let files = if self.config.is_empty() { default_configs(context)? } else { self.config };
         let admin = |file: &PathBuf| AdminPort::of(&Config::read(file)?, http.clone());
         let admins = files.iter().map(admin).collect::<Result<Vec<_>>>()?;
-        relocate::to(client, &admins, ns, &keys).await?;
+        let signer = context.key_name().map(|_| context.signer()).transpose()?;
+        let consents = |asked: &Move| {
+            signer.iter().map(|signer| asked.sign(&signer.key)).chain(self.consent.iter().copied()).collect()
+        };
+        relocate::to(client, &admins, ns, &keys, consents).await?;
         let names: Vec<_> = nodes.iter().map(|node| &*node.name).collect();
         out.result(&json!({"ns": ns, "members": names}), format_args!("moved to {}", names.join(", ")))?;
         Ok(Exit::Done)

@@ -1,0 +1,258 @@
+//! Keeps a leader from giving the committee to itself, or to its operator.
+//!
+//! A move begins only once a majority of the present members have signed it, each by its own copy of the roster. The
+//! joint entry carries those approvals as its body. A member appends no other change of voters, and never objects to
+//! one that has them, since a joint charter cannot be withdrawn. `journal/approving-moves.md` has the reasons.
+
+use crate::host::Host;
+use crate::message::MemberMessage;
+use crate::replica::{Replica, charter};
+use crate::{CommandError, repair};
+use keelway_format::{Consent, Member, Move, NodeInfo, Owners, PublicKey, decode};
+use keelway_marks::{mark, rule};
+use keelway_raft::{Config, Entry, Index};
+use keelway_roster::shares;
+use std::time::Duration;
+
+fn majority_of(members: &[Member]) -> Owners {
+    Owners::new(members.len() as u8 / 2 + 1, members.iter().map(|member| member.node).collect())
+}
+
+impl Replica {
+    fn move_from(
+        &self,
+        config: &Config<Member>,
+        nodes: impl IntoIterator<Item = PublicKey>,
+        host: &Host,
+    ) -> Move {
+        Move::new(host.directory.network(), self.committee, config.generation, nodes)
+    }
+
+    /// This member's own word on a move to `nodes`. A refusal may turn into an approval once the nodes that stand in
+    /// its way have stayed silent, so each call asks them.
+    pub fn judge_move(&self, nodes: &[PublicKey], host: &mut Host) -> Result<(), CommandError> {
+        self.judge_move_from(self.raft.config(), nodes, host)
+    }
+
+    fn judge_move_from(
+        &self,
+        config: &Config<Member>,
+        nodes: &[PublicKey],
+        host: &mut Host,
+    ) -> Result<(), CommandError> {
+        if !rule("core.moves_are_judged") {
+            return Ok(());
+        }
+        let Err(objection) =
+            self.check_size(config, nodes, host).and_then(|()| check_shares(config, nodes, host))
+        else {
+            return Ok(());
+        };
+        let Some(consents) = host.control.consents.get(&self.committee).cloned() else {
+            return Err(objection);
+        };
+        let stewards = host.control.folded.roster.admissions.stewards().cloned();
+        let asked = self.move_from(config, nodes.iter().copied(), host);
+        let allows =
+            |signers: Option<Owners>| signers.is_some_and(|signers| asked.is_allowed_by(&signers, &consents));
+        if allows(stewards) || allows(self.own_policy(host, |policy| policy.owners().clone())?) {
+            mark("core.move_has_consent");
+            return Ok(());
+        }
+        Err(objection)
+    }
+
+    /// Reads the policy of the namespace whose own committee this is. One that sleeps is woken, for a later call.
+    fn own_policy<T>(
+        &self,
+        host: &mut Host,
+        read: impl FnOnce(&keelway_log::Policy) -> T,
+    ) -> Result<Option<T>, CommandError> {
+        if repair::is_shared(self.committee) {
+            return Ok(None);
+        }
+        if !self.is_checked() || self.applied == 0 {
+            return Err(CommandError::Busy);
+        }
+        let (ns, now) = (*self.committee.ids().start(), host.now.elapsed);
+        let tip = host.spaces.want(ns, self.committee, self.clock.tip, now, &mut host.storage);
+        Ok(tip.ok_or(CommandError::Busy)?.log.policy().map(read))
+    }
+
+    /// A committee shrinks only to the size that its namespace, or else the network, asks for.
+    fn check_size(
+        &self,
+        config: &Config<Member>,
+        nodes: &[PublicKey],
+        host: &mut Host,
+    ) -> Result<(), CommandError> {
+        if nodes.len() >= config.voters.len() {
+            return Ok(());
+        }
+        let asked = self.own_policy(host, |policy| policy.placement().members)?.flatten();
+        let asked = usize::from(asked.unwrap_or(host.directory.genesis().settings.members));
+        if nodes.len() >= asked { Ok(()) } else { Err(CommandError::WrongSize(asked)) }
+    }
+
+    pub(super) fn on_proposal(
+        &self,
+        leader: Member,
+        proposal: Move,
+        consents: Vec<Consent>,
+        host: &mut Host,
+    ) {
+        let config = self.raft.config();
+        if proposal != self.move_from(config, proposal.nodes.iter().copied(), host) || config.is_joint() {
+            return;
+        }
+        if !consents.is_empty() {
+            host.control.consents.insert(self.committee, consents);
+        }
+        if self.judge_move(&proposal.nodes, host).is_ok() {
+            host.out.post(self.envelope(leader), MemberMessage::Approved(proposal.sign(&host.key)));
+        }
+    }
+
+    /// Whether every change of voters among a leader's entries may be appended. The leader's commit index is only its
+    /// word, and counts for nothing here.
+    pub(super) fn may_append(
+        &self,
+        (prev_index, prev_term): (Index, u64),
+        entries: &[Entry<Member>],
+        host: &mut Host,
+    ) -> bool {
+        if entries.iter().all(|entry| entry.config.is_none()) || !rule("core.changes_of_voters_are_checked") {
+            return true;
+        }
+        // Raft keeps the entries that it has, whatever the leader says of them now, and takes none after one that it lacks.
+        let has = |index: Index, term: u64| {
+            let own = self.raft.base_at(index);
+            own.index > index || (own.index, own.term) == (index, term)
+        };
+        if !has(prev_index, prev_term) || self.raft.last_index() == 0 {
+            return true;
+        }
+        let kept =
+            entries.iter().zip(prev_index + 1..).take_while(|(entry, index)| has(*index, entry.term)).count();
+        let mut before = self.raft.config_at(prev_index + kept as Index);
+        entries[kept..].iter().all(|entry| {
+            let Some(after) = entry.config.as_deref() else { return true };
+            self.may_follow(std::mem::replace(&mut before, after), after, &entry.data, host)
+        })
+    }
+
+    fn may_follow(
+        &self,
+        before: &Config<Member>,
+        after: &Config<Member>,
+        body: &[u8],
+        host: &mut Host,
+    ) -> bool {
+        if after.generation == before.generation {
+            return after.voters == before.voters && after.outgoing == before.outgoing;
+        }
+        if before.generation.checked_add(1) != Some(after.generation) {
+            return false;
+        }
+        if before.is_joint() {
+            return after.voters == before.voters && !after.is_joint();
+        }
+        let asked = self.move_from(before, after.voters.iter().map(|member| member.node), host);
+        let approvals: Vec<Consent> = decode(body).unwrap_or_default();
+        // An entry of 0.4.0 or earlier has no approvals.
+        after.outgoing == before.voters
+            && (asked.is_allowed_by(&majority_of(&before.voters), &approvals)
+                || host.directory.charter(&self.committee, after.generation)
+                    == Some(&charter(self.committee, after))
+                || self.judge_move_from(before, &asked.nodes, host).is_ok())
+    }
+}
+
+fn check_shares(config: &Config<Member>, nodes: &[PublicKey], host: &mut Host) -> Result<(), CommandError> {
+    let (roster, reports) = (&host.control.folded.roster, &host.control.reports);
+    let listed = |node: &PublicKey| {
+        let info = roster.nodes.get(node).map(|listing| &listing.info).or_else(|| host.nodes.get(node));
+        info.ok_or(CommandError::UnknownNode(*node))
+    };
+    // A present member that is no longer listed counts for no operator's share.
+    let present: Vec<&NodeInfo> =
+        config.voters.iter().filter_map(|member| listed(&member.node).ok()).collect();
+    let next: Vec<&NodeInfo> = nodes.iter().map(listed).collect::<Result<_, _>>()?;
+    let may_sit =
+        roster.nodes.values().filter(|listing| listing.standing.may_sit()).map(|listing| &listing.info);
+    let is_usable = |node: &&NodeInfo| {
+        !reports.is_nearly_full(&node.key) && !reports.is_dead(&node.key, &[], Duration::ZERO, host)
+    };
+    let Some(operator) = shares::gainer(&present, &next, may_sit.clone().filter(is_usable)) else {
+        // A node that is not asked is forgotten, and would then count as usable again.
+        let gone: Vec<PublicKey> = may_sit.map(|node| node.key).filter(|node| reports.owes(node)).collect();
+        ask(&gone, host);
+        return Ok(());
+    };
+    mark("core.move_would_favour_an_operator");
+    let others = may_sit.filter(|node| node.operator != operator && !nodes.contains(&node.key));
+    let answers =
+        |node: &&NodeInfo| is_usable(node) && reports.latest(&node.key).is_some() && !reports.owes(&node.key);
+    let asked: Vec<PublicKey> = match others.clone().find(answers) {
+        Some(node) => vec![node.key],
+        None => others.map(|node| node.key).collect(),
+    };
+    ask(&asked, host);
+    Err(CommandError::NeedsConsent(operator))
+}
+
+fn ask(nodes: &[PublicKey], host: &mut Host) {
+    let (every, size) = (host.tuning.repair.review_every, host.control.folded.roster.size);
+    nodes
+        .iter()
+        .for_each(|node| host.control.reports.ask(*node, every, size, host.now.elapsed, &mut host.out));
+}
+
+/// The approvals that a leader has for the move that it aims at.
+#[derive(Default)]
+pub(crate) struct Approvals {
+    proposal: Option<Move>,
+    signed: Vec<Consent>,
+    ask_at: Duration,
+}
+
+impl Approvals {
+    /// The body of the joint entry, once a majority has approved the aim. Until then it keeps asking.
+    pub fn gather(&mut self, replica: &mut Replica, host: &mut Host) -> Option<bytes::Bytes> {
+        let (config, now) = (replica.raft.config(), host.now.elapsed);
+        let proposal = replica.move_from(config, replica.aimed_at().iter().map(|member| member.node), host);
+        if self.proposal.as_ref() != Some(&proposal) {
+            *self = Self { proposal: Some(proposal.clone()), ..Self::default() };
+        }
+        let majority = config.voters.len() / 2 + 1;
+        if self.signed.len() < majority && self.ask_at <= now {
+            self.ask_at = now + host.tuning.repair.soon();
+            let consents = host.control.consents.get(&replica.committee).cloned().unwrap_or_default();
+            let awaited: Vec<Member> =
+                config.voters.iter().copied().filter(|voter| !self.has(voter.node)).collect();
+            for voter in awaited {
+                host.out.post(
+                    replica.envelope(voter),
+                    MemberMessage::Propose(Box::new(proposal.clone()), consents.clone()),
+                );
+            }
+        }
+        if self.signed.len() < majority {
+            replica.wake_by(self.ask_at);
+            return None;
+        }
+        Some(keelway_format::encode(&self.signed).into())
+    }
+
+    fn has(&self, node: PublicKey) -> bool {
+        self.signed.iter().any(|approval| approval.key == node)
+    }
+
+    /// Takes the answer of a present voter.
+    pub fn hear(&mut self, voter: Member, approval: Consent) {
+        let is_new = approval.key == voter.node && !self.has(voter.node);
+        if is_new && self.proposal.as_ref().is_some_and(|proposal| proposal.is_signed(&approval)) {
+            self.signed.push(approval);
+        }
+    }
+}
