@@ -38,6 +38,8 @@ pub(crate) struct Truth {
     ahead_ms: BTreeMap<usize, i64>,
     /// The nodes whose clocks have been slow.
     slow: BTreeSet<usize>,
+    /// Once a decree is signed, a floor may fall and a reader may diverge.
+    pub has_decree: bool,
 }
 
 impl Truth {
@@ -118,7 +120,7 @@ impl World {
             _ => return,
         };
         let Some(&(ns, known)) = self.truth.queries.get(&(session, *tag)) else { return };
-        if lowest < known {
+        if lowest < known && !self.truth.has_decree {
             return self.fail(Failure::FloorFell { ns, from: known, to: lowest });
         }
         if matches!(reply, Reply::Declined { .. }) {

@@ -6,7 +6,7 @@ use crate::trace::say;
 use crate::world::{Event, Failure, World, url_of};
 use keelway_check::{Ask, ClientId, ReaderId};
 use keelway_format::wire::{Reply, Request, Tag};
-use keelway_format::{Certified, Entry, Head, NsId, Seq, Time, decode, encode};
+use keelway_format::{Certified, Entry, Era, Head, NsId, Seq, Time, decode, encode};
 use keelway_protocol::{
     self as protocol, Access, Answer, Client, Command, Config, Conn, Fault, Id, Input, Now, Outcome, Output,
     Question, ReadError, Start, Trust, Written,
@@ -39,6 +39,8 @@ pub struct Reading {
     /// The last entry read, or the one before the first that is wanted.
     pub at: Seq,
     pub entries: Vec<Entry>,
+    /// The era under which each of them was certified.
+    pub eras: Vec<Era>,
     pub end: Option<Result<(), ReadError>>,
     reader: ReaderId,
 }
@@ -53,6 +55,8 @@ pub struct Calls {
     pub written: BTreeMap<Id, Written>,
     pub answers: BTreeMap<Id, Result<Answer, ReadError>>,
     pub readings: BTreeMap<Id, Reading>,
+    /// The open calls of the stewards' tools, each with how it has ended.
+    pub(crate) tools: BTreeMap<Socket, Option<Option<Reply>>>,
 }
 
 impl World {
@@ -104,8 +108,17 @@ impl World {
                 };
                 let (ns, follows) = (read.ns, read.follow && read.to.is_none());
                 let reader = self.record.reader(EVERYONE, ns, key, from);
-                let reading =
-                    Reading { user, ns, follows, head: None, at: 0, entries: Vec::new(), end: None, reader };
+                let reading = Reading {
+                    user,
+                    ns,
+                    follows,
+                    head: None,
+                    at: 0,
+                    entries: Vec::new(),
+                    eras: Vec::new(),
+                    end: None,
+                    reader,
+                };
                 self.calls.readings.insert(id, reading);
                 self.calls.asks.insert(id, self.record.ask(EVERYONE, ns));
             }
@@ -266,6 +279,7 @@ impl World {
                 self.record.read(reading.reader, &batch.entries);
                 reading.at = batch.entries.last().map_or(reading.at, |entry| entry.seq);
                 reading.entries.extend(batch.entries);
+                reading.eras.resize(reading.entries.len(), batch.page.head.certificate.statement.era());
                 let wait = self.dice.around(self.plan.read, self.plan.stray);
                 self.after(wait, Event::UserInput(user, Box::new(consumed)));
             }
@@ -296,6 +310,7 @@ impl World {
         match error {
             ReadError::NotFound => self.told(id, 0),
             ReadError::Fork(_) if self.users[user].is_shown_forks => {}
+            ReadError::Diverged { .. } if self.truth.has_decree => {}
             ReadError::Fork(_) | ReadError::Diverged { .. } | ReadError::Behind { .. } => {
                 self.fail(Failure::Forked { user, why: error.to_string() });
             }
@@ -304,6 +319,9 @@ impl World {
     }
 
     pub(crate) fn user_receives(&mut self, user: usize, from: Party, socket: Socket, mut bytes: Vec<u8>) {
+        if self.tool_hears(socket, Some(&bytes)) {
+            return;
+        }
         if let Some((conn, _)) = self.users[user].link.filter(|link| link.1 == socket) {
             self.users[user].was_lied_to |=
                 matches!(from, Party::Node(node) if self.lie_as_gateway(node, &mut bytes));
@@ -318,6 +336,7 @@ impl World {
     }
 
     pub(crate) fn user_loses(&mut self, user: usize, socket: Socket) {
+        self.tool_hears(socket, None);
         if let Some((conn, _)) = self.users[user].link.take_if(|link| link.1 == socket) {
             self.feed_user(user, Input::Closed(conn, "the connection ended".into()));
         }

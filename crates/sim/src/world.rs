@@ -36,8 +36,6 @@ pub(crate) const PATIENCE: Duration = ms(60_000);
 pub enum Failure {
     #[error("a promise is broken: {0}")]
     Broken(Report),
-    #[error("entry {seq} of {ns:?} was saved, and {how}")]
-    Lost { ns: NsId, seq: Seq, how: &'static str },
     #[error("n{node} acknowledged a write under {signers} signatures, when it was on {disks} disks")]
     AckBeforeDisk { node: usize, signers: usize, disks: usize },
     #[error("n{node} leads term {term} of {committee}, which was led before")]
@@ -60,6 +58,10 @@ pub enum Failure {
     Stopped { node: usize, why: String },
     #[error("n{node} sends a message of {bytes} bytes, which is over the limit")]
     Oversized { node: usize, bytes: usize },
+    #[error("{0}")]
+    Tool(String),
+    #[error("entry {seq} of {ns:?} in era {era} {how}")]
+    Misnumbered { ns: NsId, era: keelway_format::Era, seq: Seq, how: &'static str },
     #[error("the script expected that {0}")]
     Unexpected(&'static str),
     #[error("a panic: {0}")]

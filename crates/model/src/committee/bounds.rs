@@ -91,7 +91,7 @@ pub struct Bounds {
     pub pauses: bool,
     /// A restore is of files, which the member can tell. Otherwise it is of an image.
     pub restores_show: bool,
-    /// Members are restored only once the move has finished or the new era has begun, so that a majority of them may be.
+    /// Members are restored only once the new era has begun, or with no decree once the move has finished, so that a majority of them may be.
     pub late_restores: bool,
     /// Cold quorums ask for clearances. Otherwise they go ahead, which allows more and takes fewer states.
     pub cold_starts: bool,

@@ -17,8 +17,8 @@ impl Bounds {
             && !is_refused
             && state.node(member).start > 0
             && !state.node(member).vouched;
-        let may_restore =
-            !self.late_restores || state.has_committed(Kind::Leave) || self.has_era_begun(state);
+        let is_over = self.named_lost.map_or(state.has_committed(Kind::Leave), |_| self.has_era_begun(state));
+        let may_restore = is_over || !self.late_restores;
         let possible = [
             (Action::Replay(member), self.terms[1] > 0),
             (Action::HearOfBirth(member), state.has_committed(Kind::CarveOut)),

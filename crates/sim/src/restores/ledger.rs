@@ -1,96 +1,163 @@
-//! The writes that the present history must hold, each at its number.
+//! The judge. Each era of a namespace has one log, which must hold all that clients saw in that era, and all that the
+//! recovery which began it was given.
 
 use super::Verdict;
-use super::recovery::knows_a_lost_charter;
+use super::copies::Copy;
+use super::seats::{Seats, era_at, is_most, nodes_of};
 use crate::dice::ms;
-use crate::script::App;
 use crate::world::{Failure, World};
-use keelway_format::{Hash, NsId, Seq};
+use keelway_format::{Action, Change, Decree, Era, Hash, NsId, Prefix, PublicKey, Seq, Write};
+use keelway_marks::mark;
 use keelway_protocol::{Draft, Id, Outcome, Written};
 use std::collections::{BTreeMap, BTreeSet};
 
-pub type Kept = BTreeMap<(NsId, Seq), Hash>;
+/// A write without an outcome, and what was so when it was sent.
+struct Sent {
+    id: Id,
+    /// The node, unless the client chooses.
+    via: Option<usize>,
+    signed_era: Era,
+    begun_era: Era,
+    /// The era in which its key's revocation had been saved.
+    revoked_in: Option<Era>,
+}
 
 #[derive(Default)]
 pub struct Ledger {
-    pub kept: Kept,
-    /// The writes without an outcome, by user. Each user is new, since a client holds a network to what it has seen.
-    open: BTreeMap<usize, Vec<Id>>,
+    logs: BTreeMap<(NsId, Era), BTreeMap<Seq, Hash>>,
+    /// The highest era that the stewards have signed for.
+    pub signed_era: Era,
+    /// The decrees for which some node has been told to forget or load.
+    pub begun: Vec<Decree>,
+    /// The eras for which each owner has signed a `Resume`.
+    resumed: BTreeSet<(NsId, Era)>,
+    revoked: BTreeMap<PublicKey, Era>,
+    /// By user.
+    open: BTreeMap<usize, Vec<Sent>>,
     /// The namespaces that have saved a write since this was cleared, each with the node that it went through.
-    pub served: BTreeSet<(NsId, usize)>,
-    gateways: BTreeMap<usize, usize>,
+    pub served: BTreeSet<(NsId, Option<usize>)>,
     pub receipts: u64,
     pub entries_read: u64,
 }
 
 impl Ledger {
-    pub fn write(&mut self, world: &mut World, node: usize, app: &App, count: usize) {
-        let user = world.user(&[node], false);
-        // A lost charter spreads, and a node that has it hands out chains that fit no certificate: a known issue.
-        if world.nodes().any(|node| knows_a_lost_charter(world, node)) {
-            world.expect_lies(user);
+    pub fn size(&self) -> u64 {
+        self.logs.values().map(|log| log.len() as u64).sum()
+    }
+
+    pub fn era(&self, ns: NsId) -> Era {
+        era_at(&self.begun, &Prefix::whole(ns))
+    }
+
+    pub fn last(&self, ns: NsId, era: Era) -> Seq {
+        self.logs.get(&(ns, era)).and_then(|log| log.keys().next_back().copied()).unwrap_or(0)
+    }
+
+    /// A user that is bound to the node `via` is dismissed once all its writes have outcomes.
+    pub fn send(&mut self, world: &mut World, user: usize, via: Option<usize>, draft: Draft) -> Id {
+        if let Action::Change(change) = &draft.action
+            && let Change::Resume { era, .. } = **change
+        {
+            self.resumed.insert((draft.ns, era));
         }
-        let send = |at| world.send(user, Draft::data(app.ns, &app.owner, format!("{user}.{at}")), ms(8_000));
-        self.open.insert(user, (0..count).map(send).collect());
-        self.gateways.insert(user, node);
+        let (begun_era, revoked_in) = (self.era(draft.ns), self.revoked.get(&draft.key.public()).copied());
+        let id = world.send(user, draft, ms(8_000));
+        self.open.entry(user).or_default().push(Sent {
+            id,
+            via,
+            signed_era: self.signed_era,
+            begun_era,
+            revoked_in,
+        });
+        id
     }
 
     pub fn is_waiting(&self, world: &World) -> bool {
-        self.open.values().flatten().any(|id| world.written(*id).is_none())
+        self.open.values().flatten().any(|sent| world.written(sent.id).is_none())
     }
 
     /// Enters the receipts that have come.
-    pub fn collect(&mut self, world: &mut World) -> Verdict {
-        for (user, mut ids) in std::mem::take(&mut self.open) {
-            for id in ids.extract_if(.., |id| world.written(*id).is_some()) {
-                if let Some(Written { outcome: Outcome::Saved(seq), write: Some(write), .. }) =
-                    world.written(id)
+    pub fn collect(&mut self, world: &mut World, seats: &Seats) -> Verdict {
+        for (user, mut open) in std::mem::take(&mut self.open) {
+            let is_bound = open.iter().all(|sent| sent.via.is_some());
+            for sent in open.extract_if(.., |sent| world.written(sent.id).is_some()) {
+                if let Some(Written {
+                    outcome: Outcome::Saved(seq),
+                    write: Some(write),
+                    receipt: Some(receipt),
+                }) = world.written(sent.id)
                 {
-                    self.enter(write.body.ns, *seq, write.hash())?;
-                    self.served.insert((write.body.ns, self.gateways[&user]));
-                    self.receipts += 1;
+                    let era = receipt.certificate().statement.era();
+                    self.judge_receipt(world, seats, &sent, write, (era, *seq))?;
                 }
             }
-            if ids.is_empty() {
+            if !open.is_empty() {
+                self.open.insert(user, open);
+            } else if is_bound {
                 world.dismiss(user);
-            } else {
-                self.open.insert(user, ids);
             }
         }
         Ok(())
     }
 
-    /// A receipt that is still on its way may be of the history that is about to be lost.
-    pub fn give_up(&mut self, world: &mut World) {
-        std::mem::take(&mut self.open).into_keys().for_each(|user| world.dismiss(user));
+    fn judge_receipt(
+        &mut self,
+        world: &World,
+        seats: &Seats,
+        sent: &Sent,
+        write: &Write,
+        (era, seq): (Era, Seq),
+    ) -> Verdict {
+        let ns = write.body.ns;
+        let fail = |how| Err(Failure::Misnumbered { ns, era, seq, how });
+        let is_new = era > 0 && era <= sent.signed_era && !matches!(write.body.action, Action::Create(_));
+        if is_new && !self.resumed.contains(&(ns, era)) {
+            return fail("is given before the owner has resumed");
+        } else if sent.revoked_in.is_some_and(|revoked_in| revoked_in <= era) {
+            return fail("is a revoked key's");
+        } else if era < sent.begun_era {
+            // The fourth limit excuses only a majority that the stewards have named lost.
+            let lost = |decree: &Decree| nodes_of(world, decree.lost.iter().copied());
+            let mut sets = seats.ever.iter().filter(|(prefix, of, _)| *of == era && prefix.covers(ns));
+            if !sets.any(|(_, _, set)| {
+                self.begun.iter().any(|decree| decree.era > era && is_most(&lost(decree), set))
+            }) {
+                return fail("is given by a committee that had been replaced");
+            }
+            mark("sim.lost_majority_ran_on");
+        } else {
+            self.served.insert((ns, sent.via));
+        }
+        if let Action::Change(change) = &write.body.action
+            && let Change::Revoke { keys, .. } = &**change
+        {
+            keys.iter().for_each(|key| _ = self.revoked.entry(*key).or_insert(era));
+        }
+        self.receipts += 1;
+        self.enter(ns, era, seq, write.hash())
     }
 
-    fn enter(&mut self, ns: NsId, seq: Seq, write: Hash) -> Verdict {
-        let is_same = *self.kept.entry((ns, seq)).or_insert(write) == write;
-        if is_same { Ok(()) } else { Err(Failure::Lost { ns, seq, how: "has been given to another write" }) }
+    pub fn enter(&mut self, ns: NsId, era: Era, seq: Seq, write: Hash) -> Verdict {
+        let is_same = *self.logs.entry((ns, era)).or_default().entry(seq).or_insert(write) == write;
+        if is_same {
+            Ok(())
+        } else {
+            Err(Failure::Misnumbered { ns, era, seq, how: "is two different writes" })
+        }
     }
 
-    /// Reads the whole log through `node`. What a reader has seen must be kept too.
-    pub fn audit(&mut self, world: &mut World, node: usize, app: &App) -> Verdict {
-        let user = world.user(&[node], false);
-        let log = world.final_log(user, app)?;
-        world.dismiss(user);
-        self.entries_read += log.len() as u64;
-        log.iter().try_for_each(|entry| self.enter(app.ns, entry.seq, entry.write.hash()))?;
-        let mut missing = self.kept.range((app.ns, log.len() as Seq + 1)..=(app.ns, Seq::MAX));
-        missing.next().map_or(Ok(()), |(&(ns, seq), _)| Err(Failure::Lost { ns, seq, how: "is gone" }))
+    /// The era must keep each of these copies that has the latest `Resume`. A lone creation may have been repeated.
+    pub fn owe(&mut self, ns: NsId, era: Era, copies: &[Copy]) -> Verdict {
+        let resumed = copies.iter().map(|copy| copy.resumed).max();
+        let owed = copies.iter().filter(|copy| Some(copy.resumed) == resumed && copy.size > 1);
+        owed.flat_map(|copy| &copy.writes).try_for_each(|(seq, write)| self.enter(ns, era, *seq, *write))
     }
 
-    /// How many entries of `ns` the node's index holds, from the first on, just as they were saved.
-    pub fn held_by(&self, world: &World, node: usize, ns: NsId) -> Seq {
-        let holds = |&(&(_, seq), hash): &(&(NsId, Seq), &Hash)| {
-            let runs = keelway_store::read_runs(&world.hosts[node].disk, ns, seq, seq, 1).unwrap_or_default();
-            runs.iter().flat_map(|run| run.decode().unwrap_or_default()).any(|write| write.hash() == *hash)
-        };
-        self.kept.range((ns, 1)..=(ns, Seq::MAX)).take_while(holds).last().map_or(0, |((_, seq), _)| *seq)
-    }
-
-    pub fn last(&self, ns: NsId) -> Seq {
-        self.kept.range((ns, 1)..=(ns, Seq::MAX)).next_back().map_or(0, |((_, seq), _)| *seq)
+    /// Whether the copy is the whole log of the namespace's present era, as far as anybody has seen that.
+    pub fn is_held_by(&self, ns: NsId, copy: &Copy) -> bool {
+        let (era, log) = (self.era(ns), self.logs.get(&(ns, self.era(ns))));
+        let agrees =
+            |(seq, write): (&Seq, &Hash)| log.and_then(|log| log.get(seq)).is_none_or(|known| known == write);
+        copy.size >= self.last(ns, era) && copy.writes.iter().all(agrees)
     }
 }

@@ -1,60 +1,60 @@
-//! One seed's run of an operator who backs up and restores, in any way that the manual allows.
+//! One seed's run of operators who lose disks and put back old ones, and of the stewards and owners who recover.
 //!
-//! The checker knows only one history, and a confirmed restore begins another. So these runs have their own judge,
-//! which knows what each restore must keep.
+//! The checker knows only one history, and a decree begins another. So these runs have their own judge, in [`ledger`].
 
-mod backups;
+mod copies;
+mod disasters;
+mod followers;
 mod ledger;
+mod life;
+mod owners;
 mod recovery;
+mod seats;
+mod settling;
 
 use crate::dice::{Dice, ms};
 use crate::plan::Plan;
-use crate::script::App;
 use crate::storm::Summary;
 use crate::trace::{Detail, say};
 use crate::world::{Failure, World};
-use backups::{Moment, Outage, Seen};
-use keelway_core::{Command, Repair, Tuning};
-use keelway_format::Prefix;
+use disasters::{Moment, Outage};
+use followers::Follower;
+use keelway_core::{Repair, Tuning};
 use ledger::Ledger;
+use life::Step;
+use owners::Owner;
+use recovery::Stewards;
+use seats::Seats;
+use std::collections::BTreeSet;
+use std::time::Duration;
 
 type Verdict = Result<(), Failure>;
+type Nodes = BTreeSet<usize>;
 
 const NODES: usize = 7;
+const NAMESPACES: usize = 3;
 
-/// Plays one seed: some rounds of ordinary life, each of which ends in a restore and its judgment.
+/// Plays one seed: some rounds of ordinary life, each of which ends in a disaster, a recovery and their judgment.
 pub fn run_restores(seed: u64, detail: Detail) -> Result<Summary, Failure> {
-    let play = || Operator::new(seed, detail)?.play();
+    let play = || Run::new(seed, detail)?.play();
     keelway_marks::keeping_facts(|| keelway_marks::with_signer(crate::signer::sign_cheaply, play))
 }
 
-#[derive(Clone, Copy, Debug)]
-enum Step {
-    Write,
-    BackUp,
-    Carve,
-    Move,
-    Transfer,
-    Restart,
-    Blackout,
-    SwitchOff,
-    SwitchOn,
-    Confirm,
-}
-
-struct Operator {
+struct Run {
     world: World,
     dice: Dice,
-    apps: Vec<App>,
+    owners: Vec<Owner>,
+    /// A client that lives through the whole run, and remembers all that it has seen.
+    veteran: usize,
+    followers: Vec<Follower>,
     ledger: Ledger,
-    seen: Seen,
+    seats: Seats,
     moments: Vec<Moment>,
     outage: Outage,
+    stewards: Stewards,
     /// How often this seed takes each step.
     mix: Vec<(Step, u32)>,
-    restores: u64,
-    /// Whether a known issue has left no way to go on.
-    is_over: bool,
+    disasters: u64,
 }
 
 fn plan(dice: &mut Dice) -> Plan {
@@ -62,7 +62,7 @@ fn plan(dice: &mut Dice) -> Plan {
     let committees =
         (0..dice.pick(&[1, 1, 2])).map(|_| dice.shuffled(0..NODES)[..members].to_vec()).collect();
     let calm = Plan { committees, ..Plan::calm(NODES, &[]) };
-    let Plan { tuning, link_delay, flush, index, .. } = Plan::random(dice);
+    let Plan { tuning, link_delay, flush, index, has_time_outs, .. } = Plan::random(dice);
     if dice.chance(0.4) {
         return calm;
     }
@@ -78,129 +78,77 @@ fn plan(dice: &mut Dice) -> Plan {
         repair,
         ..calm.tuning.clone()
     };
-    Plan { tuning, link_delay, flush, index, ..calm }
+    Plan { tuning, link_delay, flush, index, has_time_outs, ..calm }
 }
 
-impl Operator {
+impl Run {
     fn new(seed: u64, detail: Detail) -> Result<Self, Failure> {
         let mut dice = Dice::new(seed);
         let mut world = World::new(plan(&mut dice), dice.seed(), detail);
-        say!(world, Story, "seed {seed}: {:?}", world.plan.committees);
-        let apps = Vec::from_iter((0..3).map(|_| world.app_under(Prefix::default())));
-        let user = world.user(&[0], false);
-        for app in apps.iter().chain([&world.roster.clone()]) {
-            world.save(user, app.ns, &app.owner, app.creation())?;
-        }
-        world.dismiss(user);
-        let mut mix = vec![(Step::Write, 8), (Step::BackUp, 3), (Step::SwitchOn, 2), (Step::Confirm, 6)];
-        let others = [
-            (Step::Carve, 2),
-            (Step::Move, 2),
-            (Step::Transfer, 2),
-            (Step::Restart, 3),
-            (Step::Blackout, 1),
-            (Step::SwitchOff, 1),
-        ];
-        mix.extend(others.into_iter().filter(|_| dice.chance(0.6)));
-        let (ledger, seen, moments, outage) = Default::default();
-        Ok(Self { world, dice, apps, ledger, seen, moments, outage, mix, restores: 0, is_over: false })
+        say!(world, Story, "seed {seed}: {:?}, and the roster is {:?}", world.plan.committees, world.network);
+        let (veteran, roster) = (world.user(&dice.shuffled(0..NODES), true), world.roster.clone());
+        world.save(veteran, roster.ns, &roster.owner, roster.creation())?;
+        let owners =
+            (0..NAMESPACES).map(|_| Owner::found(&mut world, veteran)).collect::<Result<Vec<_>, _>>()?;
+        let followed = owners.iter().map(|owner| &owner.app).chain([&roster]).filter(|_| dice.chance(0.5));
+        let followers = followed.map(|app| Follower::new(&mut world, veteran, app)).collect();
+        let (mix, (ledger, seats, moments, outage, stewards)) = (life::mix(&mut dice), Default::default());
+        Ok(Self {
+            world,
+            dice,
+            owners,
+            veteran,
+            followers,
+            ledger,
+            seats,
+            moments,
+            outage,
+            stewards,
+            mix,
+            disasters: 0,
+        })
     }
 
     fn play(mut self) -> Result<Summary, Failure> {
-        self.settle()?;
-        self.back_up();
-        for _ in 0..self.dice.within(1..=4) {
-            self.take_steps(20)?;
-            self.restore_some()?;
-            self.take_steps(16)?;
-            if self.dice.chance(0.2) {
-                self.restore_some()?;
-                self.take_steps(16)?;
+        self.wait(ms(500))?;
+        self.back_up()?;
+        for _ in 0..self.dice.weighted(&[(1, 3), (2, 3), (3, 1)]) {
+            self.live(20)?;
+            for _ in 0..self.dice.weighted(&[(1, 5), (2, 3), (3, 1)]) {
+                self.strike()?;
+                self.live(6)?;
+                if self.dice.chance(0.7) {
+                    self.recover_amid_faults()?;
+                    self.live(10)?;
+                }
             }
             self.settle()?;
-            if self.is_over {
-                break;
-            }
         }
         let World { trace, events, now, omen, .. } = self.world;
-        let (faults, saved_in_storm, entries) =
-            (self.restores, self.ledger.receipts, self.ledger.kept.len() as u64);
-        let (trace_hash, entries_read) = (trace.hash(), self.ledger.entries_read);
-        let summary =
-            Summary { trace_hash, faults, saved_in_storm, entries, entries_read, events, simulated: now };
+        let Ledger { receipts, entries_read, .. } = self.ledger;
+        let summary = Summary {
+            trace_hash: trace.hash(),
+            faults: self.disasters,
+            saved_in_storm: receipts,
+            entries: self.ledger.size(),
+            entries_read,
+            events,
+            simulated: now,
+        };
         omen.map_or(Ok(summary), Err)
     }
 
-    fn take_steps(&mut self, most: u64) -> Verdict {
-        for _ in 0..self.dice.within(0..=most) {
-            let step = self.dice.weighted(&self.mix);
-            self.take(step)?;
-            let pause = self.dice.scale(ms(1), ms(4_000));
-            self.wait(pause)?;
-        }
-        Ok(())
-    }
-
-    fn wait(&mut self, span: std::time::Duration) -> Verdict {
+    /// Lets time pass, and takes note of what has happened.
+    fn wait(&mut self, span: Duration) -> Verdict {
         self.world.run_for(span)?;
-        self.seen.look(&self.world);
-        self.outage.undone.retain(|one| !self.seen.led_moves.contains(one));
-        self.ledger.collect(&mut self.world)
+        self.seats.look(&self.world, &self.ledger.begun);
+        self.outage.damaged.retain(|node, _| !self.seats.has_taken_back(&self.world, *node));
+        self.ledger.collect(&mut self.world, &self.seats)?;
+        self.followers.iter_mut().try_for_each(|one| one.collect(&mut self.world, &mut self.ledger))
     }
 
-    fn take(&mut self, step: Step) -> Verdict {
-        let node = self.dice.below(NODES);
-        let app = self.dice.pick(&self.apps);
-        let committee = self.seen.owner(app.ns);
-        match step {
-            Step::Write => {
-                let count = self.dice.pick(&[1, 1, 3, 25]);
-                self.ledger.write(&mut self.world, node, &app, count);
-            }
-            Step::BackUp if self.outage.is_over() => self.back_up(),
-            Step::Carve => {
-                let prefix = Prefix::of(app.ns, committee.bit_len() + self.dice.pick(&[1, 256, 256]));
-                self.world.command_leader(committee, Command::Carve { prefix });
-            }
-            Step::Move => self.start_move(committee),
-            Step::Transfer => {
-                _ = self.world.command_leader(committee, Command::Transfer { committee, to: None })
-            }
-            Step::Restart => self.restart(&[node]),
-            Step::Blackout => self.restart(&Vec::from_iter(0..NODES)),
-            // Once a restore is confirmed, no node that may hold later data stays away.
-            Step::SwitchOff if !self.outage.is_confirmed => self.world.cut_power(node),
-            Step::SwitchOn if !self.outage.absent.contains(&node) => self.world.start(node),
-            Step::Confirm if !self.outage.is_over() => self.confirm_one()?,
-            Step::BackUp | Step::SwitchOff | Step::SwitchOn | Step::Confirm => {}
-        }
-        Ok(())
-    }
-
-    /// Replaces one member, or chooses all afresh.
-    fn start_move(&mut self, committee: Prefix) {
-        let Some(seats) = self.seen.seats.get_mut(&committee) else { return };
-        let mut nodes = self.dice.shuffled(seats[0].clone());
-        let others = self.dice.shuffled((0..NODES).filter(|node| !nodes.contains(node)));
-        if self.dice.chance(0.6) {
-            nodes[0] = others[0];
-        } else {
-            nodes = self.dice.shuffled(0..NODES)[..nodes.len()].to_vec();
-        }
-        let damaged = nodes.iter().filter(|node| self.outage.damaged.contains(node)).count();
-        if !self.outage.is_losing && 2 * damaged >= nodes.len() {
-            return;
-        }
-        say!(self.world, Story, "-- {committee} is to move to {nodes:?}");
-        let keys = nodes.iter().map(|node| self.world.key_of(*node)).collect();
-        self.world.command_leader(committee, Command::Move { committee, nodes: keys });
-        seats.push(nodes);
-    }
-
-    fn restart(&mut self, nodes: &[usize]) {
-        let running = Vec::from_iter(nodes.iter().copied().filter(|node| self.world.is_running(*node)));
-        let stop = self.dice.pick(&[World::kill, World::cut_power]);
-        running.iter().for_each(|node| stop(&mut self.world, *node));
-        running.iter().for_each(|node| self.world.start(*node));
+    /// The nodes that are not away, whether or not they run.
+    fn present(&self) -> Vec<usize> {
+        (0..NODES).filter(|node| !self.outage.away.contains(node)).collect()
     }
 }

@@ -1,220 +1,271 @@
-//! What the manual has an operator do after a restore, and the judgment of what comes of it.
+//! What the manual has operators and stewards do when a committee stalls: vouch, back up, plan and apply.
 
-use super::backups::Outage;
-use super::{NODES, Operator, Verdict};
+use super::copies::Copy;
+use super::disasters::File;
+use super::life::Step;
+use super::seats::{era_at, nodes_of};
+use super::{NODES, Nodes, Run, Verdict};
 use crate::dice::ms;
-use crate::world::{PATIENCE, World};
-use keelway_core::{Command, ReplicaStatus};
-use keelway_format::Charter;
+use crate::stewards::{PlanInputs, Scene, SignedPlan};
+use crate::world::{Failure, World};
+use keelway_core::Command;
+use keelway_format::recovery::{self, Call};
+use keelway_format::{Decree, NodeInfo, Prefix};
 use keelway_marks::mark;
-use std::collections::BTreeSet;
+use keelway_recover::Error;
+use std::time::Duration;
 
-/// How often each namespace is tried before the operator takes the next remedy. A try may take 8 s.
-const TRIES: usize = 8;
+/// How long an operator gives the committees to find leaders before each remedy.
+const PATIENCE: Duration = ms(15_000);
+/// How often a plan may ask for fresh backups.
+const TRIES: usize = 5;
 
-impl Operator {
-    fn present(&self) -> Vec<usize> {
-        (0..NODES).filter(|node| !self.outage.absent.contains(node)).collect()
+#[derive(Default)]
+pub struct Stewards {
+    /// The backups that operators have made along the way.
+    pub files: Vec<File>,
+    /// Every plan that they have signed, with its backups.
+    plans: Vec<(SignedPlan, Vec<File>)>,
+    /// The position of the one that is being applied.
+    applying: Option<usize>,
+    /// Whether the last has yet to be applied to its end, or found to be out of date.
+    is_unfinished: bool,
+    /// The nodes whose disks have changed since that began.
+    struck: Nodes,
+    /// The chance of a fault before each round of calls.
+    hazard: f64,
+}
+
+impl Scene for Run {
+    fn world(&mut self) -> &mut World {
+        &mut self.world
     }
 
-    pub(super) fn start_present(&mut self) {
+    fn is_reachable(&self, node: usize) -> bool {
+        !self.outage.away.contains(&node)
+    }
+
+    fn before(&mut self, calls: &[(&NodeInfo, Call)]) -> Result<bool, Failure> {
+        if self.dice.chance(self.stewards.hazard) && !self.interfere(calls)? {
+            return Ok(false);
+        }
+        if calls.iter().any(|(_, call)| matches!(call.step, recovery::Step::Clear { .. })) {
+            self.begin_era()?;
+        }
+        Ok(true)
+    }
+}
+
+impl Run {
+    /// Returns false if the fault is a crash of the tool.
+    fn interfere(&mut self, calls: &[(&NodeInfo, Call)]) -> Result<bool, Failure> {
+        let called = nodes_of(&self.world, calls.iter().map(|(node, _)| node.key));
+        let node = self.dice.shuffled(called).pop().unwrap_or_else(|| self.dice.below(NODES));
+        // Work that an earlier call began is then at any of its steps.
+        let pause = self.dice.scale(ms(1), ms(30));
+        self.wait(pause)?;
+        match self.dice.below(8) {
+            0 | 1 => return Ok(false),
+            2 | 3 => self.restart(&[node]),
+            4 => {
+                self.stewards.struck.insert(node);
+                self.strike_one(node)?;
+            }
+            _ => {
+                let step = self.dice.weighted(&self.mix);
+                self.take(step)?;
+            }
+        }
+        Ok(true)
+    }
+
+    /// The era must keep what the plan's backups hold, and what its nodes do now that they have stopped.
+    fn begin_era(&mut self) -> Verdict {
+        let (signed, files) = &self.stewards.plans[self.stewards.applying.expect("only `apply` clears")];
+        let decree = signed.plan.decree();
+        if self.ledger.begun.contains(decree) {
+            return Ok(());
+        }
+        mark(if self.ledger.begun.is_empty() { "sim.first_era_begins" } else { "sim.later_era_begins" });
+        let mut nodes = nodes_of(&self.world, signed.plan.nodes().iter().map(|node| node.key));
+        nodes.retain(|node| self.world.is_running(*node) && !self.stewards.struck.contains(node));
+        for ns in self.namespaces().into_iter().filter(|ns| decree.replaces(&Prefix::whole(*ns))) {
+            let saved = files.iter().filter_map(|file| file.copies.get(&ns).cloned());
+            let copies =
+                Vec::from_iter(saved.chain(nodes.iter().map(|node| Copy::on(&self.world, *node, ns))));
+            self.ledger.owe(ns, decree.era, &copies)?;
+        }
+        self.ledger.begun.push(decree.clone());
+        self.wait(ms(0))
+    }
+
+    /// One try at a recovery, during which anything may happen.
+    pub(super) fn recover_amid_faults(&mut self) -> Verdict {
+        self.start_present();
+        let pause = self.dice.scale(ms(100), ms(8_000));
+        self.wait(pause)?;
+        if self.dice.chance(0.5) {
+            self.vouch();
+        }
+        if self.stalled().is_empty() || self.plan(Vec::new())?.is_err() {
+            return Ok(());
+        }
+        for _ in 0..self.dice.weighted(&[(0, 1), (1, 6), (3, 3)]) {
+            self.live(1)?;
+            self.stewards.hazard = self.dice.pick(&[0.0, 0.03, 0.1, 0.3]);
+            let applied = self.apply(self.stewards.plans.len() - 1)?;
+            self.stewards.hazard = 0.0;
+            if applied.is_ok() {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// With no more faults, one decree must bring every committee back. A second may give up a committee that the plan
+    /// took for sound, where the operators know of a disk that was put back.
+    pub(super) fn recover(&mut self) -> Verdict {
+        self.mend();
+        self.start_present();
+        if self.stewards.is_unfinished {
+            // It may be out of date by now.
+            _ = self.apply(self.stewards.plans.len() - 1)?;
+        }
+        for is_forced in [false, true] {
+            if self.all_are_led()? {
+                return Ok(());
+            }
+            let mut replace = if is_forced { self.stalled() } else { Vec::new() };
+            replace.retain(|prefix| !self.seats.living[prefix].survives(&self.outage.lost()));
+            if is_forced && (replace.is_empty() || !self.outage.lacks_a_disk) {
+                break;
+            } else if is_forced {
+                mark("sim.committee_is_given_up");
+            }
+            let planned = self.plan(replace)?;
+            if matches!(planned, Err(Error::NothingLost | Error::RosterSilent)) && !is_forced {
+                continue;
+            }
+            let applied = match planned {
+                Ok(()) => self.spares_survivors().and_then(|()| self.apply(self.stewards.plans.len() - 1))?,
+                Err(error) => Err(error),
+            };
+            applied.map_err(|error| self.world.stuck(&format!("a recovery fails with no fault: {error}")))?;
+        }
+        match self.all_are_led()? {
+            true => Ok(()),
+            false => Err(self.world.stuck(&format!("{:?} find no leader", self.stalled()))),
+        }
+    }
+
+    /// Repeats any plan that was once applied, which must do no harm.
+    pub(super) fn repeat_a_plan(&mut self) -> Verdict {
+        let has_begun = |at: &usize| self.ledger.begun.contains(self.stewards.plans[*at].0.plan.decree());
+        match self.dice.shuffled((0..self.stewards.plans.len()).filter(has_begun)).pop() {
+            Some(at) => self.apply(at).map(drop),
+            None => Ok(()),
+        }
+    }
+
+    fn start_present(&mut self) {
         self.present().into_iter().for_each(|node| self.world.start(node));
     }
 
-    pub(super) fn confirm_one(&mut self) -> Verdict {
-        let node = self.dice.pick(&Vec::from_iter(self.outage.damaged.iter().copied()));
-        self.confirm(&[node])
+    fn stalled(&self) -> Vec<Prefix> {
+        self.seats.leaderless(&self.world, &self.present())
     }
 
-    /// Every node that may hold later data runs by then. One that knows an undone move is to get a new disk instead.
-    fn confirm(&mut self, _nodes: &[usize]) -> Verdict {
-        if !std::mem::replace(&mut self.outage.is_confirmed, true) {
-            self.start_present();
-            let pause = self.dice.pick(&[ms(0), ms(500), ms(5_000), ms(15_000)]);
-            self.wait(pause)?;
-            let of = |node: usize| &self.seen.moves[node] | &self.outage.restored_moves[node];
-            let known = self.present().into_iter().flat_map(of).collect();
-            self.outage.undone.extend(&self.outage.moves - &known);
+    /// Whether every committee comes to have a leader, with vouches if a disk is missing.
+    fn all_are_led(&mut self) -> Result<bool, Failure> {
+        // A leader that has lost its majority takes a while to notice.
+        self.take(Step::Write)?;
+        self.await_leaders()?;
+        if !self.stalled().is_empty() && self.vouch() {
+            self.await_leaders()?;
+        }
+        Ok(self.stalled().is_empty())
+    }
+
+    fn await_leaders(&mut self) -> Verdict {
+        let (end, mut led_since) = (self.world.now + PATIENCE, self.world.now);
+        self.present().into_iter().for_each(|node| _ = self.world.command(node, Command::PingColleagues));
+        while self.world.now < end && self.world.now < led_since + ms(3_000) {
+            self.wait(ms(500))?;
+            led_since = if self.stalled().is_empty() { led_since } else { self.world.now };
         }
         Ok(())
     }
 
-    /// Brings the network back to health, and holds it to what it must have kept.
-    pub(super) fn settle(&mut self) -> Verdict {
-        self.world.tell("the operator sees it through");
-        self.recover()?;
-        if !std::mem::take(&mut self.outage.absent).is_empty() {
-            mark("sim.absent_nodes_return");
-            self.start_present();
-            self.take_steps(8)?;
-            self.recover()?;
-        }
-        self.find_leaders()?;
-        self.replace_misled_nodes()?;
-        if self.is_over {
-            return Ok(());
-        }
-        self.find_leaders()?;
-        self.world.insist("every committee is whole", |world| is_whole(world))?;
-        self.seen.seats.clear();
-        self.wait(ms(0))?;
-        if !self.serves(&Vec::from_iter(0..NODES), NODES)? {
-            return Err(self.world.stuck("a namespace is not served through every node"));
-        }
-        for app in self.apps.clone() {
-            self.ledger.audit(&mut self.world, self.dice.below(NODES), &app)?;
-            let (ledger, members) = (&self.ledger, &self.seen.seats[&self.seen.owner(app.ns)][0]);
-            self.world.insist("every member holds every entry", |world| {
-                members.iter().all(|node| ledger.held_by(world, *node, app.ns) == ledger.last(app.ns))
-            })?;
-        }
-        let Outage { moves, undone, .. } = std::mem::take(&mut self.outage);
-        self.outage = Outage { moves, undone, ..Outage::default() };
-        Ok(())
-    }
-
-    /// A committee without a namespace may need a vouch too, and has not been missed so far.
-    fn find_leaders(&mut self) -> Verdict {
-        if !all_are_led(&self.world) {
-            self.wait(ms(10_000))?;
-            if !all_are_led(&self.world) && self.vouch() {
-                self.wait(ms(10_000))?;
-            }
-        }
-        Ok(())
-    }
-
-    fn recover(&mut self) -> Verdict {
-        self.start_present();
-        if self.outage.is_losing {
-            let nodes = self.dice.shuffled(self.outage.damaged.clone());
-            self.confirm(&nodes)?;
-        }
-        let nodes = self.present();
-        if self.serves(&nodes, 1)?
-            || self.confirm_the_rest()? && self.serves(&nodes, 1)?
-            || self.vouch() && self.serves(&nodes, 1)?
-        {
-            return self.apps.iter().try_for_each(|app| {
-                let leader = self.world.leader(self.seen.owner(app.ns));
-                let served = self.ledger.served.iter().filter(|(ns, _)| *ns == app.ns).map(|(_, node)| *node);
-                let node = served.max_by_key(|node| Some(*node) == leader).expect("it has been served");
-                self.ledger.audit(&mut self.world, node, app)
-            });
-        }
-        if !(self.outage.is_losing && self.outage.spans_a_move) {
-            return Err(self.world.stuck("a namespace is not served after the restore"));
-        }
-        mark("sim.backups_of_different_ages_wait");
-        self.world.tell("backups of different ages wait, so the operator takes those of one moment");
-        let moment = self.dice.below(self.moments.len());
-        self.restore_all(moment);
-        self.recover()
-    }
-
-    /// A child that was being born may have lost its majority unseen. Its members then say that they wait.
-    fn confirm_the_rest(&mut self) -> Result<bool, crate::Failure> {
-        let waits = |node: &usize| {
-            self.world.status(*node).is_some_and(|one| one.replicas.iter().any(|one| one.copied))
-        };
-        let nodes = Vec::from_iter(self.present().into_iter().filter(waits));
-        self.confirm(&nodes)?;
-        Ok(!nodes.is_empty())
-    }
-
-    /// A member that has lost its disk never answers, so the others need a word after a power cut or a restore.
+    /// Vouches for each node that has its own disk, and returns whether the manual calls for that.
     fn vouch(&mut self) -> bool {
-        let has_new_disks = self.world.hosts.iter().any(|host| host.has_new_disk);
-        for node in self.present().into_iter().filter(|_| has_new_disks) {
-            if (self.outage.is_losing || !self.outage.damaged.contains(&node)) && !self.knows_undone(node) {
-                self.world.command(node, Command::Vouch);
-            }
+        let lost = self.outage.lost();
+        for node in (0..NODES).filter(|node| self.outage.lacks_a_disk && !lost.contains(node)) {
+            self.world.command(node, Command::Vouch);
         }
-        has_new_disks
+        self.outage.lacks_a_disk
     }
 
-    /// Whether each namespace comes to save a write through so many of `nodes`.
-    fn serves(&mut self, nodes: &[usize], wanted: usize) -> Result<bool, crate::Failure> {
-        self.ledger.give_up(&mut self.world);
-        self.ledger.served.clear();
-        let mut apps = self.apps.clone();
-        for _ in 0..TRIES {
-            for (app, node) in apps.iter().flat_map(|app| nodes.iter().map(move |node| (app, *node))) {
-                if !self.ledger.served.contains(&(app.ns, node)) {
-                    self.ledger.write(&mut self.world, node, app, 1);
+    /// Gives the plan some of the old backups, and fresh ones of all nodes or only of those that it asks for.
+    fn plan(&mut self, replace: Vec<Prefix>) -> Result<Result<(), Error>, Failure> {
+        let chance = self.dice.pick(&[0.0, 0.3, 1.0]);
+        let mut files =
+            Vec::from_iter(self.stewards.files.iter().filter(|_| self.dice.chance(chance)).cloned());
+        let mut wanted =
+            if self.dice.chance(0.7) { self.present().into_iter().collect() } else { Nodes::new() };
+        let mut tries = 0;
+        loop {
+            for node in self.dice.shuffled(wanted) {
+                files.extend(self.world.is_running(node).then(|| self.take_file(node)).transpose()?);
+            }
+            let inputs = PlanInputs {
+                backups: files.iter().map(|file| file.kwb.clone()).collect(),
+                lost: Vec::new(),
+                replace: replace.clone(),
+                earlier: self.stewards.plans.iter().map(|(signed, _)| signed.plan.proof()).collect(),
+            };
+            tries += 1;
+            wanted = match self.plan_recovery(inputs)? {
+                Err(Error::NeedsBackups(nodes)) if tries < TRIES => {
+                    nodes_of(&self.world, nodes.0.into_iter().map(|(key, _)| key))
                 }
-            }
-            self.world.run_until(PATIENCE, |world| !self.ledger.is_waiting(world))?;
-            self.wait(ms(100))?;
-            apps.retain(|app| self.ledger.served.iter().filter(|(ns, _)| *ns == app.ns).count() < wanted);
-            if apps.is_empty() {
-                return Ok(true);
-            }
-            self.wait(ms(1_000))?;
+                Err(error @ (Error::Backup { .. } | Error::Conflict { .. } | Error::Decrees(_))) => {
+                    return Err(Failure::Tool(format!("honest backups make no plan: {error}")));
+                }
+                Err(error) => return Ok(Err(error)),
+                Ok(signed) => {
+                    self.ledger.signed_era = signed.plan.decree().era;
+                    self.stewards.plans.push((signed, files));
+                    self.stewards.is_unfinished = true;
+                    return Ok(Ok(()));
+                }
+            };
         }
-        self.world.tell(&format!("writes were saved only in and through {:?}", self.ledger.served));
-        Ok(false)
     }
 
-    /// A node never drops a charter that a restore has undone, which is a known issue. The manual gives it a new disk.
-    /// A lost child gets the time to be born again.
-    fn replace_misled_nodes(&mut self) -> Verdict {
-        if (0..NODES).any(|node| knows_a_lost_charter(&self.world, node)) {
-            self.serves(&Vec::from_iter(0..NODES), 1)?;
-            self.wait(ms(15_000))?;
-        }
-        let is_misled = |node: &usize| self.knows_undone(*node) || knows_a_lost_charter(&self.world, *node);
-        let misled = BTreeSet::from_iter((0..NODES).filter(is_misled));
-        if misled.is_empty() {
-            return Ok(());
-        }
-        mark("sim.misled_nodes_replaced");
-        if !self.seen.all_survive(&misled) {
-            mark("sim.too_many_are_misled");
-            self.is_over = true;
-            return Ok(());
-        }
-        misled.iter().for_each(|node| self.wipe(*node));
-        self.recover()
+    /// The last decree must replace no committee whose majority answers unharmed, unless an earlier one has.
+    fn spares_survivors(&self) -> Verdict {
+        let decrees: Vec<Decree> =
+            self.stewards.plans.iter().map(|(signed, _)| signed.plan.decree().clone()).collect();
+        let (last, earlier) = decrees.split_last().expect("one has just been signed");
+        let wronged = self.seats.living.iter().find(|(prefix, one)| {
+            let is_doomed = era_at(earlier, prefix) > keelway_format::era_of(one.generation);
+            last.replaces(prefix) && one.survives(&self.outage.lost()) && !is_doomed
+        });
+        wronged.map_or(Ok(()), |(prefix, _)| {
+            Err(Failure::Tool(format!("a plan replaces {prefix}, whose majority answers unharmed")))
+        })
     }
-}
 
-/// Whether the node has a committee's birth or latest charter otherwise than its leader, or knows one that has none.
-pub(super) fn knows_a_lost_charter(world: &World, node: usize) -> bool {
-    let directory = |node: usize| world.hosts[node].process.as_ref().map(|process| process.node.directory());
-    let certified = |node, committee, generation| {
-        let handover = directory(node)?.handover(committee, generation)?;
-        Some((&handover.item, handover.certificate.statement.committee))
-    };
-    directory(node).into_iter().flat_map(|one| one.charters()).any(
-        |Charter { committee, generation, .. }| {
-            let leader = world.leader(*committee);
-            [0, *generation].into_iter().any(|at| {
-                let own = certified(node, committee, at);
-                own.is_some() && leader.is_none_or(|leader| certified(leader, committee, at) != own)
-            })
-        },
-    )
-}
-
-fn all_are_led(world: &World) -> bool {
-    let mut replicas = world.nodes().filter_map(|node| world.status(node)).flat_map(|status| status.replicas);
-    replicas.all(|one| one.leader.is_some() || one.applied == 0)
-}
-
-/// Whether every committee has a leader and no move under way, and has taken all its members back.
-fn is_whole(world: &World) -> bool {
-    let replicas = world.nodes().filter_map(|node| world.status(node)).flat_map(|status| status.replicas);
-    replicas.into_iter().filter(|one| one.applied > 0 && !one.members.is_empty()).all(|one| {
-        let committee = one.committee.parse().expect("a status names a prefix");
-        let Some(led) = world.leader(committee).and_then(|leader| world.replica(leader, committee)) else {
-            return false;
+    fn apply(&mut self, at: usize) -> Result<Result<(), Error>, Failure> {
+        self.stewards.applying = Some(at);
+        self.stewards.struck.clear();
+        let applied = self.apply_plan(&self.stewards.plans[at].0.clone())?;
+        let is_over = match &applied {
+            Ok(applied) => applied.unfinished.0.is_empty(),
+            Err(error) => matches!(error, Error::PlanAgain(_)),
         };
-        let is_back =
-            |replica: ReplicaStatus| !replica.gated && !replica.catching_up && replica.term == led.term;
-        let mut members = led.members.iter().filter_map(|key| world.node_with(*key));
-        led.outgoing.is_empty()
-            && led.learners.is_empty()
-            && members.all(|node| world.replica(node, committee).is_some_and(is_back))
-    })
+        self.stewards.is_unfinished &= !(is_over && at + 1 == self.stewards.plans.len());
+        self.wait(ms(0))?;
+        Ok(applied.map(drop))
+    }
 }

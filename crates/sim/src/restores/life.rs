@@ -1,0 +1,166 @@
+//! Ordinary life, which goes on before, during and after each recovery. No step of it harms a disk.
+
+use super::seats::is_most;
+use super::{NODES, Nodes, Run, Verdict};
+use crate::dice::{Dice, ms};
+use crate::trace::say;
+use crate::world::World;
+use keelway_core::Command;
+use keelway_format::{Action, Change, NsId, Prefix};
+use keelway_protocol::Draft;
+
+#[derive(Clone, Copy, Debug)]
+pub enum Step {
+    Write,
+    Cheat,
+    Revoke,
+    Trim,
+    Tend,
+    BackUp,
+    Carve,
+    Move,
+    Transfer,
+    Restart,
+    Blackout,
+    SwitchOff,
+    SwitchOn,
+    Cut,
+    Mend,
+    Return,
+}
+
+/// How often one seed takes each step.
+pub fn mix(dice: &mut Dice) -> Vec<(Step, u32)> {
+    use Step::*;
+    let always = [(Write, 8), (Cheat, 1), (Tend, 3), (BackUp, 3), (SwitchOn, 2), (Mend, 1)];
+    let others = [
+        (Revoke, 2),
+        (Trim, 1),
+        (Carve, 2),
+        (Move, 3),
+        (Transfer, 1),
+        (Restart, 3),
+        (Blackout, 1),
+        (SwitchOff, 1),
+        (Cut, 1),
+        (Return, 1),
+    ];
+    always.into_iter().chain(others.into_iter().filter(|_| dice.chance(0.6))).collect()
+}
+
+impl Run {
+    pub(super) fn live(&mut self, most_steps: u64) -> Verdict {
+        for _ in 0..self.dice.within(0..=most_steps) {
+            let step = self.dice.weighted(&self.mix);
+            self.take(step)?;
+            let pause = self.dice.scale(ms(1), ms(3_000));
+            self.wait(pause)?;
+        }
+        Ok(())
+    }
+
+    /// One of the namespaces, or the roster.
+    pub(super) fn any_namespace(&mut self) -> NsId {
+        self.owners
+            .get(self.dice.below(self.owners.len() + 1))
+            .map_or(self.world.network, |owner| owner.app.ns)
+    }
+
+    pub(super) fn take(&mut self, step: Step) -> Verdict {
+        let (node, at, ns) =
+            (self.dice.below(NODES), self.dice.below(self.owners.len()), self.any_namespace());
+        let (committee, is_away) = (self.seats.owner(ns), self.outage.away.contains(&node));
+        match step {
+            Step::Write => {
+                let (via, count) = (self.dice.chance(0.7).then_some(node), self.dice.pick(&[1, 1, 3, 25]));
+                self.write(at, via, count);
+            }
+            Step::Cheat => self.cheat(at),
+            Step::Revoke => self.replace_bidder(at),
+            Step::Trim => {
+                let app = self.owners[at].app.clone();
+                let floor = self.dice.within(1..=self.ledger.last(app.ns, self.ledger.era(app.ns)) + 1);
+                self.send_via(node, [Draft::new(app.ns, &app.owner, Action::change(Change::Trim { floor }))]);
+            }
+            Step::Tend if !self.ledger.begun.is_empty() => _ = self.tend(at)?,
+            Step::BackUp => self.back_up()?,
+            Step::Carve if committee.bit_len() < Prefix::WHOLE_ID_BITS => {
+                let prefix = Prefix::of(ns, committee.bit_len() + self.dice.pick(&[1, 1, 256]));
+                self.world.command_leader(committee, Command::Carve { prefix });
+            }
+            Step::Move => self.start_move(committee),
+            Step::Transfer => {
+                _ = self.world.command_leader(committee, Command::Transfer { committee, to: None })
+            }
+            Step::Restart => self.restart(&[node]),
+            Step::Blackout => self.restart(&Vec::from_iter(0..NODES)),
+            Step::SwitchOff => self.world.cut_power(node),
+            Step::SwitchOn if !is_away => self.world.start(node),
+            Step::Cut => {
+                let side = self.dice.shuffled(0..NODES)[..=self.dice.below(3)].to_vec();
+                self.world.isolate(&side);
+            }
+            Step::Mend => self.mend(),
+            Step::Return if is_away => self.bring_back(&[node].into()),
+            Step::Tend | Step::Carve | Step::SwitchOn | Step::Return => {}
+        }
+        Ok(())
+    }
+
+    /// The owner or its bidder writes, through a new client at one node or else through the veteran.
+    pub(super) fn write(&mut self, at: usize, via: Option<usize>, count: usize) {
+        let owner = &self.owners[at];
+        let key = if count > 1 && self.dice.chance(0.5) { &owner.bidder } else { &owner.app.owner };
+        let drafts = vec![Draft::data(owner.app.ns, key, "a bid"); count];
+        match via {
+            Some(node) => self.send_via(node, drafts),
+            None => drafts
+                .into_iter()
+                .for_each(|draft| _ = self.ledger.send(&mut self.world, self.veteran, None, draft)),
+        }
+    }
+
+    pub(super) fn send_via(&mut self, node: usize, drafts: impl IntoIterator<Item = Draft>) {
+        let user = self.world.user(&[node], false);
+        drafts.into_iter().for_each(|draft| _ = self.ledger.send(&mut self.world, user, Some(node), draft));
+    }
+
+    /// Ends every cut, but for the one around the nodes that are away.
+    pub(super) fn mend(&mut self) {
+        self.world.lose_waiting();
+        self.world.mend();
+        if !self.outage.away.is_empty() {
+            self.world.isolate(&Vec::from_iter(self.outage.away.iter().copied()));
+        }
+    }
+
+    pub(super) fn bring_back(&mut self, nodes: &Nodes) {
+        say!(self.world, Story, "-- {nodes:?} return");
+        self.outage.away.retain(|node| !nodes.contains(node));
+        self.mend();
+        nodes.iter().for_each(|node| self.world.start(*node));
+    }
+
+    /// Replaces one member, or chooses all afresh.
+    fn start_move(&mut self, committee: Prefix) {
+        let mut nodes = self.dice.shuffled(self.seats.living[&committee].members.clone());
+        if self.dice.chance(0.5) {
+            nodes[0] = self.dice.shuffled((0..NODES).filter(|node| !nodes.contains(node)))[0];
+        } else {
+            nodes = self.dice.shuffled(0..NODES)[..nodes.len()].to_vec();
+        }
+        if is_most(&self.outage.lost(), &nodes.iter().copied().collect()) {
+            return;
+        }
+        say!(self.world, Story, "-- {committee} is to move to {nodes:?}");
+        let keys = nodes.iter().map(|node| self.world.key_of(*node)).collect();
+        self.world.command_leader(committee, Command::Move { committee, nodes: keys });
+    }
+
+    pub(super) fn restart(&mut self, nodes: &[usize]) {
+        let running = Vec::from_iter(nodes.iter().copied().filter(|node| self.world.is_running(*node)));
+        let stop = self.dice.pick(&[World::kill, World::cut_power]);
+        running.iter().for_each(|node| stop(&mut self.world, *node));
+        running.iter().for_each(|node| self.world.start(*node));
+    }
+}

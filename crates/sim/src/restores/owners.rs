@@ -1,0 +1,118 @@
+//! The owners of the namespaces: they revoke bidders, and resume after a decree.
+
+use super::copies::{change_in, last_resume};
+use super::{Run, Verdict};
+use crate::dice::ms;
+use crate::script::App;
+use crate::trace::say;
+use crate::world::{Failure, World};
+use keelway_format::{Action, Change, Grants, Prefix, Role, SecretKey};
+use keelway_marks::mark;
+use keelway_protocol::{Answer, Draft, Outcome, Question, ReadError};
+
+pub struct Owner {
+    pub app: App,
+    pub bidder: SecretKey,
+    /// The bidders whose revocations it has signed, whether or not those were saved.
+    pub revoked: Vec<SecretKey>,
+}
+
+fn grant(bidder: &SecretKey) -> Action {
+    Action::change(Change::Grant { role: Role::Writer, keys: vec![bidder.public()] })
+}
+
+fn revoke(bidder: &SecretKey) -> Change {
+    Change::Revoke { keys: vec![bidder.public()], grants: Grants::Stand }
+}
+
+impl Owner {
+    pub fn found(world: &mut World, user: usize) -> Result<Self, Failure> {
+        let (app, bidder) = (world.app_under(Prefix::default()), world.new_key());
+        world.save(user, app.ns, &app.owner, app.creation())?;
+        world.save(user, app.ns, &app.owner, grant(&bidder))?;
+        Ok(Self { app, bidder, revoked: Vec::new() })
+    }
+}
+
+impl Run {
+    /// The owner revokes its bidder, grants another, and waits for neither.
+    pub(super) fn replace_bidder(&mut self, at: usize) {
+        let (next, owner) = (self.world.new_key(), &mut self.owners[at]);
+        let former = std::mem::replace(&mut owner.bidder, next);
+        say!(self.world, Story, "-- {:?} revokes its bidder", owner.app.ns);
+        let actions = [Action::change(revoke(&former)), grant(&owner.bidder)];
+        owner.revoked.push(former);
+        let app = owner.app.clone();
+        let node = self.dice.pick(&self.present());
+        self.send_via(node, actions.map(|action| Draft::new(app.ns, &app.owner, action)));
+    }
+
+    /// The owner creates its namespace again if that is gone, resumes it, and repeats the revocations that it lacks.
+    /// It stops at the first step that fails, and returns whether the namespace is open.
+    pub(super) fn tend(&mut self, at: usize) -> Result<bool, Failure> {
+        let nodes = self.dice.shuffled(self.present());
+        let user = self.world.user(&nodes, false);
+        let is_open = loop {
+            let action = match self.next_chore(user, at)? {
+                Ok(action) => action,
+                Err(is_open) => break is_open,
+            };
+            let app = &self.owners[at].app;
+            say!(self.world, Story, "-- the owner of {:?} sends {action:?}", app.ns);
+            let sent = self.ledger.send(&mut self.world, user, None, Draft::new(app.ns, &app.owner, action));
+            if !matches!(self.world.await_outcome(sent)?, Outcome::Saved(_)) {
+                break false;
+            }
+            self.cheat(at);
+            self.wait(ms(20))?;
+        };
+        self.world.dismiss(user);
+        Ok(is_open)
+    }
+
+    /// What the owner writes next, or else whether its namespace is open.
+    fn next_chore(&mut self, user: usize, at: usize) -> Result<Result<Action, bool>, Failure> {
+        let Owner { app, revoked, .. } = &self.owners[at];
+        let policy = match self.world.ask(user, app, Question::Policy, ms(5_000))? {
+            Ok(Answer::Policy(policy)) => policy,
+            Err(ReadError::NotFound) => {
+                mark("sim.namespace_is_created_again");
+                return Ok(Ok(app.creation()));
+            }
+            _ => return Ok(Err(false)),
+        };
+        let (era, (resumed, is_open)) =
+            (policy.head.certificate.statement.era(), last_resume(&policy.entries));
+        let is_saved = |change: &Change| policy.entries.iter().filter_map(change_in).any(|one| one == change);
+        let owed = revoked.iter().map(revoke).find(|change| !is_saved(change));
+        let change = match owed {
+            _ if resumed < era => Change::Resume { era, open: owed.is_none() },
+            _ if is_open => return Ok(Err(true)),
+            Some(revocation) => {
+                mark("sim.revocation_is_repeated");
+                revocation
+            }
+            None => Change::Resume { era, open: true },
+        };
+        Ok(Ok(Action::change(change)))
+    }
+
+    /// Each revoked bidder tries to write.
+    pub(super) fn cheat(&mut self, at: usize) {
+        let Owner { app, revoked, .. } = &self.owners[at];
+        let drafts = Vec::from_iter(revoked.iter().map(|key| Draft::data(app.ns, key, "a revoked bid")));
+        if !drafts.is_empty() {
+            let node = self.dice.below(super::NODES);
+            self.send_via(node, drafts);
+        }
+    }
+
+    pub(super) fn tend_all(&mut self) -> Verdict {
+        for at in 0..self.owners.len() {
+            if !(self.tend(at)? || self.tend(at)? || self.tend(at)?) {
+                return Err(self.world.stuck("an owner cannot open its namespace"));
+            }
+        }
+        Ok(())
+    }
+}

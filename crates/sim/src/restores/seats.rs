@@ -1,0 +1,107 @@
+//! Who sits where, as an observer of all nodes has seen it.
+
+use super::Nodes;
+use crate::world::World;
+use keelway_core::ReplicaStatus;
+use keelway_format::{Decree, Era, NsId, Prefix, PublicKey, era_of, first_generation};
+use std::collections::{BTreeMap, BTreeSet};
+
+#[derive(Clone, Default)]
+pub struct Committee {
+    pub generation: u64,
+    pub members: Nodes,
+    /// Those, and any others that it is moving from or to.
+    pub sets: BTreeSet<Nodes>,
+}
+
+#[derive(Clone, Default)]
+pub struct Seats {
+    /// The committees that no era which has begun replaces.
+    pub living: BTreeMap<Prefix, Committee>,
+    /// Every set of members that any committee has had, or has aimed at.
+    pub ever: BTreeSet<(Prefix, Era, Nodes)>,
+}
+
+pub fn is_most(some: &Nodes, of: &Nodes) -> bool {
+    2 * some.intersection(of).count() > of.len()
+}
+
+pub fn prefix_of(replica: &ReplicaStatus) -> Prefix {
+    replica.committee.parse().expect("a status names a prefix")
+}
+
+pub fn nodes_of(world: &World, keys: impl IntoIterator<Item = PublicKey>) -> Nodes {
+    keys.into_iter().filter_map(|key| world.node_with(key)).collect()
+}
+
+pub fn replicas_of(world: &World, node: usize) -> Vec<ReplicaStatus> {
+    world.status(node).map_or(Vec::new(), |status| status.replicas)
+}
+
+/// The latest of these decrees' eras that replaces the prefix.
+pub fn era_at(decrees: &[Decree], prefix: &Prefix) -> Era {
+    decrees.iter().filter(|decree| decree.replaces(prefix)).map(|decree| decree.era).max().unwrap_or(0)
+}
+
+impl Committee {
+    /// Whether it has a majority without `lost`, at every step of any move.
+    pub fn survives(&self, lost: &Nodes) -> bool {
+        self.sets.iter().all(|set| is_most(&(set - lost), set))
+    }
+}
+
+impl Seats {
+    pub fn look(&mut self, world: &World, begun: &[Decree]) {
+        for new in begun.iter().flat_map(Decree::charters) {
+            let members = nodes_of(world, new.members.iter().map(|member| member.node));
+            self.see(new.committee, first_generation(new.era()), [members]);
+        }
+        for one in
+            world.nodes().flat_map(|node| replicas_of(world, node)).filter(|one| !one.members.is_empty())
+        {
+            let sets =
+                [&one.members, &one.outgoing, &one.aim].map(|keys| nodes_of(world, keys.iter().copied()));
+            self.see(prefix_of(&one), one.generation, sets);
+        }
+        self.living.retain(|prefix, one| era_of(one.generation) >= era_at(begun, prefix));
+    }
+
+    /// The first set is the members.
+    fn see<const N: usize>(&mut self, prefix: Prefix, generation: u64, sets: [Nodes; N]) {
+        let known = self.living.entry(prefix).or_default();
+        if generation > known.generation || known.members.is_empty() {
+            *known = Committee { generation, members: sets[0].clone(), sets: BTreeSet::new() };
+        }
+        for set in sets.into_iter().filter(|set| !set.is_empty()) {
+            known.sets.extend((generation == known.generation).then(|| set.clone()));
+            self.ever.insert((prefix, era_of(generation), set));
+        }
+    }
+
+    pub fn owner(&self, ns: NsId) -> Prefix {
+        let covering = self.living.keys().copied().filter(|committee| committee.covers(ns));
+        covering.max_by_key(|committee| committee.bit_len()).expect("some committee covers every ID")
+    }
+
+    /// Whether the node runs, and has rejoined every committee that seats it or that it has a replica of.
+    pub fn has_taken_back(&self, world: &World, node: usize) -> bool {
+        let replicas = replicas_of(world, node);
+        let has_replica = |prefix: &Prefix, known: &Committee| {
+            replicas.iter().any(|one| prefix_of(one) == *prefix && one.generation >= known.generation)
+        };
+        let mut seats =
+            self.living.iter().filter(|(_, known)| known.sets.iter().any(|set| set.contains(&node)));
+        world.is_running(node)
+            && replicas.iter().all(|one| !one.gated && !one.catching_up && one.leader.is_some())
+            && seats.all(|(prefix, known)| has_replica(prefix, known))
+    }
+
+    /// The committees that none of these nodes leads.
+    pub fn leaderless(&self, world: &World, nodes: &[usize]) -> Vec<Prefix> {
+        let leaders = nodes.iter().flat_map(|node| replicas_of(world, *node)).filter(|one| one.leads);
+        let led = BTreeSet::from_iter(leaders.map(|one| (prefix_of(&one), era_of(one.generation))));
+        let unled =
+            self.living.iter().filter(|(prefix, one)| !led.contains(&(**prefix, era_of(one.generation))));
+        unled.map(|(prefix, _)| *prefix).collect()
+    }
+}

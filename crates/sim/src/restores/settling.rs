@@ -1,0 +1,133 @@
+//! The end of a round: the network comes back to health, and is held to what it must have kept.
+
+use super::copies::{Copy, change_in};
+use super::seats::{nodes_of, prefix_of, replicas_of};
+use super::{NODES, Run, Verdict};
+use crate::dice::ms;
+use crate::script::App;
+use crate::world::{Failure, PATIENCE, World};
+use keelway_core::ReplicaStatus;
+use keelway_format::{Change, Entry, era_of};
+use keelway_marks::mark;
+use keelway_protocol::{Answer, Question};
+
+/// How often each namespace is tried through each node. A try may take 8 s.
+const TRIES: usize = 6;
+
+impl Run {
+    pub(super) fn settle(&mut self) -> Verdict {
+        self.world.tell("the operators see it through");
+        self.recover()?;
+        if !self.outage.away.is_empty() {
+            self.tend_all()?;
+            self.serve(&Vec::from_iter(self.present().into_iter().map(Some)))?;
+            mark("sim.nodes_return_late");
+            self.bring_back(&self.outage.away.clone());
+            self.live(4)?;
+            self.recover()?;
+        }
+        if self.dice.chance(0.3) {
+            self.repeat_a_plan()?;
+        }
+        self.tend_all()?;
+        self.serve(&Vec::from_iter((0..NODES).map(Some).chain([None])))?;
+        self.world.insist("every committee is whole", |world| is_whole(world))?;
+        self.wait(ms(0))?;
+        let apps =
+            Vec::from_iter(self.owners.iter().map(|owner| &owner.app).chain([&self.world.roster]).cloned());
+        apps.iter().try_for_each(|app| self.audit(app))?;
+        self.await_followers()?;
+        self.outage = Default::default();
+        Ok(())
+    }
+
+    /// Each namespace must come to save a write through each of these nodes. None stands for the veteran.
+    fn serve(&mut self, ways: &[Option<usize>]) -> Verdict {
+        self.ledger.served.clear();
+        let mut wanted =
+            Vec::from_iter((0..self.owners.len()).flat_map(|at| ways.iter().map(move |via| (at, *via))));
+        for _ in 0..TRIES {
+            wanted.iter().for_each(|(at, via)| self.write(*at, *via, 1));
+            self.world.run_until(PATIENCE, |world| !self.ledger.is_waiting(world))?;
+            self.wait(ms(0))?;
+            wanted.retain(|(at, via)| !self.ledger.served.contains(&(self.owners[*at].app.ns, *via)));
+            if wanted.is_empty() {
+                return Ok(());
+            }
+            self.wait(ms(1_000))?;
+        }
+        let (at, via) = wanted[0];
+        let via = via.map_or("the veteran".into(), |node| format!("n{node}"));
+        Err(self.world.stuck(&format!("{:?} saves nothing through {via}", self.owners[at].app.ns)))
+    }
+
+    /// Reads the whole log through one node, and demands the same on every member's disk.
+    fn audit(&mut self, app: &App) -> Verdict {
+        let (user, ns) = (self.world.user(&[self.dice.below(NODES)], false), app.ns);
+        let Ok(Answer::Head(head)) = self.world.ask(user, app, Question::Head, PATIENCE)? else {
+            return Err(self.world.stuck(&format!("{ns:?} has no head")));
+        };
+        let (era, size, owed) =
+            (self.ledger.era(ns), head.item.size, self.ledger.last(ns, self.ledger.era(ns)));
+        let fail = |seq, how| Err(Failure::Misnumbered { ns, era, seq, how });
+        if head.certificate.statement.era() != era {
+            return fail(size, "is served under another era");
+        } else if size < owed {
+            return fail(size + 1, "is gone");
+        }
+        let (log, floor) = (self.world.final_log(user, app)?, self.world.floor(user, app)?);
+        self.world.dismiss(user);
+        self.ledger.entries_read += log.len() as u64;
+        log.iter().try_for_each(|entry| self.ledger.enter(ns, era, entry.seq, entry.write.hash()))?;
+        let trim = |entry: &Entry| match change_in(entry)? {
+            Change::Trim { floor } => Some(entry.seq.min(*floor)),
+            _ => None,
+        };
+        if floor != log.iter().filter_map(trim).fold(1, u64::max) {
+            return fail(floor, "is the first that can be read, which is not what the log's trims say");
+        }
+        let (ledger, committee) = (&self.ledger, self.seats.owner(ns));
+        self.world.insist(&format!("every member holds {ns:?}, and nothing else there"), |world| {
+            let led = world.leader(committee).and_then(|leader| world.replica(leader, committee));
+            let holds = |node| ledger.is_held_by(ns, &Copy::on(world, node, ns));
+            led.is_some_and(|led| nodes_of(world, led.members).into_iter().all(holds))
+        })
+    }
+
+    fn await_followers(&mut self) -> Verdict {
+        let end = self.world.now + PATIENCE;
+        loop {
+            self.wait(ms(100))?;
+            let lagging = self.followers.iter().find(|one| {
+                let era = self.ledger.era(one.app.ns);
+                !one.has_read(era, self.ledger.last(one.app.ns, era))
+            });
+            match lagging {
+                None => return Ok(()),
+                Some(one) if self.world.now > end => {
+                    return Err(self.world.stuck(&format!("the follower of {:?} stays behind", one.app.ns)));
+                }
+                Some(_) => {}
+            }
+        }
+    }
+}
+
+/// Whether every replica belongs to a committee that has a leader and no move under way, and has all its members back.
+fn is_whole(world: &World) -> bool {
+    let replicas = Vec::from_iter(world.nodes().map(|node| replicas_of(world, node)));
+    let is_whole = |one: &ReplicaStatus| {
+        let is_kin = |other: &&ReplicaStatus| {
+            prefix_of(other) == prefix_of(one) && era_of(other.generation) == era_of(one.generation)
+        };
+        replicas.iter().flatten().filter(is_kin).filter(|led| led.leads).any(|led| {
+            let is_back =
+                |other: &ReplicaStatus| !other.gated && !other.catching_up && other.term == led.term;
+            let members = nodes_of(world, led.members.iter().copied());
+            led.outgoing.is_empty()
+                && led.learners.is_empty()
+                && members.into_iter().all(|node| replicas[node].iter().filter(is_kin).any(is_back))
+        })
+    };
+    replicas.iter().flatten().filter(|one| one.applied > 0 && !one.members.is_empty()).all(is_whole)
+}
