@@ -67,3 +67,53 @@ def test_the_command_line_retries_a_change_whose_list_repeats_a_key(
     first = client.call("grant", ns, keys=keys)
     assert network.cli("grant", ns, *keys, "--id", first["id"])[0]["seq"] == fate(first) == 2
     assert fate(client.call("grant", ns, keys=keys[:2], id=first["id"])) == 2
+
+
+def test_settings_are_one_entry_that_leaves_the_other_fields(network: Network, connect: Connect) -> None:
+    client = connect()
+    ns = client.create()
+    closing = (int(time.time()) + DAY_S) * 1000
+    settings = {
+        "public": True,
+        "close_at": closing,
+        "max_age_ms": 3_600_000,
+        "max_bytes": 10**9,
+        "members": 5,
+    }
+    first = client.call("set", ns, settings=settings, id="terms")
+    assert fate(first) == 2
+    assert fate(client.call("set", ns, settings={"max_age_ms": None})) == 3
+    assert fate(client.call("set", ns, settings={"open": True}, id="alone")) == 4
+
+    # Every client spells a change alike, so each can repeat another's.
+    for other in (connect(language=language) for language in ADAPTERS):
+        assert fate(other.call("set", ns, settings=settings, id="terms")) == 2
+        assert fate(other.call("set", ns, settings={"open": True}, id="alone")) == 4
+    assert network.cli("ns", "set", ns, "--open", "--id", "alone")[0]["seq"] == 4
+    policy = network.cli("ns", "policy", ns)[0]
+    fields = ("public", "open", "max_age_ms", "max_bytes", "members", "last_seq")
+    assert [policy[name] for name in fields] == [True, True, None, 10**9, 5, 4]
+    assert [entry["kind"] for entry in network.cli("read", ns)] == ["create", "set", "set", "set_open"]
+
+
+def test_a_change_that_fails_in_one_part_sets_nothing(network: Network, connect: Connect) -> None:
+    client = connect()
+    ns = client.create()
+    assert fate(client.call("grant", ns, keys=[ALICE.public], roles=["admin", "reader"])) == 2
+    assert network.cli("read", ns)[1]["roles"] == ["reader", "admin"]
+
+    # An admin may ask for members and grant a writer, but not make a namespace public or grant an admin.
+    beyond = [
+        client.call("set", ns, ALICE, settings={"members": 3, "public": True}),
+        client.call("grant", ns, ALICE, keys=[BOB.public], roles=["writer", "admin"]),
+    ]
+    assert [fate(answer) for answer in beyond] == ["not_yet: not_entitled"] * 2
+    assert (
+        fate(client.call("set", ns, settings={"public": True, "close_at": 1000}))
+        == "refused: closing_time_past"
+    )
+    assert fate(client.call("set", ns, settings={"public": True, "members": 4})) == "refused: malformed"
+    assert fate(client.call("close", ns)) == 3
+    assert fate(client.call("set", ns, settings={"public": True, "close_at": None})) == "refused: closed"
+    policy = network.cli("ns", "policy", ns)[0]
+    assert [policy[name] for name in ("public", "members", "last_seq")] == [False, None, 3]

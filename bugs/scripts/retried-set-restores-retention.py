@@ -1,6 +1,6 @@
 """`ns set --max-size 10GB --public` overlaps with `ns set --max-age none`, and loses an answer. Its retry says `saved` and mends
 nothing, so the lifted age is back and a later bid is dropped. A relay holds the first command's first write while the other command
-runs, and loses the answers from its second write on. --control has the same overlap, and loses no answer."""
+runs, and loses the answers from then on. --control has the same overlap, and loses no answer."""
 
 from recordkit import *
 from relaykit import relay
@@ -17,7 +17,7 @@ def scene(net):
             writes.append(message)
             if len(writes) == 1:
                 net.run("ns", "set", "lot", "--max-age", "none")
-        return len(writes) > 1 and not CONTROL
+        return len(writes) > 0 and not CONTROL
 
     net.run("profile", "add", "lossy", "--network", net.id, "--key", "steward", "--node", relay(node.port, is_lost)[0])
     command = ["ns", "set", "lot", "--max-size", "10GB", "--public"]

@@ -23,10 +23,9 @@ with Network() as net:
     net.ok("submit", "lift", "--key", "ann")
     code, out, err = net.text("submit", "stale", "--key", "ann" if CONTROL else "courier")
     print(code, out, err)
-    time.sleep(7)
-    size = net.ok("ns", "policy", ns, "--key", "ann")[0]["last_seq"]
-    bid = net.run("write", ns, "a bid")[1][0]
+    policy = net.ok("ns", "policy", ns, "--key", "ann")[0]
+parts = [policy["close_at"] is not None, policy["max_bytes"] is not None]
 finish(
-    size > 2,
-    f"submit exits {code}, {size - 2} entries of the stale proposal are saved, and a bid is {bid['outcome']} ({bid['reason']})",
+    parts != [code == 0] * 2 or policy["max_age_ms"] is not None,
+    f"submit exits {code}, the closing time and the size are set: {parts}, and the age is {policy['max_age_ms']}",
 )

@@ -52,8 +52,15 @@ class Adapter:
     def write(self, ns: str, data: str, **options: Any) -> Json:
         return outcome(self.client.write(ns, bytes.fromhex(data), **options))
 
-    def grant(self, key: keelway.Key, ns: str, keys: list[str], id: str | None = None) -> Json:
-        return outcome(self.client.grant(ns, keys, key=key, id=id))
+    def grant(self, ns: str, keys: list[str], roles: Any = "writer", **options: Any) -> Json:
+        return outcome(self.client.grant(ns, keys, roles, **options))
+
+    def set(self, ns: str, settings: Json, **options: Any) -> Json:
+        for in_ms, in_seconds in (("close_at", "close_at"), ("max_age_ms", "max_age")):
+            if in_ms in settings:
+                ms = settings.pop(in_ms)
+                settings[in_seconds] = ms and ms / 1000
+        return outcome(self.client.set(ns, **settings, **options))
 
     def revoke(self, key: keelway.Key, ns: str, keys: list[str], id: str | None = None) -> Json:
         return outcome(self.client.revoke(ns, keys, key=key, id=id))

@@ -20,7 +20,6 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | Bug | Scripts |
 |---|---|
 | [Members that all boot with fast clocks take log time ahead](all-clocks-fast-at-boot.md) |  |
-| [In a busy namespace, `ns set` undid another command's placement](busy-set-undoes-placement.md) |  |
 | [A running client that knows a move which a restore has undone stops at the next move](client-keeps-lost-move.md) | `client-keeps-lost-move` |
 | [A leader's unfinished copy reaches only one of two restored members](copy-reaches-one-of-two.md) |  |
 | [A gateway that sends 48 kB a second can keep a TypeScript client whose write it swallows](flooding-gateway-keeps-typescript.md) | `flooding-gateway-keeps-typescript` |
@@ -48,6 +47,7 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [A voter that was catching up when the others were lost kept entries that no restored log had](broken-catch-up-keeps-lost-entries.md) |  |
 | [A container with a slow disk lost its lock while it ran, and erased another's cursor](busy-container-loses-lock.md) | `busy-container-loses-lock` |
 | [A busy container took a lock whose holder was alive](busy-container-takes-live-lock.md) | `busy-container-takes-live-lock` |
+| [In a busy namespace, `ns set` undid another command's placement](busy-set-undoes-placement.md) |  |
 | [A move that was called off went on](called-off-move-goes-on.md) | `called-off-move-goes-on`, `follower-misses-held-move`, `called-off-move-returns-with-its-leader` |
 | [A member that caught up past a trim counted too little for the app](caught-up-member-counts-less.md) |  |
 | [TypeScript kept a node that froze between a page and its charter](charter-wait-keeps-frozen-node.md) |  |

@@ -1,7 +1,7 @@
 # In a busy namespace, `ns set` undid another command's placement
 
 Scripts: none
-State: open after a failed attempt
+State: fixed
 
 A model that read the code noted it, and a test on real processes showed it. `ns set --own-committee` overlapped with `ns set --members 3`, and put the old number of members back. It mended that a round trip later, but not if it was killed or lost its answer.
 
@@ -12,3 +12,5 @@ The test is `a_placement_in_a_busy_namespace_undoes_no_other_even_for_a_moment`.
 
 It is still open with `--id`, with several settings, and in a repeated `ns create`. Their IDs must be the same in every run, so they cannot hold the size at which the copy was made, and a write has no other room for it.
 Refusing those would be exact, but would stop one admin's plain script on every busy namespace. `a_named_placement_in_a_busy_namespace_undoes_no_other` shows it, and is ignored.
+
+[A change now lists the single fields that it sets](../one-entry.md), so nothing is copied. That test passes, and the guards, the retries and the mending are gone.

@@ -4,7 +4,7 @@ use anyhow::{Context, Result};
 use futures::StreamExt;
 use hex::FromHex;
 use keelway_client::format::{
-    Change, Entry, Grants, Invitation, NsId, PublicKey, Role, SecretKey, Time, Token,
+    Change, Entry, Grants, Invitation, NsId, PublicKey, Role, SecretKey, Setting, Time, Token,
 };
 use keelway_client::{
     Changes, Client, Draft, Options, Outcome, Pending, Read, ReadError, Reader, Start, Writer, Written,
@@ -46,8 +46,13 @@ enum Op {
         expect_seq: Option<u64>,
         invitation: Option<String>,
     },
+    Set {
+        settings: serde_json::Map<String, Value>,
+        id: Option<String>,
+    },
     Grant {
         keys: Vec<PublicKey>,
+        roles: Option<Vec<String>>,
         id: Option<String>,
     },
     Revoke {
@@ -128,8 +133,15 @@ impl Adapter {
                 (draft.id, draft.expect_seq) = (id, expect_seq);
                 self.outcome(&client.send(draft).await)
             }
-            Op::Grant { keys, id } => {
-                let changes = Changes::of_keys(&keys, |keys| Change::Grant { role: Role::Writer, keys });
+            Op::Set { settings, id } => {
+                let settings = settings.into_iter().map(setting).collect::<Result<Vec<_>>>()?;
+                self.change(ns, key()?, Changes::new(vec![Change::set(settings)]).named(id)).await
+            }
+            Op::Grant { keys, roles, id } => {
+                let names = roles.unwrap_or_else(|| vec!["writer".into()]);
+                let all = [Role::Reader, Role::Writer, Role::Inviter, Role::Admin];
+                let roles = all.into_iter().filter(|role| names.iter().any(|name| name == role.name()));
+                let changes = Changes::of_keys(&keys, |keys| Change::grant(roles.clone(), keys));
                 self.change(ns, key()?, changes.named(id)).await
             }
             Op::Revoke { keys, id } => {
@@ -206,6 +218,22 @@ impl Adapter {
         };
         json!({"outcome": outcome, "reason": reason, "id": id})
     }
+}
+
+fn setting((name, value): (String, Value)) -> Result<Setting> {
+    use serde_json::from_value;
+    Ok(match name.as_str() {
+        "public" => Setting::Public(from_value(value)?),
+        "open" => Setting::Open(from_value(value)?),
+        "close_at" => Setting::CloseAt(value.as_u64().map(Time)),
+        "recovery" => Setting::Recovery(from_value(value)?),
+        "max_age_ms" => Setting::MaxAge(from_value(value)?),
+        "max_bytes" => Setting::MaxBytes(from_value(value)?),
+        "own_committee" => Setting::OwnCommittee(from_value(value)?),
+        "members" => Setting::Members(from_value(value)?),
+        "sites" => Setting::Sites(from_value(value)?),
+        _ => anyhow::bail!("there is no setting {name}"),
+    })
 }
 
 fn entry(Entry { seq, time, write }: Entry) -> Value {

@@ -5,7 +5,7 @@
 
 use keelway_format::{
     Action, Change, FirstPolicy, Grants, Hash, Invitation, Network, NsId, Owners, PublicKey, Retention, Role,
-    Seq, Signers, Time, Write,
+    Seq, Setting, Signers, Time, Write,
 };
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -216,8 +216,14 @@ impl Policy {
     fn allows_change(&self, time: Time, signers: &Signers, change: &Change) -> Result<(), Forbidden> {
         use Change::*;
         match change {
-            Grant { keys, .. } | SetOwners(Owners { keys, .. }) | Recover(Owners { keys, .. }) => {
+            Grant { keys, .. }
+            | GrantRoles { keys, .. }
+            | SetOwners(Owners { keys, .. })
+            | Recover(Owners { keys, .. }) => {
                 self.none_revoked(keys.iter().copied())?;
+            }
+            Set(settings) if settings.iter().any(|one| matches!(one, Setting::CloseAt(_))) => {
+                require(!self.is_closed(time), Forbidden::Closed)?;
             }
             CloseAt(_) => require(!self.is_closed(time), Forbidden::Closed)?,
             _ => {}
@@ -225,6 +231,13 @@ impl Policy {
         let rank = self.rank(signers);
         let entitled = match change {
             Grant { role, .. } => rank > rank_of(*role),
+            GrantRoles { roles, .. } => roles.iter().all(|role| rank > rank_of(*role)),
+            Set(settings) => settings.iter().all(|setting| match setting {
+                Setting::CloseAt(_) | Setting::OwnCommittee(_) | Setting::Members(_) | Setting::Sites(_) => {
+                    rank >= Rank::Admin
+                }
+                _ => rank == Rank::Owner,
+            }),
             Revoke { keys, .. } => keys.iter().all(|key| self.may_revoke(signers, key)),
             Recover(owners) => self.recovery == Some(owners.commitment()) && act_as(owners, signers),
             Close | CloseAt(_) | SetPlacement(_) => rank >= Rank::Admin,
@@ -279,6 +292,21 @@ impl Policy {
             Change::Delete => (self.deleted_at, self.floor) = (Some(at), at),
             Change::SetRetention(retention) => self.ever_had_retention |= *retention != Retention::default(),
             Change::SetPlacement(_) | Change::Resume { .. } => {}
+            Change::GrantRoles { roles, keys } => {
+                for &role in roles {
+                    self.change(at, issuer, by_owner, &Change::Grant { role, keys: keys.clone() });
+                }
+            }
+            Change::Set(settings) => settings.iter().for_each(|setting| match *setting {
+                Setting::Public(public) => self.public = public,
+                Setting::Open(open) => self.open = open,
+                Setting::CloseAt(time) => self.closes_at = time,
+                Setting::Recovery(recovery) => self.recovery = recovery,
+                Setting::MaxAge(limit) | Setting::MaxBytes(limit) => {
+                    self.ever_had_retention |= limit.is_some()
+                }
+                Setting::OwnCommittee(_) | Setting::Members(_) | Setting::Sites(_) => {}
+            }),
         }
     }
 

@@ -1,4 +1,4 @@
-//! Changes of policy that take several entries, under one name.
+//! A list of keys that is too long for one entry, or any other changes that go in order under one name.
 //!
 //! The name belongs to the last entry, which is sent only once the others are saved. So whoever finds the
 //! name in the log, by a retry, a receipt or `keelway fate`, knows that the whole change is there.
@@ -16,8 +16,8 @@ use std::sync::Arc;
 pub struct Changes {
     list: Vec<Change>,
     id: Option<String>,
-    /// For each change.
-    expect_seqs: Vec<Option<Seq>>,
+    /// For the first change.
+    expect_seq: Option<Seq>,
 }
 
 impl Changes {
@@ -28,7 +28,7 @@ impl Changes {
     pub fn new(list: Vec<Change>) -> Self {
         assert!(!list.is_empty(), "there is a change to make");
         let id = (list.len() > 1).then(|| format!("change-{:.24}", Hash(crate::entropy())));
-        Self { expect_seqs: vec![None; list.len()], list, id }
+        Self { expect_seq: None, list, id }
     }
 
     /// Each key once, in order. Repeats would take room in the policy, and make a revocation count as a flood.
@@ -54,20 +54,7 @@ impl Changes {
     /// The changes take this number and the following ones, or none.
     #[must_use]
     pub fn expecting(self, expect_seq: Option<Seq>) -> Self {
-        let nth = |part| expect_seq.map(|seq| seq.saturating_add(part));
-        Self { expect_seqs: (0..self.list.len() as u64).map(nth).collect(), ..self }
-    }
-
-    /// Each change takes the number that is given for it, if one is, or none.
-    #[must_use]
-    pub fn each_expecting(self, expect_seq: impl FnMut(&Change) -> Option<Seq>) -> Self {
-        Self { expect_seqs: self.list.iter().map(expect_seq).collect(), ..self }
-    }
-
-    /// Other changes in their places, under the same ID.
-    #[must_use]
-    pub fn map(self, change: impl FnMut(&Change) -> Change) -> Self {
-        Self { list: self.list.iter().map(change).collect(), ..self }
+        Self { expect_seq, ..self }
     }
 
     /// The ID that retries them. A single change with no name has its write's automatic ID.
@@ -97,11 +84,11 @@ impl Sending {
     }
 
     fn draft(&self, part: usize) -> Draft {
-        let Changes { list, id, expect_seqs } = &self.changes;
+        let Changes { list, id, expect_seq } = &self.changes;
         let derived = |id: &String| format!("{}/{}", WriteId::from_text(id, Time(0)), part + 1);
         Draft {
             id: if part == self.last() { id.clone() } else { id.as_ref().map(derived) },
-            expect_seq: expect_seqs[part],
+            expect_seq: expect_seq.map(|seq| seq.saturating_add(part as u64)),
             ..Draft::shared(self.ns, self.key.clone(), Action::change(list[part].clone()))
         }
     }

@@ -12,7 +12,7 @@ use futures::FutureExt;
 use keelway_format::wire::Location;
 use keelway_format::{
     Action, Certified, Change, Era, FirstPolicy, Grants, Head, NodeInfo, NsId, PolicyPage, PublicKey, Role,
-    SecretKey, Time, Write,
+    SecretKey, Setting, Time, Write,
 };
 use keelway_log::{PolicyTrail, audit};
 use keelway_protocol::{
@@ -294,6 +294,11 @@ impl Client {
     pub fn grant(&self, ns: NsId, key: &SecretKey, role: Role, keys: &[PublicKey]) -> Pending {
         let changes = Changes::of_keys(keys, |keys| Change::Grant { role, keys });
         self.change_all(ns, &Arc::new(key.clone()), &changes)
+    }
+
+    /// Sets these fields of the policy in one entry, and leaves the others. Either all are set or none is.
+    pub fn set(&self, ns: NsId, key: &SecretKey, settings: impl IntoIterator<Item = Setting>) -> Pending {
+        self.change(ns, key, Change::set(settings))
     }
 
     /// Revokes keys for ever. Long lists are split as in [`Client::grant`].

@@ -143,7 +143,7 @@ impl DecreeProof {
     /// Whether a roster entry changes who the stewards are, or who may become them.
     pub fn is_rotation(write: &Write) -> bool {
         changes(write).iter().any(|change| {
-            matches!(change, Change::SetOwners(_) | Change::SetRecovery(_) | Change::Recover(_))
+            matches!(change, Change::SetOwners(_) | Change::Recover(_)) || change.recovery().is_some()
         })
     }
 
@@ -194,12 +194,11 @@ impl Stewards {
     fn change(&mut self, change: &Change) {
         match change {
             Change::SetOwners(owners) => self.lineage.push(owners.clone()),
-            Change::SetRecovery(commitment) => self.recovery = *commitment,
             Change::Recover(owners) => {
                 self.lineage.push(owners.clone());
                 self.recovery = None;
             }
-            _ => {}
+            _ => self.recovery = change.recovery().unwrap_or(self.recovery),
         }
     }
 }

@@ -4,10 +4,11 @@
 use crate::ids::{PublicKey, Seq};
 use crate::page::Entry;
 use crate::policy::{Change, Grants, Owners, Role};
+use crate::setting::Setting;
 use crate::write::{Action, Signers};
 use base64::{Engine, engine::general_purpose::STANDARD};
 use serde::Serialize;
-use std::{borrow::Cow, fmt};
+use std::{borrow::Cow, collections::BTreeMap, fmt};
 
 #[derive(Debug, Serialize)]
 pub struct EntryJson<'a> {
@@ -28,9 +29,15 @@ pub struct EntryJson<'a> {
     pub data_b64: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub invited_by: Option<PublicKey>,
-    /// What a grant gives.
+    /// What a grant of one role gives.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub role: Option<&'static str>,
+    /// What a grant of several gives.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub roles: Vec<&'static str>,
+    /// The fields that a `Set` lists.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub settings: BTreeMap<&'static str, &'a Setting>,
     /// The keys that are granted, revoked or made owners.
     #[serde(skip_serializing_if = "<[_]>::is_empty")]
     pub keys: &'a [PublicKey],
@@ -44,10 +51,16 @@ impl<'a> EntryJson<'a> {
             Some(Err(bytes)) => (None, Some(STANDARD.encode(bytes))),
             None => ((!write.is_stripped()).then(|| action.to_string().into()), None),
         };
-        let role = match action {
-            Action::Change(change) if let Change::Grant { role, .. } = **change => Some(role.name()),
-            _ => None,
-        };
+        let (mut role, mut roles, mut settings) = Default::default();
+        match action {
+            Action::Change(change) => match &**change {
+                Change::Grant { role: one, .. } => role = Some(one.name()),
+                Change::GrantRoles { roles: all, .. } => roles = all.iter().map(|one| one.name()).collect(),
+                Change::Set(all) => settings = all.iter().map(|one| (one.name(), one)).collect(),
+                _ => {}
+            },
+            Action::Data { .. } | Action::Create(_) => {}
+        }
         Self {
             seq: *seq,
             time: time.0,
@@ -61,6 +74,8 @@ impl<'a> EntryJson<'a> {
             data_b64,
             invited_by: action.invitation().map(|invitation| invitation.issuer),
             role,
+            roles,
+            settings,
             keys: action.keys(),
         }
     }
@@ -113,6 +128,8 @@ impl Action {
                 Change::SetRetention(_) => "set_retention",
                 Change::SetPlacement(_) => "set_placement",
                 Change::Resume { .. } => "resume",
+                Change::Set(_) => "set",
+                Change::GrantRoles { .. } => "grant_roles",
             },
         }
     }
@@ -123,9 +140,8 @@ impl Action {
             Self::Data { .. } => &[],
             Self::Create(first) => &first.owners.keys,
             Self::Change(change) => match &**change {
-                Change::Grant { keys, .. } | Change::Revoke { keys, .. } => keys,
                 Change::SetOwners(owners) | Change::Recover(owners) => &owners.keys,
-                _ => &[],
+                other => other.listed_keys(),
             },
         }
     }
@@ -173,7 +189,10 @@ impl fmt::Display for Owners {
 impl fmt::Display for Change {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Self::Grant { role, keys } => write!(f, "grant {} to {}", role.name(), Keys(keys)),
+            Self::Grant { keys, .. } | Self::GrantRoles { keys, .. } => {
+                let roles = Vec::from_iter(self.roles().iter().map(|role| role.name()));
+                write!(f, "grant {} to {}", roles.join(" and "), Keys(keys))
+            }
             Self::Revoke { keys, grants } => {
                 write!(f, "revoke {}", Keys(keys))?;
                 match grants {
@@ -182,19 +201,18 @@ impl fmt::Display for Change {
                     Grants::FallAfter(seq) => write!(f, ", whose grants after {seq} fall"),
                 }
             }
-            Self::SetPublic(true) => f.write_str("let anybody read"),
-            Self::SetPublic(false) => f.write_str("let only granted keys read"),
-            Self::SetOpen(true) => f.write_str("let any key that isn't revoked write"),
-            Self::SetOpen(false) => f.write_str("let only granted keys write"),
+            Self::SetPublic(_)
+            | Self::SetOpen(_)
+            | Self::SetRecovery(_)
+            | Self::CloseAt(_)
+            | Self::Set(_) => {
+                f.write_str(&Vec::from_iter(self.settings().iter().map(Setting::to_string)).join("; "))
+            }
             Self::SetOwners(owners) => write!(f, "hand ownership to {owners}"),
-            Self::SetRecovery(Some(commitment)) => write!(f, "allow recovery by commitment {commitment}"),
-            Self::SetRecovery(None) => f.write_str("allow no recovery"),
             Self::Recover(owners) => write!(f, "recover ownership for {owners}"),
             Self::Resume { era, open: true } => write!(f, "resume in era {era}"),
             Self::Resume { era, open: false } => write!(f, "resume in era {era}, for the owners only"),
             Self::Close => f.write_str("close"),
-            Self::CloseAt(Some(time)) => write!(f, "close at {time}"),
-            Self::CloseAt(None) => f.write_str("clear the closing time"),
             Self::Trim { floor } => write!(f, "drop the data below {floor}"),
             Self::Delete => f.write_str("delete the namespace and all its data"),
             Self::SetRetention(retention) => {

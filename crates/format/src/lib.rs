@@ -24,6 +24,7 @@ mod prefix;
 mod proof;
 pub mod recovery;
 mod seen;
+mod setting;
 mod signature;
 mod ticket;
 mod token;
@@ -46,6 +47,7 @@ pub use policy::{Change, FirstPolicy, Grants, Network, Owners, Placement, Retent
 pub use prefix::{ParsePrefixError, Prefix, PrefixMap};
 pub use proof::{ItemTree, Proof};
 pub use seen::{Bucket, IdKey, Seen};
+pub use setting::Setting;
 pub use signature::{Claim, Purpose, SecretKey, Signature, backend, verify_both_ways, verify_each};
 pub use ticket::Ticket;
 pub use token::Token;

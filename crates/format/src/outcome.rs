@@ -72,7 +72,8 @@ pub enum NotYet {
     Blocked,
     #[error("the committee's disks are nearly full")]
     DiskFull,
-    #[error("it copies part of a setting that has changed since it was proposed: propose it again")]
+    /// Only nodes of 0.4.0 say this. It keeps its number, since their clients know it.
+    #[error("it copies part of a setting that has changed since: upgrade the nodes")]
     StaleCopy,
     #[error(
         "the namespace is frozen in era {era}, after a recovery, until its owners run `keelway ns resume`"

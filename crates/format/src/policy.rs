@@ -3,6 +3,7 @@
 use crate::ids::{Domain, Hash, NsId, PublicKey, Seq, Time};
 use crate::limits;
 use crate::network::Genesis;
+use crate::setting::Setting;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 /// Entry 1 of a namespace. Its hash is the namespace's ID.
@@ -102,7 +103,9 @@ pub enum Change {
     },
     /// Drops all data and refuses everything from here on. The ID stays taken.
     Delete,
+    /// Sets both limits.
     SetRetention(Retention),
+    /// Sets all three parts.
     SetPlacement(Placement),
     /// The owners' consent to go on in `era` from the entries that were recovered. Unless it is `open`, the
     /// namespace admits only its owners until another `Resume` opens it.
@@ -110,13 +113,51 @@ pub enum Change {
         era: crate::Era,
         open: bool,
     },
+    /// Sets these fields together, and leaves the others. They are in the order of their variants, each once.
+    /// Make it with [`Change::set`], and read any variant's fields with [`Change::settings`].
+    Set(Vec<Setting>),
+    /// Gives each key all of two or more roles, which ascend. Make it with [`Change::grant`].
+    GrantRoles {
+        roles: Vec<Role>,
+        keys: Vec<PublicKey>,
+    },
 }
 
 impl Change {
+    /// The one change that gives each key all these roles.
+    pub fn grant(roles: impl IntoIterator<Item = Role>, keys: Vec<PublicKey>) -> Self {
+        let mut roles = Vec::from_iter(roles);
+        roles.sort_unstable();
+        roles.dedup();
+        if let [role] = roles[..] { Self::Grant { role, keys } } else { Self::GrantRoles { roles, keys } }
+    }
+
+    /// The roles that this change gives. Only a grant has any.
+    pub fn roles(&self) -> &[Role] {
+        match self {
+            Self::Grant { role, .. } => std::slice::from_ref(role),
+            Self::GrantRoles { roles, .. } => roles,
+            _ => &[],
+        }
+    }
+
+    /// The keys that this change grants or revokes.
+    pub fn listed_keys(&self) -> &[PublicKey] {
+        match self {
+            Self::Grant { keys, .. } | Self::GrantRoles { keys, .. } | Self::Revoke { keys, .. } => keys,
+            _ => &[],
+        }
+    }
+
+    /// The keys that this change grants.
+    pub fn granted_keys(&self) -> &[PublicKey] {
+        if self.roles().is_empty() { &[] } else { self.listed_keys() }
+    }
+
     /// Whether this sets a closing time so long before `now` that it must be a mistake, such as a time in
     /// seconds. It would close the namespace for ever, so clients do not sign it.
     pub fn closes_long_before(&self, now: Time) -> bool {
-        matches!(self, Self::CloseAt(Some(time)) if time.plus_ms(limits::CLOSING_PAST_MS) < now)
+        self.closing_time().flatten().is_some_and(|time| time.plus_ms(limits::CLOSING_PAST_MS) < now)
     }
 }
 

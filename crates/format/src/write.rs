@@ -6,6 +6,7 @@ use crate::limits;
 use crate::outcome::Refusal;
 use crate::policy::{Change, FirstPolicy, Owners};
 use crate::seen::IdKey;
+use crate::setting::Setting;
 use crate::signature::{Claim, Purpose, SecretKey, Signature, verify_each};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -125,6 +126,15 @@ impl Action {
         match self {
             Self::Data { payload, .. } => payload.hash(),
             policy => Hash::of(Domain::Content, policy),
+        }
+    }
+
+    /// The changes that this action makes, which for a creation are those of its first policy.
+    pub fn changes(&self) -> &[Change] {
+        match self {
+            Self::Create(first) => &first.changes,
+            Self::Change(change) => std::slice::from_ref(&**change),
+            Self::Data { .. } => &[],
         }
     }
 
@@ -274,19 +284,20 @@ fn owners_fit(Owners { threshold, keys }: &Owners) -> bool {
 }
 
 fn change_fits(change: &Change) -> bool {
-    match change {
-        Change::Grant { keys, .. } | Change::Revoke { keys, .. } => {
-            (1..=limits::KEYS_PER_CHANGE).contains(&keys.len()) && keys.iter().all(PublicKey::is_usable)
+    let keys_fit = |keys: &[PublicKey]| {
+        (1..=limits::KEYS_PER_CHANGE).contains(&keys.len()) && keys.iter().all(PublicKey::is_usable)
+    };
+    change.settings().iter().all(Setting::fits)
+        && match change {
+            Change::Grant { keys, .. } | Change::Revoke { keys, .. } => keys_fit(keys),
+            Change::GrantRoles { roles, keys } => {
+                roles.len() > 1 && roles.is_sorted_by(|a, b| a < b) && keys_fit(keys)
+            }
+            Change::SetOwners(owners) | Change::Recover(owners) => owners_fit(owners),
+            Change::Resume { era, .. } => (1..=limits::ERA).contains(era),
+            Change::Set(all) => !all.is_empty() && all.is_sorted_by(|a, b| a < b && !a.is_like(b)),
+            _ => true,
         }
-        Change::SetOwners(owners) | Change::Recover(owners) => owners_fit(owners),
-        Change::Resume { era, .. } => (1..=limits::ERA).contains(era),
-        Change::SetPlacement(placement) => {
-            matches!(placement.members, None | Some(3 | 5 | 7))
-                && placement.sites.len() <= limits::MEMBERS
-                && placement.sites.iter().all(|site| site.len() <= limits::NAME_BYTES)
-        }
-        _ => true,
-    }
 }
 
 /// A write with its hashes, so that workers do the hashing and the node's one thread does not.

@@ -142,6 +142,23 @@ fn only_the_stewards_of_the_day_can_sign_a_decree() {
         (vec![(STEWARD, Change::Close)], STEWARD, false),
         (vec![commit.clone(), recover(3)], 3, true),
         (vec![commit.clone(), recover(4)], 4, false),
+        (
+            vec![
+                commit.clone(),
+                (STEWARD, Change::set([Setting::Recovery(None), Setting::Open(false)])),
+                recover(3),
+            ],
+            3,
+            false,
+        ),
+        (
+            vec![
+                (STEWARD, Change::set([Setting::Recovery(Some(one(3).commitment())), Setting::Open(false)])),
+                recover(3),
+            ],
+            3,
+            true,
+        ),
         (vec![commit, (STEWARD, Change::SetRecovery(None)), recover(3)], 3, false),
         (
             vec![(STEWARD, Change::SetOwners(Owners::new(2, vec![key(1).public(), key(2).public()])))],

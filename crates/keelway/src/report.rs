@@ -71,10 +71,7 @@ impl Report {
 
     #[must_use]
     pub fn counting(self, changes: &[Change]) -> Self {
-        let named = changes.iter().flat_map(|change| match change {
-            Change::Grant { keys, .. } | Change::Revoke { keys, .. } => &keys[..],
-            _ => &[],
-        });
+        let named = changes.iter().flat_map(Change::listed_keys);
         Self { keys: Some(named.collect::<HashSet<_>>().len()).filter(|count| *count > 0), ..self }
     }
 

@@ -10,7 +10,8 @@
 use crate::Log;
 use crate::grants::Rank;
 use crate::policy::Policy;
-use keelway_format::{Action, Change, Grants, PublicKey, Seq, Signers, Write};
+use crate::rights::rank_for;
+use keelway_format::{Action, Change, Grants, PublicKey, Seq, Setting, Signers, Write};
 
 /// How many items of settings and revocations a namespace may take in a row without being metered. The settings
 /// that only the owners can make have as many again.
@@ -64,8 +65,14 @@ impl Size {
 }
 
 fn named_items(action: &Action) -> u64 {
+    let of_setting = |setting: &Setting| match setting {
+        Setting::Sites(sites) => sites.len().max(1) as u64,
+        _ => 1,
+    };
     let of = |change: &Change| match change {
         Change::Grant { keys, .. } | Change::Revoke { keys, .. } => keys.len() as u64,
+        Change::GrantRoles { roles, keys } => (roles.len() * keys.len()) as u64,
+        Change::Set(settings) => settings.iter().map(of_setting).sum(),
         Change::SetOwners(owners) | Change::Recover(owners) => owners.keys.len() as u64,
         Change::SetPlacement(placement) => placement.sites.len().max(1) as u64,
         _ => 1,
@@ -82,14 +89,13 @@ fn items(write: &Write) -> u64 {
 }
 
 fn is_owners_setting(change: &Change) -> bool {
-    use Change::{Close, CloseAt, Grant, Revoke, SetPlacement};
-    !matches!(change, Grant { .. } | Revoke { .. } | Close | CloseAt(_) | SetPlacement(_))
+    rank_for(change) == Rank::Owner
 }
 
 /// The change, if it is a setting or a revocation.
 pub fn guard(action: &Action) -> Option<&Change> {
     match action {
-        Action::Change(change) if !matches!(**change, Change::Grant { .. }) => Some(change),
+        Action::Change(change) if change.roles().is_empty() => Some(change),
         _ => None,
     }
 }

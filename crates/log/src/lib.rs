@@ -6,7 +6,6 @@
 
 mod accept;
 pub mod audit;
-mod copies;
 mod cost;
 mod eras;
 mod grants;
@@ -20,7 +19,6 @@ mod table;
 mod trail;
 
 pub use accept::{Decision, Known};
-pub use copies::{Guard, copied_at, name_of_copy};
 pub use cost::{FREE_ITEMS_IN_A_ROW, guard};
 pub use grants::{GRANTS_PER_ROLE, Right};
 pub use log::Log;

@@ -3,7 +3,8 @@
 use crate::cost::Size;
 use crate::grants::{GRANTS_PER_ROLE, Issuer, Keys, Rank, Record, Right};
 use keelway_format::{
-    Action, Change, Era, FirstPolicy, Hash, Owners, Placement, PublicKey, Retention, Role, Seq, Time, Write,
+    Action, Change, Era, FirstPolicy, Hash, Owners, Placement, PublicKey, Retention, Role, Seq, Setting,
+    Time, Write,
 };
 use std::borrow::Cow;
 
@@ -30,9 +31,6 @@ pub struct Policy {
     /// The number of the last entry that ended or replaced a retention.
     retained_until: Seq,
     placement: Placement,
-    /// The numbers of the last entries that gave these settings another value.
-    pub(crate) retention_changed_at: Seq,
-    pub(crate) placement_changed_at: Seq,
 }
 
 impl Policy {
@@ -246,49 +244,61 @@ impl Policy {
             retention: Retention::default(),
             retained_until: 1,
             placement: Placement::default(),
-            retention_changed_at: 1,
-            placement_changed_at: 1,
         }
     }
 
     fn change(&mut self, change: &Change, write: &Write, seq: Seq) {
         match change {
-            Change::Grant { role, keys } => {
+            Change::Grant { keys, .. } | Change::GrantRoles { keys, .. } => {
                 let mut signers = write.signatures();
                 let issuer = match (signers.next(), signers.next()) {
                     (Some((key, _)), None) => self.issuer(&key),
                     _ => Issuer::Owners,
                 };
-                keys.iter().for_each(|key| self.keys.grant(key, *role, issuer, seq));
+                for role in change.roles() {
+                    keys.iter().for_each(|key| self.keys.grant(key, *role, issuer, seq));
+                }
             }
             Change::Revoke { keys, grants } => {
                 keys.iter().for_each(|key| self.keys.revoke(key, *grants, seq))
             }
-            Change::SetPublic(public) => self.public = *public,
-            Change::SetOpen(open) => self.open = *open,
             Change::SetOwners(owners) => self.rotate(owners, seq),
-            Change::SetRecovery(commitment) => self.recovery = *commitment,
             Change::Recover(owners) => {
                 self.rotate(owners, seq);
                 self.recovery = None;
             }
             Change::Resume { era, open } => (self.era, self.shut) = (*era, !open),
             Change::Close => self.closed_at = self.closed_at.or(Some(seq)),
-            Change::CloseAt(time) => self.closing_time = *time,
             Change::Trim { floor } => self.floor = self.floor.max(seq.min(*floor)),
             Change::Delete => (self.deleted_at, self.floor) = (Some(seq), seq),
-            Change::SetRetention(retention) => {
-                if self.retention != *retention {
-                    self.retention_changed_at = seq;
-                }
-                if std::mem::replace(&mut self.retention, *retention) != Retention::default() {
-                    self.retained_until = seq;
-                }
-            }
-            Change::SetPlacement(placement) => {
-                if self.placement != *placement {
-                    (self.placement, self.placement_changed_at) = (placement.clone(), seq);
-                }
+            Change::Set(_)
+            | Change::SetPublic(_)
+            | Change::SetOpen(_)
+            | Change::SetRecovery(_)
+            | Change::CloseAt(_)
+            | Change::SetRetention(_)
+            | Change::SetPlacement(_) => self.set(change, seq),
+        }
+    }
+
+    fn set(&mut self, change: &Change, seq: Seq) {
+        if let Some(retention) = self.retention.after(change)
+            && std::mem::replace(&mut self.retention, retention) != Retention::default()
+        {
+            self.retained_until = seq;
+        }
+        if let Some(placement) = self.placement.after(change) {
+            self.placement = placement;
+        }
+        for setting in change.settings().iter() {
+            match *setting {
+                Setting::Public(public) => self.public = public,
+                Setting::Open(open) => self.open = open,
+                Setting::CloseAt(time) => self.closing_time = time,
+                Setting::Recovery(commitment) => self.recovery = commitment,
+                // These are the parts of the retention and the placement.
+                Setting::MaxAge(_) | Setting::MaxBytes(_) => {}
+                Setting::OwnCommittee(_) | Setting::Members(_) | Setting::Sites(_) => {}
             }
         }
     }

@@ -6,7 +6,8 @@
 use crate::grants::{Rank, Record};
 use crate::policy::Policy;
 use keelway_format::{
-    Action, Change, FirstPolicy, Network, NotYet, NsId, Owners, PublicKey, Refusal, Seq, Signers, Time, Write,
+    Action, Change, FirstPolicy, Network, NotYet, NsId, Owners, PublicKey, Refusal, Seq, Setting, Signers,
+    Time, Write,
 };
 use keelway_marks::rule;
 
@@ -34,6 +35,22 @@ fn fits_first_policy(change: &Change) -> bool {
         change,
         Revoke { .. } | SetOwners(_) | Recover(_) | Close | Trim { .. } | Delete | Resume { .. }
     )
+}
+
+/// The lowest rank that may make this change, unless the keys that it revokes or the owners that it names say more.
+pub(crate) fn rank_for(change: &Change) -> Rank {
+    let of_setting = |setting: &Setting| match setting {
+        Setting::CloseAt(_) | Setting::OwnCommittee(_) | Setting::Members(_) | Setting::Sites(_) => {
+            Rank::Admin
+        }
+        Setting::Public(_) | Setting::Open(_) | Setting::Recovery(_) => Rank::Owner,
+        Setting::MaxAge(_) | Setting::MaxBytes(_) => Rank::Owner,
+    };
+    match change {
+        Change::Grant { .. } | Change::GrantRoles { .. } | Change::Revoke { .. } => Rank::Inviter,
+        Change::Close => Rank::Admin,
+        _ => change.settings().iter().map(of_setting).max().unwrap_or(Rank::Owner),
+    }
 }
 
 fn entitled(holds: bool) -> Result<(), NotYet> {
@@ -95,13 +112,14 @@ impl Policy {
     fn rule_on_change(&self, change: &Change, signers: &Signers, time: Time) -> Ruling {
         match change {
             Change::Grant { keys, .. }
+            | Change::GrantRoles { keys, .. }
             | Change::SetOwners(Owners { keys, .. })
             | Change::Recover(Owners { keys, .. }) => {
                 if let Some(at) = keys.iter().find_map(|key| self.revoked_at(key)) {
                     return Err(Refusal::NamesRevokedKey { at });
                 }
             }
-            Change::CloseAt(_) => self.check_not_closed(time)?,
+            _ if change.closing_time().is_some() => self.check_not_closed(time)?,
             _ => {}
         }
         let (rank, signer) = match signers {
@@ -110,20 +128,15 @@ impl Policy {
             Signers::Owners(_) => (Rank::None, None),
         };
         Ok(entitled(match change {
-            Change::Grant { role, .. } => rank > Rank::from(*role),
+            Change::Grant { .. } | Change::GrantRoles { .. } => {
+                change.roles().iter().all(|role| rank > Rank::from(*role))
+            }
             Change::Revoke { keys, .. } => keys.iter().all(|key| self.may_revoke(rank, signer, key)),
             Change::Recover(owners) => {
                 self.recovery() == Some(owners.commitment()) && owners.are_signers(signers)
             }
             Change::Resume { era, .. } => rank == Rank::Owner && *era >= self.era(),
-            Change::Close | Change::CloseAt(_) | Change::SetPlacement(_) => rank >= Rank::Admin,
-            Change::SetPublic(_)
-            | Change::SetOpen(_)
-            | Change::SetOwners(_)
-            | Change::SetRecovery(_)
-            | Change::Trim { .. }
-            | Change::Delete
-            | Change::SetRetention(_) => rank == Rank::Owner,
+            _ => rank >= rank_for(change),
         }))
     }
 

@@ -1,16 +1,16 @@
 //! The changes that the roster refuses, whoever signs them.
 
-use keelway_format::{Change, Retention};
+use keelway_format::{Change, Setting};
 
 /// Whether a network could not go on if its roster took this change. Every node and client must be able to
 /// read the roster from entry 1, and nodes must be able to add to it.
 ///
 /// A leader refuses such a change as malformed. Once it has a number it passes, because 0.2.0 accepted it.
 pub fn harms_roster(change: &Change) -> bool {
-    match change {
-        Change::Delete | Change::Close | Change::CloseAt(Some(_)) => true,
-        Change::Trim { .. } | Change::SetPublic(false) => true,
-        Change::SetRetention(retention) => *retention != Retention::default(),
-        _ => false,
-    }
+    let harms = |setting: &Setting| {
+        use Setting::{CloseAt, MaxAge, MaxBytes, Public};
+        matches!(setting, Public(false) | CloseAt(Some(_)) | MaxAge(Some(_)) | MaxBytes(Some(_)))
+    };
+    matches!(change, Change::Delete | Change::Close | Change::Trim { .. })
+        || change.settings().iter().any(harms)
 }

@@ -18,7 +18,7 @@ pub fn is_revocation(write: &Write) -> bool {
 }
 
 pub fn is_long_list(write: &Write) -> bool {
-    matches!(change(write), Some(Change::Grant { keys, .. } | Change::Revoke { keys, .. }) if keys.len() > FEW_KEYS)
+    change(write).is_some_and(|change| change.listed_keys().len() > FEW_KEYS)
 }
 
 /// Whether the right signers would make it urgent: it is a change that waits for no other write, and no bulk grant.

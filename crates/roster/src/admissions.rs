@@ -37,7 +37,9 @@ impl Admissions {
                 true
             }
             (Action::Change(change), Some(policy)) => match **change {
-                Change::Grant { role, .. } => role >= Role::Inviter,
+                Change::Grant { .. } | Change::GrantRoles { .. } => {
+                    change.roles().iter().any(|role| *role >= Role::Inviter)
+                }
                 Change::Revoke { .. } => policy.is_governed_by(&entry.write),
                 Change::SetOwners(_) | Change::Recover(_) => true,
                 _ => false,

@@ -208,8 +208,8 @@ impl Roster {
     /// Returns the nodes whose standing it sets.
     fn change(&mut self, change: &Change) -> Vec<PublicKey> {
         match change {
-            Change::Grant { role: Role::Inviter, keys } => {
-                keys.iter().flat_map(|key| self.admit(*key)).collect()
+            _ if change.roles().contains(&Role::Inviter) => {
+                change.granted_keys().iter().flat_map(|key| self.admit(*key)).collect()
             }
             Change::Revoke { keys, .. } => self.revoke(&keys.iter().collect()),
             _ => Vec::new(),

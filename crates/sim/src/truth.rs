@@ -93,9 +93,8 @@ impl World {
             (Verdict::Refused(Refusal::InvitationExpired), Action::Data { invitation: Some(one), .. }) => {
                 latest < one.expires.time()
             }
-            (Verdict::Refused(Refusal::Closed), _) => !namespace.changes.iter().any(|change| match change {
-                Change::CloseAt(Some(time)) => *time <= latest,
-                change => *change == Change::Close,
+            (Verdict::Refused(Refusal::Closed), _) => !namespace.changes.iter().any(|change| {
+                *change == Change::Close || change.closing_time().flatten().is_some_and(|time| time <= latest)
             }),
             _ => false,
         };
@@ -133,7 +132,7 @@ impl World {
             let is_old = |age_ms| sent_at.is_none_or(|at| at.plus_ms(age_ms) < latest.plus_ms(STAMP_LAG_MS));
             let allows = |change: &Change| match *change {
                 Change::Trim { floor } => lowest <= floor,
-                Change::SetRetention(Retention { max_age_ms, max_bytes }) => {
+                _ if let Some(Retention { max_age_ms, max_bytes }) = Retention::default().after(change) => {
                     max_bytes.is_some() || max_age_ms.is_some_and(is_old)
                 }
                 _ => *change == Change::Delete,

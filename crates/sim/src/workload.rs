@@ -5,7 +5,7 @@ use crate::script::App;
 use crate::world::World;
 use keelway_format::{
     Action, Body, Change, FirstPolicy, Grants, Invitation, Network, Owners, Placement, PublicKey, Retention,
-    Role, SecretKey, Write, WriteId,
+    Role, SecretKey, Setting, Write, WriteId,
 };
 use keelway_protocol::{Access, Command, Cursor, Draft, Id, Question, Read, Start};
 use std::sync::Arc;
@@ -174,8 +174,12 @@ impl Workload {
                     max_bytes: None,
                 };
                 let by_size = Retention { max_age_ms: None, max_bytes: Some(self.dice.pick(&[1, 4_000])) };
-                let retain =
-                    Change::SetRetention(self.dice.pick(&[by_age, by_age, by_size, Retention::default()]));
+                let retain = self.dice.pick(&[
+                    Change::SetRetention(by_age),
+                    Change::set([Setting::MaxAge(by_age.max_age_ms)]),
+                    Change::set([Setting::MaxBytes(by_size.max_bytes), Setting::Public(true)]),
+                    Change::SetRetention(Retention::default()),
+                ]);
                 let trim = Change::Trim { floor: self.dice.within(1..=40) };
                 change(&owner, if self.dice.chance(0.4) { trim } else { retain })
             }

@@ -8,7 +8,7 @@ use crate::varint::Varint;
 use crate::{Disk, Extent, Growth, Result, StoreError, View, extent};
 use borsh::io::{self, Read, Write};
 use borsh::{BorshDeserialize, BorshSerialize};
-use keelway_format::{Action, Bucket, Change, Entry, Frontier, Hash, IdKey, NsId, Seen, Seq, Time};
+use keelway_format::{Bucket, Change, Entry, Frontier, Hash, IdKey, NsId, PublicKey, Seen, Seq, Time};
 
 pub(crate) const TINY_BYTES: u64 = 1024;
 pub(crate) const TINY_ENTRIES: u64 = 4;
@@ -71,18 +71,9 @@ impl Summary {
     /// has changed nothing if a grant names its guest, and is otherwise an old use that 0.3.0 migrated.
     pub fn tiny_policy(&self, disk: &Disk) -> Result<Vec<Entry>> {
         let mut policy = self.old_tiny_policy(disk)?;
-        let mut granted = Vec::new();
+        let mut granted = Vec::<PublicKey>::new();
         policy.retain(|Entry { write, .. }| {
-            let changes = match &write.body.action {
-                Action::Create(first) => &first.changes[..],
-                Action::Change(change) => std::slice::from_ref(&**change),
-                Action::Data { .. } => &[],
-            };
-            for change in changes {
-                if let Change::Grant { keys, .. } = change {
-                    granted.extend_from_slice(keys);
-                }
-            }
+            granted.extend(write.body.action.changes().iter().flat_map(Change::granted_keys));
             write.redemption().is_none() || write.signatures().all(|(guest, _)| !granted.contains(&guest))
         });
         Ok(policy)

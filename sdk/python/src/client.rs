@@ -11,6 +11,7 @@ use futures::{TryFutureExt, channel::oneshot, future::join_all};
 use keelway_client::format::{Action, Change, FirstPolicy, Grants, NsId, Role};
 use keelway_client::{Access, Changes, Draft, Options, Read, Start, Written};
 use pyo3::{exceptions::PyValueError, prelude::*};
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::{sync::Arc, time::Duration};
 
@@ -169,15 +170,17 @@ impl Connection {
         ns: &str,
         key: &Key,
         keys: Vec<String>,
-        role: &str,
+        roles: Vec<String>,
         id: Option<String>,
     ) -> PyResult<Task> {
-        let role = [Role::Reader, Role::Writer, Role::Inviter, Role::Admin]
-            .into_iter()
-            .find(|known| known.name() == role);
-        let role =
-            role.ok_or_else(|| PyValueError::new_err("role is 'reader', 'writer', 'inviter' or 'admin'"))?;
-        let changes = Changes::of_keys(&key.public_keys(&keys)?, |keys| Change::Grant { role, keys });
+        let role = |name: &String| {
+            [Role::Reader, Role::Writer, Role::Inviter, Role::Admin]
+                .into_iter()
+                .find(|known| known.name() == name)
+        };
+        let roles = (roles.iter().map(role).collect::<Option<Vec<_>>>().filter(|roles| !roles.is_empty()))
+            .ok_or_else(|| PyValueError::new_err("role is 'reader', 'writer', 'inviter' or 'admin'"))?;
+        let changes = Changes::of_keys(&key.public_keys(&keys)?, |keys| Change::grant(roles.clone(), keys));
         self.change_all(ns, key, changes, id)
     }
 
@@ -217,6 +220,20 @@ impl Connection {
             _ => return Err(PyValueError::new_err(format!("{kind} does not take this value"))),
         };
         self.change_all(ns, key, Changes::new(vec![change]), id)
+    }
+
+    fn set(
+        &self,
+        ns: &str,
+        key: &Key,
+        settings: BTreeMap<String, Bound<PyAny>>,
+        id: Option<String>,
+    ) -> PyResult<Task> {
+        if settings.is_empty() {
+            return Err(PyValueError::new_err("give a setting, such as public=True"));
+        }
+        let settings = settings.iter().map(|(name, value)| crate::settings::setting(name, value));
+        self.change_all(ns, key, Changes::new(vec![Change::set(settings.collect::<PyResult<Vec<_>>>()?)]), id)
     }
 
     fn writer(&self, ns: &str, key: &Key) -> PyResult<Lane> {

@@ -11,6 +11,7 @@ mod key;
 mod outcome;
 mod reader;
 mod session;
+mod settings;
 mod task;
 mod writer;
 

@@ -4,8 +4,9 @@ import { settledBy } from "./clock.js";
 import { encode, toBytes } from "./format/codec.js";
 import { toHex } from "./format/hash.js";
 import { type Entry, policyEntries, provesPolicy } from "./format/page.js";
+import { changeFor, type Settings } from "./format/settings.js";
 import { type Action, type Change, FirstPolicy, type Grants, type Invitation } from "./format/types.js";
-import { LIMITS, type NodeInfo, type Role } from "./format/types.js";
+import { LIMITS, type NodeInfo, type Role, ROLES } from "./format/types.js";
 import { checkId, namespaceId, type Signer, split } from "./format/write.js";
 import type { Span } from "./feed.js";
 import { checkPublic, parseInvitation, parseTicket, parseToken } from "./key.js";
@@ -178,10 +179,23 @@ export class Client {
     return this.send(ns, { kind: "change", change: structuredClone(change) }, options);
   }
 
-  /** Gives a role to any number of public keys. It is `saved` once all its entries are, with the last one's number. */
-  grant(ns: string, keys: string | string[], options: Bulk & { role?: Role } = {}): Promise<Written> {
-    const { role = "writer" } = options;
-    return this.inParts(ns, keys, (keys) => ({ kind: "grant", role, keys }), options);
+  /** Sets these fields of the policy in one entry, and leaves the others. Either all are set or none is. */
+  set(ns: string, settings: Settings, options: WriteOptions = {}): Promise<Written> {
+    return this.change(ns, changeFor(settings), options);
+  }
+
+  /** Gives one role or several to any number of public keys. It is `saved` once all its entries are, with the last one's number. */
+  grant(
+    ns: string,
+    keys: string | string[],
+    options: Bulk & { role?: Role | Role[] } = {},
+  ): Promise<Written> {
+    const roles = [...new Set([options.role ?? "writer"].flat())].sort(
+      (a, b) => ROLES.indexOf(a) - ROLES.indexOf(b),
+    );
+    const grant = (keys: string[]): Change =>
+      roles.length === 1 ? { kind: "grant", role: roles[0]!, keys } : { kind: "grant_roles", roles, keys };
+    return this.inParts(ns, keys, grant, options);
   }
 
   /** Revokes public keys for ever. The grants that they made stand unless `grants` says otherwise. */

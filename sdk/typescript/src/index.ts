@@ -9,6 +9,7 @@ export {
   type WriteOptions,
 } from "./client.js";
 export type { Entry } from "./format/page.js";
+export type { Settings } from "./format/settings.js";
 export type { Change, Grants, NodeInfo, Owners, Role, Write } from "./format/types.js";
 export type { Signer } from "./format/write.js";
 export { invite, Key, type Terms, token } from "./key.js";

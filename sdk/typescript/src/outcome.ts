@@ -59,7 +59,7 @@ const EXPLANATIONS: Record<Exclude<Outcome, { outcome: "saved" }>["reason"], str
   over_quota: "the owner is over quota: submit the same write later",
   blocked: "an operator has blocked the namespace",
   disk_full: "the committee's disks are full: submit the same write later",
-  stale_copy: "it copies part of a setting that has changed since it was proposed: propose it again",
+  stale_copy: "it copies part of a setting that has changed since: upgrade the nodes",
   frozen: "the namespace is frozen after a recovery, until its owners run `keelway ns resume`",
   timeout: "no answer came in time: submit the same write to find out",
   busy: "the node or this client has too many open writes: submit the same write to find out",

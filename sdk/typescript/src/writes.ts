@@ -11,6 +11,7 @@ import { Backlog, type Turn } from "./backlog.js";
 import { type Clock, settledBy } from "./clock.js";
 import { decode, Input } from "./format/codec.js";
 import { checkCovers, receiptLeaf } from "./format/directory.js";
+import { settingsOf } from "./format/settings.js";
 import { climb, ProofError } from "./format/tree.js";
 import { type Decline, type ReplyOf, Write, type WriteId } from "./format/types.js";
 import {
@@ -106,8 +107,7 @@ export class Writes {
   /** Signs and stores a write at once, whether or not a node is connected. */
   draft(ns: string, draft: Draft, timeoutMs: number, lane = new Lane(this.link)): Promise<Written> {
     const { action } = draft;
-    const closesAt =
-      action.kind === "change" && action.change.kind === "close_at" ? action.change.time : null;
+    const closesAt = (action.kind === "change" ? settingsOf(action.change).closeAt : null) ?? null;
     if (closesAt !== null && closesAt < this.clock.time() - LONG_PAST_MS) {
       const past = { outcome: "refused", reason: "closing_time_past" } as const;
       if (draft.id === undefined) return Promise.resolve(past);

@@ -2,7 +2,7 @@
 
 import { createInterface } from "node:readline";
 import { connect, type Entry, invite, Key, ReadError, type Reader, type ReadOptions, token } from "keelway";
-import type { Writer, Written } from "keelway";
+import type { Role, Settings, Writer, Written } from "keelway";
 
 interface Call extends Pick<ReadOptions, "to" | "follow" | "resume" | "token"> {
   op: string;
@@ -15,6 +15,8 @@ interface Call extends Pick<ReadOptions, "to" | "follow" | "resume" | "token"> {
   expect_seq?: number;
   invitation?: string;
   keys: string[];
+  roles?: Role[];
+  settings: Record<string, unknown>;
   guest: string;
   expires: number;
   time: number;
@@ -55,7 +57,14 @@ const ops: Record<string, (call: Call) => unknown> = {
   create: async ({ name, key }: Call) => ({ ns: await client.create(name, { key }) }),
   write: (call: Call) =>
     outcome(client.write(call.ns, Buffer.from(call.data, "hex"), { ...call, expectSeq: call.expect_seq })),
-  grant: ({ ns, keys, key, id }: Call) => outcome(client.grant(ns, keys, { key, id })),
+  grant: ({ ns, keys, key, id, roles }: Call) => outcome(client.grant(ns, keys, { key, id, role: roles })),
+  set({ ns, settings, key, id }: Call) {
+    const camel = (name: string) => name.replace(/_(.)/g, (_, letter: string) => letter.toUpperCase());
+    const fields: Settings = Object.fromEntries(
+      Object.entries(settings).map(([name, value]) => [camel(name), value]),
+    );
+    return outcome(client.set(ns, fields, { key, id }));
+  },
   revoke: ({ ns, keys, key, id }: Call) => outcome(client.revoke(ns, keys, { key, id })),
   close_at: ({ ns, time, key, id }: Call) =>
     outcome(client.change(ns, { kind: "close_at", time }, { key, id })),

@@ -10,7 +10,7 @@ use crate::{print, print::Out, report::Report};
 use anyhow::{Result, bail};
 use futures::{StreamExt, TryStreamExt, stream};
 use keelway_client::{Changes, Outcome, Read, ReadError, Start, Written};
-use keelway_format::{Change, Grants, NsId, PublicKey, Refusal, Seq, encode};
+use keelway_format::{Change, Grants, NsId, PublicKey, Refusal, Role, Seq, encode};
 use keelway_log::{Policy, Right};
 use sha2::{Digest, Sha256};
 use tokio::sync::Semaphore;
@@ -174,7 +174,10 @@ async fn change_one(
     loop {
         let named = Changes::new(changes.into()).named(Some(id));
         let written = context.client()?.change_all(ns, &signer.key, &named).await;
-        let (Ok(seq), [Change::Grant { .. }, ..]) = (written.saved(), changes) else { return Ok(written) };
+        let (Ok(seq), [Change::Grant { .. } | Change::GrantRoles { .. }, ..]) = (written.saved(), changes)
+        else {
+            return Ok(written);
+        };
         if seq > checked_to {
             return Ok(written);
         }
@@ -198,11 +201,11 @@ async fn change_one(
 
 /// Whether every key still has its role from entry `seq` or earlier. A revoked key can never have it again.
 fn stand(policy: &Policy, changes: &[Change], seq: Seq) -> bool {
-    changes.iter().all(|change| match change {
-        Change::Grant { role, keys } => {
-            let gives = |right: Right| right.role == *role && right.granted_at <= seq;
-            keys.iter().all(|key| policy.rights(key).any(gives) || policy.revoked_at(key).is_some())
-        }
-        _ => true,
+    let has = |key: &PublicKey, role: &Role| {
+        let gives = |right: Right| right.role == *role && right.granted_at <= seq;
+        policy.rights(key).any(gives) || policy.revoked_at(key).is_some()
+    };
+    changes.iter().all(|change| {
+        change.granted_keys().iter().all(|key| change.roles().iter().all(|role| has(key, role)))
     })
 }

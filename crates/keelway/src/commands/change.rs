@@ -53,7 +53,8 @@ impl Delivery {
         self.proposing.propose.is_some()
     }
 
-    /// Prints one result: that of the first change that is not saved, or else of the last.
+    /// `changes` is one change, or the parts of a list of keys that is too long for one entry.
+    /// Prints one result: that of the first part that is not saved, or else of the last.
     pub async fn send(
         self,
         context: &Context,
@@ -64,24 +65,21 @@ impl Delivery {
         let send = async |key: &Arc<SecretKey>, changes: Changes| {
             Ok(context.client()?.change_all(ns, key, &changes).await)
         };
-        self.send_by(context, out, ns, changes, |_| None, send).await
+        self.send_by(context, out, ns, changes, send).await
     }
 
-    /// `copied_at` gives the log's size when parts of a change were copied from the policy, if any were.
+    /// As [`Delivery::send`], with the caller's own way to send them.
     pub async fn send_by(
         self,
         context: &Context,
         out: &mut Out,
         ns: NsId,
         changes: Vec<Change>,
-        copied_at: impl Fn(&Change) -> Option<Seq>,
         send: impl AsyncFnOnce(&Arc<SecretKey>, Changes) -> Result<Written>,
     ) -> Result<Exit> {
         spare_roster(context, ns, &changes)?;
         if let Some(path) = &self.proposing.propose {
-            let step =
-                |change| proposal::Step { copied_at: copied_at(&change), action: Action::change(change) };
-            let steps = changes.into_iter().map(step);
+            let steps = changes.into_iter().map(Action::change);
             return proposal::propose(out, path, ns, steps, self.expect_seq, self.proposing.expires);
         }
         let signer = context.signer()?;

@@ -3,7 +3,7 @@
 use crate::{context::Context, exit::Exit, values};
 use anyhow::{Result, bail, ensure};
 use keelway_client::{Outcome, ReadError};
-use keelway_format::{Action, Body, Change, Entry, Refusal, Time, limits};
+use keelway_format::{Action, Body, Entry, Refusal, Time, limits};
 use std::time::Duration;
 
 /// How far apart a command may have read the time and signed its change: a tenth of the wait, within these bounds.
@@ -16,12 +16,7 @@ pub fn refuse_past<'a>(actions: impl IntoIterator<Item = &'a Action>) -> Result<
 }
 
 fn is_long_past(action: &Action) -> bool {
-    let is_past = |change: &Change| change.closes_long_before(values::local_time());
-    match action {
-        Action::Create(first) => first.changes.iter().any(is_past),
-        Action::Change(change) => is_past(change),
-        _ => false,
-    }
+    action.changes().iter().any(|change| change.closes_long_before(values::local_time()))
 }
 
 /// As [`refuse_past`], for a write that was signed earlier. If it is saved already, sending it only gets its number.
@@ -47,7 +42,7 @@ pub async fn refuse_past_unless_saved(context: &Context, body: &Body) -> Result<
 /// The closing time that this entry sets, if that was `wait` ahead when the entry was signed or saved.
 pub fn closing_after(entry: &Entry, wait: Duration) -> Option<Time> {
     let Action::Change(change) = &entry.write.body.action else { return None };
-    let Change::CloseAt(Some(time)) = **change else { return None };
+    let time = change.closing_time()??;
     let signed = entry.write.body.id.deadline().0.saturating_sub(limits::DEFAULT_DEADLINE_MS);
     let within = (values::millis(wait) / 10).clamp(SIGNED_WITHIN_MS.0, SIGNED_WITHIN_MS.1);
     // A slow clock makes the deadline early, and a stall makes the time stamp late.
@@ -58,7 +53,7 @@ pub fn closing_after(entry: &Entry, wait: Duration) -> Option<Time> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use keelway_format::{NsId, SecretKey, WriteId};
+    use keelway_format::{Change, NsId, SecretKey, WriteId};
 
     #[test]
     fn a_wait_is_recognised_whether_the_clock_was_slow_or_the_entry_late() {

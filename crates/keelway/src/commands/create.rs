@@ -1,18 +1,18 @@
 //! `keelway ns create`.
 //!
-//! Entry 1 holds only the network, the owner and the name, so those give the ID offline. Each later
-//! step has a named ID, so repeating the command finishes what was begun and changes nothing else.
+//! Entry 1 holds only the network, the owner and the name, so those give the ID offline. All the settings follow in one
+//! entry. Repeating the command finishes what was begun and changes nothing else.
 
 use super::change::Proposing;
 use super::ns::{self, Settings};
-use super::{catalog::Catalog, lines, proposal, setter::Setter, steps, sweep, ticket};
+use super::{catalog::Catalog, lines, proposal, repeats::Asked, steps, sweep, ticket};
 use crate::context::{Context, Signer};
 use crate::exit::{Exit, unknown_if_unheard};
 use crate::{print, print::Escaped, print::Out, report::Report, signals, values};
 use anyhow::{Context as _, Result, bail, ensure};
 use futures::{StreamExt, future};
-use keelway_client::{Changes, Client, Outcome, Written};
-use keelway_format::{Action, Change, FirstPolicy, Network, NsId, Prefix, Refusal, Time, limits};
+use keelway_client::{Client, Outcome, Written};
+use keelway_format::{Action, Change, FirstPolicy, Network, NsId, Prefix, Refusal, Setting, Time, limits};
 use std::time::{Duration, Instant};
 
 const POLL_EVERY: Duration = Duration::from_millis(20);
@@ -61,7 +61,7 @@ struct Creator<'a> {
     context: &'a Context,
     client: &'a Client,
     signer: Signer,
-    settings: Vec<Change>,
+    settings: Vec<Setting>,
     flags: &'a Settings,
     /// When the closing time in `settings` was worked out.
     began: Instant,
@@ -88,14 +88,15 @@ impl Args {
             Time(0)
         };
         let began = Instant::now();
-        let settings = self.settings.changes(&context.home, now, Default::default())?;
+        let settings = self.settings.list(&context.home, now)?;
         if let Some(path) = &self.proposing.propose {
             ensure!(self.name != "-", Exit::Usage.because("a proposal creates one namespace: give its name"));
             let keys =
                 if self.owners.is_empty() { vec![context.signer()?.name.to_string()] } else { self.owners };
             let owners = ns::owners(&context.home, &keys, self.threshold, "--threshold")?;
             let name = checked_name(&self.name)?.into();
-            let first = FirstPolicy { network: Network::Id(network), name, owners, changes: settings };
+            let changes = Vec::from_iter((!settings.is_empty()).then(|| Change::set(settings)));
+            let first = FirstPolicy { network: Network::Id(network), name, owners, changes };
             return proposal::propose(
                 out,
                 path,
@@ -158,33 +159,25 @@ impl Args {
     }
 }
 
-fn step_id(setting: &Change) -> String {
-    steps::setting_id(Action::change(setting.clone()).kind())
-}
-
 impl Creator<'_> {
     async fn create(&self, name: String) -> Result<Made> {
         let Self { context, client, signer, .. } = self;
         let (ns, pending) = client.create(&signer.key, &name);
         let (mut written, mut step) = (pending.await, None);
-        for (steps, setting) in (1..).zip(&self.settings) {
-            if written.saved().is_ok() {
-                let changes = Changes::new(vec![self.as_of_now(setting)]).named(Some(step_id(setting)));
-                // The parts that were not given are the defaults, which hold while the log has only these steps.
-                written = Setter { context, ns, key: &signer.key, settings: self.flags }
-                    .send(changes, Some(steps))
-                    .await?;
-                step = Some("it exists, but a setting is not saved");
-            }
+        if written.saved().is_ok() && !self.settings.is_empty() {
+            let settings = Vec::from_iter(self.settings.iter().map(|setting| self.as_of_now(setting)));
+            let asked = Asked { context, ns, key: &signer.key, wait: self.flags.closing_wait() };
+            (written, step) =
+                (asked.create(&settings).await?, Some("it exists, but its settings are not saved"));
         }
         Ok(Made { name, ns, written, step })
     }
 
     /// A wait counts from each namespace's own creation, however slowly the names come.
-    fn as_of_now(&self, setting: &Change) -> Change {
+    fn as_of_now(&self, setting: &Setting) -> Setting {
         match (setting, self.flags.closing_wait()) {
-            (Change::CloseAt(Some(time)), Some(_)) => {
-                Change::CloseAt(Some(time.plus_ms(values::millis(self.began.elapsed()))))
+            (Setting::CloseAt(Some(time)), Some(_)) => {
+                Setting::CloseAt(Some(time.plus_ms(values::millis(self.began.elapsed()))))
             }
             _ => setting.clone(),
         }

@@ -7,10 +7,11 @@
 //! The owners, acting together, have IDs of their own. One owner of several cannot ask in their name,
 //! so its share in a write is looked for in the log. A proposal's ID is looked for in the policy, whoever signed it.
 
+use super::repeats::{self, Created};
 use super::steps::{self, Step};
-use super::{catalog::Catalog, proposed};
+use super::{catalog::Catalog, proposal};
 use crate::{context::Context, exit::Exit, print::Out};
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use futures::TryStreamExt;
 use keelway_client::{Draft, Outcome, Read, ReadError, Start};
 use keelway_format::{
@@ -76,22 +77,42 @@ impl Args {
 
     /// That of its first step that is not saved, or else the number of its last setting.
     async fn of_creation(&self, context: &Context, ns: NsId, steps: &[Step<'_>]) -> Result<Fate> {
-        let mut last = 1;
+        let (mut last, mut policy) = (1, None);
         for step in steps {
-            let fate = match *step {
-                Step::Setting { kind, .. } => self.of_write(context, ns, &steps::setting_id(kind)).await?,
-                Step::Listing { catalog } => self.of_listing(context, ns, catalog).await?,
+            let (name, mark) = match *step {
+                Step::Setting { name, mark } => (name, mark),
+                Step::Listing { catalog } => match self.of_listing(context, ns, catalog).await? {
+                    Fate::Saved(_) => continue,
+                    fate => return Ok(fate),
+                },
             };
-            let Fate::Saved(seq) = fate else { return Ok(fate) };
-            if let Step::Setting { mark, .. } = step {
-                let fits = |entry: &Entry| entry.seq == seq && steps::fits(entry, mark);
-                if !context.trail(ns).await.is_ok_and(|trail| trail.entries().iter().any(fits)) {
-                    return Err(Exit::Unknown.because(format!(
-                        "cannot tell, since entry {seq} may be from a run with other flags: repeat the `ns create`"
-                    )));
+            let cannot_tell = |why: String| {
+                Exit::Unknown.because(format!("cannot tell, since {why}: repeat the `ns create`"))
+            };
+            // An ID of 0.4.0 lists kinds of entry, and not fields.
+            ensure!(!name.starts_with("set_"), cannot_tell("an earlier release printed that ID".into()));
+            let entries = match policy.take() {
+                Some(entries) => entries,
+                None => match context.client()?.policy(ns, context.access()?).await {
+                    Err(ReadError::NotReader) => {
+                        return Err(cannot_tell("this key may not read the namespace".into()));
+                    }
+                    page => page?.entries,
+                },
+            };
+            let Some(creator) = entries.first().map(|first| first.write.author()) else {
+                return Err(ReadError::NotFound.into());
+            };
+            match repeats::created(&entries, creator, name, |entry, setting| {
+                steps::fits(entry, setting, mark)
+            }) {
+                Created::AsAsked(seq) => last = last.max(seq),
+                Created::Otherwise(seq) => {
+                    return Err(cannot_tell(format!("entry {seq} is from a run with other flags")));
                 }
-                last = last.max(seq);
+                Created::Unset => return Ok(entries.iter().find_map(deletion).unwrap_or(Fate::NotSoFar)),
             }
+            policy = Some(entries);
         }
         Ok(Fate::Saved(last))
     }
@@ -145,7 +166,7 @@ async fn as_owner(context: &Context, ns: NsId, id: WriteId) -> Result<Option<Fat
         Outcome::Refused(_) | Outcome::NotYet(_) => {}
     }
     let policy = match client.policy(ns, context.access()?).await {
-        Err(ReadError::NotReader) if proposed::is_proposals(id) => {
+        Err(ReadError::NotReader) if proposal::is_proposals(id) => {
             return Err(Exit::Unknown.because(
                 "cannot tell, since that is a proposal's ID and this key may not read the namespace: \
                  ask an owner",
@@ -154,7 +175,7 @@ async fn as_owner(context: &Context, ns: NsId, id: WriteId) -> Result<Option<Fat
         Err(ReadError::NotReader) => return Ok(None),
         page => page?.entries,
     };
-    if proposed::is_proposals(id) {
+    if proposal::is_proposals(id) {
         return Ok(Some(of_proposal(&policy, id)));
     }
     let needs_others = |owners: &Owners| owners.threshold > 1 && owners.keys.contains(&key.public());
@@ -166,14 +187,15 @@ async fn as_owner(context: &Context, ns: NsId, id: WriteId) -> Result<Option<Fat
 
 /// Any owners may yet sign it, so what holds for the asking key says nothing.
 fn of_proposal(policy: &[Entry], id: WriteId) -> Fate {
-    let settles = |Entry { seq, write, .. }: &Entry| {
-        if write.body.id.key(write.author()) == id.key(Author::Owners) {
-            return Some(Fate::Saved(*seq));
-        }
-        let is_deletion = write.body.action == Action::change(Change::Delete);
-        is_deletion.then(|| Fate::Never(Refusal::Deleted { at: *seq }.to_string()))
-    };
+    let is_it = |Entry { write, .. }: &Entry| write.body.id.key(write.author()) == id.key(Author::Owners);
+    let settles = |entry: &Entry| if is_it(entry) { Some(Fate::Saved(entry.seq)) } else { deletion(entry) };
     policy.iter().find_map(settles).unwrap_or(Fate::NotSoFar)
+}
+
+/// The fate of all that is not saved yet, if this entry deletes the namespace.
+fn deletion(entry: &Entry) -> Option<Fate> {
+    let deletes = entry.write.body.action.changes().contains(&Change::Delete);
+    deletes.then(|| Fate::Never(Refusal::Deleted { at: entry.seq }.to_string()))
 }
 
 fn owners_set_by(entry: &Entry) -> Option<&Owners> {

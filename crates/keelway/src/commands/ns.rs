@@ -1,15 +1,13 @@
 //! `keelway ns`.
 
 use super::change::Delivery;
-use super::{create, setter::Setter};
+use super::{create, repeats::Asked};
 use crate::values::{self, OrNone, Size, When};
 use crate::{context::Context, exit::Exit, home::Home, print::Out};
 use anyhow::{Result, bail, ensure};
 use clap::builder::{BoolishValueParser, PossibleValuesParser, TypedValueParser};
 use keelway_client::{Changes, ReadError};
-use keelway_format::{
-    Change, NsId, Owners, Placement, Prefix, PublicKey, Retention, SecretKey, Seq, Time, limits,
-};
+use keelway_format::{Change, NsId, Owners, Prefix, PublicKey, SecretKey, Seq, Setting, Time, limits};
 use keelway_roster::Standing;
 use serde_json::json;
 use std::{sync::Arc, time::Duration};
@@ -140,14 +138,6 @@ impl Settings {
         if let Some(OrNone(Some(When::In(wait)))) = self.close_at { Some(wait) } else { None }
     }
 
-    fn sets_retention(&self) -> bool {
-        self.max_age.is_some() || self.max_size.is_some()
-    }
-
-    fn sets_placement(&self) -> bool {
-        self.own_committee.is_some() || self.members.is_some() || self.sites.is_some()
-    }
-
     /// The nodes follow a placement only as far as they can, and say nothing of the rest.
     pub async fn check_placement(&self, context: &Context) -> Result<()> {
         let members = self.members.and_then(|members| members.0);
@@ -179,45 +169,8 @@ impl Settings {
         Ok(())
     }
 
-    /// Whether this change has a part that the flags do not give.
-    pub fn copies_into(&self, change: &Change) -> bool {
-        match change {
-            Change::SetRetention(_) => self.max_age.is_none() || self.max_size.is_none(),
-            Change::SetPlacement(_) => {
-                self.own_committee.is_none() || self.members.is_none() || self.sites.is_none()
-            }
-            _ => false,
-        }
-    }
-
-    /// Whether such a part drops data.
-    pub fn copies_a_limit_into(&self, change: &Change) -> bool {
-        let Change::SetRetention(Retention { max_age_ms, max_bytes }) = change else { return false };
-        (self.max_age.is_none() && max_age_ms.is_some()) || (self.max_size.is_none() && max_bytes.is_some())
-    }
-
-    pub fn retention(&self, old: Retention) -> Retention {
-        Retention {
-            max_age_ms: self.max_age.map_or(old.max_age_ms, |age| age.0.map(|age| values::millis(age.0))),
-            max_bytes: self.max_size.map_or(old.max_bytes, |size| size.0.map(|size| size.0)),
-        }
-    }
-
-    pub fn placement(&self, old: Placement) -> Placement {
-        Placement {
-            own_committee: self.own_committee.unwrap_or(old.own_committee),
-            members: self.members.map_or(old.members, |members| members.0),
-            sites: self
-                .sites
-                .clone()
-                .map_or(old.sites, |sites| if is_none(&sites) { Vec::new() } else { sites }),
-        }
-    }
-
-    /// A change replaces a whole retention or placement, so the parts not given come from `old`.
-    /// Those that shut strangers out come first and those that let them in last, in case another is refused.
-    pub fn changes(&self, home: &Home, now: Time, old: (Retention, Placement)) -> Result<Vec<Change>> {
-        let (retention, placement) = (self.retention(old.0), self.placement(old.1));
+    /// The fields that the flags set. A closing time that is a wait counts from `now`.
+    pub fn list(&self, home: &Home, now: Time) -> Result<Vec<Setting>> {
         let recovery = match self.recovery.as_deref() {
             Some(keys) if is_none(keys) => Some(None),
             Some(keys) => {
@@ -225,17 +178,18 @@ impl Settings {
             }
             None => None,
         };
-        let changes = [
-            self.close_at.map(|when| Change::CloseAt(when.0.map(|when| when.time(now)))),
-            self.sets_retention().then_some(Change::SetRetention(retention)),
-            recovery.map(Change::SetRecovery),
-            self.sets_placement().then_some(Change::SetPlacement(placement)),
-            self.public.map(Change::SetPublic),
-            self.open.map(Change::SetOpen),
+        let settings = [
+            self.public.map(Setting::Public),
+            self.open.map(Setting::Open),
+            self.close_at.map(|when| Setting::CloseAt(when.0.map(|when| when.time(now)))),
+            recovery.map(Setting::Recovery),
+            self.max_age.map(|age| Setting::MaxAge(age.0.map(|age| values::millis(age.0)))),
+            self.max_size.map(|size| Setting::MaxBytes(size.0.map(|size| size.0))),
+            self.own_committee.map(Setting::OwnCommittee),
+            self.members.map(|members| Setting::Members(members.0)),
+            self.sites.clone().map(|sites| Setting::Sites(if is_none(&sites) { Vec::new() } else { sites })),
         ];
-        let mut changes = Vec::from_iter(changes.into_iter().flatten());
-        changes.sort_by_key(|change| !matches!(change, Change::SetPublic(false) | Change::SetOpen(false)));
-        Ok(changes)
+        Ok(settings.into_iter().flatten().collect())
     }
 }
 
@@ -274,23 +228,13 @@ async fn set(
     delivery: Delivery,
 ) -> Result<Exit> {
     settings.check_placement(context).await?;
-    let (mut old, mut copied_at) = (Default::default(), None);
-    if settings.sets_retention() || settings.sets_placement() {
-        let trail = context.trail(ns).await?;
-        let (policy, head) = trail.policy().zip(trail.head()).ok_or(ReadError::NotFound)?;
-        old = (policy.retention(), policy.placement().clone());
-        // A copy that takes the very next number cannot be stale.
-        copied_at = Some(head.size).filter(|size| delivery.expect_seq != Some(size + 1));
-    }
-    let now = if settings.closing_wait().is_some() { delivery.now(context, ns).await? } else { Time(0) };
-    let changes = settings.changes(&context.home, now, old)?;
-    ensure!(!changes.is_empty(), Exit::Usage.because("give a setting: see `keelway ns set --help`"));
-    let unless_numbered = copied_at.filter(|_| delivery.expect_seq.is_none());
-    let send = async |key: &Arc<SecretKey>, changes: Changes| {
-        Setter { context, ns, key, settings: &settings }.send(changes, unless_numbered).await
-    };
-    let copy = |change: &Change| copied_at.filter(|_| settings.copies_into(change));
-    delivery.send_by(context, out, ns, changes, copy, send).await
+    let wait = settings.closing_wait();
+    let now = if wait.is_some() { delivery.now(context, ns).await? } else { Time(0) };
+    let list = settings.list(&context.home, now)?;
+    ensure!(!list.is_empty(), Exit::Usage.because("give a setting: see `keelway ns set --help`"));
+    let send =
+        async |key: &Arc<SecretKey>, changes: Changes| Asked { context, ns, key, wait }.set(changes).await;
+    delivery.send_by(context, out, ns, vec![Change::set(list)], send).await
 }
 
 async fn show(context: &Context, out: &mut Out, ns: NsId) -> Result<Exit> {

@@ -3,18 +3,22 @@
 //! The file holds the exact bytes to be signed and nothing that describes them, so what an owner is
 //! shown is what the owner signs.
 
-use super::{change, closing, create, proposed};
+use super::{change, closing, create};
 use crate::values::{self, When};
 use crate::{context::Context, exit::Exit, files, print, print::Out, report::Report, signals};
 use anyhow::{Context as _, Result, bail, ensure};
 use base64::{Engine, engine::general_purpose::STANDARD};
 use keelway_format::{
-    Action, Author, Body, Change, Hashed, NsId, Owners, PublicKey, Seq, Write, decode, encode,
+    Action, Author, Body, Change, Hashed, NsId, Owners, PublicKey, Seq, Time, Write, WriteId, decode, encode,
 };
 use serde_json::json;
 use std::path::{Path, PathBuf};
 
 const HEADER: &str = "keelway proposal 1";
+/// How the name of a proposed change starts, so that `fate` knows to look for it among the owners' writes.
+const MARK: &[u8] = b"prop";
+/// How it starts if 0.4.0 proposed it with a copy of the fields that it did not mean to set.
+const OLD_COPY_MARK: &[u8] = b"cop";
 
 /// At least one change to one namespace, each with the same signers.
 struct Proposal(Vec<Write>);
@@ -87,36 +91,46 @@ fn signers(write: &Write) -> impl Iterator<Item = PublicKey> {
     write.signatures().map(|(key, _)| key)
 }
 
-/// One change to propose.
-pub struct Step {
-    pub action: Action,
-    /// The log's size when parts of it were copied from the policy, if any were.
-    pub copied_at: Option<Seq>,
+fn new_id(deadline: Time) -> WriteId {
+    let mut name: [u8; 16] = rand::random();
+    name[..MARK.len()].copy_from_slice(MARK);
+    WriteId::Named { deadline, name }
 }
 
-impl From<Action> for Step {
-    fn from(action: Action) -> Self {
-        Self { action, copied_at: None }
-    }
+fn has_mark(id: WriteId, mark: &[u8]) -> bool {
+    matches!(id, WriteId::Named { name, .. } if name.starts_with(mark))
+}
+
+pub fn is_proposals(id: WriteId) -> bool {
+    has_mark(id, MARK) || has_mark(id, OLD_COPY_MARK)
+}
+
+/// No node checks any more that such a copy is still true, and an old limit that came back would drop data.
+async fn refuse_old_copy(context: &Context, body: &Body) -> Result<()> {
+    ensure!(
+        !has_mark(body.id, OLD_COPY_MARK) || standing(context, body).await.1.is_some(),
+        "nothing was sent, because 0.4.0 proposed this with a copy of other settings, which may have changed \
+         since: propose it again"
+    );
+    Ok(())
 }
 
 pub fn propose(
     out: &mut Out,
     path: &Path,
     ns: NsId,
-    steps: impl IntoIterator<Item = impl Into<Step>>,
+    steps: impl IntoIterator<Item = Action>,
     expect_seq: Option<Seq>,
     expires: When,
 ) -> Result<Exit> {
     ensure!(!path.exists(), "{} exists and may hold signatures: pick another file", path.display());
     let deadline = expires.time(values::local_time());
-    let steps = Vec::from_iter(steps.into_iter().map(Into::into));
-    let unsigned = |(at, step): (usize, &Step)| {
-        let body = Body::new(ns, proposed::new_id(deadline, &steps, at), step.action.clone());
+    let unsigned = |(at, action): (usize, Action)| {
+        let body = Body::new(ns, new_id(deadline), action);
         Body { expect_seq: expect_seq.map(|seq| seq.saturating_add(at as u64)), ..body }
             .with_shares(Vec::new())
     };
-    let proposal = Proposal(steps.iter().enumerate().map(unsigned).collect());
+    let proposal = Proposal(steps.into_iter().enumerate().map(unsigned).collect());
     closing::refuse_past(proposal.actions())?;
     proposal.save(path)?;
     let path = path.display();
@@ -178,7 +192,7 @@ impl Submit {
         }
         for write in &copies[0].0 {
             closing::refuse_past_unless_saved(context, &write.body).await?;
-            proposed::refuse_stale(context, &write.body).await?;
+            refuse_old_copy(context, &write.body).await?;
         }
         signals::defer()?;
         let (client, last) = (context.client()?, copies[0].0.len() - 1);

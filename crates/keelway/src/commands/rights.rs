@@ -31,11 +31,9 @@ pub struct Granting {
 
 impl Granting {
     pub fn changes(&self, keys: &[PublicKey]) -> Vec<Change> {
-        let grants = self.role.iter().flat_map(|&role| {
-            keys.chunks(limits::KEYS_PER_CHANGE)
-                .map(move |keys| Change::Grant { role: role.into(), keys: keys.into() })
-        });
-        grants.collect()
+        let grant =
+            |keys: &[PublicKey]| Change::grant(self.role.iter().map(|&role| role.into()), keys.into());
+        keys.chunks(limits::KEYS_PER_CHANGE).map(grant).collect()
     }
 }
 

@@ -1,12 +1,12 @@
 //! The ID that an unfinished `ns create` prints.
 //!
 //! No one write can speak for the whole, since a run with other flags may have saved any of its steps. So the ID
-//! lists them, as in `creation-SUM:set_public=MARK,listing=CATALOG`, and `fate` asks about each. Any text can be a
+//! lists them, as in `creation-SUM:public=MARK,listing=CATALOG`, and `fate` asks about each. Any text can be a
 //! write's name, so SUM is a hash of the rest, which no name has by chance.
 
 use super::closing;
 use crate::values;
-use keelway_format::{Action, Change, Entry, NsId};
+use keelway_format::{Action, Change, Entry, NsId, Setting};
 use std::time::Duration;
 
 const LISTING: &str = "listing";
@@ -14,7 +14,7 @@ const LISTING: &str = "listing";
 pub enum Step<'a> {
     /// `mark` tells the value that was asked for from others.
     Setting {
-        kind: &'a str,
+        name: &'a str,
         mark: &'a str,
     },
     Listing {
@@ -22,19 +22,11 @@ pub enum Step<'a> {
     },
 }
 
-/// The name under which a creation writes its setting of this kind.
-pub fn setting_id(kind: &str) -> String {
-    format!("create/{kind}")
-}
-
 /// None if the creation is a single write. `wait` is its closing time, if that was given as one.
-pub fn id(settings: &[Change], wait: Option<Duration>, catalog: Option<NsId>) -> Option<String> {
-    let setting = |change: &Change| {
-        let action = Action::change(change.clone());
-        match (change, wait) {
-            (Change::CloseAt(_), Some(wait)) => format!("{}=in{}", action.kind(), values::millis(wait)),
-            _ => format!("{}={}", action.kind(), mark_of(&action)),
-        }
+pub fn id(settings: &[Setting], wait: Option<Duration>, catalog: Option<NsId>) -> Option<String> {
+    let setting = |setting: &Setting| match (setting, wait) {
+        (Setting::CloseAt(_), Some(wait)) => format!("{}=in{}", setting.name(), values::millis(wait)),
+        _ => format!("{}={}", setting.name(), value_mark(setting)),
     };
     let steps =
         Vec::from_iter(settings.iter().map(setting).chain(catalog.map(|ns| format!("{LISTING}={ns}"))));
@@ -49,17 +41,21 @@ pub fn parse(id: &str) -> Option<Vec<Step<'_>>> {
     let (_, steps) = id.split_once(':').filter(|(_, steps)| sealed(steps) == id)?;
     let steps = steps.split(',').map(|step| match step.split_once('=')? {
         (LISTING, catalog) => Some(Step::Listing { catalog: catalog.parse().ok()? }),
-        (kind, mark) => Some(Step::Setting { kind, mark }),
+        (name, mark) => Some(Step::Setting { name, mark }),
     });
     steps.collect()
 }
 
-/// Whether the entry has the value that `mark` stands for.
-pub fn fits(entry: &Entry, mark: &str) -> bool {
+/// Whether this setting of the entry has the value that `mark` stands for.
+pub fn fits(entry: &Entry, setting: &Setting, mark: &str) -> bool {
     match mark.strip_prefix("in").and_then(|ms| ms.parse().ok()) {
         Some(ms) => closing::closing_after(entry, Duration::from_millis(ms)).is_some(),
-        None => mark_of(&entry.write.body.action) == mark,
+        None => value_mark(setting) == mark,
     }
+}
+
+fn value_mark(setting: &Setting) -> String {
+    mark_of(&Action::change(Change::set([setting.clone()])))
 }
 
 fn mark_of(action: &Action) -> String {

@@ -92,8 +92,8 @@ fn creating_is_safe_to_repeat_and_names_keep_their_meaning() {
     let ns = shell.ok(create);
     assert_eq!(shell.ok(create), ns);
     let shown = shell.json(0, "keelway ns show lot");
-    assert_eq!((&shown["last_seq"], &shown["own_committee"]), (&json!(3), &json!(true)));
-    shell.fails(3, "keelway ns create lot --members 3", "keelway ns set");
+    assert_eq!((&shown["last_seq"], &shown["own_committee"]), (&json!(2), &json!(true)));
+    shell.fails(3, "keelway ns create lot --own-committee=false", "keelway ns set");
 
     shell.ok("keelway key new alice");
     assert_ne!(shell.ok("keelway ns create lot --key alice"), ns);

@@ -2,7 +2,9 @@
 
 use crate::relay::relayed;
 use crate::shell::{Shell, text};
+use base64::{Engine, engine::general_purpose::STANDARD};
 use keelway_format::wire::Request;
+use keelway_format::{Action, Body, Change, Retention, Time, WriteId, encode};
 
 /// With a private namespace `lot`, which two of ann, ben and cat must sign for.
 fn owned_jointly() -> Shell {
@@ -18,13 +20,19 @@ fn propose(shell: &Shell, file: &str, command: &str, signers: &str) {
     shell.ok(&format!("for key in {signers}; do keelway sign {file} --key $key; done"));
 }
 
+fn limits(shell: &Shell) -> (Option<u64>, Option<u64>) {
+    let policy = shell.json(0, "keelway ns policy lot --key ann");
+    (policy["max_age_ms"].as_u64(), policy["max_bytes"].as_u64())
+}
+
 #[test]
 fn a_proposal_with_a_later_number_puts_back_nothing_either() {
     let shell = owned_jointly();
     propose(&shell, "lift", "ns set lot --max-age none --expect-seq 2", "ann ben");
     propose(&shell, "size", "ns set lot --max-size 10GB --expect-seq 3", "ann ben");
     shell.ok("keelway submit lift --key dan");
-    shell.fails(1, "keelway submit size --key ann", "could undo entry 2");
+    shell.ok("keelway submit size --key ann");
+    assert_eq!(limits(&shell), (None, Some(10_000_000_000)));
 }
 
 #[test]
@@ -34,12 +42,8 @@ fn a_proposed_setting_puts_back_nothing_that_has_changed_since() {
     propose(&shell, "seats", "ns set lot --members 3", "ann ben");
     propose(&shell, "lift", "ns set lot --max-age none", "ann ben");
     shell.ok("keelway submit lift --key ann; keelway submit seats --key ann");
-    shell.fails(1, "keelway submit size --key ann", "could undo entry 2");
-    assert_eq!(shell.json(5, "keelway submit size --key dan")["reason"], "stale_copy");
-    assert!(shell.json(0, "keelway ns policy lot --key ann")["max_age_ms"].is_null());
-
-    propose(&shell, "again", "ns set lot --max-size 10GB", "ann ben");
-    assert_eq!(shell.json(0, "keelway submit again --key ann")["seq"], 4);
+    assert_eq!(shell.json(0, "keelway submit size --key dan")["seq"], 4);
+    assert_eq!(limits(&shell), (None, Some(10_000_000_000)));
     assert_eq!(shell.json(0, "keelway submit lift --key ann")["seq"], 2);
 }
 
@@ -68,7 +72,7 @@ fn a_proposal_that_stops_short_prints_the_id_that_stands_for_all_of_it() {
     let stopped = shell.json(5, "keelway submit both --key ann");
     shell.ok("keelway sign both --key ben");
     let saved = shell.json(0, "keelway submit both --key ann");
-    assert_eq!((&stopped["id"], &saved["seq"]), (&saved["id"], &3.into()));
+    assert_eq!((&stopped["id"], &saved["seq"]), (&saved["id"], &2.into()));
 }
 
 #[test]
@@ -93,12 +97,12 @@ fn a_proposal_that_is_overtaken_on_its_way_puts_back_nothing() {
             relayed(&shell, hold, |flags| shell.run(&format!("keelway submit {file} --key ann {flags}")));
         assert_ne!(meant, Some(before));
         assert_eq!(Some(setting()), meant, "{ran:?}");
-        assert!(ran.code == 5 && ran.stderr.contains("propose it again"), "{ran:?}");
+        assert_eq!(ran.code, 0, "{ran:?}");
     }
 }
 
 #[test]
-fn a_key_that_may_not_read_can_submit_and_repeat_a_proposal_with_a_copy() {
+fn a_key_that_may_not_read_can_submit_and_repeat_a_proposal() {
     let shell = owned_jointly();
     propose(&shell, "size", "ns set lot --max-size 10GB", "ann ben");
     let saved = shell.json(0, "keelway submit size --key dan");
@@ -124,17 +128,29 @@ fn whoever_may_read_learns_the_fate_of_a_proposal_that_others_signed() {
 }
 
 #[test]
-fn no_part_of_a_stale_proposal_lands_whoever_submits_it() {
+fn no_part_of_a_refused_proposal_lands_whoever_submits_it() {
     let shell = owned_jointly();
-    propose(&shell, "closing", "ns set lot --close-at 1h --max-size 1GB", "ann ben");
-    propose(&shell, "both", "ns set lot --max-size 1GB --own-committee=false", "ann ben");
-    propose(&shell, "seats", "ns set lot --members 3", "ann ben");
-    propose(&shell, "whole", "ns set lot --open=false --max-size 2GB", "ann ben");
-    shell.ok("keelway submit seats --key dan");
-    assert_eq!(shell.json(5, "keelway submit both --key dan")["reason"], "stale_copy");
-    for key in ["dan", "dan", "ann"] {
-        assert_eq!(shell.json(0, &format!("keelway submit whole --key {key}"))["seq"], 4);
+    propose(&shell, "closing", "ns set lot --public --close-at 1h --max-size 1GB", "ann ben");
+    propose(&shell, "close", "ns close lot", "ann ben");
+    shell.ok("keelway submit close --key dan");
+    for key in ["dan", "ann"] {
+        assert_eq!(shell.json(3, &format!("keelway submit closing --key {key}"))["reason"], "closed");
     }
-    assert_eq!(shell.json(5, "keelway submit closing --key dan")["reason"], "stale_copy");
-    assert_eq!(shell.json(0, "keelway ns policy lot --key ann")["last_seq"], 4);
+    assert_eq!(shell.json(0, "keelway ns policy lot --key ann")["last_seq"], 2);
+}
+
+#[test]
+fn a_copy_that_0_4_0_proposed_is_not_sent() {
+    let shell = owned_jointly();
+    let ns = text(&shell.json(0, "keelway ns policy lot --key ann")["ns"]).parse().unwrap();
+    let id = WriteId::Named { deadline: Time(u64::MAX >> 16), name: *b"copy\0\0\0\0\0\x01random" };
+    let copy = Change::SetRetention(Retention { max_age_ms: Some(3_600_000), max_bytes: Some(1 << 30) });
+    let writes = vec![Body::new(ns, id, Action::change(copy)).with_shares(Vec::new())];
+    std::fs::write(shell.path("old"), format!("keelway proposal 1\n{}\n", STANDARD.encode(encode(&writes))))
+        .unwrap();
+    shell.ok("keelway sign old --key ann; keelway sign old --key ben");
+    for key in ["dan", "ann"] {
+        shell.fails(1, &format!("keelway submit old --key {key}"), "propose it again");
+    }
+    assert_eq!(limits(&shell), (Some(3_600_000), None));
 }

@@ -4,7 +4,7 @@ use crate::relay::relayed;
 use crate::shell::{Shell, text};
 use base64::{Engine, engine::general_purpose::STANDARD};
 use keelway_format::wire::{Reply, Request};
-use keelway_format::{Action, Body, Change, Decline, NotYet, SecretKey, Time, WriteId, encode};
+use keelway_format::{Action, Body, Change, Decline, NotYet, Retention, SecretKey, Time, WriteId, encode};
 
 #[test]
 fn a_closing_time_given_as_a_wait_is_safe_to_repeat() {
@@ -109,15 +109,50 @@ fn a_setting_puts_back_nothing_that_another_command_has_just_changed() {
 }
 
 #[test]
-fn a_refused_setting_lets_no_stranger_in() {
+fn a_command_that_is_refused_sets_nothing() {
     let shell = Shell::with_network(3);
     shell.ok("keelway ns create lot; keelway ns close lot");
-    shell.fails(3, "keelway ns set lot --public --open --close-at 1h", "several entries");
-    let policy = shell.json(0, "keelway ns policy lot");
-    assert_eq!((policy["public"].as_bool(), policy["open"].as_bool()), (Some(false), Some(false)));
-    shell.ok("keelway ns set lot --public");
-    shell.exits(3, "keelway ns set lot --public=false --close-at 1h --max-age 1d");
-    assert_eq!(shell.json(0, "keelway ns policy lot")["public"], false);
+    let before = shell.json(0, "keelway ns policy lot");
+    shell.fails(3, "keelway ns set lot --public --open --close-at 1h --max-age 1d", "closed");
+    assert_eq!(shell.json(0, "keelway ns policy lot"), before);
+}
+
+#[test]
+fn each_command_takes_one_entry() {
+    let shell = Shell::with_network(3);
+    shell.ok("keelway ns create lot --public --close-at 1h --max-age 30d --members 3; keelway key new bob");
+    shell.ok("keelway ns set lot --open --max-size 1GB --own-committee; keelway grant lot bob --role writer,reader");
+    shell.ok("keelway ns set lot --public=false --max-age none --propose plan; keelway sign plan; keelway submit plan");
+    let log = shell.json_lines(0, "keelway read lot");
+    let kinds = Vec::from_iter(log.iter().map(|entry| text(&entry["kind"])));
+    assert_eq!(kinds, ["create", "set", "set", "grant_roles", "set"]);
+    assert_eq!(log[3]["roles"], serde_json::json!(["reader", "writer"]));
+    assert_eq!(log[4]["settings"], serde_json::json!({"public": false, "max_age_ms": null}));
+    shell.ok("keelway write lot bid --key bob; keelway read lot --key bob");
+}
+
+#[test]
+fn a_creation_that_0_4_0_made_is_repeated_without_undoing_later_changes() {
+    let shell = Shell::with_network(3);
+    let ns = shell.ok("keelway ns create lot");
+    let seed = hex::decode(shell.ok("cat home/keys/dev.key")).unwrap();
+    let owner = SecretKey::from_seed(seed.try_into().unwrap());
+    let now = u64::try_from(jiff::Timestamp::now().as_millisecond()).unwrap();
+    let url = text(&shell.nodes()[0]["url"]);
+    let retention = Change::SetRetention(Retention { max_age_ms: Some(3_600_000), max_bytes: None });
+    for action in [retention, Change::SetPublic(true)].map(Action::change) {
+        let id = WriteId::from_text(&format!("create/{}", action.kind()), Time(now + 86_400_000));
+        std::fs::write(shell.path("write"), encode(&Body::new(ns.parse().unwrap(), id, action).sign(&owner)))
+            .unwrap();
+        shell.ok(&format!(
+            "curl -fsS --noproxy '*' -H 'Content-Type: application/octet-stream' --data-binary @write {url}/v1/ns/{ns}/writes"
+        ));
+    }
+    shell.ok("keelway ns set lot --public=false --max-age none");
+    let before = shell.json(0, "keelway ns policy lot");
+    shell.ok("keelway ns create lot --public --max-age 1h");
+    shell.fails(3, "keelway ns create lot --public --max-age 2h", "another setting");
+    assert_eq!(shell.json(0, "keelway ns policy lot"), before);
 }
 
 #[test]
@@ -125,10 +160,10 @@ fn a_policy_names_the_floor_that_a_retention_has_reached() {
     let shell = Shell::with_network(3);
     let ns = shell.ok("keelway ns create lot --public --max-age 1s");
     shell.ok("keelway write lot bid");
-    shell.ok("for _ in $(seq 300); do keelway read lot --from 4 --to 4 || exit 0; sleep 0.2; done; exit 1");
-    assert_eq!(shell.json(0, "keelway ns policy lot")["first_seq"], 5);
+    shell.ok("for _ in $(seq 300); do keelway read lot --from 3 --to 3 || exit 0; sleep 0.2; done; exit 1");
+    assert_eq!(shell.json(0, "keelway ns policy lot")["first_seq"], 4);
     let url = text(&shell.nodes()[0]["url"]);
-    assert_eq!(shell.ok(&format!("curl -fsS --noproxy '*' {url}/v1/ns/{ns}/policy | jq .first_seq")), "5");
+    assert_eq!(shell.ok(&format!("curl -fsS --noproxy '*' {url}/v1/ns/{ns}/policy | jq .first_seq")), "4");
 }
 
 #[test]
@@ -157,10 +192,7 @@ fn a_lifted_limit_is_never_back_in_force_even_for_a_moment() {
         };
         let set = |flags: &str| shell.run(&format!("keelway ns set {lot} --max-size 1GB {more} {flags}"));
         let ran = relayed(&shell, overtake, set);
-        assert!(
-            if lot == "busy" { ran.code == 3 && ran.stderr.contains("give both") } else { ran.code == 0 },
-            "{ran:?}"
-        );
+        assert!(ran.code == 0 && lifted_at.is_some(), "{ran:?}");
         let log = shell.json_lines(0, &format!("keelway read {lot}"));
         let mut since = log.iter().skip_while(|entry| entry["seq"].as_u64() != lifted_at);
         assert!(!since.any(|entry| text(&entry["data"]).contains("30days")), "{log:?}");
@@ -197,18 +229,12 @@ fn a_placement_in_a_busy_namespace_undoes_no_other_even_for_a_moment() {
 }
 
 #[test]
-#[ignore = "fails: an ID that the user gave cannot carry the guard, so the other change is undone until it is mended"]
 fn a_named_placement_in_a_busy_namespace_undoes_no_other() {
     assert!(!undoes_a_placement("--id move"));
 }
 
 #[test]
-fn a_named_placement_in_a_busy_namespace_mends_what_it_undid() {
-    undoes_a_placement("--id move");
-}
-
-#[test]
-fn a_creation_that_stops_short_prints_the_id_of_its_last_setting() {
+fn a_creation_that_stops_short_prints_an_id_for_its_settings() {
     let shell = Shell::with_network(3);
     shell.ok("keelway ns create lot");
     let create = "keelway ns create lot --close-at 1h --public";
@@ -220,7 +246,7 @@ fn a_creation_that_stops_short_prints_the_id_of_its_last_setting() {
     };
     let stopped = relayed(&shell, turn_away, |flags| shell.json(5, &format!("{create} {flags}")));
     shell.ok(create);
-    assert_eq!(shell.ok(&format!("keelway fate lot --id {}", text(&stopped["id"]))), "saved at 3");
+    assert_eq!(shell.ok(&format!("keelway fate lot --id {}", text(&stopped["id"]))), "saved at 2");
 }
 
 #[test]

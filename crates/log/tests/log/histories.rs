@@ -88,7 +88,20 @@ impl Story {
     fn change(&mut self) -> Change {
         let (rng, size) = (&mut self.rng, self.room.log.size());
         match rng.random_range(0..400) {
-            ..230 => Change::Grant { role: *ROLES.choose(rng).unwrap(), keys: some_keys(rng, 2) },
+            ..30 => Change::grant(ROLES.sample(rng, 2).copied(), some_keys(rng, 2)),
+            30..50 => {
+                let fields = [
+                    Setting::Public(rng.random_bool(0.4)),
+                    Setting::Open(rng.random_bool(0.2)),
+                    Setting::CloseAt(rng.random_bool(0.2).then(|| self.room.time.plus_ms(90_000))),
+                    Setting::Recovery(Some(self.heirs.commitment())),
+                    Setting::MaxAge(None),
+                    Setting::OwnCommittee(true),
+                    Setting::Members(Some(3)),
+                ];
+                Change::set(fields.sample(rng, 2).cloned())
+            }
+            50..230 => Change::Grant { role: *ROLES.choose(rng).unwrap(), keys: some_keys(rng, 2) },
             230..300 => {
                 let after = Grants::FallAfter(rng.random_range(0..=size + 1));
                 let grants = *[Grants::Stand, Grants::Fall, after].choose(rng).unwrap();

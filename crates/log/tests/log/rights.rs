@@ -198,3 +198,20 @@ fn a_closed_namespace_can_still_be_tidied_and_deleted() {
         assert_eq!(room.attempt(&[OWNER], action), refused(Refusal::Deleted { at }));
     }
 }
+
+#[test]
+fn settings_take_the_highest_rank_among_them_and_leave_the_other_fields() {
+    let mut room = staffed();
+    let set = |settings: &[Setting]| Action::change(Change::set(settings.to_vec()));
+    let whole = Retention { max_age_ms: Some(1000), max_bytes: Some(2000) };
+    room.must(&[OWNER], Action::change(Change::SetRetention(whole)));
+    room.must(&[ADMIN], set(&[Setting::Members(Some(5)), Setting::CloseAt(None)]));
+    let beyond = room.write(&[ADMIN], set(&[Setting::Members(Some(7)), Setting::MaxAge(None)]));
+    assert_eq!(room.offer(&beyond), NOT_ENTITLED);
+    room.must(&[OWNER], set(&[Setting::OwnCommittee(true), Setting::MaxAge(None)]));
+    assert_eq!(room.policy().retention(), Retention { max_age_ms: None, ..whole });
+    assert_eq!(
+        *room.policy().placement(),
+        Placement { own_committee: true, members: Some(5), sites: vec![] }
+    );
+}

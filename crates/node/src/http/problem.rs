@@ -145,7 +145,7 @@ impl From<NotYet> for Problem {
             NotYet::Blocked => forbidden("ask the operator"),
             NotYet::DiskFull => new(StatusCode::INSUFFICIENT_STORAGE, "send the same write later"),
             NotYet::Frozen { era } => early("have its owners run `keelway ns resume`").with("era", era),
-            NotYet::StaleCopy => early("read the policy, and sign a new change"),
+            NotYet::StaleCopy => early("upgrade the nodes"),
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use crate::stage::*;
 use keelway_core::Lane;
-use keelway_format::{Action, Change, FirstPolicy, Retention, Seq};
+use keelway_format::{Action, Change, FirstPolicy, Retention, Seq, Setting};
 use keelway_sim::{App, Failure, ms};
 
 const FELL: &str = "the floor fell";
@@ -32,6 +32,28 @@ fn a_member_that_has_not_cleaned_its_disk_serves_nothing_below_the_floor() {
         stage.run_for(ms(2_000))?;
         let floor = floor_under(&mut stage, A)?;
         expect(floor > 10 && floor_under(&mut stage, B)? == floor, "both report one floor")?;
+        stage.end()
+    });
+}
+
+#[test]
+fn a_member_that_skips_trimmed_entries_learns_each_limit_that_they_set() {
+    holds(|| {
+        let mut plan = plan();
+        plan.tuning.log_window_bytes = 0;
+        let mut stage = Stage::with(plan)?;
+        stage.kill(C);
+        stage.change(Change::set([Setting::MaxAge(Some(20_000))]))?;
+        stage.change(Change::set([Setting::MaxBytes(Some(1 << 30))]))?;
+        bids(&mut stage, 5)?;
+        stage.change(Change::Trim { floor: Seq::MAX })?;
+        stage.run_for(ms(8_000))?;
+        let last = stage.bid(A, "a bid that ages")?;
+        stage.start(C);
+        stage.run_for(ms(4_000))?;
+        expect(floor_under(&mut stage, C)? <= last, "the bid is kept so far")?;
+        stage.run_for(ms(30_000))?;
+        expect(floor_under(&mut stage, C)? > last, "the member that caught up drops the bid by its age")?;
         stage.end()
     });
 }

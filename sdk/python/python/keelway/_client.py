@@ -7,6 +7,7 @@ import re
 from collections.abc import Iterable
 from collections.abc import Set as AbstractSet
 from pathlib import Path
+from types import EllipsisType
 from typing import TYPE_CHECKING, Literal, TypeAlias
 
 from ._exit import settle_when_worker_ends
@@ -127,14 +128,14 @@ class _Operations:
         self,
         ns: str,
         keys: str | Iterable[str],
-        role: Role = "writer",
+        role: Role | Iterable[Role] = "writer",
         *,
         key: Key | None = None,
         id: str | None = None,
     ) -> Task[Saved]:
-        """Gives a role to any number of public keys, and returns the last entry that this took. As in
-        every change, `id` works as it does in `write`."""
-        return self._connection.grant(self._id(ns), self._signer(key), _many(keys), role, id)
+        """Gives one role or several to any number of public keys, and returns the last entry that this
+        took. As in every change, `id` works as it does in `write`."""
+        return self._connection.grant(self._id(ns), self._signer(key), _many(keys), _many(role), id)
 
     def _revoke(
         self,
@@ -153,6 +154,38 @@ class _Operations:
         self, ns: str, key: Key | None, id: str | None, kind: str, value: float | None = None
     ) -> Task[Saved]:
         return self._connection.change(self._id(ns), self._signer(key), kind, value, id)
+
+    def _set(
+        self,
+        ns: str,
+        *,
+        public: bool | EllipsisType = ...,
+        open: bool | EllipsisType = ...,
+        close_at: float | EllipsisType | None = ...,
+        recovery: str | EllipsisType | None = ...,
+        max_age: float | EllipsisType | None = ...,
+        max_bytes: int | EllipsisType | None = ...,
+        own_committee: bool | EllipsisType = ...,
+        members: int | EllipsisType | None = ...,
+        sites: list[str] | EllipsisType = ...,
+        key: Key | None = None,
+        id: str | None = None,
+    ) -> Task[Saved]:
+        """Sets the given fields of the policy in one entry, and leaves the others. Either all are set or
+        none is. None clears a field, and `max_age` is in seconds."""
+        fields = {
+            "public": public,
+            "open": open,
+            "close_at": close_at,
+            "recovery": recovery,
+            "max_age": max_age,
+            "max_bytes": max_bytes,
+            "own_committee": own_committee,
+            "members": members,
+            "sites": sites,
+        }
+        given: dict[str, object] = {name: value for name, value in fields.items() if value is not ...}
+        return self._connection.set(self._id(ns), self._signer(key), given, id)
 
     def _set_public(
         self, ns: str, public: bool = True, *, key: Key | None = None, id: str | None = None
@@ -211,6 +244,7 @@ class Client(_Operations):
     write = blocking(_Operations._write)
     grant = blocking(_Operations._grant)
     revoke = blocking(_Operations._revoke)
+    set = blocking(_Operations._set)
     set_public = blocking(_Operations._set_public)
     set_open = blocking(_Operations._set_open)
     close_namespace = blocking(_Operations._close_namespace)
@@ -269,6 +303,7 @@ class AsyncClient(_Operations):
     write = taking(_Operations._write)
     grant = taking(_Operations._grant)
     revoke = taking(_Operations._revoke)
+    set = taking(_Operations._set)
     set_public = taking(_Operations._set_public)
     set_open = taking(_Operations._set_open)
     close_namespace = taking(_Operations._close_namespace)

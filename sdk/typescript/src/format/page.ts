@@ -3,6 +3,7 @@
 import { decode, type Hash, Input } from "./codec.js";
 import { checkHead } from "./directory.js";
 import { Domain, hashing } from "./hash.js";
+import { type Settings, settingsOf } from "./settings.js";
 import { Frontier, leafHash, ProofError } from "./tree.js";
 import { type Change, type Head, type Page, type PolicyPage, PublicKey, Write } from "./types.js";
 import { type Layout, printId, scan, writeHash } from "./write.js";
@@ -53,6 +54,14 @@ export class Entry {
   /** The write's ID, as in its outcome. */
   get id(): string {
     return printId(this.write.id);
+  }
+
+  /** The fields of the policy that it sets, whatever its kind. */
+  get settings(): Settings {
+    const { action } = this.write;
+    if (action.kind === "data") return {};
+    const changes = action.kind === "create" ? action.policy.changes : [action.change];
+    return changes.reduce((all, change) => ({ ...all, ...settingsOf(change) }), {});
   }
 
   /** Every field, such as a grant's keys or an invitation's issuer. */

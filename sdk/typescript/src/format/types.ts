@@ -48,10 +48,26 @@ export const Prefix: Codec<string> = {
 
 export const Owners = struct({ threshold: u8, keys: list(PublicKey) });
 export type Owners = Value<typeof Owners>;
-export const Role = oneOf("reader", "writer", "inviter", "admin");
+export const ROLES = ["reader", "writer", "inviter", "admin"] as const;
+export const Role = oneOf(...ROLES);
 export type Role = Value<typeof Role>;
 export const Grants = variants({ stand: {}, fall: {}, fall_after: { seq: u64 } });
 export type Grants = Value<typeof Grants>;
+const SETTINGS = {
+  public: { value: bool },
+  open: { value: bool },
+  closeAt: { value: option(u64) },
+  recovery: { value: option(hex(32, "a commitment")) },
+  maxAgeMs: { value: option(u64) },
+  maxBytes: { value: option(u64) },
+  ownCommittee: { value: bool },
+  members: { value: option(u8) },
+  sites: { value: list(string) },
+};
+/** In the order in which a change lists them. */
+export const SETTING_NAMES = Object.keys(SETTINGS) as (keyof typeof SETTINGS)[];
+export const Setting = variants(SETTINGS);
+export type Setting = Value<typeof Setting>;
 export const Change = variants({
   grant: { role: Role, keys: list(PublicKey) },
   revoke: { keys: list(PublicKey), grants: Grants },
@@ -66,6 +82,9 @@ export const Change = variants({
   delete: {},
   set_retention: { maxAgeMs: option(u64), maxBytes: option(u64) },
   set_placement: { ownCommittee: bool, members: option(u8), sites: list(string) },
+  resume: { era: u32, open: bool },
+  set: { settings: list(Setting) },
+  grant_roles: { roles: list(Role), keys: list(PublicKey) },
 });
 export type Change = Value<typeof Change>;
 

@@ -5,9 +5,10 @@
 
 import { bool, decode, encode, hash, type Hash, Input, string, toBytes, u64 } from "./codec.js";
 import { Domain, hashing, toHex } from "./hash.js";
+import { settingsOf } from "./settings.js";
 import { isUsable, message, type Purpose, verify } from "./signature.js";
 import { Action, type Body, type Change, FirstPolicy, Invitation, LIMITS, NsId } from "./types.js";
-import { type Owners, PublicKey, type Refusal, Write, type WriteId } from "./types.js";
+import { type Owners, PublicKey, type Refusal, ROLES, SETTING_NAMES, Write, type WriteId } from "./types.js";
 
 const KEY_BYTES = 33;
 const SIGNATURE_BYTES = 64;
@@ -193,7 +194,7 @@ export async function flaw(bytes: Uint8Array, network: string): Promise<Refusal 
 }
 
 const within = (values: unknown[], most: number): boolean => values.length >= 1 && values.length <= most;
-const ascending = (keys: string[]): boolean => keys.every((key, at) => at === 0 || keys[at - 1]! < key);
+const ascending = <T>(all: T[]): boolean => all.every((one, at) => at === 0 || all[at - 1]! < one);
 const nameFits = (name: string): boolean => toBytes(name).length <= LIMITS.nameBytes;
 
 function actionFits(action: Action, ns: string): boolean {
@@ -214,9 +215,17 @@ function ownersFit({ threshold, keys }: Owners): boolean {
 }
 
 function changeFits(change: Change): boolean {
+  if (
+    "roles" in change &&
+    !(change.roles.length > 1 && ascending(change.roles.map((role) => ROLES.indexOf(role))))
+  )
+    return false;
   if ("keys" in change) return within(change.keys, LIMITS.keysPerChange) && change.keys.every(isUsable);
   if ("owners" in change) return ownersFit(change.owners);
-  if (change.kind !== "set_placement") return true;
-  const { members, sites } = change;
+  if (change.kind === "set") {
+    const places = change.settings.map(({ kind }) => SETTING_NAMES.indexOf(kind));
+    if (places.length === 0 || !ascending(places)) return false;
+  }
+  const { members = null, sites = [] } = settingsOf(change);
   return [null, 3, 5, 7].includes(members) && sites.length <= LIMITS.members && sites.every(nameFits);
 }

@@ -6,7 +6,7 @@ use crate::committees::Committees;
 use crate::host::Host;
 use crate::record::Row;
 use crate::upkeep::changes;
-use keelway_format::{Change, Entry, NsId, Placement, Prefix};
+use keelway_format::{Entry, NsId, Placement, Prefix};
 use keelway_marks::rule;
 use std::collections::BTreeSet;
 
@@ -23,10 +23,14 @@ impl Host {
     /// Takes in a namespace's committed policy entries.
     pub fn note_wishes(&mut self, ns: NsId, entries: &[Entry]) {
         let everyone = self.directory.genesis().settings.own_committees;
-        let asked = entries.iter().flat_map(changes).rev().find_map(|change| match change {
-            Change::SetPlacement(placement) => Some(everyone || *placement != Placement::default()),
-            _ => None,
-        });
+        // An entry sets only some parts of a placement. The others are as the namespace's tip has them.
+        let policy = self.spaces.tip(ns).and_then(|tip| tip.log.policy());
+        let (unset, mut placement) = (Placement::default(), None);
+        for change in entries.iter().flat_map(changes) {
+            let before = placement.as_ref().or(policy.map(|policy| policy.placement())).unwrap_or(&unset);
+            placement = before.after(change).or(placement);
+        }
+        let asked = placement.map(|placement| everyone || placement != unset);
         let is_new = entries.first().is_some_and(|entry| entry.seq == 1);
         match asked.or((everyone && is_new).then_some(true)) {
             Some(true) if self.control.wishes.open.insert(ns) => self.storage.put(Row::Wish(ns), &()),

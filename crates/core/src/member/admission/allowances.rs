@@ -5,7 +5,7 @@
 
 use foldhash::HashMap;
 use keelway_flow::{Budget, Rate};
-use keelway_format::{Action, Author, Change, NotYet, PublicKey, Write};
+use keelway_format::{Action, Author, NotYet, PublicKey, Write};
 use keelway_log::Policy;
 use keelway_marks::rule;
 use keelway_roster::{Listing, Roster, Standing};
@@ -42,7 +42,7 @@ impl Account {
 
 fn cost(write: &Write) -> u32 {
     let granted = match &write.body.action {
-        Action::Change(change) if let Change::Grant { keys, .. } = &**change => keys.len(),
+        Action::Change(change) => change.granted_keys().len(),
         _ => 0,
     };
     (write.encoded_len() + granted * REVOCATION_BYTES) as u32

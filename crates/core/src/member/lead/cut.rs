@@ -267,11 +267,6 @@ impl Lead {
                 Decision::Accept if apps.awaits_ticket(&growing.tip.log, write, now) => {
                     draft.decline(&ask, Decline::Busy { retry_ms: BUSY_RETRY_MS });
                 }
-                Decision::Accept
-                    if growing.tip.log.policy().and_then(|now| now.undone_by(&write.body)).is_some() =>
-                {
-                    draft.decline(&ask, Decline::NotYet(NotYet::StaleCopy));
-                }
                 Decision::Accept => {
                     if let Err(why) = apps.admit(&growing.tip.log, write, roster, time, now) {
                         draft.decline(&ask, Decline::NotYet(why));

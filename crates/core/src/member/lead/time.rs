@@ -8,7 +8,7 @@ use crate::host::Host;
 use crate::replica::Replica;
 use crate::status::ClockFault;
 use keelway_format::challenge::{self, Period};
-use keelway_format::{Action, Change, Decline, Time, limits};
+use keelway_format::{Action, Decline, Time, limits};
 use keelway_log::Policy;
 use keelway_marks::{mark, rule};
 use keelway_peer::{Ask, What};
@@ -39,7 +39,7 @@ pub(super) struct Stamp {
 pub(super) fn ends(action: &Action, policy: Option<&Policy>) -> impl Iterator<Item = Time> + use<> {
     let is_barred_by_closing = match action {
         Action::Data { .. } => true,
-        Action::Change(change) => matches!(**change, Change::CloseAt(_)),
+        Action::Change(change) => change.closing_time().is_some(),
         Action::Create(_) => false,
     };
     let closing = policy.and_then(Policy::closing_time).filter(|_| is_barred_by_closing);

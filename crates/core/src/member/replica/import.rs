@@ -61,8 +61,8 @@ pub(super) struct Import {
     /// The entries that came with them, to be checked once they are filed. None if they came as a part of a long copy.
     after_remains: Option<Candidate>,
     tally: Tally,
-    /// The latest entry in that copy that bears on retention.
-    retention: Option<Entry>,
+    /// The entries in that copy that decide its retention.
+    retention: Vec<Entry>,
     /// The token with which it has asked its own disk about floors that had no witness.
     weighing: Option<u64>,
     /// The update after which all is on disk.
@@ -140,7 +140,7 @@ impl Replica {
             remains: VecDeque::new(),
             after_remains: None,
             tally: Tally::default(),
-            retention: None,
+            retention: Vec::new(),
             weighing: None,
             sync: None,
         }));
@@ -602,12 +602,10 @@ impl Import {
         if self.after_remains.is_none() {
             self.fetches.skip((ns, size), remains.next.clone(), &mut host.catch_up.lookahead, &host.tuning);
         }
-        if let Some(latest) = remains.policy.iter().rfind(|entry| upkeep::sets_retention(entry)) {
-            self.retention = Some(latest.clone());
-        }
-        let setter = self.retention.take_if(|_| remains.next.is_none());
+        remains.policy.iter().for_each(|entry| upkeep::keep_setter(&mut self.retention, entry));
+        let setters = if remains.next.is_none() { std::mem::take(&mut self.retention) } else { Vec::new() };
         if ends_a_gap {
-            host.upkeep.skip(ns, size, setter, &mut host.storage);
+            host.upkeep.skip(ns, size, &setters, &mut host.storage);
         }
         if let Some((applied, app)) = held.filter(|_| is_news == Some(true)) {
             host.apps.charge_remains(app, applied, &remains);

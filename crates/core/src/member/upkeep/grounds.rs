@@ -59,7 +59,7 @@ impl History {
             match *change {
                 Change::Trim { floor } => self.trimmed = self.trimmed.max(floor.min(entry.seq)),
                 Change::Delete => self.trimmed = entry.seq + 1,
-                Change::SetRetention(retention) => {
+                _ if let Some(retention) = self.retention.after(change) => {
                     self.end_retention(entry.seq, entry.time);
                     self.retention = retention;
                 }

@@ -19,7 +19,7 @@ use crate::record::Row;
 use crate::repair;
 use crate::restore::decrees::{self, Selection};
 use crate::storage::{CHECKPOINT_AFTER, Storage};
-use keelway_format::{Action, Change, Entry, NsId, Prefix, Retention, Seq, Time};
+use keelway_format::{Change, Entry, NsId, Prefix, Retention, Seq, Setting, Time};
 use keelway_marks::{mark, rule};
 use keelway_store::{
     self as store, Cleaner, ClockNote, Disk, Expiry, Pos, Removal, Scrubber, StoreError, Uptime,
@@ -217,7 +217,7 @@ impl Upkeep {
                         self.retention.forget(ns, storage);
                         entry.seq + 1
                     }
-                    Change::SetRetention(retention) => {
+                    _ if let Some(retention) = self.retention.of(ns).unwrap_or_default().after(change) => {
                         self.retention.set(ns, retention, storage);
                         // A member that catches up takes floors only for these, and holds them against a witness's.
                         self.retention.raise(ns, 1, storage);
@@ -231,10 +231,10 @@ impl Upkeep {
         }
     }
 
-    /// Catch-up has skipped trimmed entries up to `last`. `setter` is the latest of them that [`sets_retention`].
-    pub fn skip(&mut self, ns: NsId, last: Seq, setter: Option<Entry>, storage: &mut Storage) {
-        let is_deleted = setter.iter().flat_map(changes).any(|change| *change == Change::Delete);
-        self.heed(ns, setter.as_slice(), storage);
+    /// Catch-up has skipped trimmed entries up to `last`. `setters` are those of them that [`keep_setter`] kept.
+    pub fn skip(&mut self, ns: NsId, last: Seq, setters: &[Entry], storage: &mut Storage) {
+        let is_deleted = setters.iter().flat_map(changes).any(|change| *change == Change::Delete);
+        self.heed(ns, setters, storage);
         self.trim(ns, last + 1, storage);
         if !is_deleted {
             self.retention.skip(ns, last, storage);
@@ -261,15 +261,26 @@ impl Upkeep {
 }
 
 pub(crate) fn changes(entry: &Entry) -> &[Change] {
-    match &entry.write.body.action {
-        Action::Create(first) => &first.changes,
-        Action::Change(change) => std::slice::from_ref(&**change),
-        Action::Data { .. } => &[],
-    }
+    entry.write.body.action.changes()
 }
 
-pub(crate) fn sets_retention(entry: &Entry) -> bool {
-    changes(entry).iter().any(|change| matches!(change, Change::SetRetention(_) | Change::Delete))
+/// Adds a later policy entry to `setters`, which keeps only the latest to set each limit of the retention.
+/// A deletion sets both.
+pub(crate) fn keep_setter(setters: &mut Vec<Entry>, entry: &Entry) {
+    let limits = |entry: &Entry| {
+        let sets = |is_it: fn(&Setting) -> bool| {
+            changes(entry)
+                .iter()
+                .any(|change| *change == Change::Delete || change.settings().iter().any(is_it))
+        };
+        u8::from(sets(|one| matches!(one, Setting::MaxAge(_))))
+            | u8::from(sets(|one| matches!(one, Setting::MaxBytes(_)))) << 1
+    };
+    let new = limits(entry);
+    if new != 0 {
+        setters.retain(|earlier| limits(earlier) & !new != 0);
+        setters.push(entry.clone());
+    }
 }
 
 /// Starts the chore that is most due, if any is.

@@ -133,8 +133,9 @@ fn file(part: Remains, committee: Prefix, host: &mut Host) -> Option<Remains> {
         return Some(part);
     }
     mark("core.seed_remains_filed");
-    let setter = part.policy.iter().rfind(|entry| upkeep::sets_retention(entry)).cloned();
-    host.upkeep.heed(ns, setter.as_slice(), &mut host.storage);
+    let mut setters = Vec::new();
+    part.policy.iter().for_each(|entry| upkeep::keep_setter(&mut setters, entry));
+    host.upkeep.heed(ns, &setters, &mut host.storage);
     host.note_wishes(ns, &part.policy);
     if part.next.is_none() {
         host.upkeep.trim(ns, size + 1, &mut host.storage);

@@ -23,6 +23,12 @@ fn owners(owners: &Owners) -> Value {
     json!({"threshold": owners.threshold, "keys": owners.keys})
 }
 
+fn setting(setting: &Setting) -> Value {
+    let value =
+        if let Setting::CloseAt(time) = setting { json!(time.map(|time| time.0)) } else { json!(setting) };
+    json!({"name": setting.name(), "value": value})
+}
+
 fn change(change: &Change) -> Value {
     match change {
         Change::Grant { role, keys } => json!({"kind": "Grant", "role": format!("{role:?}"), "keys": keys}),
@@ -40,6 +46,13 @@ fn change(change: &Change) -> Value {
             json!({"kind": "Recover", "owners": owners(new), "commitment": new.commitment()})
         }
         Change::Resume { era, open } => json!({"kind": "Resume", "era": era, "open": open}),
+        Change::Set(settings) => {
+            json!({"kind": "Set", "settings": Vec::from_iter(settings.iter().map(setting))})
+        }
+        Change::GrantRoles { roles, keys } => {
+            let roles = Vec::from_iter(roles.iter().map(|role| format!("{role:?}")));
+            json!({"kind": "GrantRoles", "roles": roles, "keys": keys})
+        }
         Change::Close => json!({"kind": "Close"}),
         Change::CloseAt(time) => json!({"kind": "CloseAt", "time": time.map(|time| time.0)}),
         Change::Trim { floor } => json!({"kind": "Trim", "floor": floor}),

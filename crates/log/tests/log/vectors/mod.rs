@@ -100,6 +100,19 @@ fn keys_and_ids() {
 #[test]
 fn every_kind_of_write() {
     let mut room = story();
+    let every_field = [
+        Setting::Public(false),
+        Setting::Open(false),
+        Setting::Recovery(Some(Owners::one(public(1)).commitment())),
+        Setting::MaxAge(None),
+        Setting::MaxBytes(Some(1 << 30)),
+        Setting::OwnCommittee(false),
+        Setting::Members(Some(7)),
+        Setting::Sites(vec!["north".into()]),
+    ];
+    room.must(&[9], Action::change(Change::set(every_field)));
+    room.must(&[9], Action::change(Change::set([Setting::MaxAge(Some(3_600_000))])));
+    room.must(&[9], Action::change(Change::grant([Role::Writer, Role::Reader], keys(&[2, 3]))));
     room.must(&[9], Action::change(Change::Delete));
     let mut policy_hash = Hash::default();
     let mut describe = |entry: &Entry| {
@@ -135,6 +148,18 @@ fn invalid_writes() -> Vec<Value> {
     let too_few = Change::SetOwners(Owners::new(2, keys(&[1])));
     let misnamed = Action::Create(Box::new(FirstPolicy { name: "other".into(), ..room.first.clone() }));
     let (borrowed, undecodable) = (room.invited_by_version_0(1, 8, false), "Undecodable");
+    let mut changing = |change| encode(&room.write(&[1], Action::change(change)));
+    let (public, age) = (Setting::Public(true), Setting::MaxAge(None));
+    let roles = |roles: &[Role]| Change::GrantRoles { roles: roles.into(), keys: keys(&[6]) };
+    let changes = [
+        ("no settings", Change::Set(Vec::new())),
+        ("settings out of order", Change::Set(vec![age.clone(), public.clone()])),
+        ("a field that is set twice", Change::Set(vec![age, Setting::MaxAge(Some(1))])),
+        ("a committee of four", Change::Set(vec![public, Setting::Members(Some(4))])),
+        ("one role as several", roles(&[Role::Writer])),
+        ("roles out of order", roles(&[Role::Writer, Role::Reader])),
+    ]
+    .map(|(name, change)| (name, changing(change), "Malformed"));
     let cases = [
         ("a byte too many", edited(|bytes| bytes.push(0)), undecodable),
         ("a byte too few", edited(|bytes| bytes.truncate(bytes.len() - 1)), undecodable),
@@ -156,7 +181,7 @@ fn invalid_writes() -> Vec<Value> {
         assert_eq!(found.map_or(undecodable.into(), |refusal| format!("{refusal:?}")), error, "{name}");
         json!({"name": name, "bytes": hex::encode(bytes), "error": error})
     };
-    cases.map(case).into()
+    cases.into_iter().chain(changes).map(case).collect()
 }
 
 #[test]

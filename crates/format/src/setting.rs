@@ -1,0 +1,188 @@
+//! The single fields of a policy that a change can set.
+//!
+//! To add a setting, append a variant to [`Setting`]. The compiler then asks for its name, its words, its limits,
+//! the rank that it needs and its effect. A client that is written in another language appends the same variant.
+
+use crate::ids::{Hash, Time};
+use crate::limits;
+use crate::policy::{Change, Placement, Retention};
+use borsh::{BorshDeserialize, BorshSerialize};
+use std::{borrow::Cow, fmt, mem::discriminant, time::Duration};
+
+/// One field of a policy, with its new value. As JSON it has the name that a policy's summary gives it.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum Setting {
+    /// Whether anybody may read.
+    Public(bool),
+    /// Whether any key that isn't revoked may write data.
+    Open(bool),
+    /// No data stamped at or after this time. It can be moved until it has passed.
+    CloseAt(Option<Time>),
+    /// The [`crate::Owners::commitment`] of those who may recover the namespace.
+    Recovery(Option<Hash>),
+    /// [`Retention::max_age_ms`].
+    MaxAge(Option<u64>),
+    /// [`Retention::max_bytes`].
+    MaxBytes(Option<u64>),
+    /// [`Placement::own_committee`].
+    OwnCommittee(bool),
+    /// [`Placement::members`].
+    Members(Option<u8>),
+    /// [`Placement::sites`].
+    Sites(Vec<String>),
+}
+
+impl Setting {
+    /// Whether both set the same field.
+    pub fn is_like(&self, other: &Self) -> bool {
+        discriminant(self) == discriminant(other)
+    }
+
+    /// The field's name in JSON.
+    pub fn name(&self) -> &'static str {
+        match self {
+            Self::Public(_) => "public",
+            Self::Open(_) => "open",
+            Self::CloseAt(_) => "close_at",
+            Self::Recovery(_) => "recovery",
+            Self::MaxAge(_) => "max_age_ms",
+            Self::MaxBytes(_) => "max_bytes",
+            Self::OwnCommittee(_) => "own_committee",
+            Self::Members(_) => "members",
+            Self::Sites(_) => "sites",
+        }
+    }
+
+    /// Whether the value is within the format's limits.
+    pub(crate) fn fits(&self) -> bool {
+        match self {
+            Self::Members(members) => matches!(members, None | Some(3 | 5 | 7)),
+            Self::Sites(sites) => {
+                sites.len() <= limits::MEMBERS && sites.iter().all(|site| site.len() <= limits::NAME_BYTES)
+            }
+            Self::Public(_) | Self::Open(_) | Self::OwnCommittee(_) => true,
+            Self::CloseAt(_) | Self::Recovery(_) | Self::MaxAge(_) | Self::MaxBytes(_) => true,
+        }
+    }
+}
+
+/// The value alone.
+impl serde::Serialize for Setting {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        use serde::Serialize as Json;
+        match self {
+            Self::Public(on) | Self::Open(on) | Self::OwnCommittee(on) => Json::serialize(on, serializer),
+            Self::CloseAt(time) => Json::serialize(&time.map(|time| time.to_string()), serializer),
+            Self::Recovery(commitment) => Json::serialize(commitment, serializer),
+            Self::MaxAge(limit) | Self::MaxBytes(limit) => Json::serialize(limit, serializer),
+            Self::Members(members) => Json::serialize(members, serializer),
+            Self::Sites(sites) => Json::serialize(&Some(sites).filter(|all| !all.is_empty()), serializer),
+        }
+    }
+}
+
+/// What it does, in words.
+impl fmt::Display for Setting {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Public(true) => f.write_str("let anybody read"),
+            Self::Public(false) => f.write_str("let only granted keys read"),
+            Self::Open(true) => f.write_str("let any key that isn't revoked write"),
+            Self::Open(false) => f.write_str("let only granted keys write"),
+            Self::CloseAt(Some(time)) => write!(f, "close at {time}"),
+            Self::CloseAt(None) => f.write_str("clear the closing time"),
+            Self::Recovery(Some(commitment)) => write!(f, "allow recovery by commitment {commitment}"),
+            Self::Recovery(None) => f.write_str("allow no recovery"),
+            Self::MaxAge(Some(ms)) => {
+                write!(f, "keep data for {}", humantime::format_duration(Duration::from_millis(*ms)))
+            }
+            Self::MaxAge(None) => f.write_str("keep data of any age"),
+            Self::MaxBytes(Some(bytes)) => write!(f, "keep data up to {bytes} bytes"),
+            Self::MaxBytes(None) => f.write_str("keep data of any size"),
+            Self::OwnCommittee(true) => f.write_str("ask for its own committee"),
+            Self::OwnCommittee(false) => f.write_str("ask for a shared committee"),
+            Self::Members(Some(members)) => write!(f, "ask for {members} members"),
+            Self::Members(None) => f.write_str("ask for the network's number of members"),
+            Self::Sites(sites) if sites.is_empty() => f.write_str("ask for members at any site"),
+            Self::Sites(sites) => write!(f, "ask for members at {sites:?}"),
+        }
+    }
+}
+
+impl Change {
+    /// The one change that sets these fields and no others. It is malformed if they are none, or hold a field twice.
+    ///
+    /// A lone setting that has a variant of its own takes that, so every client and release spells it alike.
+    pub fn set(settings: impl IntoIterator<Item = Setting>) -> Self {
+        let mut settings = Vec::from_iter(settings);
+        settings.sort();
+        match settings[..] {
+            [Setting::Public(public)] => Self::SetPublic(public),
+            [Setting::Open(open)] => Self::SetOpen(open),
+            [Setting::CloseAt(time)] => Self::CloseAt(time),
+            [Setting::Recovery(commitment)] => Self::SetRecovery(commitment),
+            _ => Self::Set(settings),
+        }
+    }
+
+    /// The fields that this change sets, whichever variant spells it. A grant and the like set none.
+    pub fn settings(&self) -> Cow<'_, [Setting]> {
+        Cow::Owned(match self {
+            Self::Set(settings) => return Cow::Borrowed(settings),
+            Self::SetPublic(public) => vec![Setting::Public(*public)],
+            Self::SetOpen(open) => vec![Setting::Open(*open)],
+            Self::CloseAt(time) => vec![Setting::CloseAt(*time)],
+            Self::SetRecovery(commitment) => vec![Setting::Recovery(*commitment)],
+            Self::SetRetention(Retention { max_age_ms, max_bytes }) => {
+                vec![Setting::MaxAge(*max_age_ms), Setting::MaxBytes(*max_bytes)]
+            }
+            Self::SetPlacement(Placement { own_committee, members, sites }) => vec![
+                Setting::OwnCommittee(*own_committee),
+                Setting::Members(*members),
+                Setting::Sites(sites.clone()),
+            ],
+            _ => Vec::new(),
+        })
+    }
+
+    /// The closing time that this change sets or clears, if it does.
+    pub fn closing_time(&self) -> Option<Option<Time>> {
+        self.settings()
+            .iter()
+            .find_map(|one| if let Setting::CloseAt(time) = one { Some(*time) } else { None })
+    }
+
+    /// The recovery commitment that this change sets or clears, if it does.
+    pub fn recovery(&self) -> Option<Option<Hash>> {
+        self.settings()
+            .iter()
+            .find_map(|one| if let Setting::Recovery(hash) = one { Some(*hash) } else { None })
+    }
+}
+
+impl Retention {
+    /// This retention with the limits that `change` sets. None if it sets neither.
+    pub fn after(self, change: &Change) -> Option<Self> {
+        change.settings().iter().fold(None, |so_far, setting| match *setting {
+            Setting::MaxAge(max_age_ms) => Some(Self { max_age_ms, ..so_far.unwrap_or(self) }),
+            Setting::MaxBytes(max_bytes) => Some(Self { max_bytes, ..so_far.unwrap_or(self) }),
+            _ => so_far,
+        })
+    }
+}
+
+impl Placement {
+    /// This placement with the parts that `change` sets. None if it sets none.
+    pub fn after(&self, change: &Change) -> Option<Self> {
+        let mut new = None;
+        for setting in change.settings().iter() {
+            match setting {
+                Setting::OwnCommittee(own) => new.get_or_insert_with(|| self.clone()).own_committee = *own,
+                Setting::Members(members) => new.get_or_insert_with(|| self.clone()).members = *members,
+                Setting::Sites(sites) => new.get_or_insert_with(|| self.clone()).sites.clone_from(sites),
+                _ => {}
+            }
+        }
+        new
+    }
+}

@@ -1,0 +1,137 @@
+//! Recognises the settings that an earlier run of the same command has saved.
+//!
+//! The bytes alone do not show that. A closing time that is given as a wait differs in each run, and 0.4.0 and
+//! earlier spelt most settings in other ways.
+
+use super::closing;
+use crate::{context::Context, print};
+use anyhow::Result;
+use keelway_client::{Changes, Outcome, ReadError, Written};
+use keelway_format::{
+    Action, Author, Change, Entry, NotYet, NsId, Refusal, SecretKey, Seq, Setting, Time, WriteId,
+};
+use std::{sync::Arc, time::Duration};
+
+/// One command's settings for one namespace.
+pub struct Asked<'a> {
+    pub context: &'a Context,
+    pub ns: NsId,
+    pub key: &'a Arc<SecretKey>,
+    /// The closing time, if it was given as a wait.
+    pub wait: Option<Duration>,
+}
+
+/// What the runs of `ns create` so far have made of one field.
+pub enum Created {
+    AsAsked(Seq),
+    Otherwise(Seq),
+    Unset,
+}
+
+impl Asked<'_> {
+    /// Sends the one change of an `ns set`. If its ID belongs to an entry that the same flags made, that is the answer.
+    pub async fn set(&self, changes: Changes) -> Result<Written> {
+        let client = self.context.client()?;
+        let written = client.change_all(self.ns, self.key, &changes).await;
+        let Outcome::Refused(Refusal::Conflict { at }) = written.outcome else { return Ok(written) };
+        let (entries, asked) = (self.policy().await?, changes.list()[0].settings());
+        let earlier = entries.iter().find(|entry| entry.seq == at).and_then(|entry| {
+            let change = change_of(entry)?;
+            // Only an old change of a whole retention or placement holds fields that were not asked for.
+            let sets_more = matches!(change, Change::Set(all) if all.len() > asked.len());
+            (!sets_more && asked.iter().all(|setting| self.is_in(entry, setting))).then_some(change)
+        });
+        let Some(earlier) = earlier else { return Ok(written) };
+        print::note(format_args!("An earlier run saved this as entry {at}: {earlier}"));
+        let again = Changes::new(vec![earlier.clone()]).named(changes.id().map(Into::into));
+        Ok(client.change_all(self.ns, self.key, &again).await)
+    }
+
+    /// Saves a creation's settings as one entry, less those that an earlier run has saved. So a repeat undoes no
+    /// change that came after the creation.
+    pub async fn create(&self, settings: &[Setting]) -> Result<Written> {
+        // Entry 2 can follow no other run's, so a new namespace needs no look at its policy.
+        let mut written = self.send_created(settings.to_vec(), Some(2)).await?;
+        let mut sent = None;
+        while matches!(written.outcome, Outcome::Refused(_) | Outcome::NotYet(NotYet::NotEntitled)) {
+            let entries = match self.policy().await {
+                Err(error) if error.downcast_ref() == Some(&ReadError::NotReader) => return Ok(written),
+                Err(error) if let Some(&ReadError::Timeout(why)) = error.downcast_ref() => {
+                    return Ok(Written::bare(Outcome::Unknown(why)));
+                }
+                entries => entries?,
+            };
+            let (mut unset, mut last) = (Vec::new(), 1);
+            for setting in settings {
+                let is_asked = |entry: &Entry, _: &Setting| self.is_in(entry, setting);
+                match created(&entries, Author::Key(self.key.public()), setting.name(), is_asked) {
+                    Created::AsAsked(seq) => last = last.max(seq),
+                    Created::Otherwise(at) => {
+                        return Ok(Written::bare(Outcome::Refused(Refusal::Conflict { at })));
+                    }
+                    Created::Unset => unset.push(setting.clone()),
+                }
+            }
+            if unset.is_empty() {
+                return Ok(Written::bare(Outcome::Saved(last)));
+            }
+            if sent.replace(unset.len()) == Some(unset.len()) {
+                break;
+            }
+            written = self.send_created(unset, None).await?;
+        }
+        Ok(written)
+    }
+
+    async fn send_created(&self, settings: Vec<Setting>, expect_seq: Option<Seq>) -> Result<Written> {
+        let change = Change::set(settings);
+        let id = creation_id(&change);
+        let changes = Changes::new(vec![change]).named(Some(id)).expecting(expect_seq);
+        Ok(self.context.client()?.change_all(self.ns, self.key, &changes).await)
+    }
+
+    async fn policy(&self) -> Result<Vec<Entry>> {
+        Ok(self.context.client()?.policy(self.ns, self.context.access()?).await?.entries)
+    }
+
+    fn is_in(&self, entry: &Entry, setting: &Setting) -> bool {
+        match (setting, self.wait) {
+            (Setting::CloseAt(_), Some(wait)) => closing::closing_after(entry, wait).is_some(),
+            _ => change_of(entry).is_some_and(|change| change.settings().contains(setting)),
+        }
+    }
+}
+
+/// Looks among the policy entries for those with which `author`'s creations set the field of this name.
+pub fn created(
+    entries: &[Entry],
+    author: Author,
+    name: &str,
+    is_asked: impl Fn(&Entry, &Setting) -> bool,
+) -> Created {
+    let mut found = Created::Unset;
+    for (entry, change) in entries.iter().filter_map(|entry| Some((entry, change_of(entry)?))) {
+        let is_creations = || {
+            entry.write.body.id.key(entry.write.author())
+                == WriteId::from_text(&creation_id(change), Time(0)).key(author)
+        };
+        match change.settings().iter().find(|setting| setting.name() == name).filter(|_| is_creations()) {
+            Some(setting) if is_asked(entry, setting) => return Created::AsAsked(entry.seq),
+            Some(_) => found = Created::Otherwise(entry.seq),
+            None => {}
+        }
+    }
+    found
+}
+
+/// The name under which a creation writes this change. It follows from the fields, and not from their values.
+fn creation_id(change: &Change) -> String {
+    match change {
+        Change::Set(all) => format!("create/{}", Vec::from_iter(all.iter().map(Setting::name)).join("+")),
+        _ => format!("create/{}", Action::change(change.clone()).kind()),
+    }
+}
+
+fn change_of(entry: &Entry) -> Option<&Change> {
+    if let Action::Change(change) = &entry.write.body.action { Some(change) } else { None }
+}
