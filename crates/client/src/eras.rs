@@ -49,7 +49,8 @@ impl Client {
                 return finish(client, created);
             }
             let resume = Draft::shared(ns, key, Action::change(Change::Resume { era, open: true }));
-            client.clone().send_with(resume.expect_seq(2), move |resumed| match resumed.outcome {
+            let write = Command::Write { draft: resume.expect_seq(2), timeout: client.timeout };
+            client.clone().start_write(write, move |resumed| match resumed.outcome {
                 Outcome::Saved(_) | Outcome::Refused(Refusal::SeqPassed { .. }) => finish(client, created),
                 _ => finish(client, resumed),
             });
