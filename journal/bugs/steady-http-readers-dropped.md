@@ -12,3 +12,5 @@ What an HTTP connection holds now counts only once its socket has taken nothing 
 `a_client_that_is_taking_its_answer_neither_counts_nor_is_dropped` shows the rule, and the script the whole.
 
 The cost is that callers who keep reading, or who have only just stopped, are bounded only by the limits on connections, as in 0.3.0. Making new reads wait for room would bound those too, and was not built.
+
+The waiver and its test have since been replaced by [one budget](../readers-memory.md), which does make reads wait.

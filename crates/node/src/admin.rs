@@ -160,6 +160,7 @@ async fn refuse_other_hosts(request: Request, next: Next) -> Response {
 }
 
 async fn metrics(State(driver): Node) -> impl IntoResponse {
-    let text = driver.metrics.encode(&driver.status(), driver.peers.link_count());
+    let text =
+        driver.metrics.encode(&driver.status(), driver.peers.link_count(), driver.sessions.budget.bytes());
     ([(header::CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], text)
 }

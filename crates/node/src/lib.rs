@@ -5,6 +5,7 @@
 
 mod admin;
 pub mod backup;
+mod budget;
 mod caller;
 pub mod children;
 mod command;
@@ -36,7 +37,6 @@ mod sockets;
 pub mod stopping;
 pub mod survey;
 mod tcp;
-mod unread;
 mod workers;
 
 pub use caller::{AdminPort, Http};

@@ -66,9 +66,11 @@ impl Metrics {
     }
 
     /// Everything, in Prometheus's text format.
-    pub fn encode(&self, status: &Status, links: usize) -> String {
+    pub fn encode(&self, status: &Status, links: usize, client_bytes: usize) -> String {
         let (mut registry, mut text) = (Registry::with_prefix("keelway"), String::new());
         self.register(&mut registry);
+        let help = "Memory that replies and pages hold on their way to clients";
+        registry.register("client_memory_bytes", help, ConstGauge::new(client_bytes as u64));
         register_status(status, links, &mut registry);
         prometheus_client::encoding::prometheus_text::encode(&mut text, &registry)
             .expect("a string takes any text");

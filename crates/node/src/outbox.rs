@@ -9,7 +9,7 @@ use foldhash::HashMap;
 use futures::FutureExt;
 use futures::future::{BoxFuture, MaybeDone, maybe_done};
 use keelway_core::PeerMessage;
-use keelway_format::{NsId, Seq, wire::Reply};
+use keelway_format::{NsId, Seq};
 use parking_lot::Mutex;
 use std::collections::VecDeque;
 use std::pin::Pin;
@@ -21,19 +21,13 @@ const LIVE_BYTES: usize = 4 << 20;
 /// Past this with nothing left to drop, the connection is given up. Up to twice as much can wait.
 const QUEUE_BYTES: usize = 32 << 20;
 /// What a message costs beyond its encoding.
-const OVERHEAD_BYTES: usize = 128;
+pub const OVERHEAD_BYTES: usize = 128;
 /// How much one write gathers, unless a single message is larger.
 const WRITE_BYTES: usize = 256 << 10;
 
 pub trait Message: BorshSerialize + Send + 'static {
     /// The namespace and its size, if this is a live page.
     fn live(&self) -> Option<(NsId, Seq)>;
-}
-
-impl Message for Reply {
-    fn live(&self) -> Option<(NsId, Seq)> {
-        Reply::live(self)
-    }
 }
 
 impl Message for PeerMessage {
@@ -182,6 +176,11 @@ impl<T: Message> Outbox<T> {
 
     /// Waits for messages, and takes one write's worth with their encoded lengths.
     pub async fn take(&self) -> Vec<(T, usize)> {
+        self.take_up_to(|| WRITE_BYTES).await
+    }
+
+    /// As [`Outbox::take`], for a write of the size that `most_bytes` gives once there are messages.
+    pub async fn take_up_to(&self, most_bytes: impl Fn() -> usize) -> Vec<(T, usize)> {
         std::future::poll_fn(|context| {
             let mut queue = self.queue.lock();
             if queue.messages.is_empty() {
@@ -194,9 +193,9 @@ impl<T: Message> Outbox<T> {
                 return Poll::Pending;
             }
             queue.takes_left = queue.takes_left.map(|left| left - 1);
-            let (mut taken, mut bytes) = (Vec::new(), 0);
+            let (mut taken, mut bytes, most_bytes) = (Vec::new(), 0, most_bytes());
             while let Some(next) =
-                queue.messages.pop_front_if(|next| bytes == 0 || bytes + next.1 <= WRITE_BYTES)
+                queue.messages.pop_front_if(|next| bytes == 0 || bytes + next.1 <= most_bytes)
             {
                 bytes += next.1 + OVERHEAD_BYTES;
                 taken.push(next);

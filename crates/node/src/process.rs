@@ -144,6 +144,7 @@ fn run(config: Config, start: Start, host: Host) -> Result<()> {
     runtime.spawn(peers::give_way_to_twin(driver.clone()));
     runtime.spawn(clients.serve(for_clients));
     runtime.spawn(admin::server(driver.clone(), &config.admin, admin_token, trust, node).serve(for_admin));
+    runtime.spawn(driver.sessions.budget.clone().drop_stalled_clients());
     runtime.spawn(driver.clone().rest());
     runtime.spawn(keep_mark_fresh(driver.clone()));
     runtime.spawn(stop_on(signals, driver.clone()));

@@ -1,42 +1,63 @@
 //! Clients' sessions with the core, whatever carries them.
 
+use crate::budget::{Account, Budget, Common, Hold, LEAST_SHARE_BYTES, keeping};
 use crate::driver::Driver;
 use crate::inbox::Source;
-use crate::outbox::{End, Outbox, Writer};
-use crate::unread::{Account, Budget, Hold};
-use borsh::BorshDeserialize;
+use crate::outbox::{End, Message, OVERHEAD_BYTES, Outbox, Writer};
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
 use foldhash::HashMap;
 use keelway_core::{Input, Session};
+use keelway_format::limits::PAGE_BYTES;
 use keelway_format::wire::{Query, Reply, Request, Tag};
-use keelway_format::{Decline, DecodeError, encode_into};
+use keelway_format::{Decline, DecodeError, NsId, Page, Seq, encode, encode_into};
 use parking_lot::Mutex;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock, Weak};
 use tokio_websockets::CloseCode;
 
 /// A message is fed in parts, since 8 MiB of one-byte requests would take gigabytes once decoded.
 const PART_REQUESTS: usize = 512;
 const CROWDED_RETRY_MS: u32 = 250;
+/// What an entry is taken to weigh until a session has been sent some.
+const GUESSED_ENTRY_BYTES: usize = 4 << 10;
 
 #[derive(Default)]
 pub struct Sessions {
     opened: AtomicU64,
     outlets: Mutex<HashMap<u64, Arc<Outlet>>>,
+    /// A live page is sent to all its readers in a row.
+    last_live: Mutex<Weak<Live>>,
     pub budget: Arc<Budget>,
 }
 
 /// Where one session's replies wait.
 struct Outlet {
-    outbox: Arc<Outbox<Reply>>,
-    unread: Arc<Account>,
+    outbox: Arc<Outbox<Queued>>,
+    account: Arc<Account>,
+    /// The mean size of an entry in the last range that came for it.
+    entry_bytes: AtomicUsize,
 }
 
-/// The tag of an answer that brings entries, and so may be large.
-fn range_tag(reply: &Reply) -> Option<Tag> {
-    match reply {
-        Reply::Page { tag, page } if !page.runs.is_empty() => Some(*tag),
-        Reply::Policy { tag, .. } => Some(*tag),
-        _ => None,
+/// A reply, with the charges that last as long as it is kept.
+#[derive(BorshSerialize)]
+pub struct Queued {
+    pub reply: Reply,
+    #[borsh(skip)]
+    charge: (Hold, Option<Arc<Live>>),
+}
+
+/// A live page that waits for some readers. They share it, and also its encoding if it is large.
+struct Live {
+    page: Arc<Page>,
+    len: usize,
+    encoded: OnceLock<Bytes>,
+    _charge: Common,
+}
+
+impl Message for Queued {
+    fn live(&self) -> Option<(NsId, Seq)> {
+        self.reply.live()
     }
 }
 
@@ -44,17 +65,64 @@ fn crowded(tag: Tag) -> Reply {
     Reply::Declined { tag, why: Decline::Busy { retry_ms: CROWDED_RETRY_MS } }
 }
 
+fn length(reply: &Reply) -> usize {
+    borsh::object_length(reply).expect("a reply has a length")
+}
+
+impl Outlet {
+    /// A member's disk is faster than a client's link, and a client that is reading must not lose its connection.
+    fn has_room(&self, bytes: usize) -> bool {
+        !self.outbox.is_crowded() && self.account.may_take(bytes)
+    }
+
+    /// How many entries of a range there is room for, if for any. A page that came too large would be read in vain.
+    fn room_for_entries(&self, wanted: u32) -> Option<u32> {
+        let entry_bytes = self.entry_bytes.load(Relaxed);
+        let few = (self.account.small_page_bytes() / entry_bytes).clamp(1, wanted as usize) as u32;
+        let fits = |count: &u32| self.has_room(entry_bytes.saturating_mul(*count as usize).min(PAGE_BYTES));
+        [wanted, few].into_iter().find(fits)
+    }
+
+    /// The reply, or "busy" in place of a page that finds no room.
+    fn admit(&self, reply: Reply) -> Reply {
+        let tag = match &reply {
+            Reply::Page { tag, page } if !page.runs.is_empty() => {
+                let entries = page.last().saturating_sub(page.left.size()).max(1) as usize;
+                self.entry_bytes.store((page.payload_bytes() / entries).max(1), Relaxed);
+                *tag
+            }
+            Reply::Policy { tag, .. } => *tag,
+            _ => return reply,
+        };
+        if self.has_room(length(&reply)) { reply } else { crowded(tag) }
+    }
+}
+
 impl Sessions {
     /// Returns the writer to wake. A reply to a session that has closed is dropped.
     pub fn send(&self, session: Session, reply: Reply) -> Option<Writer> {
         let outlets = self.outlets.lock();
         let outlet = outlets.get(&session.0)?;
-        // A member's disk is faster than a client's link, and a client that is reading must not lose its connection.
-        let reply = range_tag(&reply).filter(|_| outlet.outbox.is_crowded()).map_or(reply, crowded);
-        if reply.live().is_none() {
-            outlet.unread.charge(borsh::object_length(&reply).expect("a reply has a length"));
-        }
-        outlet.outbox.push(reply)
+        let reply = outlet.admit(reply);
+        let charge = match &reply {
+            Reply::Live(page) => {
+                let live = self.share(page);
+                (outlet.account.hold_shared(OVERHEAD_BYTES, live.len), Some(live))
+            }
+            _ => (outlet.account.hold(OVERHEAD_BYTES + length(&reply)), None),
+        };
+        outlet.outbox.push(Queued { reply, charge })
+    }
+
+    fn share(&self, page: &Arc<Page>) -> Arc<Live> {
+        let mut last = self.last_live.lock();
+        last.upgrade().filter(|live| Arc::ptr_eq(&live.page, page)).unwrap_or_else(|| {
+            let len = length(&Reply::Live(page.clone()));
+            let _charge = self.budget.common(if len > LEAST_SHARE_BYTES { 2 * len } else { len });
+            let live = Arc::new(Live { page: page.clone(), len, encoded: OnceLock::new(), _charge });
+            *last = Arc::downgrade(&live);
+            live
+        })
     }
 
     pub fn dismiss(&self, session: Session) {
@@ -67,32 +135,28 @@ pub struct OpenSession {
     driver: Arc<Driver>,
     number: u64,
     outlet: Arc<Outlet>,
-    /// The charge for what was last taken, which the connection holds until it comes for more.
-    sending: AtomicUsize,
 }
 
 impl OpenSession {
     /// The first reply is the node's `Hello`.
-    pub fn new(driver: Arc<Driver>) -> Self {
-        Self::numbered_from(0, driver)
+    pub fn new(driver: Arc<Driver>, account: Arc<Account>) -> Self {
+        Self::numbered_from(0, driver, account)
     }
 
     /// A session in the node's own name.
-    pub fn own(driver: Arc<Driver>) -> Self {
-        Self::numbered_from(Session::FIRST_OWN + 1, driver)
+    pub fn own(driver: Arc<Driver>, account: Arc<Account>) -> Self {
+        Self::numbered_from(Session::FIRST_OWN + 1, driver, account)
     }
 
-    fn numbered_from(first: u64, driver: Arc<Driver>) -> Self {
-        let Sessions { opened, outlets, budget } = &driver.sessions;
+    fn numbered_from(first: u64, driver: Arc<Driver>, account: Arc<Account>) -> Self {
+        let Sessions { opened, outlets, .. } = &driver.sessions;
         let number = first + opened.fetch_add(1, Relaxed);
-        let outbox = Arc::<Outbox<Reply>>::default();
-        let ending = outbox.clone();
         let outlet =
-            Arc::new(Outlet { outbox, unread: budget.open_account(move || ending.end(End::Overflowed)) });
+            Arc::new(Outlet { outbox: Arc::default(), account, entry_bytes: GUESSED_ENTRY_BYTES.into() });
         outlets.lock().insert(number, outlet.clone());
         driver.inbox.push(Input::Request(Session(number), Request::Ping));
         driver.drive();
-        Self { driver, number, outlet, sending: AtomicUsize::new(0) }
+        Self { driver, number, outlet }
     }
 
     /// Feeds the core the requests in one message, waiting while it is behind.
@@ -100,16 +164,7 @@ impl OpenSession {
         while !message.is_empty() {
             let (mut inputs, before) = (Vec::new(), message.len());
             while !message.is_empty() && inputs.len() < PART_REQUESTS {
-                match Request::deserialize(&mut message)? {
-                    // Its answer would be read from a member's disk only to be turned away.
-                    Request::Query { tag, query: Query::Read { limit: 1.., .. }, .. }
-                        if self.outlet.outbox.is_crowded() =>
-                    {
-                        let writer = self.driver.sessions.send(Session(self.number), crowded(tag));
-                        writer.into_iter().for_each(Writer::wake);
-                    }
-                    request => inputs.push(Input::Request(Session(self.number), request)),
-                }
+                inputs.extend(self.fit(Request::deserialize(&mut message)?));
             }
             self.submit(inputs, before - message.len()).await;
         }
@@ -119,7 +174,20 @@ impl OpenSession {
     /// Feeds the core a request from within this process.
     pub async fn request(&self, request: Request) {
         let bytes = borsh::object_length(&request).expect("a request has a length");
-        self.submit(vec![Input::Request(Session(self.number), request)], bytes).await;
+        self.submit(Vec::from_iter(self.fit(request)), bytes).await;
+    }
+
+    /// Shortens a range to the room that there is, or answers it with "busy".
+    fn fit(&self, mut request: Request) -> Option<Input> {
+        let session = Session(self.number);
+        if let Request::Query { tag, query: Query::Read { limit: limit @ 1.., .. }, .. } = &mut request {
+            let Some(entries) = self.outlet.room_for_entries(*limit) else {
+                self.driver.sessions.send(session, crowded(*tag)).into_iter().for_each(Writer::wake);
+                return None;
+            };
+            *limit = entries;
+        }
+        Some(Input::Request(session, request))
     }
 
     async fn submit(&self, mut inputs: Vec<Input>, encoded_bytes: usize) {
@@ -128,36 +196,42 @@ impl OpenSession {
         self.driver.drive();
     }
 
-    async fn take(&self) -> Vec<(Reply, usize)> {
-        self.outlet.unread.release(self.sending.swap(0, Relaxed));
-        let replies = self.outlet.outbox.take().await;
-        let charged = replies.iter().filter(|(reply, _)| reply.live().is_none());
-        self.sending.store(charged.map(|(_, len)| len).sum(), Relaxed);
-        replies
+    /// Waits for replies, and takes one or about a share's worth, with their encoded lengths.
+    pub async fn next_replies(&self) -> Vec<(Queued, usize)> {
+        self.outlet.outbox.take_up_to(|| self.driver.sessions.budget.share()).await
     }
 
-    pub async fn next_replies(&self) -> impl Iterator<Item = Reply> + use<> {
-        self.take().await.into_iter().map(|(reply, _)| reply)
+    /// Waits for replies, and encodes them. Each message stays charged for as long as it is kept.
+    pub async fn next_messages(&self) -> Vec<Bytes> {
+        let is_shared = |(queued, len): &(Queued, usize)| queued.live().is_some() && *len > LEAST_SHARE_BYTES;
+        let replies = self.next_replies().await;
+        let encode_part = |part: &[(Queued, usize)]| match &part[0] {
+            first @ (Queued { reply, charge: (_, Some(live)) }, len) if is_shared(first) => {
+                let encoded = live.encoded.get_or_init(|| encode(reply).into()).clone();
+                keeping(encoded, (self.outlet.account.hold_shared(0, *len), live.clone()))
+            }
+            _ => {
+                let mut message = Vec::with_capacity(part.iter().map(|(_, len)| len).sum());
+                part.iter().for_each(|(queued, _)| encode_into(&queued.reply, &mut message));
+                self.outlet.account.track(message.into())
+            }
+        };
+        replies.chunk_by(|one, next| !is_shared(one) && !is_shared(next)).map(encode_part).collect()
     }
 
-    /// Waits for replies, and encodes those that wait as one message.
-    pub async fn next_message(&self) -> Vec<u8> {
-        let replies = self.take().await;
-        let mut message = Vec::with_capacity(replies.iter().map(|(_, len)| len).sum());
-        replies.iter().for_each(|(reply, _)| encode_into(reply, &mut message));
-        message
-    }
-
-    /// Charges for the rest of the last message, which is a copy of live pages that no other client shares.
-    pub fn hold_message(&self, len: usize) -> Hold {
-        self.outlet.unread.hold(len.saturating_sub(self.sending.load(Relaxed)))
+    pub fn count_as_slow(&self) {
+        self.driver.metrics.slow_clients.inc();
     }
 
     /// Resolves once the client can no longer be served, with what to tell it.
     pub async fn ended(&self) -> (CloseCode, &'static str) {
-        match self.outlet.outbox.ended().await {
+        let end = tokio::select! {
+            end = self.outlet.outbox.ended() => end,
+            () = self.outlet.account.dropped() => End::Overflowed,
+        };
+        match end {
             End::Overflowed => {
-                self.driver.metrics.slow_clients.inc();
+                self.count_as_slow();
                 (CloseCode::POLICY_VIOLATION, "too many replies are unread")
             }
             End::Dismissed => (CloseCode::SERVICE_OVERLOAD, "this node's jobs hang: try another"),

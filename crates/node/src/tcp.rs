@@ -13,6 +13,11 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 /// A silent connection ends once this many keepalive probes in a row are lost.
 const PROBES: u32 = 4;
 
+/// The most that the kernel keeps for a client beyond what is in flight. By default that grows to megabytes, which no
+/// budget counts.
+#[cfg(target_os = "linux")]
+const UNSENT_BYTES: u32 = 64 << 10;
+
 /// How the kernel tells that the other end has gone.
 #[derive(Clone, Copy)]
 pub struct Patience {
@@ -37,6 +42,10 @@ impl Patience {
         // than all of them, the loss of a single one would end the connection.
         #[cfg(target_os = "linux")]
         socket.set_tcp_user_timeout(self.limits_sending.then(|| self.idle + PROBES * self.interval))?;
+        #[cfg(target_os = "linux")]
+        if !self.limits_sending {
+            socket.set_tcp_notsent_lowat(UNSENT_BYTES)?;
+        }
         let keepalive = TcpKeepalive::new().with_time(self.idle).with_interval(self.interval);
         socket.set_tcp_keepalive(&keepalive.with_retries(PROBES))?;
         socket.set_tcp_nodelay(true)

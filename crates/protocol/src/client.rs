@@ -70,6 +70,12 @@ impl Client {
         self.link.slept = slept;
     }
 
+    /// Lets go of a read's pages that have come ahead of their turn, unless `may_keep` allows their weight. Returns
+    /// what it keeps. The others are read again later.
+    pub fn shed_early_pages(&mut self, id: Id, may_keep: impl FnOnce(usize) -> bool) -> usize {
+        self.reads.shed_early_pages(id, may_keep)
+    }
+
     pub fn handle(&mut self, now: Now, input: Input) {
         self.link.now = now;
         let result = match input {

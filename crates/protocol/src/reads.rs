@@ -164,6 +164,14 @@ impl Reads {
         }
     }
 
+    pub fn shed_early_pages(&mut self, id: Id, may_keep: impl FnOnce(usize) -> bool) -> usize {
+        let Some(reader) = self.readers.get_mut(&id) else { return 0 };
+        if reader.early_bytes() > 0 && !may_keep(reader.early_bytes()) {
+            reader.shed(0);
+        }
+        reader.early_bytes()
+    }
+
     /// The consumer is gone, with all that it was given.
     pub fn close(&mut self, link: &mut Link, id: Id) {
         if let Some(mut reader) = self.stop(link, id).or_else(|| self.ended.remove(&id)) {

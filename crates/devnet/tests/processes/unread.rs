@@ -24,3 +24,36 @@ fn http_callers_who_take_no_answer_are_dropped_once_they_hold_too_much() {
     });
     assert_eq!(net.get(0, &format!("/v1/ns/{ns}/entries?to=2")).0, 200);
 }
+
+/// The most that the node's process has had in memory.
+fn peak_bytes(net: &Net) -> usize {
+    let status = std::fs::read_to_string(format!("/proc/{}/status", net.devnet.pid(0).unwrap())).unwrap();
+    let kib = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.strip_suffix("kB")).unwrap();
+    kib.trim().parse::<usize>().unwrap() << 10
+}
+
+#[test]
+fn a_crowd_that_catches_up_stays_within_the_budget_and_others_go_on() {
+    let net = Net::start(1);
+    let (ns, node) = (net.create("feed", true), &net.devnet.nodes()[0]);
+    (0..200).for_each(|_| _ = net.save(0, ns, Action::data(vec![0; 25_000])));
+    let call = |number: usize| {
+        let mut caller = TcpStream::connect(node.url.trim_start_matches("http://")).unwrap();
+        let accept = ["text/event-stream", "application/json"][number % 2];
+        write!(
+            caller,
+            "GET /v1/ns/{ns}/entries?timeout=60s HTTP/1.1\r\nhost: node\r\naccept: {accept}\r\n\r\n"
+        )
+        .unwrap();
+        caller
+    };
+    let (before, mut callers) = (peak_bytes(&net), Vec::from_iter((0..240).map(call)));
+    for caller in &mut callers {
+        // One that has stalled for long may have been dropped by now.
+        _ = caller.read_exact(&mut [0; 1000]);
+    }
+    assert_eq!(net.save(0, ns, Action::data("still")), 202);
+    assert_eq!(net.events(0, &format!("/v1/ns/{ns}/entries?to=202&timeout=60s"), None).count(), 202);
+    let grown = peak_bytes(&net) - before;
+    assert!(grown < 768 << 20, "the node grew by {} MiB", grown >> 20);
+}

@@ -1,7 +1,7 @@
 //! One HTTP connection, and the memory that its caller holds.
 
+use crate::budget::Account;
 use crate::driver::Driver;
-use crate::unread::Account;
 use axum::Router;
 use bytes::Bytes;
 use futures::TryFutureExt;
@@ -14,65 +14,30 @@ use std::pin::Pin;
 use std::task::{Context, Poll};
 use std::{sync::Arc, time::Duration};
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::time::{Sleep, sleep};
-use tokio_util::sync::CancellationToken;
 
 /// How long a connection may take over its handshake, or wait to send a request's headers.
 pub const PATIENCE: Duration = Duration::from_secs(30);
 const HEADER_BYTES: usize = 64 << 10;
 
-/// A caller has stalled once its socket has taken nothing for this long. Kernels make room in steps of megabytes, so a
-/// steady reader's socket takes nothing for seconds at a time.
-const STALL: Duration = Duration::from_secs(10);
-
-/// What is kept for one caller. It counts against the node's budget only while the caller has stalled, since most of
-/// it is fetched ahead by the node's own choice.
-#[derive(Clone)]
-pub struct Caller {
-    account: Arc<Account>,
-    shed: CancellationToken,
-}
-
-/// Tells a caller's account when its socket stalls, and when it goes on.
-pub struct Progress {
-    account: Arc<Account>,
-    stalls_at: Option<Pin<Box<Sleep>>>,
-}
-
-impl Caller {
-    pub fn new(driver: &Driver) -> (Self, Progress) {
-        let shed = CancellationToken::new();
-        let signal = shed.clone();
-        let account = driver.sessions.budget.open_account(move || signal.cancel());
-        account.waive(true);
-        (Self { account: account.clone(), shed }, Progress { account, stalls_at: None })
-    }
-}
-
-impl Progress {
-    /// Passes on the result of a write to the socket.
-    pub fn note<T>(&mut self, written: Poll<T>, cx: &mut Context) -> Poll<T> {
-        if written.is_ready() {
-            self.stalls_at.take().inspect(|_| self.account.waive(true));
-        } else if self.stalls_at.get_or_insert_with(|| Box::pin(sleep(STALL))).as_mut().poll(cx).is_ready() {
-            self.account.waive(false);
-        }
-        written
-    }
-}
-
-/// Answers are charged to the caller's account, and handlers get it for what else they keep.
+/// Bodies are charged to the caller's account. An answer that is streamed is left to its handler, which gets the account.
 pub async fn converse(
     driver: &Driver,
-    Caller { account, shed }: Caller,
+    account: Arc<Account>,
     stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
     router: Router,
 ) {
     let router = TowerToHyperService::new(router);
-    let service = service_fn(move |mut request: Request<Incoming>| {
-        let account = account.clone();
-        request.extensions_mut().insert(account.clone());
-        router.call(request).map_ok(|answer| answer.map(|body| Tracked { body, account }))
+    let caller = account.clone();
+    let service = service_fn(move |request: Request<Incoming>| {
+        let mut request = request.map(|body| Tracked { body, account: caller.clone() });
+        request.extensions_mut().insert(caller.clone());
+        let account = caller.clone();
+        router.call(request).map_ok(|answer| {
+            answer.map(|body| match body.size_hint().exact() {
+                Some(_) => axum::body::Body::new(Tracked { body, account }),
+                None => body,
+            })
+        })
     });
     let connection = hyper::server::conn::http1::Builder::new()
         .timer(TokioTimer::new())
@@ -81,7 +46,12 @@ pub async fn converse(
         // Or it might copy a body to a buffer of its own, which nothing counts.
         .writev(true)
         .serve_connection(TokioIo::new(stream), service);
-    match shed.run_until_cancelled(connection.with_upgrades()).await {
+    let ended = tokio::select! {
+        biased;
+        () = account.dropped() => None,
+        ended = connection.with_upgrades() => Some(ended),
+    };
+    match ended {
         Some(Ok(())) => {}
         Some(Err(error)) => tracing::debug!(%error, "an HTTP connection failed"),
         None => _ = driver.metrics.slow_clients.inc(),

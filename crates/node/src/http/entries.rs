@@ -1,19 +1,19 @@
 //! `GET /v1/ns/{id}/entries`: a range, a long poll, or server-sent events.
 
 use super::extract::{Namespace, Params, Span, access};
-use super::local::{Local, compute};
+use super::feed::{EventId, Feed, Form};
 use super::{Api, Problem};
-use crate::unread::{Account, Hold};
+use crate::budget::Account;
 use axum::body::Body;
 use axum::extract::{Extension, State};
 use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
 use futures::{StreamExt, stream};
-use keelway_format::{Entry, Era, NsId, Seq, json::EntryJson};
-use keelway_protocol::{Command, Cursor, Doubt, Event, Read, ReadError, Start};
-use serde::{Deserialize, Serialize};
+use keelway_format::{Era, NsId, Seq, limits::PAGE_BYTES};
+use keelway_protocol::{Cursor, Doubt, Read, ReadError, Start};
+use serde::Deserialize;
 use std::convert::Infallible;
-use std::io::Write;
 use std::num::NonZeroU64;
 use std::{sync::Arc, time::Duration};
 use tokio::time::timeout;
@@ -22,8 +22,6 @@ const DEFAULT_LIMIT: u64 = 1000;
 const MAX_LIMIT: u64 = 10_000;
 /// An answer ends with the first page that takes its entries past this size.
 const ANSWER_BYTES: usize = 4 << 20;
-/// Entries of up to this size in all are turned into JSON in place.
-const SMALL_BYTES: usize = 32 << 10;
 /// Proxies close a stream that is silent for long.
 const KEEP_ALIVE: Duration = Duration::from_secs(15);
 const RETRY_OUTAGE: Duration = Duration::from_secs(3);
@@ -41,15 +39,6 @@ pub struct Reading {
     token: Option<String>,
     #[serde(default)]
     timeout: Span,
-}
-
-#[derive(Serialize)]
-struct Range<'a> {
-    entries: Vec<EntryJson<'a>>,
-    next: Seq,
-    last_seq: Seq,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    era: Option<Era>,
 }
 
 pub async fn get(
@@ -84,12 +73,8 @@ pub async fn get(
         read.to = Some(first.saturating_add(limit - 1).min(reading.to.unwrap_or(Seq::MAX)));
     }
     read.follow = reading.wait.is_some();
-    range(
-        Feed::open(&api, account, read).await?,
-        limit as usize,
-        reading.wait.map_or(Duration::ZERO, |wait| wait.0),
-    )
-    .await
+    let feed = Feed::open(&api, account, read, Form::List, limit).await?;
+    range(feed, reading.timeout.0, reading.wait.map_or(Duration::ZERO, |wait| wait.0)).await
 }
 
 fn last_event_id(headers: &HeaderMap) -> Option<&HeaderValue> {
@@ -124,68 +109,64 @@ fn first_entry(from: Option<&str>) -> Result<Start, Problem> {
 }
 
 /// Answers with the entries that exist. If there are none, waits up to `wait` for the first.
-async fn range(mut feed: Feed, limit: usize, wait: Duration) -> Result<Response, Problem> {
-    let (first, mut entries, mut bytes) = (feed.next, Vec::new(), 0);
-    let mut held = Vec::new();
-    while entries.len() < limit && bytes < ANSWER_BYTES {
-        let more = match (feed.next <= feed.last_seq, entries.is_empty()) {
-            (true, _) => {
-                timeout(feed.timeout, feed.more()).await.unwrap_or(Err(ReadError::Timeout(Doubt::NoAnswer)))
+async fn range(mut feed: Feed, patience: Duration, wait: Duration) -> Result<Response, Problem> {
+    let (budget, mut parts) = (feed.account.budget().clone(), Vec::from_iter(feed.take()));
+    while !feed.is_full() && feed.page_bytes < ANSWER_BYTES {
+        let more = match (feed.next <= feed.last_seq, parts.is_empty()) {
+            (true, true) => {
+                timeout(patience, feed.more()).await.unwrap_or(Err(ReadError::Timeout(Doubt::NoAnswer)))
             }
             (false, true) => timeout(wait, feed.more()).await.unwrap_or(Ok(None)),
             (false, false) => break,
+            // A caller who had to start again each time would never get past a slow link. And callers who each kept
+            // a part while they waited for room could keep all of it.
+            (true, false) if !feed.account.may_take(PAGE_BYTES) => break,
+            (true, false) => tokio::select! {
+                biased;
+                () = budget.shortage() => break,
+                more = timeout(patience, feed.more()) => match more {
+                    Err(_) | Ok(Err(ReadError::Timeout(_))) => break,
+                    Ok(more) => more,
+                },
+            },
         };
-        // A caller who had to start again each time would never get past a slow link.
-        if matches!(more, Err(ReadError::Timeout(_))) && !entries.is_empty() {
-            break;
-        }
-        let Some((batch, batch_bytes)) = more? else { break };
-        entries.extend(batch);
-        bytes += batch_bytes;
-        held.push(feed.account.hold(batch_bytes));
+        let Some(part) = more? else { break };
+        parts.push(part);
     }
-    entries.truncate(limit);
-    let (next, last_seq) = (first + entries.len() as Seq, feed.last_seq);
-    let era = Some(feed.era).filter(|era| *era > 0);
-    drop(feed);
-    let encode = move || {
-        serde_json::to_vec(&Range {
-            entries: entries.iter().map(EntryJson::new).collect(),
-            next,
-            last_seq,
-            era,
-        })
-    };
-    let body = compute(bytes <= SMALL_BYTES, encode).await.expect("entries are JSON");
-    Ok(([(header::CONTENT_TYPE, "application/json"), (header::CACHE_CONTROL, "no-store")], body)
-        .into_response())
+    parts.insert(0, Bytes::from_static(b"{\"entries\":["));
+    let era = if feed.era > 0 { format!(",\"era\":{}", feed.era) } else { String::new() };
+    parts.push(format!("],\"next\":{},\"last_seq\":{}{era}}}", feed.next, feed.last_seq).into());
+    let len = parts.iter().map(Bytes::len).sum::<usize>().to_string();
+    let headers = [
+        (header::CONTENT_TYPE, "application/json"),
+        (header::CACHE_CONTROL, "no-store"),
+        (header::CONTENT_LENGTH, &len),
+    ];
+    Ok((headers, Body::from_stream(stream::iter(parts).map(Ok::<_, Infallible>))).into_response())
 }
 
 async fn events(api: &Api, account: Arc<Account>, read: Read) -> Result<Response, ReadError> {
     let to = read.to;
-    let feed = Feed::open(api, account, read).await?;
-    if to.is_some_and(|to| to < feed.next) {
+    let feed = Feed::open(api, account, read, Form::Events, u64::MAX).await?;
+    if to.is_some_and(|to| to < feed.first) {
         // The one answer that stops a browser from reconnecting.
         return Ok(StatusCode::NO_CONTENT.into_response());
     }
     // A stream says where it starts, so that it can resume before its first entry.
-    let opening = format!("{}\n", id_line(feed.place()));
+    let opening = format!("{}\n", id_line(feed.start()));
     let chunks = stream::unfold(Some(feed), async |feed| {
         let mut feed = feed?;
         match feed.more().await {
-            Ok(Some((entries, bytes))) => {
-                let era = feed.era;
-                Some((compute(bytes <= SMALL_BYTES, move || as_events(&entries, era)).await, Some(feed)))
-            }
+            Ok(Some(events)) => Some((events, Some(feed))),
             Ok(None) => None,
-            Err(error) => Some((as_problem_event(error, feed.place()), None)),
+            Err(error) => Some((as_problem_event(error, feed.place()).into(), None)),
         }
     });
     let kept_alive = stream::unfold(Box::pin(chunks), async |mut chunks| {
         let chunk = timeout(KEEP_ALIVE, chunks.next()).await.unwrap_or_else(|_| Some(":\n\n".into()));
         chunk.map(|chunk| (chunk, chunks))
     });
-    let chunks = stream::iter([opening.into_bytes()]).chain(kept_alive);
+    let chunks = stream::iter([opening.into()]).chain(kept_alive);
     Ok(event_stream(Body::from_stream(chunks.map(Ok::<_, Infallible>))))
 }
 
@@ -206,98 +187,6 @@ fn as_problem_event(error: ReadError, place: Option<EventId>) -> Vec<u8> {
     format!("retry: {}\n{}event: problem\ndata: {body}\n\n", retry.as_millis(), id_line(place)).into()
 }
 
-/// An entry's number, and the era in which it was read: `7`, or `7@1` after a recovery.
-struct EventId(Seq, Era);
-
-impl EventId {
-    fn parse(text: &str) -> Option<Self> {
-        let (seq, era) = text.split_once('@').unwrap_or((text, "0"));
-        Some(Self(seq.parse().ok()?, era.parse().ok()?))
-    }
-}
-
-impl std::fmt::Display for EventId {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        match self {
-            Self(seq, 0) => write!(f, "{seq}"),
-            Self(seq, era) => write!(f, "{seq}@{era}"),
-        }
-    }
-}
-
 fn id_line(place: Option<EventId>) -> String {
     place.map_or(":\n".into(), |place| format!("id: {place}\n"))
-}
-
-/// JSON holds no raw line break, so no payload can end its event or forge another.
-fn as_events(entries: &[Entry], era: Era) -> Vec<u8> {
-    let mut text = Vec::new();
-    for entry in entries {
-        write!(text, "id: {}\ndata: ", EventId(entry.seq, era)).expect("memory takes any text");
-        serde_json::to_writer(&mut text, &EntryJson::new(entry)).expect("an entry is JSON");
-        text.extend_from_slice(b"\n\n");
-    }
-    text
-}
-
-/// A read that has its first head.
-pub struct Feed {
-    local: Local,
-    pub next: Seq,
-    /// The era in which the entries before `next` were read.
-    era: Era,
-    last_seq: Seq,
-    timeout: Duration,
-    account: Arc<Account>,
-    /// The charge for the pages that it has fetched ahead, which stay while the caller takes nothing.
-    ahead: Option<Hold>,
-}
-
-impl Feed {
-    /// Where a browser is to resume. A place past the log's end would later pass for an entry
-    /// that was seen, so the browser is left to come back with its `from`.
-    fn place(&self) -> Option<EventId> {
-        Some(EventId(self.next - 1, self.era)).filter(|place| place.0 <= self.last_seq)
-    }
-
-    pub async fn open(api: &Api, account: Arc<Account>, read: Read) -> Result<Self, ReadError> {
-        let timeout = read.timeout.unwrap_or(Duration::MAX);
-        let mut local = Local::start(api, Command::Read(read));
-        loop {
-            match local.next_event().await {
-                Event::Started(_, head, cursor) => {
-                    return Ok(Self {
-                        local,
-                        next: cursor.seq + 1,
-                        era: if cursor.is_ahead() { head.certificate.statement.era() } else { cursor.era },
-                        last_seq: head.item.size,
-                        timeout,
-                        account,
-                        ahead: None,
-                    });
-                }
-                Event::Ended(_, ended) => return Err(ended.err().unwrap_or(ReadError::Stopped)),
-                _ => {}
-            }
-        }
-    }
-
-    /// The next entries and about how large they are, or `None` at the end of the read.
-    async fn more(&mut self) -> Result<Option<(Vec<Entry>, usize)>, ReadError> {
-        loop {
-            match self.local.next_event().await {
-                Event::Entries(_, batch) => {
-                    self.local.command(Command::Consumed { bytes: batch.weight() });
-                    self.next += batch.entries.len() as Seq;
-                    let head = &batch.page.head;
-                    (self.era, self.last_seq) =
-                        (self.era, self.last_seq).max((head.certificate.statement.era(), head.item.size));
-                    self.ahead = Some(self.account.hold(self.local.bytes_ahead()));
-                    return Ok(Some((batch.entries, batch.page.payload_bytes())));
-                }
-                Event::Ended(_, ended) => return ended.map(|()| None),
-                _ => {}
-            }
-        }
-    }
 }

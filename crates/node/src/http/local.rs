@@ -1,21 +1,26 @@
 //! A client inside the node, for one HTTP request.
 //!
 //! It has a session of its own, so no request sees another's pages or uses up another's limits. It
-//! runs only while it is asked for an event, so a slow HTTP reader is simply a slow session.
+//! runs only while it is asked for an event, so a slow HTTP reader is simply a slow session. It opens
+//! no page before the node's budget has room for all that can be made of it.
 
 use super::Api;
+use crate::budget::{Account, Hold};
 use crate::driver::Driver;
 use crate::sessions::OpenSession;
-use keelway_format::{Decline, NotYet, NsId, Seq, wire::Reply};
+use keelway_format::{Decline, NotYet, NsId, wire::Reply};
 use keelway_protocol::{
     Access, Answer, Client, Command, Config, Conn, Doubt, Event, Id, Input, Now, Outcome, Output, Question,
     ReadError, Tuning, Written,
 };
 use std::collections::VecDeque;
 use std::{sync::Arc, time::Duration};
+use tokio::sync::Semaphore;
 
 const ONLY_COMMAND: Id = Id(1);
 const READ_AHEAD_BYTES: usize = 4 << 20;
+/// A page's entries and their JSON take at most this many times its size. JSON can turn one byte into six.
+const WORK_PER_BYTE: usize = 10;
 /// A session within the process cannot be lost in silence, and there is no other node to turn to.
 const SELDOM: Duration = Duration::from_secs(3600);
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(5);
@@ -31,12 +36,20 @@ pub struct Local {
     /// How long a follow outlasts an outage. Any other client would try another node, but this one has none.
     outage_limit: Option<Duration>,
     unavailable_since: Option<Duration>,
-    /// The last entry of any page that has come, and the size of the pages that are not handed on yet.
-    ahead: (Seq, usize),
+    account: Arc<Account>,
+    /// The room for the pages that have been taken from the session, until they are handed on.
+    room: Option<Hold>,
+    /// The size of those that have come ahead of their turn.
+    early_bytes: usize,
 }
 
 impl Local {
+    /// For a request whose answer is small, and so needs no more than an account of its own.
     pub fn start(api: &Api, command: Command) -> Self {
+        Self::start_for(api.driver.sessions.budget.open_account(), api, command)
+    }
+
+    pub fn start_for(account: Arc<Account>, api: &Api, command: Command) -> Self {
         let outage_limit =
             if let Command::Read(read) = &command { read.timeout.filter(|_| read.follow) } else { None };
         let tuning = Tuning {
@@ -58,7 +71,9 @@ impl Local {
             outputs: VecDeque::new(),
             outage_limit,
             unavailable_since: None,
-            ahead: (0, 0),
+            account,
+            room: None,
+            early_bytes: 0,
         };
         local.command(command);
         local
@@ -83,35 +98,36 @@ impl Local {
         self.handle(Input::Command(ONLY_COMMAND, command));
     }
 
-    /// About how much a read holds of pages that it has yet to hand on. They are kept both encoded and decoded.
-    pub fn bytes_ahead(&self) -> usize {
-        2 * self.ahead.1.min(READ_AHEAD_BYTES)
-    }
-
     /// Not to be called again after it was cancelled.
     pub async fn next_event(&mut self) -> Event {
         loop {
-            let Some(output) = self.outputs.pop_front() else {
+            match self.ready_event().await {
+                Some(event) => return event,
+                None => self.wait().await,
+            }
+        }
+    }
+
+    /// Gives back the room of the pages that have been handed on. Those that came early are kept only if there is room.
+    pub fn settle(&mut self) {
+        self.room = None;
+        self.early_bytes = self.client.shed_early_pages(ONLY_COMMAND, |bytes| self.account.may_take(bytes));
+        self.room = Some(self.account.hold(self.early_bytes));
+    }
+
+    /// The next event that takes no further reply.
+    pub async fn ready_event(&mut self) -> Option<Event> {
+        loop {
+            if self.outputs.is_empty() {
                 let mut outputs = Vec::new();
                 self.client.poll(self.now(), &mut outputs);
                 self.outputs = outputs.into();
-                if self.outputs.is_empty() {
-                    self.wait().await;
-                }
-                continue;
-            };
-            match output {
-                Output::Event(event) => {
-                    if let Event::Entries(_, batch) = &event {
-                        let (last, bytes) = &mut self.ahead;
-                        let left = bytes.saturating_sub(batch.page.payload_bytes());
-                        *bytes = if batch.page.last() < *last { left } else { 0 };
-                    }
-                    return event;
-                }
+            }
+            match self.outputs.pop_front()? {
+                Output::Event(event) => return Some(event),
                 Output::Connect(conn, _) => {
                     let open = if self.is_admin { OpenSession::own } else { OpenSession::new };
-                    self.session = Some((conn, open(self.driver.clone())));
+                    self.session = Some((conn, open(self.driver.clone(), self.account.clone())));
                 }
                 Output::Close(_) => self.session = None,
                 Output::Send(_, request) => {
@@ -120,7 +136,7 @@ impl Local {
                     }
                 }
                 Output::Job(job) => {
-                    let done = compute(job.is_small(), || job.run()).await;
+                    let done = compute_page(job.is_small(), || job.run()).await;
                     self.handle(Input::Done(done));
                 }
             }
@@ -129,15 +145,23 @@ impl Local {
 
     /// Waits for replies or for the client's deadline.
     async fn wait(&mut self) {
+        self.settle();
         let pause = self.client.deadline().map_or(SELDOM, |at| at.saturating_sub(self.now().elapsed));
         let Some((conn, session)) = &self.session else { return tokio::time::sleep(pause).await };
-        let inputs: Vec<_> = tokio::select! {
+        let conn = *conn;
+        let replies = tokio::select! {
             biased;
-            replies = session.next_replies() => replies.map(|reply| Input::Reply(*conn, reply)).collect(),
-            (_, why) = session.ended() => vec![Input::Closed(*conn, why.into())],
-            () = tokio::time::sleep(pause) => Vec::new(),
+            replies = session.next_replies() => replies,
+            (_, why) = session.ended() => return self.handle(Input::Closed(conn, why.into())),
+            () = tokio::time::sleep(pause) => return,
         };
-        inputs.into_iter().for_each(|input| self.handle(input));
+        let bytes = self.early_bytes + replies.iter().map(|(_, len)| len).sum::<usize>();
+        self.room = Some(if bytes <= self.account.budget().share() {
+            self.account.hold(WORK_PER_BYTE * bytes)
+        } else {
+            self.account.hold_in_turn(WORK_PER_BYTE * bytes).await
+        });
+        replies.into_iter().for_each(|(queued, _)| self.handle(Input::Reply(conn, queued.reply)));
     }
 
     fn handle(&mut self, input: Input) {
@@ -150,12 +174,7 @@ impl Local {
                     self.outputs.push_back(Output::Event(ended));
                 }
             }
-            Input::Reply(_, Reply::Page { page, .. } | Reply::Live(page)) => {
-                self.unavailable_since = None;
-                if !page.runs.is_empty() {
-                    self.ahead = (self.ahead.0.max(page.last()), self.ahead.1 + page.payload_bytes());
-                }
-            }
+            Input::Reply(_, Reply::Page { .. } | Reply::Live(_)) => self.unavailable_since = None,
             // The client would wait for a predecessor of its own, but this one has only the one write.
             Input::Reply(
                 _,
@@ -178,4 +197,11 @@ impl Local {
 /// Keeps long work off the threads that serve sockets.
 pub async fn compute<T: Send + 'static>(is_small: bool, work: impl FnOnce() -> T + Send + 'static) -> T {
     if is_small { work() } else { crate::panics::aside(work).await }
+}
+
+/// As [`compute`], for work on a page. Each thread that does some keeps memory of its own, so few do at once.
+pub async fn compute_page<T: Send + 'static>(is_small: bool, work: impl FnOnce() -> T + Send + 'static) -> T {
+    static THREADS: Semaphore = Semaphore::const_new(4);
+    let turn = if is_small { None } else { THREADS.acquire().await.ok() };
+    compute(is_small, move || (work(), turn).0).await
 }

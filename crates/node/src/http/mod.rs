@@ -7,6 +7,7 @@ mod certificate;
 mod connection;
 mod entries;
 mod extract;
+mod feed;
 mod local;
 mod lookups;
 mod origins;

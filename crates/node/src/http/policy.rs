@@ -1,11 +1,11 @@
 //! `GET /v1/ns/{id}/policy`: the policy in force, replayed from its entries.
 
-use super::entries::Feed;
 use super::extract::{Namespace, Params, access};
+use super::feed::{Feed, Form};
 use super::local::{Local, compute};
 use super::lookups::Asking;
 use super::{Api, Problem};
-use crate::unread::Account;
+use crate::budget::Account;
 use axum::{Extension, Json, extract::State, http::HeaderMap};
 use keelway_log::PolicyTrail;
 use keelway_protocol::{Answer, Doubt, Question, Read, ReadError, Start};
@@ -29,9 +29,9 @@ pub async fn get(
     // A retention raises the floor with no policy entry.
     let read =
         Read { access: access.clone(), from: Start::Earliest, timeout: Some(timeout.0), ..Read::new(ns) };
-    let floor = match Feed::open(&api, account, read).await {
+    let floor = match Feed::open(&api, account, read, Form::List, 0).await {
         Err(ReadError::Deleted { .. }) => None,
-        opened => Some(opened?.next),
+        opened => Some(opened?.first),
     };
     let turn = tokio::time::timeout(timeout.0, api.replays.clone().acquire_owned()).await;
     let turn = turn.map_err(|_| Doubt::Busy)?;

@@ -1,7 +1,8 @@
 //! Accepts HTTP connections, within limits.
 
-use super::connection::{Caller, PATIENCE, Progress, converse};
+use super::connection::{PATIENCE, converse};
 use super::{Certificate, Problem, certificate, health};
+use crate::budget::Account;
 use crate::driver::Driver;
 use crate::sockets::{Admission, Pass, Share};
 use crate::tcp::{self, Patience};
@@ -82,17 +83,14 @@ impl Server {
                 continue;
             };
             let clear_text = insecure.unwrap_or(&server.router).clone();
-            let (caller, progress) = Caller::new(&server.driver);
-            tokio::spawn(contain(server.clone().open(
-                caller,
-                Admitted { stream, progress, _pass: pass },
-                clear_text,
-            )));
+            let account = server.driver.sessions.budget.open_account();
+            tokio::spawn(contain(server.clone().open(Admitted { stream, account, _pass: pass }, clear_text)));
         }
     }
 
     /// Returns `None` if the caller says nothing in time, or fails its handshake.
-    async fn open(self: Arc<Self>, caller: Caller, admitted: Admitted, clear_text: Router) -> Option<()> {
+    async fn open(self: Arc<Self>, admitted: Admitted, clear_text: Router) -> Option<()> {
+        let caller = admitted.account.clone();
         let (mut first, deadline) = ([0], Instant::now() + PATIENCE);
         timeout_at(deadline, admitted.stream.peek(&mut first)).await.ok()?.ok()?;
         match self.tls.as_ref().filter(|_| first == [TLS_HANDSHAKE]) {
@@ -124,20 +122,31 @@ fn turn_away(stream: &TcpStream) {
 /// A connection that keeps its place in the count for as long as it is open, upgraded or not.
 struct Admitted {
     stream: TcpStream,
-    progress: Progress,
+    account: Arc<Account>,
     _pass: Pass,
+}
+
+impl Admitted {
+    fn note(&self, written: Poll<io::Result<usize>>) -> Poll<io::Result<usize>> {
+        if let Poll::Ready(Ok(bytes)) = written {
+            self.account.note_moved(bytes);
+        }
+        written
+    }
 }
 
 impl AsyncRead for Admitted {
     fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_read(cx, buffer)
+        let before = buffer.filled().len();
+        let read = Pin::new(&mut self.stream).poll_read(cx, buffer);
+        read.map_ok(|()| self.account.note_moved(buffer.filled().len() - before))
     }
 }
 
 impl AsyncWrite for Admitted {
     fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
         let written = Pin::new(&mut self.stream).poll_write(cx, bytes);
-        self.progress.note(written, cx)
+        self.note(written)
     }
 
     fn poll_write_vectored(
@@ -146,7 +155,7 @@ impl AsyncWrite for Admitted {
         parts: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
         let written = Pin::new(&mut self.stream).poll_write_vectored(cx, parts);
-        self.progress.note(written, cx)
+        self.note(written)
     }
 
     fn is_write_vectored(&self) -> bool {

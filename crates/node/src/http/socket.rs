@@ -1,24 +1,29 @@
 //! The binary protocol, over WebSocket.
 
 use super::Problem;
+use crate::budget::{Account, LEAST_SHARE_BYTES};
 use crate::driver::Driver;
 use crate::sessions::OpenSession;
-use axum::extract::{Request, State};
+use axum::extract::{Extension, Request, State};
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use futures::{SinkExt, StreamExt};
 use hyper::upgrade::Upgraded;
 use hyper_util::rt::TokioIo;
 use keelway_format::limits::MESSAGE_BYTES;
-use std::{pin::pin, sync::Arc, time::Duration};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::{sync::Arc, time::Duration};
+use tokio_util::io::InspectReader;
 use tokio_websockets::{CloseCode, Limits, Message, ServerBuilder};
 
 /// How long a client gets to take the reason why it is being dropped.
 const FAREWELL: Duration = Duration::from_secs(1);
-/// A large live page is copied for all its readers at once, so only a copy that stays this long is held against one.
-const SLOW_SEND: Duration = Duration::from_secs(2);
 
-pub async fn upgrade(State(driver): State<Arc<Driver>>, mut request: Request) -> Result<Response, Problem> {
+pub async fn upgrade(
+    State(driver): State<Arc<Driver>>,
+    Extension(account): Extension<Arc<Account>>,
+    mut request: Request,
+) -> Result<Response, Problem> {
     let headers = request.headers();
     let key = headers.get(header::SEC_WEBSOCKET_KEY).filter(|_| headers.contains_key(header::UPGRADE));
     let key = key.ok_or_else(|| {
@@ -29,7 +34,7 @@ pub async fn upgrade(State(driver): State<Arc<Driver>>, mut request: Request) ->
     let upgraded = hyper::upgrade::on(&mut request);
     tokio::spawn(crate::contain(async move {
         if let Ok(stream) = upgraded.await {
-            converse(OpenSession::new(driver), stream).await;
+            converse(OpenSession::new(driver, account.clone()), account, stream).await;
         }
     }));
     let headers = [
@@ -40,23 +45,25 @@ pub async fn upgrade(State(driver): State<Arc<Driver>>, mut request: Request) ->
     Ok((StatusCode::SWITCHING_PROTOCOLS, headers).into_response())
 }
 
-async fn converse(session: OpenSession, stream: Upgraded) {
+async fn converse(session: OpenSession, account: Arc<Account>, stream: Upgraded) {
     let limits = Limits::default().max_payload_len(Some(MESSAGE_BYTES));
-    let (sink, mut messages) = ServerBuilder::new().limits(limits).serve(TokioIo::new(stream)).split();
+    // The library keeps a buffer as long as the longest message so far. It has an account of its own, so that it takes
+    // nothing from the client's share of pages.
+    let (incoming, partial_bytes) = (account.budget().open_account(), AtomicUsize::new(0));
+    let mut buffer = incoming.hold(0);
+    let stream = InspectReader::new(TokioIo::new(stream), |read: &[u8]| {
+        incoming.note_moved(read.len());
+        buffer.grow_to(
+            (partial_bytes.fetch_add(read.len(), Relaxed) + read.len()).saturating_sub(LEAST_SHARE_BYTES),
+        );
+    });
+    let (sink, mut messages) = ServerBuilder::new().limits(limits).serve(stream).split();
     let sink = tokio::sync::Mutex::new(sink);
     let send = async {
         loop {
-            let message = session.next_message().await;
-            let len = message.len();
-            let mut sending = pin!(async { sink.lock().await.send(Message::binary(message)).await });
-            let sent = match tokio::time::timeout(SLOW_SEND, &mut sending).await {
-                Ok(sent) => sent,
-                Err(_) => {
-                    let _held = session.hold_message(len);
-                    sending.await
-                }
-            };
-            if sent.is_err() {
+            let messages =
+                session.next_messages().await.into_iter().map(|message| Ok(Message::binary(message)));
+            if sink.lock().await.send_all(&mut futures::stream::iter(messages)).await.is_err() {
                 break;
             }
         }
@@ -64,6 +71,9 @@ async fn converse(session: OpenSession, stream: Upgraded) {
     let receive = async {
         while let Some(message) = messages.next().await {
             let message = message.ok()?;
+            if message.is_binary() {
+                partial_bytes.store(0, Relaxed);
+            }
             // The library queues a pong for each ping, however many are unsent.
             if message.is_ping() {
                 sink.lock().await.flush().await.ok()?;
@@ -85,6 +95,8 @@ async fn converse(session: OpenSession, stream: Upgraded) {
         () = send => None,
         complaint = receive => complaint,
         complaint = session.ended() => Some(complaint),
+        // A farewell would keep the buffer for longer.
+        () = incoming.dropped() => return session.count_as_slow(),
     };
     drop(session);
     let farewell = async {

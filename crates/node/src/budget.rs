@@ -1,0 +1,416 @@
+//! One budget for all that a node holds for its clients: replies, pages, their JSON, and requests that have come in part.
+//!
+//! The levels below rise with how much a use matters, so each finds room when those before it have none. A page that
+//! finds no room is not kept, and is asked for again. Work on a page waits for its room. Anything else is charged
+//! whatever the level, and past the last level the clients that have held the most for longest are dropped.
+//! `journal/readers-memory.md` has the reasons.
+
+use bytes::Bytes;
+use foldhash::HashMap;
+use parking_lot::Mutex;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+use tokio::sync::Notify;
+use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
+
+/// Past this, clients that have stalled are dropped.
+const CALM_BYTES: usize = 128 << 20;
+/// Up to here, a client may hold any number of pages.
+const SPARE_BYTES: usize = 160 << 20;
+/// Up to here it may hold one, unless it was slow to take its last.
+const ONE_PAGE_BYTES: usize = 256 << 20;
+/// Up to here it may hold its [share](Budget::share).
+const SHARES_BYTES: usize = 384 << 20;
+/// Up to here, pages that are held may be opened and turned into JSON. So those who wait for that never fill it.
+const WORK_BYTES: usize = 448 << 20;
+/// Past this, clients are dropped until the level of shares is reached.
+const ALL_BYTES: usize = 512 << 20;
+/// No share is smaller, and none is larger than a large message.
+pub const LEAST_SHARE_BYTES: usize = 16 << 10;
+
+/// A client is slow if it took longer than this over its last large message.
+const SLOW: Duration = Duration::from_secs(1);
+const LARGE_BYTES: usize = 256 << 10;
+/// A client has stalled if it holds something, and its socket has not moved `PROGRESS_BYTES` for this long.
+const STALL: Duration = Duration::from_secs(5);
+const PROGRESS_BYTES: usize = 128 << 10;
+const SEARCH_EVERY: Duration = Duration::from_millis(250);
+
+#[derive(Default)]
+pub struct Budget {
+    bytes: AtomicUsize,
+    /// What the clients that were dropped have yet to free.
+    leaving_bytes: AtomicUsize,
+    /// How many accounts hold anything.
+    holders: AtomicUsize,
+    opened: AtomicU64,
+    accounts: Mutex<HashMap<u64, Weak<Account>>>,
+    /// Those who wait for room take this lock in turn.
+    line: tokio::sync::Mutex<()>,
+    freed: Notify,
+    shortage: Notify,
+    crowded: Notify,
+}
+
+/// What one connection holds.
+pub struct Account {
+    budget: Arc<Budget>,
+    number: u64,
+    held: Mutex<Held>,
+    dropped: CancellationToken,
+}
+
+#[derive(Clone, Copy)]
+struct Held {
+    own_bytes: usize,
+    /// The live pages that it keeps alive. The budget counts each once, as a [`Common`].
+    shared_bytes: usize,
+    /// When it last held nothing or made progress, and what its socket has moved since.
+    since: Instant,
+    moved_bytes: usize,
+    is_slow: bool,
+    /// Whether it waits for room, which is no fault of the client's.
+    is_waiting: bool,
+    is_dropped: bool,
+}
+
+/// A charge to one account, which lasts as long as this value.
+pub struct Hold {
+    account: Arc<Account>,
+    own_bytes: usize,
+    shared_bytes: usize,
+    since: Instant,
+}
+
+/// A charge for something that many clients share, which lasts as long as this value.
+pub struct Common(Arc<Budget>, usize);
+
+impl Held {
+    fn bytes(&self) -> usize {
+        self.own_bytes + self.shared_bytes
+    }
+
+    fn leaving_bytes(&self) -> usize {
+        if self.is_dropped { self.bytes() } else { 0 }
+    }
+
+    fn age(&self, now: Instant) -> Duration {
+        if self.is_waiting { Duration::ZERO } else { now - self.since }
+    }
+}
+
+impl Budget {
+    pub fn open_account(self: &Arc<Self>) -> Arc<Account> {
+        let (budget, number) = (self.clone(), self.opened.fetch_add(1, Relaxed));
+        let held = Held {
+            own_bytes: 0,
+            shared_bytes: 0,
+            since: Instant::now(),
+            moved_bytes: 0,
+            is_slow: false,
+            is_waiting: false,
+            is_dropped: false,
+        };
+        let (held, dropped) = (Mutex::new(held), CancellationToken::new());
+        let account = Arc::new(Account { budget, number, held, dropped });
+        self.accounts.lock().insert(number, Arc::downgrade(&account));
+        account
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes.load(Relaxed)
+    }
+
+    /// What every client may hold, even while room is short: an even part of the room that is kept for this.
+    pub fn share(&self) -> usize {
+        let even = (SHARES_BYTES - ONE_PAGE_BYTES) / self.holders.load(Relaxed).max(1);
+        even.clamp(LEAST_SHARE_BYTES, LARGE_BYTES)
+    }
+
+    pub fn common(self: &Arc<Self>, bytes: usize) -> Common {
+        self.bytes.fetch_add(bytes, Relaxed);
+        Common(self.clone(), bytes)
+    }
+
+    /// Resolves the next time that somebody finds no room.
+    pub async fn shortage(&self) {
+        self.shortage.notified().await;
+    }
+
+    fn staying_bytes(&self) -> usize {
+        self.bytes().saturating_sub(self.leaving_bytes.load(Relaxed))
+    }
+
+    fn release(&self, bytes: usize) {
+        self.bytes.fetch_sub(bytes, Relaxed);
+        self.freed.notify_one();
+    }
+
+    /// Runs for as long as the node does.
+    pub async fn drop_stalled_clients(self: Arc<Self>) {
+        loop {
+            while self.bytes() <= CALM_BYTES {
+                self.crowded.notified().await;
+            }
+            let now = Instant::now();
+            self.shed(CALM_BYTES, |held| held.age(now) >= STALL && held.bytes() > LEAST_SHARE_BYTES);
+            tokio::time::sleep(SEARCH_EVERY).await;
+        }
+    }
+
+    /// Drops clients until the rest hold no more than `level`, first those who have held the most for longest.
+    fn shed(&self, level: usize, may_go: impl Fn(&Held) -> bool) {
+        let (accounts, now) =
+            (Vec::from_iter(self.accounts.lock().values().filter_map(Weak::upgrade)), Instant::now());
+        let mut burdens = Vec::from_iter(accounts.iter().filter_map(|account| {
+            let held = Some(*account.held.lock())
+                .filter(|held| held.bytes() > 0 && !held.is_dropped && may_go(held))?;
+            Some((held.bytes() as u128 * (held.age(now).as_millis() + 1), held.bytes(), account))
+        }));
+        burdens.sort_unstable_by_key(|(burden, ..)| *burden);
+        let mut excess = self.staying_bytes().saturating_sub(level);
+        while let Some((_, bytes, account)) = burdens.pop_if(|_| excess > 0) {
+            excess = excess.saturating_sub(bytes);
+            account.change(|held| held.is_dropped = true);
+            account.dropped.cancel();
+        }
+    }
+}
+
+impl Account {
+    pub fn budget(&self) -> &Arc<Budget> {
+        &self.budget
+    }
+
+    /// Resolves if the client is dropped for what it holds. Its connection must then free all of that.
+    pub async fn dropped(&self) {
+        self.dropped.cancelled().await;
+    }
+
+    /// Whether there is room for a page of this size.
+    pub fn may_take(&self, bytes: usize) -> bool {
+        let held = *self.held.lock();
+        let (wanted, is_light) = (held.bytes() + bytes, held.bytes() <= LEAST_SHARE_BYTES);
+        let level = match () {
+            () if is_light && bytes <= LEAST_SHARE_BYTES => return true,
+            () if wanted <= self.budget.share() => SHARES_BYTES,
+            () if is_light && !held.is_slow => ONE_PAGE_BYTES,
+            () => SPARE_BYTES,
+        };
+        let fits = self.budget.bytes() + bytes <= level;
+        if !fits {
+            self.budget.shortage.notify_waiters();
+        }
+        fits
+    }
+
+    /// The size of page of which a client can hold several at once, even while room is short.
+    pub fn small_page_bytes(&self) -> usize {
+        (self.budget.share() / 4).max(LEAST_SHARE_BYTES / 2)
+    }
+
+    pub fn hold(self: &Arc<Self>, bytes: usize) -> Hold {
+        self.hold_shared(bytes, 0)
+    }
+
+    /// Waits in line for room to work on pages that are held.
+    pub async fn hold_in_turn(self: &Arc<Self>, bytes: usize) -> Hold {
+        struct Waiting<'a>(&'a Account);
+        impl Drop for Waiting<'_> {
+            fn drop(&mut self) {
+                self.0.change(|held| (held.is_waiting, held.since) = (false, Instant::now()));
+            }
+        }
+        self.change(|held| held.is_waiting = true);
+        let (_waiting, budget) = (Waiting(self), &self.budget);
+        let _turn = budget.line.lock().await;
+        while budget.bytes() + bytes > WORK_BYTES {
+            budget.shortage.notify_waiters();
+            budget.freed.notified().await;
+        }
+        self.hold(bytes)
+    }
+
+    /// The same bytes, charged for as long as any part of them is kept.
+    pub fn track(self: &Arc<Self>, bytes: Bytes) -> Bytes {
+        let hold = self.hold(bytes.len());
+        keeping(bytes, hold)
+    }
+
+    /// The client's socket has taken or brought this much.
+    pub fn note_moved(&self, bytes: usize) {
+        self.change(|held| {
+            held.moved_bytes += bytes;
+            if held.moved_bytes >= PROGRESS_BYTES {
+                (held.since, held.moved_bytes) = (Instant::now(), 0);
+            }
+        });
+    }
+
+    /// Also notes that this client keeps `shared_bytes` alive, which are charged as a [`Common`].
+    pub fn hold_shared(self: &Arc<Self>, own_bytes: usize, shared_bytes: usize) -> Hold {
+        let since = Instant::now();
+        self.change(|held| {
+            if held.bytes() == 0 {
+                (held.since, held.moved_bytes) = (since, 0);
+            }
+            held.own_bytes += own_bytes;
+            held.shared_bytes += shared_bytes;
+        });
+        self.budget.bytes.fetch_add(own_bytes, Relaxed);
+        if self.budget.bytes() > CALM_BYTES {
+            self.budget.crowded.notify_one();
+        }
+        if self.budget.staying_bytes() > ALL_BYTES {
+            self.budget.shed(SHARES_BYTES, |_| true);
+        }
+        Hold { account: self.clone(), own_bytes, shared_bytes, since }
+    }
+
+    fn change(&self, change: impl FnOnce(&mut Held)) {
+        let mut held = self.held.lock();
+        let before = *held;
+        change(&mut held);
+        let adjust = |total: &AtomicUsize, part: fn(&Held) -> usize| {
+            if part(&held) != part(&before) {
+                total.fetch_add(part(&held).wrapping_sub(part(&before)), Relaxed);
+            }
+        };
+        adjust(&self.budget.holders, |held| usize::from(held.bytes() > 0));
+        adjust(&self.budget.leaving_bytes, Held::leaving_bytes);
+    }
+}
+
+/// The same bytes, which keep `charge` alive for as long as any part of them is.
+pub fn keeping(bytes: Bytes, charge: impl Send + 'static) -> Bytes {
+    struct Kept<T>(Bytes, T);
+    impl<T> AsRef<[u8]> for Kept<T> {
+        fn as_ref(&self) -> &[u8] {
+            &self.0
+        }
+    }
+    Bytes::from_owner(Kept(bytes, charge))
+}
+
+impl Hold {
+    /// Raises the charge to this much, if it is less.
+    pub fn grow_to(&mut self, bytes: usize) {
+        if bytes > self.own_bytes {
+            self.own_bytes += std::mem::take(&mut self.account.hold(bytes - self.own_bytes).own_bytes);
+        }
+    }
+}
+
+impl Drop for Account {
+    fn drop(&mut self) {
+        self.budget.accounts.lock().remove(&self.number);
+    }
+}
+
+impl Drop for Hold {
+    fn drop(&mut self) {
+        self.account.change(|held| {
+            held.own_bytes -= self.own_bytes;
+            held.shared_bytes -= self.shared_bytes;
+            if self.own_bytes + self.shared_bytes >= LARGE_BYTES {
+                held.is_slow = self.since.elapsed() > SLOW;
+            }
+        });
+        self.account.budget.release(self.own_bytes);
+    }
+}
+
+impl Drop for Common {
+    fn drop(&mut self) {
+        self.0.release(self.1);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use futures::FutureExt;
+    use tokio::time::{advance, sleep};
+
+    const PAGE: usize = 1 << 20;
+
+    /// New clients take one page each, for as long as they may.
+    fn crowd(budget: &Arc<Budget>) -> Vec<Hold> {
+        let accounts = std::iter::repeat_with(|| budget.open_account());
+        accounts.take_while(|account| account.may_take(PAGE)).map(|account| account.hold(PAGE)).collect()
+    }
+
+    fn dropped(holds: &[Hold]) -> Vec<usize> {
+        (0..holds.len()).filter(|at| holds[*at].account.dropped.is_cancelled()).collect()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn those_who_hold_the_most_go_first_and_no_byte_is_released_twice() {
+        let budget = Arc::<Budget>::default();
+        let holds = [100, 1, 300, 90, 95].map(|mib: usize| budget.open_account().hold(mib << 20));
+        assert_eq!((dropped(&holds), budget.staying_bytes()), (vec![2], 286 << 20));
+        drop(holds);
+        assert_eq!((budget.bytes(), budget.holders.load(Relaxed)), (0, 0));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn many_who_have_stalled_go_before_a_newcomer_who_holds_more() {
+        let budget = Arc::<Budget>::default();
+        let stalled = Vec::from_iter((0..500).map(|_| budget.open_account().hold(PAGE)));
+        advance(SLOW).await;
+        assert_eq!(dropped(&[budget.open_account().hold(13 << 20)]), [0; 0]);
+        assert_eq!(dropped(&stalled).len(), 129);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_crowd_leaves_room_for_small_pages_and_only_those_who_stall_lose_theirs() {
+        let budget = Arc::<Budget>::default();
+        let (holds, newcomer) = (crowd(&budget), budget.open_account());
+        assert_eq!(budget.bytes(), ONE_PAGE_BYTES);
+        assert!(newcomer.may_take(newcomer.small_page_bytes()));
+        assert!(!newcomer.may_take(PAGE));
+        tokio::spawn(budget.clone().drop_stalled_clients());
+        sleep(STALL / 2).await;
+        holds[10..].iter().for_each(|hold| hold.account.note_moved(PROGRESS_BYTES));
+        sleep(STALL / 2 + 2 * SEARCH_EVERY).await;
+        assert_eq!(dropped(&holds), Vec::from_iter(0..10));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_room_that_a_slow_client_frees_goes_to_another() {
+        let budget = Arc::<Budget>::default();
+        let mut holds = crowd(&budget);
+        advance(2 * SLOW).await;
+        let slow = holds.pop().unwrap().account.clone();
+        assert!(!slow.may_take(PAGE) && budget.open_account().may_take(PAGE));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn work_waits_for_room_and_is_not_dropped_for_waiting() {
+        let budget = Arc::<Budget>::default();
+        let (page, others) = (budget.open_account().hold(PAGE), budget.common(WORK_BYTES));
+        tokio::spawn(budget.clone().drop_stalled_clients());
+        let mut work = Box::pin(page.account.hold_in_turn(PAGE));
+        assert!(tokio::time::timeout(2 * STALL, &mut work).await.is_err());
+        drop(others);
+        assert_eq!(dropped(&[work.now_or_never().unwrap()]), [0; 0]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn nobody_else_is_dropped_while_those_who_were_free_what_they_share() {
+        let budget = Arc::<Budget>::default();
+        let (_pages, stalled) = (budget.common(600 << 20), budget.open_account().hold_shared(0, 600 << 20));
+        assert_eq!(dropped(&[stalled.account.hold(1), budget.open_account().hold(1)]), [0]);
+    }
+
+    #[tokio::test]
+    async fn bytes_count_whole_until_their_last_part_is_gone() {
+        let budget = Arc::<Budget>::default();
+        let part = budget.open_account().track(vec![0; 1000].into()).slice(999..);
+        assert_eq!(budget.bytes(), 1000);
+        drop(part);
+        assert_eq!(budget.bytes(), 0);
+    }
+}
