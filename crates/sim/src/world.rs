@@ -17,8 +17,8 @@ use keelway_check::{Record, Report};
 use keelway_core::{Done, Input, Session};
 use keelway_format::wire::{Reply, Request, Tag, Verdicts};
 use keelway_format::{
-    Change, DiskId, FirstPolicy, Genesis, Network, NetworkSettings, NodeInfo, NsId, Operator, Owners, Prefix,
-    PublicKey, Role, SecretKey, Seq, Ticket, Time, Verdict, Write,
+    Change, DiskId, Era, FirstPolicy, Genesis, Network, NetworkSettings, NodeInfo, NsId, Operator, Owners,
+    Prefix, PublicKey, Role, SecretKey, Seq, Ticket, Time, Verdict, Write,
 };
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -61,7 +61,7 @@ pub enum Failure {
     #[error("{0}")]
     Tool(String),
     #[error("entry {seq} of {ns:?} in era {era} {how}")]
-    Misnumbered { ns: NsId, era: keelway_format::Era, seq: Seq, how: &'static str },
+    Misnumbered { ns: NsId, era: Era, seq: Seq, how: &'static str },
     #[error("the script expected that {0}")]
     Unexpected(&'static str),
     #[error("a panic: {0}")]
@@ -119,7 +119,7 @@ pub struct World {
     pub(crate) has_faulty_build: bool,
     /// What each node's operator lists in the roster.
     pub cards: Vec<NodeInfo>,
-    terms_led: BTreeSet<(Prefix, u64)>,
+    terms_led: BTreeSet<(Prefix, Era, u64)>,
     keys: Vec<PublicKey>,
     agenda: Agenda<Event>,
     /// The writes that nodes have been handed, under each tag.
@@ -306,7 +306,9 @@ impl World {
         let omen = match event {
             keelway_core::Event::Leading { committee, term, .. } => {
                 self.count_term(committee);
-                (!self.terms_led.insert((committee, term))).then_some(Failure::LedTwice {
+                let era =
+                    self.replica(node, committee).map_or(0, |one| keelway_format::era_of(one.generation));
+                (!self.terms_led.insert((committee, era, term))).then_some(Failure::LedTwice {
                     node,
                     committee,
                     term,

@@ -122,7 +122,8 @@ fn former_members(committees: &Committees, host: &Host) -> BTreeMap<PublicKey, G
         let Some(latest) = speaks.then(|| host.directory.latest(&replica.committee)).flatten() else {
             continue;
         };
-        let earlier = (0..latest.generation).filter_map(|at| host.directory.charter(&latest.committee, at));
+        let earlier = (keelway_format::first_generation(latest.era())..latest.generation)
+            .filter_map(|at| host.directory.charter(&latest.committee, at));
         let mut nodes: BTreeSet<_> =
             earlier.flat_map(|charter| &charter.members).map(|one| one.node).collect();
         nodes.retain(|node| host.nodes.contains_key(node) && latest.everyone().all(|one| one.node != *node));

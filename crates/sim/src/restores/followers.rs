@@ -39,7 +39,8 @@ impl Follower {
         if std::mem::replace(&mut self.era, era) == era {
             return Ok(());
         }
-        self.log.iter().try_for_each(|(seq, write)| ledger.enter(self.app.ns, era, *seq, *write))
+        // A namespace that was lost whole begins with another signing of the same creation.
+        self.log.range(2..).try_for_each(|(seq, write)| ledger.enter(self.app.ns, era, *seq, *write))
     }
 
     pub fn collect(&mut self, world: &mut World, ledger: &mut Ledger) -> Verdict {
