@@ -64,9 +64,9 @@ pub fn apply(net: &mut impl Network, plan: &Plan, seed: impl Read + Seek) -> Res
             run.record()?;
             run.check_roster()?;
         }
-        run.store()?;
-        if rule("recover.stopped_nodes_are_heard_again") {
-            run.check_nodes()?;
+        while !run.stop_and_check()? {
+            mark("recover.node_rebooted_during_checks");
+            run.caller.net.pause(0)?;
         }
     }
     run.caller.patience = Patience::Tries(TRIES);
@@ -238,6 +238,21 @@ impl<'a, N: Network, R: Read + Seek> Run<'a, N, R> {
             }
         }
         Ok(())
+    }
+
+    /// Returns whether every node held the decree throughout the checks. One that was put back from an image meanwhile
+    /// has another start ID, and may have rejoined a replaced committee.
+    fn stop_and_check(&mut self) -> Result<bool, Error> {
+        let starts = |run: &mut Self| -> Result<Option<Vec<_>>, Error> {
+            let start = |survey: Survey| survey.eras.contains(&run.decree.era).then_some(survey.start);
+            Ok(run.caller.survey(&run.nodes)?.into_iter().map(|survey| start(survey?)).collect())
+        };
+        self.store()?;
+        let before = starts(self)?;
+        if rule("recover.stopped_nodes_are_heard_again") {
+            self.check_nodes()?;
+        }
+        Ok((before.is_some() && starts(self)? == before) || !rule("recover.nodes_hold_the_decree_at_once"))
     }
 
     /// Has every node store the earlier decrees, and then this one.
