@@ -3,12 +3,13 @@
 use crate::batch::Batch;
 use crate::candidate::{self, Part};
 use crate::intake::{self, Checked, Side, Unchecked};
+use crate::member::heads;
 use crate::message::Span;
 use crate::reads::{Reading, Served};
 use crate::restore::decrees::{Task, TaskDone};
 use crate::spaces::{Loaded, Lookup};
 use crate::upkeep::{Chore, Finished};
-use keelway_format::{Hashed, NsId, Prefix, Seq};
+use keelway_format::{Hashed, NsId, Prefix, Seq, Time};
 use keelway_store::{Disk, Flush, Pos, Scrubber, StoreError, Update};
 use std::time::Duration;
 
@@ -28,7 +29,8 @@ pub(crate) enum Work {
     Flush(Flush),
     /// Has the next start gated, and fails with this reason.
     Renounce(&'static str),
-    Update(Update),
+    /// With the heads that it is to store, once they are proved.
+    Update(Update, Vec<heads::Signed>),
     /// One step of the index's checkpoints and merges.
     Tend,
     CheckRequests {
@@ -49,6 +51,13 @@ pub(crate) enum Work {
     Read(Box<Reading>),
     Chore(Chore),
     Recovery(Task),
+    /// One step of a search for entries that no certified head covers.
+    Uncovered {
+        committee: Prefix,
+        token: u64,
+        from: NsId,
+        until: Time,
+    },
     /// Finds which of these sizes the index falls short of.
     Compare {
         committee: Prefix,
@@ -79,6 +88,12 @@ pub(crate) enum Outcome {
     Served(Box<Served>),
     Finished(Finished),
     Recovery(TaskDone),
+    Uncovered {
+        committee: Prefix,
+        token: u64,
+        found: Vec<NsId>,
+        next: Option<NsId>,
+    },
     Compared {
         committee: Prefix,
         token: u64,
@@ -90,11 +105,15 @@ impl Job {
     pub fn lane(&self) -> Lane {
         match &self.0 {
             Work::Flush(_) | Work::Renounce(_) => Lane::Journal,
-            Work::Update(_) | Work::Tend => Lane::Index,
+            Work::Update(..) | Work::Tend => Lane::Index,
             Work::Recovery(task) => task.lane(),
             Work::Chore(chore) if chore.writes() => Lane::Index,
             Work::CheckRequests { .. } | Work::CheckSuspects(..) | Work::CheckBatch { .. } => Lane::Cpu,
-            Work::Load { .. } | Work::Read(_) | Work::Chore(_) | Work::Compare { .. } => Lane::Read,
+            Work::Load { .. }
+            | Work::Read(_)
+            | Work::Chore(_)
+            | Work::Compare { .. }
+            | Work::Uncovered { .. } => Lane::Read,
         }
     }
 
@@ -127,7 +146,8 @@ impl Work {
                 keelway_store::renounce_start(disk)?;
                 return Err(StoreError::Renounced(why));
             }
-            Self::Update(update) => {
+            Self::Update(mut update, signed) => {
+                update.heads.extend(heads::prove(signed));
                 update.run(disk).map(|()| Outcome::Updated(disk.index.needs_tending()))?
             }
             Self::Tend => disk.index.tend().map(|()| Outcome::Tended(disk.index.needs_tending()))?,
@@ -144,6 +164,11 @@ impl Work {
             Self::Recovery(task) => Outcome::Recovery(task.run(disk)?),
             Self::Chore(chore) => Outcome::Finished(chore.run(disk)?),
             Self::Read(reading) => Outcome::Served(Box::new(reading.run(disk)?)),
+            Self::Uncovered { committee, token, from, until } => {
+                let ids = from..=*committee.ids().end();
+                let (found, next) = keelway_store::uncovered(disk, ids, until, heads::ASKED_AT_ONCE)?;
+                Outcome::Uncovered { committee, token, found, next }
+            }
             Self::Compare { committee, token, sizes } => {
                 let mut lacking = Vec::new();
                 for (ns, to) in sizes {

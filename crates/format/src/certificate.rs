@@ -11,7 +11,7 @@ use crate::network::Charter;
 use crate::outcome::Verdict;
 use crate::prefix::Prefix;
 use crate::proof::Proof;
-use crate::signature::Signature;
+use crate::signature::{Claim, Purpose, Signature, verify_each};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::sync::Arc;
 
@@ -97,6 +97,21 @@ pub struct Certificate {
 }
 
 impl Certificate {
+    /// Checks that a majority of `charter` has signed. The caller must know it to be the statement's own.
+    pub fn verify(&self, charter: &Charter, network: NsId) -> Result<(), ProofError> {
+        let (signatures, digest) = (&self.signatures, self.statement.digest(network));
+        let claim = |&(number, signature): &(u32, _)| {
+            let member = charter.everyone().find(|member| member.number == number)?;
+            Some(Claim { key: member.node, purpose: Purpose::Batch, digest, signature })
+        };
+        let claims: Vec<Claim> =
+            signatures.iter().map(claim).collect::<Option<_>>().ok_or(ProofError::NoMajority)?;
+        let holds = signatures.is_sorted_by(|a, b| a.0 < b.0)
+            && charter.is_majority(|member| signatures.iter().any(|signed| signed.0 == member.number))
+            && !verify_each(&claims).contains(&false);
+        if holds { Ok(()) } else { Err(ProofError::NoMajority) }
+    }
+
     /// Checks that `items`, at their ascending positions, are under this certificate's root.
     /// [`crate::Directory::verify`] checks the signatures.
     pub fn covers<'a, T: Item + 'a>(

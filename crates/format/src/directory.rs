@@ -13,7 +13,6 @@ use crate::ids::NsId;
 use crate::network::{Charter, Genesis, Member};
 use crate::policy::{FirstPolicy, Network};
 use crate::prefix::{Prefix, PrefixMap};
-use crate::signature::{Claim, Purpose, verify_each};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -415,17 +414,7 @@ impl Directory {
     }
 
     fn verify_under(&self, charter: &Charter, certificate: &Certificate) -> Result<(), ProofError> {
-        let (signatures, digest) = (&certificate.signatures, certificate.statement.digest(self.network));
-        let claim = |&(number, signature): &(u32, _)| {
-            let member = charter.everyone().find(|member| member.number == number)?;
-            Some(Claim { key: member.node, purpose: Purpose::Batch, digest, signature })
-        };
-        let claims: Vec<Claim> =
-            signatures.iter().map(claim).collect::<Option<_>>().ok_or(ProofError::NoMajority)?;
-        let holds = signatures.is_sorted_by(|a, b| a.0 < b.0)
-            && charter.is_majority(|member| signatures.iter().any(|signed| signed.0 == member.number))
-            && !verify_each(&claims).contains(&false);
-        if holds { Ok(()) } else { Err(ProofError::NoMajority) }
+        certificate.verify(charter, self.network)
     }
 }
 

@@ -231,7 +231,7 @@ impl World {
         })
     }
 
-    /// Every member that kept its disk comes to hold the whole log, in its index.
+    /// Every member that kept its disk comes to hold the whole log, and a certified head of it, in its index.
     fn await_members(&mut self, head: &Head) -> Result<(), Failure> {
         self.insist(&format!("every member holds {:?}", head.ns), |world| {
             let replicas =
@@ -245,8 +245,16 @@ impl World {
             let hosts =
                 members.into_iter().filter_map(|key| world.node_with(key)).map(|node| &world.hosts[node]);
             hosts.filter(|host| !host.has_new_disk).all(|host| {
-                match keelway_store::load(&host.disk, head.ns, Bucket(u64::MAX >> 8)) {
-                    Ok(stored) => stored.tree.size() > head.size || stored.tree.root() == head.root,
+                let reaches = |size, root| size > head.size || root == head.root;
+                let stored = keelway_store::load(&host.disk, head.ns, Bucket(u64::MAX >> 8));
+                match stored
+                    .and_then(|stored| Ok((stored, keelway_store::certified_head(&host.disk, head.ns)?)))
+                {
+                    Ok((stored, certified)) => {
+                        let certified = certified.filter(|certified| certified.check_inclusion().is_ok());
+                        reaches(stored.tree.size(), stored.tree.root())
+                            && certified.map_or(head.size == 0, |one| reaches(one.item.size, one.item.root))
+                    }
                     // This look has come upon a flipped bit that the node has had no cause to read yet.
                     Err(error) => host.is_damaged && host.may_stop && matches!(error, StoreError::Damaged(_)),
                 }

@@ -52,6 +52,14 @@ pub fn read_runs(disk: &Disk, ns: NsId, from: Seq, to: Seq, max_bytes: usize) ->
     })
 }
 
+/// The tree of the first `size` entries, which must include all that were trimmed.
+pub fn tree_at(disk: &Disk, ns: NsId, size: Seq) -> Result<Frontier> {
+    Reader::with(disk, ns, |reader| {
+        reader.check_holds(size.saturating_add(1), size)?;
+        reader.tree(size)
+    })
+}
+
 pub(crate) struct Reader<'a> {
     disk: &'a Disk,
     view: &'a dyn View,

@@ -57,7 +57,7 @@ fn forget(step: &mut Step, ns: NsId, summary: &Summary) -> Result<()> {
         step.delete(Key::trim(ns));
     }
     step.delete(Key::summary(ns));
-    Ok(())
+    crate::heads::forget(step, ns)
 }
 
 /// Forgets the first few thousand namespaces in `ids` for which `goes` holds, and returns

@@ -1,6 +1,6 @@
 //! The index's rows, and the one way to change them.
 //!
-//! A tiny namespace is one row, its summary. Any other also has rows that are keyed by its [`Shelf`],
+//! A tiny namespace is one row, its summary, beside its certified head. Any other also has rows that are keyed by its [`Shelf`],
 //! a short number that is never used twice. So forgetting a namespace is one deletion, and its other
 //! rows can be swept away later.
 
@@ -105,6 +105,18 @@ impl Key {
 
     pub fn summary(ns: NsId) -> Self {
         Self::table(b'n').bytes(&ns.0)
+    }
+
+    pub fn head(ns: NsId) -> Self {
+        Self::table(b'p').bytes(&ns.0)
+    }
+
+    pub fn certificate(id: crate::heads::CertificateId) -> Self {
+        Self::table(b'q').bytes(&id.0)
+    }
+
+    pub fn is_summary(key: &[u8]) -> bool {
+        key.first() == Some(&b'n')
     }
 
     pub fn shelf(shelf: Shelf, kind: Kind) -> Self {

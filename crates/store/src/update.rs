@@ -6,8 +6,10 @@
 use crate::page::{TileKey, tile_key};
 use crate::rows::{self, Key, Kind, Shelf, Step};
 use crate::summary::Summary;
-use crate::{Disk, Extent, Pos, Remains, Removal, Result, StoreError, TILE_LEVEL, ids, removal};
-use keelway_format::{Entry, Frontier, Hash, IdKey, NsId, Seen, Seq, Subtree, decode, leaf_hash};
+use crate::{Disk, Extent, Pos, Remains, Removal, Result, StoreError, TILE_LEVEL, heads, ids, removal};
+use keelway_format::{
+    Certified, Entry, Frontier, Hash, Head, IdKey, NsId, Seen, Seq, Subtree, decode, leaf_hash,
+};
 use keelway_marks::mark;
 use std::collections::BTreeMap;
 
@@ -41,6 +43,8 @@ pub struct Update {
     pub remains: Vec<Remains>,
     /// Whether to note the IDs of the entries that those put below the floor, as [`crate::Cleaner::notes_refunds`] does.
     pub notes_refunds: bool,
+    /// Each is kept if it is longer than the namespace's stored head, and the index then holds all that it covers.
+    pub heads: Vec<Certified<Head>>,
     /// These take effect before the growths.
     pub removals: Vec<Removal>,
     /// The caller's own rows, to put or with None to delete. The last for a key counts.
@@ -78,6 +82,7 @@ impl Update {
             file(&mut step, &mut summary, growths, remains, self.notes_refunds)?;
             step.put(key, &summary);
         }
+        heads::file(&mut step, self.heads)?;
         step.changes.extend(self.meta.into_iter().map(|(key, value)| (Key::meta(&key).0, value)));
         (step.state.epoch, step.state.replay_from) = (self.epoch, self.replay_from);
         step.commit(self.sync)?;

@@ -82,13 +82,18 @@ pub(crate) fn walk(
                 return Ok(Break(()));
             }
             let read_bytes = match Key::on_shelf(key) {
-                None => visit(key, Holder::Summary(Box::new(decode(row)?)))?,
+                None if Key::is_summary(key) => visit(key, Holder::Summary(Box::new(decode(row)?)))?,
+                // Certified heads lie between the summaries and the shelves.
+                None if others == OtherRows::Skip => {
+                    next = Some(Key::shelf(Shelf(0), Kind::Extents)).filter(|first| key < &first.0[..]);
+                    0
+                }
                 Some((_, kind)) if kind.holds_extents() => visit(key, Holder::List(decode(row)?))?,
                 Some((shelf, _)) if others == OtherRows::Skip => {
                     next = shelf.0.checked_add(1).map(|shelf| Key::shelf(Shelf(shelf), Kind::Extents));
                     0
                 }
-                Some(_) => 0,
+                _ => 0,
             };
             _ = budget.spend(row.len() + read_bytes);
             Ok(if next.is_some() { Break(()) } else { Continue(()) })

@@ -7,6 +7,7 @@
 use crate::Tuning;
 use crate::host::Outbox;
 use crate::job::Work;
+use crate::member::heads::Signed;
 use crate::record::{Record, Row, Step};
 use borsh::BorshSerialize;
 use bytes::Bytes;
@@ -38,7 +39,7 @@ pub(crate) type Grown = (NsId, Seq, Time);
 
 struct Updating {
     /// Held until the journal is flushed as far as it refers to.
-    held: Option<Update>,
+    held: Option<(Update, Vec<Signed>)>,
     grown: Vec<Grown>,
     sync: bool,
     pinned: Pos,
@@ -55,6 +56,7 @@ pub(crate) struct Storage {
     renounced: Option<&'static str>,
     /// The next update, which gathers until it is due.
     next: Update,
+    next_heads: Vec<Signed>,
     next_entries: usize,
     dirty_since: Option<Duration>,
     dirty: bool,
@@ -91,6 +93,7 @@ impl Storage {
             flushing_bytes: 0,
             renounced: None,
             next: empty_update(epoch + 1),
+            next_heads: Vec::new(),
             next_entries: 0,
             dirty_since: None,
             // A restart calls for a checkpoint. Without one, a resting node reads the same segments at every start.
@@ -151,6 +154,12 @@ impl Storage {
         self.touch();
     }
 
+    /// Stores the certified heads of an applied batch.
+    pub fn keep_heads(&mut self, signed: Signed) {
+        self.next_heads.push(signed);
+        self.touch();
+    }
+
     /// Returns the epoch at which the index knows of it.
     pub fn remove(&mut self, removal: Removal) -> u64 {
         self.next.removals.push(removal);
@@ -197,7 +206,7 @@ impl Storage {
 
     /// Returns the epoch at which the index holds all that is applied now, and gets there soon.
     pub fn hurry(&mut self) -> u64 {
-        if self.next.growths.is_empty() && self.next.remains.is_empty() {
+        if self.next.growths.is_empty() && self.next.remains.is_empty() && self.next_heads.is_empty() {
             return self.next.epoch - 1;
         }
         self.hurried = true;
@@ -253,7 +262,8 @@ impl Storage {
         let whole = update.remains.iter().filter(|part| part.next.is_none());
         grown.extend(whole.map(|part| (part.ns, part.tree.size(), part.time)));
         let pinned = pinned.unwrap_or(update.replay_from);
-        self.updating = Some(Updating { pinned, sync: update.sync, held: Some(update), grown });
+        let (sync, held) = (update.sync, Some((update, std::mem::take(&mut self.next_heads))));
+        self.updating = Some(Updating { pinned, sync, held, grown });
         (self.next_entries, self.dirty, self.dirty_since, self.hurried) = (0, false, None, false);
     }
 
@@ -271,9 +281,10 @@ impl Storage {
             out.job(work);
         }
         if let Some(updating) = self.updating.as_mut().filter(|_| !self.lent)
-            && let Some(update) = updating.held.take_if(|update| update.replay_from <= self.flushed)
+            && let Some((update, heads)) =
+                updating.held.take_if(|(update, _)| update.replay_from <= self.flushed)
         {
-            out.job(Work::Update(update));
+            out.job(Work::Update(update, heads));
         }
         // One step at a time, so that an update waits behind no more.
         if self.needs_tending && !self.is_tending {

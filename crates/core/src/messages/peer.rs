@@ -257,6 +257,10 @@ pub(crate) enum MemberMessage {
     },
     /// This entry is the last [old use](keelway_format::Expiry) of an invitation in the sender's copy.
     OldUse(NsId, Seq),
+    /// To the leader: the sender holds entries of these that no certified head of its own covers.
+    Restate(Vec<NsId>),
+    /// From the leader, in order: the certificates of the latest heads that it has stated since it last sent any.
+    Heads(Vec<Arc<Certificate>>),
 }
 
 /// A leader's invitation to catch up to `base` by fetching namespaces.

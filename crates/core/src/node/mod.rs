@@ -148,6 +148,9 @@ impl Node {
                 }
             }
             Message::ReaskAll => {
+                if host.control.reports.owes(&from) {
+                    host.out.send(from, Message::HowAreYou(host.control.folded.roster.size));
+                }
                 gateway.link_lost_messages(from, host.context());
                 committees.visit(|replica| {
                     let follows = replica.lost_messages(from, host);
@@ -220,6 +223,11 @@ impl Node {
             Outcome::Recovery(done) => {
                 self.desk.done(done, host);
                 committees.stop_replaced(host);
+            }
+            Outcome::Uncovered { committee, token, found, next } => {
+                if let Some(replica) = committees.touch(&committee) {
+                    replica.ask_for_heads(token, found, next, host);
+                }
             }
             Outcome::Finished(finished) => upkeep::finished(finished, committees, host),
             Outcome::Served(served) => {

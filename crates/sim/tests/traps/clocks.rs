@@ -382,6 +382,9 @@ fn a_clock_that_has_drifted_slow_lets_no_bid_land_after_the_close() {
                 stage.hosts[B].clock_ms -= 500;
                 stage.bid(B, "in time")?;
             }
+            // A head that a member lacked would be restated, and that batch would come before the bid.
+            stage.run_for(ms(500))?;
+            [A, C].into_iter().for_each(|node| stage.checkpoint(node));
             [A, C].into_iter().for_each(|node| stage.kill(node));
             stage.run_for(ms(41_000))?;
             [A, C].into_iter().filter(|node| *node == A || is_c_back).for_each(|node| stage.start(node));

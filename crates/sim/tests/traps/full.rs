@@ -104,7 +104,8 @@ fn keeps_data_from_a_full_member(upset: impl Fn(&mut Stage)) -> Verdict {
             }
             let draft = Draft::data(stage.app.ns, &stage.bidder, vec![7; 10_000]);
             bids.push(stage.send(user, draft, ms(3_000)));
-            stage.run_for(ms(20))?;
+            // Some must come in the few milliseconds after an election.
+            stage.run_for(ms(if (20..45).contains(&nth) { 1 } else { 20 }))?;
         }
     }
     for bid in bids {

@@ -54,6 +54,7 @@ mod sources;
 mod stage;
 mod stalled_tail;
 mod stalls;
+mod stored_heads;
 mod strain;
 mod tickets;
 mod traffic;

@@ -150,7 +150,7 @@ fn jitter_seldom_moves_the_lead_from_the_shortest_path() {
             places.extend(places_the_lead(Stage::seeded(sites_apart(), seed)?, ms(20_000))?);
         }
         let settled = places.iter().filter(|place| matches!(place, (Some(B | C), 0))).count();
-        expect(3 * settled > 2 * places.len(), SELDOM)
+        expect(4 * settled > 3 * places.len(), SELDOM)
     });
 }
 
@@ -210,7 +210,6 @@ fn so_it_does_while_delays_vary() {
     };
     needs("core.leaders_take_the_shortest_path", SHORTEST, script);
     // Distances that a leader recalls from before its term favour it too.
-    keelway_marks::without_rule("core.leaders_recall_their_distances", || {
-        needs("core.jitter_moves_no_leader", "the lead stays there", script)
-    });
+    // One run does not always show what jitter would do, so the sixteen above guard that rule.
+    keelway_marks::without_rule("core.leaders_recall_their_distances", || holds(script));
 }

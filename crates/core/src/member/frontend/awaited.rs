@@ -23,7 +23,7 @@ pub(crate) struct Awaited {
     pub statement: Statement,
     /// The members at the batch. Raft may have forgotten them by the time of its certificate.
     pub signers: Charter,
-    pub tree: ItemTree,
+    pub tree: Arc<ItemTree>,
     pub batch: Batch,
     pub(super) due: SignaturesDue,
     /// See [`super::Manifest::latest`].

@@ -262,7 +262,7 @@ impl Frontend {
     pub fn accept(
         &mut self,
         (statement, config): (Statement, &Config<Member>),
-        tree: ItemTree,
+        tree: Arc<ItemTree>,
         batch: &Batch,
         growths: &[Growth],
         host: &mut Host,

@@ -2,6 +2,7 @@
 
 use super::Lead;
 use super::flight::Answers;
+use super::heads::Due;
 use super::queue::Queue;
 use super::recheck::Recheck;
 use super::time::Stamp;
@@ -331,6 +332,8 @@ impl Lead {
             draft.header.ops.extend(tickets.iter().map(|ticket| Op::Ticket(Box::new(*ticket))));
         }
         draft.header.ops.extend(has_invitation.then_some(Op::OldThrough { ns, seq: 0 }));
+        let (has_grown, is_asked) = (section.accepted.count > 0, std::mem::take(&mut queue.owes_head));
+        draft.answers.heads.extend((has_grown || is_asked).then_some(Due { ns, has_grown }));
         draft.state(&tip.log.head(time));
         draft.header.sections.push(section);
     }

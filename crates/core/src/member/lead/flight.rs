@@ -1,6 +1,7 @@
 //! The leader's account of a batch, from its proposal to its certificate.
 
 use super::Lead;
+use super::heads::Due;
 use crate::batch::Op;
 use crate::frontend::{ANSWERS_PER_MANIFEST, Answer, Awaited, Manifest, Routed, ShortKey, SignaturesDue};
 use crate::host::Host;
@@ -24,6 +25,8 @@ pub(super) struct Answers {
     pub charters: Vec<(u32, Charter)>,
     /// Of the writes that came from queues of bulk.
     pub bulk_bytes: usize,
+    /// The heads that the members store.
+    pub heads: Vec<Due>,
 }
 
 impl Answers {
@@ -49,6 +52,7 @@ pub(super) struct Flight {
     gateway: Option<PublicKey>,
     charters: Vec<(u32, Charter)>,
     pub bulk_bytes: usize,
+    heads: Vec<Due>,
 }
 
 fn shares_site(gateway: ShortKey, member: PublicKey, host: &Host) -> bool {
@@ -108,7 +112,7 @@ impl Lead {
             }
         }
         replica.expect(manifest(std::mem::take(answers.of(None))), host);
-        let Answers { gateway, charters, bulk_bytes, .. } = answers;
+        let Answers { gateway, charters, bulk_bytes, heads, .. } = answers;
         self.flights.push_back(Flight {
             index,
             proposed_at: host.now.elapsed,
@@ -117,6 +121,7 @@ impl Lead {
             gateway,
             charters,
             bulk_bytes,
+            heads,
         });
     }
 
@@ -130,6 +135,7 @@ impl Lead {
         self.care.certified(sections, took, flight.gateway, host);
         host.hottest.certified(sections, took, now, &host.spaces);
         self.unsent.extend(flight.assemblers.into_iter().map(|envelope| (envelope, certificate.clone())));
+        self.heads.add(flight.heads, certificate, now);
         for (position, item) in flight.charters {
             // A member that is newly born, or replaying after a restart, may lack the chain that this hangs on.
             let mut chain = host.directory.chain_end(&committee, limits::CHAIN_BYTES);

@@ -10,6 +10,7 @@ mod cut;
 mod distances;
 mod flight;
 mod floors;
+mod heads;
 mod pacing;
 mod queue;
 mod recheck;
@@ -63,6 +64,7 @@ pub(crate) struct Lead {
     echo_at: Duration,
     /// Certificates that wait to go to followers.
     unsent: Vec<(Envelope, Arc<Certificate>)>,
+    heads: heads::Unsent,
     /// The followers that have subscribers to each namespace, with the batch that granted the last of them.
     followed: BTreeMap<(NsId, PublicKey), Index>,
     /// Whether it has heard enough of the members' clocks in this term to stamp a batch.
@@ -104,6 +106,7 @@ impl Lead {
             distances: Distances::default(),
             echo_at: now,
             unsent: Vec::new(),
+            heads: Default::default(),
             followed: BTreeMap::new(),
             has_stamped: false,
             recheck: Default::default(),
@@ -128,6 +131,11 @@ impl Lead {
             host.counters.busy_answers += 1;
             host.out.decline(self.committee, ask.asker, ask.tag, Decline::Busy { retry_ms: BUSY_RETRY_MS });
         }
+    }
+
+    /// Has a batch state these heads, for the members to store.
+    pub fn restate(&mut self, namespaces: &[NsId]) {
+        self.queues.restate(namespaces);
     }
 
     pub fn woken(&mut self, woken: &Woken, replica: &Replica, host: &mut Host) {
@@ -233,6 +241,7 @@ impl Lead {
         if self.flights.is_empty() || !self.pacing.is_busy(now) {
             self.send_certificates(host);
         }
+        self.heads.send(replica, host);
         let warmed_at = self.warming.front().map(|(at, _)| *at);
         for at in warmed_at.into_iter().chain(self.expire_flights(replica.raft.commit(), now)) {
             replica.wake_by(at);

@@ -26,6 +26,9 @@ const CALM_BYTES: usize = 32 << 10;
 const SHORT_QUEUE_DIVISOR: usize = 4;
 /// An app with more queues than this has no part in the last quarter of the room.
 const FEW_QUEUES: usize = 64;
+/// The namespaces that only a member has asked about take their turns as one app, which has at most so many queues.
+const MEMBERS: PublicKey = PublicKey([0xff; 32]);
+const MEMBERS_QUEUES: usize = 4096;
 
 /// Writes that go ahead of the rest, in their order of arrival.
 #[derive(Default)]
@@ -62,6 +65,8 @@ pub(super) struct Queue {
     added: HashMap<Author, usize>,
     /// Whether it is out of the rota until its namespace is woken.
     blocked: bool,
+    /// Whether a member has asked for its head.
+    pub owes_head: bool,
 }
 
 impl Queue {
@@ -259,10 +264,24 @@ impl Queues {
         Ok(())
     }
 
+    /// Gives each namespace a turn, as far as there is room. A member asks again for the rest.
+    pub fn restate(&mut self, namespaces: &[NsId]) {
+        for &ns in namespaces {
+            if let Some(queue) = self.queues.get_mut(&ns) {
+                queue.owes_head = true;
+            } else if self.apps.get(&MEMBERS).is_none_or(|app| app.queues < MEMBERS_QUEUES) {
+                self.put_back(ns, Queue { app: MEMBERS, owes_head: true, ..Queue::default() }, false);
+            }
+        }
+    }
+
     /// Has a queue that waited for `ns` to wake take its app's turns from now on.
     fn rehome(&mut self, ns: NsId, spaces: &Spaces) {
         let is_due = |queue: &&mut Queue| {
-            queue.blocked && rule("core.apps_take_turns") && rule("core.woken_namespaces_join_their_app")
+            queue.blocked
+                && queue.asks().next().is_some()
+                && rule("core.apps_take_turns")
+                && rule("core.woken_namespaces_join_their_app")
         };
         let Some((queue, policy)) = self.queues.get_mut(&ns).filter(is_due).zip(spaces.policy(ns)) else {
             return;
@@ -346,7 +365,7 @@ impl Queues {
     }
 
     pub fn put_back(&mut self, ns: NsId, mut queue: Queue, blocked: bool) {
-        if queue.asks().next().is_some() {
+        if queue.asks().next().is_some() || queue.owes_head {
             queue.blocked = blocked;
             self.bytes += queue.bytes;
             self.apps.entry(queue.app).or_default().queues += 1;

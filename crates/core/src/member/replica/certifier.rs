@@ -11,6 +11,7 @@
 
 use crate::frontend::Awaited;
 use crate::host::Host;
+use crate::member::heads::Heads;
 use crate::message::{Envelope, MemberMessage};
 use keelway_format::{Certificate, Claim, Member, NsId, Purpose, Signature, Statement, verify_each};
 use keelway_marks::{mark, rule};
@@ -43,14 +44,16 @@ pub(super) struct Certifier {
     settled: Index,
     /// The last batch that a majority holds, by their own word.
     pub signed: Index,
+    /// They outlast a term.
+    pub heads: Heads,
 }
 
 impl Certifier {
     fn enter(&mut self, term: Term) {
         if self.term != term {
             self.unsigned.retain(|_| !rule("core.signatures_end_with_their_term"));
-            let unsigned = std::mem::take(&mut self.unsigned);
-            *self = Self { term, unsigned, settled: self.settled, ..Self::default() };
+            let (unsigned, heads) = (std::mem::take(&mut self.unsigned), std::mem::take(&mut self.heads));
+            *self = Self { term, unsigned, heads, settled: self.settled, ..Self::default() };
         }
     }
 

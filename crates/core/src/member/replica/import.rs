@@ -471,6 +471,7 @@ impl Replica {
         host.upkeep.caught_up(host.now.elapsed + host.tuning.retain_every);
         let Offer { ledger, carved, .. } = self.import.take().expect("only an import restores").survey.offer;
         self.drop_slots_through(base.index);
+        self.certifier.heads.missed(ledger.time, host.now.elapsed);
         self.clock.set(ledger.time, host.now.elapsed);
         self.clock.settle(ledger.time, host.now.elapsed);
         (self.ledger, self.carved) = (ledger.clone(), Carved::new(carved.clone(), base.index));

@@ -136,6 +136,8 @@ impl Replica {
         if host.restore.vouched {
             raft.vouch(now);
         }
+        let mut certifier = Certifier::default();
+        certifier.heads.missed(ledger.time, now);
         Self {
             committee,
             seat,
@@ -146,7 +148,7 @@ impl Replica {
             applied,
             slots,
             checked: 0,
-            certifier: Certifier::default(),
+            certifier,
             trips: trips::Trips::default(),
             tickets: VecDeque::new(),
             lead: None,
@@ -216,6 +218,15 @@ impl Replica {
             }
             MemberMessage::Approved(approval) if self.raft.config().is_voter(from) => {
                 self.lead.iter_mut().for_each(|lead| lead.approvals.hear(from, approval))
+            }
+            MemberMessage::Heads(mut certificates) => {
+                // A leader's last ones may come after its successor has stood.
+                certificates.retain(|one| is_leader || one.statement.term < self.raft.term());
+                self.certifier.heads.sent(certificates, self.applied, host)
+            }
+            MemberMessage::Restate(mut namespaces) => {
+                namespaces.retain(|ns| self.owns(*ns));
+                self.lead.iter_mut().for_each(|lead| lead.restate(&namespaces));
             }
             MemberMessage::Survey if is_leader => self.measure_distances(host),
             MemberMessage::Echo(sent_us) => {
@@ -421,6 +432,7 @@ impl Replica {
         self.drive_lead(host);
         self.drive_inheritance(host);
         self.drive_frontend(host);
+        self.drive_heads(host);
 
         let leader = self.raft.leader().map(|leader| leader.node).filter(|node| *node != host.out.me);
         if leader.is_some() {

@@ -1,10 +1,11 @@
 //! The entries between Raft's log and the index: checking, signing and applying them.
 
-use super::{Replica, SHUN_FOR};
+use super::{Replica, SHUN_FOR, charter};
 use crate::Event;
 use crate::batch::{Batch, Op, Section};
 use crate::candidate::{Candidate, Check, Effects, Part};
 use crate::host::Host;
+use crate::member::heads::Stated;
 use crate::storage::Placed;
 use crate::upkeep::{self, grounds::Unapplied};
 use keelway_format::{Hashed, ItemTree, Member, NsId, Statement, Time};
@@ -12,6 +13,7 @@ use keelway_marks::{mark, rule};
 use keelway_raft::{Entry, Index, Term};
 use keelway_store::{Growth, Pos};
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 /// How many batches may be worked on ahead of the first unchecked one.
@@ -24,16 +26,13 @@ pub(super) struct Slot {
     candidate: Candidate,
     /// Filled when it is checked.
     growths: Vec<Growth>,
+    heads: Option<Stated>,
 }
 
 impl Slot {
     pub fn new(entry: &Entry<Member>, placed: Placed) -> Self {
-        Self {
-            term: entry.term,
-            placed,
-            candidate: Candidate::new(Batch::bytes_of(entry)),
-            growths: Vec::new(),
-        }
+        let candidate = Candidate::new(Batch::bytes_of(entry));
+        Self { term: entry.term, placed, candidate, growths: Vec::new(), heads: None }
     }
 
     /// None for Raft's own entries.
@@ -245,17 +244,19 @@ impl Replica {
             self.tell_of_old_uses(section.ns, host);
         }
         let slot = &mut self.slots[self.checked];
-        slot.growths = growths;
+        (slot.growths, slot.heads) = (growths, None);
         self.checked += 1;
         let (term, index) = (slot.term, self.applied + self.checked as Index);
         self.raft.checked(host.now.elapsed, index);
         let Some(time) = slot.time() else { return };
         self.clock.set(time, host.now.elapsed);
-        let Some(items) = items else { return self.frontend.reset(host) };
+        let Some(items) = items.map(Arc::new) else { return self.frontend.reset(host) };
         let config = self.raft.config_at(index);
         let generation = config.generation;
         let statement = Statement { committee: self.committee, generation, term, index, root: items.root() };
         self.certifier.checked(statement, &self.raft);
+        let signers = || charter(self.committee, config);
+        slot.heads = self.certifier.heads.state((statement, signers), &items, &slot.candidate.batch, host);
         self.frontend.accept((statement, config), items, &slot.candidate.batch, &slot.growths, host);
     }
 
@@ -267,6 +268,10 @@ impl Replica {
             self.ledger.time = slot.time().unwrap_or(self.ledger.time);
             self.clock.settle(self.ledger.time, host.now.elapsed);
             let batch = slot.candidate.batch;
+            let heads = slot.heads;
+            if heads.is_none() && batch.header.sections.iter().any(|section| section.accepted.count > 0) {
+                self.certifier.heads.missed(self.ledger.time, host.now.elapsed);
+            }
             for growth in slot.growths {
                 // A decree may have come since the batch was checked.
                 if host.is_decreed_away(growth.ns, self.committee) {
@@ -276,6 +281,7 @@ impl Replica {
                 self.frontend.watchers.grew(growth.ns, growth.tree.size(), report_by);
                 host.apply(growth, &batch.data, slot.placed.body);
             }
+            self.certifier.heads.applied(self.applied, heads, host);
             batch.header.ops.iter().for_each(|op| self.apply_op(op, host));
             for op in &batch.header.ops {
                 match *op {

@@ -5,7 +5,7 @@ use crate::frontend::{CERTIFICATE_WAIT, Manifest, Progress};
 use crate::host::Host;
 use crate::lead::Lead;
 use crate::message::MemberMessage;
-use keelway_format::{Member, PublicKey, Time};
+use keelway_format::{Member, NsId, PublicKey, Time};
 use keelway_marks::rule;
 use keelway_raft::Index;
 
@@ -48,6 +48,7 @@ impl Replica {
             let Some(certificate) = certificate else { break };
             self.raft.learn_commit(certificate.statement.index, certificate.statement.term);
             self.apply(host);
+            self.certifier.heads.certified(certificate.clone(), true, host);
             let awaited = self.frontend.deliver(
                 &certificate,
                 self.time_at_certificate(host),
@@ -105,6 +106,23 @@ impl Replica {
                 took_us
             };
             host.out.post(self.envelope(leader), MemberMessage::Distance(from, took_us));
+        }
+    }
+
+    pub(super) fn drive_heads(&mut self, host: &mut Host) {
+        let may_ask = self.raft.leader().is_some() && self.applied > 0 && self.import.is_none();
+        if let Some(at) = self.certifier.heads.drive(self.committee, may_ask, host) {
+            self.wake_by(at);
+        }
+    }
+
+    /// Takes a step of the search for entries that no certified head covers.
+    pub fn ask_for_heads(&mut self, token: u64, mut found: Vec<NsId>, next: Option<NsId>, host: &mut Host) {
+        found.retain(|ns| self.owns(*ns));
+        if self.certifier.heads.searched(token, &found, next, host.now.elapsed)
+            && let Some(leader) = self.raft.leader()
+        {
+            host.out.post(self.envelope(leader), MemberMessage::Restate(found));
         }
     }
 
