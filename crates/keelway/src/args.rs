@@ -31,12 +31,12 @@ impl Cli {
     pub fn read() -> Self {
         let matches = Self::command().get_matches();
         let mut cli = Self::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());
-        if let (Command::User(UserCommand::Read(read)), Some((_, given))) =
-            (&mut cli.command, matches.subcommand())
+        if let Command::User(command) = &mut cli.command
+            && let Some((source, (_, given))) = command.source().zip(matches.subcommand())
             && given.value_source("signing_key") == Some(ValueSource::CommandLine)
             && given.value_source("token") == Some(ValueSource::EnvVariable)
         {
-            read.token = None;
+            source.token = None;
         }
         cli
     }

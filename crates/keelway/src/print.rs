@@ -126,6 +126,12 @@ impl Out {
         self.to.flush().context(Unprinted)
     }
 
+    /// Whether the results go to another program, which may die with some of them unread.
+    pub fn is_piped(&self) -> Result<bool> {
+        let kind = FileType::from_raw_mode(rustix::fs::fstat(&self.to.get_ref().0)?.st_mode);
+        Ok(matches!(kind, FileType::Fifo | FileType::Socket))
+    }
+
     /// Flushes, and if the results go to a file, makes them outlast a power cut.
     pub fn sync(&mut self) -> Result<()> {
         self.flush()?;

@@ -10,6 +10,7 @@ mod key;
 mod lines;
 mod ns;
 pub mod operate;
+mod pipe;
 mod profile;
 mod proof;
 mod proposal;
@@ -42,6 +43,8 @@ pub enum UserCommand {
     Write(write::Args),
     /// Print a namespace's entries in order
     Read(read::Args),
+    /// Run a command on each batch of entries, and move on only once it has succeeded
+    Pipe(pipe::Args),
     /// Give keys a role in a namespace
     Grant(rights::Grant),
     /// Bar keys from a namespace, for ever
@@ -78,11 +81,20 @@ pub enum UserCommand {
 }
 
 impl UserCommand {
+    pub fn source(&mut self) -> Option<&mut read::Source> {
+        match self {
+            Self::Read(args) => Some(&mut args.source),
+            Self::Pipe(args) => Some(&mut args.source),
+            _ => None,
+        }
+    }
+
     pub async fn run(self, context: &std::sync::Arc<Context>, out: &mut Out) -> Result<Exit> {
         match self {
             Self::Key(command) => command.run(context, out),
             Self::Ns(command) => command.run(context, out).await,
             Self::Write(args) => args.run(context, out).await,
+            Self::Pipe(args) => args.run(context).await,
             Self::Read(args) => args.run(context, out).await,
             Self::Grant(args) => args.run(context, out).await,
             Self::Revoke(args) => args.run(context, out).await,

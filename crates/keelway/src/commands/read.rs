@@ -3,14 +3,14 @@
 use crate::print::{self, Escaped, Out};
 use crate::{context::Context, exit::Exit, files, values};
 use anyhow::{Context as _, Result, ensure};
-use keelway_client::{Access, Cursor, Read, Start};
+use keelway_client::{Access, Cursor, Read, Reader, Start};
 use keelway_format::{Entry, Seq, json::EntryJson};
 use std::io::IsTerminal;
 use std::path::PathBuf;
 
+/// What to read, and where to keep the place.
 #[derive(clap::Args)]
-#[group(id = "read")]
-pub struct Args {
+pub struct Source {
     /// A namespace's name or ID
     ns: String,
     /// The first entry: a number, `earliest` that is kept, `last`, or `next` for new entries only
@@ -22,12 +22,19 @@ pub struct Args {
     /// Wait for new entries
     #[arg(long, short)]
     follow: bool,
-    /// Go on from the place saved in this file, and save it after printing
+    /// Go on from the place saved in this file, and save it after each batch
     #[arg(long, value_name = "FILE")]
     cursor: Option<PathBuf>,
     /// Read with what `keelway token` printed, or a file that holds it, in place of a key
     #[arg(long, env = "KEELWAY_TOKEN", hide_env_values = true)]
     pub token: Option<String>,
+}
+
+#[derive(clap::Args)]
+#[group(id = "read")]
+pub struct Args {
+    #[command(flatten)]
+    pub source: Source,
     /// Print only payloads, each followed by a line feed. Byte for byte, except to a terminal
     #[arg(long)]
     raw: bool,
@@ -45,8 +52,8 @@ pub fn start(text: &str) -> Result<Start, &'static str> {
     }
 }
 
-impl Args {
-    pub async fn run(self, context: &Context, out: &mut Out) -> Result<Exit> {
+impl Source {
+    pub async fn open(&self, context: &Context) -> Result<Reader> {
         let ns = context.ns(&self.ns)?;
         let access = match &self.token {
             Some(text) => Access::Token(
@@ -73,15 +80,34 @@ impl Args {
         if from_earliest && let trimmed @ 1.. = reader.cursor().seq {
             print::note(format_args!("Entries 1 to {trimmed} have been trimmed."));
         }
-        let to_terminal = std::io::stdout().is_terminal();
+        Ok(reader)
+    }
+
+    pub fn save(&self, reader: &mut Reader) -> Result<()> {
+        self.cursor.iter().try_for_each(|path| files::replace(path, format!("{}\n", reader.cursor())))
+    }
+}
+
+impl Args {
+    pub async fn run(self, context: &Context, out: &mut Out) -> Result<Exit> {
+        let mut reader = self.source.open(context).await?;
+        let (to_terminal, has_cursor) = (std::io::stdout().is_terminal(), self.source.cursor.is_some());
         loop {
-            if let Some(path) = &self.cursor {
+            if has_cursor {
                 // The place must not outlast the entries before it.
                 out.sync()?;
-                files::replace(path, format!("{}\n", reader.cursor()))?;
+                self.source.save(&mut reader)?;
             }
             let Some(batch) = print::unless_closed(reader.next_batch()).await? else { return Ok(Exit::Done) };
-            for entry in &batch?.entries {
+            let batch = batch?;
+            ensure!(
+                !(has_cursor && out.is_piped()?),
+                Exit::Usage.because(
+                    "a pipe cannot say which entries its reader has taken, so --cursor could skip some: use \
+                     `keelway pipe NS --cursor FILE --exec CMD`, or append the output to a file"
+                )
+            );
+            for entry in &batch.entries {
                 match (self.raw, entry.write.payload()) {
                     (false, _) => print_entry(out, entry)?,
                     (true, Some(payload)) if to_terminal => out.text(Escaped(payload))?,

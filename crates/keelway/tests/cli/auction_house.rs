@@ -247,7 +247,7 @@ fn a_writes_fate_is_final_only_when_it_can_no_longer_land() {
 fn a_reader_that_meets_a_fork_stops_and_keeps_evidence_that_verifies() {
     let shell = Shell::with_network(3);
     shell.ok("keelway ns create lot; keelway dev stop; cp -a home/dev backup; keelway dev --detach");
-    shell.ok("keelway write lot first; keelway read lot --cursor place");
+    shell.ok("keelway write lot first; keelway read lot --cursor place > got");
     let reader = shell.start("sh -c 'echo $$ > reader; exec keelway read lot --from 2 --follow --json'");
     assert_eq!(reader.next().unwrap()["data"], "first");
     // A reader that saw the restored log while it was still shorter would stop for that reason.

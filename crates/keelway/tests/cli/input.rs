@@ -72,7 +72,7 @@ fn a_payload_cannot_steer_a_terminal_or_forge_a_line() {
 fn a_cursor_resumes_where_the_last_read_ended() {
     let shell = Shell::with_network(3);
     shell.ok("keelway ns create log; keelway ns create other; seq 3 | keelway write log --lines");
-    let read = "keelway read log --cursor place";
+    let read = r#"resume() { keelway read log --cursor place "$@" > got && cat got; }; resume"#;
     assert_eq!(shell.data(&format!("{read} --to 3")), ["1", "2"]);
     assert_eq!(shell.data(read), ["3"]);
     assert_eq!(shell.ok(read), "");
@@ -125,7 +125,7 @@ fn keys_are_private_and_never_replaced() {
 fn every_start_works_on_a_trimmed_namespace() {
     let shell = Shell::with_network(3);
     shell.ok("keelway ns create log; seq 4 | keelway write log --lines; keelway ns trim log --below 4");
-    let plain = shell.exits(0, "keelway read log --raw --cursor place");
+    let plain = shell.exits(0, "keelway read log --raw --cursor place > got && cat got");
     assert_eq!((&*plain.stdout, &*plain.stderr), ("3\n4\n", "Entries 1 to 3 have been trimmed.\n"));
     assert_eq!(shell.json(0, "keelway read log --from last")["kind"], "trim");
     assert_eq!(shell.ok("keelway read log --from next"), "");

@@ -9,6 +9,7 @@ mod founders;
 mod input;
 mod moves;
 mod output;
+mod pipes;
 mod proposals;
 mod relay;
 mod released;

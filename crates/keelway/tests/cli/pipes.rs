@@ -1,0 +1,40 @@
+use crate::shell::Shell;
+
+fn with_bids() -> Shell {
+    let shell = Shell::with_network(3);
+    shell.ok("keelway ns create bids; seq 100 | keelway write bids --lines");
+    shell
+}
+
+#[test]
+fn a_cursor_passes_nothing_that_only_reached_a_pipe() {
+    let shell = with_bids();
+    shell.fails(2, "keelway read bids --raw --cursor place", "keelway pipe");
+    assert_eq!(shell.ok("keelway read bids --raw --cursor place > got; wc -l < got"), "100");
+}
+
+#[test]
+fn the_place_moves_only_when_the_command_succeeds() {
+    let shell = with_bids();
+    let pipe = |command: &str| format!("keelway pipe bids --cursor place --exec '{command}'");
+    shell.fails(1, &pipe("cat > /dev/null; kill -9 $$"), "entries 1 to");
+    shell.fails(1, &pipe("head -n 3 > /dev/null; exit 7"), "exit status: 7");
+    shell.fails(1, &pipe("no-such-program"), "exit status: 127");
+    // This one ends `keelway pipe` itself, in the middle of a batch.
+    shell.exits(137, &format!("{}; exit $?", pipe("kill -9 $PPID")));
+    assert_eq!(shell.ok(&pipe("cat")), shell.ok("keelway read bids --json"));
+    assert_eq!(shell.ok(&pipe("echo again")), "");
+    shell.ok("keelway write bids late");
+    assert_eq!(shell.json(0, &pipe("cat"))["data"], "late");
+}
+
+#[test]
+fn a_pipe_follows_and_takes_a_command_that_reads_only_a_part() {
+    let shell = with_bids();
+    shell.ok("head -c 900000 /dev/zero | keelway write bids");
+    shell.ok("keelway pipe bids --from last --exec true");
+    let follower = shell.start("keelway pipe bids --from last --follow --exec cat");
+    assert_eq!(follower.next().unwrap()["seq"], 102);
+    shell.ok("keelway write bids live");
+    assert_eq!(follower.next().unwrap()["data"], "live");
+}
