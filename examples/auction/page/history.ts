@@ -3,17 +3,16 @@
  * no tab ever writes over what another has recorded.
  */
 
+import type { Bid } from "../src/rules.js";
+
 /** One of this browser's bids. */
-export interface Mine {
-  amount: number;
+export interface Mine extends Bid {
   /** Its number if it was saved, or else why not. With neither, it is on its way. */
   seq?: number;
   trouble?: string;
 }
 
 export class History {
-  /** The amounts that this tab is sending. After a reload, the outbox brings them back. */
-  private readonly sending = new Set<number>();
   private readonly prefix: string;
 
   /** `changed` is called when this tab or another has changed the history. */
@@ -28,28 +27,23 @@ export class History {
   /** The highest first. */
   get bids(): Mine[] {
     const names = Object.keys(localStorage).filter((name) => name.startsWith(this.prefix));
-    const amounts = new Set([
-      ...this.sending,
-      ...names.map((name) => Number(name.slice(this.prefix.length))),
-    ]);
-    return [...amounts].sort((a, b) => b - a).map((amount) => this.bid(amount));
+    const bids = names.flatMap((name) => this.bid(Number(name.slice(this.prefix.length))) ?? []);
+    return bids.sort((a, b) => b.amount - a.amount);
   }
 
-  bid(amount: number): Mine {
-    const kept = JSON.parse(localStorage.getItem(this.prefix + amount) ?? "null") as Mine | null;
-    return kept && (kept.seq !== undefined || !this.sending.has(amount)) ? kept : { amount };
+  /** A browser has one key, and so is one bidder. It keeps the name of its first bid that may count. */
+  get name(): string | undefined {
+    return this.bids.findLast(({ trouble }) => trouble === undefined)?.name;
   }
 
-  start(amount: number): void {
-    this.sending.add(amount);
-    this.changed();
+  bid(amount: number): Mine | undefined {
+    return (JSON.parse(localStorage.getItem(this.prefix + amount) ?? "null") as Mine | null) ?? undefined;
   }
 
-  /** A bid that was saved stays saved, whatever became of a repeat. */
-  finish(bid: Mine): void {
-    if (this.bid(bid.amount).seq === undefined)
+  /** A bid that was saved stays saved, whatever becomes of a repeat. */
+  record(bid: Mine): void {
+    if (this.bid(bid.amount)?.seq === undefined)
       localStorage.setItem(this.prefix + bid.amount, JSON.stringify(bid));
-    this.sending.delete(bid.amount);
     this.changed();
   }
 }

@@ -20,12 +20,27 @@ function row(text: string, amount: number, tone: string): HTMLElement {
   return item!;
 }
 
-export function showConnection({ connected, url }: Status): void {
-  show(
-    "#connection",
-    connected ? `Connected to ${new URL(url).host}` : "Reconnecting…",
-    connected ? "good" : "",
-  );
+let [status, isStalled]: [Status | undefined, boolean] = [undefined, false];
+
+export function showConnection(latest = status): void {
+  status = latest;
+  if (!status?.connected) show("#connection", status ? "Reconnecting…" : "Connecting…", "");
+  else if (isStalled) show("#connection", "Paused: too few of the lot's nodes answer. Bids wait", "bad");
+  else show("#connection", `Connected to ${new URL(status.url).host}`, "good");
+}
+
+export function showStall(is: boolean): void {
+  isStalled = is;
+  showConnection();
+}
+
+/** Once this browser has a name, no tab can bid under another. */
+export function showName(name: string | undefined): void {
+  const input = element<HTMLInputElement>("#name");
+  input.readOnly = name !== undefined;
+  if (name !== undefined) input.value = name;
+  const note = `All of this browser's tabs bid as \u2068${name}\u2069. Another bidder needs a private window.`;
+  show("#identity", name === undefined ? "" : note);
 }
 
 export function showTrouble(error: unknown): void {
@@ -50,11 +65,12 @@ export function showPrice({ lot, leads, bids, closed }: Price, me: string, hasBi
   show("#description", lot.description);
   show("#caption", !lead ? "Opening price" : closed ? "Sold for" : "Leading bid");
   show("#price", dollars(lead?.amount ?? lot.opening));
+  show("#step", closed ? "" : `Each bid must pass the last by ${dollars(lot.step)} or more.`);
   show("#count", `${bids.toLocaleString("en-US")} ${bids === 1 ? "bid" : "bids"} in all`);
   // The isolates keep a right-to-left name from reordering the words around it.
   const name = `\u2068${lead?.name}\u2069`;
   if (!lead) show("#standing", closed ? "Not sold." : "Be the first to bid.", "");
-  else if (lead.key === me) show("#standing", closed ? "You won." : "You lead.", "good");
+  else if (lead.key === me) show("#standing", closed ? `You won, as ${name}.` : "You lead.", "good");
   else if (closed) show("#standing", `${name} won.`, "");
   else show("#standing", hasBid ? `You are outbid by ${name}.` : `${name} leads.`, hasBid ? "bad" : "");
   const rows = leads.map(({ key, name, amount }) =>
@@ -63,11 +79,18 @@ export function showPrice({ lot, leads, bids, closed }: Price, me: string, hasBi
   element("#leads").replaceChildren(...rows);
 }
 
-function fate({ seq, trouble }: Mine, price: Price): { text: string; tone: string } {
+/** Why a bid that the price has taken in does not lead. */
+function shortfall(amount: number, { lot, leads: [lead] }: Price): string {
+  if (!lead) return `below the opening price of ${dollars(lot.opening)}`;
+  if (amount === lead.amount) return "but an equal bid came first";
+  return amount < lead.amount ? "beaten" : `but less than ${dollars(lot.step)} above ${dollars(lead.amount)}`;
+}
+
+function fate({ seq, trouble, amount }: Mine, price: Price): { text: string; tone: string } {
   if (seq === undefined) return { text: trouble ?? "Sending…", tone: trouble ? "bad" : "quiet" };
   const note = `Saved as number ${seq}`;
   if (price.through < seq) return { text: note, tone: "" };
-  if (price.leads[0]?.seq !== seq) return { text: `${note}, beaten`, tone: "quiet" };
+  if (price.leads[0]?.seq !== seq) return { text: `${note}, ${shortfall(amount, price)}`, tone: "quiet" };
   return { text: `${note}, ${price.closed ? "won" : "leading"}`, tone: "good" };
 }
 

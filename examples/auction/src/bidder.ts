@@ -1,7 +1,14 @@
 /** What every bidder does, in a page or simulated. */
 
-import type { Client, Written } from "keelway";
+import { type Client, ReadError, type Written } from "keelway";
 import type { Bid, Price, Venue } from "./rules.js";
+
+const SIGN_UP_MS = 10_000;
+/** How often a page asks whether the lot's nodes can answer, and how long they have. */
+const PROBE_MS = 3_000;
+
+const isStall = (error: unknown): boolean =>
+  error instanceof ReadError && ["timeout", "busy", "unavailable"].includes(error.code);
 
 export async function fetchVenue(site: string): Promise<Venue> {
   return (await (await fetch(`${site}/venue`)).json()) as Venue;
@@ -22,13 +29,35 @@ export class Bidder {
 
   /** The latest price, and then each new one until the lot is closed. */
   async *prices(): AsyncGenerator<Price> {
-    const reader = await this.client.read(this.venue.prices, { from: "last", follow: true });
+    const reader = await this.follow();
     for await (const entries of reader.batches()) {
       const entry = entries.findLast(({ kind }) => kind === "data");
       if (!entry) continue;
       const price = JSON.parse(entry.text) as Price;
       yield price;
       if (price.closed) return;
+    }
+  }
+
+  /** Waits for as long as the nodes cannot answer. */
+  private async follow(): ReturnType<Client["read"]> {
+    for (;;) {
+      try {
+        return await this.client.read(this.venue.prices, { from: "last", follow: true });
+      } catch (error) {
+        if (!isStall(error)) throw error;
+      }
+    }
+  }
+
+  /** Keeps saying whether the lot is stalled, which a quiet one would otherwise look like. */
+  async watchNodes(tell: (isStalled: boolean) => void): Promise<never> {
+    for (;;) {
+      const probes = [this.venue.bids, this.venue.prices].map((ns) =>
+        this.client.locate(ns, { timeoutMs: PROBE_MS }),
+      );
+      tell(await Promise.all(probes).then(() => false, isStall));
+      await new Promise((resolve) => setTimeout(resolve, PROBE_MS));
     }
   }
 
@@ -46,6 +75,7 @@ export class Bidder {
       method: "POST",
       headers: { "Content-Type": "application/json" },
       body: JSON.stringify({ key: this.key }),
+      signal: AbortSignal.timeout(SIGN_UP_MS),
     });
     if (!response.ok) throw new Error(`signing up failed with status ${response.status}`);
     return ((await response.json()) as { invitation: string }).invitation;

@@ -1,31 +1,36 @@
 /** Runs one lot with simulated bidders. The page stays up until Ctrl-C. */
 
-import { parseArgs } from "node:util";
+import { Command, InvalidArgumentError } from "commander";
 import { profile } from "keelway/node";
 import { simulateCrowd } from "./crowd.js";
 import { startDevnet } from "./devnet.js";
 import { openHouse } from "./house.js";
 import { dollars } from "./rules.js";
 
-const { values } = parseArgs({
-  options: {
-    bidders: { type: "string", default: "8" },
-    seconds: { type: "string", default: "180" },
-    port: { type: "string", default: "8080" },
-    profile: { type: "string" },
-  },
-});
+const upTo = (most: number) => (text: string) => {
+  if (/^\d+$/.test(text) && Number(text) <= most) return Number(text);
+  throw new InvalidArgumentError(`Give a whole number up to ${most}.`);
+};
 
-function number(flag: "bidders" | "seconds" | "port", most: number): number {
-  if (/^\d+$/.test(values[flag]) && Number(values[flag]) <= most) return Number(values[flag]);
-  throw new RangeError(`--${flag} takes a whole number up to ${most}`);
-}
+const program = new Command("start")
+  .description("Runs one lot with simulated bidders, and serves its page.")
+  .option("--bidders <count>", "simulated bidders", upTo(200), 8)
+  .option("--seconds <count>", "when the lot closes", upTo(86_400), 180)
+  .option("--port <number>", "the page's port, on loopback", upTo(65_535), 8080)
+  .option("--profile <name>", "use this profile's network and key, and start no nodes")
+  .parse();
+const { bidders, seconds, port, ...chosen } = program.opts<{
+  bidders: number;
+  seconds: number;
+  port: number;
+  profile?: string;
+}>();
+const fail = (error: Error) => program.error(`error: ${error.message}`);
 
-const [bidders, seconds, port] = [number("bidders", 200), number("seconds", 86_400), number("port", 65_535)];
-const { options, nodes } = values.profile
-  ? { options: await profile(values.profile), nodes: [] }
-  : await startDevnet(5);
-const house = await openHouse(options, seconds, port);
+const { options, nodes } = chosen.profile
+  ? { options: await profile(chosen.profile).catch(fail), nodes: [] }
+  : await startDevnet(5).catch(fail);
+const house = await openHouse(options, seconds, port).catch(fail);
 console.log(`Bid at ${house.url} in the next ${seconds} s.`);
 if (nodes.length > 0) console.log("The auction goes on if you kill any two of its nodes:");
 for (const { url, pid } of nodes) console.log(`  ${url}  kill -9 ${pid}`);

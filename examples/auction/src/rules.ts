@@ -7,9 +7,15 @@ export const NAME_LENGTH = 40;
 export const HIGHEST_AMOUNT = 1_000_000_000;
 const RECENT_LEADS = 6;
 
+/** Whether a name has no character that hides or reorders text. Joiners pass within a script or emoji that uses them. */
+export const isPlain = (name: string): boolean =>
+  !/[\p{Cc}\p{Zl}\p{Zp}\p{Default_Ignorable_Code_Point}]/u.test(
+    name.replace(/(?<=[^\p{ASCII}\p{Default_Ignorable_Code_Point}])\ufe0f?(?:\u200c|\u200d)?/gu, ""),
+  );
+
 /** What a bidder writes. Amounts are whole dollars. */
 export const Bid = z.object({
-  name: z.string().check(z.trim(), z.minLength(1), z.maxLength(NAME_LENGTH)),
+  name: z.string().check(z.trim(), z.minLength(1), z.maxLength(NAME_LENGTH), z.refine(isPlain)),
   amount: z.int().check(z.positive(), z.maximum(HIGHEST_AMOUNT)),
 });
 export type Bid = z.infer<typeof Bid>;

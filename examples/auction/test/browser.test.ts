@@ -6,6 +6,7 @@ import { after, test, type TestContext } from "node:test";
 import { connect } from "keelway";
 import { chromium, type Page } from "playwright-core";
 import which from "which";
+import { fetchVenue } from "../src/bidder.js";
 import { startDevnet } from "../src/devnet.js";
 import { openHouse } from "../src/house.js";
 import { dollars, parseBid } from "../src/rules.js";
@@ -159,6 +160,81 @@ test("two tabs share one history, and the same bid from both counts once", async
   }
 });
 
+test("a second tab bids under the first one's name, and says so", async (t) => {
+  const house = await open(t);
+  const left = await visit(t, house.url, "Bidder A");
+  const right = await visit(t, house.url, "Bidder B", left);
+  const amounts = [450, 500, 550, 600, 650, 700, 750];
+  for (const [at, amount] of amounts.entries()) {
+    await bid(at % 2 ? right : left, amount);
+    await numberOf(at % 2 ? left : right, amount);
+  }
+  assert.equal(await right.getByLabel("Your name").inputValue(), "Bidder A");
+  assert.equal(await right.locator("#mine li").count(), amounts.length);
+  await house.hammer();
+  assert.deepEqual(new Set((await house.result).leads.map(({ name }) => name)), new Set(["Bidder A"]));
+  for (const tab of [left, right]) await tab.getByText("You won, as \u2068Bidder A").waitFor();
+});
+
+test("a higher bid that misses the step is told so, and is not called beaten", async (t) => {
+  const house = await open(t);
+  const [page, rival] = await Promise.all([visit(t, house.url, "Bidder A"), visit(t, house.url, "Bidder B")]);
+  await bid(rival, 800);
+  await numberOf(rival, 800);
+  await page.getByLabel("Your bid").fill("809");
+  await page.locator("form").dispatchEvent("submit");
+  await page.locator("#latest", { hasText: "but less than $10 above $800" }).waitFor();
+});
+
+test("a first bid survives a reload during its sign-up, and another tab sees it on its way", async (t) => {
+  const house = await open(t);
+  const page = await visit(t, house.url, "Bidder A");
+  const other = await visit(t, house.url, "Bidder A", page);
+  await page.route("**/signup", () => {}, { times: 1 });
+  await Promise.all([page.waitForRequest("**/signup"), bid(page, 450)]);
+  await other.locator("#mine li", { hasText: "Sending…" }).waitFor();
+  await page.reload();
+  assert.deepEqual([[await numberOf(page, 450), 450]], await loggedBids(house.room.bids));
+});
+
+test("a sign-up that hangs ends, the wheel leaves the amount alone, and a name hides nothing", async (t) => {
+  const house = await open(t);
+  const page = await visit(t, house.url, "Bidder\u202e A");
+  assert.equal(await page.locator("#name:invalid").count(), 1);
+  await page.getByLabel("Your name").fill("Bidder A");
+  await page.getByLabel("Your bid").fill("450");
+  await page.getByLabel("Your bid").hover();
+  await page.mouse.wheel(0, -100);
+  await page.locator("#amount:not(:focus)").waitFor();
+  await page.route("**/signup", () => {});
+  await page.getByRole("button", { name: "Bid $450" }).click();
+  await page.locator("#latest", { hasText: "$450: Not sent" }).waitFor();
+});
+
+test("with no majority the page says so, and one that is reloaded then comes back", async (t) => {
+  const house = await open(t);
+  const page = await visit(t, house.url, "Bidder A");
+  const gateway = await page.locator("#connection", { hasText: "Connected" }).innerText();
+  const others = nodes.filter(({ url }) => !gateway.endsWith(new URL(url).host)).slice(0, 4);
+  const signal = (name: string) => others.forEach(({ pid }) => process.kill(pid, name));
+  const venue = await fetchVenue(house.url);
+  const urls = venue.urls.filter((url) => gateway.endsWith(new URL(url).host));
+  await page.route("**/venue", (route) => route.fulfill({ json: { ...venue, urls } }));
+  signal("SIGSTOP");
+  try {
+    await page.getByText("Paused").waitFor();
+    await page.clock.install();
+    await page.reload();
+    await page.getByText("Paused").waitFor();
+    // Past the time-out of the first read.
+    await page.clock.runFor(40_000);
+  } finally {
+    signal("SIGCONT");
+  }
+  await page.getByText("Connected").waitFor();
+  await page.getByText("Opening price").waitFor();
+});
+
 test("on a phone, a bid that fails says so without scrolling", async (t) => {
   const house = await open(t);
   const page = await visit(t, house.url, "Bidder A");
@@ -230,7 +306,10 @@ test("two bidders see one result though the leader and their gateways are killed
   const texts = (selector: string) => Promise.all(pages.map((page) => page.locator(selector).innerText()));
   assert.deepEqual(await texts("#price"), ["$800", "$800"]);
   assert.deepEqual(await texts("#count"), ["7 bids in all", "7 bids in all"]);
-  assert.deepEqual(await texts("#standing"), [`\u2068${MARKUP}\u2069 won.`, "You won."]);
+  assert.deepEqual(await texts("#standing"), [
+    `\u2068${MARKUP}\u2069 won.`,
+    `You won, as \u2068${MARKUP}\u2069.`,
+  ]);
   const [first, second] = (await texts("#leads")).map((text) => text.replaceAll(" (you)", ""));
   assert.equal(first, second);
   assert.deepEqual(

@@ -1,11 +1,12 @@
 import assert from "node:assert/strict";
-import { execFileSync } from "node:child_process";
+import { execFileSync, spawnSync } from "node:child_process";
 import { test } from "node:test";
 import { type Client, connect, Key, saved } from "keelway";
 import { conduct, hammer, openLot } from "../src/auctioneer.js";
 import { simulateCrowd } from "../src/crowd.js";
 import { startDevnet } from "../src/devnet.js";
 import { openHouse } from "../src/house.js";
+import { isPlain } from "../src/rules.js";
 
 const { options } = await startDevnet(3);
 
@@ -54,6 +55,8 @@ test("a restarted auctioneer goes on from its last price, and passes over what i
     ["text", "999"],
     ["part", 999.5],
     [" ", 999],
+    ["sec\u200bond", 999],
+    ["\u202edriht", 999],
   ]) {
     await bid(name as string, amount);
   }
@@ -80,6 +83,38 @@ test("a restarted auctioneer goes on though its predecessor's last price lands l
   t.mock.method(client, "write", late, { times: 1 });
   const { closed, leads } = await conduct(client, room);
   assert.deepEqual([closed, leads.map(({ name }) => name)], [true, ["only"]]);
+});
+
+test("names keep the joiners that their scripts and emoji need", () => {
+  const names = [
+    "\u0639\u0644\u06cc\u200c\u0631\u0636\u0627",
+    "\u2764\ufe0f\u200d\u{1f525}",
+    "a\u200db",
+    "\u3164",
+  ];
+  assert.deepEqual(names.map(isPlain), [true, true, false, false]);
+});
+
+test("help, a bad flag and a port in use each get a message, and no stack trace", async (t) => {
+  const house = await openHouse(options, 600, 0);
+  t.after(() =>
+    house
+      .hammer()
+      .then(() => house.result)
+      .finally(house.close),
+  );
+  for (const [flags, code, words] of [
+    [["--help"], 0, "--bidders"],
+    [["--bids"], 1, "unknown option"],
+    [["--seconds", "soon"], 1, "whole number"],
+    [["--port", new URL(house.url).port], 1, "address already in use"],
+  ] as const) {
+    const ran = spawnSync(process.execPath, ["--import", "tsx", "src/main.ts", ...flags], {
+      encoding: "utf8",
+    });
+    const said = ran.stdout + ran.stderr;
+    assert.deepEqual([ran.status, said.includes(words), /^\s+at /m.test(said)], [code, true, false], said);
+  }
 });
 
 test("sealed bids open for the auctioneer, and a copy does not", () => {
