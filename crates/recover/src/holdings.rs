@@ -26,7 +26,7 @@ impl Range {
     }
 
     /// Some of the disk's namespaces in this range, from `from` on, and where to go on.
-    pub(crate) fn list(&self, disk: &Disk, from: NsId) -> Result<(Vec<NsId>, Option<NsId>), StoreError> {
+    pub fn list(&self, disk: &Disk, from: NsId) -> Result<(Vec<NsId>, Option<NsId>), StoreError> {
         let (first, last) = self.prefix.ids().into_inner();
         let (sizes, next) = store::list(disk, from.max(first)..=last, Time(0), LISTED_AT_ONCE)?;
         Ok((sizes.into_iter().map(|(ns, _)| ns).filter(|ns| self.holds(*ns)).collect(), next))

@@ -53,7 +53,7 @@ pub struct Host {
     pub(crate) lies_as_relay: bool,
     pub(crate) lies_as_gateway: bool,
     pub(crate) held: Vec<Lane>,
-    lives: u32,
+    pub(crate) lives: u32,
     /// The origin of its monotonic clock.
     started_at: Duration,
     paused_at: Option<Duration>,

@@ -18,6 +18,7 @@ mod host;
 mod judge;
 mod liar;
 mod net;
+mod new_eras;
 mod operators;
 mod plan;
 mod post;

@@ -137,6 +137,14 @@ impl World {
         }
     }
 
+    pub(crate) fn send_call(&mut self, user: usize, node: usize, call: &Call) -> Socket {
+        let socket = self.dial(Party::User(user), Party::Node(node), false);
+        say!(self, Messages, "u{user} > s{} at n{node} {:?}", socket.connection, call.step);
+        self.calls.tools.insert(socket, None);
+        self.transmit(socket, encode(&Request::Recover { tag: 1, call: Box::new(call.clone()) }), None);
+        socket
+    }
+
     /// Returns whether the socket is a tool's. Each of those carries one call, and ends with its reply or without one.
     pub(crate) fn tool_hears(&mut self, socket: Socket, bytes: Option<&[u8]>) -> bool {
         let Some(slot) = self.calls.tools.get_mut(&socket) else { return false };
@@ -206,16 +214,7 @@ impl<S: Scene> recover::Network for Tool<'_, S> {
         self.step(calls, |scene, user| {
             let send = |(info, call): &(&NodeInfo, Call)| {
                 let node = scene.world().node_with(info.key).filter(|node| scene.is_reachable(*node))?;
-                let world = scene.world();
-                let socket = world.dial(Party::User(user), Party::Node(node), false);
-                say!(world, Messages, "u{user} > s{} at n{node} {:?}", socket.connection, call.step);
-                world.calls.tools.insert(socket, None);
-                world.transmit(
-                    socket,
-                    encode(&Request::Recover { tag: 1, call: Box::new(call.clone()) }),
-                    None,
-                );
-                Some(socket)
+                Some(scene.world().send_call(user, node, call))
             };
             let sockets = Vec::from_iter(calls.iter().map(send));
             let world = scene.world();

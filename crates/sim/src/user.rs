@@ -49,7 +49,7 @@ pub struct Reading {
 #[derive(Default)]
 pub struct Calls {
     issued: u64,
-    asks: BTreeMap<Id, Ask>,
+    pub(crate) asks: BTreeMap<Id, Ask>,
     /// The writes and questions that have no answer yet.
     pub open: BTreeSet<Id>,
     pub written: BTreeMap<Id, Written>,

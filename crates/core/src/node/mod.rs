@@ -296,6 +296,9 @@ impl Node {
         while let Some(message) = self.host.out.loopback.pop_front() {
             self.on_message(self.host.out.me, message);
         }
+        for input in self.desk.stragglers.poll(&mut self.host) {
+            self.handle(self.host.now, input);
+        }
         for input in self.errands.poll(&mut self.host) {
             self.handle(self.host.now, input);
         }

@@ -18,6 +18,7 @@ mod clocks;
 mod credit;
 mod crowds;
 mod damage;
+mod decrees;
 mod early_stamps;
 mod elections;
 mod false_floors;

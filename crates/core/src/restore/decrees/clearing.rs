@@ -136,8 +136,7 @@ impl Archivist {
             .find(|(_, range)| range.epoch <= host.storage.indexed);
         if let Some((id, _)) = due.filter(|_| !self.is_busy && self.failure.is_none()) {
             self.is_busy = true;
-            let archive =
-                Archive::new(id, decreed(&host.directory, id).expect("a range has its decree"), host);
+            let archive = Archive::new(id, host);
             host.out.job(Work::Recovery(Task::Archive(Box::new(archive))));
         }
     }

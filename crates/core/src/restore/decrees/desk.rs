@@ -4,6 +4,7 @@
 
 use super::clearing::{self, Archivist};
 use super::seeding::{self, Loading};
+use super::stragglers::Stragglers;
 use super::surveyor::Surveyor;
 use super::tasks::{Task, TaskDone};
 use super::{RangeId, decreed};
@@ -54,6 +55,7 @@ pub(crate) struct Desk {
     loading: Option<(Caller, Box<Loading>)>,
     archivist: Archivist,
     surveyor: Surveyor,
+    pub stragglers: Stragglers,
     is_reading_roster: bool,
     /// The range whose seed has given this node its copy of the roster.
     has_roster_of: Option<RangeId>,
@@ -153,9 +155,6 @@ impl Desk {
             (None, _) if archive => host.advance(id, Progress::Archiving),
             (None | Some(Progress::Archiving), _) if !archive => host.advance(id, Progress::Forgetting),
             (Some(Progress::Archiving), Some((why, _))) => return Err(why.clone()),
-            (Some(Progress::Done), _) if !rule("core.eras_begin_once") => {
-                host.advance(id, Progress::Forgetting)
-            }
             _ => {}
         }
         Ok(match stage(id, host) {
@@ -178,7 +177,7 @@ impl Desk {
             return Ok(Some(Answer::Wait));
         }
         let part: SeedPart = decode(part).map_err(|_| bad_seed("it is malformed"))?;
-        if part.hash() != next && rule("core.seeds_match_their_decree") {
+        if part.hash() != next {
             mark("core.seed_part_out_of_turn");
             return Ok(Some(stage(id, host)));
         }
@@ -197,6 +196,7 @@ impl Desk {
     pub fn done(&mut self, done: TaskDone, host: &mut Host) {
         let answer = match done {
             TaskDone::Archived(archive, result) => return self.archivist.stepped(archive, result, host),
+            TaskDone::Sought(id, sought) => return self.stragglers.sought(id, sought, host),
             TaskDone::Roster(id, entries, root) => {
                 (self.is_reading_roster, self.has_roster_of) = (false, Some(id));
                 if !entries.is_empty() {
@@ -263,7 +263,14 @@ impl Desk {
         // Forgetting waits for namespaces to fall asleep, which brings no input.
         let is_forgetting = host.restore.decrees.at(Progress::Forgetting).next().is_some();
         let look_at = is_forgetting.then(|| host.now.elapsed + host.tuning.sleep_after / 4);
-        self.archivist.failure.as_ref().map(|(_, retry_at)| *retry_at).into_iter().chain(look_at).min()
+        self.archivist
+            .failure
+            .as_ref()
+            .map(|(_, retry_at)| *retry_at)
+            .into_iter()
+            .chain(look_at)
+            .chain(self.stragglers.deadline())
+            .min()
     }
 }
 

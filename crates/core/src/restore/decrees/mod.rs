@@ -1,8 +1,8 @@
 //! A node's part in recovery by decree. `journal/decrees.md` has the reasons.
 //!
 //! A node that learns of a decree stores it and stops the replaced replicas at once (`spread`). Their namespaces stay
-//! in the index until the decree's courier says that the seed is complete, or the node is offered a seat in the new
-//! era. Only then are they archived and forgotten (`clearing`). A first member goes on to load the seed, and takes its
+//! in the index until the decree's courier says that the seed is complete, the node is offered a seat in the new
+//! era, or it sees that the era has begun (`stragglers`). Only then are they archived and forgotten (`clearing`). A first member goes on to load the seed, and takes its
 //! seat as a founder does (`seeding`). The stewards' tools drive this through the client port (`desk`).
 //!
 //! Each decreed committee's [`Progress`] is a row of the index, which changes in order with the namespaces. So after
@@ -12,6 +12,7 @@ mod clearing;
 mod desk;
 mod seeding;
 mod spread;
+mod stragglers;
 mod surveyor;
 mod tasks;
 
@@ -80,6 +81,18 @@ impl Decrees {
 fn decreed(directory: &Directory, (era, committee): RangeId) -> Option<&Decreed> {
     let committees = &directory.decree(era)?.decree.committees;
     committees.binary_search_by_key(&committee, |one| one.committee).ok().map(|at| &committees[at])
+}
+
+/// The range's IDs, less those that a later decree has taken whole.
+fn namespaces_of(id: RangeId, directory: &Directory) -> keelway_recover::Range {
+    let later = directory
+        .decrees()
+        .filter(|known| known.decree.era > id.0)
+        .flat_map(|known| &known.decree.committees);
+    let taken =
+        later.filter(|new| id.1.is_above(&new.committee) && new.keeps.is_empty()).map(|new| new.committee);
+    let keeps = decreed(directory, id).expect("a range has its decree").keeps.iter().copied();
+    keelway_recover::Range::new(id.1, &Vec::from_iter(keeps.chain(taken)))
 }
 
 /// This node's seat among the first members.

@@ -151,14 +151,10 @@ pub(super) fn take_seat(id: RangeId, time: Time, committees: &mut Committees, ho
     let (era, committee) = id;
     let new = decreed(&host.directory, id).expect("a range has its decree");
     let member = first_seat(new, host.out.me, committees.disk).expect("only a first member loads a seed");
-    let start_of = |(one, start): &(_, _)| {
-        let is_any = *one == member && !rule("core.decrees_name_their_starts");
-        (*one, if is_any { host.start } else { StartId(*start) })
-    };
     let config = Config {
         generation: first_generation(era),
         voters: new.charter(era).members,
-        rejoins: new.members.iter().map(start_of).collect(),
+        rejoins: new.members.iter().map(|(member, start)| (*member, StartId(*start))).collect(),
         ..Config::default()
     };
     let next_number = config.voters.iter().map(|voter| voter.number.saturating_add(1)).max().unwrap_or(0);
@@ -166,5 +162,8 @@ pub(super) fn take_seat(id: RangeId, time: Time, committees: &mut Committees, ho
         Birth { config, term: 0, time, early: Default::default(), next_number, carved: new.keeps.clone() };
     mark("core.era_begun");
     committees.found(committee, Seat { member, generation: first_generation(era) }, birth, host);
+    if let Some(replica) = committees.touch(&committee).filter(|_| !rule("core.decrees_name_their_starts")) {
+        replica.raft.vouch(host.now.elapsed);
+    }
     host.advance(id, Progress::Done);
 }

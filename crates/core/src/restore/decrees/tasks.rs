@@ -4,7 +4,7 @@ use super::RangeId;
 use crate::Lane;
 use crate::host::Host;
 use keelway_format::{
-    DecreeProof, Decreed, Entry, FirstPolicy, Frontier, Hash, NsId, ProofError, ProvenDecree, Seq, limits,
+    DecreeProof, Entry, FirstPolicy, Frontier, Hash, NsId, ProofError, ProvenDecree, Seq, limits,
 };
 use keelway_marks::rule;
 use keelway_recover::{Backup, Range, Source, holdings};
@@ -18,6 +18,8 @@ pub(crate) enum Task {
         from: NsId,
         digest: Hash,
     },
+    /// Looks for a namespace in the range, from this ID on.
+    Seek(RangeId, Range, NsId),
     Archive(Box<Archive>),
     /// Reads the roster, which has this ID, from a seed that has been loaded.
     Roster(RangeId, NsId),
@@ -29,6 +31,7 @@ pub(crate) enum TaskDone {
         digest: Hash,
         next: Option<NsId>,
     },
+    Sought(RangeId, Sought),
     /// A disk with no room for an archive goes on serving, so the error is no reason to stop.
     Archived(Box<Archive>, Result<bool, StoreError>),
     /// Empty if the roster cannot be read from entry 1.
@@ -45,6 +48,7 @@ impl Task {
             Self::Check(proof, founding) => TaskDone::Checked(proof.check(&founding).map(Box::new)),
             Self::Holdings { range, from, digest } => holdings(disk, &range, from, digest)
                 .map(|(digest, next)| TaskDone::Holdings { digest, next })?,
+            Self::Seek(id, range, from) => TaskDone::Sought(id, seek(disk, &range, from)?),
             Self::Archive(mut archive) => {
                 let result = archive.step(disk);
                 if result.is_err() {
@@ -59,6 +63,17 @@ impl Task {
             }
         })
     }
+}
+
+pub(crate) enum Sought {
+    Found(NsId),
+    GoesOn(NsId),
+    Nothing,
+}
+
+fn seek(disk: &Disk, range: &Range, from: NsId) -> Result<Sought, StoreError> {
+    let (listed, next) = range.list(disk, from)?;
+    Ok(listed.first().map(|ns| Sought::Found(*ns)).or(next.map(Sought::GoesOn)).unwrap_or(Sought::Nothing))
 }
 
 fn read_whole(disk: &Disk, ns: NsId) -> Result<Vec<Entry>, StoreError> {
@@ -89,8 +104,8 @@ pub(crate) struct Archive {
 }
 
 impl Archive {
-    pub(super) fn new(id: RangeId, decreed: &Decreed, host: &Host) -> Self {
-        let range = Range::new(decreed.committee, &decreed.keeps);
+    pub(super) fn new(id: RangeId, host: &Host) -> Self {
+        let range = super::namespaces_of(id, &host.directory);
         let source = Source {
             node: host.out.me,
             time: host.now.wall,
@@ -119,10 +134,12 @@ impl Archive {
     /// Returns whether it is whole.
     fn step(&mut self, disk: &Disk) -> Result<bool, StoreError> {
         if let Some(from) = self.seek_from {
-            let (digest, next) = holdings(disk, &self.range, from, Hash::default())?;
-            let is_found = digest != Hash::default() && rule("core.cleared_ranges_are_archived");
-            self.seek_from = next.filter(|_| !is_found);
-            return Ok(!is_found && next.is_none());
+            self.seek_from = match seek(disk, &self.range, from)? {
+                Sought::Found(_) if rule("core.cleared_ranges_are_archived") => None,
+                Sought::GoesOn(next) => Some(next),
+                Sought::Found(_) | Sought::Nothing => return Ok(true),
+            };
+            return Ok(false);
         }
         let Some(bytes) = self.backup.next(disk)? else {
             return disk.files.keep_draft(&self.name()).map(|()| true);

@@ -1,0 +1,130 @@
+//! Each kind of loss, recovered from end to end.
+
+use super::*;
+use keelway_format::{Action, Change, Retention};
+
+#[test]
+fn a_lost_majority_goes_on_from_its_survivor() {
+    holds(|| {
+        let mut stage = staged(two_committees(7), right())?;
+        stage.lose(&[B, C])?;
+        stage.recover()?;
+        stage.end_in(1, G, &["first"])
+    });
+}
+
+#[test]
+fn members_on_new_disks_can_sit_in_the_new_era() {
+    holds(|| {
+        let mut stage = staged(Plan::calm(3, &[&[A, B, C]]), root())?;
+        stage.renew(&[B, C])?;
+        stage.recover()?;
+        stage.end_in(1, C, &["first"])
+    });
+}
+
+#[test]
+fn a_lost_roster_is_recovered_while_the_other_committee_goes_on() {
+    holds(|| {
+        let mut stage = staged(two_committees(7), right())?;
+        stage.lose(&[D, E])?;
+        stage.bid(G, "second")?;
+        stage.recover()?;
+        stage.tell("the other committee is in era 0 still, and can move");
+        stage.move_to(left(), &[A, B, G])?;
+        stage.bid(G, "third")?;
+        stage.expect_log(F, &stage.app.clone(), &["first", "second", "third"])?;
+        stage.judge_afresh();
+        stage.end()
+    });
+}
+
+#[test]
+fn a_whole_network_comes_back_from_backups_between_which_a_seat_moved_and_a_child_was_born() {
+    holds(|| {
+        let mut stage = staged(two_committees(7), right())?;
+        let mut backups = stage.backups(&[A, B, D])?;
+        stage.move_to(left(), &[B, C, G])?;
+        stage.carve_auction()?;
+        stage.bid(A, "second")?;
+        stage.settle()?;
+        backups.extend(stage.backups(&[G])?);
+        stage.bid(A, "after every backup")?;
+        stage.renew(&[A, B, C, D, E, F, G])?;
+        stage.recover_with(PlanInputs { backups, ..Default::default() })?;
+        stage.move_to(left(), &[A, D, G])?;
+        stage.carve_auction()?;
+        stage.move_auction(&[B, C, D])?;
+        stage.end_in(1, E, &["first", "second"])
+    });
+}
+
+#[test]
+fn a_recovered_roster_finds_its_members_in_its_seed() {
+    needs("core.seeds_give_the_roster", "the roster", || {
+        let mut stage = staged(Plan { latecomers: vec![D, E, F], ..Plan::calm(6, &[&[A, B, C]]) }, root())?;
+        [D, E, F].into_iter().try_for_each(|node| stage.join(node, A))?;
+        stage.settle()?;
+        let backups = stage.backups(&[A])?;
+        stage.tell("no founder is left, and the empty disks know of no other node");
+        stage.lose(&[A, B, C])?;
+        stage.renew(&[D, E, F])?;
+        stage.recover_with(PlanInputs { backups, ..Default::default() })?;
+        stage.end_in(1, D, &["first"])
+    });
+}
+
+#[test]
+fn a_second_recovery_goes_on_from_the_first() {
+    holds(|| {
+        let mut stage = staged(two_committees(9), right())?;
+        stage.lose(&[B, C])?;
+        let first = stage.recover()?;
+        stage.reopen(G, 1)?;
+        stage.bid(G, "second")?;
+        stage.settle()?;
+        let heirs = stage.heirs(&first, left());
+        stage.renew(&heirs[1..])?;
+        stage.recover()?;
+        stage.end_in(2, G, &["first", "second"])
+    });
+}
+
+#[test]
+fn a_seed_carries_trims_retentions_deletions_and_the_ids_of_trimmed_writes() {
+    holds(|| {
+        let mut stage = staged(Plan { tickets: false, ..two_committees(7) }, right())?;
+        let trimmed = stage.signed_bid("trimmed", 250_000);
+        let keelway_protocol::Outcome::Saved(seq) = stage.offer(A, &trimmed)? else {
+            return expect(false, "it is saved");
+        };
+        stage.bid(A, "second")?;
+        stage.change(Change::Trim { floor: seq + 1 })?;
+        let (deleted, retained, user) = (stage.app_under(left()), stage.app_under(left()), stage.via(A));
+        let retention = Change::SetRetention(Retention { max_age_ms: None, max_bytes: Some(1) });
+        for (app, change) in [(&deleted, Change::Delete), (&retained, retention)] {
+            stage.create(A, app)?;
+            stage.save(user, app.ns, &app.owner, Action::data("gone"))?;
+            stage.save(user, app.ns, &app.owner, Action::change(change))?;
+        }
+        stage.run_for(ms(30_000))?;
+        let floors = [stage.floor(user, &deleted)?, stage.floor(user, &retained)?];
+        stage.lose(&[B, C])?;
+        stage.recover()?;
+        let user = stage.via(G);
+        let are_kept = floors == [stage.floor(user, &deleted)?, stage.floor(user, &retained)?];
+        expect(are_kept && floors[1] > 2, "the floors stand")?;
+        expect(
+            stage.offer(G, &trimmed)? == keelway_protocol::Outcome::Saved(seq),
+            "a trimmed write keeps its number",
+        )?;
+        stage.judge_afresh();
+        stage.reopen(G, 1)?;
+        stage.tell("a newcomer can copy all that from the seeded members");
+        stage.move_to(left(), &[D, E, G])?;
+        stage.move_to(left(), &[A, F, G])?;
+        let read = Read::new(stage.app.ns).key(&stage.app.owner).from(seq + 1);
+        expect(stage.read(G, read)?.is_ok_and(|bids| bids == ["second"]), WRONG_LOG)?;
+        stage.end()
+    });
+}

@@ -1,0 +1,101 @@
+//! How the first members of an era come to sit, and why they do so only once.
+
+use super::*;
+use keelway_format::{Action, Change};
+use keelway_protocol::{Draft, Outcome};
+
+#[test]
+fn members_that_are_put_back_do_not_begin_the_era_again() {
+    needs("core.decrees_name_their_starts", "no number is given twice", || {
+        let mut stage = staged(two_committees(7), right())?;
+        stage.lose(&[B, C])?;
+        let plan = stage.plan_with(PlanInputs::default())?;
+        stage.apply_until(&plan, is_clear)?;
+        let heirs = stage.heirs(&plan, left());
+        let two = Vec::from_iter(heirs.iter().copied().filter(|node| *node != A).take(2));
+        let images = Vec::from_iter(two.iter().map(|node| stage.hosts[*node].memory.backup()));
+        stage.apply(&plan)?;
+        stage.reopen(G, 1)?;
+        stage.bid(G, "second")?;
+        stage.isolate(&two);
+        for (node, image) in two.iter().zip(&images) {
+            stage.restore_image(*node, image);
+            stage.start(*node);
+        }
+        stage.apply(&plan)?;
+        let resume = Draft::new(
+            stage.app.ns,
+            &stage.app.owner,
+            Action::change(Change::Resume { era: 1, open: false }),
+        );
+        let user = stage.via(two[0]);
+        let write = stage.send(user, resume, ms(10_000));
+        expect(!matches!(stage.await_outcome(write)?, Outcome::Saved(_)), "no number is given twice")?;
+        stage.mend();
+        stage.end_in(1, G, &["first", "second"])
+    });
+}
+
+#[test]
+fn a_plan_that_is_applied_again_changes_nothing_even_after_a_move() {
+    holds(|| {
+        let mut stage = staged(two_committees(10), right())?;
+        stage.lose(&[B, C])?;
+        let plan = stage.recover()?;
+        stage.reopen(G, 1)?;
+        stage.bid(G, "second")?;
+        stage.apply(&plan)?;
+        stage.bid(G, "third")?;
+        let heirs = stage.heirs(&plan, left());
+        let others =
+            Vec::from_iter(stage.nodes().filter(|node| stage.is_running(*node) && !heirs.contains(node)));
+        stage.move_to(left(), &others[..3])?;
+        stage.settle()?;
+        stage.apply(&plan)?;
+        heirs.iter().for_each(|node| stage.restart(*node));
+        stage.apply(&plan)?;
+        expect(
+            heirs.iter().all(|node| stage.replica(*node, left()).is_none()),
+            "the first members stay away",
+        )?;
+        stage.end_in(1, G, &["first", "second", "third"])
+    });
+}
+
+#[test]
+fn a_first_member_that_the_courier_never_reaches_copies_from_its_leader() {
+    holds(|| {
+        for misses in [
+            |step: &Step| matches!(step, Step::Clear { .. }),
+            |step: &Step| matches!(step, Step::Load { .. }),
+        ] {
+            let mut stage = staged(two_committees(7), right())?;
+            stage.lose(&[B, C])?;
+            let plan = stage.plan_with(PlanInputs::default())?;
+            let absent = stage.heirs(&plan, left())[0];
+            let stop_it = |world: &mut World, steps: &[&Step]| {
+                if steps.iter().any(|step| misses(step)) && world.is_running(absent) {
+                    world.kill(absent);
+                }
+                Ok(true)
+            };
+            _ = Meddler(&mut stage, stop_it).apply_plan(&plan)?;
+            stage.end_in(1, G, &["first"])?;
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_decree_that_overtakes_a_half_loaded_seed_replaces_it() {
+    holds(|| {
+        let mut stage = staged(two_committees(7), right())?;
+        stage.lose(&[B, C])?;
+        let backups = stage.backups(&[A])?;
+        let first = stage.plan_with(PlanInputs::default())?;
+        stage.apply_until(&first, |steps| steps.iter().any(|step| matches!(step, Step::Load { .. })))?;
+        stage.recover_with(PlanInputs { backups, ..Default::default() })?;
+        expect(stage.apply(&first).is_err(), "the first plan is refused")?;
+        stage.end_in(2, G, &["first"])
+    });
+}
