@@ -5,8 +5,8 @@
 
 use crate::host::Host;
 use crate::{Event, Input, Session};
-use keelway_format::Decline;
 use keelway_format::wire::{Reply, Request};
+use keelway_format::{Decline, Seq};
 use keelway_marks::{mark, rule};
 use keelway_protocol::{
     self as client, Client, Command, Conn, Draft, Id, Place, Read, ReadError, Start, Trust,
@@ -36,6 +36,8 @@ pub(crate) struct Errands {
     open: Option<Box<Errand>>,
     sessions: u64,
     failures: u32,
+    /// The `held_size` that the open read is to reach. It counts again only if the read fails.
+    sought_size: Seq,
     /// When the next errand may start, or when to poll the one that is open.
     due: Duration,
 }
@@ -76,6 +78,10 @@ impl Errands {
                 Read::new(network).start(Start::After(host.control.folded.cursor(network))).timeout(PATIENCE);
             // What was heard may be false, so it is good for one read.
             host.control.folded.rumoured_size = 0;
+            // So is what was applied here, since a decree may have made the roster shorter.
+            if rule("core.held_rosters_may_shrink") {
+                self.sought_size = std::mem::take(&mut host.control.folded.held_size);
+            }
             self.start(Command::Read(read), host);
         }
         let replies = std::mem::take(&mut host.out.own_replies);
@@ -85,11 +91,13 @@ impl Errands {
             self.open = Some(errand);
             return inputs;
         };
+        let sought_size = std::mem::take(&mut self.sought_size);
         let rest = if succeeded {
             self.failures = 0;
             REST_PER_NODE * host.nodes.len() as u32
         } else {
             mark("core.roster_errand_failed");
+            host.control.folded.held_size = host.control.folded.held_size.max(sought_size);
             self.failures = RETRY_DOUBLINGS.min(self.failures + 1);
             host.tuning.roster_retry * (1 << (self.failures - 1))
         };

@@ -3,6 +3,7 @@
 mod clearing;
 mod crashes;
 mod freezing;
+mod histories;
 mod latecomers;
 mod losses;
 mod seating;
