@@ -124,10 +124,14 @@ impl World {
         if to < from { Err(Failure::FloorFell { ns: app.ns, from, to }) } else { Ok(()) }
     }
 
-    /// With nothing asked of it, the network stops writing to its disks.
     fn await_rest(&mut self) -> Result<(), Failure> {
         let open = self.calls.readings.iter().filter(|(_, reading)| reading.end.is_none());
         open.map(|(id, _)| *id).collect::<Vec<_>>().into_iter().for_each(|id| self.cancel(id));
+        self.await_quiet()
+    }
+
+    /// With nothing asked of it, the network stops writing to its disks.
+    pub(crate) fn await_quiet(&mut self) -> Result<(), Failure> {
         let flushes = |world: &Self| -> u64 {
             world.nodes().filter_map(|node| world.status(node)).map(|status| status.counters.flushes).sum()
         };

@@ -20,7 +20,7 @@ use std::time::Duration;
 const CALL_TIME_OUT: Duration = ms(1_000);
 const ROSTER_TIME_OUT: Duration = ms(5_000);
 /// The tools give up after so many unanswered tries in a row.
-const MAX_FAILURES: u32 = 5;
+const MAX_FAILURES: u32 = 12;
 /// A tool that has run for this long never ends.
 const MAX_RUN: Duration = ms(300_000);
 

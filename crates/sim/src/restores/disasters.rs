@@ -15,6 +15,7 @@ use std::collections::BTreeMap;
 /// All nodes' disks at one instant.
 pub struct Moment {
     disks: Vec<Backup>,
+    disk_numbers: [u64; NODES],
     seats: Seats,
 }
 
@@ -56,7 +57,7 @@ impl Outage {
     fn with(&self, fates: &BTreeMap<usize, Fate>) -> Self {
         let mut next = self.clone();
         for (node, fate) in fates {
-            next.lacks_a_disk |= !matches!(fate, Fate::Copy(_) | Fate::Image(_));
+            next.lacks_a_disk |= matches!(fate, Fate::Away { .. });
             match fate {
                 Fate::Away { .. } => _ = next.away.insert(*node),
                 _ => _ = next.damaged.insert(*node, *fate),
@@ -91,7 +92,11 @@ impl Run {
         // A copy that has not run yet is not marked on its disk, and an old image of it would be no moment's.
         if self.outage.damaged.is_empty() {
             say!(self.world, Story, "-- moment {} is kept", self.moments.len());
-            self.moments.push(Moment { disks: self.world.back_up_all(), seats: self.seats.clone() });
+            self.moments.push(Moment {
+                disks: self.world.back_up_all(),
+                disk_numbers: self.disk_numbers,
+                seats: self.seats.clone(),
+            });
         }
         let node = self.dice.below(NODES);
         if self.world.is_running(node) {
@@ -102,9 +107,15 @@ impl Run {
     }
 
     pub(super) fn strike(&mut self) -> Verdict {
-        let (ns, moment) = (self.any_namespace(), self.dice.below(self.moments.len()));
+        let (ns, kind) = (self.any_namespace(), self.dice.below(10));
+        let mut moment = self.dice.below(self.moments.len());
+        if kind == 9 {
+            self.back_up()?;
+            moment = self.moments.len() - 1;
+            self.move_away(ns)?;
+        }
         let members = self.dice.shuffled(self.seats.living[&self.seats.owner(ns)].members.clone());
-        let (nodes, weights) = match self.dice.below(10) {
+        let (nodes, weights) = match kind {
             0 => (vec![members[0]], [1, 1, 1, 0]),
             1..=3 => (members[..=members.len() / 2].to_vec(), [3, 2, 1, 3]),
             4 | 5 => (members, [3, 3, 1, 2]),
@@ -120,8 +131,22 @@ impl Run {
             let fates = [Fate::NewDisk, Fate::Copy(moment), Fate::Image(moment), Fate::Away { runs }];
             (node, self.dice.weighted(&Vec::from_iter(fates.into_iter().zip(weights))))
         };
-        let fates = nodes.into_iter().map(fate).collect();
-        self.inflict(fates)
+        let fates = nodes.iter().copied().map(fate).collect();
+        self.inflict(fates)?;
+        if self.dice.chance(if kind < 8 { 0.2 } else { 0.7 }) { self.leave_alone(nodes) } else { Ok(()) }
+    }
+
+    /// The nodes reach only each other and a few more for a while, and are written to.
+    fn leave_alone(&mut self, mut nodes: Vec<usize>) -> Verdict {
+        nodes.extend(self.dice.shuffled(0..NODES).into_iter().take(self.dice.below(3)));
+        self.world.lose_waiting();
+        self.world.isolate(&nodes);
+        self.start_present();
+        for at in 0..self.owners.len() {
+            let via = self.dice.pick(&nodes);
+            self.write(at, Some(via), 1);
+        }
+        self.wait(ms(6_000))
     }
 
     /// Strikes one node, as may happen in the middle of a recovery.
@@ -134,6 +159,7 @@ impl Run {
     /// Marks the images if the limits would excuse them, and does nothing if that is not enough.
     fn inflict(&mut self, mut fates: BTreeMap<usize, Fate>) -> Verdict {
         self.wait(ms(0))?;
+        fates.retain(|node, _| !self.gone.contains(node));
         if !self.is_within_limits(&self.outage.with(&fates)) {
             fates
                 .values_mut()
@@ -149,6 +175,12 @@ impl Run {
         say!(self.world, Story, "-- disaster: {fates:?}");
         (self.outage, self.disasters) = (outage, self.disasters + 1);
         for (&node, fate) in &fates {
+            let number = match *fate {
+                Fate::NewDisk => self.disasters,
+                Fate::Copy(at) | Fate::Image(at) => self.moments[at].disk_numbers[node],
+                Fate::Away { .. } => self.disk_numbers[node],
+            };
+            self.outage.lacks_a_disk |= std::mem::replace(&mut self.disk_numbers[node], number) != number;
             match *fate {
                 Fate::NewDisk => self.world.wipe(node),
                 Fate::Copy(at) => self.world.restore(node, &self.moments[at].disks[node]),
@@ -165,7 +197,7 @@ impl Run {
         // What the old processes have sent is lost while the files are copied.
         self.world.run_for(ms(200))?;
         if self.dice.chance(0.7) {
-            self.present().into_iter().for_each(|node| self.world.start(node));
+            self.start_present();
         }
         Ok(())
     }

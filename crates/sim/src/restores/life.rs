@@ -6,7 +6,7 @@ use crate::dice::{Dice, ms};
 use crate::trace::say;
 use crate::world::World;
 use keelway_core::Command;
-use keelway_format::{Action, Change, NsId, Prefix};
+use keelway_format::{Action, Change, NsId, Prefix, Retention};
 use keelway_protocol::Draft;
 
 #[derive(Clone, Copy, Debug)]
@@ -15,6 +15,9 @@ pub enum Step {
     Cheat,
     Revoke,
     Trim,
+    Retain,
+    /// Writes enough for a seed of several parts.
+    Flood,
     Tend,
     BackUp,
     Carve,
@@ -27,6 +30,8 @@ pub enum Step {
     Cut,
     Mend,
     Return,
+    /// Applies any plan that was ever signed.
+    Reapply,
 }
 
 /// How often one seed takes each step.
@@ -44,8 +49,14 @@ pub fn mix(dice: &mut Dice) -> Vec<(Step, u32)> {
         (SwitchOff, 1),
         (Cut, 1),
         (Return, 1),
+        (Reapply, 1),
     ];
-    always.into_iter().chain(others.into_iter().filter(|_| dice.chance(0.6))).collect()
+    let rare = [(Retain, 1), (Flood, 1)].into_iter().zip([0.2, 0.02]);
+    let chances = others.into_iter().map(|step| (step, 0.6)).chain(rare);
+    always
+        .into_iter()
+        .chain(chances.filter(|(_, chance)| dice.chance(*chance)).map(|(step, _)| step))
+        .collect()
 }
 
 impl Run {
@@ -82,6 +93,17 @@ impl Run {
                 let floor = self.dice.within(1..=self.ledger.last(app.ns, self.ledger.era(app.ns)) + 1);
                 self.send_via(node, [Draft::new(app.ns, &app.owner, Action::change(Change::Trim { floor }))]);
             }
+            Step::Retain => {
+                let (app, max_bytes) =
+                    (self.owners[at].app.clone(), self.dice.pick(&[None, Some(1_000), Some(5_000)]));
+                let change = Change::SetRetention(Retention { max_age_ms: None, max_bytes });
+                self.send_via(node, [Draft::new(app.ns, &app.owner, Action::change(change))]);
+            }
+            Step::Flood => {
+                let app = &self.owners[at].app;
+                self.send_via(node, vec![Draft::data(app.ns, &app.owner, vec![0; 200_000]); 6]);
+            }
+            Step::Reapply => self.reapply(|_| true)?,
             Step::Tend if !self.ledger.begun.is_empty() => _ = self.tend(at)?,
             Step::BackUp => self.back_up()?,
             Step::Carve if committee.bit_len() < Prefix::WHOLE_ID_BITS => {
@@ -101,7 +123,7 @@ impl Run {
                 self.world.isolate(&side);
             }
             Step::Mend => self.mend(),
-            Step::Return if is_away => self.bring_back(&[node].into()),
+            Step::Return if is_away && !self.gone.contains(&node) => self.bring_back(&[node].into()),
             Step::Tend | Step::Carve | Step::SwitchOn | Step::Return => {}
         }
         Ok(())
@@ -149,9 +171,28 @@ impl Run {
         } else {
             nodes = self.dice.shuffled(0..NODES)[..nodes.len()].to_vec();
         }
-        if is_most(&self.outage.lost(), &nodes.iter().copied().collect()) {
-            return;
+        if !is_most(&self.outage.lost(), &nodes.iter().copied().collect()) {
+            self.order_move(committee, &nodes);
         }
+    }
+
+    /// Moves the namespace's committee as far from its members as it can go, perhaps with one of them cut off, and
+    /// returns at any point of that.
+    pub(super) fn move_away(&mut self, ns: NsId) -> Verdict {
+        let committee = self.seats.owner(ns);
+        let (members, mut nodes) =
+            (self.seats.living[&committee].members.clone(), self.dice.shuffled(self.present()));
+        nodes.sort_by_key(|node| members.contains(node));
+        if self.dice.chance(0.5) {
+            self.world.isolate(&nodes[nodes.len() - 1..]);
+        }
+        nodes.truncate(members.len());
+        self.order_move(committee, &nodes);
+        let pause = self.dice.scale(ms(50), ms(3_000));
+        self.wait(pause)
+    }
+
+    fn order_move(&mut self, committee: Prefix, nodes: &[usize]) {
         say!(self.world, Story, "-- {committee} is to move to {nodes:?}");
         let keys = nodes.iter().map(|node| self.world.key_of(*node)).collect();
         self.world.command_leader(committee, Command::Move { committee, nodes: keys });

@@ -50,7 +50,11 @@ struct Run {
     ledger: Ledger,
     seats: Seats,
     moments: Vec<Moment>,
+    /// Tells apart the disks that each node has had.
+    disk_numbers: [u64; NODES],
     outage: Outage,
+    /// The nodes that are away for good, and that their operators retire.
+    gone: Nodes,
     stewards: Stewards,
     /// How often this seed takes each step.
     mix: Vec<(Step, u32)>,
@@ -61,7 +65,12 @@ fn plan(dice: &mut Dice) -> Plan {
     let members = dice.weighted(&[(1, 1), (3, 16), (5, 3)]);
     let committees =
         (0..dice.pick(&[1, 1, 2])).map(|_| dice.shuffled(0..NODES)[..members].to_vec()).collect();
-    let calm = Plan { committees, ..Plan::calm(NODES, &[]) };
+    let calm = Plan {
+        committees,
+        tickets: dice.chance(0.1),
+        own_committees: dice.chance(0.05),
+        ..Plan::calm(NODES, &[])
+    };
     let Plan { tuning, link_delay, flush, index, has_time_outs, .. } = Plan::random(dice);
     if dice.chance(0.4) {
         return calm;
@@ -105,6 +114,8 @@ impl Run {
             outage,
             stewards,
             mix,
+            disk_numbers: [0; NODES],
+            gone: Nodes::new(),
             disasters: 0,
         })
     }
@@ -145,6 +156,10 @@ impl Run {
         self.outage.damaged.retain(|node, _| !self.seats.has_taken_back(&self.world, *node));
         self.ledger.collect(&mut self.world, &self.seats)?;
         self.followers.iter_mut().try_for_each(|one| one.collect(&mut self.world, &mut self.ledger))
+    }
+
+    fn start_present(&mut self) {
+        self.present().into_iter().for_each(|node| self.world.start(node));
     }
 
     /// The nodes that are not away, whether or not they run.

@@ -28,6 +28,7 @@ fn revoke(bidder: &SecretKey) -> Change {
 impl Owner {
     pub fn found(world: &mut World, user: usize) -> Result<Self, Failure> {
         let (app, bidder) = (world.app_under(Prefix::default()), world.new_key());
+        world.issue_ticket(&app, 100, u64::MAX);
         world.save(user, app.ns, &app.owner, app.creation())?;
         world.save(user, app.ns, &app.owner, grant(&bidder))?;
         Ok(Self { app, bidder, revoked: Vec::new() })

@@ -64,9 +64,14 @@ impl Run {
         // Work that an earlier call began is then at any of its steps.
         let pause = self.dice.scale(ms(1), ms(30));
         self.wait(pause)?;
-        match self.dice.below(8) {
+        match self.dice.below(9) {
             0 | 1 => return Ok(false),
             2 | 3 => self.restart(&[node]),
+            5 if self.world.is_running(node) => {
+                // Its process dies in the middle of one of its next changes to the disk.
+                self.world.hosts[node].may_stop = true;
+                self.world.hosts[node].memory.crash_after(self.dice.within(0..=12) as u32);
+            }
             4 => {
                 self.stewards.struck.insert(node);
                 self.strike_one(node)?;
@@ -107,19 +112,27 @@ impl Run {
         if self.dice.chance(0.5) {
             self.vouch();
         }
-        if self.stalled().is_empty() || self.plan(Vec::new())?.is_err() {
+        let lost = self.dice.shuffled(0..NODES)[..self.dice.weighted(&[(0, 8), (1, 1), (2, 1)])].to_vec();
+        if self.stalled().is_empty() || self.amid_faults(|run| run.plan(lost, Vec::new()))?.is_err() {
             return Ok(());
         }
         for _ in 0..self.dice.weighted(&[(0, 1), (1, 6), (3, 3)]) {
             self.live(1)?;
-            self.stewards.hazard = self.dice.pick(&[0.0, 0.03, 0.1, 0.3]);
-            let applied = self.apply(self.stewards.plans.len() - 1)?;
-            self.stewards.hazard = 0.0;
-            if applied.is_ok() {
+            if self.amid_faults(|run| run.apply(run.stewards.plans.len() - 1))?.is_ok() {
                 break;
             }
         }
         Ok(())
+    }
+
+    fn amid_faults<T>(&mut self, work: impl FnOnce(&mut Self) -> Result<T, Failure>) -> Result<T, Failure> {
+        self.stewards.hazard = self.dice.pick(&[0.0, 0.03, 0.1, 0.3]);
+        let result = work(self)?;
+        self.stewards.hazard = 0.0;
+        let doomed = Vec::from_iter((0..NODES).filter(|node| self.world.hosts[*node].may_stop));
+        self.restart(&doomed);
+        doomed.into_iter().for_each(|node| self.world.hosts[node].may_stop = false);
+        Ok(result)
     }
 
     /// With no more faults, one decree must bring every committee back. A second may give up a committee that the plan
@@ -142,7 +155,7 @@ impl Run {
             } else if is_forced {
                 mark("sim.committee_is_given_up");
             }
-            let planned = self.plan(replace)?;
+            let planned = self.plan(Vec::new(), replace)?;
             if matches!(planned, Err(Error::NothingLost | Error::RosterSilent)) && !is_forced {
                 continue;
             }
@@ -158,17 +171,15 @@ impl Run {
         }
     }
 
-    /// Repeats any plan that was once applied, which must do no harm.
-    pub(super) fn repeat_a_plan(&mut self) -> Verdict {
-        let has_begun = |at: &usize| self.ledger.begun.contains(self.stewards.plans[*at].0.plan.decree());
-        match self.dice.shuffled((0..self.stewards.plans.len()).filter(has_begun)).pop() {
-            Some(at) => self.apply(at).map(drop),
-            None => Ok(()),
-        }
-    }
-
-    fn start_present(&mut self) {
-        self.present().into_iter().for_each(|node| self.world.start(node));
+    /// Applies one of the plans whose decrees pass `test`, which must do no harm however old it is.
+    pub(super) fn reapply(&mut self, test: impl Fn(&Decree) -> bool) -> Verdict {
+        let plans =
+            (0..self.stewards.plans.len()).filter(|at| test(self.stewards.plans[*at].0.plan.decree()));
+        let Some(at) = self.dice.shuffled(plans).pop() else { return Ok(()) };
+        let hazard = std::mem::take(&mut self.stewards.hazard);
+        _ = self.apply(at)?;
+        self.stewards.hazard = hazard;
+        Ok(())
     }
 
     fn stalled(&self) -> Vec<Prefix> {
@@ -206,7 +217,7 @@ impl Run {
     }
 
     /// Gives the plan some of the old backups, and fresh ones of all nodes or only of those that it asks for.
-    fn plan(&mut self, replace: Vec<Prefix>) -> Result<Result<(), Error>, Failure> {
+    fn plan(&mut self, lost: Vec<usize>, mut replace: Vec<Prefix>) -> Result<Result<(), Error>, Failure> {
         let chance = self.dice.pick(&[0.0, 0.3, 1.0]);
         let mut files =
             Vec::from_iter(self.stewards.files.iter().filter(|_| self.dice.chance(chance)).cloned());
@@ -219,7 +230,7 @@ impl Run {
             }
             let inputs = PlanInputs {
                 backups: files.iter().map(|file| file.kwb.clone()).collect(),
-                lost: Vec::new(),
+                lost: lost.clone(),
                 replace: replace.clone(),
                 earlier: self.stewards.plans.iter().map(|(signed, _)| signed.plan.proof()).collect(),
             };
@@ -227,6 +238,11 @@ impl Run {
             wanted = match self.plan_recovery(inputs)? {
                 Err(Error::NeedsBackups(nodes)) if tries < TRIES => {
                     nodes_of(&self.world, nodes.0.into_iter().map(|(key, _)| key))
+                }
+                // A child whose birth no node has on record goes with its parent.
+                Err(Error::NoSuchCommittee(child)) if replace.iter().any(|other| other.is_above(&child)) => {
+                    replace.retain(|prefix| *prefix != child);
+                    Nodes::new()
                 }
                 Err(error @ (Error::Backup { .. } | Error::Conflict { .. } | Error::Decrees(_))) => {
                     return Err(Failure::Tool(format!("honest backups make no plan: {error}")));
@@ -257,9 +273,10 @@ impl Run {
     }
 
     fn apply(&mut self, at: usize) -> Result<Result<(), Error>, Failure> {
-        self.stewards.applying = Some(at);
-        self.stewards.struck.clear();
+        let outer = self.stewards.applying.replace(at);
+        self.stewards.struck.retain(|_| outer.is_some());
         let applied = self.apply_plan(&self.stewards.plans[at].0.clone())?;
+        self.stewards.applying = outer;
         let is_over = match &applied {
             Ok(applied) => applied.unfinished.0.is_empty(),
             Err(error) => matches!(error, Error::PlanAgain(_)),

@@ -12,6 +12,8 @@ pub struct Committee {
     pub members: Nodes,
     /// Those, and any others that it is moving from or to.
     pub sets: BTreeSet<Nodes>,
+    /// Whether all its members have been seen with its data. A new committee may lose its majority before that.
+    pub is_established: bool,
 }
 
 #[derive(Clone, Default)]
@@ -46,7 +48,7 @@ pub fn era_at(decrees: &[Decree], prefix: &Prefix) -> Era {
 impl Committee {
     /// Whether it has a majority without `lost`, at every step of any move.
     pub fn survives(&self, lost: &Nodes) -> bool {
-        self.sets.iter().all(|set| is_most(&(set - lost), set))
+        self.is_established && self.sets.iter().all(|set| is_most(&(set - lost), set))
     }
 }
 
@@ -62,6 +64,10 @@ impl Seats {
             let sets =
                 [&one.members, &one.outgoing, &one.aim].map(|keys| nodes_of(world, keys.iter().copied()));
             self.see(prefix_of(&one), one.generation, sets);
+            let is_everywhere =
+                one.leads && one.members.iter().all(|key| one.stored.get(key).is_some_and(|at| *at > 0));
+            let known = self.living.get_mut(&prefix_of(&one)).expect("it has just been seen");
+            known.is_established |= is_everywhere && known.generation == one.generation;
         }
         self.living.retain(|prefix, one| era_of(one.generation) >= era_at(begun, prefix));
     }
@@ -70,7 +76,12 @@ impl Seats {
     fn see<const N: usize>(&mut self, prefix: Prefix, generation: u64, sets: [Nodes; N]) {
         let known = self.living.entry(prefix).or_default();
         if generation > known.generation || known.members.is_empty() {
-            *known = Committee { generation, members: sets[0].clone(), sets: BTreeSet::new() };
+            *known = Committee {
+                generation,
+                members: sets[0].clone(),
+                sets: BTreeSet::new(),
+                is_established: known.is_established && era_of(generation) == era_of(known.generation),
+            };
         }
         for set in sets.into_iter().filter(|set| !set.is_empty()) {
             known.sets.extend((generation == known.generation).then(|| set.clone()));

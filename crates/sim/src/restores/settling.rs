@@ -1,8 +1,9 @@
 //! The end of a round: the network comes back to health, and is held to what it must have kept.
 
 use super::copies::{Copy, change_in};
+use super::disasters::Outage;
 use super::seats::{nodes_of, prefix_of, replicas_of};
-use super::{NODES, Run, Verdict};
+use super::{NODES, Nodes, Run, Verdict};
 use crate::dice::ms;
 use crate::script::App;
 use crate::world::{Failure, PATIENCE, World};
@@ -10,6 +11,8 @@ use keelway_core::ReplicaStatus;
 use keelway_format::{Change, Entry, era_of};
 use keelway_marks::mark;
 use keelway_protocol::{Answer, Question};
+use keelway_roster::{Record, Standing};
+use std::collections::BTreeSet;
 
 /// How often each namespace is tried through each node. A try may take 8 s.
 const TRIES: usize = 6;
@@ -18,31 +21,56 @@ impl Run {
     pub(super) fn settle(&mut self) -> Verdict {
         self.world.tell("the operators see it through");
         self.recover()?;
-        if !self.outage.away.is_empty() {
+        let mut late = &self.outage.away - &self.gone;
+        if self.gone.len() + late.len() <= (NODES - self.world.plan.members()) / 2 && self.dice.chance(0.3) {
+            late.iter().for_each(|node| self.world.cut_power(*node));
+            self.gone.append(&mut late);
+        }
+        self.retire_gone()?;
+        if !late.is_empty() {
             self.tend_all()?;
-            self.serve(&Vec::from_iter(self.present().into_iter().map(Some)))?;
+            self.serve()?;
             mark("sim.nodes_return_late");
-            self.bring_back(&self.outage.away.clone());
+            self.bring_back(&late);
             self.live(4)?;
             self.recover()?;
         }
         if self.dice.chance(0.3) {
-            self.repeat_a_plan()?;
+            let begun = self.ledger.begun.clone();
+            self.reapply(|decree| begun.contains(decree))?;
         }
         self.tend_all()?;
-        self.serve(&Vec::from_iter((0..NODES).map(Some).chain([None])))?;
+        self.serve()?;
         self.world.insist("every committee is whole", |world| is_whole(world))?;
         self.wait(ms(0))?;
         let apps =
             Vec::from_iter(self.owners.iter().map(|owner| &owner.app).chain([&self.world.roster]).cloned());
         apps.iter().try_for_each(|app| self.audit(app))?;
         self.await_followers()?;
-        self.outage = Default::default();
+        self.await_rosters()?;
+        self.world.await_quiet()?;
+        self.outage = Outage { away: self.gone.clone(), ..Outage::default() };
         Ok(())
     }
 
-    /// Each namespace must come to save a write through each of these nodes. None stands for the veteran.
-    fn serve(&mut self, ways: &[Option<usize>]) -> Verdict {
+    /// A recovered roster may have lost an earlier retirement.
+    fn retire_gone(&mut self) -> Verdict {
+        for node in self.gone.clone() {
+            mark("sim.lost_node_is_retired");
+            let action = Record::Standing(self.world.key_of(node), Standing::Retired).action();
+            let (user, operator) =
+                (self.world.user(&self.present(), false), self.world.operator_keys[node].clone());
+            self.world.save(user, self.world.network, &operator, action)?;
+            self.world.dismiss(user);
+        }
+        Ok(())
+    }
+
+    /// Each namespace must come to save a write through each node that is present, and through the veteran.
+    fn serve(&mut self) -> Verdict {
+        // The veteran may be among the nodes that are away, with a majority that runs on.
+        let is_reached = !self.outage.away.iter().any(|node| self.world.is_running(*node));
+        let ways = Vec::from_iter(self.present().into_iter().map(Some).chain(is_reached.then_some(None)));
         self.ledger.served.clear();
         let mut wanted =
             Vec::from_iter((0..self.owners.len()).flat_map(|at| ways.iter().map(move |via| (at, *via))));
@@ -63,7 +91,7 @@ impl Run {
 
     /// Reads the whole log through one node, and demands the same on every member's disk.
     fn audit(&mut self, app: &App) -> Verdict {
-        let (user, ns) = (self.world.user(&[self.dice.below(NODES)], false), app.ns);
+        let (user, ns) = (self.world.user(&[self.dice.pick(&self.present())], false), app.ns);
         let Ok(Answer::Head(head)) = self.world.ask(user, app, Question::Head, PATIENCE)? else {
             return Err(self.world.stuck(&format!("{ns:?} has no head")));
         };
@@ -83,7 +111,10 @@ impl Run {
             Change::Trim { floor } => Some(entry.seq.min(*floor)),
             _ => None,
         };
-        if floor != log.iter().filter_map(trim).fold(1, u64::max) {
+        let trimmed = log.iter().filter_map(trim).fold(1, u64::max);
+        let has_retention =
+            log.iter().filter_map(change_in).any(|change| matches!(change, Change::SetRetention(_)));
+        if floor < trimmed || floor > trimmed && !has_retention {
             return fail(floor, "is the first that can be read, which is not what the log's trims say");
         }
         let (ledger, committee) = (&self.ledger, self.seats.owner(ns));
@@ -91,6 +122,17 @@ impl Run {
             let led = world.leader(committee).and_then(|leader| world.replica(leader, committee));
             let holds = |node| ledger.is_held_by(ns, &Copy::on(world, node, ns));
             led.is_some_and(|led| nodes_of(world, led.members).into_iter().all(holds))
+        })
+    }
+
+    /// A node that has no seat and no client may not hear that the roster has grown, so only the members are held to it.
+    fn await_rosters(&mut self) -> Verdict {
+        let size = self.ledger.last(self.world.network, self.ledger.era(self.world.network));
+        let seated = Nodes::from_iter(self.seats.living.values().flat_map(|one| one.members.clone()));
+        self.world.insist("every member has the same copy of the roster", |world| {
+            let copies = seated.iter().filter_map(|node| world.status(*node));
+            let copies = BTreeSet::from_iter(copies.map(|status| (status.roster_size, status.roster_root)));
+            copies.len() == 1 && copies.iter().all(|(known, _)| *known >= size)
         })
     }
 
