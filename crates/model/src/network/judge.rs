@@ -63,6 +63,9 @@ impl Bounds {
         let is_forgotten =
             || state.all().any(|(h, one)| one.is_forgotten && (h == g || state.descends(g, h)));
         match state.replaced_by(g) {
+            _ if is_excused && state.signed().any(|(d, one)| one.is_ready && state.replaces(d, g)) => {
+                Verdict::Excused
+            }
             None if quorum.len == group.len => Verdict::Fine,
             _ if is_excused => Verdict::Excused,
             None => Verdict::Broken(Broken::CommittedEntriesAreLost),
