@@ -97,3 +97,17 @@ def test_what_one_client_makes_serves_every_other(network: Network, connect: Con
     receipt = network.home / "receipt"
     receipt.write_bytes(bytes.fromhex(named["receipt"]))
     assert network.cli("verify", str(receipt), "--network", network.id)[0]["seq"] == 3
+
+
+def test_names_that_one_writer_ordered_are_read_and_verified_by_all(network: Network, connect: Connect) -> None:
+    client, writer = connect(), connect(language="typescript")
+    ns = client.create()
+    names, payloads = ["a", "b", "c", "d"], numbered(0, 4)
+    assert fate(client.write(ns, payloads[1], id="b")) == 2
+    writer.call("append", ns, data=payloads, ids=names)
+    assert writer.flush() == [3, 2, 4, 5]
+    assert client.read(ns) == network.log(ns)
+    assert fate(client.write(ns, payloads[3], id="d")) == 5
+    export = str(network.home / f"{ns}.export")
+    network.cli("export", ns, "--out", export)
+    network.cli("verify", export)

@@ -6,7 +6,6 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 
 | Bug | Scripts |
 |---|---|
-| [A copy of a TypeScript writer's write can pass an earlier one](copied-write-passes-earlier.md) | `copied-write-passes-earlier` |
 | [A client with two URLs, of which one stays down, is not told that a restore has shortened its log](dead-second-url-hides-restore.md) | `dead-second-url-hides-restore` |
 | [Deleted namespaces keep their own committees](deleted-keep-seats.md) | `deleted-keep-seats` |
 | [A full member that misses a deletion is left behind](full-member-misses-deletion.md) | `full-member-misses-deletion` |
@@ -26,7 +25,6 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [One backup with the longest log stopped a committee until it was confirmed](longest-copy-waits-for-confirming.md) |  |
 | [Handovers of a lost history erased a restored committee](lost-charter-erases-restored-committee.md) | `lost-charter-erases-restored-committee`, `gateway-keeps-lost-child`, `lost-grandchild-takes-namespaces`, `second-restore-leaps-short` |
 | [A very long invitation of 0.2.0 was read as one of 0.3.0](old-long-invitation.md) | `old-long-invitation`, `old-use-lost-at-upgrade`, `old-use-splits-members`, `old-use-via-0.3.0-stalls`, `old-use-split-by-0.3.0` |
-| [Another process's write under the same name lets an ordered write pass an earlier one](two-writers-cross-names.md) | `two-writers-cross-names` |
 | [An old secret key or a mistyped key can pass for a public one](wrong-key-passes.md) |  |
 
 ## Fixed
@@ -34,6 +32,7 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | Bug | Scripts |
 |---|---|
 | [With one member down, writes filled another's disk until it exited](absent-member-counts-as-room.md) | `absent-member-counts-as-room`, `slow-member-fills-neighbours-disk` |
+| [A copy of a TypeScript writer's write can pass an earlier one](copied-write-passes-earlier.md) | `copied-write-passes-earlier` |
 | [One operator could take a namespace for itself](operator-takes-namespace.md) | `operator-takes-namespace` |
 | [A cursor passed entries that only reached a pipe](cursor-passes-dead-consumer.md) | `cursor-passes-dead-consumer` |
 | [The example auction told its bidders things that were not so](auction-page-misleads.md) |  |
@@ -310,6 +309,7 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [Two readers that saved under one name erased each other's places](two-readers-undo-saves.md) | `two-readers-undo-saves`, `killed-saver-stalls-restart` |
 | [A repair filled two small disks in turn for ever, though a node with room was at hand](two-small-disks-starve-repair.md) | `two-small-disks-starve-repair` |
 | [Two operators who asked `ok-to-stop` at once were both told yes](two-told-ok-to-stop.md) |  |
+| [Another process's write under the same name lets an ordered write pass an earlier one](two-writers-cross-names.md) | `two-writers-cross-names` |
 | [TypeScript left a node that was delivering pages](typescript-leaves-busy-node.md) | `typescript-leaves-busy-node` |
 | [A TypeScript client stayed with a gateway that ignored a ping and went on declining](typescript-stays-with-declining-gateway.md) |  |
 | [A node that knew an undone move made `ok-to-stop` say yes for a needed member](undone-move-fools-ok-to-stop.md) | `undone-move-fools-ok-to-stop` |

@@ -8,7 +8,7 @@ use crate::digest::{Digest, Logged, WriteDigest};
 use crate::policy::Policy;
 use crate::readers::Readers;
 use crate::violation::Breach;
-use keelway_format::{NsId, Seq, Time, check_writes};
+use keelway_format::{NsId, Predecessor, Seq, Time, WriteId, check_writes};
 
 /// What is kept of each entry until its log ends.
 #[derive(Clone, Copy)]
@@ -42,8 +42,10 @@ pub struct LogCheck<'a> {
     policy: Policy,
     readers: Readers<'a>,
     entries: Vec<Kept>,
-    /// Each entry that names a predecessor, with the predecessor's identity.
-    afters: Vec<(Seq, Digest)>,
+    /// Each entry that names a predecessor, with the predecessor's identity and signing.
+    afters: Vec<(Seq, Digest, Option<u64>)>,
+    /// The nonce of each entry that has one.
+    signings: std::collections::BTreeMap<Seq, u64>,
     /// Each place where numbers were skipped: the one expected, and the one that came.
     holes: Vec<(Seq, Seq)>,
     size: Seq,
@@ -61,6 +63,7 @@ impl<'a> LogCheck<'a> {
             readers: Readers::new(claims.readings),
             entries: Vec::new(),
             afters: Vec::new(),
+            signings: Default::default(),
             holes: Vec::new(),
             size: 0,
             time: Time(0),
@@ -94,9 +97,11 @@ impl<'a> LogCheck<'a> {
         if let Some(expected) = body.expect_seq.filter(|expected| *expected != seq) {
             flag(Breach::UnexpectedSeq { seq, expected });
         }
-        if let Some(after) = body.after {
-            self.afters.push((seq, Digest::of_identity(after.fingerprint(entry.write.author()))));
+        let identity_of = |id: WriteId| Digest::of_identity(id.fingerprint(entry.write.author()));
+        if let Some(Predecessor { id, signing }) = body.order.predecessor() {
+            self.afters.push((seq, identity_of(id), signing));
         }
+        self.signings.extend(body.order.nonce().map(|nonce| (seq, nonce)));
         let WriteDigest { bytes, identity, content, .. } = WriteDigest::of(&entry.write);
         let stranger = self.claims.strangers && !self.claims.has(bytes);
         if stranger && check_writes([&entry.write].into_iter())[0].is_err() {
@@ -140,9 +145,12 @@ impl<'a> LogCheck<'a> {
         for pair in identities.windows(2).filter(|pair| pair[0].0 == pair[1].0) {
             flag(Breach::Doubled { first: pair[0].1, second: pair[1].1 });
         }
-        for (seq, after) in self.afters {
+        for (seq, after, signing) in self.afters {
             let in_order = match with_key(&identities, |id| id.0, after).first() {
-                Some((_, predecessor)) => *predecessor < seq,
+                Some((_, predecessor)) => {
+                    *predecessor < seq
+                        && signing.is_none_or(|nonce| self.signings.get(predecessor) == Some(&nonce))
+                }
                 None => self.holes.first().is_some_and(|(trimmed, _)| *trimmed < seq),
             };
             if !in_order {

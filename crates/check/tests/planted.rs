@@ -271,7 +271,7 @@ fn two_writes_acknowledged_with_one_number() {
 fn a_write_ahead_of_the_one_it_must_follow() {
     let mut h = History::new();
     let first = h.send(1, Action::data("120"));
-    let second = Body { after: Some(first.body.id), ..h.body(Action::data("130")) }.sign(&key(1));
+    let second = Body { order: Order::After(first.body.id), ..h.body(Action::data("130")) }.sign(&key(1));
     h.record.sent(&second);
     h.land(&second);
     h.land(&first);

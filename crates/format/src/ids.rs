@@ -127,6 +127,7 @@ pub(crate) enum Domain {
     Weights = 15,
     Ticket = 16,
     Move = 17,
+    Signing = 20,
     Call = 24,
     Answer = 25,
 }

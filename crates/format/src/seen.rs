@@ -31,6 +31,13 @@ pub struct Seen {
     pub content: [u8; 24],
 }
 
+impl Seen {
+    /// Whether this is filed for one signing of an ID, beside what is filed for the ID itself. It has no content.
+    pub fn is_signing(&self) -> bool {
+        self.content == [0; 24]
+    }
+}
+
 impl WriteId {
     pub fn key(&self, author: Author) -> IdKey {
         IdKey { bucket: self.bucket(), fingerprint: self.fingerprint(author) }
@@ -44,6 +51,14 @@ impl WriteId {
 impl Hashed {
     pub fn id_key(&self) -> IdKey {
         IdKey { bucket: self.body.id.bucket(), fingerprint: self.fingerprint }
+    }
+
+    /// What is filed of this write once it is entry `seq`: its ID, and its signing if a later write can name that.
+    pub fn rows_at(&self, seq: Seq) -> impl Iterator<Item = (IdKey, Seen)> + use<> {
+        let key = self.id_key();
+        let signing =
+            self.body.order.nonce().map(|nonce| (key.of_signing(nonce), Seen { seq, content: [0; 24] }));
+        std::iter::once((key, self.seen_at(seq))).chain(signing)
     }
 
     pub fn seen_at(&self, seq: Seq) -> Seen {

@@ -3,6 +3,7 @@
 use crate::ids::{Domain, Hash, NsId, PublicKey, Seq, Time};
 use crate::invitation::Invitation;
 use crate::limits;
+use crate::order::Order;
 use crate::outcome::Refusal;
 use crate::policy::{Change, FirstPolicy, Owners};
 use crate::seen::IdKey;
@@ -22,8 +23,7 @@ pub struct Write {
 pub struct Body {
     pub ns: NsId,
     pub id: WriteId,
-    /// An earlier write by the same author, which must be in the log first.
-    pub after: Option<WriteId>,
+    pub order: Order,
     /// The only number that this write may take.
     pub expect_seq: Option<Seq>,
     pub action: Action,
@@ -153,7 +153,7 @@ impl Action {
 
 impl Body {
     pub fn new(ns: NsId, id: WriteId, action: Action) -> Self {
-        Self { ns, id, after: None, expect_seq: None, action }
+        Self { ns, id, order: Order::Free, expect_seq: None, action }
     }
 
     /// What `author` signs.
@@ -162,8 +162,8 @@ impl Body {
     }
 
     fn digest_of(&self, author: Author, content: Hash) -> Hash {
-        let Self { ns, id, after, expect_seq, action } = self;
-        Hash::of(Domain::Body, &(ns, author, id, after, expect_seq, content, action.invitation()))
+        let Self { ns, id, order, expect_seq, action } = self;
+        Hash::of(Domain::Body, &(ns, author, id, order, expect_seq, content, action.invitation()))
     }
 
     pub fn sign(self, key: &SecretKey) -> Write {
@@ -332,7 +332,7 @@ impl Hashed {
             Some((first, _)) if !keelway_marks::rule("owners-are-one-author") => Author::Key(first),
             _ => author,
         };
-        let after = write.body.after.map(|id| id.key(author));
+        let after = write.body.order.predecessor().map(|before| before.key(author));
         Self { fingerprint: write.body.id.fingerprint(identity), after, write, content, digest, hash }
     }
 

@@ -324,7 +324,7 @@ impl Gateway {
         let route = self.routes.of(open.committee);
         let kind = match &open.ask.what {
             What::Query(_) => Kind::Query,
-            What::Write(write) if write.body.after.is_some() => Kind::Ordered,
+            What::Write(write) if write.after.is_some() => Kind::Ordered,
             What::Write(_) if open.has_pass || open.ask.bytes >= self.limits.large_write_bytes => Kind::Apart,
             What::Write(_) => Kind::Write,
         };

@@ -7,7 +7,8 @@
 use crate::policy::Policy;
 use crate::rights;
 use keelway_format::{
-    Action, Hashed, NotYet, NsId, Refusal, Seen, Seq, Signers, Time, Verdict, Write, WriteId, limits,
+    Action, Hashed, NotYet, NsId, Predecessor, Refusal, Seen, Seq, Signers, Time, Verdict, Write, WriteId,
+    limits,
 };
 use keelway_marks::{mark, rule};
 
@@ -16,7 +17,7 @@ use keelway_marks::{mark, rule};
 pub struct Known {
     /// The entry under the write's own [`Hashed::id_key`].
     pub own: Option<Seen>,
-    /// Whether the write that `after` names is saved. True if it names none.
+    /// Whether the predecessor that the write names is saved. True if it names none.
     pub predecessor: bool,
 }
 
@@ -104,14 +105,16 @@ impl Before<'_> {
     /// Rules on the conditions that the write sets itself: its number, deadline and predecessor.
     fn rule_on_turn(self, write: &Write, time: Time, predecessor: bool) -> rights::Ruling {
         let (body, last) = (&write.body, self.size);
-        let awaited = body.after.filter(|_| !predecessor);
+        let awaited = body.order.predecessor().filter(|_| !predecessor);
         if body.expect_seq.is_some_and(|seq| seq <= last) {
             return Err(Refusal::SeqPassed { last });
         }
         if body.id.deadline() < time {
             return Err(Refusal::Expired { now: time });
         }
-        if matches!(awaited, Some(WriteId::Auto { deadline, .. }) if deadline < time) {
+        // The ID of a signing that is missing may be saved by another, so its passing says nothing of the writer's order.
+        if matches!(awaited, Some(Predecessor { id: WriteId::Auto { deadline, .. }, signing: None }) if deadline < time)
+        {
             mark("log.predecessor-lost");
             return Err(Refusal::PredecessorLost);
         }

@@ -124,9 +124,10 @@ impl Replay {
     pub fn step(&mut self, entry: &Prepared) -> Result<(), BadEntry> {
         self.check(entry).map_err(|fault| BadEntry { seq: entry.seq, fault })?;
         let Prepared { seq, write, leaf, .. } = entry;
-        let IdKey { bucket, fingerprint } = write.id_key();
-        let ids = bucket.map_or(&mut self.named, |bucket| self.automatic.entry(bucket).or_default());
-        ids.insert(fingerprint, *seq);
+        for (IdKey { bucket, fingerprint }, _) in write.rows_at(*seq) {
+            let ids = bucket.map_or(&mut self.named, |bucket| self.automatic.entry(bucket).or_default());
+            ids.insert(fingerprint, *seq);
+        }
         if write.body.action.is_policy() {
             self.old_policy_hash = next_policy_hash(&self.old_policy_hash, leaf);
         }
@@ -196,7 +197,8 @@ impl Replay {
             return Err(Fault::Duplicate { of });
         }
         let seen = write.after.is_none_or(|key| self.find(key).is_some());
-        let unseen = !seen && write.body.after.is_some_and(|id| self.may_have_missed(id));
+        let unseen =
+            !seen && write.body.order.predecessor().is_some_and(|before| self.may_have_missed(before.id));
         self.unseen_predecessors += u64::from(unseen);
         let before = Before { network: self.network, size: seq - 1, policy: self.policy.as_deref() };
         let as_judged = Self::seems_expired(entry).then(|| write.never_expiring());

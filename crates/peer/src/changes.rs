@@ -23,5 +23,7 @@ pub fn is_long_list(write: &Write) -> bool {
 
 /// Whether the right signers would make it urgent: it is a change that waits for no other write, and no bulk grant.
 pub fn may_be_urgent(write: &Write) -> bool {
-    change(write).is_some() && write.body.after.is_none() && (is_revocation(write) || !is_long_list(write))
+    change(write).is_some()
+        && write.body.order.predecessor().is_none()
+        && (is_revocation(write) || !is_long_list(write))
 }

@@ -48,7 +48,7 @@ impl Drafted {
         // A printed automatic ID brings its own deadline, which signing again cannot move.
         let good_for = if id.deadline() == deadline { lifetime } else { Duration::ZERO };
         self.given = Some((id, good_for));
-        Ok(Body { ns, id, after, expect_seq, action: action.clone() })
+        Ok(Body { ns, id, order: after.into(), expect_seq, action: action.clone() })
     }
 
     /// Takes note that the committee has certified the deadline as past, and returns whether that came

@@ -1,48 +1,52 @@
 /**
  * The writes that an ordered writer left unsaved, for when they are submitted again.
  *
- * A write behind a name may have been kept in order only by its lane, since that name may be saved already.
- * Sent alone it could pass earlier writes, so those are saved first.
+ * A write behind a repeated name can land only as its spare, which may be sent once all earlier writes are saved.
+ * So it goes through a lane again, behind them.
  */
 
 import type { Signer } from "./format/write.js";
-import type { Outcome, Written } from "./outcome.js";
+import type { Lane, OpenWrite } from "./lane.js";
+import type { Written } from "./outcome.js";
 
 const MISSING = { outcome: "not_yet", reason: "predecessor_missing" } as const;
 
 export class Backlog {
   /** How many writes, from the first, are known to be saved. */
   private saved = 0;
-  /** The outcome of the next one, while it is being sent. */
-  private sending: Promise<Outcome> | undefined;
+  /** The latest sending, with the outcomes of the writes from `from` on. Calls that overlap share it. */
+  private run: { lane: Lane; from: number; outcomes: Promise<Written>[] } | undefined;
 
-  /** A write has no bytes until its signer has answered. */
-  constructor(private readonly writes: { signed: { bytes: Uint8Array } | undefined }[]) {}
+  constructor(
+    private readonly writes: Pick<OpenWrite, "signed" | "spare">[],
+    private readonly newLane: () => Lane,
+  ) {}
 
-  /**
-   * Saves the first `count` writes in order, and gives nothing if it does. Otherwise it gives the outcome of the
-   * write behind them. `send` must end by `giveUpAt`.
-   */
-  async save(
-    count: number,
+  /** Sends the write `at`, behind all earlier ones that are not known to be saved. `send` must end by `giveUpAt`. */
+  async send(
+    at: number,
     giveUpAt: number,
-    send: (bytes: Uint8Array) => Promise<Written>,
-  ): Promise<Outcome | undefined> {
-    while (this.saved < count) {
-      const [{ signed }, isOwn] = [this.writes[this.saved]!, !this.sending];
+    send: (bytes: Uint8Array, left: Pick<OpenWrite, "lane" | "spare">, isAsked: boolean) => Promise<Written>,
+  ): Promise<Written> {
+    if (at < this.saved) return send(this.writes[at]!.signed!.bytes, { lane: this.newLane() }, true);
+    const isOwn = !this.run || this.run.lane.broken !== undefined;
+    if (isOwn) this.run = { lane: this.newLane(), from: this.saved, outcomes: [] };
+    const { lane, from, outcomes } = this.run!;
+    for (let next = from + outcomes.length; next <= at; next++) {
+      // A write has no bytes until its signer has answered.
+      const { signed, spare } = this.writes[next]!;
       if (!signed) return MISSING;
-      this.sending ??= send(signed.bytes).then((written) => {
-        this.sending = undefined;
-        if (written.outcome === "saved") this.saved++;
-        return written;
-      });
-      const earlier = await this.sending;
-      if (earlier.outcome === "refused" || earlier.outcome === "not_yet") return MISSING;
-      // Another call's sending may have had less time.
-      if (earlier.outcome === "unknown" && (isOwn || performance.now() >= giveUpAt))
-        return { outcome: "unknown", reason: earlier.reason };
+      const sending = send(signed.bytes, { lane, spare }, next === at);
+      const count = (written: Written) => {
+        if (written.outcome === "saved" && this.saved === next) this.saved++;
+      };
+      sending.then(count, () => undefined);
+      outcomes.push(sending);
     }
-    return undefined;
+    const written = await outcomes[at - from]!;
+    // Another call's sending may have had less time.
+    const mayRetry = written.outcome === "unknown" && !isOwn && lane.broken && performance.now() < giveUpAt;
+    return mayRetry ? this.send(at, giveUpAt, send) : written;
   }
 }
 

@@ -10,7 +10,7 @@ import { LIMITS, type NodeInfo, type Role, ROLES } from "./format/types.js";
 import { checkId, namespaceId, type Signer, split } from "./format/write.js";
 import type { Span } from "./feed.js";
 import { checkPublic, parseInvitation, parseTicket, parseToken } from "./key.js";
-import { type Draft, Lane } from "./lane.js";
+import type { Draft, Lane } from "./lane.js";
 import type { Status } from "./link.js";
 import { ReadError, saved, type Written } from "./outcome.js";
 import type { Access } from "./queries.js";
@@ -164,7 +164,7 @@ export class Client {
 
   /** Opens a pipeline of ordered writes. An invitation rides with them until one is saved. */
   writer(ns: string, options: Omit<WriteOptions, "id" | "expectSeq"> & { invitation?: string } = {}): Writer {
-    const [target, lane] = [this.id(ns), new Lane(this.session.link)];
+    const [target, lane] = [this.id(ns), this.session.writes.lane(true)];
     const { key, lifetimeMs, timeoutMs } = options;
     return new Writer(
       (data, id, invitation) =>

@@ -1,19 +1,20 @@
 /**
  * Writes that must land in order. A lone write is a lane of one.
  *
- * Each names the one before it as `after`, so the committee keeps the order whatever the network does.
+ * Each names the one before it, so the committee keeps the order whatever the network does.
  * Sending in order only saves time: once one write is turned away, so are all those behind it, and the
  * lane lets those answers drain before it goes back and sends them again.
  *
- * That holds only if the ID before it is new. A name that was saved earlier is a link to nothing, so a write
- * behind a name goes ahead only once it is certified to be unused. Otherwise it waits until it is first.
- * In the same way it enters the outbox only after all those before it, since the next run cannot see a hole.
+ * An ID that the caller gave may be saved by an earlier run, or by another holder of the key. So the write behind
+ * it names this very signing of it. If that signing turns out to be a repeat, it never lands, and nor do the bytes
+ * behind it. That write then waits until all before it are saved, and goes as its spare: the same write, signed
+ * with no predecessor.
  */
 
 import type { Turn } from "./backlog.js";
 import type { Moment } from "./clock.js";
 import type { Action, WriteId } from "./format/types.js";
-import { printId, type Signed, type Signer } from "./format/write.js";
+import type { Signed, Signer } from "./format/write.js";
 import type { Link } from "./link.js";
 import type { Doubt, Outcome, Written } from "./outcome.js";
 import { backoffMs, BULK_BYTES } from "./pace.js";
@@ -31,8 +32,6 @@ export interface Draft {
   lifetimeMs: number;
   /** The lifetime starts here, whenever the write is signed. */
   calledAt: Moment;
-  /** Whether a committee has certified, since the call, that nothing is saved under `id`. */
-  isNew?: boolean;
 }
 
 export interface OpenWrite {
@@ -48,14 +47,20 @@ export interface OpenWrite {
   readonly reject: (error: unknown) => void;
   tag: number;
   id: WriteId | undefined;
-  /** Whether an earlier open write of its lane has the same ID. */
-  isRepeat?: boolean;
-  /** Whether it can land only after all the open writes before it. */
-  isChained: boolean;
-  /** Present if it failed while only its lane kept it behind the writes before it. */
+  /** What tells this signing from others of its ID, if the next write must. */
+  nonce?: bigint | undefined;
+  /** The write whose very signing it waits for, if that is of this lane. */
+  before?: OpenWrite | undefined;
+  /** Signs or fetches its spare, which may be sent only when all the writes before it are saved. */
+  spare?: (() => Promise<Signed>) | undefined;
+  /** Whether the last answer said that the signing which it waits for is missing. */
+  wasEarly?: boolean;
+  /** Whether it was last sent after `before` and all earlier writes were saved. */
+  wasSentInTurn?: boolean;
+  /** Whether nothing but this lane keeps it in order, as with a write of 0.4.0 that follows a name. */
+  waitsForTurn?: boolean;
+  /** Present if it failed, and may need its spare when it is submitted again. */
   turn?: Turn;
-  /** A signed question about the ID that it follows, which is stored in front of it. */
-  question?: Uint8Array | undefined;
   /** Its outcome, if it was saved and waits to be reported after the writes before it. */
   held?: { outcome: Outcome; receipt: (() => Uint8Array) | undefined };
   /** Resolves once it is signed and, if there is an outbox, stored. */
@@ -99,8 +104,6 @@ export class Lane {
   last: OpenWrite | undefined;
   /** Sets it apart in the outbox. */
   readonly number = ++lanes;
-  /** The latest open write under each ID that a caller gave. */
-  private readonly names = new Map<string, OpenWrite>();
   /** The open writes again, since a set takes long to find its first member after many deletions. */
   private order: OpenWrite[] = [];
   private closedUpTo = 0;
@@ -109,7 +112,12 @@ export class Lane {
   private pause: { until: number; timer: ReturnType<typeof setTimeout> } | undefined;
   private tries = 0;
 
-  constructor(private readonly link: Link) {}
+  /** `release` must replace a write's bytes by its spare, and flush again. */
+  constructor(
+    private readonly link: Link,
+    readonly isWriters: boolean,
+    private readonly release: (write: OpenWrite) => void,
+  ) {}
 
   add(write: OpenWrite): void {
     this.open.add(write);
@@ -127,18 +135,8 @@ export class Lane {
     return this.order[this.closedUpTo];
   }
 
-  /** Makes a write that has its ID the one that the next will follow. */
-  append(write: OpenWrite): void {
-    this.last = write;
-    if (!hasGivenId(write)) return;
-    write.isRepeat = this.names.has(printId(write.id!));
-    this.names.set(printId(write.id!), write);
-  }
-
   remove(write: OpenWrite): void {
-    if (write.id && this.names.size > 0 && this.names.get(printId(write.id)) === write) {
-      this.names.delete(printId(write.id));
-    }
+    write.before = undefined;
     this.open.delete(write);
     if (this.last === write) this.last = undefined;
     if (this.open.size === 0) this.rewind();
@@ -157,7 +155,16 @@ export class Lane {
     for (; this.sentUpTo < this.unsent.length; this.sentUpTo++) {
       const write = this.unsent[this.sentUpTo]!;
       if (!this.open.has(write) || write.sentAt !== undefined || write.held) continue;
-      if (!write.isReady || !(write.isChained || write === this.first)) break;
+      if (!write.isReady) break;
+      const followsSaved = write.before?.held !== undefined;
+      const isFirst = write === this.first;
+      if (!isFirst && (write.waitsForTurn || (write.wasEarly && followsSaved))) break;
+      if (isFirst && write.wasEarly && write.spare) {
+        this.release(write);
+        break;
+      }
+      write.wasEarly = false;
+      write.wasSentInTurn = isFirst && followsSaved;
       const { bytes } = write.signed!;
       write.hasLeft = true;
       this.link.send({ kind: "write", tag: write.tag, write: bytes }, bytes.length >= BULK_BYTES);

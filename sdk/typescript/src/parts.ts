@@ -12,7 +12,7 @@ import { bytesToHex, concatBytes } from "@noble/hashes/utils.js";
 import { settledBy } from "./clock.js";
 import { decode } from "./format/codec.js";
 import { type Change, Write } from "./format/types.js";
-import { parseId, printId, sign, split } from "./format/write.js";
+import { FREE, parseId, printId, sign, split } from "./format/write.js";
 import { type Draft, NEVER_REACHED, NO_ENTRY } from "./lane.js";
 import type { Link } from "./link.js";
 import type { Written } from "./outcome.js";
@@ -68,7 +68,7 @@ export class Parts {
     const signPart = (part: number, expectSeq: number | null, change = changes[part]!) => {
       const deadline = this.writes.deadline(ns, { ...terms, lifetimeMs: terms.lifetimeMs * (part + 1) });
       const own = parseId(part === last ? id : `${id}/${part + 1}`, deadline);
-      return sign({ ns, id: own, after: null, expectSeq, action: { kind: "change", change } }, terms.key);
+      return sign({ ns, id: own, order: FREE, expectSeq, action: { kind: "change", change } }, terms.key);
     };
     const earlier = changes
       .slice(0, last)

@@ -4,9 +4,9 @@ import { bytesToHex } from "@noble/hashes/utils.js";
 import { decode } from "./format/codec.js";
 import { Write } from "./format/types.js";
 import { payloadOf, split } from "./format/write.js";
-import { Lane } from "./lane.js";
 import type { Written } from "./outcome.js";
 import type { Session } from "./session.js";
+import { unpackSpare } from "./spare.js";
 import type { Left, Outbox } from "./store.js";
 
 export interface Recovered {
@@ -25,30 +25,37 @@ function open(bytes: Uint8Array): Write[] {
 }
 
 export function recover(
-  { link, writes, parts }: Session,
+  { writes, parts }: Session,
   outbox: Outbox,
   all: Left[],
   timeoutMs: number,
 ): Recovered[] {
   const opened = all.map((left) => ({ ...left, entries: open(left.write) }));
   // Automatic IDs keep a writer's order by themselves. Names need its lane.
-  const named = opened.filter(({ entries }) => entries.at(-1)?.after?.kind === "named");
-  const lanes = new Map(named.map(({ lane }) => [lane, new Lane(link)]));
-  return opened.map(({ name, lane, write, entries }) => {
+  const named = opened.filter(({ entries }) => {
+    const order = entries.at(-1)?.order;
+    return order?.kind === "signing" || (order?.kind === "after" && order.id.kind === "named");
+  });
+  const lanes = new Map(named.map(({ lane }) => [lane, writes.lane()]));
+  /** The lanes with a write so far that cannot be read. No spare may pass that. */
+  const holed = new Set<string>();
+  return opened.map(({ name, lane, write, entries, isSettled }) => {
     const kept = { name, stored: Promise.resolve() };
     if (!entries[0]) {
       // The run that stored it may have sent it whole.
       outbox.drop([kept]);
+      holed.add(lane);
       const written = Promise.resolve({ outcome: "unknown", reason: "timeout" } as const);
       return { ns: bytesToHex(write.subarray(0, 32)), data: undefined, written };
     }
-    // A change of several entries has at least four, with its questions. A write has one question at most.
+    // A change of several entries has at least four, with its questions. A write has one spare at most.
     const { ns, action } = entries.at(-1)!;
-    const [own, question] = split(write).reverse();
+    const hasSpare = entries.length === 2 && isSettled && !holed.has(lane);
+    const spare = hasSpare ? unpackSpare(entries[0], entries[1]!) : undefined;
     const written =
       entries.length > 2
         ? parts.submit(write, timeoutMs, kept)
-        : writes.submit(own!, timeoutMs, { kept, lane: lanes.get(lane), question });
+        : writes.submit(split(write).at(-1)!, timeoutMs, { kept, lane: lanes.get(lane), spare });
     return { ns, data: payloadOf(action), written };
   });
 }

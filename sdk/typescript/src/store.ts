@@ -49,6 +49,8 @@ export interface Left {
   name: string;
   lane: string;
   write: Uint8Array;
+  /** False if its writer was still at work in another tab or process, so that an earlier write may have been missed. */
+  isSettled: boolean;
 }
 
 /** A store that has finished nothing for this long is taken to hang. */
@@ -116,11 +118,18 @@ export class Outbox {
 
   /** The writes that earlier runs left, oldest first. */
   async load(): Promise<Left[]> {
-    const left = [];
-    for (const name of (await this.store.names()).filter((name) => name.startsWith(this.prefix)).sort()) {
+    const list = async () => (await this.store.names()).filter((name) => name.startsWith(this.prefix));
+    const laneOf = (name: string) => name.replace(/-\d{16}_/, "_");
+    const read = new Map<string, Uint8Array>();
+    for (const name of (await list()).sort()) {
       const write = await this.store.get(name);
-      if (write) left.push({ name, lane: name.replace(/-\d{16}_/, "_"), write });
+      if (write) read.set(name, write);
     }
-    return left;
+    const now = new Set(read.size > 0 ? await list() : []);
+    const growing = new Set([...now].filter((name) => !read.has(name)).map(laneOf));
+    return Array.from(read, ([name, write]) => {
+      const lane = laneOf(name);
+      return { name, lane, write, isSettled: now.has(name) && !growing.has(lane) };
+    });
   }
 }

@@ -1,35 +1,36 @@
 /**
  * Open writes, from draft to outcome.
  *
- * A write is only ever sent again as the same bytes, so it lands at most once. The one exception is a
- * draft whose bytes a committee has certified dead. `saved` and `refused` come from a checked
+ * A write is only ever sent again as the same bytes, so it lands at most once. The exceptions are a
+ * draft whose bytes a committee has certified dead, and a spare, which has the same ID. `saved` and `refused` come from a checked
  * certificate, or from this client's own check of the bytes, and never from a node's word.
  */
 
-import { concatBytes } from "@noble/hashes/utils.js";
 import { Backlog, type Turn } from "./backlog.js";
 import { type Clock, settledBy } from "./clock.js";
-import { decode, Input } from "./format/codec.js";
+import { decode } from "./format/codec.js";
 import { checkCovers, receiptLeaf } from "./format/directory.js";
 import { settingsOf } from "./format/settings.js";
 import { climb, ProofError } from "./format/tree.js";
-import { type Decline, type ReplyOf, Write, type WriteId } from "./format/types.js";
+import { type Decline, type Order, type ReplyOf, Write, type WriteId } from "./format/types.js";
 import {
   flaw,
+  FREE,
   isTooLarge,
   parseId,
   payloadOf,
+  predecessorOf,
   printId,
-  scan,
   sign,
   type Signed,
+  signedAs,
   type Signer,
-  writeHash,
 } from "./format/write.js";
 import { type Draft, hasGivenId, Lane, NO_ENTRY, type OpenWrite, successorsOutcome } from "./lane.js";
 import type { Link } from "./link.js";
 import { type Doubt, notYet, type Outcome, refused, type Written } from "./outcome.js";
 import { BULK_BYTES } from "./pace.js";
+import { packSpare } from "./spare.js";
 import type { Kept, Outbox } from "./store.js";
 import type { View } from "./view.js";
 import type { Owed } from "./watch.js";
@@ -45,11 +46,11 @@ const LONG_PAST_MS = 86_400_000;
 
 const LATE = { outcome: "unknown", reason: "timeout" } as const;
 
-/** How a write from an earlier run is sent. `question` asks about the ID that it follows. */
+/** How a write that has been sent before is sent again. `kept` is its place in the outbox, if an earlier run left it. */
 export interface Recovery {
-  kept: Kept;
+  kept?: Kept;
   lane?: Lane | undefined;
-  question?: Uint8Array | undefined;
+  spare?: OpenWrite["spare"];
 }
 
 export const closedError = (): Error => new Error("the client is closed: connect again");
@@ -84,7 +85,7 @@ function signQuestion(ns: string, id: WriteId, key: Signer | Signer[]): Promise<
   // The payload is random, so that no answer to an earlier question fits.
   const bytes = crypto.getRandomValues(new Uint8Array(16));
   const action = { kind: "data", payload: { kind: "bytes", bytes }, invitation: null } as const;
-  return sign({ ns, id, after: null, expectSeq: NO_ENTRY, action }, key).then(({ bytes }) => bytes);
+  return sign({ ns, id, order: FREE, expectSeq: NO_ENTRY, action }, key).then(({ bytes }) => bytes);
 }
 
 export class Writes {
@@ -104,8 +105,13 @@ export class Writes {
     private readonly ownKey: Signer | undefined,
   ) {}
 
+  /** `isWriters` says that later writes may follow the first. */
+  lane(isWriters = false): Lane {
+    return new Lane(this.link, isWriters, (write) => this.release(write));
+  }
+
   /** Signs and stores a write at once, whether or not a node is connected. */
-  draft(ns: string, draft: Draft, timeoutMs: number, lane = new Lane(this.link)): Promise<Written> {
+  draft(ns: string, draft: Draft, timeoutMs: number, lane = this.lane()): Promise<Written> {
     const { action } = draft;
     const closesAt = (action.kind === "change" ? settingsOf(action.change).closeAt : null) ?? null;
     if (closesAt !== null && closesAt < this.clock.time() - LONG_PAST_MS) {
@@ -117,7 +123,7 @@ export class Writes {
     const writing = this.start(ns, draft, timeoutMs, lane, this.outbox);
     if (draft.id === undefined) return writing;
     return writing.then((written) =>
-      isSweptAlong(written) && !draft.isNew ? orEarlier(written, this.ask(ns, draft, timeoutMs)) : written,
+      isSweptAlong(written) ? orEarlier(written, this.ask(ns, draft, timeoutMs)) : written,
     );
   }
 
@@ -215,7 +221,7 @@ export class Writes {
       if (verdict.kind === "saved") this.view.raise(write.ns, verdict.seq);
       else if (verdict.why.kind === "expired") {
         this.clock.certify(certificate.statement.committee, verdict.why.now);
-        if (this.signAgain(write, verdict.why.now)) return;
+        if (this.signAgain(write)) return;
       }
       const receipt = () => {
         const own = { item: items[at]!, position, proof: climb(proof, leaves, position).proof, certificate };
@@ -242,7 +248,11 @@ export class Writes {
       }
       case "not_yet": {
         const { why } = decline;
-        if (why.kind === "predecessor_missing" || isProvedSaved(write)) return this.retry(write, write.doubt);
+        // A signing that is missing although its ID is saved was a repeat, and only a spare can pass that.
+        const isStranded = write.wasSentInTurn && !write.spare;
+        write.wasEarly = why.kind === "predecessor_missing" && (write.before ?? write.spare) !== undefined;
+        if ((why.kind === "predecessor_missing" && !isStranded) || isProvedSaved(write))
+          return this.retry(write, write.doubt);
         if (why.kind === "deadline_too_far") this.clock.say(this.link.directory.committee(write.ns), why.now);
         return this.finish(write, notYet(why));
       }
@@ -270,20 +280,19 @@ export class Writes {
 
   /** Finds out what became of a draft's ID, with a copy that cannot land. */
   private ask(ns: string, draft: Draft, timeoutMs: number): Promise<Written> {
-    return this.start(ns, { ...draft, expectSeq: NO_ENTRY }, timeoutMs, new Lane(this.link), undefined);
+    return this.start(ns, { ...draft, expectSeq: NO_ENTRY }, timeoutMs, this.lane(), undefined);
   }
 
-  /** Sends a failed writer's write once those before it are saved, or if it can no longer land. */
+  /** Sends a failed writer's write behind those before it, or alone if it can no longer land. */
   private async submitInTurn(write: Uint8Array, turn: Turn, timeoutMs: number): Promise<Written> {
     const giveUpAt = performance.now() + timeoutMs;
-    const send = (bytes: Uint8Array) => this.sendBy(bytes, giveUpAt);
-    const saving = turn.backlog.save(turn.at, giveUpAt, send).then((failed) => ({ failed }));
-    const { failed } = (await settledBy(saving, giveUpAt)) ?? { failed: LATE };
-    const id = printId(decode(Write, write).id);
-    if (!failed) return { id, write, ...(await this.sendBy(write, giveUpAt, this.outbox)) };
-    const repeat =
-      failed.outcome === "unknown" ? undefined : await this.sendIfTaken(write, turn.key, giveUpAt);
-    return { id, write, ...(repeat ?? failed) };
+    const sending = turn.backlog.send(turn.at, giveUpAt, (bytes, left, isAsked) =>
+      this.sendBy(bytes, giveUpAt, isAsked ? this.outbox : undefined, left),
+    );
+    const written = (await settledBy(sending, giveUpAt)) ?? LATE;
+    const repeat = isSweptAlong(written) ? await this.sendIfTaken(write, turn.key, giveUpAt) : undefined;
+    const { receipt, ...outcome }: Written = repeat ?? written;
+    return { ...outcome, ...(receipt && { receipt }), id: printId(decode(Write, write).id), write };
   }
 
   /**
@@ -305,8 +314,10 @@ export class Writes {
     return answer.outcome === "unknown" ? { outcome: answer.outcome, reason: answer.reason } : undefined;
   }
 
-  private sendBy(bytes: Uint8Array, giveUpAt: number, outbox?: Outbox): Promise<Written> {
-    return this.isClosed ? Promise.resolve(LATE) : this.resend(bytes, giveUpAt - performance.now(), outbox);
+  private sendBy(bytes: Uint8Array, giveUpAt: number, outbox?: Outbox, left?: Recovery): Promise<Written> {
+    return this.isClosed
+      ? Promise.resolve(LATE)
+      : this.resend(bytes, giveUpAt - performance.now(), outbox, left);
   }
 
   private resend(
@@ -316,45 +327,38 @@ export class Writes {
     left?: Recovery,
   ): Promise<Written> {
     const bytes = new Uint8Array(given);
-    const { ns, id, after, action } = decode(Write, bytes);
-    const signed = { bytes, hash: writeHash(bytes, scan(new Input(bytes))) };
-    const lane = left?.lane ?? new Lane(this.link);
+    const { ns, id, order, action } = decode(Write, bytes);
+    const signed = signedAs(bytes);
+    const lane = left?.lane ?? this.lane();
     return this.admit({ ns, lane, draft: undefined, outbox }, bytes.length, timeoutMs, (write) => {
-      Object.assign(write, { id, signed, kept: left?.kept, hasLeft: true });
+      Object.assign(write, { id, signed, kept: left?.kept, spare: left?.spare, hasLeft: true });
       if (!this.hasRoomFor(write)) return;
-      const before = lane.last;
-      lane.append(write);
-      if (before && after && printId(after) === printId(before.id!))
-        void this.chain(write, before, left?.question);
+      const [before, after] = [lane.last, predecessorOf(order)];
+      lane.last = write;
+      if (order.kind === "signing") write.nonce = order.nonce;
+      if (after && after.signing === before?.nonce) write.before = before;
+      write.waitsForTurn = order.kind === "after" && order.id.kind === "named";
       void this.launch(write, Promise.resolve(signed), action);
     });
   }
 
-  /** Signs a write under `before`'s ID that cannot land, if `write` needs to know whether that ID is taken. */
-  private question(write: OpenWrite, before: OpenWrite | undefined): Promise<Uint8Array | undefined> {
-    if (!before || !hasGivenId(before) || before.isRepeat) return Promise.resolve(undefined);
-    const id = parseId(printId(before.id!), write.id!.deadline);
-    return signQuestion(write.ns, id, write.draft!.key);
-  }
-
-  /**
-   * Lets a write go ahead of its turn, if the ID that it follows can only be saved by `before`.
-   * Resolves once that is known, or will not be.
-   */
-  private async chain(write: OpenWrite, before: OpenWrite, question: Uint8Array | undefined): Promise<void> {
-    write.isChained ||= !hasGivenId(before);
-    if (!question || before.isRepeat) return;
-    const { tag } = write;
-    const heed = (written: Written) => {
-      if (before.draft && isUnused(written)) before.draft.isNew = true;
-      if (!this.open.has(tag)) return;
-      // A write whose ID is taken cannot land at all, so it need not wait either.
-      if (isTaken(written)) before.isChained = true;
-      else if (isUnused(written)) write.isChained = true;
+  /** Replaces the bytes of a write that is first in its lane by its spare. */
+  private release(write: OpenWrite): void {
+    const { tag, spare } = write;
+    write.isReady = write.wasEarly = false;
+    const replace = (signed: Signed | undefined) => {
+      if (write.tag !== tag || !this.isOpen(write)) return;
+      // An answer about the first bytes must not be taken for one about these.
+      this.open.delete(tag);
+      this.open.set((write.tag = this.link.tag()), write);
+      write.signed = signed ?? write.signed;
+      write.spare = undefined;
+      if (signed) write.before = undefined;
+      write.isReady = true;
       write.lane.flush();
     };
-    // With no answer, the write only waits for its turn.
-    await this.submitPart(question, write.giveUpAt - performance.now()).then(heed, () => undefined);
+    // If the signer fails now, the first bytes are all that there is.
+    spare!().then(replace, () => replace(undefined));
   }
 
   private admit(
@@ -381,7 +385,6 @@ export class Writes {
         resignings: RESIGNINGS,
         signed: undefined,
         kept: undefined,
-        isChained: false,
         isReady: false,
         hasLeft: false,
         sentAt: undefined,
@@ -427,50 +430,68 @@ export class Writes {
     const { key, action, id: text, expectSeq } = write.draft!;
     try {
       const deadline = this.deadline(ns, write.draft!);
-      this.nonce = BigInt.asUintN(64, this.nonce + 1n);
-      write.id = text === undefined ? { kind: "auto", deadline, nonce: this.nonce } : parseId(text, deadline);
+      const id = (write.id =
+        text === undefined ? { kind: "auto", deadline, nonce: this.nextNonce() } : parseId(text, deadline));
       const before = lane.last;
-      const after = before?.id ?? null;
-      lane.append(write);
-      const { tag } = write;
-      const signing = Promise.all([
-        sign({ ns, id: write.id, after, expectSeq, action }, key),
-        this.question(write, before),
-      ]);
-      const earlierStored = before?.allStored ?? Promise.resolve(true);
-      const inTurn = signing.then(async ([signed, question]) => {
-        if (write.tag !== tag || !before) return signed;
-        write.question = question;
-        const asked = this.isOpen(write) ? this.chain(write, before, question) : Promise.resolve();
-        if (!write.outbox || !hasGivenId(before)) return signed;
-        const isChained = asked.then(() => write.isChained || earlierStored);
-        return (await Promise.race([earlierStored, isChained])) ? signed : undefined;
-      });
-      const stored = this.launch(write, inTurn, action);
-      if (write.outbox) write.allStored = earlierStored.then((isStored) => isStored && stored);
+      lane.last = write;
+      const after = before ? { id: before.id!, signing: hasGivenId(before) ? before.nonce! : null } : null;
+      const followsSigning = after !== null && after.signing !== null;
+      const nonce = (write.nonce =
+        followsSigning || (lane.isWriters && hasGivenId(write)) ? this.nextNonce() : undefined);
+      const signWith = (order: Order) => sign({ ns, id, order, expectSeq, action }, key);
+      let spare: Promise<Signed> | undefined;
+      write.before = followsSigning ? before : undefined;
+      write.spare = followsSigning
+        ? () => (spare ??= signWith({ kind: "signing", nonce: nonce!, after: null }))
+        : undefined;
+      const order: Order =
+        nonce !== undefined
+          ? { kind: "signing", nonce, after }
+          : after
+            ? { kind: "after", id: after.id }
+            : FREE;
+      const stored = this.launch(write, signWith(order), action);
+      if (!write.outbox) return;
+      write.allStored = (before?.allStored ?? Promise.resolve(true)).then((isStored) => isStored && stored);
+      if (followsSigning) write.launched = this.keepSpare(write);
     } catch (error) {
       this.fail(write, error);
     }
   }
 
+  private nextNonce(): bigint {
+    return (this.nonce = BigInt.asUintN(64, this.nonce + 1n));
+  }
+
+  /**
+   * Adds a write's spare to the outbox, for a run that may not have the key. That run takes the first write that it
+   * finds to be in its turn, so a spare is stored only after all the writes before it. It never fails.
+   */
+  private async keepSpare(write: OpenWrite): Promise<void> {
+    const { tag, spare, launched, allStored } = write;
+    const isWanted = () => write.tag === tag && (this.isOpen(write) || write.isAbandoned);
+    await launched;
+    if (!(await allStored) || !isWanted()) return;
+    const signed = await spare!().catch(() => undefined);
+    if (!signed || !isWanted()) return;
+    const { name, stored } = write.outbox!.replace(write.kept!, packSpare(signed.bytes, write.signed!.bytes));
+    write.kept = { name, stored: stored.catch(() => undefined) };
+    await write.kept.stored;
+  }
+
   /** Sends a write once it is signed and in the outbox, and resolves to whether it got there. */
-  private launch(
-    write: OpenWrite,
-    signing: Promise<Signed | undefined>,
-    action: Write["action"],
-  ): Promise<boolean> {
+  private launch(write: OpenWrite, signing: Promise<Signed>, action: Write["action"]): Promise<boolean> {
     const { tag } = write;
     let isKept = false;
-    const keepAndSend = async (signed: Signed | undefined) => {
-      if (!signed || write.tag !== tag || !(this.isOpen(write) || write.isAbandoned)) return;
+    const keepAndSend = async (signed: Signed) => {
+      if (write.tag !== tag || !(this.isOpen(write) || write.isAbandoned)) return;
       if (isTooLarge(action, signed.bytes.length)) return this.finish(write, refused({ kind: "too_large" }));
       const { outbox, kept, lane } = write;
       const isStored = kept && write.signed === signed;
       write.signed = signed;
       if (outbox) {
         write.hasLeft = true;
-        // The run that recovers it may not have the key.
-        const value = write.question ? concatBytes(write.question, signed.bytes) : signed.bytes;
+        const value = signed.bytes;
         if (!isStored) write.kept = kept ? outbox.replace(kept, value) : outbox.keep(tag, lane.number, value);
         await write.kept!.stored;
         isKept = true;
@@ -487,23 +508,20 @@ export class Writes {
 
   /**
    * Starts afresh with a draft that expired before its lifetime was over, and with all that waited for it.
-   * `now` is the certified time.
+   * Their old bytes wait for a signing that has expired, so none of those can land.
    */
-  private signAgain(expired: OpenWrite, now: number): boolean {
+  private signAgain(expired: OpenWrite): boolean {
     const { draft } = expired;
     if (!draft || !this.isYoung(expired.ns, draft) || expired.resignings-- <= 0) return false;
     const writes = [expired, ...expired.lane.behind(expired)];
-    // A name outlives its bytes. A live copy that waits for one could land beside its replacement.
-    const mayDouble = ({ id, hasLeft }: OpenWrite, at: number) =>
-      hasLeft && id?.kind === "auto" && id.deadline >= now && writes[at - 1]?.id?.kind === "named";
     // A printed automatic ID brings its own deadline, and a write that found no room must not be sent.
     const isFixed = ({ id, draft }: OpenWrite) => !id || (id.kind === "auto" && draft?.id !== undefined);
-    if (writes.some(mayDouble) || writes.some(isFixed)) return false;
+    if (writes.some(isFixed)) return false;
     for (const write of writes) {
       this.delist(write);
       delete write.held;
       write.signed = write.sentAt = undefined;
-      write.isReady = write.isChained = false;
+      write.isReady = write.wasEarly = false;
     }
     expired.lane.last = [...expired.lane.open].at(-1);
     expired.lane.rewind();
@@ -536,11 +554,11 @@ export class Writes {
       return lane.flush();
     }
     const [behind, all] = [lane.behind(write), [...lane.open]];
-    const backlog = new Backlog(all);
+    const backlog = new Backlog(all, () => this.lane());
     for (const [at, open] of all.entries())
-      if (at > 0 && !open.isChained) open.turn = { backlog, at, key: open.draft?.key };
+      if (open.spare || (at > 0 && open.waitsForTurn)) open.turn = { backlog, at, key: open.draft?.key };
     if (outcome.outcome !== "unknown")
-      write.outbox?.drop([write, ...behind].flatMap(({ kept }) => kept ?? []));
+      this.outbox?.drop([write, ...behind].flatMap(({ kept }) => kept ?? []));
     this.report(write, outcome, receipt);
     lane.broken = successorsOutcome(outcome, false);
     for (const successor of behind) {
@@ -561,7 +579,7 @@ export class Writes {
       const isShown = hasLeft || isAbandoned || (signed && outcome.outcome !== "refused");
       write.resolve(isShown ? { ...outcome, id: printId(id!), write: signed?.bytes, receipt } : outcome);
     };
-    if (outcome.outcome === "unknown" && outbox && launched && !write.isReady) {
+    if (outcome.outcome === "unknown" && outbox && launched && (!write.isReady || write.spare)) {
       write.isAbandoned = true;
       // A program may exit as soon as it has the outcome.
       return void outbox.awaitStoring(launched, write.giveUpAt).then(resolve);

@@ -12,6 +12,7 @@ interface Call extends Pick<ReadOptions, "to" | "follow" | "resume" | "token"> {
   name: string;
   data: string & string[];
   id?: string;
+  ids?: string[];
   expect_seq?: number;
   invitation?: string;
   keys: string[];
@@ -73,9 +74,10 @@ const ops: Record<string, (call: Call) => unknown> = {
     text: await invite(key, ns, guest, { expires, mayRead: true }),
   }),
   token: async ({ key, ns, expires }: Call) => ({ text: await token(key, ns, expires) }),
-  append({ ns, key, data }: Call) {
+  append({ ns, key, data, ids }: Call) {
     writer ??= client.writer(ns, { key });
-    for (const payload of data) pending.push(writer.write(Buffer.from(payload, "hex")));
+    for (const [at, payload] of (data as string[]).entries())
+      pending.push(writer.write(Buffer.from(payload, "hex"), { id: ids?.[at] }));
     return {};
   },
   async flush() {

@@ -131,6 +131,73 @@ test("so does one that is recovered behind a refused write", async (t) => {
   assert.deepEqual(told, ["conflict", "predecessor_missing", 3]);
 });
 
+test("another client's write under the same name lets no write pass an earlier one", async (t) => {
+  const near = await client(t);
+  const ns = await near.create(t.name);
+  let sent = () => {};
+  const isSent = new Promise<void>((resolve) => (sent = resolve));
+  let last: Uint8Array | undefined;
+  const request = (request: Request) => {
+    if (request.kind === "write" && carries(request, "c")) [last] = [request.write.slice(), sent()];
+    return ["a", "b", "c"].some((text) => carries(request, text)) ? [] : [request];
+  };
+  const bus = await client(t, { urls: await gateway(t, { request }), discover: false });
+  const writer = bus.writer(ns);
+  for (const id of ["a", "b", "c"]) void writer.write(id, { id });
+  await isSent;
+  saved(await near.write(ns, "b", { id: "b" }));
+  assert.equal((await near.submit(last!, { timeoutMs: 1000 })).outcome, "unknown");
+  assert.deepEqual(await texts(near.read(ns)), ["b"]);
+});
+
+test("nor does a copy of a write behind a repeated name", async (t) => {
+  const { near, link, bus, ns } = await cutOff(t);
+  saved(await near.write(ns, "a", { id: "a" }));
+  const writer = bus.writer(ns, { lifetimeMs: 120_000 });
+  const writes = await Promise.all(["b", "a", "c"].map((id) => writer.write(id, { id })));
+  link.isDown = false;
+  for (const submitter of [bus, near]) await submitter.submit(writes[2]!.write!.slice(), { timeoutMs: 1000 });
+  assert.deepEqual(await texts(near.read(ns)), ["a"]);
+});
+
+for (const run of ["this run", "a later run with no key"]) {
+  test(`new writes among repeated names and printed IDs land in order in ${run}`, async (t) => {
+    const store = memoryStore();
+    const { near, link, bus, ns } = await cutOff(t, { store, timeoutMs: 30_000 });
+    const [old, all] = [["0", "2", "3", "6"], numbers(9)];
+    const ids: (string | undefined)[] = [...all];
+    for (const id of old) ids[+id] = (await near.write(ns, id, { id: id === "2" ? undefined : id })).id;
+    ids[7] = undefined;
+    link.isDown = run !== "this run";
+    const writer = bus.writer(ns);
+    let told = all.map((text, at) => writer.write(text, { id: ids[at] }));
+    if (run !== "this run") {
+      bus.close();
+      await writer.flush();
+      told = (await client(t, { store, key: undefined })).recovered.map(({ written }) => written);
+    }
+    assert.deepEqual((await Promise.all(told)).map(fate), [2, 6, 3, 4, 7, 8, 5, 9, 10]);
+    assert.deepEqual(await texts(near.read(ns)), [...old, "1", "4", "5", "7", "8"]);
+  });
+}
+
+for (const fault of ["damaged", "stored while the outbox is read"]) {
+  test(`a recovered write does not pass one that is ${fault}`, async (t) => {
+    const store = memoryStore();
+    const { near, bus, ns } = await cutOff(t, { store });
+    saved(await near.write(ns, "a", { id: "a" }));
+    const writer = bus.writer(ns, { lifetimeMs: 120_000 });
+    await Promise.all(["b", "a", "c"].map((id) => writer.write(id, { id })));
+    const [first, ...rest] = (await store.names()).sort();
+    let listings = 0;
+    const late: Store = { ...store, names: () => (listings++ === 0 ? Promise.resolve(rest) : store.names()) };
+    if (fault === "damaged") await store.set(first!, new Uint8Array(40));
+    const { recovered } = await client(t, { store: fault === "damaged" ? store : late });
+    assert.equal(fate(await recovered.at(-1)!.written), "predecessor_missing");
+    assert.deepEqual(await texts(near.read(ns)), ["a"]);
+  });
+}
+
 test("a gateway that calls a saved name unused does not let later writes pass earlier ones", async (t) => {
   const request = (request: Request, answer: (reply: Reply) => void) => {
     if (request.kind !== "write" || decode(Write, request.write).expectSeq === null)

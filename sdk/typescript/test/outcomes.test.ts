@@ -131,7 +131,7 @@ test("a node is not believed that a write is invalid for a key that is no point"
   const id = { kind: "auto", deadline: bus.time() + 30_000, nonce: 1n } as const;
   const change = { kind: "grant" as const, role: "writer" as const, keys: [NO_POINT] };
   const { bytes } = await sign(
-    { ns, id, after: null, expectSeq: null, action: { kind: "change", change } },
+    { ns, id, order: { kind: "free" }, expectSeq: null, action: { kind: "change", change } },
     owner,
   );
   assert.equal(saved(await bus.submit(bytes)), 2);

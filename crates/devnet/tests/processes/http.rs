@@ -192,7 +192,8 @@ fn a_write_whose_predecessor_is_not_saved_is_told_so() {
     let net = Net::start(1);
     let ns = net.create("orders", true);
     let [first, second] = ["first", "second"].map(|text| sign(ns, &net.owner, Action::data(text)));
-    let second = keelway_format::Body { after: Some(first.body.id), ..second.body }.sign(&net.owner);
+    let second = keelway_format::Body { order: keelway_format::Order::After(first.body.id), ..second.body }
+        .sign(&net.owner);
     let (status, answer) = net.post(0, &second);
     assert_eq!(
         (status, &answer["outcome"], &answer["code"]),

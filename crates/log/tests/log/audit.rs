@@ -169,7 +169,7 @@ fn what_a_lying_committee_certifies_is_still_caught() {
         (unsaved.stripped(), Fault::NoPayload),
         (sign(Body { ns: NsId([9; 32]), ..room.body(bid()) }, &[6]), Fault::OtherNamespace),
         (
-            sign(Body { after: Some(unsaved.body.id), ..room.body(bid()) }, &[6]),
+            sign(Body { order: Order::After(unsaved.body.id), ..room.body(bid()) }, &[6]),
             Fault::NotAllowed(NotYet::PredecessorMissing),
         ),
     ];
@@ -188,7 +188,7 @@ fn a_predecessor_that_is_out_of_sight_is_counted() {
     room.time = room.time.plus_ms(10_000);
     for predecessor in [4, 30] {
         let after = Some(room.entries[predecessor - 1].write.body.id);
-        let write = sign(Body { after, ..room.body(bid()) }, &[6]);
+        let write = sign(Body { order: after.into(), ..room.body(bid()) }, &[6]);
         assert_eq!(room.offer(&write), Decision::Accept);
     }
     room.must(&[OWNER], keep_for_a_day());

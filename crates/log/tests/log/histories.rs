@@ -151,7 +151,16 @@ impl Story {
         let (rng, time) = (&mut self.rng, self.room.time);
         match rng.random_range(0..40) {
             0..4 => body.id = WriteId::from_text(&rng.random_range(0..3).to_string(), time.plus_ms(9000)),
-            4..7 => body.after = self.sent.choose(rng).map(|earlier| earlier.body.id),
+            4..7 => body.order = self.sent.choose(rng).map(|earlier| earlier.body.id).into(),
+            10..18 => {
+                let recent = &self.sent[self.sent.len().saturating_sub(4)..];
+                let signing = rng.random_bool(0.8).then(|| rng.random_range(0..2));
+                let after = recent.choose(rng).map(|earlier| Predecessor { id: earlier.body.id, signing });
+                body.order = Order::Signing {
+                    nonce: rng.random_range(0..2),
+                    after: after.filter(|_| rng.random_bool(0.3)).map(Box::new),
+                };
+            }
             7..9 => body.expect_seq = Some(self.room.log.size() + rng.random_range(0..4)),
             9 => {
                 body.id =
@@ -206,7 +215,9 @@ impl Story {
             && time <= body.id.deadline()
             && (matches!(body.id, WriteId::Named { .. }) || body.id.deadline().0 - time.0 <= 300_000)
             && body.expect_seq.is_none_or(|seq| seq == next)
-            && body.after.is_none_or(|id| find(id).is_some());
+            && body.order.predecessor().is_none_or(|Predecessor { id, signing }| {
+                find(id).is_some_and(|saved| signing.is_none() || saved.write.body.order.nonce() == signing)
+            });
         (accepted, created.then_some(1))
     }
 

@@ -102,8 +102,8 @@ fn a_write_waits_for_its_predecessor_and_its_number() {
     let mut room = Room::new();
     let [first, lost] = [(); 2].map(|()| room.write(&[OWNER], bid()));
     room.time = room.time.plus_ms(limits::DEFAULT_DEADLINE_MS);
-    let [second, orphan] =
-        [&first, &lost].map(|write| sign(Body { after: Some(write.body.id), ..room.body(bid()) }, &[OWNER]));
+    let [second, orphan] = [&first, &lost]
+        .map(|write| sign(Body { order: Order::After(write.body.id), ..room.body(bid()) }, &[OWNER]));
     let third = sign(Body { expect_seq: Some(3), ..room.body(bid()) }, &[OWNER]);
     assert_eq!(room.offer(&second), Decision::NotYet(NotYet::PredecessorMissing));
     assert_eq!(room.offer(&third), Decision::NotYet(NotYet::SeqAhead { last: 1 }));
@@ -192,4 +192,24 @@ fn a_harmful_change_to_the_roster_is_refused_but_passes_once_it_has_a_number() {
     let write = Hashed::new(room.write(&[198], Action::change(Change::SetRetention(retention))));
     assert_eq!(room.judge(&write), refused(Refusal::Malformed));
     assert_eq!(room.log.judge_numbered(&write, room.time, keelway_log::Known::NEW), Decision::Accept);
+}
+
+#[test]
+fn a_write_that_names_a_signing_waits_for_that_very_one() {
+    let mut room = Room::new();
+    let deadline = room.time.plus_ms(9000);
+    let mut linked = |name: &str, nonce, after: Option<(&str, u64)>| {
+        let id = |name| WriteId::from_text(name, deadline);
+        let after = after.map(|(name, nonce)| Box::new(Predecessor { id: id(name), signing: Some(nonce) }));
+        sign(Body { id: id(name), order: Order::Signing { nonce, after }, ..room.body(bid()) }, &[OWNER])
+    };
+    let (a, b, c) = (linked("a", 1, None), linked("b", 2, Some(("a", 1))), linked("c", 3, Some(("b", 2))));
+    let (anothers_b, anothers_d) = (linked("b", 8, None), linked("d", 9, Some(("b", 8))));
+    let missing = Decision::NotYet(NotYet::PredecessorMissing);
+    assert_eq!(room.offer(&anothers_b), Decision::Accept);
+    assert_eq!(room.offer(&b), Decision::Final(Verdict::Saved(2)));
+    assert_eq!(room.offer(&c), missing);
+    assert_eq!(room.offer(&a), Decision::Accept);
+    assert_eq!(room.offer(&c), missing);
+    assert_eq!(room.offer(&anothers_d), Decision::Accept);
 }

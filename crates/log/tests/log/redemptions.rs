@@ -59,7 +59,7 @@ fn a_log_with_both_versions_verifies_from_any_number() {
         room.must(&[GUEST], room.invited(OWNER, GUEST, true));
     }
     let after = room.entries.get(2).map(|entry| entry.write.body.id);
-    let follows = sign(keelway_format::Body { after, ..room.body(bid()) }, &[GUEST]);
+    let follows = sign(keelway_format::Body { order: after.into(), ..room.body(bid()) }, &[GUEST]);
     assert_eq!(room.offer(&follows), keelway_log::Decision::Accept);
     room.must(&[OWNER], revoke(&[GUEST], Grants::Stand));
     assert_eq!(Vec::from_iter(room.policy_entries().iter().map(|entry| entry.seq)), [1, 2, 3, 4, 7]);

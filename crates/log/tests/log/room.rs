@@ -128,7 +128,7 @@ impl Room {
     }
 
     pub fn judge(&self, write: &Hashed) -> Decision {
-        let predecessor = write.body.after.is_none_or(|id| self.ids.contains_key(&id.key(write.author())));
+        let predecessor = write.after.is_none_or(|key| self.ids.contains_key(&key));
         self.log.judge(write, self.time, Known { own: self.ids.get(&write.id_key()).copied(), predecessor })
     }
 
@@ -148,7 +148,7 @@ impl Room {
         let hashed = Hashed::new(write.clone());
         self.policy_entries.extend(self.log.policy_entry(write, self.time));
         let seq = self.log.append(&hashed, self.time, |_, _| {});
-        self.ids.insert(hashed.id_key(), hashed.seen_at(seq));
+        self.ids.extend(hashed.rows_at(seq));
         self.entries.push(Entry { seq, time: self.time, write: hashed.write });
         seq
     }
@@ -247,7 +247,7 @@ pub fn variant(value: impl std::fmt::Debug) -> String {
 /// A change or a creation, passed off as stripped data under the same hash and signatures.
 pub fn relabelled(write: &Write) -> Write {
     let action = Action::Data { payload: Payload::Hash(write.body.action.content()), invitation: None };
-    let relabelled = Write { body: Body { action, ..write.body }, signers: write.signers.clone() };
+    let relabelled = Write { body: Body { action, ..write.body.clone() }, signers: write.signers.clone() };
     assert_eq!(relabelled.hash(), write.hash());
     relabelled
 }

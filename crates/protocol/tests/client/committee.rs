@@ -110,8 +110,7 @@ impl Committee {
             }
             let network = self.founding.id();
             let (log, entries) = self.logs.entry(ns).or_insert_with(|| (Log::new(network, ns), Vec::new()));
-            let predecessor =
-                write.body.after.is_none_or(|id| self.ids.contains_key(&(ns, id.key(write.author()))));
+            let predecessor = write.after.is_none_or(|key| self.ids.contains_key(&(ns, key)));
             let known = Known { own: self.ids.get(&(ns, write.id_key())).copied(), predecessor };
             let verdict = match log.in_era(self.charter.era(), &write, log.judge(&write, self.time, known)) {
                 Decision::Accept => {

@@ -368,7 +368,8 @@ fn a_write_that_can_still_land_is_not_refused_for_its_predecessors_sake() {
     world.others_do(Action::change(Change::Grant { role: Role::Writer, keys: vec![key(2).public()] }));
     // The gateway keeps its copy of the second write.
     world.intercept = Box::new(|request| {
-        matches!(request, Request::Write { write, .. } if write.body.after.is_some()).then(Vec::new)
+        matches!(request, Request::Write { write, .. } if write.body.order.predecessor().is_some())
+            .then(Vec::new)
     });
     let expired = Invitation::sign(&world.owner, world.ns, key(2).public(), false, Time(1));
     let first = Draft::data(world.ns, &key(2), "first");

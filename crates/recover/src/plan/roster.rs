@@ -79,7 +79,7 @@ impl RosterCopy {
         let create = (self.fold.size == 0)
             .then(|| body(0, Action::Create(Box::new((**directory.founding()).clone()))));
         let chained = (1..).zip(actions).map(|(at, action)| Body {
-            after: (at > 1).then(|| id(decree.courier, at - 1)),
+            order: (at > 1).then(|| id(decree.courier, at - 1)).into(),
             ..body(at, action)
         });
         create.into_iter().chain(chained).map(|body| body.with_shares(Vec::new())).collect()

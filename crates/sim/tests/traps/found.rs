@@ -228,7 +228,7 @@ fn a_write_that_needs_two_ids_from_a_slow_disk_gets_both() {
         stage
             .tell("a retry of the first has its ID looked up, and then its successor needs that and its own");
         let mut second = named(&stage, "second");
-        second.after = Some(first.body.id);
+        second.order = keelway_format::Order::After(first.body.id);
         let second = second.sign(&stage.bidder);
         stage.hold(A, Lane::Read);
         stage.plant(A, &first);

@@ -146,7 +146,10 @@ fn a_strangers_refused_revocations_do_not_cut_the_bids_into_small_batches() {
         let before = counters(&stage, A).batches;
         for nonce in 0..60 {
             let (bid, id) = (stage.signed_bid("a bid", 30_000), WriteId::Auto { deadline: Time(1), nonce });
-            let junk = Body { after: Some(id), ..Body::new(ns, id, Action::change(revoke(vec![bidder]))) };
+            let junk = Body {
+                order: keelway_format::Order::After(id),
+                ..Body::new(ns, id, Action::change(revoke(vec![bidder])))
+            };
             stage.plant(A, &bid);
             stage.plant(A, &junk.sign(&stranger));
         }

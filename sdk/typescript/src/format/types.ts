@@ -137,6 +137,14 @@ export const WriteId = variants({
   named: { deadline: u64, name: hex(16, "a write's name") },
 });
 export type WriteId = Value<typeof WriteId>;
+const Predecessor = struct({ id: WriteId, signing: option(exactU64) });
+export type Predecessor = Value<typeof Predecessor>;
+export const Order = variants({
+  free: {},
+  after: { id: WriteId },
+  signing: { nonce: exactU64, after: option(Predecessor) },
+});
+export type Order = Value<typeof Order>;
 export const Action = variants({
   data: { payload: variants({ bytes: { bytes }, hash: { hash } }), invitation: option(Invitation) },
   create: { policy: FirstPolicy },
@@ -148,7 +156,7 @@ export const Signers = variants({ key: share, owners: { shares: list(struct(shar
 export const Write = struct({
   ns: NsId,
   id: WriteId,
-  after: option(WriteId),
+  order: Order,
   expectSeq: option(u64),
   action: Action,
   signers: Signers,

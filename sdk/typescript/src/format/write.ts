@@ -8,7 +8,17 @@ import { Domain, hashing, toHex } from "./hash.js";
 import { settingsOf } from "./settings.js";
 import { isUsable, message, type Purpose, verify } from "./signature.js";
 import { Action, type Body, type Change, FirstPolicy, Invitation, LIMITS, NsId } from "./types.js";
-import { type Owners, PublicKey, type Refusal, ROLES, SETTING_NAMES, Write, type WriteId } from "./types.js";
+import {
+  Order,
+  type Owners,
+  type Predecessor,
+  PublicKey,
+  type Refusal,
+  ROLES,
+  SETTING_NAMES,
+  Write,
+  type WriteId,
+} from "./types.js";
 
 const KEY_BYTES = 33;
 const SIGNATURE_BYTES = 64;
@@ -38,7 +48,12 @@ export function scan(input: Input): Layout {
   const { bytes } = input;
   const start = input.skip(32);
   skipId(input);
-  if (input.choice(2)) skipId(input);
+  const order = input.choice(3);
+  if (order === 1) skipId(input);
+  if (order === 2) {
+    input.at--;
+    Order.read(input);
+  }
   if (input.choice(2)) input.skip(8);
   const actionAt = input.at;
   let content: Hash;
@@ -102,6 +117,11 @@ export interface Signed {
   hash: Hash;
 }
 
+export const signedAs = (bytes: Uint8Array): Signed => ({
+  bytes,
+  hash: writeHash(bytes, scan(new Input(bytes))),
+});
+
 const BLANK = new Uint8Array(SIGNATURE_BYTES);
 
 /** Signs as one key, or as the owners if given a list. The body is encoded before this returns. */
@@ -156,6 +176,13 @@ export function parseId(text: string, deadline: number): WriteId {
 export function printId(id: WriteId): string {
   const digits = (value: number | bigint) => value.toString(16).padStart(16, "0");
   return id.kind === "named" ? `named-${id.name}` : `auto-${digits(id.deadline)}${digits(id.nonce)}`;
+}
+
+export const FREE: Order = { kind: "free" };
+
+export function predecessorOf(order: Order): Predecessor | null {
+  if (order.kind === "after") return { id: order.id, signing: null };
+  return order.kind === "signing" ? order.after : null;
 }
 
 export const payloadOf = (action: Action): Uint8Array | undefined =>

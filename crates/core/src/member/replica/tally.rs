@@ -21,7 +21,8 @@ impl Tally {
     /// Counts a part of the copy of the entries from `from` on. Returns false if it is the last, and an ID is missing.
     pub fn add(&mut self, from: Seq, part: &Remains) -> bool {
         let last = part.tree.size();
-        for seq in part.ids.iter().map(|(_, seen)| seen.seq).filter(|seq| (from..=last).contains(seq)) {
+        let ids = part.ids.iter().filter(|(_, seen)| !seen.is_signing());
+        for seq in ids.map(|(_, seen)| seen.seq).filter(|seq| (from..=last).contains(seq)) {
             let chunk = self.chunks.entry(seq / CHUNK_ENTRIES).or_insert_with(|| Box::new([0; CHUNK_WORDS]));
             let (word, bit) = (&mut chunk[(seq % CHUNK_ENTRIES / 64) as usize], 1 << (seq % 64));
             self.count += Seq::from(*word & bit == 0);

@@ -113,8 +113,10 @@ impl Growing<'_> {
                 growth.subtrees.push((subtree, *hash));
             }
         });
-        self.tip.ids.insert(write.id_key(), write.seen_at(seq));
-        growth.ids.push((write.id_key(), write.seen_at(seq)));
+        for (key, seen) in write.rows_at(seq) {
+            self.tip.ids.insert(key, seen);
+            growth.ids.push((key, seen));
+        }
         growth.extent.count += 1;
         seq
     }

@@ -103,7 +103,9 @@ pub fn write(write: &Write) -> Value {
     json!({
         "ns": body.ns,
         "id": id(&body.id),
-        "after": body.after.as_ref().map(id),
+        "after": body.order.predecessor().map(|before| id(&before.id)),
+        "after_signing": body.order.predecessor().and_then(|before| before.signing).map(|nonce| nonce.to_string()),
+        "signing": body.order.nonce().map(|nonce| nonce.to_string()),
         "expect_seq": body.expect_seq,
         "action": action,
         "author": if write.author() == Author::Owners { "Owners" } else { "Key" },

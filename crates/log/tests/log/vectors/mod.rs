@@ -34,8 +34,12 @@ fn story() -> Room {
     room.must(&[6], Action::data(""));
     let after = room.entries.last().map(|entry| entry.write.body.id);
     let id = WriteId::from_text("lot 7, bid 2", room.time.plus_ms(86_400_000));
-    let body =
-        Body { id, after, expect_seq: Some(8), ..room.body(Action::data(vec![0, 0xff, b'\r', b'\n'])) };
+    let body = Body {
+        id,
+        order: after.into(),
+        expect_seq: Some(8),
+        ..room.body(Action::data(vec![0, 0xff, b'\r', b'\n']))
+    };
     assert_eq!(room.offer(&sign(body, &[6])), Decision::Accept);
     room.must(&[8], room.invited_by_version_0(5, 8, true));
     let rest: [(&[u8], Action); 15] = [
@@ -113,6 +117,16 @@ fn every_kind_of_write() {
     room.must(&[9], Action::change(Change::set(every_field)));
     room.must(&[9], Action::change(Change::set([Setting::MaxAge(Some(3_600_000))])));
     room.must(&[9], Action::change(Change::grant([Role::Writer, Role::Reader], keys(&[2, 3]))));
+    let mut after = None;
+    for (name, nonce) in [("first", u64::MAX), ("second", 7)] {
+        let id = WriteId::from_text(name, room.time.plus_ms(30_000));
+        let order = Order::Signing {
+            nonce,
+            after: after.replace(Predecessor { id, signing: Some(nonce) }).map(Box::new),
+        };
+        let body = Body { id, order, ..room.body(grant(Role::Reader, &[1])) };
+        assert_eq!(room.offer(&sign(body, &[9])), Decision::Accept);
+    }
     room.must(&[9], Action::change(Change::Delete));
     let mut policy_hash = Hash::default();
     let mut describe = |entry: &Entry| {
@@ -164,7 +178,8 @@ fn invalid_writes() -> Vec<Value> {
         ("a byte too many", edited(|bytes| bytes.push(0)), undecodable),
         ("a byte too few", edited(|bytes| bytes.truncate(bytes.len() - 1)), undecodable),
         ("an unknown kind of ID", edited(|bytes| bytes[32] = 2), undecodable),
-        ("an option tag of 2", edited(|bytes| bytes[49] = 2), undecodable),
+        ("an unknown kind of order", edited(|bytes| bytes[49] = 3), undecodable),
+        ("an option tag of 2", edited(|bytes| bytes[50] = 2), undecodable),
         ("an unknown key type", edited(|bytes| *bytes.iter_mut().nth_back(96).unwrap() = 1), undecodable),
         ("an altered payload", edited(|bytes| bytes[57] ^= 1), "BadSignature"),
         ("another namespace", edited(|bytes| bytes[0] ^= 1), "BadSignature"),
