@@ -1,10 +1,10 @@
 """Programs that keep running while their network is restored from backups never work again, once its committee moves.
 
 A network of five is backed up while stopped. Its committee moves, and a Python client, a TypeScript client and `keelway proxy` each read a head.
-No write is made after the backups. All nodes are restored and confirmed as docs/operators.md says, and later the committee moves again, to other nodes.
+No write is made after the backups. All nodes are put back and recovered, and later the committee moves again, to other nodes.
 Each program then writes one bid. --control makes the backups after the first move."""
 
-from operatorkit import *
+from restorekit import *
 
 keelway = python_sdk()
 SCRIPT = """
@@ -21,26 +21,17 @@ with Network(5, found=("--no-tickets", "--members", "3"), before_start=repair(ba
     first = members()
     spare = [node.name for node in net.nodes if node.name not in first]
 
-    def move(names):
+    def move_to(names):
         net.ok("ns", "move", "lot", "--to", ",".join(names), "--config", configs(net), "--timeout", "40s")
         wait(lambda: members() == sorted(names), 30) or setup_failed("the committee did not move")
         time.sleep(2)
 
-    def back_up():
-        for node in net.nodes:
-            node.stop()
-        for node in net.nodes:
-            shutil.copytree(node.folder / "data", node.folder / "backup")
-        for node in net.nodes:
-            node.start()
-        wait(lambda: net.text("status")[0] == 0, 30) or setup_failed("no quorum after the backups")
-
-    move(first)
+    move_to(first)
     if not CONTROL:
-        back_up()
-    move([*first[:2], spare[0]])
+        copy_folders(net, "backup")
+    move_to([*first[:2], spare[0]])
     if CONTROL:
-        back_up()
+        copy_folders(net, "backup")
 
     python = keelway.connect(urls, net.id, key=own_key(net), timeout=15)
     program = node_program(net, urls, SCRIPT, "timeoutMs: 15_000")
@@ -76,16 +67,9 @@ with Network(5, found=("--no-tickets", "--members", "3"), before_start=repair(ba
         return told
 
     python.head("lot"), typescript("head"), get(f"{proxy['url']}/v1/ns/lot/entries", **bearer)
-    for node in net.nodes:
-        node.stop(signal.SIGKILL)
-    for node in net.nodes:
-        reboot_notes(node), shutil.rmtree(node.folder / "data"), (node.folder / "backup").rename(node.folder / "data")
-        node.start()
-    for node in net.nodes:
-        net.ok("node", "confirm-restore", "--config", node.config)
-    wait(lambda: net.text("status")[0] == 0, 40) or setup_failed("the restore failed")
+    restore(net, "backup", "lot")
     bid("after the restore")
-    move([first[2], *spare])
+    move_to([first[2], *spare])
     bid("after the move")
     told = bid("later")
     print(
@@ -98,4 +82,7 @@ with Network(5, found=("--no-tickets", "--members", "3"), before_start=repair(ba
     )
     print("the log:", payloads(net, "lot"))
     python.close()
-finish("unknown" in told.values(), f"on a healthy network, the running programs' bids end as {told}")
+finish(
+    not all(isinstance(seq, int) for seq in told.values()),
+    f"on a healthy network, the running programs' bids end as {told}",
+)

@@ -4,7 +4,7 @@ The nodes advertise URLs that the clients cannot reach, and a TCP balancer stand
 the network is restored from backups that lack the last 20 bids. The follows get no error and no entry. With --control the second URL works."""
 
 import fieldnet
-from operatorkit import *
+from restorekit import *
 
 keelway = python_sdk()
 SCRIPT = """
@@ -40,12 +40,8 @@ with Network() as net:
     background(follow)
     net.ok("write", "lot", "--lines", stdin="".join(f"lost {n}\n" for n in range(20)))
     wait(lambda: all("lost 19" in lines for lines in got.values()), 20) or setup_failed(f"no follow: {got}")
-    [node.stop(signal.SIGKILL) for node in net.nodes]
-    for node in net.nodes:
-        reboot_notes(node), shutil.rmtree(node.folder / "data"), (node.folder / "backup").rename(node.folder / "data")
-        node.start()
-    for node in net.nodes:
-        net.ok("node", "confirm-restore", "--config", node.config)
+    put_back(net.nodes, "backup")
+    recover(net, "lot", "other", flags=[f"--at={node.name}={node.url}" for node in net.nodes])
     wait(lambda: net.run("write", "lot", "new bid", "--id", "new")[0] == 0, 40) or setup_failed("the restore failed")
     silent = lambda: [name for name, lines in got.items() if lines[-1] == "lost 19"]
     wait(lambda: not silent(), 45)

@@ -1,11 +1,11 @@
-"""In a network that was once restored, a node that holds a stalled parent can never join a child that it saw no birth of.
+"""In a network that was once recovered, a node that holds a stalled parent can never join a child that it saw no birth of.
 
-Six nodes are put back from copies once, and confirmed. Nothing is lost. n3 leaves the shared committee and returns to it.
+Six nodes are put back from copies once, and recovered. Nothing is lost. n3 leaves the shared committee and returns to it.
 While n3 is off, `orders` moves to n4, n5 and n6. n1 and n2 then die, so the shared committee stalls, and n3 starts. `orders` is moved from n6 to n3.
-With --control there is no restore.
+With --control there is no recovery.
 """
 
-from operatorkit import *
+from restorekit import *
 
 with Network(before_start=repair(review_every="2s", balance=False)) as net:
     n1, n2, n3 = net.nodes
@@ -13,41 +13,14 @@ with Network(before_start=repair(review_every="2s", balance=False)) as net:
     via = ("--node", n4.url)
     ns = net.create("orders", "--public")
 
-    def settle(why):
-        is_busy = lambda seat: seat["gated"] or seat["catching_up"] or seat["learners"] or seat["outgoing"]
-        is_whole = lambda: not any(is_busy(seat) for node in net.nodes for seat in node.status()["replicas"])
-        wait(lambda: is_whole() and "and 0 lack" in net.text("status")[1], 60) or setup_failed("not healthy " + why)
-
-    def move(committee, nodes, seconds):
-        keys = [key_of(node) for node in nodes]
-
-        def has_moved():
-            for node in running(net):
-                for seat in node.status()["replicas"]:
-                    if seat["committee"] == committee and seat["leads"]:
-                        if sorted(seat["members"]) == sorted(keys) and not seat["outgoing"]:
-                            return True
-                        if sorted(seat["aim"]) != sorted(keys):
-                            admin(node, "/move", {"committee": committee, "nodes": keys})
-
-        return wait(has_moved, seconds)
-
     if not CONTROL:
-        for node in net.nodes:
-            node.stop()
-        for node in net.nodes:
-            (node.folder / "data").rename(node.folder / "old")
-            shutil.copytree(node.folder / "old", node.folder / "data")
-            reboot_notes(node)
-            node.start()
-        for node in net.nodes:
-            net.ok("node", "confirm-restore", "--config", node.config)
-        settle("after the restore")
+        copy_folders(net, "backup")
+        restore(net, "backup", "orders")
 
     for members in [n1, n2, n4], [n1, n2, n3]:
-        move("00/0", members, 40) or setup_failed("the shared committee does not move")
+        move(net, "00/0", members, 40) or setup_failed("the shared committee does not move")
         time.sleep(3)
-    settle("after n3's return")
+    settle(net, "after n3's return")
     n3.stop()
     net.ok("ns", "move", "orders", "--to", "n4,n5,n6", "--config", configs(net), "--timeout", "60s", *via)
     time.sleep(3)
@@ -55,11 +28,11 @@ with Network(before_start=repair(review_every="2s", balance=False)) as net:
     n3.start()
     time.sleep(8)
     net.ok("write", ns, "saved", *via)
-    has_moved = move(f"{ns}/256", [n3, n4, n5], 60)
+    has_moved = move(net, f"{ns}/256", [n3, n4, n5], 60)
     seats = [(seat["committee"][:4], seat["applied"], seat["catching_up"]) for seat in n3.status()["replicas"]]
     if not has_moved:
         n1.start(), n2.start()
-        print("once n1 and n2 are back, the move ends:", bool(move(f"{ns}/256", [n3, n4, n5], 30)))
+        print("once n1 and n2 are back, the move ends:", bool(move(net, f"{ns}/256", [n3, n4, n5], 30)))
 finish(
     not has_moved,
     f"the move to n3 ended within 60 s: {bool(has_moved)}. n3's seats (committee, applied, copying): {seats}",

@@ -1,47 +1,37 @@
-"""After a restore, nodes never again serve a namespace that had got a committee of its own since the backups.
+"""A gateway knows of a birth that its members' copies lack. After a recovery every node must serve that namespace, also once the gateway leads.
 
-No seat moves. The three members are restored from backups of one age and confirmed, and the gateway keeps its data.
-With --control the namespace asks for no committee.
-"""
+Three members are copied. `orders` gets a committee of its own on the same three, and is read through a gateway, which has no seat and never stops.
+The three are put back and recovered. `orders` gets its own committee again, and they are killed at once. The gateway then takes a seat, and leads.
+With --control the namespace asks for no committee before the recovery."""
 
-from operatorkit import *
+from restorekit import *
 
 with Network(before_start=repair(review_every="2s", balance=False)) as net:
     members = list(net.nodes)
     gateway = join(net, "gateway", drained=True)
-    ns = net.create("orders", "--public")
-    time.sleep(2)
-    for node in members:
-        node.stop()
-    for node in members:
-        shutil.copytree(node.folder / "data", node.folder / "backup")
-        node.start()
-    wait(lambda: net.text("status")[0] == 0, 20) or setup_failed("no quorum after the backup")
-    CONTROL or net.ok("ns", "set", "orders", "--own-committee")
-    time.sleep(5)
-    head = lambda node: get(f"{node.url}/v1/ns/{ns}/head?timeout=3s")[0]
-    head(gateway) == 200 or setup_failed("the gateway does not serve")
-    time.sleep(6)
+    net.create("orders", "--public")
+    saved = save(net, "first", 1)
+    copy_folders(net, "backup", members)
+    CONTROL or move_namespace(net, "orders", members)
+    demand(net, saved, "before the loss")
+    put_back(members, "backup")
+    recover(net, "orders")
+    saved |= save(net, "saved", 3)
+    demand(net, saved, "after the recovery")
 
+    net.ok("ns", "set", "orders", "--own-committee")
     for node in members:
         node.stop(signal.SIGKILL)
     for node in members:
-        reboot_notes(node)
-        shutil.rmtree(node.folder / "data")
-        (node.folder / "backup").rename(node.folder / "data")
-        node.start()
-        net.ok("node", "confirm-restore", "--config", node.config)
-    wait(lambda: net.text("status")[0] == 0, 30) or setup_failed("the restore failed")
-    for _ in range(5):
-        print("heads through n1, n2, n3 and the gateway:", [head(node) for node in net.nodes], flush=True)
-        time.sleep(1)
-    for node in net.nodes:
-        node.stop(), node.start()
-    time.sleep(8)
-    heads = [head(node) for node in net.nodes]
-    code = net.text("write", "orders", "a bid")[0]
-    checks = [net.text("status")[0], net.text("node", "doctor", "--config", gateway.config)[0]]
-finish(
-    heads != [200] * 4,
-    f"after a restart of every node the heads are {heads} and a write exits {code}, while status and doctor exit {checks}",
-)
+        reboot_notes(node), node.start()
+    settle(net, "after a power cut")
+    demand(net, saved, "after a power cut")
+
+    net.ok("node", "drain", "gateway", "--undo", "--key", gateway.operator)
+    time.sleep(3)
+    move(net, "00/0", [*members[1:], gateway]) or finish(True, "the gateway takes no seat")
+    lead(net, gateway)
+    saved |= save(net, "under the gateway", 1)
+    restart(net)
+    demand(net, saved, "after a restart")
+finish(False, "every node serves the namespace")

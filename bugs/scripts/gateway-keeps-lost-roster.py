@@ -4,31 +4,20 @@ Two nodes were listed after the backups, so those entries are lost, and their nu
 The seats then move to the new nodes, and the founders are stopped. With --control the roster does not grow between backup and restore.
 """
 
-from operatorkit import *
+from restorekit import *
 
 with Network(before_start=repair(review_every="2s")) as net:
     founders = list(net.nodes)
     net.create("orders")
     gateway = join(net, "gateway", drained=True)
     is_level = lambda: wait(lambda: gateway.status()["roster_size"] >= running(net)[0].status()["roster_size"], 30)
-    for node in founders:
-        node.stop()
-        shutil.copytree(node.folder / "data", node.folder / "backup")
-        node.start()
-        wait(lambda: net.text("node", "ok-to-stop", "n1")[0] == 0, 20)
+    copy_folders(net, "backup", founders)
     for name in [] if CONTROL else ["lost1", "lost2"]:
         join(net, name, drained=True).stop()
     is_level() or setup_failed("the gateway did not read the roster")
 
-    for node in founders:
-        node.stop(signal.SIGKILL)
-    for node in founders:
-        reboot_notes(node)
-        shutil.rmtree(node.folder / "data")
-        (node.folder / "backup").rename(node.folder / "data")
-        node.start()
-        net.ok("node", "confirm-restore", "--config", node.config)
-    wait(lambda: net.text("status", "--node", founders[0].url)[0] == 0, 30) or setup_failed("the restore failed")
+    put_back(founders, "backup")
+    recover(net, "orders", lost=[node for node in net.nodes if not node.alive()])
 
     members = [join(net, name) for name in ("n4", "n5", "n6")]
     for node in founders:

@@ -3,26 +3,14 @@
 All three nodes are restored from a backup, without their notes, and the log grows again with other bids. --control begins at "last" and takes that entry.
 """
 
-from fieldkit import *
+from restorekit import *
 
 control = "--control" in sys.argv
 keelway = python_sdk()
 with Network() as net:
     ns, key, urls = net.create("lot"), own_key(net), [node.url for node in net.nodes]
 
-    def restart(step):
-        for node in net.nodes:
-            node.stop()
-        for node in net.nodes:
-            step(node)
-        for node in net.nodes:
-            node.start()
-
-    def restore(node):
-        shutil.rmtree(node.folder), shutil.rmtree(node.notes), node.notes.mkdir()
-        shutil.copytree(f"{node.folder}.backup", node.folder)
-
-    restart(lambda node: shutil.copytree(node.folder, f"{node.folder}.backup"))
+    copy_folders(net, "backup")
     with keelway.connect(urls, net.id, key=key) as client:
         for number in range(3):
             client.write(ns, f"first history {number}")
@@ -30,11 +18,9 @@ with Network() as net:
         if control:
             next(reader)
         cursor = reader.cursor
-    restart(restore)
-    for node in net.nodes:
-        net.text("node", "confirm-restore", "--config", node.config)  # Releases before 0.4.0 need no such word.
+    restore(net, "backup", "lot")
     with keelway.connect(urls, net.id, key=key) as client:
-        if [client.write(ns, f"second history {number}").seq for number in range(5)][0] != 2:
+        if [client.write(ns, f"second history {number}").seq for number in range(5)][0] != 3:
             print("setup failed: the network did not go back")
             sys.exit(2)
         try:

@@ -1,11 +1,11 @@
-"""One gateway makes new clients give up as `diverged`, though that needs three nodes. It replays two answers from before a restore.
+"""One gateway makes new clients give up as `diverged`. It replays two answers from before a restore.
 
 A network is restored from backups that lack a move, and the committee then moves elsewhere. Only now do a Python and a TypeScript client start, with three
 honest URLs and that gateway's. They follow a lot, and all nodes are then down for up to 40 s. With --control the gateway hangs up at any query."""
 
 import base64, hashlib, struct
 
-from operatorkit import *
+from restorekit import *
 import stresslib
 
 keelway = python_sdk()
@@ -78,27 +78,17 @@ with Network(5, found=("--no-tickets", "--members", "3"), before_start=repair(ba
     spare = [node.name for node in net.nodes if node.name not in first]
     named = {node.name: node for node in net.nodes}
 
-    def move(names):
+    def move_to(names):
         net.ok("ns", "move", "lot", "--to", ",".join(names), "--config", configs(net), "--timeout", "40s")
         wait(lambda: members() == sorted(names), 30) or setup_failed("the committee did not move")
         time.sleep(2)
 
-    move(first)
-    [node.stop() for node in net.nodes]
-    for node in net.nodes:
-        shutil.copytree(node.folder / "data", node.folder / "backup")
-        node.start()
-    wait(lambda: net.text("status")[0] == 0, 30) or setup_failed("no quorum after the backups")
-    move([*first[:2], spare[0]])
+    move_to(first)
+    copy_folders(net, "backup")
+    move_to([*first[:2], spare[0]])
     old = {kind: ask(net.nodes[0], ns, what, kind) for kind, what in ((HELLO, None), (PAGE, b"\1"), (LOCATED, b"\3"))}
-    [node.stop(signal.SIGKILL) for node in net.nodes]
-    for node in net.nodes:
-        reboot_notes(node), shutil.rmtree(node.folder / "data"), (node.folder / "backup").rename(node.folder / "data")
-        node.start()
-    for node in net.nodes:
-        net.ok("node", "confirm-restore", "--config", node.config)
-    wait(lambda: net.text("status")[0] == 0, 40) or setup_failed("the restore failed")
-    move([first[2], *spare])
+    restore(net, "backup", "lot")
+    move_to([first[2], *spare])
 
     listener = socket.create_server(("127.0.0.1", port := free_port()))
     background(lambda: [background(gateway, listener.accept()[0], ns, old) for _ in iter(int, 1)])

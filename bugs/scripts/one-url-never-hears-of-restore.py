@@ -1,11 +1,11 @@
 """Programs that reach their network through one URL, as behind a load balancer, are never told that a restore has shortened a log.
 
 The nodes advertise URLs that the clients cannot reach, and a TCP balancer stands before them. A Python program, a TypeScript program and `keelway read`
-follow a lot. The network is restored from backups that lack the last 20 bids, as docs/operators.md says. docs/clients.md says that the follows then fail.
+follow a lot. The network is restored from backups that lack the last 20 bids, as docs/recovery.md says. docs/clients.md says that the follows then fail.
 They get no error and no entry, and the programs drop their connections for ever. With --control the advertised URLs can be reached."""
 
 import fieldnet
-from operatorkit import *
+from restorekit import *
 
 keelway = python_sdk()
 SCRIPT = """
@@ -85,12 +85,8 @@ with Network() as net:
     )
     time.sleep(1)
     shutil.copy(cursor, net.home / "copy.cursor")
-    [node.stop(signal.SIGKILL) for node in net.nodes]
-    for node in net.nodes:
-        reboot_notes(node), shutil.rmtree(node.folder / "data"), (node.folder / "backup").rename(node.folder / "data")
-        node.start()
-    for node in net.nodes:
-        net.ok("node", "confirm-restore", "--config", node.config)
+    put_back(net.nodes, "backup")
+    recover(net, "lot", "other", flags=[f"--at={node.name}={node.url}" for node in net.nodes])
     wait(lambda: net.run("write", "lot", "new bid", "--id", "new")[0] == 0, 40) or setup_failed("the restore failed")
     has_ended = lambda lines: lines[-1] != "lost 19"
     before = balancer.accepted

@@ -1,53 +1,42 @@
-"""A committee that is restored from backups gives numbers in a namespace which has since got a committee of its own elsewhere.
+"""The roster's committee is recovered from copies that lack a living child, its members and their addresses. The child must go on as it was.
 
-All six nodes are stopped and backed up. `orders` is then moved to n4, n5 and n6, which keep their disks and never stop again.
-n1, n2 and n3, the members of 00/0, lose their data, and are restored and confirmed as docs/operators.md says.
-With --control the namespace has its own committee before the backup, and moves after it all the same.
-"""
+The founders are copied. n4, n5 and n6 join, `orders` moves to them, and they get new addresses. They keep their disks. The founders are put back and recovered.
+`orders` must save writes throughout, with no resume, also after its members have restarted. This is played again with the three listed before the copies.
+With --control the copies are made last."""
 
-from operatorkit import *
+from restorekit import *
 
-with Network(before_start=repair(balance=False)) as net:
-    old = list(net.nodes)
-    new = [join(net, name) for name in ("n4", "n5", "n6")]
-    net.create("orders", "--public", *["--own-committee"] * CONTROL)
-    net.ok("write", "orders", "before the backup")
-    time.sleep(3)
-    for node in net.nodes:
-        node.stop()
-    for node in net.nodes:
-        shutil.copytree(node.folder / "data", node.folder / "backup")
-        node.start()
-    wait(lambda: net.text("status")[0] == 0, 20) or setup_failed("no quorum after the backup")
-    net.ok("ns", "move", "orders", "--to", "n4,n5,n6", "--config", configs(net), "--timeout", "30s")
-    real = net.ok("write", "orders", "the real entry", "--receipt", "real.receipt")[0]["seq"]
-    time.sleep(3)
+for is_listed_first in False, True:
+    with Network(before_start=repair(review_every="2s", balance=False)) as net:
+        old, names = list(net.nodes), ("n4", "n5", "n6")
+        net.create("orders", "--public")
+        saved = save(net, "first", 1)
+        new = [join(net, name) for name in names if is_listed_first]
+        CONTROL or copy_folders(net, "backup", old)
+        new = new or [join(net, name) for name in names]
+        time.sleep(2)
+        move_namespace(net, "orders", new)
+        for node in new:
+            node.stop(), node.new_ports(), node.init()
+            net.ok("node", "add", node.folder / "card.toml", "--key", node.operator)
+            node.start()
+            settle(net, "after a new address")
+        net.ok("profile", "add", "main", "--node", new[0].url)
+        CONTROL and copy_folders(net, "backup", old)
+        saved |= save(net, "moved", 3)
 
-    for node in old:
-        node.stop(signal.SIGKILL)
-        reboot_notes(node)
-        shutil.rmtree(node.folder / "data")
-        (node.folder / "backup").rename(node.folder / "data")
-    for node in old:
-        node.start()
-    time.sleep(15)
-    print(net.text("status", "--committees", "--node", old[0].url)[1])
-    for node in old:
-        net.ok("node", "confirm-restore", "--config", node.config)
-
-    saved = {}
-    for i in range(40):
-        code, lines, _ = net.run("write", "orders", f"after {i}", "--node", old[1].url, "--receipt", f"{i}.receipt")
-        if code == 0:
-            saved[i] = lines[0]["seq"]
-        time.sleep(0.25)
-    saved or setup_failed("nothing was saved after the restore")
-    kept = {entry["seq"]: entry.get("data") for entry in net.ok("read", "orders", "--node", new[0].url)}
-    lost = {i: seq for i, seq in saved.items() if kept.get(seq) != f"after {i}"}
-    first = min(saved)
-    verify = [net.text("verify", file)[0] for file in ("real.receipt", f"{first}.receipt")]
-finish(
-    bool(lost),
-    f"one write was saved at {real}, and the first after the restore at {saved[first]}; verify exits {verify}; "
-    f"{len(lost)} of {len(saved)} writes that were saved after the restore are not in the log",
-)
+        put_back(old, "backup")
+        time.sleep(5)
+        net.env["KEELWAY_NODE"] = new[0].url
+        saved |= save(net, "while the roster is down", 1)
+        made = recover(net)
+        if [len(one["keeps"]) for one in made["committees"]] != [1]:
+            finish(True, f"the plan does not keep the child: {made['committees']}")
+        time.sleep(10)
+        saved |= save(net, "recovered", 1)
+        for node in new:
+            node.stop(), node.start()
+            time.sleep(2)
+        saved |= save(net, "restarted", 1)
+        demand(net, saved, "after its members' restarts")
+finish(False, "the child went on, and kept every write")

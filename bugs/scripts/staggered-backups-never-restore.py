@@ -1,48 +1,30 @@
-"""A whole network is restored from backups that were made one node after another, with one change of members between two of them.
+"""A whole network is put back from copies that were made one node after another, with writes and a change of members between them.
 
-n1, n2 and n4 are backed up, n3's seat goes to n4, and then n3 is backed up. All disks are lost, and the operator follows "Restoring from backups".
-n1 and n2 both hold the namespace. With --control n3 is backed up before its seat moves.
-"""
+n2 and n4 are copied, five writes are saved, n1 is copied, n3's seat goes to n4, and n3 is copied. All are put back, and the operator tries `vouch` on each in turn.
+Nothing may be saved until a recovery, which must keep the five. With --control n3 is copied before its seat moves."""
 
-from operatorkit import *
+from restorekit import *
 
-
-def backup(node):
-    node.stop()
-    shutil.copytree(node.folder / "data", node.folder / "backup")
-    node.start()
-    wait(lambda: net.text("node", "ok-to-stop", "n1")[0] == 0, 20) or setup_failed("no quorum after a backup")
-
-
-with Network() as net:
-    net.create("orders")
-    net.ok("write", "orders", "before every backup")
-    join(net, "n4")
-    n1, n2, n3, n4 = net.nodes
-    for node in [n1, n2, n4] + [n3] * CONTROL:
-        backup(node)
-    net.ok("node", "drain", "n3", "--wait", "--key", "op-n3")
-    if not CONTROL:
-        backup(n3)
-
-    for node in net.nodes:
-        node.stop(signal.SIGKILL)
-    for node in net.nodes:
-        reboot_notes(node)
-        shutil.rmtree(node.folder / "data")
-        (node.folder / "backup").rename(node.folder / "data")
-        node.start() or setup_failed(f"{node.name} did not start")
-    for node in net.nodes:
-        net.ok("node", "confirm-restore", "--config", node.config)
-    is_back = wait(lambda: net.text("status")[0] == 0, 75)
-    print("status:", net.text("status")[:2])
-    if not is_back:
-        for node in net.nodes:
-            net.ok("node", "vouch", "--config", node.config)
-        time.sleep(5)
-        print("after a vouch on every node:", net.text("status")[:2])
-    code, out, err = net.text("read", "orders", "--timeout", "10s")
-finish(
-    not is_back or "before every backup" not in out,
-    f"every node runs and is confirmed; the committee is back: {is_back}; `read` exits {code} {err}",
-)
+with Network(before_start=repair(review_every="2s", balance=False)) as net:
+    n1, n2, n3 = net.nodes
+    n4 = join(net, "n4")
+    net.create("orders", "--public")
+    saved = save(net, "first", 1)
+    for node in n2, n4:
+        copy_folders(net, "backup", [node])
+    saved |= save(net, "saved", 5)
+    time.sleep(1)
+    copy_folders(net, "backup", [n1])
+    CONTROL or move(net, "00/0", [n1, n2, n4]) or setup_failed("the seat does not move")
+    copy_folders(net, "backup", [n3])
+    put_back(net.nodes, "backup")
+    for node in n2, n4, n3, n1:
+        net.text("node", "vouch", "--config", node.config)
+        time.sleep(2)
+    if net.text("write", "orders", "early", "--timeout", "6s")[0] == 0:
+        finish(True, "the copies give a number again, with no decree")
+    recover(net, "orders")
+    saved |= save(net, "later", 1)
+    settle(net, "after the recovery")
+    demand(net, saved, "after the recovery")
+finish(False, "the network went on, and kept the five")

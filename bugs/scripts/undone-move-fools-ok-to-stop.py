@@ -1,11 +1,11 @@
 """One node that knows of a move which a restore has undone makes `ok-to-stop` say yes for a member that the committee needs.
 
-Three founders hold the roster, and a, b, c and d join. All are backed up. `orders` moves from a,b,c to b,c,d. d is off while the others are restored and confirmed, and then comes back on its own disk.
+Three founders hold the roster, and a, b, c and d join. All are backed up. `orders` moves from a,b,c to b,c,d. d is off while the others are put back and recovered, and then comes back on its own disk.
 b is stopped, so a and c are the only quorum. `ok-to-stop a` must say no. With --control d stays off.
 With --status c is stopped in place of b, and `status` must exit 0.
 """
 
-from operatorkit import *
+from restorekit import *
 
 with Network(before_start=repair(balance=False)) as net:
     a, b, c = (join(net, name) for name in ("a", "b", "c"))
@@ -13,32 +13,18 @@ with Network(before_start=repair(balance=False)) as net:
     net.create("orders", "--public", "--own-committee")
     wait(lambda: net.ok("ns", "show", "orders")[0]["own_committee"], 30) or setup_failed("no birth")
 
-    def settle(why):
-        is_busy = lambda seat: seat["gated"] or seat["catching_up"] or seat["learners"] or seat["outgoing"]
-        is_whole = lambda: not any(is_busy(seat) for node in running(net) for seat in node.status()["replicas"])
-        wait(lambda: is_whole() and "and 0 lack" in net.text("status")[1], 60) or setup_failed("not healthy " + why)
-
     net.ok("ns", "move", "orders", "--to", "a,b,c", "--config", configs(net), "--timeout", "60s")
     time.sleep(2)
-    for node in net.nodes:
-        node.stop()
-    for node in net.nodes:
-        shutil.copytree(node.folder / "data", node.folder / "backup")
-        node.start()
-    settle("after the backup")
+    copy_folders(net, "backup")
     net.ok("ns", "move", "orders", "--to", "b,c,d", "--config", configs(net), "--timeout", "60s")
     net.ok("write", "orders", "lost")
     time.sleep(2)
-    for node in net.nodes:
-        node.stop()
-    for node in net.nodes[:-1]:
-        reboot_notes(node)
-        shutil.rmtree(node.folder / "data")
-        shutil.copytree(node.folder / "backup", node.folder / "data")
-        node.start()
-    for node in net.nodes[:-1]:
-        net.ok("node", "confirm-restore", "--config", node.config)
-    settle("after the restore")
+    d.stop()
+    put_back(running(net), "backup")
+    recover(net, "orders", lost=[d])
+    move_namespace(net, "orders", [a, b, c])
+    move(net, "00/0", net.nodes[:3]) or setup_failed("the shared committee does not move")
+    settle(net, "after the recovery")
     ask = lambda *args: net.text(*args, "--node", a.url)
     ask("write", "orders", "saved")[0] == 0 or setup_failed("no write after the restore")
     if not CONTROL:

@@ -37,6 +37,15 @@ impl Sockets {
     }
 }
 
+/// The keys of the nodes that greet at these URLs, as text, each with its URL. They may be unknown to an old roster.
+pub async fn contacts(urls: impl Iterator<Item = &String>, timeout: Duration) -> Vec<(String, String)> {
+    let greet = async |url: &String| {
+        let node = tokio::time::timeout(timeout, Line::to(url).node()).await.ok()?.ok()?;
+        Some((hex::encode(node.0), url.clone()))
+    };
+    join_all(urls.map(greet)).await.into_iter().flatten().collect()
+}
+
 impl Network for Sockets {
     fn call(&mut self, calls: &[(&NodeInfo, Call)]) -> Result<Vec<Option<Reply>>, Stopped> {
         let (mut open, timeout) = (std::mem::take(&mut self.lines), self.timeout);

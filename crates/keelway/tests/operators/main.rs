@@ -9,6 +9,7 @@ mod host;
 mod leaving;
 mod load;
 mod logs;
+mod recoveries;
 mod repair;
 mod restores;
 mod rosters;

@@ -112,8 +112,7 @@ impl Backup {
             Err(StoreError::Trimmed { .. }) => Some(store::read_remains(disk, ns, 1, None)?),
             other => other.map(|_| None)?,
         };
-        let (floor, head) =
-            (store::trim_floor(disk, ns)?, None::<keelway_format::Certified<keelway_format::Head>>);
+        let (floor, head) = (store::trim_floor(disk, ns)?, store::certified_head(disk, ns)?);
         let stored = store::load(disk, ns, Default::default())?;
         let Holding { size, root, resumed, .. } = Holding::of(ns, &stored);
         let log = Log::restore(self.network, ns, stored.tree, stored.policy);

@@ -53,7 +53,10 @@ pub(super) fn seat(
     }
     for (salt, new) in (0..).zip(&mut decree.committees) {
         let wishes = Wishes { size, spread: true, salt, ..Wishes::default() };
-        let chosen = placement::plan(&[], &candidates, wishes).ok_or(Error::NoMembers)?.members;
+        let mut chosen = placement::plan(&[], &candidates, wishes).ok_or(Error::NoMembers)?.members;
+        // Those rules give no even committee, but a second member is a second copy of the data.
+        let left_out = candidates.iter().find(|one| !one.is_outgrown && !chosen.contains(&one.node.key));
+        chosen.extend(left_out.filter(|_| chosen.len() < size).map(|one| one.node.key));
         candidates.iter_mut().filter(|one| chosen.contains(&one.node.key)).for_each(|one| one.load += 1);
         let member = |(number, node)| {
             let survey = &inquest.surveys[&node];

@@ -19,7 +19,8 @@ pub(super) struct Inquest {
 }
 
 impl Inquest {
-    /// Asks the nodes in `roster`. Unless that is current, it also asks those that they list, and so on.
+    /// Asks the nodes in `roster`, and those that are silent again at `urls`. Unless the roster is current, it also asks
+    /// the nodes that they list, and so on.
     ///
     /// Seeds are sent to where a node has answered. So a URL that another node lists counts only if its own node
     /// lists it too.
@@ -34,34 +35,27 @@ impl Inquest {
             retired: retired.map(|one| one.info.key).collect(),
             surveys: BTreeMap::new(),
         };
-        for (name, url) in urls {
-            let node = inquest.nodes.get_mut(&inquest.find(name)?);
-            node.ok_or_else(|| Error::NoSuchNode(name.clone()))?.url.clone_from(url);
-        }
+        let given = urls.iter().map(|(node, url)| Ok(stranger(inquest.find(node)?, url)));
+        let mut given = given.collect::<Result<Vec<_>, Error>>()?;
         let mut asked = Vec::from_iter(inquest.nodes.values().cloned());
-        let mut tried = BTreeSet::from_iter(asked.iter().map(|node| (node.key, node.url.clone())));
-        let mut believed = tried.clone();
+        let mut tried = BTreeSet::from_iter(asked.iter().map(place));
+        let mut believed = BTreeSet::from_iter(asked.iter().chain(&given).map(place));
+        given.retain(|node| tried.insert(place(node)));
         while !asked.is_empty() {
-            let surveys = caller.survey(&Vec::from_iter(&asked))?;
-            let answered =
-                Vec::from_iter(asked.iter().zip(surveys).filter_map(|(node, survey)| Some((node, survey?))));
-            let mut news = Vec::new();
-            caller.books(
-                &Vec::from_iter(answered.iter().map(|(node, _)| *node).filter(|_| !is_current)),
-                |by, node| {
-                    let place = (node.key, node.url.clone());
-                    believed.extend((by == node.key && tried.contains(&place)).then(|| place.clone()));
-                    if news.len() < NEWS_PER_ROUND && tried.insert(place) {
-                        inquest.nodes.entry(node.key).or_insert_with(|| node.clone());
-                        news.push(node);
-                    }
-                },
-            )?;
-            for (node, survey) in answered {
-                if believed.contains(&(node.key, node.url.clone())) {
-                    inquest.nodes.entry(node.key).and_modify(|known| known.url.clone_from(&node.url));
-                    inquest.surveys.insert(node.key, survey);
+            let surveys = asked.iter().zip(caller.survey(&Vec::from_iter(&asked))?);
+            let answered = Vec::from_iter(surveys.filter_map(|(node, survey)| Some((node, survey?))));
+            let mut news = std::mem::take(&mut given);
+            let listers = Vec::from_iter(answered.iter().map(|(node, _)| *node).filter(|_| !is_current));
+            caller.books(&listers, |by, node| {
+                if news.len() < NEWS_PER_ROUND {
+                    believed.extend((by == node.key).then(|| place(&node)));
+                    inquest.nodes.entry(node.key).or_insert_with(|| node.clone());
+                    news.extend(tried.insert(place(&node)).then_some(node));
                 }
+            })?;
+            for (node, survey) in answered.into_iter().filter(|(node, _)| believed.contains(&place(node))) {
+                inquest.nodes.entry(node.key).or_insert_with(|| node.clone()).url.clone_from(&node.url);
+                inquest.surveys.insert(node.key, survey);
             }
             news.retain(|node| !inquest.surveys.contains_key(&node.key));
             asked = news;
@@ -118,4 +112,14 @@ impl Inquest {
         };
         directory.charters().filter(|charter| !starts(charter)).map(|charter| charter.committee).collect()
     }
+}
+
+fn place(node: &NodeInfo) -> (PublicKey, String) {
+    (node.key, node.url.clone())
+}
+
+/// A node of which only a key and a URL are known.
+fn stranger(key: PublicKey, url: &str) -> NodeInfo {
+    let (disk, operator, site, address) = Default::default();
+    NodeInfo { key, disk, name: key.to_string(), operator, site, address, url: url.into() }
 }

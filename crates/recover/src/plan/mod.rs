@@ -39,7 +39,7 @@ pub struct Options<'a> {
     pub lost: Vec<String>,
     /// Whether that goes for every node that does not answer.
     pub lost_silent: bool,
-    /// Nodes, by name or key, that answer at other URLs than the roster lists.
+    /// Nodes, by name or key, with URLs to try if the roster lists none at which they answer.
     pub urls: Vec<(String, String)>,
     /// Committees to replace although a majority of their members answers with data.
     pub replace: Vec<Prefix>,

@@ -6,7 +6,7 @@ use crate::{context::Context, exit::Exit, print, print::Out};
 use anyhow::{Result, ensure};
 use keelway_client::{Client, Trust};
 use keelway_format::Prefix;
-use keelway_ops::recovery::Sockets;
+use keelway_ops::recovery::{self, Sockets};
 use keelway_recover::{Error, FileError, Findings, Options, PassedOver, Plan, Tail, Totals};
 use serde_json::json;
 use std::io::{BufWriter, Write};
@@ -96,12 +96,14 @@ impl PlanArgs {
         if client.trust().directory().is_none() {
             client.ready().await?;
         }
+        let known =
+            context.global.node.iter().chain(context.profile.iter().flat_map(|(_, profile)| &profile.nodes));
         let options = Options {
             founding: context.directory()?.founding().clone(),
             courier: keelway_client::new_key(),
             lost: self.lost,
             lost_silent: self.lost_silent,
-            urls: self.at,
+            urls: [self.at, recovery::contacts(known, context.global.timeout).await].concat(),
             replace: self.give_up,
             earlier,
             spread: &backup::in_parallel,

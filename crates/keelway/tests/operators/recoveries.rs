@@ -1,0 +1,289 @@
+//! Follows docs/recovery.md word for word, under load. No entry may be replaced before its owner's `Resume`.
+
+use crate::commands::eventually;
+use crate::shell::{Running, Shell, text};
+use keelway_client::{Access, Client, Outcome, Read};
+use keelway_format::{Action, Change, Entry, Era, Hash, NsId, SecretKey, Seq};
+use serde_json::Value;
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+use tokio::runtime::Runtime;
+
+const PAGE: &str = include_str!("../../../../docs/recovery.md");
+/// Long enough that only a hang reaches it.
+const PATIENCE: Duration = Duration::from_secs(120);
+const WRITERS: usize = 3;
+const CREATE: &str =
+    "cp home/dev/keys/*.key home/keys; keelway ns create shared --public; keelway ns create auction";
+
+/// The page's command that has these words.
+fn command(words: &str) -> &'static str {
+    let mut commands = PAGE.lines().map(str::trim).filter(|line| line.starts_with("keelway "));
+    commands.find(|line| line.contains(words)).unwrap_or_else(|| panic!("the page has no `{words}`"))
+}
+
+/// The same for another node than the page's.
+fn on(node: &str, words: &str) -> String {
+    command(words).replace("acme-1", node).replace("node.toml", &format!("home/dev/{node}/node.toml"))
+}
+
+/// A write that a writer was told is saved.
+#[derive(Clone, Copy, Debug)]
+struct Saved {
+    seq: Seq,
+    era: Era,
+    write: Hash,
+}
+
+struct Drill {
+    runtime: Runtime,
+    restarted: Vec<Running>,
+    shell: Shell,
+    client: Client,
+    owner: SecretKey,
+    names: BTreeMap<&'static str, NsId>,
+    saved: Arc<Mutex<BTreeMap<NsId, Vec<Saved>>>>,
+    /// The longest copy of each namespace in the backups so far.
+    backed_up: BTreeMap<&'static str, Seq>,
+}
+
+impl Drill {
+    /// The roster and `shared` are on nodes 1 to 3, and `auction` is on nodes 4 to 6.
+    fn apart() -> Self {
+        let shell = Shell::with_network(3);
+        shell.ok(CREATE);
+        shell.ok("keelway dev stop; sed -i 's/^\\[repair]/&\\nbalance = false/' home/dev/node?/node.toml");
+        shell.ok("keelway dev --detach; keelway dev add 3; keelway ns move auction --to node4,node5,node6");
+        Self::on(shell)
+    }
+
+    /// Six nodes share several committees.
+    fn mingled() -> Self {
+        let shell = Shell::with_network(6);
+        shell.ok(CREATE);
+        Self::on(shell)
+    }
+
+    fn on(shell: Shell) -> Self {
+        eventually(&shell, "keelway status | grep ' 0 lack a member'");
+        let (runtime, status) = (Runtime::new().unwrap(), shell.json(0, "keelway dev status"));
+        let urls = Vec::from_iter(shell.nodes().iter().map(|node| text(&node["url"])));
+        let client =
+            runtime.block_on(Client::connect(urls, text(&status["network"]).parse().unwrap())).unwrap();
+        let owner = keelway_node::keyfile::read(&shell.path("home/keys/dev.key")).unwrap();
+        let names =
+            BTreeMap::from(["shared", "auction"].map(|name| (name, client.namespace(owner.public(), name))));
+        let (restarted, saved, backed_up) = Default::default();
+        let drill = Self { runtime, restarted, shell, client, owner, names, saved, backed_up };
+        drill.names.values().for_each(|ns| (0..WRITERS).for_each(|_| drill.write(*ns)));
+        drill.await_writes(&["shared", "auction"]);
+        drill
+    }
+
+    /// Writes until the end, whatever the answers.
+    fn write(&self, ns: NsId) {
+        let (client, key, saved) =
+            (self.client.with_timeout(Duration::from_secs(2)), self.owner.clone(), self.saved.clone());
+        self.runtime.spawn(async move {
+            loop {
+                let written = client.write(ns, &key, vec![b'x'; 200]).await;
+                if let (Outcome::Saved(seq), Some(receipt)) = (written.outcome, written.receipt) {
+                    let (era, write) = (receipt.certificate().statement.era(), receipt.receipt().write);
+                    saved.lock().unwrap().entry(ns).or_default().push(Saved { seq, era, write });
+                }
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+        });
+    }
+
+    fn saved(&self, name: &str) -> Vec<Saved> {
+        self.saved.lock().unwrap().get(&self.names[name]).cloned().unwrap_or_default()
+    }
+
+    /// Waits until each has saved a few hundred more.
+    fn await_writes(&self, names: &[&str]) {
+        let (began, before) =
+            (Instant::now(), Vec::from_iter(names.iter().map(|name| self.saved(name).len())));
+        while names.iter().zip(&before).any(|(name, before)| self.saved(name).len() < before + 300) {
+            assert!(
+                began.elapsed() < PATIENCE,
+                "writes do not go on:\n{}",
+                self.shell.run("keelway status").stdout
+            );
+            std::thread::sleep(Duration::from_millis(50));
+        }
+    }
+
+    fn log(&self, name: &str) -> Vec<Entry> {
+        self.runtime.block_on(async {
+            let read = Read { access: Access::from(&self.owner), ..Read::new(self.names[name]) };
+            let (mut reader, mut entries) =
+                (self.client.with_timeout(PATIENCE).read(read).await.unwrap(), Vec::new());
+            while let Some(batch) = reader.next_batch().await {
+                entries.extend(batch.unwrap().entries);
+            }
+            entries
+        })
+    }
+
+    /// Backs up with the page's command that has these words, and notes how far the file proves each namespace.
+    fn back_up(&mut self, node: &str, words: &str) {
+        let backup = on(node, words);
+        let file = backup.split(' ').find(|word| word.ends_with(".kwb")).unwrap();
+        self.shell.ok(&backup);
+        self.shell.ok(&command("verify").replace("acme-1.kwb", file));
+        for name in self.names.keys() {
+            let export = command("export").replace("acme-1.kwb", file).replace("auction", name);
+            let ran = self
+                .shell
+                .run(&format!("{export} --json; keelway verify {name}.export >&2; rm {name}.export"));
+            assert!([0, 5].contains(&ran.code), "{ran:?}");
+            let last = serde_json::from_str::<Value>(&ran.stdout)
+                .map_or(0, |saved| saved["last_seq"].as_u64().unwrap());
+            let longest = self.backed_up.entry(name).or_default();
+            *longest = last.max(*longest);
+        }
+    }
+
+    fn lose_disks(&self, nodes: &[&str]) {
+        let all = nodes.join(" ");
+        self.shell.ok(&format!("cd home/dev; kill -KILL $(for node in {all}; do cat $node/node.pid; done)"));
+        let is_dead = format!(".nodes[] | select(.name | inside(\"{all}\")) | .pid == null");
+        eventually(&self.shell, &format!("keelway dev status --json | jq -e '[{is_dead}] | all'"));
+        self.shell.ok(&format!("cd home/dev; for node in {all}; do rm -r $node/data; done"));
+    }
+
+    /// Takes steps 1 to 4, and returns how many committees were replaced.
+    fn recover(&mut self, emptied: &[&str], lost: &[&str]) -> usize {
+        let all = self.shell.nodes();
+        let url = |name: &str| text(&all.iter().find(|node| node["name"] == name).unwrap()["url"]);
+        for node in emptied {
+            self.restarted
+                .push(self.shell.start(&format!("{} 2>>home/dev/{node}/again.log", on(node, "--new-disk"))));
+            eventually(&self.shell, &format!("curl -sf {}/livez", url(node)));
+        }
+        let names = all.iter().map(|node| text(&node["name"]));
+        for node in names.filter(|node| !emptied.contains(&&**node) && !lost.contains(&&**node)) {
+            // A leader's last entries reach the index after it has stepped down.
+            eventually(&self.shell, "keelway status >/dev/null; test $? = 4");
+            self.back_up(&node, "-now.kwb");
+        }
+        let lost = if lost.is_empty() { String::new() } else { format!("--lost {}", lost.join(",")) };
+        let plan = self
+            .shell
+            .json(0, &format!("{} --timeout 5s", command("recover plan").replace("--lost dune-1", &lost)));
+        self.shell.fails(5, command("recover apply"), "stewards must sign");
+        self.shell.ok(command("sign"));
+        (0..2).for_each(|_| _ = self.shell.ok(command("recover apply")));
+        plan["committees"].as_array().unwrap().len()
+    }
+
+    /// Takes step 5, and holds every answer against the log before and after it.
+    fn resume(&self, name: &str) {
+        let frozen = self.log(name);
+        assert!(
+            self.backed_up[name] > 300 && frozen.len() as Seq >= self.backed_up[name],
+            "{name} lacks backed-up entries"
+        );
+        assert_eq!(self.shell.json(5, &format!("keelway write {name} early"))["reason"], "frozen");
+        assert!(
+            self.saved(name).iter().all(|saved| saved.era == 0),
+            "a write was saved while {name} was frozen"
+        );
+        self.shell.ok(&command("ns resume").replace("auction", name));
+        self.await_writes(&[name]);
+        let resumed_at = frozen.len() as Seq + 1;
+        let lost = self.check(name, resumed_at);
+        let log = self.log(name);
+        assert_eq!(log[..frozen.len()], frozen);
+        assert_eq!(
+            log[frozen.len()].write.body.action,
+            Action::change(Change::Resume { era: 1, open: true })
+        );
+        println!("{name} kept {} entries, and lost {lost}", frozen.len());
+    }
+
+    /// Checks that every saved write is in the log, but for those of era 0 from `resumed_at` on, and counts those.
+    fn check(&self, name: &str, resumed_at: Seq) -> usize {
+        let (saved, log) = (self.saved(name), self.log(name));
+        let (lost, kept): (Vec<Saved>, _) =
+            saved.iter().partition(|saved| saved.era == 0 && saved.seq >= resumed_at);
+        for saved in kept {
+            assert_eq!(
+                log.get(saved.seq as usize - 1).map(|entry| entry.write.hash()),
+                Some(saved.write),
+                "{saved:?}"
+            );
+        }
+        lost.len()
+    }
+
+    fn is_untouched(&self, name: &str) {
+        self.await_writes(&[name]);
+        assert!(self.saved(name).iter().all(|saved| saved.era == 0));
+        assert_eq!(self.check(name, Seq::MAX), 0);
+    }
+
+    fn ends_healthy(&self) {
+        eventually(&self.shell, "keelway status | grep ' 0 lack a member'");
+        self.shell.ok("keelway export auction --out last; keelway verify last");
+    }
+}
+
+#[test]
+fn a_lost_majority_goes_on_from_its_survivor_alone() {
+    let mut drill = Drill::apart();
+    drill.lose_disks(&["node5", "node6"]);
+    assert_eq!(drill.recover(&["node5"], &["node6"]), 1);
+    drill.resume("auction");
+    drill.is_untouched("shared");
+    drill.ends_healthy();
+}
+
+#[test]
+fn a_committee_that_has_lost_every_member_goes_on_from_its_backups() {
+    let mut drill = Drill::apart();
+    drill.await_writes(&["auction"]);
+    for node in ["node4", "node5"] {
+        drill.back_up(node, "--replace");
+        drill.await_writes(&["auction"]);
+    }
+    drill.lose_disks(&["node4", "node5", "node6"]);
+    assert_eq!(drill.recover(&[], &["node4", "node5", "node6"]), 1);
+    drill.resume("auction");
+    drill.is_untouched("shared");
+    drill.ends_healthy();
+}
+
+#[test]
+fn a_lost_roster_is_recovered_beside_a_committee_that_goes_on_saving() {
+    let mut drill = Drill::apart();
+    drill.back_up("node1", "--replace");
+    drill.await_writes(&["shared"]);
+    drill.lose_disks(&["node1", "node2"]);
+    drill.await_writes(&["auction"]);
+    assert_eq!(drill.recover(&["node1", "node2"], &[]), 1);
+    drill.resume("shared");
+    drill.is_untouched("auction");
+    drill.shell.ok("keelway key new acme; keelway operator admit acme --key steward");
+    drill.ends_healthy();
+}
+
+#[test]
+fn a_whole_network_is_restored_from_backups_of_different_ages() {
+    let (mut drill, all) = (Drill::mingled(), ["node1", "node2", "node3", "node4", "node5", "node6"]);
+    for node in all {
+        drill.back_up(node, "--replace");
+        drill.await_writes(&["shared", "auction"]);
+    }
+    drill.lose_disks(&all);
+    assert!(drill.recover(&all, &[]) > 1);
+    ["shared", "auction"].into_iter().for_each(|name| drill.resume(name));
+    drill.ends_healthy();
+}
+
+#[test]
+fn the_page_is_short() {
+    assert!(PAGE.split_whitespace().count() < 700);
+}

@@ -1,0 +1,141 @@
+use crate::paper::{History, Holder, damaged};
+use crate::support::{directory, key};
+use keelway_format::{Action, Change, Grants, NsId, Prefix, Role, Seq};
+use keelway_log::audit::{self, Chunk, Report};
+use keelway_recover::Range;
+use keelway_recover::backup::{self, BackupError, Contents, ExportError, Exported, in_turn};
+use keelway_store::{Removal, Update};
+use std::io::Cursor;
+
+fn verify(file: &[u8]) -> Result<Contents, BackupError> {
+    backup::verify(directory().network(), Cursor::new(file), &in_turn)
+}
+
+fn counts(file: &[u8]) -> [u64; 4] {
+    let Contents { namespaces, entries, uncertified, unfinished, .. } = verify(file).unwrap();
+    [namespaces, entries, uncertified, unfinished]
+}
+
+/// Exports `ns`, and has the audit check that.
+fn export(file: &[u8], ns: NsId) -> Result<(Seq, Seq, u64), ExportError> {
+    let (network, mut out) = (directory().network(), Vec::new());
+    let Exported { first, last, uncertified } = backup::export(network, Cursor::new(file), ns, &mut out)?;
+    let check_all = |chunks: Vec<Chunk>| chunks.into_iter().map(Chunk::check).collect();
+    let Ok(Report::Export(summary)) = audit::verify(network, &out[..], check_all, drop) else {
+        panic!("it is false")
+    };
+    assert_eq!((summary.first, summary.head.size), (first, last));
+    Ok((first, last, uncertified))
+}
+
+/// 41 entries, of which about ten fill a page.
+fn long() -> History {
+    History::created("long").written(40, &[7; 100_000])
+}
+
+#[test]
+fn a_backup_is_an_export_up_to_each_certified_head() {
+    let history = long();
+    for certified in [1, 2, 11, 12, 13, 31, 32, 33, 41] {
+        let mut holder = Holder::of(&[&History::created("other")]);
+        holder.take(&history, certified);
+        let file = holder.backup();
+        assert_eq!(counts(&file), [2, 42, 41 - certified, 0]);
+        assert_eq!(export(&file, history.ns()).unwrap(), (1, certified, 41 - certified));
+    }
+}
+
+#[test]
+fn data_with_no_head_verifies_and_makes_no_export() {
+    let (history, mut holder) = (History::created("old").written(3, b"bid"), Holder::empty());
+    holder.take(&history, 0);
+    assert_eq!(counts(&holder.backup()), [1, 4, 4, 0]);
+    assert!(matches!(export(&holder.backup(), history.ns()), Err(ExportError::Uncertified)));
+    assert!(matches!(export(&holder.backup(), NsId::default()), Err(ExportError::Absent)));
+}
+
+#[test]
+fn trimmed_entries_leave_their_policy() {
+    let grant = Change::Grant { role: Role::Writer, keys: vec![key(2).public()] };
+    let history = long().changed(grant).changed(Change::Trim { floor: 43 }).with(2, Action::data("after"));
+    let mut holder = Holder::of(&[&history]);
+    holder.trim(history.ns(), 43);
+    assert_eq!(counts(&holder.backup()), [1, 2, 0, 0]);
+    assert_eq!(export(&holder.backup(), history.ns()).unwrap(), (43, 44, 0));
+}
+
+#[test]
+fn a_step_takes_about_a_page_and_what_comes_meanwhile_is_left_out() {
+    let (history, mut holder) = (long(), Holder::of(&[&long()]));
+    let (mut backup, mut file) = (holder.begin(Range::new(Prefix::default(), &[])), Vec::new());
+    let mut longer = history.clone();
+    while let Some(bytes) = backup.next(&holder.disk).unwrap() {
+        assert!(bytes.len() < 1_200_000);
+        file.extend(bytes);
+        longer = longer.written(20, &[8; 100_000]);
+        holder.take(&longer, longer.log.size());
+    }
+    assert_eq!(export(&file, history.ns()).unwrap(), (1, 41, 0));
+}
+
+#[test]
+fn a_namespace_starts_again_if_a_trim_overtakes_the_backup() {
+    let (history, mut holder) = (long().changed(Change::Trim { floor: 30 }), Holder::of(&[&long()]));
+    let mut backup = holder.begin(Range::new(Prefix::default(), &[]));
+    let start = backup.next(&holder.disk).unwrap().unwrap();
+    holder.take(&history, 42);
+    holder.trim(history.ns(), 30);
+    let file = [start, holder.finish(backup)].concat();
+    assert_eq!(counts(&file), [1, 13, 0, 0]);
+    assert_eq!(export(&file, history.ns()).unwrap(), (30, 42, 0));
+}
+
+#[test]
+fn a_namespace_that_leaves_the_node_meanwhile_is_left_out() {
+    let mut holder = Holder::of(&[&long()]);
+    let mut backup = holder.begin(Range::new(Prefix::default(), &[]));
+    let start = backup.next(&holder.disk).unwrap().unwrap();
+    holder.update(Update { removals: vec![Removal::Forget(long().ns())], ..Update::default() });
+    assert_eq!(counts(&[start, holder.finish(backup)].concat()), [0; 4]);
+}
+
+#[test]
+fn a_copy_with_a_gap_that_nothing_allows_is_named_and_not_saved() {
+    let mut holder = Holder::of(&[&long()]);
+    holder.trim(long().ns(), 30);
+    assert_eq!(counts(&holder.backup()), [0, 0, 0, 1]);
+}
+
+#[test]
+fn a_prefix_gives_away_no_other_namespace() {
+    let all = Vec::from_iter((0..3000).map(|at| History::created(&at.to_string())));
+    let (holder, half) = (Holder::of(&Vec::from_iter(&all)), Prefix::nth(1, 1));
+    let inside = all.iter().filter(|one| half.covers(one.ns())).count() as u64;
+    assert_eq!(counts(&holder.backup())[0], 3000);
+    assert_eq!(counts(&holder.finish(holder.begin(Range::new(half, &[]))))[0], inside);
+    assert_eq!(
+        counts(&holder.finish(holder.begin(Range::new(Prefix::default(), &[half]))))[0],
+        3000 - inside
+    );
+}
+
+#[test]
+fn a_revoked_keys_entry_is_found_although_no_head_covers_it() {
+    let revoke = Change::Revoke { keys: vec![key(2).public()], grants: Grants::Fall };
+    let history =
+        History::created("lot").changed(Change::SetOpen(true)).changed(revoke).with(2, Action::data("bid"));
+    let mut holder = Holder::empty();
+    holder.take(&history, 3);
+    let why = verify(&holder.backup()).unwrap_err().to_string();
+    assert!(why.contains("entry 4 is bad"), "{why}");
+}
+
+#[test]
+fn any_damage_and_another_network_are_found() {
+    let file = Holder::of(&[&History::created("a").written(2, b"bid"), &History::created("b")]).backup();
+    assert_eq!(counts(&file), [2, 4, 0, 0]);
+    for bad in damaged(&file) {
+        assert!(matches!(backup::skim(directory().network(), Cursor::new(&bad)), Err(BackupError::File(_))));
+    }
+    assert!(matches!(backup::skim(NsId::default(), Cursor::new(&file)), Err(BackupError::OtherNetwork(_))));
+}

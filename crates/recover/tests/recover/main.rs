@@ -1,0 +1,7 @@
+//! Backups and plans of a network on paper. The simulator and the operators' tests apply plans to real nodes.
+
+mod backups;
+mod paper;
+mod plans;
+#[path = "../../../format/tests/support/mod.rs"]
+mod support;

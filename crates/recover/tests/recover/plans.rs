@@ -1,0 +1,152 @@
+use crate::paper::{History, Holder, Nodes, Planned, STEWARD, damaged, options};
+use crate::support::{decree, decreed, directory, key, node_key};
+use keelway_format::{Change, Grants, Prefix, Retention};
+use keelway_marks::without_rule;
+use keelway_recover::{Error, Options, PassedOver, Plan, Tail, apply};
+use std::io::Cursor;
+
+fn lot() -> History {
+    History::created("lot").written(3, b"first")
+}
+
+/// Plans from one backup of each history, for nodes that have lost everything.
+fn plan_from(histories: &[&History]) -> Result<Planned, Error> {
+    let backups = Vec::from_iter(histories.iter().map(|history| Holder::of(&[history]).backup()));
+    Nodes::emptied().plan(options(), &backups)
+}
+
+fn entries(planned: &Planned) -> u64 {
+    planned.findings.taken.totals.values().map(|totals| totals.entries).sum()
+}
+
+#[test]
+fn each_namespace_comes_from_its_longest_copy_in_any_order() {
+    let (other, longer) = (History::created("other"), lot().written(2, b"more"));
+    let mut second = Holder::of(&[&other]);
+    second.take(&longer, 5);
+    let (a, b) = (Holder::of(&[&lot(), &other.clone().written(9, b"x")]).backup(), second.backup());
+    let [one, two] =
+        [[a.clone(), b.clone()], [b, a]].map(|files| Nodes::emptied().plan(options(), &files).unwrap());
+    assert_eq!((entries(&one), one.plan.decree()), (16, two.plan.decree()));
+    assert_eq!(one.findings.taken.tails, [Tail { ns: lot().ns(), first: 6, last: 6, backup: 1 }]);
+}
+
+#[test]
+fn a_resumed_copy_beats_a_longer_one() {
+    let (longer, resumed) = (lot().written(9, b"lost"), lot().changed(Change::Resume { era: 1, open: true }));
+    let planned = plan_from(&[&longer, &resumed]).unwrap();
+    assert_eq!(entries(&planned), 5);
+    let passed_over = PassedOver { ns: lot().ns(), size: 13, backup: 0, resumed_in: Some(1) };
+    assert_eq!(planned.findings.taken.passed_over, [passed_over]);
+    assert_eq!(
+        entries(&without_rule("recover.resume_outranks_size", || plan_from(&[&longer, &resumed]).unwrap())),
+        13
+    );
+}
+
+#[test]
+fn copies_that_part_with_no_resume_stop_the_plan() {
+    let error = plan_from(&[&lot().written(1, b"this"), &lot().written(2, b"that")]).err().unwrap();
+    assert!(
+        matches!(&error, Error::Conflict { one, other, .. } if one == "1.kwb" && other == "0.kwb"),
+        "{error}"
+    );
+}
+
+#[test]
+fn a_revocation_cannot_be_dropped_among_trimmed_entries() {
+    let retained = lot().changed(Change::SetRetention(Retention { max_age_ms: Some(1), max_bytes: None }));
+    let honest =
+        retained.clone().changed(Change::Revoke { keys: vec![key(2).public()], grants: Grants::Fall });
+    let (false_history, mut forger) = (retained.written(9, b"filler"), Holder::empty());
+    forger.take(&false_history, 0);
+    forger.trim(lot().ns(), 10);
+    let plan = || Nodes::emptied().plan(options(), &[Holder::of(&[&honest]).backup(), forger.backup()]);
+    assert!(matches!(plan(), Err(Error::Conflict { .. })));
+    assert!(without_rule("recover.seeds_extend_heads", plan).is_ok());
+}
+
+#[test]
+fn an_unfinished_copy_is_passed_over_for_a_shorter_one() {
+    let mut survivor = Holder::of(&[&lot().written(9, b"more")]);
+    survivor.trim(lot().ns(), 10);
+    let (backups, mut nodes) = ([survivor.backup(), Holder::of(&[&lot()]).backup()], Nodes::emptied());
+    nodes.holders[0] = Some(survivor);
+    let planned = nodes.plan(options(), &backups).unwrap();
+    assert_eq!((entries(&planned), planned.findings.taken.passed_over[0].resumed_in), (4, None));
+}
+
+#[test]
+fn a_node_that_holds_more_than_its_backup_must_be_backed_up_again() {
+    let (mut nodes, survivor) = (Nodes::emptied(), Holder::of(&[&lot().written(1, b"later")]));
+    let (old, fresh) = (Holder::of(&[&lot()]).backup(), survivor.backup());
+    nodes.holders[1] = Some(survivor);
+    let error = nodes.plan(options(), std::slice::from_ref(&old)).err().unwrap();
+    assert!(error.to_string().starts_with("no backup holds what is on n1:"), "{error}");
+    assert_eq!(entries(&nodes.plan(options(), &[old, fresh]).unwrap()), 5);
+}
+
+#[test]
+fn a_silent_node_must_be_named_lost() {
+    let mut nodes = Nodes::emptied();
+    nodes.holders[2] = None;
+    assert!(nodes.plan(options(), &[]).err().unwrap().to_string().starts_with("no answer from n2:"));
+    assert!(matches!(
+        nodes.plan(Options { lost: vec!["n9".into()], ..options() }, &[]),
+        Err(Error::NoSuchNode(_))
+    ));
+    for options in
+        [Options { lost: vec!["N2".into()], ..options() }, Options { lost_silent: true, ..options() }]
+    {
+        let plan = nodes.plan(options, &[]).unwrap().plan;
+        assert_eq!(plan.decree().lost, [node_key(2).public()]);
+        assert_eq!(plan.decree().committees[0].members.len(), 2);
+    }
+}
+
+#[test]
+fn a_committee_that_has_a_leader_is_never_replaced() {
+    let mut nodes = Nodes { leader: Some(1), ..Nodes::emptied() };
+    assert!(matches!(nodes.plan(options(), &[]), Err(Error::NothingLost)));
+    let insisting = Options { lost: vec!["n1".into()], replace: vec![Prefix::default()], ..options() };
+    assert!(matches!(nodes.plan(insisting, &[]), Err(Error::Certifies(_))));
+}
+
+#[test]
+fn an_era_is_above_every_decree_that_a_steward_remembers() {
+    let earlier = vec![decree(directory().network(), 4, vec![decreed(Prefix::default(), &[], &[2, 3])])];
+    let error = Nodes::emptied().plan(Options { earlier: earlier.clone(), ..options() }, &[]).err().unwrap();
+    assert!(matches!(&error, Error::Silent(nodes) if nodes.0[0].0 == node_key(3).public()), "{error}");
+    let planned = Nodes::emptied().plan(Options { earlier, lost_silent: true, ..options() }, &[]).unwrap();
+    assert_eq!(planned.plan.decree().era, 5);
+}
+
+/// These nodes panic at any step that would change something.
+#[test]
+fn a_bad_plan_or_seed_changes_nothing() {
+    let Planned { mut plan, seed, .. } = plan_from(&[&lot()]).unwrap();
+    let apply =
+        |plan: &Plan, seed: &[u8]| apply(&mut Nodes::emptied(), plan, Cursor::new(seed)).err().unwrap();
+    assert!(!plan.sign(&key(3)));
+    assert!(matches!(apply(&plan, &seed), Error::Unsigned { signed: 0, needed: 1 }));
+    assert!(plan.sign(&key(STEWARD)));
+    assert_eq!(Plan::decode(&plan.encode()).unwrap().proof(), plan.proof());
+    assert!(damaged(&plan.encode()).all(|bad| Plan::decode(&bad).is_err()));
+    assert!(damaged(&seed).all(|bad| matches!(apply(&plan, &bad), Error::Seed(_))));
+    assert!(matches!(
+        apply(&plan, &plan_from(&[&lot().written(1, b"more")]).unwrap().seed),
+        Error::OtherSeed
+    ));
+}
+
+#[test]
+fn a_plan_that_is_out_of_date_changes_nothing() {
+    let Planned { mut plan, seed, .. } = plan_from(&[&lot()]).unwrap();
+    plan.sign(&key(STEWARD));
+    let apply = |mut nodes: Nodes| apply(&mut nodes, &plan, Cursor::new(&seed)).err().unwrap().to_string();
+    let with =
+        |holder| Nodes { holders: [holder, Some(Holder::empty()), Some(Holder::empty())], leader: None };
+    assert!(apply(Nodes { leader: Some(0), ..Nodes::emptied() }).contains("has a leader again"));
+    assert!(apply(with(Some(Holder::of(&[&lot().written(1, b"more")])))).contains("holds what is on n0"));
+    assert!(apply(with(None)).starts_with("no answer from n0"));
+}
