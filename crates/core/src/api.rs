@@ -55,6 +55,8 @@ pub enum Output {
 pub enum Command {
     /// Hand over all leadership, and any that comes later.
     Drain,
+    /// Put all that is applied in the index, durably. [`crate::Status::syncing`] shows when that is done.
+    Checkpoint,
     /// The operator's word that this disk was never restored from a copy.
     Vouch,
     /// Stop taking an app's writes, or take them again.

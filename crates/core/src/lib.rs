@@ -57,7 +57,7 @@ pub use liveness::RECEIVING_EVERY;
 pub use message::PeerMessage;
 pub use messages::introduction::{Introduction, Rebuff};
 pub use node::Node;
-pub use restore::backup::begin_backup;
+pub use restore::backup::{begin_backup, entries_past_checkpoint};
 pub use status::{
     Charted, Children, ClockFault, Counters, Hot, LeaderChanges, ReplicaStatus, Status, Traffic,
 };

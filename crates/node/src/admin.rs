@@ -120,17 +120,22 @@ fn obey(State(driver): Node, command: Command) -> Result<Json<Value>, Problem> {
 
 /// Answers once the block would outlast a kill.
 async fn block(node: Node, Json(Block { app, blocked }): Json<Block>) -> Result<Json<Value>, Problem> {
+    let answer = obey(node.clone(), Command::Block { app, blocked })?;
+    await_checkpoint(&node, "the change is in force, but is not on disk yet").await.map(|()| answer)
+}
+
+/// Waits for the checkpoint that a command has begun.
+pub(crate) async fn await_checkpoint(driver: &Driver, otherwise: &str) -> Result<(), Problem> {
     const PATIENCE: Duration = Duration::from_secs(5);
     const CHECK_EVERY: Duration = Duration::from_millis(5);
-    let answer = obey(node.clone(), Command::Block { app, blocked })?;
     let saved = async {
-        while node.status().syncing {
+        while driver.status().syncing {
             tokio::time::sleep(CHECK_EVERY).await;
         }
     };
-    let (why, hint) = ("the change is in force, but is not on disk yet", "check the disk, and call again");
-    (tokio::time::timeout(PATIENCE, saved).await.map(|()| answer))
-        .map_err(|_| Problem::new(StatusCode::SERVICE_UNAVAILABLE, "not_saved", why, hint))
+    let hint = "check the disk, and call again";
+    (tokio::time::timeout(PATIENCE, saved).await)
+        .map_err(|_| Problem::new(StatusCode::SERVICE_UNAVAILABLE, "not_saved", otherwise, hint))
 }
 
 async fn require_token(State(Token(token)): State<Token>, request: Request, next: Next) -> Response {

@@ -9,7 +9,7 @@ use axum::body::Body;
 use axum::extract::{Query, State};
 use axum::http::StatusCode;
 use axum::routing::{MethodRouter, get};
-use keelway_core::begin_backup;
+use keelway_core::{Command, begin_backup, entries_past_checkpoint};
 use keelway_format::{FirstPolicy, NsId, Prefix, PublicKey};
 use keelway_store::StoreError;
 use serde::Deserialize;
@@ -27,6 +27,8 @@ struct Wanted {
 pub(crate) fn route(founding: Arc<FirstPolicy>, node: PublicKey) -> MethodRouter<Arc<Driver>> {
     get(async move |State(driver): State<Arc<Driver>>, Query(Wanted { prefix })| {
         tracing::info!(%prefix, "making a backup");
+        driver.command(Command::Checkpoint).expect("any node makes a checkpoint");
+        crate::admin::await_checkpoint(&driver, "the node's latest entries are not in its index yet").await?;
         let (disk, now) = (driver.disk.clone(), driver.clock.now().wall);
         let begun = aside(move || Ok((begin_backup(&disk, founding, node, now, prefix)?, disk))).await;
         let begun = begun.map_err(|why: StoreError| {
@@ -43,8 +45,15 @@ pub(crate) fn route(founding: Arc<FirstPolicy>, node: PublicKey) -> MethodRouter
     })
 }
 
-/// Writes what the node with these settings holds under `prefix`. Returns its network, and whether it was running.
-pub async fn save(config: &Config, prefix: Prefix, http: Http, out: &mut impl Write) -> Result<(NsId, bool)> {
+pub struct Saved {
+    pub network: NsId,
+    pub was_running: bool,
+    /// See [`entries_past_checkpoint`].
+    pub left_out: u64,
+}
+
+/// Writes what the node with these settings holds under `prefix`.
+pub async fn save(config: &Config, prefix: Prefix, http: Http, out: &mut impl Write) -> Result<Saved> {
     let founding = founding::read(&config.network_file)?.founding().clone();
     let (network, node, data) =
         (founding.id(), keyfile::read(&config.key_file)?.public(), config.data.display());
@@ -57,14 +66,19 @@ pub async fn save(config: &Config, prefix: Prefix, http: Http, out: &mut impl Wr
         Err(StoreError::Locked(_)) => {
             let (admin, path) = (AdminPort::of(config, http)?, format!("/backup?prefix={prefix}"));
             let cure = "the running node did not finish the backup: see its log, and try again";
-            return admin.download(&path, out).await.context(cure).map(|()| (network, true));
+            return admin.download(&path, out).await.context(cure).map(|()| Saved {
+                network,
+                was_running: true,
+                left_out: 0,
+            });
         }
         disk => disk.with_context(|| data.to_string())?,
     };
-    keelway_store::disk_id(&disk).with_context(|| data.to_string())?;
+    let left_out = keelway_store::disk_id(&disk).and_then(|_| entries_past_checkpoint(&disk, prefix));
+    let left_out = left_out.with_context(|| data.to_string())?;
     let mut backup = begin_backup(&disk, founding, node, (Host::default().wall)(), prefix)?;
     while let Some(bytes) = backup.next(&disk).with_context(|| data.to_string())? {
         out.write_all(&bytes).context("cannot write the backup")?;
     }
-    Ok((network, false))
+    Ok(Saved { network, was_running: false, left_out })
 }

@@ -49,6 +49,12 @@ pub fn disk_id(disk: &Disk) -> Result<DiskId> {
     }
 }
 
+/// The records that [`open`] would return. It changes nothing.
+pub fn journal_tail(disk: &Disk) -> Result<Vec<(Pos, Bytes)>> {
+    let (state, mut records) = (State::find(&*disk.index.view()?)?.ok_or(StoreError::Empty)?, Vec::new());
+    replay(disk, &state, &mut records).map(|_| records)
+}
+
 /// Visits the caller's own rows, by key. It changes nothing.
 pub fn scan_meta(disk: &Disk, mut visit: impl FnMut(&[u8], &[u8]) -> Result<()>) -> Result<()> {
     rows::scan(&*disk.index.view()?, Key::meta(&[]), Key::after_meta(), |key, value| {

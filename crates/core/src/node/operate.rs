@@ -115,6 +115,10 @@ impl Node {
                 committees.visit(|replica| replica.lead.is_some());
                 return Ok(());
             }
+            Command::Checkpoint => {
+                host.storage.sync();
+                return Ok(());
+            }
             Command::Vouch => {
                 let mut copies = 0;
                 committees.visit(|replica| {
@@ -180,6 +184,7 @@ impl Node {
                 }
             }
             Command::Drain
+            | Command::Checkpoint
             | Command::Vouch
             | Command::PingColleagues
             | Command::JoinAnswered

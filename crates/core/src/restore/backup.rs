@@ -1,7 +1,9 @@
 //! Begins a backup from a disk alone, so that a running node and a stopped folder are read alike.
 
 use crate::admission::Standing;
-use crate::record::Row;
+use crate::batch::Batch;
+use crate::record::{Record, Row, Step};
+use borsh::BorshDeserialize;
 use keelway_format::{Directory, FirstPolicy, Handover, Prefix, PublicKey, Time, decode};
 use keelway_recover::{Backup, Range, Source};
 use keelway_store::{Disk, StoreError};
@@ -31,4 +33,19 @@ pub fn begin_backup(
     }
     handovers.into_iter().for_each(|handover| directory.restore(handover));
     Ok(Backup::new(Source { node, time, directory, tickets }, Range::new(prefix, &[])))
+}
+
+/// How many entries under `prefix` a stopped node has journalled since its last checkpoint. No backup holds them, since
+/// only their committee can tell whether they were committed.
+pub fn entries_past_checkpoint(disk: &Disk, prefix: Prefix) -> Result<u64, StoreError> {
+    let mut entries = 0;
+    for (_, record) in keelway_store::journal_tail(disk)? {
+        let mut body = &record[..];
+        if let Ok(Record::Replica(_, Step::Entry { config: None, .. })) = Record::deserialize(&mut body) {
+            let sections = Batch::parse(record.slice_ref(body)).unwrap_or_default().header.sections;
+            let counts = sections.iter().filter(|section| prefix.covers(section.ns));
+            entries += counts.map(|section| u64::from(section.accepted.count)).sum::<u64>();
+        }
+    }
+    Ok(entries)
 }

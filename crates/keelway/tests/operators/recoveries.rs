@@ -284,6 +284,47 @@ fn a_whole_network_is_restored_from_backups_of_different_ages() {
 }
 
 #[test]
+fn a_backup_holds_what_was_just_saved_or_says_that_it_does_not() {
+    let shell = Shell::offline();
+    shell.ok("keelway dev --detach --nodes 1; keelway ns create auction");
+    let backup = on("node1", "--replace");
+    for saved in 1..=5 {
+        let made = shell.json(0, &format!("keelway write auction bid >&2; {backup}"));
+        assert_eq!((&made["entries"], &made["online"]), (&(2 + saved).into(), &true.into()));
+    }
+    shell.ok("keelway write auction last; keelway dev stop");
+    let before = shell.ok("cd home/dev/node1/data; md5sum journal/* tables/* origin");
+    let made = shell.json(0, &backup);
+    assert_eq!(made["entries"].as_u64().unwrap() + made["left_out"].as_u64().unwrap(), 8, "{made}");
+    assert_eq!(shell.ok("cd home/dev/node1/data; md5sum journal/* tables/* origin"), before);
+}
+
+#[test]
+fn bad_files_and_a_second_plan_for_one_era_are_refused() {
+    let (shell, other) = (Shell::with_network(3), Shell::offline());
+    other.ok(&format!("keelway dev --detach --nodes 1; {}", on("node1", "--replace")));
+    shell.ok(&format!("{CREATE}; {}", on("node1", "--replace")));
+    let plan = |more: &str| format!("keelway recover plan {more} --out plan --replace --timeout 2s");
+    shell.fails(3, &plan("node1.kwb"), "nothing to recover");
+    shell.ok("kill -KILL $(cat home/dev/node[23]/node.pid); head -c -1 node1.kwb >short");
+    eventually(&shell, "keelway status >/dev/null; test $? = 4");
+    shell.ok(&on("node1", "--replace"));
+    shell.fails(6, &plan("short --lost-silent"), "short: it is cut short");
+    shell.fails(6, &plan(&other.path("node1.kwb").display().to_string()), "not of this one");
+    shell.fails(4, &plan("node1.kwb"), "no answer from");
+    shell.fails(5, &plan("--lost-silent"), "no backup holds what is on node1");
+    shell.ok("test ! -e plan -a ! -e plan.seed");
+
+    let plan = plan("node1.kwb --lost-silent");
+    shell.ok(&format!("{plan}; mv plan rival; {plan}; keelway sign rival --key steward"));
+    shell.fails(3, "keelway sign plan --key steward", "you have signed another for era 1");
+    shell.fails(6, "keelway recover apply rival --seed plan.seed", "another plan");
+    other.fails(6, &format!("keelway recover apply {}", shell.path("rival").display()), "not for this one");
+    assert_eq!(shell.json(0, &plan)["era"], 2);
+    shell.ok("keelway sign plan --key steward; keelway recover apply plan; keelway ns resume auction");
+}
+
+#[test]
 fn the_page_is_short() {
     assert!(PAGE.split_whitespace().count() < 700);
 }

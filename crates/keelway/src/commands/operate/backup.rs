@@ -6,7 +6,7 @@ use anyhow::{Context as _, Result};
 use bytesize::ByteSize;
 use keelway_format::{NsId, Prefix};
 use keelway_log::audit::{self, Chunk};
-use keelway_node::Flags;
+use keelway_node::{Flags, backup::Saved};
 use keelway_ops::Http;
 use keelway_recover::FileError;
 use keelway_recover::backup::{self, BackupError, Contents, ExportError, Exported, Origin, Task};
@@ -33,7 +33,7 @@ impl Args {
     pub async fn run(self, context: &Context, out: &mut Out) -> Result<Exit> {
         let (config, mut output) = (self.flags.load()?, Output::open(&self.file, self.replace)?);
         let (prefix, http) = (self.prefix.unwrap_or_default(), Http::new(context.global.timeout));
-        let (network, was_running) =
+        let Saved { network, was_running, left_out } =
             keelway_node::backup::save(&config, prefix, http, &mut output.file).await?;
         let contents =
             backup::skim(network, files::open(output.file.path())?).context("the new backup is not whole")?;
@@ -41,6 +41,13 @@ impl Args {
         output.finish()?;
         let mut json = describe(&contents);
         (json["network"], json["bytes"], json["online"]) = (json!(network), json!(bytes), json!(was_running));
+        json["left_out"] = json!(left_out);
+        if left_out > 0 {
+            print::note(format_args!(
+                "The backup lacks the {left_out} entries that the node took after its last checkpoint, which may have been \
+                 saved. To get them, start the node, let it rejoin its committees and back it up again."
+            ));
+        }
         let (held, size, file) = (summary(&contents), ByteSize(bytes), self.file.display());
         out.result(&json, format_args!("saved {held} in {file}, {size}")).map(|()| Exit::Done)
     }
