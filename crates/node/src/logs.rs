@@ -39,27 +39,19 @@ impl Write for Queued {
     }
 }
 
-fn levels(log: &config::Log) -> Result<Targets> {
-    log.level.parse().with_context(|| format!("log.level is {:?}", log.level))
-}
-
 /// The library takes a mistyped level for a module's name, and then logs nothing.
-pub(crate) fn check(log: &config::Log) -> Result<()> {
+pub(crate) fn levels(log: &config::Log) -> Result<Targets> {
     let is_module = |part: &str| part.contains(['=', ':']) || part.starts_with("keelway");
     ensure!(
         log.level.split(',').all(|part| is_module(part) || part.parse::<LevelFilter>().is_ok()),
         "log.level is {:?}: write error, warn, info, debug or trace, or MODULE=LEVEL",
         log.level
     );
-    levels(log).map(drop)
+    log.level.parse().with_context(|| format!("log.level is {:?}", log.level))
 }
 
 pub fn start(log: &config::Log) -> Result<()> {
     let levels = levels(log)?;
-    // Earlier releases started on such a level, so this one does too.
-    if let Err(slip) = check(log) {
-        say(format!("warning: {slip}\n"));
-    }
     let (queue, items) = sync_channel(QUEUED_LINES);
     std::thread::Builder::new().name("log".into()).spawn(|| write_out(items))?;
     QUEUE.get_or_init(|| queue);

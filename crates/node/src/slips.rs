@@ -8,7 +8,7 @@ use std::path::Path;
 
 /// `old` is what the settings were, if the node is not new. This leaves nothing on the disk.
 pub fn check(config: &Config, old: Option<&Config>) -> Result<()> {
-    logs::check(&config.log)?;
+    logs::levels(&config.log)?;
     config.tuning()?;
     config.join.iter().try_for_each(|url| NodeUrl::parse(url).map(drop)).context("correct `join`")?;
     if let Some(address) = &config.peers.advertise {
