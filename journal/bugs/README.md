@@ -36,6 +36,7 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [One operator could take a namespace for itself](operator-takes-namespace.md) | `operator-takes-namespace` |
 | [A cursor passed entries that only reached a pipe](cursor-passes-dead-consumer.md) | `cursor-passes-dead-consumer` |
 | [The example auction told its bidders things that were not so](auction-page-misleads.md) |  |
+| [The console and `status` said things that the log did not](console-disagrees-with-the-log.md) |  |
 | [A member that missed a move kept the payloads for ever](absent-member-keeps-data.md) | `absent-member-keeps-data` |
 | [Two stalls had no advice that could be followed](advice-that-leads-nowhere.md) | `status-cites-missing-section` |
 | [`app grant` said "saved" of a grant that had fallen](app-grant-says-saved-after-fall.md) | `app-grant-says-saved-after-fall` |

@@ -59,6 +59,6 @@ pub use messages::introduction::{Introduction, Rebuff};
 pub use node::Node;
 pub use restore::backup::{begin_backup, entries_past_checkpoint};
 pub use status::{
-    Charted, Children, ClockFault, Counters, Hot, LeaderChanges, ReplicaStatus, Status, Traffic,
+    Charted, Children, ClockFault, Counters, Hot, LeaderChanges, ReplicaStatus, Second, Status, Traffic,
 };
 pub use tuning::{Repair, Tuning, VERSION};

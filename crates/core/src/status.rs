@@ -43,6 +43,8 @@ pub struct Status {
     #[serde(default)]
     pub leader_changes: LeaderChanges,
     pub traffic: Traffic,
+    /// The retired nodes that are still in the address book.
+    pub retired: Vec<PublicKey>,
     /// The operators' names, by this node's copy of the roster.
     pub operators: BTreeMap<PublicKey, String>,
     pub replicas: Vec<ReplicaStatus>,
@@ -125,6 +127,17 @@ pub struct LeaderChanges {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Traffic {
     pub writes_per_s: u64,
+    pub hottest: Vec<Hot>,
+    /// That second and the few before it, oldest first.
+    pub seconds: Vec<Second>,
+}
+
+/// The entries that were stamped in one second, and that this node certified as a leader.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Second {
+    /// Since the Unix epoch.
+    pub at: u64,
+    pub writes: u64,
     pub hottest: Vec<Hot>,
 }
 

@@ -4,6 +4,7 @@
 //! to wake as few threads as it can on the way: `driver.rs` says how.
 
 mod admin;
+mod advice;
 pub mod backup;
 mod budget;
 mod caller;

@@ -9,32 +9,26 @@ use std::collections::BTreeMap;
 pub(crate) const LISTED_SEATS: usize = 2048;
 const LISTED_CLOCK_FAULTS: usize = 32;
 
-/// The answer to `GET /v1/seats`. The fields with defaults are missing from the answers of 0.2.0.
+/// The answer to `GET /v1/seats`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Seats {
     pub node: PublicKey,
     pub time: u64,
     pub version: u16,
     /// The version of the protocol between nodes. Nodes that differ in it refuse each other.
-    #[serde(default)]
     pub peer_protocol: u16,
     /// Drawn at each start, and never 0 in an answer.
-    #[serde(default)]
     pub process: u32,
     /// Whether `ok-to-stop` has lately said that it may stop.
-    #[serde(default)]
     pub stopping: bool,
     /// The other nodes of which it has said so, to an asker that could not reach them.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub others_stopping: Vec<PublicKey>,
     pub roster_size: u64,
     /// Whether it has no room for data.
-    #[serde(default)]
     pub disk_full: bool,
-    #[serde(default)]
     pub clock_faults: Vec<ClockFault>,
     /// The peers that have lately answered its ping, and how long ago.
-    #[serde(default)]
     pub answered_ms_ago: BTreeMap<PublicKey, u64>,
     pub total: usize,
     pub leads: usize,
@@ -57,7 +51,6 @@ pub struct Seat {
     pub votes: bool,
     pub gated: bool,
     /// Whether it is gated on data that is a copy, which no operator has confirmed.
-    #[serde(default)]
     pub copied: bool,
     /// The latest charter that it knows, if its log ends before that.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -65,10 +58,8 @@ pub struct Seat {
     /// The members whose answers it lacks.
     pub waits_for: Vec<PublicKey>,
     /// The last index of its log.
-    #[serde(default)]
     pub last_index: u64,
     /// If it leads, the last index that it knows each voter to have checked and flushed.
-    #[serde(default)]
     pub stored: BTreeMap<PublicKey, u64>,
 }
 

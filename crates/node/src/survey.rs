@@ -20,6 +20,7 @@ pub struct Node {
     pub operator: PublicKey,
     pub site: String,
     pub url: String,
+    pub retired: bool,
     /// None if it did not answer.
     #[serde(skip)]
     pub seats: Option<Seats>,

@@ -11,10 +11,13 @@ const MEMBERS: [PublicKey; 3] = [PublicKey([1; 32]), PublicKey([2; 32]), PublicK
 fn member(key: PublicKey, held: u32) -> Node {
     let seat = |n| {
         json!({"committee": Prefix::nth(n, 16), "generation": 0, "members": MEMBERS, "outgoing": [],
-               "leads": false, "votes": true, "gated": false, "waits_for": []})
+               "leads": false, "votes": true, "gated": false, "waits_for": [], "copied": false,
+               "last_index": 0, "stored": {}})
     };
     let seats = json!({"node": key, "time": 0, "version": 3, "roster_size": 1, "total": held, "leads": 0,
-                       "traffic": {"writes_per_s": 0, "hottest": []}, "seats": Vec::from_iter((0..held).map(seat))});
+                       "traffic": {"writes_per_s": 0, "hottest": [], "seconds": []}, "process": 1,
+                       "peer_protocol": 0, "stopping": false, "disk_full": false, "clock_faults": [], "answered_ms_ago": {},
+                       "seats": Vec::from_iter((0..held).map(seat))});
     let (site, url) = Default::default();
     Node {
         name: key.to_string(),
@@ -22,6 +25,7 @@ fn member(key: PublicKey, held: u32) -> Node {
         operator: key,
         site,
         url,
+        retired: false,
         seats: serde_json::from_value(seats).unwrap(),
     }
 }
@@ -152,4 +156,22 @@ fn a_stop_must_be_safe_under_both_lists_when_a_leader_has_no_following() {
     for node in [MEMBERS[0], PublicKey([4; 32])] {
         assert_eq!(survey.stalls_without(&[node]).len(), 1);
     }
+}
+
+#[test]
+fn a_retired_node_is_called_silent_only_while_it_holds_a_seat_and_never_by_its_replacements_name() {
+    let gone = |key| Node { name: "node1".into(), retired: true, seats: None, ..member(key, 0) };
+    let replacement = Node { name: "node1".into(), ..member(MEMBERS[1], 1) };
+    let survey = Survey::new(vec![gone(PublicKey([9; 32])), gone(MEMBERS[0]), replacement], [].iter(), None);
+    assert_eq!(survey.silent(), ["node1 (01010101)"]);
+}
+
+#[test]
+fn a_survey_says_that_it_may_lack_the_children_of_a_committee_that_is_wholly_silent() {
+    let mut survey = Survey::new(MEMBERS.map(|key| member(key, 1)).into(), [].iter(), None);
+    let may_be_short = |survey: &Survey| survey.warnings().iter().any(|text| text.contains("may be short"));
+    assert!(!may_be_short(&survey));
+    let (committee, members) = (Prefix::nth(1, 1), vec![PublicKey([9; 32])]);
+    survey.add(keelway_core::Charted { committee, generation: 0, members, outgoing: Vec::new() });
+    assert!(may_be_short(&survey) && survey.unsurveyed() == [committee]);
 }

@@ -44,10 +44,16 @@ pub async fn take(client: &Client, http: &Http) -> Result<Survey> {
     nodes.iter().for_each(|node| _ = unbooked.remove(&node.key));
     let listed = |key: &PublicKey| {
         let NodeInfo { name, key, operator, site, url, .. } = roster.as_ref()?.nodes.get(key)?.info.clone();
-        Some(Node { name, key, operator, site, url, seats: None })
+        Some(Node { name, key, operator, site, url, retired: false, seats: None })
     };
     let unbooked = unbooked.into_iter().filter_map(listed).collect();
     nodes.extend(visit(http, unbooked).await);
+    // The gateway's copy of the roster may be older.
+    for node in &mut nodes {
+        let listing = roster.as_ref().and_then(|roster| roster.nodes.get(&node.key));
+        node.retired =
+            listing.map_or(node.retired, |listing| listing.standing == keelway_roster::Standing::Retired);
+    }
     let directory = client.trust().directory().context("no node has been reached")?;
     let mut survey = Survey::new(nodes, directory.charters(), roster);
     drop(directory);

@@ -1,21 +1,27 @@
 //! The namespaces in which this node numbers the most writes, and how long their batches take.
 //!
-//! This is the Space-Saving algorithm, begun afresh each second: a namespace with no slot takes the
+//! This is the Space-Saving algorithm, begun afresh for each second of the log's time: a namespace with no slot takes the
 //! lightest one's, and inherits its weight. So any with over one [`SLOTS`]th of the writes holds a slot.
 //! Only the writes since it took the slot are reported, so a rate may be too low and is never too high.
 //! It costs one look through the slots for each section of a batch, and its size is fixed.
 
+use crate::Now;
 use crate::batch::Section;
 use crate::spaces::Spaces;
-use crate::status::{Hot, Traffic};
-use keelway_format::NsId;
+use crate::status::{Hot, Second, Traffic};
+use keelway_format::{NsId, Time};
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 const SLOTS: usize = 32;
 const REPORTED: usize = 8;
-const WINDOW: Duration = Duration::from_secs(1);
+/// Enough for a console that asks each node of a large network every ten seconds.
+const REPORTED_SECONDS: u64 = 12;
+/// Committees whose times differ need windows of their own.
+const WINDOWS: usize = 32;
+/// A second is reported this long after its end, when its batches have their certificates.
+const SETTLE_MS: u64 = 200;
 /// Waits are counted in buckets a quarter of a doubling wide, from 64 µs to about 4 s.
 const BUCKETS: usize = 64;
 const FIRST_BUCKET_LOG2_US: u32 = 6;
@@ -24,13 +30,14 @@ const PRIVATE_DIGITS: usize = 8;
 
 #[derive(Default)]
 pub(crate) struct Hottest {
-    running: Window,
-    last: Window,
+    /// Each with its second, in the order in which they began.
+    windows: std::collections::VecDeque<(u64, Window)>,
+    /// The last batch's stamp, and when it was made.
+    latest: Option<(Time, Duration)>,
 }
 
 #[derive(Default)]
 struct Window {
-    number: u128,
     writes: u64,
     /// The start of each slot's ID, and its weight. They are apart from the rest so that a search is short.
     weights: Vec<(u64, u64)>,
@@ -43,33 +50,53 @@ struct Window {
 impl Hottest {
     /// A batch is certified `took` after it was made.
     pub fn certified(&mut self, sections: &[Section], took: Duration, now: Duration, spaces: &Spaces) {
-        if self.running.number != window_at(now) {
-            self.last = std::mem::take(&mut self.running);
-            self.running.number = window_at(now);
-        }
-        let bucket = bucket(took);
-        for section in sections.iter().filter(|section| section.accepted.count > 0) {
-            self.running.add(section.ns, section.accepted.count, bucket);
-        }
-        self.running.note_names(spaces);
+        let mut sections = sections.iter().filter(|section| section.accepted.count > 0).peekable();
+        let Some(time) = sections.peek().map(|section| section.time) else { return };
+        self.latest = Some((time, now.saturating_sub(took)));
+        let at = self.windows.iter().rposition(|(second, _)| *second == time.0 / 1000).unwrap_or_else(|| {
+            self.windows.drain(..usize::from(self.windows.len() == WINDOWS));
+            self.windows.push_back((time.0 / 1000, Window::default()));
+            self.windows.len() - 1
+        });
+        let (window, bucket) = (&mut self.windows[at].1, bucket(took));
+        sections.for_each(|section| window.add(section.ns, section.accepted.count, bucket));
+        window.note_names(spaces);
     }
 
-    /// The last whole second.
-    pub fn report(&self, now: Duration) -> Traffic {
-        let is_last = |window: &&Window| window.number + 1 == window_at(now);
-        let Some(window) = [&self.running, &self.last].into_iter().find(is_last) else {
-            return Traffic::default();
+    /// The last whole seconds since the node started. While it leads, they go by the log's time and not by its own clock.
+    pub fn report(&self, now: Now) -> Traffic {
+        let ms_since = |then: Duration| now.elapsed.saturating_sub(then).as_millis() as u64;
+        let recent = self.latest.filter(|(_, made)| ms_since(*made) < 1000 * REPORTED_SECONDS);
+        let time = recent.map_or(now.wall, |(stamp, made)| stamp.plus_ms(ms_since(made)));
+        let (started, end) =
+            (time.0.saturating_sub(ms_since(Duration::ZERO)), time.0.saturating_sub(SETTLE_MS) / 1000);
+        let second = |at: u64| {
+            let window = self.windows.iter().find(|(second, _)| *second == at).map(|(_, window)| window);
+            Second {
+                at,
+                writes: window.map_or(0, |one| one.writes),
+                hottest: window.map_or(Vec::new(), Window::describe),
+            }
         };
-        let describe = |(ns, writes_per_s, p99_us): (NsId, u32, u32)| {
-            let name = window.names.get(&ns).cloned();
-            let id = if name.is_some() { ns.to_string() } else { format!("{ns:.PRIVATE_DIGITS$}") };
-            Hot { id, name, writes_per_s, p99_us }
-        };
-        Traffic { writes_per_s: window.writes, hottest: window.top().into_iter().map(describe).collect() }
+        let seconds = Vec::from_iter(
+            (started.div_ceil(1000).max(end.saturating_sub(REPORTED_SECONDS))..end).map(second),
+        );
+        let (writes_per_s, hottest) =
+            seconds.last().map(|last| (last.writes, last.hottest.clone())).unwrap_or_default();
+        Traffic { writes_per_s, hottest, seconds }
     }
 }
 
 impl Window {
+    fn describe(&self) -> Vec<Hot> {
+        let describe = |(ns, writes_per_s, p99_us): (NsId, u32, u32)| {
+            let name = self.names.get(&ns).cloned();
+            let id = if name.is_some() { ns.to_string() } else { format!("{ns:.PRIVATE_DIGITS$}") };
+            Hot { id, name, writes_per_s, p99_us }
+        };
+        self.top().into_iter().map(describe).collect()
+    }
+
     fn add(&mut self, ns: NsId, writes: u32, bucket: usize) {
         let start = u64::from_le_bytes(*ns.0.first_chunk().expect("an ID has 32 bytes"));
         let held = self.weights.iter().position(|slot| slot.0 == start);
@@ -119,10 +146,6 @@ impl Window {
     }
 }
 
-fn window_at(now: Duration) -> u128 {
-    now.as_millis() / WINDOW.as_millis()
-}
-
 fn bucket(took: Duration) -> usize {
     let micros = took.as_micros().max(1 << FIRST_BUCKET_LOG2_US);
     let quarter = (micros >> (micros.ilog2() - 2)) as u32 - 4;
@@ -167,13 +190,15 @@ mod tests {
     }
 
     #[test]
-    fn only_the_last_whole_second_is_reported() {
+    fn only_whole_seconds_are_reported_by_the_logs_time() {
         let (mut hottest, spaces, at) = (Hottest::default(), Spaces::default(), Duration::from_millis);
-        let mut section = Section::new(ns(7), 1, Default::default());
+        let mut section = Section::new(ns(7), 1, Time(105_500));
         section.accepted.count = 3;
-        hottest.certified(&[section], at(1), at(5_500), &spaces);
-        let rates = [5_900, 6_100, 7_100].map(|now| hottest.report(at(now)).writes_per_s);
-        assert_eq!(rates, [0, 3, 0]);
-        assert_eq!(hottest.report(at(6_100)).hottest[0].id, "00000007");
+        hottest.certified(&[section], at(0), at(5_500), &spaces);
+        let report = |ms| hottest.report(Now { elapsed: at(ms), wall: Time(ms) });
+        assert_eq!([5_900, 6_300, 7_300].map(|now| report(now).writes_per_s), [0, 3, 0]);
+        assert_eq!(report(6_300).hottest[0].id, "00000007");
+        let seconds = Vec::from_iter(report(7_300).seconds.iter().map(|second| (second.at, second.writes)));
+        assert_eq!(seconds, [(100, 0), (101, 0), (102, 0), (103, 0), (104, 0), (105, 3), (106, 0)]);
     }
 }

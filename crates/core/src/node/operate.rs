@@ -13,6 +13,10 @@ impl Node {
     pub fn status(&self, now: Now) -> Status {
         let host = &self.host;
         let serves = |replica: &Replica| replica.raft.leader().is_some() && !replica.raft.gated();
+        let is_retired = |node: &PublicKey| {
+            let listing = host.control.folded.roster.nodes.get(node);
+            listing.is_some_and(|listing| listing.standing == keelway_roster::Standing::Retired)
+        };
         let is_peer = host.nodes.contains_key(&host.out.me);
         let outrun = self.committees.iter().filter(|one| one.applied > 0 && one.raft.is_outrun());
         Status {
@@ -38,7 +42,8 @@ impl Node {
             answered_ms_ago: host.link.liveness.answered_ms_ago(now.elapsed),
             counters: self.counters(),
             leader_changes: host.leader_changes.clone(),
-            traffic: host.hottest.report(now.elapsed),
+            traffic: host.hottest.report(now),
+            retired: host.nodes.keys().copied().filter(is_retired).collect(),
             operators: host.control.folded.roster.operators.clone(),
             replicas: self.committees.iter().map(|replica| replica.status(host)).collect(),
             unreached: outrun

@@ -2,12 +2,14 @@
 
 /**
  * @typedef {{name: string, operator: string, site: string, up: boolean | null, seats: number, leads: number}} NodeRow
- * @typedef {"no_quorum" | "no_leader" | "degraded" | "healthy"} Health
+ * @typedef {"no_quorum" | "no_leader" | "degraded" | "wrong_clock" | "healthy"} Health
  * @typedef {{prefix: string, health: Health, members: string[], leader: string | null, absent: string[],
- *   gated: string[], waits_for: string[], vouch: string[], moving: boolean}} Committee
+ *   gated: string[], advice: string[], moving: boolean}} Committee
  * @typedef {{id: string, name: string | null, leader: string, writes_per_s: number, p99_us: number}} Hot
+ * @typedef {{id: string, name: string | null, points: [second: number, entries: number, p99_us: number | null][]}} Series
  * @typedef {{network: string, node: string, time: number, writes_per_s: number, nodes: NodeRow[],
- *   health: Partial<Record<Health, number>>, committees: Committee[], hottest: Hot[]}} Overview
+ *   health: Partial<Record<Health, number>>, committees: Committee[], hottest: Hot[], series: Series[],
+ *   warnings: string[]}} Overview
  * @typedef {{name: string, last_seq: number, first_seq: number, owners: string[], threshold: number,
  *   recovery: string | null, public: boolean, open: boolean, closed: boolean, close_at: string | null,
  *   deleted_at: number | null, max_age_ms: number | null, max_bytes: number | null, own_committee: boolean,

@@ -1,8 +1,8 @@
 // Picks the view from the address (`#` or `#ID/LAST`), and refreshes it for as long as the tab is in sight.
 
 import { get } from "./api.js";
-import { byId, field, show } from "./dom.js";
-import { record, showHottest } from "./hottest.js";
+import { byId, field, html, show } from "./dom.js";
+import { showHottest } from "./hottest.js";
 import { find, remember } from "./known.js";
 import { NamespaceView } from "./namespace.js";
 import { showNetwork } from "./network.js";
@@ -35,6 +35,7 @@ function route() {
 function draw() {
   if (!overview) return;
   show("where", `Network ${overview.network.slice(0, 8)}, as ${overview.node} sees it`);
+  show("warnings", ...overview.warnings.map((text) => html("p", { class: "alert" }, `${text}.`)));
   if (namespace) return;
   showNetwork(overview);
   showHottest(overview);
@@ -75,8 +76,7 @@ repeat(async () => {
   setLost(!latest);
   if (!latest || latest.time === overview?.time) return;
   overview = latest;
-  for (const { id, name } of latest.hottest) if (name !== null) remember(id, name);
-  record(latest);
+  for (const { id, name } of [...latest.series, ...latest.hottest]) if (name !== null) remember(id, name);
   draw();
 });
 const refreshNamespace = repeat(async () => namespace?.refresh(overview?.nodes ?? []));

@@ -7,16 +7,18 @@ import { remember } from "./known.js";
 /** @import {Entry, NodeRow, Policy} from "./api.js" */
 /** @import {Child} from "./dom.js" */
 
+/** @typedef {{last_seq: number, members: string[], leader: string | null}} Place */
+
 const PAGE_ENTRIES = 25;
 const PAYLOAD_CHARACTERS = 1000;
-/** The node replays every policy entry to answer, so the page asks seldom. */
+/** The node replays every policy entry to answer, so the page asks only when the policy changes, and for a retention's floor. */
 const POLICY_EVERY_MS = 30_000;
 
 export class NamespaceView {
   token = "";
   /** The last entry to show, or null to follow the end. @type {number | null} */
   until = null;
-  /** @type {{policy: Policy, at: number} | null} */
+  /** @type {{policy: Policy, hash: string, until: number} | null} */
   #known = null;
   #refused = false;
   #left = false;
@@ -54,10 +56,13 @@ export class NamespaceView {
   /** @type {(token: string, nodes: NodeRow[]) => Promise<void>} */
   async #load(token, nodes) {
     const path = `v1/ns/${this.id}`;
-    /** @type {{last_seq: number, members: string[], leader: string | null}} */
-    const place = await get(path);
-    if (!this.#known || Date.now() > this.#known.at + POLICY_EVERY_MS) {
-      this.#known = { policy: await get(`${path}/policy`, token), at: Date.now() };
+    /** @type {[Place, {policy_hash: string, committee: string}]} */
+    const [place, head] = await Promise.all([get(path), get(`${path}/head`, token)]);
+    if (this.#known?.hash !== head.policy_hash || Date.now() > this.#known.until) {
+      /** @type {Policy} */
+      const policy = await get(`${path}/policy`, token);
+      const closesAt = policy.close_at && !policy.closed ? Date.parse(policy.close_at) : Infinity;
+      this.#known = { policy, hash: head.policy_hash, until: Math.min(closesAt, Date.now() + POLICY_EVERY_MS) };
     }
     const { policy } = this.#known;
     const to = Math.max(policy.first_seq, Math.min(this.until ?? Infinity, place.last_seq));
@@ -72,12 +77,11 @@ export class NamespaceView {
       from = page.next;
     }
     if (this.#left) return;
-    if (entries.some(({ seq, kind }) => kind !== "data" && seq > policy.last_seq)) this.#known = null;
     if (byId("unlock").contains(document.activeElement)) byId("namespace").focus({ preventScroll: true });
     byId("unlock").hidden = true;
     if (policy.public) remember(this.id, policy.name);
     this.#title(policy.name);
-    show("policy", html("div", { class: "pair" }, settings(policy, place, nodes), keys(policy)));
+    show("policy", html("div", { class: "pair" }, settings(policy, place, head.committee, nodes), keys(policy)));
     show("entries", this.#entries(entries, policy.first_seq, to, place.last_seq));
   }
 
@@ -184,8 +188,8 @@ function payload({ kind, data, data_b64 }) {
   );
 }
 
-/** @type {(policy: Policy, place: {members: string[], leader: string | null}, nodes: NodeRow[]) => Element} */
-function settings(policy, { members, leader }, nodes) {
+/** @type {(policy: Policy, place: Place, committee: string, nodes: NodeRow[]) => Element} */
+function settings(policy, { members, leader }, committee, nodes) {
   const closing = policy.close_at ? `, until ${policy.close_at}` : "";
   const kept = [
     policy.max_age_ms !== null && `for ${counted(policy.max_age_ms / 1000, "second")}`,
@@ -211,7 +215,15 @@ function settings(policy, { members, leader }, nodes) {
     ["Owners", policy.owners.length > 1 ? `Any ${policy.threshold} of ${policy.owners.length} keys` : "One key"],
     ["Recovery", policy.recovery ? short(policy.recovery) : "None"],
     ["Data is kept", kept.filter(Boolean).join(", ") || "For ever"],
-    [policy.own_committee ? "Own committee" : "Committee", html("div", { class: "chips" }, ...chips)],
+    [
+      policy.own_committee ? "Own committee" : "Committee",
+      html(
+        "div",
+        { class: "chips" },
+        html("code", { title: committee }, committee.replace(/^(.{8}).+\//, "$1…/")),
+        ...chips,
+      ),
+    ],
   ];
   const list = html("dl", {}, ...rows.flatMap(([term, value]) => [html("dt", {}, term), html("dd", {}, value)]));
   return html(

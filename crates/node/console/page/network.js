@@ -16,6 +16,7 @@ const HEALTH = {
   no_quorum: ["No quorum", "bad"],
   no_leader: ["No leader", "bad"],
   degraded: ["Degraded", "warn"],
+  wrong_clock: ["Wrong clock", "warn"],
   healthy: ["Healthy", "good"],
 };
 const natural = new Intl.Collator("en", { numeric: true }).compare;
@@ -138,7 +139,7 @@ function showCommittees({ committees, health, nodes }) {
 }
 
 /** @param {Committee} committee */
-function members({ members, leader, absent, gated, waits_for, vouch, moving }) {
+function members({ members, leader, absent, gated, advice, moving }) {
   const chips = members.toSorted(natural).map((name) => {
     const [style, title] = absent.includes(name)
       ? ["bad", "absent"]
@@ -149,15 +150,11 @@ function members({ members, leader, absent, gated, waits_for, vouch, moving }) {
           : ["", "follower"];
     return html("span", { class: `chip ${style}`, title }, name);
   });
-  const remarks = [
-    waits_for.length > 0 && `Waits for ${waits_for.join(", ")}.`,
-    vouch.length > 0 && `It would also resume if the operators of ${vouch.join(", ")} vouched for their disks.`,
-    moving && "Its members are changing.",
-  ];
+  const remarks = [...advice, ...(moving ? ["Its members are changing"] : [])];
   return html(
     "div",
     {},
     html("div", { class: "chips" }, ...chips),
-    html("div", { class: "quiet" }, remarks.filter(Boolean).join(" ")),
+    ...remarks.map((remark) => html("div", { class: "quiet" }, `${remark}.`)),
   );
 }

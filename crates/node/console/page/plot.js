@@ -2,7 +2,7 @@
 
 import { html, svg } from "./dom.js";
 
-export const SPAN_MS = 120_000;
+const SPAN_MS = 120_000;
 /** A page that has just opened plots less, so that its few samples can be read. */
 const SHORT_SPANS_MS = [30_000, 60_000];
 /** Samples come once a second. A line breaks where one is missing, since nothing is known of that second. */
@@ -15,7 +15,7 @@ const compact = new Intl.NumberFormat("en-US", { notation: "compact", maximumSig
  * @param {number} now
  */
 export function plot(caption, lines, now) {
-  const age = now - Math.min(...lines.map(({ points }) => points[0]?.time ?? now));
+  const age = now - Math.min(now, ...lines.map(({ points }) => points[0]?.time ?? now));
   const span = SHORT_SPANS_MS.find((span) => span >= age) ?? SPAN_MS;
   const highest = Math.max(1, ...lines.flatMap(({ points }) => points.map(({ value }) => value ?? 0)));
   const decade = 10 ** Math.floor(Math.log10(highest));
@@ -36,7 +36,8 @@ export function plot(caption, lines, now) {
       const last = points[at - 1];
       return last?.value !== undefined && time - last.time <= GAP_MS ? `L${place}` : `M${place}h0`;
     });
-    return svg("path", { class: style, d: steps.join("") });
+    const values = points.flatMap(({ time, value }) => (value === undefined ? [] : `${time}:${value}`));
+    return svg("path", { class: style, d: steps.join(""), "data-values": values.join(" ") });
   });
   const area = svg("svg", { viewBox: "0 0 100 100", preserveAspectRatio: "none" }, ...paths);
   const drawing = svg("svg", { class: "plot", role: "img", "aria-label": caption }, ...grid, ...times, area);

@@ -1,37 +1,13 @@
 // Drives the console in headless Chromium, against five real nodes. The tests share them, and run in order.
 
 import assert from "node:assert/strict";
-import { spawnSync } from "node:child_process";
-import { mkdtempSync, rmSync } from "node:fs";
-import { tmpdir } from "node:os";
-import { join } from "node:path";
-import { after, test } from "node:test";
+import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { chromium } from "playwright-core";
+import { browser, json, keelway } from "./network.js";
 
 const MARKUP = `<img src=x onerror="document.title='ran'"><script>document.title='ran'</script><b>bold</b>`;
 const NAME = "<i>lot</i> & 7";
 
-const home = mkdtempSync(join(tmpdir(), "keelway-console-"));
-
-/** Returns what the command printed. @type {(args: string[], input?: string | Buffer) => {out: string, err: string}} */
-function keelway(args, input) {
-  const { status, stdout, stderr } = spawnSync(process.env.KEELWAY_BIN ?? "keelway", ["--home", home, ...args], {
-    input,
-    encoding: "utf8",
-  });
-  assert.equal(status, 0, stderr);
-  return { out: stdout.trim(), err: stderr };
-}
-/** @param {string[]} args */
-const json = (...args) => JSON.parse(keelway(["--json", ...args]).out);
-
-const browser = await chromium.launch({ executablePath: process.env.CHROMIUM });
-after(async () => {
-  await browser.close();
-  keelway(["dev", "stop"]);
-  rmSync(home, { recursive: true });
-});
 const address =
   /console: (\S+)/.exec(keelway(["dev", "--nodes", "5", "--detach"]).err)?.[1] ?? assert.fail("no address was printed");
 /** @type {{name: string, operator: string, pid: number}[]} */
@@ -141,6 +117,20 @@ test("it pages back to entry 1, and follows a revocation", async () => {
   await sees("policy", `revoked at ${json("revoke", lot, "alice").seq}`);
 });
 
+test("a revocation in a busy namespace is shown while the flood goes on", async () => {
+  keelway(["key", "new", "bob"]);
+  keelway(["grant", lot, "bob"]);
+  await page.getByRole("link", { name: "First" }).click();
+  const row = page.locator("#policy tr", { hasText: json("key", "show", "bob").key.slice(0, 32) });
+  await row.getByText("writer").waitFor();
+  // With the page's clock stopped, no cached policy grows old.
+  await page.clock.setFixedTime(Date.now());
+  const { seq } = json("revoke", lot, "bob");
+  keelway(["write", lot, "--lines"], "bid\n".repeat(200));
+  await row.getByText(`revoked at ${seq}`).waitFor();
+  await page.clock.setSystemTime(Date.now());
+});
+
 test("a private namespace needs a reader's token", async () => {
   const unlock = async (/** @type {string} */ token) => {
     await page.getByLabel("Reader's token").fill(token);
@@ -202,7 +192,7 @@ test("it says who lacks a quorum, and whom it waits for", async () => {
   await sees("nodes", `No answer from ${first.name}.`);
   rest.forEach(({ pid }) => process.kill(pid, "SIGKILL"));
   await sees("committees", "No quorum");
-  await sees("committees", `Waits for ${[first, ...rest].map(({ name }) => name).join(", ")}.`);
+  await sees("committees", `it waits for ${[first, ...rest].map(({ name }) => name).join(", ")}.`);
   [first, ...rest].forEach(({ name }) => keelway(["dev", "start", name]));
   await sees("committees", "Healthy");
 

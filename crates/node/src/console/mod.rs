@@ -3,6 +3,7 @@
 //! It has no rights of its own. The overview holds only what every node tells anybody, and the page reads
 //! namespaces through the HTTP API with the token that its user pastes.
 
+mod history;
 mod overview;
 mod unseen;
 mod watcher;

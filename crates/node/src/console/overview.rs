@@ -6,7 +6,7 @@ use crate::children;
 use crate::http::Api;
 use crate::survey::{Committee, Node, Stall, Survey};
 use bytes::Bytes;
-use keelway_core::{Charted, Hot};
+use keelway_core::{Charted, ClockFault, Hot};
 use keelway_format::{NodeInfo, Prefix, PublicKey};
 use serde::Serialize;
 use serde_json::{Value, json};
@@ -25,6 +25,7 @@ enum Health {
     /// Enough members answer this node, but they have elected nobody. They may not reach each other.
     NoLeader,
     Degraded,
+    WrongClock,
     Healthy,
 }
 
@@ -44,6 +45,7 @@ pub fn render(
     api: &Api,
     book: &[Arc<NodeInfo>],
     mut answers: Answers,
+    series: Value,
     unseen: &[Charted],
 ) -> (Bytes, Parents) {
     let glance = api.glance();
@@ -59,14 +61,19 @@ pub fn render(
         let (seats, leads) = seats.map_or((0, 0), |seats| (seats.total, seats.leads));
         json!({ "name": name, "operator": operator, "site": site, "up": up, "seats": seats, "leads": leads })
     };
+    let is_gone = |node: &NodeInfo| {
+        glance.retired.contains(&node.key) && !answers.get(&node.key).is_some_and(Option::is_some)
+    };
     let rates = answers.values().flatten().map(|seats| seats.traffic.writes_per_s);
     let mut overview = json!({
         "network": api.trust.network(),
         "node": name(api.node),
         "time": api.driver.clock.now().wall.0,
         "writes_per_s": rates.fold(0, u64::saturating_add),
-        "nodes": book.iter().map(|node| describe_node(node)).collect::<Value>(),
+        "nodes": book.iter().filter(|node| !is_gone(node)).map(|node| describe_node(node)).collect::<Value>(),
         "hottest": hottest(&answers).into_iter().map(describe_hot).collect::<Value>(),
+        "series": series,
+        "warnings": [],
         "health": {},
         "committees": [],
     });
@@ -74,7 +81,15 @@ pub fn render(
     // A node that has not been asked yet would pass for absent.
     let answered = |node: &Arc<NodeInfo>| {
         let NodeInfo { name, key, operator, site, url, .. } = NodeInfo::clone(node);
-        Some(Node { name, key, operator, site, url, seats: answers.remove(&key)? })
+        Some(Node {
+            name,
+            key,
+            operator,
+            site,
+            url,
+            retired: glance.retired.contains(&key),
+            seats: answers.remove(&key)?,
+        })
     };
     let mut parents = Parents::new();
     if let Some((nodes, directory)) =
@@ -83,6 +98,7 @@ pub fn render(
         let mut survey = Survey::new(nodes, directory.charters(), None);
         parents.extend(children::parents(&survey).map(|(parent, node)| (parent, node.key)));
         unseen.iter().for_each(|child| survey.add(child.clone()));
+        overview["warnings"] = json!(survey.warnings());
         (overview["health"], overview["committees"]) = committees(&survey);
     }
     (overview.to_string().into(), parents)
@@ -92,8 +108,18 @@ pub fn render(
 fn committees(survey: &Survey) -> (Value, Value) {
     let stalls: BTreeMap<Prefix, Stall> =
         survey.stalls(&[]).into_iter().map(|one| (one.committee, one)).collect();
-    let judge =
-        |(prefix, committee)| (health(survey, committee, stalls.contains_key(prefix)), prefix, committee);
+    let answers = survey.nodes.values().filter_map(|node| node.seats.as_ref());
+    let faults = Vec::from_iter(answers.flat_map(|seats| &seats.clock_faults));
+    let has_wrong_clock = |prefix: &Prefix, committee: &Committee| {
+        faults.iter().any(|fault| match fault {
+            ClockFault::LogAhead { committee: ahead, .. } => ahead == prefix,
+            fault => committee.everyone().any(|member| fault.node() == Some(*member)),
+        })
+    };
+    let judge = |(prefix, committee)| match health(survey, committee, stalls.contains_key(prefix)) {
+        Health::Healthy if has_wrong_clock(prefix, committee) => (Health::WrongClock, prefix, committee),
+        health => (health, prefix, committee),
+    };
     let mut judged: Vec<_> = survey.committees.iter().map(judge).collect();
     judged.sort_by_key(|(health, ..)| *health);
     let counts: BTreeMap<_, _> =
@@ -103,10 +129,13 @@ fn committees(survey: &Survey) -> (Value, Value) {
         let names = |which: &dyn Fn(&PublicKey) -> bool| -> Vec<_> {
             committee.everyone().filter(|member| which(member)).map(|member| survey.name(member)).collect()
         };
-        let (waits_for, vouch) = match stalls.get(prefix) {
-            Some(stall) => (stall.waits_for.clone(), stall.vouch.clone()),
+        let unheard = names(&|member| health == Health::NoLeader && committee.unheard.contains(member));
+        let advice = match stalls.get(prefix) {
+            Some(stall) => {
+                [format!("No quorum: {}", stall.why())].into_iter().chain(stall.advice()).collect()
+            }
             None => {
-                (names(&|member| health == Health::NoLeader && committee.unheard.contains(member)), vec![])
+                Vec::from_iter((!unheard.is_empty()).then(|| format!("Waits for {}", unheard.join(", "))))
             }
         };
         json!({
@@ -116,8 +145,7 @@ fn committees(survey: &Survey) -> (Value, Value) {
             "leader": committee.leader.filter(|_| health > Health::NoLeader).map(|leader| survey.name(&leader)),
             "absent": names(&|member| survey.is_gated(committee, member).is_none()),
             "gated": names(&|member| survey.is_gated(committee, member) == Some(true)),
-            "waits_for": waits_for,
-            "vouch": vouch,
+            "advice": advice,
             "moving": !committee.outgoing.is_empty(),
         })
     };
@@ -133,5 +161,44 @@ fn health(survey: &Survey, committee: &Committee, is_stalled: bool) -> Health {
         Health::Degraded
     } else {
         Health::Healthy
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A committee of three, of which the first `answering` answer, and the first leads unless they are gated.
+    fn row(answering: u8, gated: bool, clock_faults: &[ClockFault]) -> Value {
+        let members = [0, 1, 2].map(|at| PublicKey([at; 32]));
+        let node = |key: PublicKey| {
+            let seat = json!({"committee": Prefix::default(), "generation": 0, "members": members, "outgoing": [],
+                "leads": key == members[0] && !gated, "votes": true, "gated": gated, "copied": false, "waits_for": [],
+                "last_index": 0, "stored": {}});
+            let seats = json!({"node": key, "time": 0, "version": 3, "peer_protocol": 0, "process": 1, "stopping": false,
+                "roster_size": 1, "disk_full": false, "clock_faults": clock_faults, "answered_ms_ago": {}, "total": 1,
+                "leads": 0, "traffic": keelway_core::Traffic::default(), "seats": [seat]});
+            let seats = (key.0[0] < answering).then(|| serde_json::from_value(seats).unwrap());
+            let (name, site, url) = (format!("{key:.2}"), String::new(), String::new());
+            Node { name, key, operator: key, site, url, retired: false, seats }
+        };
+        committees(&Survey::new(members.map(node).into(), [].iter(), None)).1[0].clone()
+    }
+
+    #[test]
+    fn a_committee_with_a_wrong_clock_is_not_called_healthy() {
+        let member = ClockFault::Differs { node: PublicKey([1; 32]), ahead_ms: 60_000 };
+        let log = ClockFault::LogAhead { committee: Prefix::default(), ahead_ms: 60_000 };
+        let healths = [&[][..], &[member], &[log]].map(|faults| row(3, false, faults)["health"].clone());
+        assert_eq!(healths, ["healthy", "wrong_clock", "wrong_clock"]);
+    }
+
+    #[test]
+    fn the_advice_to_vouch_comes_with_its_warning() {
+        let advice = row(2, true, &[])["advice"].to_string();
+        assert!(
+            advice.contains("keelway node vouch") && advice.contains("never restored from a copy"),
+            "{advice}"
+        );
     }
 }

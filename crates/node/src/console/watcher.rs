@@ -1,9 +1,9 @@
 //! Asks every node for its seats, for as long as somebody is looking.
 //!
 //! All who look share one overview, so the calls that this node makes depend on the network's size and not
-//! on theirs. With nobody looking it makes none and keeps nothing. No round waits for a slow node.
+//! on theirs. With nobody looking it makes none, and keeps only the plots' seconds. No round waits for a slow node.
 
-use super::{overview, unseen::Unseen};
+use super::{history::History, overview, unseen::Unseen};
 use crate::http::Api;
 use crate::seats::{LISTED_SEATS, Seats};
 use crate::{Http, contain};
@@ -29,7 +29,7 @@ const PATIENCE: Duration = Duration::from_secs(2);
 pub const SEATS: usize = 32_768;
 /// The most that an answer may take for each seat, and beyond its seats.
 pub const SEAT_BYTES: usize = 2 << 10;
-const OTHER_BYTES: usize = 16 << 10;
+const OTHER_BYTES: usize = 256 << 10;
 
 /// Each node's latest answer, or `None` if it gave none. One that has not been asked yet is left out.
 pub type Answers = BTreeMap<PublicKey, Option<Seats>>;
@@ -45,9 +45,10 @@ impl Watcher {
         let ((publish, latest), wanted) = (watch::channel(None), Arc::new(Notify::new()));
         let watcher = Self { wanted: wanted.clone(), latest };
         tokio::spawn(async move {
+            let mut history = History::default();
             loop {
                 wanted.notified().await;
-                contain(watch(&api, &wanted, &publish)).await;
+                contain(watch(&api, &wanted, &publish, &mut history)).await;
                 publish.send_replace(None);
             }
         });
@@ -63,7 +64,12 @@ impl Watcher {
 }
 
 /// Returns once nobody has asked for a while.
-async fn watch(api: &Arc<Api>, wanted: &Notify, publish: &watch::Sender<Option<Bytes>>) {
+async fn watch(
+    api: &Arc<Api>,
+    wanted: &Notify,
+    publish: &watch::Sender<Option<Bytes>>,
+    history: &mut History,
+) {
     let http = Http::new(PATIENCE);
     let turns = Arc::new(Semaphore::new(CALLS_AT_ONCE));
     let (mut answers, mut calls, mut calling) = (Answers::new(), JoinSet::new(), BTreeSet::new());
@@ -94,13 +100,20 @@ async fn watch(api: &Arc<Api>, wanted: &Notify, publish: &watch::Sender<Option<B
             }
         }
         let until = time::Instant::now() + GATHER;
-        while let Ok(Some(Ok((key, answer)))) = time::timeout_at(until, calls.join_next()).await {
+        while let Ok(Some(Ok((key, mut answer)))) = time::timeout_at(until, calls.join_next()).await {
             calling.remove(&key);
+            if let Some(Seats { traffic, .. }) = &mut answer {
+                history.hear(key, traffic, api.driver.clock.now().wall.0 / 1000);
+                traffic.seconds.clear();
+            }
             answers.insert(key, answer);
         }
         hot = overview::hottest(&answers).into_iter().map(|(leader, _)| leader).collect();
+        let leaders = answers.values().flatten().filter(|one| one.leads > 0).map(|one| one.node).collect();
+        let series = serde_json::json!(history.hottest(&leaders));
         let (node, said, children) = (api.clone(), answers.clone(), unseen.latest());
-        let (overview, parents) = blocking(move || overview::render(&node, &book, said, &children)).await;
+        let (overview, parents) =
+            blocking(move || overview::render(&node, &book, said, series, &children)).await;
         publish.send_replace(Some(overview));
         unseen.seek(api, &http, parents, &answers);
     }

@@ -64,7 +64,8 @@ pub async fn nodes(
     let mut nodes = api.driver.peers.nodes();
     nodes.retain(|node| site.as_ref().is_none_or(|site| node.site == *site));
     nodes.shuffle(&mut rand::rng());
-    let describe = |node: &Arc<NodeInfo>| json!({ "name": node.name, "key": node.key, "operator": node.operator, "site": node.site, "url": node.url });
+    let glance = api.glance();
+    let describe = |node: &Arc<NodeInfo>| json!({ "retired": glance.retired.contains(&node.key), "name": node.name, "key": node.key, "operator": node.operator, "site": node.site, "url": node.url });
     let sample: Value = nodes.iter().take(limit.unwrap_or(DEFAULT_NODES)).map(describe).collect();
     Json(json!({ "nodes": sample, "total": nodes.len() }))
 }

@@ -63,6 +63,7 @@ pub struct Api {
 pub struct Glance {
     pub seats: Seats,
     pub operators: BTreeMap<PublicKey, String>,
+    pub retired: Vec<PublicKey>,
 }
 
 impl Api {
@@ -83,8 +84,9 @@ impl Api {
         let take = || {
             let mut status = self.driver.status();
             let operators = std::mem::take(&mut status.operators);
+            let retired = std::mem::take(&mut status.retired);
             let seats = Seats::of(status, self.driver.clock.now().wall);
-            (Arc::new(Glance { seats, operators }), Instant::now())
+            (Arc::new(Glance { seats, operators, retired }), Instant::now())
         };
         let mut last = self.glance.lock();
         last.take_if(|(_, at)| at.elapsed() > GLANCE_CACHE);

@@ -25,7 +25,8 @@ impl Args {
             survey::put_to_trial(client, &http, survey::take(client, &http).await?, |_| true).await?;
         let mut nodes: Vec<&Node> = survey.nodes.values().collect();
         nodes.sort_by_key(|node| (node.name.len(), &node.name));
-        let down: Vec<_> = nodes.iter().filter(|node| node.seats.is_none()).map(|node| &*node.name).collect();
+        let down = survey.silent();
+        let answering = nodes.iter().filter(|node| node.seats.is_some()).count();
         let (stalls, degraded) = (survey.stalls(&[]), survey.degraded());
         let is_log_time_ahead = survey.clock_faults().contains_key(&None);
         let exit = if stalls.is_empty() && !is_log_time_ahead { Exit::Done } else { Exit::Unknown };
@@ -44,7 +45,7 @@ impl Args {
             });
             out.json(
                 &json!({"network": context.network()?, "stalled": stalls, "degraded": degraded, "down": down,
-                             "unlisted": unlisted,
+                             "unlisted": unlisted, "unsurveyed": survey.unsurveyed(),
                              "unfit": survey.unfit(), "clock_faults": Vec::from_iter(survey.clock_faults().values()),
                              "roster_size": survey.roster.as_ref().map(|roster| roster.size),
                              "nodes": rows, "committees": committees.collect::<Value>()}),
@@ -53,7 +54,7 @@ impl Args {
         }
 
         let absent = if down.is_empty() { String::new() } else { format!(". Not: {}", down.join(", ")) };
-        out.text(format_args!("{} of {} nodes answer{absent}", nodes.len() - down.len(), nodes.len()))?;
+        out.text(format_args!("{} of {} nodes answer{absent}", answering, answering + down.len()))?;
         let all = survey.committees.len();
         out.text(format_args!(
             "{} of {all} committees have a quorum, and {degraded} lack a member",
@@ -65,9 +66,6 @@ impl Args {
                 "{name} holds seats, but is not in the roster, so its committees replace no member: run \
                  `keelway node add` for it again"
             ))?;
-        }
-        for fault in survey.clock_faults().values() {
-            out.text(fault)?;
         }
         if self.nodes {
             const COLUMNS: [&str; 8] =
@@ -109,46 +107,11 @@ pub fn list_stalls(out: &mut Out, survey: &Survey, stalls: &[Stall], has: &str) 
     if out.json {
         return Ok(());
     }
-    for (name, why) in survey.unfit() {
-        out.text(format_args!("{name} answers, but {why}"))?;
+    for stall in stalls.iter().take(STALLS_SHOWN) {
+        out.text(format_args!("committee {} {has} no quorum: {}", stall.committee, stall.why()))?;
+        stall.advice().iter().try_for_each(|advice| out.text(format_args!("  {advice}")))?;
     }
-    for Stall { committee, waits_for, vouch, apart, copied, restored, outrun } in
-        stalls.iter().take(STALLS_SHOWN)
-    {
-        let why = match waits_for.join(", ") {
-            _ if !apart.is_empty() => format!("{} cannot reach each other's peer ports", apart.join(", ")),
-            names if names.is_empty() => "its members answer, but have certified nothing".into(),
-            names => format!("it waits for {names}"),
-        };
-        out.text(format_args!("committee {committee} {has} no quorum: {why}"))?;
-        if !outrun.is_empty() {
-            out.text(format_args!(
-                "  the data of {} ends before a change of members that is known to have happened. Start a member that has \
-                 later data. If none is left, the stewards must recover the committee: see `keelway recover --help`",
-                outrun.join(", ")
-            ))?;
-        } else if !copied.is_empty() {
-            out.text(format_args!(
-                "  {} run on copies of their data. If the committee has moved to other nodes since, start those. \
-                 If the folders were moved, run `keelway node depart` on the originals, copy them again and use --arrive. \
-                 If the originals are lost, the stewards must recover the committee: see `keelway recover --help`",
-                copied.join(", ")
-            ))?;
-        } else if !restored.is_empty() {
-            out.text(format_args!(
-                "  {} run on copies of their data, and do not count until the committee has met again. Start the members \
-                 that it waits for. If their data is lost, the stewards must recover the committee: see `keelway recover --help`",
-                restored.join(", ")
-            ))?;
-        }
-        if !vouch.is_empty() {
-            out.text(format_args!(
-                "  {} restarted. If the others cannot come back, run `keelway node vouch` on each of these \
-                 whose disk was never restored from a copy",
-                vouch.join(", ")
-            ))?;
-        }
-    }
+    survey.warnings().iter().try_for_each(|warning| out.text(warning))?;
     match stalls.len().saturating_sub(STALLS_SHOWN) {
         0 => Ok(()),
         more => out.text(format_args!("and {more} more, which --json lists")),

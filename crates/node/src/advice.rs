@@ -1,0 +1,85 @@
+//! What `keelway status` and the console both say of a network in trouble.
+
+use crate::survey::{Stall, Survey};
+use keelway_format::Prefix;
+
+impl Stall {
+    pub fn why(&self) -> String {
+        let Self { waits_for, apart, .. } = self;
+        match waits_for.join(", ") {
+            _ if !apart.is_empty() => format!("{} cannot reach each other's peer ports", apart.join(", ")),
+            names if names.is_empty() => "its members answer, but have certified nothing".into(),
+            names => format!("it waits for {names}"),
+        }
+    }
+
+    /// What the operators can do about it.
+    pub fn advice(&self) -> Vec<String> {
+        let (Self { vouch, copied, restored, outrun, .. }, mut advice) = (self, Vec::new());
+        if !outrun.is_empty() {
+            advice.push(format!(
+                "the data of {} ends before a change of members that is known to have happened. Start a member that has \
+                 later data. If none is left, the stewards must recover the committee: see `keelway recover --help`",
+                outrun.join(", ")
+            ));
+        } else if !copied.is_empty() {
+            advice.push(format!(
+                "{} run on copies of their data. If the committee has moved to other nodes since, start those. \
+                 If the folders were moved, run `keelway node depart` on the originals, copy them again and use --arrive. \
+                 If the originals are lost, the stewards must recover the committee: see `keelway recover --help`",
+                copied.join(", ")
+            ));
+        } else if !restored.is_empty() {
+            advice.push(format!(
+                "{} run on copies of their data, and do not count until the committee has met again. Start the members \
+                 that it waits for. If their data is lost, the stewards must recover the committee: see `keelway recover --help`",
+                restored.join(", ")
+            ));
+        }
+        if !vouch.is_empty() {
+            advice.push(format!(
+                "{} restarted. If the others cannot come back, run `keelway node vouch` on each of these \
+                 whose disk was never restored from a copy",
+                vouch.join(", ")
+            ));
+        }
+        advice
+    }
+}
+
+impl Survey {
+    /// The names of the nodes that do not answer, and are needed. A retired one is needed only while it holds a seat.
+    pub fn silent(&self) -> Vec<String> {
+        let is_seated =
+            |node| self.committees.values().any(|one| one.everyone().any(|member| member == node));
+        let silent = self
+            .nodes
+            .values()
+            .filter(|node| node.seats.is_none() && (!node.retired || is_seated(&node.key)));
+        let mut names = Vec::from_iter(silent.map(|node| self.name(&node.key)));
+        names.sort_by(|one, other| (one.len(), one).cmp(&(other.len(), other)));
+        names
+    }
+
+    /// The shared committees for which no member answers. Only they know of the children that have never moved.
+    pub fn unsurveyed(&self) -> Vec<Prefix> {
+        let is_mute = |(prefix, one): &(&Prefix, &crate::survey::Committee)| {
+            prefix.bit_len() < Prefix::WHOLE_ID_BITS && one.spokesman().is_none()
+        };
+        self.committees.iter().filter(is_mute).map(|(prefix, _)| *prefix).collect()
+    }
+
+    /// The troubles that are no one committee's stall.
+    pub fn warnings(&self) -> Vec<String> {
+        let unfit = self.unfit().into_iter().map(|(name, why)| format!("{name} answers, but {why}"));
+        let mute = Vec::from_iter(self.unsurveyed().iter().map(Prefix::to_string));
+        let short = (!mute.is_empty()).then(|| {
+            format!(
+                "the list of committees may be short: no member answers for {}, and committees that were carved out \
+                 there may be down too",
+                mute.join(", ")
+            )
+        });
+        unfit.chain(short).chain(self.clock_faults().into_values()).collect()
+    }
+}
