@@ -7,4 +7,6 @@ pub(crate) mod ledger;
 pub(crate) mod manifest;
 pub(crate) mod notes;
 pub(crate) mod peer;
+#[cfg(test)]
+mod pinned;
 pub(crate) mod record;
