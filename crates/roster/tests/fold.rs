@@ -194,3 +194,20 @@ fn an_operator_is_not_believed_at_anothers_unlisted_name() {
     append(&mut roster, BOLT, listing(NodeInfo { url: "acme's balancer".into(), ..node(20, BOLT) }).action());
     assert!(!roster.vouches_for(&key(20).public(), |url| url == "acme's balancer"));
 }
+
+#[test]
+fn only_the_stewards_record_a_decree() {
+    let network = Network::Founding(Box::new(genesis()));
+    let first =
+        FirstPolicy { network, ..FirstPolicy::plain(NsId::default(), key(STEWARD).public(), "roster") };
+    let mut roster = founded();
+    append(&mut roster, STEWARD, Action::Create(Box::new(first)));
+    let members = vec![(Member { number: 0, node: key(10).public(), disk: DiskId([10; 16]) }, [0; 16])];
+    let new = Decreed { committee: Prefix::default(), keeps: Vec::new(), members, seed: Hash::default() };
+    let decree = Decree { era: 1, lost: Vec::new(), courier: key(BOLT).public(), committees: vec![new] };
+    assert_eq!(Record::Decree(decree.clone()).action(), decree.action());
+    for (signer, count) in [(ACME, 0), (10, 0), (STEWARD, 1)] {
+        let folded = roster.fold(&entry(roster.size + 1, signer, decree.action()));
+        assert_eq!((folded.decrees.len(), roster.admissions.recoveries.eras.len()), (count, count));
+    }
+}

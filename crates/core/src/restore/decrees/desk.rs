@@ -237,11 +237,11 @@ impl Desk {
 
     /// The members of a recovered roster may know each other only from its seed, so they fold that first.
     fn take_seats(&mut self, committees: &mut Committees, host: &mut Host) {
-        let loaded = host.restore.decrees.ranges.iter().filter_map(|(id, range)| match range.progress {
+        let loaded = host.restore.decrees.unfinished().filter_map(|(id, range)| match range.progress {
             Progress::Loaded { time }
                 if range.epoch <= host.storage.synced || !rule("core.seeds_are_synced") =>
             {
-                Some((*id, time))
+                Some((id, time))
             }
             _ => None,
         });

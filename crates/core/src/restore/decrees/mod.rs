@@ -37,6 +37,8 @@ pub(crate) type RangeId = (Era, Prefix);
 pub(crate) struct Decrees {
     /// A range that is not here still holds what the earlier eras left.
     ranges: BTreeMap<RangeId, Range>,
+    /// Those that are not done, which alone cost a poll anything.
+    unfinished: BTreeSet<RangeId>,
     /// When each range's first member was offered its seat, unless the courier has called since.
     offered_at: BTreeMap<RangeId, Duration>,
     /// The decrees whose replaced replicas have yet to be stopped.
@@ -59,7 +61,16 @@ struct Range {
 impl Decrees {
     /// Takes in a row of the index.
     pub fn restore(&mut self, id: RangeId, progress: Progress) {
-        self.ranges.insert(id, Range { progress, epoch: 0, forget_from: Some(*id.1.ids().start()) });
+        self.set(id, progress, 0);
+    }
+
+    fn set(&mut self, id: RangeId, progress: Progress, epoch: u64) {
+        self.ranges.insert(id, Range { progress, epoch, forget_from: Some(*id.1.ids().start()) });
+        _ = if progress == Progress::Done { self.unfinished.remove(&id) } else { self.unfinished.insert(id) };
+    }
+
+    fn unfinished(&self) -> impl Iterator<Item = (RangeId, Range)> {
+        self.unfinished.iter().map(|id| (*id, self.ranges[id]))
     }
 
     fn progress(&self, id: RangeId) -> Option<Progress> {
@@ -71,10 +82,7 @@ impl Decrees {
     }
 
     fn at(&self, progress: Progress) -> impl Iterator<Item = (RangeId, Range)> {
-        self.ranges
-            .iter()
-            .filter(move |(_, range)| range.progress == progress)
-            .map(|(id, range)| (*id, *range))
+        self.unfinished().filter(move |(_, range)| range.progress == progress)
     }
 }
 
@@ -149,9 +157,6 @@ impl Host {
         // A part that a stop loses is sent again, so loading need not wait for the disk.
         let is_loading = matches!(progress, Progress::Loading { .. });
         let epoch = if is_loading { self.storage.next_epoch() } else { self.storage.sync() };
-        self.restore
-            .decrees
-            .ranges
-            .insert(id, Range { progress, epoch, forget_from: Some(*id.1.ids().start()) });
+        self.restore.decrees.set(id, progress, epoch);
     }
 }

@@ -99,3 +99,28 @@ fn a_decree_that_overtakes_a_half_loaded_seed_replaces_it() {
         stage.end_in(2, G, &["first"])
     });
 }
+
+#[test]
+fn a_member_sits_only_once_its_seed_would_outlast_a_crash() {
+    needs("core.seeds_are_synced", "holds its seed", || {
+        let mut stage = staged(two_committees(7), right())?;
+        stage.lose(&[B, C])?;
+        let (plan, mut rounds) = (stage.plan_with(PlanInputs::default())?, None);
+        let slow_index = |world: &mut World, steps: &[&Step]| {
+            if rounds.is_none() && steps.iter().any(|step| matches!(step, Step::Load { .. })) {
+                world.hold(A, keelway_core::Lane::Index);
+                rounds = Some(0..10);
+            }
+            Ok(rounds.as_mut().is_none_or(|left| left.next().is_some()))
+        };
+        _ = Meddler(&mut stage, slow_index).apply_plan(&plan)?;
+        stage.restart(A);
+        stage.release(A);
+        expect(
+            stage.replica(A, left()).is_none() || stage.held(A, stage.app.ns).0 > 0,
+            "a member holds its seed",
+        )?;
+        stage.apply(&plan)?;
+        stage.end_in(1, G, &["first"])
+    });
+}

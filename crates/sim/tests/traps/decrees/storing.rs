@@ -226,3 +226,29 @@ fn former_stewards_stop_no_committee() {
         stage.bid(A, "second").map(drop)
     });
 }
+
+#[test]
+fn the_roster_alone_proves_a_decree_by_the_founders_successors_even_after_a_restart() {
+    holds(|| {
+        without_rule("core.decrees_spread", || {
+            let mut stage = staged(two_committees(7), right())?;
+            let (user, roster) = (stage.via(D), stage.roster.clone());
+            let successor = stage.new_key();
+            let owners = Owners::one(successor.public());
+            let rotations = [
+                (&roster.owner, Change::SetRecovery(Some(owners.commitment()))),
+                (&successor, Change::Recover(owners)),
+            ];
+            for (signer, change) in rotations {
+                stage.save(user, roster.ns, signer, Action::change(change))?;
+            }
+            stage.roster.owner = successor;
+            stage.run_for(ms(30_000))?;
+            stage.lose(&[B, C])?;
+            stage.recover()?;
+            stage.hosts.iter_mut().for_each(|host| host.withholds.push("Decree"));
+            stage.start(B);
+            stage.demand("B stops its replica", |world| world.replica(B, left()).is_none())
+        })
+    });
+}
