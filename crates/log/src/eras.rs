@@ -13,6 +13,11 @@ impl Policy {
         self.era() < era && rule("recovered-namespaces-freeze")
     }
 
+    /// Whether it is frozen, or its owners have resumed it shut and may still be repeating lost changes.
+    pub fn awaits_owners(&self, era: Era) -> bool {
+        self.is_frozen(era) || self.is_shut()
+    }
+
     /// [`Policy::may_read`] in a committee of `era`. A revocation may be among the lost entries.
     pub fn may_read_in(&self, era: Era, key: Option<&PublicKey>) -> bool {
         if self.is_frozen(era) { self.admits_while_shut(key) } else { self.may_read(key) }

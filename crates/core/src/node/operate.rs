@@ -148,6 +148,8 @@ impl Node {
             Command::Join { entries, root, handovers } => {
                 host.learn(handovers);
                 host.take_roster(entries, *root);
+                // Those of a later era check only now, with the roster's decrees.
+                host.learn(handovers);
                 return Ok(());
             }
             Command::ReplaceRoster(entries, root) => {
