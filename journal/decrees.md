@@ -87,6 +87,7 @@ Three nodes on one host, of which two had new disks and one survived. It was a d
 | 32,768 entries of 2 kB | 67 MiB | 3.9 s | 115 MiB |
 | 262,144 entries of 2 kB | 543 MiB | 27 s | 171 MiB |
 | 100,000 namespaces | 28 MiB | 9.2 s | 228 MiB |
+| 400,000 namespaces | 114 MiB | 80 s | 255 MiB |
 
 A member has one part in hand at a time and checks every signature again, so the rate is a part for each round trip and check. Nothing was done to make it faster.
 

@@ -132,7 +132,9 @@ impl Lead {
             draft.bar_to_data =
                 bar_to_data.filter(|_| !is_roster || host.upkeep.is_down_to_the_last(&host.tuning));
             let is_agreed = !queue.queries.is_empty() && !host.upkeep.retention.is_inherited(ns);
-            let floor = is_agreed.then(|| replica.floor(ns, host));
+            let floor = is_agreed.then(|| {
+                replica.floor(ns, host).max(self.polls.paused.floor(ns, host.spaces.policy(ns), era))
+            });
             let has_turn = ready && !Recheck::defers(&queue, host.spaces.policy(ns), stamp, now);
             if let Some(tip) = host.spaces.tip(ns).filter(|_| has_turn) {
                 let (apps, roster, tuning) = (&mut host.apps, &host.control.folded.roster, &host.tuning);

@@ -16,6 +16,7 @@ use std::collections::BTreeMap;
 
 #[derive(Default)]
 pub(super) struct Polls {
+    pub paused: super::paused::Paused,
     open: BTreeMap<NsId, Poll>,
     unasked: Vec<(NsId, Retention)>,
 }
@@ -46,7 +47,15 @@ impl Lead {
     }
 
     pub(super) fn ask_for_floors(&mut self, replica: &Replica, host: &mut Host) {
-        let (asked, me) = (std::mem::take(&mut self.polls.unasked), replica.seat.member);
+        let (mut asked, me) = (Vec::new(), replica.seat.member);
+        for one in std::mem::take(&mut self.polls.unasked) {
+            let floor = self.polls.open.get(&one.0).map(|poll| poll.most);
+            match floor.map_or(Some(false), |floor| self.polls.paused.takes(one, floor, replica, host)) {
+                Some(false) => asked.push(one),
+                Some(true) => _ = self.polls.open.remove(&one.0),
+                None => self.polls.unasked.push(one),
+            }
+        }
         if asked.is_empty() {
             return;
         }

@@ -12,6 +12,7 @@ mod flight;
 mod floors;
 mod heads;
 mod pacing;
+mod paused;
 mod queue;
 mod recheck;
 mod steer;

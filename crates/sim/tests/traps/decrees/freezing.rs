@@ -1,7 +1,7 @@
 //! A recovered namespace does nothing that cannot be undone until its owners have resumed it.
 
 use super::*;
-use keelway_format::{Action, Change, Grants, NotYet, Role};
+use keelway_format::{Action, Change, Grants, NotYet, Retention, Role};
 use keelway_protocol::{Draft, Outcome};
 
 const FROZEN: &str = "the namespace is frozen";
@@ -71,12 +71,12 @@ fn a_key_whose_revocation_may_be_lost_neither_reads_nor_writes_before_the_owner_
             stage.change(Change::Grant { role: Role::Reader, keys: vec![stage.bidder.public()] }).map(drop)
         })?;
         let (app, bidder, user) = (stage.app.clone(), stage.bidder.clone(), stage.via(G));
+        let follow = stage.call(user, Command::Read(Read { follow: true, ..Read::new(app.ns).key(&bidder) }));
         let only_the_owner_reads = |stage: &mut Stage| {
             stage.expect_log(G, &app, &["first"])?;
-            for read in [Read::new(app.ns), Read { follow: true, to: Some(3), ..Read::new(app.ns) }] {
-                expect(stage.read(G, read.key(&bidder))?.is_err(), "only the owner reads")?;
-            }
-            Ok(())
+            let is_refused = stage.read(G, Read::new(app.ns).key(&bidder).timeout(ms(10_000)))?
+                == Err(ReadError::Frozen { era: 1 });
+            expect(is_refused && stage.reading(follow).entries.is_empty(), "only the owner reads")
         };
         only_the_owner_reads(&mut stage)?;
         stage.resume(user, &app, 1, false)?;
@@ -85,12 +85,14 @@ fn a_key_whose_revocation_may_be_lost_neither_reads_nor_writes_before_the_owner_
         stage.change(Change::Revoke { keys: vec![bidder.public()], grants: Grants::Stand })?;
         stage.reopen(G, 1)?;
         expect(matches!(stage.try_bid(G, "revoked")?, Outcome::Refused(_)), "the key is revoked")?;
+        stage.demand("the follow ends", |world| world.reading(follow).end.is_some())?;
+        expect(stage.reading(follow).entries.is_empty(), "only the owner reads")?;
         stage.end()
     });
 }
 
 #[test]
-fn a_follower_is_ended_by_a_shut_resume() {
+fn a_follow_waits_while_the_namespace_is_shut() {
     holds(|| {
         let mut stage = recovered(|stage| {
             stage.change(Change::Grant { role: Role::Reader, keys: vec![stage.bidder.public()] }).map(drop)
@@ -102,7 +104,32 @@ fn a_follower_is_ended_by_a_shut_resume() {
         stage.demand("the follow starts", |world| world.reading(follow).at > 3)?;
         stage.resume(user, &app, 1, false)?;
         let seq = stage.save(user, app.ns, &app.owner, Action::data("for owners"))?;
-        stage.demand("the follow ends", |world| world.reading(follow).end.is_some())?;
-        expect(stage.reading(follow).at < seq, "only the owner reads")
+        stage.run_for(ms(10_000))?;
+        expect(stage.reading(follow).at < seq, "only the owner reads")?;
+        stage.reopen(G, 1)?;
+        stage.demand("the follow goes on", |world| world.reading(follow).at > seq)
+    });
+}
+
+#[test]
+fn a_retention_whose_end_may_be_lost_withholds_entries_and_drops_none_until_the_namespace_is_open() {
+    needs("core.frozen_namespaces_keep_their_entries", WRONG_LOG, || {
+        let retention = Retention { max_age_ms: Some(60_000), max_bytes: None };
+        let mut stage = recovered(|stage| stage.change(Change::SetRetention(retention)).map(drop))?;
+        let (app, user) = (stage.app.clone(), stage.via(G));
+        stage.run_for(ms(90_000))?;
+        expect(stage.floor(user, &app)? > 3, "the aged bid is withheld")?;
+        stage.resume(user, &app, 1, false)?;
+        stage.run_for(ms(30_000))?;
+        stage.change(Change::SetRetention(Retention::default()))?;
+        stage.expect_log(G, &app, &["first"])?;
+        stage.tell("a retention runs once the namespace is open");
+        stage.change(Change::SetRetention(retention))?;
+        stage.run_for(ms(30_000))?;
+        stage.reopen(G, 1)?;
+        stage.run_for(ms(30_000))?;
+        stage.change(Change::SetRetention(Retention::default()))?;
+        expect(stage.floor(user, &app)? > 3, "the aged bid is dropped")?;
+        stage.end()
     });
 }

@@ -1,0 +1,57 @@
+//! Keeps a retention from dropping anything while a recovered namespace awaits its owners.
+//!
+//! One of the lost entries may have lifted the retention. So the floor stays out of the log, and the leader only
+//! withholds the entries below it from readers. They come back if the owners lift the retention before they open.
+
+use crate::host::Host;
+use crate::replica::Replica;
+use keelway_format::{Era, NsId, Retention, Seq, Time};
+use keelway_log::Policy;
+use keelway_marks::{mark, rule};
+use std::collections::BTreeMap;
+
+#[derive(Default)]
+pub(super) struct Paused {
+    floors: BTreeMap<NsId, (Seq, Retention)>,
+}
+
+impl Paused {
+    /// Whether the namespace's retention is paused, in which case `floor` is withheld. None while the namespace wakes.
+    pub fn takes(
+        &mut self,
+        (ns, retention): (NsId, Retention),
+        floor: Seq,
+        replica: &Replica,
+        host: &mut Host,
+    ) -> Option<bool> {
+        let era = replica.seat.era();
+        if era == 0 || !rule("core.frozen_namespaces_keep_their_entries") {
+            return Some(false);
+        }
+        let tip = host.spaces.want(
+            ns,
+            replica.committee,
+            replica.clock.tip,
+            host.now.elapsed,
+            &mut host.storage,
+        )?;
+        let is_paused = tip.log.policy().is_some_and(|policy| policy.awaits_owners(era));
+        if is_paused {
+            mark("core.retention_paused");
+            self.floors.insert(ns, (floor, retention));
+            // A reader or the next entry has it looked at again.
+            host.upkeep.retention.rest(ns, Time(u64::MAX), host.storage.indexed);
+        } else {
+            self.floors.remove(&ns);
+        }
+        Some(is_paused)
+    }
+
+    /// The lowest number that is not withheld.
+    pub fn floor(&self, ns: NsId, policy: Option<&Policy>, era: Era) -> Seq {
+        let is_in_force = |(_, retention): &&(Seq, Retention)| {
+            policy.is_some_and(|policy| policy.awaits_owners(era) && policy.retention() == *retention)
+        };
+        self.floors.get(&ns).filter(is_in_force).map_or(1, |(floor, _)| *floor)
+    }
+}
