@@ -85,7 +85,7 @@ fn read_error(text: String, error: ReadError, trust: &Trust) -> PyErr {
         ReadError::Deleted { at } => python::Deleted::new_err((text, at)),
         ReadError::Frozen { era } => python::Frozen::new_err((text, era)),
         ReadError::Diverged { at, recovery: Some(recovery) } => {
-            let lost: Vec<String> = recovery.decree.lost.iter().map(|key| hex::encode(key.0)).collect();
+            let lost: Vec<String> = recovery.decree.lost.iter().map(ToString::to_string).collect();
             let (decree, cursor) = ((recovery.decree.era, lost), recovery.cursor);
             python::Diverged::new_err((text, at, cursor.seq, cursor.to_string(), decree))
         }

@@ -25,6 +25,12 @@ impl Saved {
         id_of(&self.written, self.name.clone())
     }
 
+    /// The era in which it was saved: 0 unless the namespace has been recovered.
+    #[getter]
+    fn era(&self) -> u32 {
+        self.written.receipt.as_ref().map_or(0, |receipt| receipt.certificate().statement.era())
+    }
+
     /// A file that `keelway verify` checks offline.
     fn receipt(&self) -> Vec<u8> {
         let receipt = self.written.receipt.as_ref().expect("a saved write has a receipt").certified();

@@ -3,7 +3,7 @@
 import { settledBy } from "./clock.js";
 import { encode, toBytes } from "./format/codec.js";
 import { toHex } from "./format/hash.js";
-import { type Entry, policyEntries, provesPolicy } from "./format/page.js";
+import type { Entry } from "./format/page.js";
 import { changeFor, type Settings } from "./format/settings.js";
 import { type Action, type Change, FirstPolicy, type Grants, type Invitation } from "./format/types.js";
 import { LIMITS, type NodeInfo, type Role, ROLES } from "./format/types.js";
@@ -13,6 +13,7 @@ import { checkPublic, parseInvitation, parseTicket, parseToken } from "./key.js"
 import type { Draft, Lane } from "./lane.js";
 import type { Status } from "./link.js";
 import { ReadError, saved, type Written } from "./outcome.js";
+import { fetchPolicy, type Policy, resumesOf } from "./policy.js";
 import type { Access } from "./queries.js";
 import { parseCursor, Reader } from "./reader.js";
 import { recover, type Recovered } from "./recovery.js";
@@ -22,8 +23,6 @@ import { Writer } from "./writer.js";
 
 const TIMEOUT_MS = 30_000;
 const LIFETIME_MS = 30_000;
-/** The most that `policy` fetches. */
-const POLICY_BYTES = 256 << 20;
 const ID = /^[0-9a-f]{64}$/i;
 
 export interface Options {
@@ -139,12 +138,44 @@ export class Client {
     return namespaceId(encode(FirstPolicy, this.firstPolicy(name, owner)));
   }
 
-  /** Creates a private namespace and returns its ID. It is safe to repeat. Throws `WriteError`. */
-  async create(name: string, options: { key?: Signer; timeoutMs?: number } = {}): Promise<string> {
+  /**
+   * Creates a private namespace and returns its ID. It is safe to repeat. Throws `WriteError`.
+   * After a recovery a new namespace starts frozen, unless `acceptEra` is that recovery's era or a later one.
+   */
+  async create(
+    name: string,
+    options: { key?: Signer; acceptEra?: number; timeoutMs?: number } = {},
+  ): Promise<string> {
     const owner = this.signer(options).public;
     const ns = this.namespace(name, owner);
-    saved(await this.send(ns, { kind: "create", policy: this.firstPolicy(name, owner) }, options));
+    const created = await this.send(ns, { kind: "create", policy: this.firstPolicy(name, owner) }, options);
+    saved(created);
+    const era = created.outcome === "saved" ? created.era : undefined;
+    if (era !== undefined && era <= (options.acceptEra ?? 0)) {
+      // It expects number 2, so it never thaws or opens a namespace that has a history.
+      const resumed = await this.change(
+        ns,
+        { kind: "resume", era, open: true },
+        { ...options, expectSeq: 2 },
+      );
+      if (resumed.outcome !== "refused" || resumed.reason !== "seq_passed") saved(resumed);
+    }
     return ns;
+  }
+
+  /**
+   * As its owners, lets a recovered namespace go on, though its last entries may be lost. Unless it is `open`,
+   * it admits only its owners. It writes nothing, and gives `undefined`, if the namespace is already as asked.
+   */
+  async resume(
+    ns: string,
+    options: Pick<WriteOptions, "key" | "timeoutMs"> & { open?: boolean } = {},
+  ): Promise<Written | undefined> {
+    const { open = true } = options;
+    const policy = await this.wholePolicy(ns, { ...options, key: [this.signer(options)].flat()[0] });
+    const [{ era }, last] = [policy, resumesOf(policy).at(-1)];
+    if (era === 0 || (last?.era === era && last.open === open)) return undefined;
+    return this.change(ns, { kind: "resume", era, open }, options);
   }
 
   /** Writes one entry. Here and below, `ns` is an ID or a name. */
@@ -220,16 +251,18 @@ export class Client {
     if (savedAs !== undefined && !store) throw new TypeError("`savedAs` needs a store: connect with one");
     const keptIn = store && savedAs !== undefined ? { store, name: `cursor-${savedAs}` } : undefined;
     const kept = await keptIn?.store.get(keptIn.name);
-    const places = kept
-      ? parseCursor(new TextDecoder().decode(kept), keptIn!.name)
-      : parseCursor(resume, "the cursor");
+    const given = parseCursor(resume, "the cursor");
+    const places = kept ? parseCursor(new TextDecoder().decode(kept), keptIn!.name) : given;
+    // A recovery's cursor is the way on from a saved one that has diverged.
+    for (const [id, place] of given)
+      if (place.era! > (places.get(id)?.era ?? Infinity)) places.set(id, place);
     const start = typeof from === "number" ? { seq: Math.max(0, from - 1), root: undefined } : from;
     const spans = new Map<string, Span>();
     for (const id of [ns].flat().map((ns) => this.id(ns))) {
       const place = places.get(id);
       spans.set(id, {
         from: place ?? start,
-        floor: place && !place.isAhead ? place.seq : 0,
+        floor: place && !place.isAhead ? { era: place.era!, size: place.seq } : undefined,
         to,
         follow,
         wait,
@@ -256,26 +289,7 @@ export class Client {
 
   /** Every entry that bears on who may do what, without payloads, and proved to be all. */
   async policy(ns: string, options: AccessOptions = {}): Promise<Entry[]> {
-    const { link, queries } = this.session;
-    const id = this.id(ns);
-    // Each page has its own time-out. Nodes that keep lying get one in all, from the first lie.
-    let giveUpAt = Infinity;
-    while (performance.now() < giveUpAt) {
-      let entries: Entry[] = [];
-      for (let bytes = 0; bytes < POLICY_BYTES;) {
-        const query = { kind: "policy", from: (entries.at(-1)?.seq ?? 0) + 1 } as const;
-        const page = await queries.ask(id, query, this.access(options), this.timeout(options));
-        if (page.head.item.size === 0) throw new ReadError("no_namespace", id);
-        entries = entries.concat(policyEntries(page));
-        bytes = page.entries.reduce((sum, { write }) => sum + write.length, bytes);
-        if (page.more && page.entries.length > 0) continue;
-        if (provesPolicy(entries, page.head.item)) return entries;
-        break;
-      }
-      link.blame("its policy entries do not match the head");
-      giveUpAt = Math.min(giveUpAt, performance.now() + this.timeout(options));
-    }
-    throw new ReadError("timeout", id);
+    return (await this.wholePolicy(ns, options)).entries;
   }
 
   /** Who orders a namespace, on the node's word. */
@@ -295,6 +309,13 @@ export class Client {
   /** Open writes become `unknown` and stay in the outbox, so flush writers first. Open reads and later calls throw. */
   close(): void {
     this.session.close();
+  }
+
+  private async wholePolicy(ns: string, options: AccessOptions): Promise<Policy> {
+    const id = this.id(ns);
+    const policy = await fetchPolicy(this.session.queries, id, this.access(options), this.timeout(options));
+    if (policy.size === 0) throw new ReadError("no_namespace", id);
+    return policy;
   }
 
   private id(ns: string): string {

@@ -4,6 +4,8 @@
  * Each page proves its entries and the tree before them. A feed keeps the root after the last entry
  * that it handed on, and takes a page only if that page has the same root there. So what it hands on
  * is one history, whichever nodes and certificates it came from. It fetches only a few pages ahead.
+ *
+ * When a later era begins, it drops what it holds, and goes on only if the recovered log has all that it handed on.
  */
 
 import type { Share } from "./budget.js";
@@ -11,7 +13,9 @@ import { toHex } from "./format/hash.js";
 import type { Entry, OpenPage } from "./format/page.js";
 import { LIMITS } from "./format/types.js";
 import { ReadError } from "./outcome.js";
+import { fetchPolicy, sharedEntries } from "./policy.js";
 import type { Access, Queries } from "./queries.js";
+import type { Height } from "./view.js";
 
 /** The most pages that are asked for at once. */
 const PAGES_ASKED = 4;
@@ -29,14 +33,22 @@ const POLL_MS = 500;
 export interface Place {
   seq: number;
   root: string | undefined;
+  /** The era in which those entries were read. A start that no cursor gave has none. */
+  era?: number | undefined;
   /** Whether the log had not reached it, so that it says nothing of what the log holds. */
   isAhead?: boolean;
 }
 
+/** A cursor's line for one namespace. */
+export function printPlace(ns: string, { seq, root, era, isAhead }: Place): string {
+  if (isAhead) return `${ns}:${seq}:ahead`;
+  return `${ns}:${seq}${root === undefined ? "" : `:${root}`}${era ? `@${era}` : ""}`;
+}
+
 export interface Span {
   from: Place | "earliest" | "last" | "next";
-  /** A size that a cursor says the namespace has reached. */
-  floor: number;
+  /** What a cursor says the namespace has reached. */
+  floor: Height | undefined;
   to: number;
   follow: boolean;
   wait: boolean;
@@ -76,7 +88,12 @@ export class Feed {
   private hasHandedOn = false;
   /** Whether the start may still move past entries that were trimmed. */
   private mayMove: boolean;
-  /** The largest certified size. */
+  /** The end of a range that was fixed in an earlier era, or 0. */
+  private promised = 0;
+  /** Present while the policy is fetched, to show where a recovered log parts from the one that was read. */
+  private weighing: Promise<void> | undefined;
+  /** The latest era that it has met, and the largest certified size in that. */
+  private era = 0;
   private size = 0;
   /** By their first numbers. */
   private held: OpenPage[] = [];
@@ -100,7 +117,11 @@ export class Feed {
   }
 
   get isDone(): boolean {
-    return this.place.seq >= this.to;
+    return this.place.seq >= this.to && !this.weighing;
+  }
+
+  private get isFromEarlierEra(): boolean {
+    return !this.place.isAhead && (this.place.era ?? this.era) < this.era;
   }
 
   /** Fixes the range by the first head. A follow is live from then on. */
@@ -111,22 +132,29 @@ export class Feed {
     if ((from === "next" || from === "last") && follow && wait && (await this.open(false)).head.size === 0)
       from = from === "next" ? { seq: 0, root: undefined } : "earliest";
     let page: OpenPage;
-    while ((page = await this.open(follow)).head.size === 0) {
+    const { floor } = this.span;
+    const isOutlived = ({ era }: OpenPage) => floor !== undefined && floor.size > 0 && floor.era < era;
+    while ((page = await this.open(follow)).head.size === 0 && !isOutlived(page)) {
       this.withdraw?.();
       if (!wait) throw new ReadError("no_namespace", this.ns);
       await new Promise((resolve) => setTimeout(resolve, POLL_MS));
     }
     const { size } = page.head;
-    if (this.failure) throw this.failure;
+    this.throwIfFailed();
     const { seq, root } =
       typeof from === "object"
         ? from
         : { seq: { earliest: 0, last: size - 1, next: size }[from], root: undefined };
     if (!follow) this.to = Math.min(this.to, size);
-    this.place = { seq, root: root ?? rootIn(page, seq), isAhead: seq > size };
+    this.era = page.era;
+    this.place = isOutlived(page)
+      ? { seq, root, era: floor!.era }
+      : { seq, root: root ?? rootIn(page, seq), era: page.era, isAhead: seq > size };
     if (this.mayMove) await this.owner.inTurn(() => this.seek(page));
     this.measure(page);
     this.hold(page);
+    await this.weighing;
+    if (isOutlived(page)) this.throwIfFailed();
   }
 
   /** Moves the start past what was trimmed, so that no cursor names a place that cannot be resumed. */
@@ -136,28 +164,29 @@ export class Feed {
       const query = { kind: "read", from: seq + 1, limit: 1 } as const;
       try {
         const page = await this.queries.ask(this.ns, query, this.access, this.span.timeoutMs);
-        this.place = { seq, root: rootIn(page, seq) };
+        this.place = { seq, root: rootIn(page, seq), era: page.era };
         return;
       } catch (error) {
         if (!this.moveTo(error as Error)) throw error;
       }
     }
     const { seq } = this.place;
-    this.place = { seq, root: rootIn(head, seq), isAhead: seq > head.head.size };
+    this.place = { seq, root: rootIn(head, seq), era: head.era, isAhead: seq > head.head.size };
   }
 
   /** The entries that come next, if they are here. Otherwise it asks for them. */
   next(): Batch | undefined {
-    while (this.held[0] && this.held[0].first <= this.place.seq + 1) {
+    while (!this.weighing && this.held[0] && this.held[0].first <= this.place.seq + 1) {
       const page = this.held.shift()!;
       const { seq, root } = this.place;
       this.count(-page.bytes);
       if (page.end.size < seq) continue;
       if (root !== undefined && root !== toHex(page.rootAt(seq))) {
+        if (this.isFromEarlierEra) return void this.weigh();
         throw new ReadError(this.hasHandedOn ? "broken_promise" : "diverged", this.ns, { at: seq });
       }
       const last = Math.max(seq, Math.min(page.end.size, this.to));
-      this.place = { seq: last, root: toHex(page.rootAt(last)) };
+      this.place = { seq: last, root: toHex(page.rootAt(last)), era: page.era };
       this.hasHandedOn = true;
       if (last > seq) {
         this.mayMove = false;
@@ -165,13 +194,21 @@ export class Feed {
         return { page, entries: page.entries.slice(seq + 1 - page.first, last + 1 - page.first) };
       }
     }
-    if (this.failure && !this.isDone) throw this.failure;
+    if (!this.isDone) this.throwIfFailed();
     this.fillGaps();
     return undefined;
   }
 
   close(): void {
     this.fail(new ReadError("stopped", this.ns));
+    this.dropHeld();
+  }
+
+  private throwIfFailed(): void {
+    if (this.failure) throw this.failure;
+  }
+
+  private dropHeld(): void {
     this.held = [];
     this.count(-this.heldBytes);
   }
@@ -209,24 +246,63 @@ export class Feed {
         },
         fail: (error) => (isLive ? this.fail(error) : reject(error)),
         hasRoom: () => share.mayHold && this.heldBytes < HELD_BYTES && this.held.length < HELD_PAGES,
-        grow: (size) => this.grow(size),
+        grow: (height) => this.grow(height),
       });
     });
   }
 
-  private grow(size: number): void {
+  private grow({ era, size }: Height): void {
+    if (era > this.era) {
+      [this.era, this.size, this.promised] = [era, 0, this.span.follow ? 0 : this.to];
+      this.cancelAsks();
+      this.dropHeld();
+    }
     this.size = Math.max(this.size, size);
+    const { seq, root } = this.place;
+    if (
+      this.isFromEarlierEra &&
+      (this.size < Math.max(seq, this.promised) || (root === undefined && seq > 0))
+    )
+      this.weigh();
     this.owner.wake(this);
   }
 
+  /** Ends the feed, unless its place had no root to go by and all its entries turn out to remain. */
+  private weigh(): void {
+    if (this.weighing || this.failure) return;
+    const { ns, queries, place } = this;
+    const timeoutMs = this.span.follow ? Infinity : this.span.timeoutMs;
+    this.weighing = fetchPolicy(queries, ns, this.access, timeoutMs)
+      .then((policy) => {
+        const [{ era }, shared] = [policy, sharedEntries(policy, place.era!)];
+        const at = Math.max(place.seq, this.promised);
+        if (shared >= at && place.root === undefined) return void (this.place = { ...place, era });
+        // If the entries before the `resume` differ, the namespace was lost whole and created again.
+        const kept = shared < at ? Math.min(shared, place.seq) : 0;
+        const cursor = printPlace(ns, { seq: kept, root: undefined, era });
+        const recovery = { decree: queries.link.directory.decree(era)!, kept, cursor };
+        throw new ReadError("diverged", ns, { at, recovery });
+      })
+      .catch((error: Error) => {
+        this.to = Infinity;
+        this.dropHeld();
+        this.fail(error);
+      })
+      .finally(() => {
+        this.weighing = undefined;
+        this.owner.wake(this);
+      });
+  }
+
   private hold(page: OpenPage): void {
+    if (page.era < this.era) return;
+    this.grow({ era: page.era, size: page.head.size });
     // An empty page ahead of the feed proves nothing that the pages before it won't.
     const isUseful = page.entries.length > 0 || (page.first <= this.place.seq + 1 && this.held.length === 0);
     if (isUseful) {
       this.held.splice(this.held.findLastIndex(({ first }) => first <= page.first) + 1, 0, page);
       this.count(page.bytes);
     }
-    this.grow(page.head.size);
   }
 
   private count(bytes: number): void {
@@ -257,7 +333,7 @@ export class Feed {
     const covered = [...held, ...this.asked].sort((a, b) => a.first - b.first);
     let first = next;
     for (const range of [...covered, { first: end + 1, last: end }]) {
-      while (first < range.first && first <= end && !this.failure) {
+      while (first < range.first && first <= end && !this.failure && !this.weighing) {
         const hasRoom =
           this.asked.size < (this.entryBytes ? PAGES_ASKED : 1) && this.heldBytes < HELD_BYTES / 2;
         // The very next entry is always asked for, or pages that wait for it could fill all the room.
@@ -297,7 +373,7 @@ export class Feed {
   private moveTo(error: Error): boolean {
     const floor = this.mayMove && error instanceof ReadError ? (error.floor ?? 0) : 0;
     if (floor <= this.place.seq + 1) return false;
-    this.place = { seq: floor - 1, root: undefined };
+    this.place = { seq: floor - 1, root: undefined, era: this.era };
     this.cancelAsks();
     this.owner.wake(this);
     return true;

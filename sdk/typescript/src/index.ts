@@ -10,11 +10,11 @@ export {
 } from "./client.js";
 export type { Entry } from "./format/page.js";
 export type { Settings } from "./format/settings.js";
-export type { Change, Grants, NodeInfo, Owners, Role, Write } from "./format/types.js";
+export type { Change, Decree, Grants, NodeInfo, Owners, Role, Write } from "./format/types.js";
 export type { Signer } from "./format/write.js";
 export { invite, Key, type Terms, token } from "./key.js";
 export type { Status } from "./link.js";
-export { type Outcome, ReadError, saved, WriteError, type Written } from "./outcome.js";
+export { type Outcome, ReadError, type Recovery, saved, WriteError, type Written } from "./outcome.js";
 export type { Reader } from "./reader.js";
 export type { Recovered } from "./recovery.js";
 export type { Store } from "./store.js";

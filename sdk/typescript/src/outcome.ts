@@ -1,16 +1,16 @@
 /** What became of a write, and why a read ended. */
 
-import type { NotYet, Refusal } from "./format/types.js";
+import type { Decree, NotYet, Refusal } from "./format/types.js";
 
 /** A variant as `{reason, ...values}`. */
 type Reason<T> = T extends { kind: infer Kind } ? { reason: Kind } & Omit<T, "kind"> : never;
 
 /** The last thing that stood between a request and its answer. */
-export type Doubt = "timeout" | "busy" | "unavailable" | "diverged";
+export type Doubt = "timeout" | "busy" | "unavailable";
 
 export type Outcome =
-  /** In the log at `seq`, for good. */
-  | { outcome: "saved"; seq: number }
+  /** In the log at `seq`, for good. `era` is present if the namespace has been recovered. */
+  | { outcome: "saved"; seq: number; era?: number }
   /** Not in the log, and these bytes never will be. */
   | ({ outcome: "refused" } & Reason<Refusal | { kind: "closing_time_past" }>)
   /** Turned away now, on a node's word. A copy could still land before the deadline. */
@@ -64,8 +64,6 @@ const EXPLANATIONS: Record<Exclude<Outcome, { outcome: "saved" }>["reason"], str
   timeout: "no answer came in time: submit the same write to find out",
   busy: "the node or this client has too many open writes: submit the same write to find out",
   unavailable: "the namespace's committee lacks a majority: submit the same write to find out",
-  diverged:
-    "the nodes show another change of members than this client has seen, as after a restore from backups: connect again, and submit the same write to find out",
 };
 
 export class WriteError extends Error {
@@ -88,13 +86,23 @@ const READ_ERRORS = {
   trimmed: "the entries were trimmed: read from `floor`",
   deleted: "the namespace was deleted",
   broken_promise: "the committee certified two different histories",
-  diverged:
-    "the namespace is shorter than, or differs from, what the cursor or this client has seen, or has other members: after a restore from backups, connect again",
+  diverged: "the namespace is shorter than, or differs from, what the cursor or this client has seen",
+  frozen: EXPLANATIONS.frozen,
   timeout: "no answer came in time: check the nodes' URLs",
   busy: "the node stayed busy: try again",
   unavailable: "the namespace's committee lacks a majority: try again later",
   stopped: "the client or reader was closed",
 };
+
+/** Why entries that a reader has seen are gone, and where it can go on. */
+export interface Recovery {
+  /** The stewards' decree, under which the namespace is now served. */
+  decree: Decree;
+  /** The reader's entries up to this number are still in the log. It must undo those after. */
+  kept: number;
+  /** That place, for `resume`. */
+  cursor: string;
+}
 
 export class ReadError extends Error {
   override name = "ReadError";
@@ -102,13 +110,19 @@ export class ReadError extends Error {
   readonly floor: number | undefined;
   /** With `deleted`, the entry that deleted it. With `diverged`, an entry that is missing or differs. */
   readonly at: number | undefined;
+  /** With `diverged`, if a decree explains it. */
+  readonly recovery: Recovery | undefined;
 
   constructor(
     readonly code: keyof typeof READ_ERRORS,
     readonly ns: string,
-    values: { floor?: number; at?: number } = {},
+    values: { floor?: number; at?: number; recovery?: Recovery } = {},
   ) {
-    super(`cannot read ${ns}: ${READ_ERRORS[code]}`);
-    ({ floor: this.floor, at: this.at } = values);
+    const { recovery } = values;
+    const cure = recovery
+      ? `, since the stewards recovered it in era ${recovery.decree.era}: undo the entries after ${recovery.kept}, and resume from \`recovery.cursor\``
+      : "";
+    super(`cannot read ${ns}: ${READ_ERRORS[code]}${cure}`);
+    ({ floor: this.floor, at: this.at, recovery: this.recovery } = values);
   }
 }

@@ -6,6 +6,7 @@
 import { bytesToHex, randomBytes } from "@noble/hashes/utils.js";
 import { Agreement } from "./agreement.js";
 import type { Clock } from "./clock.js";
+import { eraOf } from "./format/decree.js";
 import { checkHead } from "./format/directory.js";
 import { lastOf, OpenPage } from "./format/page.js";
 import { ProofError } from "./format/tree.js";
@@ -15,7 +16,7 @@ import { parseToken, token } from "./key.js";
 import type { Link } from "./link.js";
 import { type Doubt, ReadError } from "./outcome.js";
 import { backoffMs, BULK_BYTES } from "./pace.js";
-import type { View } from "./view.js";
+import { type Height, heightOf, isBelow, NOTHING, type View } from "./view.js";
 import type { Owed } from "./watch.js";
 
 const TOKEN_LIFETIME_MS = 600_000;
@@ -34,6 +35,8 @@ const PAUSES = 3;
 const REORDERED_MS = 1000;
 /** The most follows that a node owes grants for. They must fit its buffer for one connection. */
 const FOLLOWS_ASKED = 2048;
+/** How long a follow waits before it asks again whether its namespace is still frozen. */
+const THAW_POLL_MS = 1000;
 /** Asks for a head and no entries, and needs no token. */
 const TIME = { kind: "policy", from: Number.MAX_SAFE_INTEGER } as const;
 /** Asks for the head of a namespace that does not exist, or if the committee is unsure of the time, the latest that it may be. */
@@ -51,6 +54,8 @@ export interface Answers {
   policy: ReplyOf<"policy">["page"];
   locate: ReplyOf<"located">;
   locate_after: ReplyOf<"located">;
+  /** A decree is only asked for on the way to a committee's charters. */
+  decree: ReplyOf<"located">;
 }
 
 export interface Question<Q extends Query = Query> {
@@ -59,8 +64,8 @@ export interface Question<Q extends Query = Query> {
   access: Access;
   /** For the first answer. */
   timeoutMs: number;
-  /** A size that a cursor says the namespace has reached. */
-  floor?: number;
+  /** What a cursor says the namespace has reached. */
+  floor?: Height | undefined;
   /** For a follow: whether it waits for the namespace to be created. */
   mayWait?: boolean;
   /** Nobody waits for such a question, and a node that ignores it is not left for that. */
@@ -72,9 +77,9 @@ export interface Question<Q extends Query = Query> {
   /** Called once, or for a follow with each head and live page. */
   answer(answer: Answers[Q["kind"]]): void;
   fail(error: Error): void;
-  /** For a follow: whether it would keep a live page, and the size that it learns if not. */
+  /** For a follow: whether it would keep a live page, and the height that it learns if not. */
   hasRoom?(): boolean;
-  grow?(size: number): void;
+  grow?(height: Height): void;
 }
 
 interface OpenQuery {
@@ -84,7 +89,7 @@ interface OpenQuery {
   /** What that was when its committee was first called unavailable, or unsure of the time. No other page has kept it waiting since. */
   lastChanceAt?: number | undefined;
   /** What the client had seen when it first sent the query to this node, whose answer may meet a later sending. */
-  floor?: number | undefined;
+  floor?: Height | undefined;
   shortHeads: Agreement;
   /** By `performance.now()`, while the node owes an answer. */
   sentAt?: number | undefined;
@@ -122,11 +127,11 @@ export class Queries {
   private bulkCameAt = -Infinity;
   private grantedAt = -Infinity;
   private auditAt = performance.now() + AUDIT_EVERY_MS;
-  private audited: { open: OpenQuery; size: number } | undefined;
+  private audited: { open: OpenQuery; height: Height } | undefined;
   private isClosed = false;
 
   constructor(
-    private readonly link: Link,
+    readonly link: Link,
     private readonly view: View,
     private readonly clock: Clock,
   ) {}
@@ -278,7 +283,7 @@ export class Queries {
     }
     if (quietest && now >= this.auditAt) {
       this.auditAt = now + AUDIT_EVERY_MS;
-      this.audited = { open: quietest, size: this.view.size(quietest.question.ns) };
+      this.audited = { open: quietest, height: this.view.height(quietest.question.ns) };
       this.send(quietest);
     }
   }
@@ -289,14 +294,14 @@ export class Queries {
     for (const open of this.open.values()) this.end(open, new ReadError("stopped", open.question.ns));
   }
 
-  /** The namespace of an open query. */
-  ns(tag: number): string | undefined {
-    return this.open.get(tag)?.question.ns;
-  }
-
-  giveUpOn(pick: (ns: string) => boolean, doubt: Doubt): void {
-    for (const open of [...this.open.values()])
-      if (pick(open.question.ns)) this.end(open, new ReadError(doubt, open.question.ns));
+  /** Checks a decree, and asks for the charters that follow from it. */
+  async decreed({ tag, proof }: ReplyOf<"decree">): Promise<void> {
+    const open = this.expecting(tag);
+    if (!open) return;
+    const [{ query }, { directory, epoch }] = [open.question, this.link];
+    if (query.kind !== "decree" || (await directory.learnDecree(proof)) !== query.era)
+      throw new ProofError("wrong_answer", "it answered another question");
+    if (epoch === this.link.epoch) this.replace(open, { kind: "locate" });
   }
 
   /** Checks a location's handovers, and asks for the next part of a long chain. Returns whether that was all. */
@@ -308,6 +313,8 @@ export class Queries {
     if (!asked && query.kind !== "locate")
       throw new ProofError("wrong_answer", "it answered another question");
     const { directory, epoch } = this.link;
+    const era = reply.chain.map(({ item }) => eraOf(item)).find((era) => !directory.knowsEra(era));
+    if (era !== undefined) return (this.replace(open, { kind: "decree", era }), false);
     let hasGap = false;
     try {
       for (const handover of reply.chain) await directory.learn(handover);
@@ -318,9 +325,7 @@ export class Queries {
     if (epoch !== this.link.epoch || !this.open.has(open.tag)) return false;
     const reach = directory.reach(ns);
     if (hasGap || (asked && (asked.committee !== reach.committee || asked.generation !== reach.generation))) {
-      // Under a new tag, which no second answer to this query can meet.
-      this.open.delete(open.tag);
-      this.start<Query>({ ...open.question, query: { kind: "locate_after", ...reach } });
+      this.replace(open, { kind: "locate_after", ...reach });
       return false;
     }
     this.settle(open, reply);
@@ -336,20 +341,29 @@ export class Queries {
     if (reply.kind !== expected) throw new ProofError("wrong_answer", "it answered another question");
     const head = reply.page.head.item;
     if (head.ns !== ns) throw new ProofError("wrong_answer", "it answered for another namespace");
-    const floor = open.floor ?? 0;
-    if (reply.kind === "policy" || head.size < floor) checkHead(reply.page.head);
-    if (head.size < floor) {
+    this.link.directory.checkEra(reply.page.head.certificate, ns);
+    const [height, floor] = [heightOf(reply.page.head), open.floor ?? NOTHING];
+    if (reply.kind === "policy" || isBelow(height, floor)) checkHead(reply.page.head);
+    if (height.era < floor.era)
+      throw new ProofError(
+        "replaced",
+        `it answered from era ${height.era}, which era ${floor.era} has ended`,
+      );
+    if (isBelow(height, floor)) {
       if (open.shortHeads.isReachedWith(this.link.url, this.link.urls))
-        this.end(open, new ReadError("diverged", ns, { at: floor }));
-      throw new ProofError("wrong_answer", `it showed ${head.size} entries where there are ${floor}`);
+        this.end(open, new ReadError("diverged", ns, { at: floor.size }));
+      throw new ProofError("wrong_answer", `it showed ${head.size} entries where there are ${floor.size}`);
     }
     if (reply.kind === "page" && !fits(query, reply.page))
       throw new ProofError("wrong_answer", "it sent other entries than those asked for");
     const answer = reply.kind === "policy" ? reply.page : new OpenPage(reply.page);
     this.link.progressed(open.sentAt);
     this.came(open, answer instanceof OpenPage ? answer.bytes : 0);
-    if (!this.view.witness(head)) return this.end(open, new ReadError("broken_promise", ns));
-    const wasWithheld = this.audited?.open === open && head.size > this.audited.size;
+    if (!this.view.witness(reply.page.head)) return this.end(open, new ReadError("broken_promise", ns));
+    const wasWithheld =
+      this.audited?.open === open &&
+      height.era === this.audited.height.era &&
+      head.size > this.audited.height.size;
     if (this.audited?.open === open) this.audited = undefined;
     this.settle(open, answer);
     if (wasWithheld) this.link.leave("the node kept entries back");
@@ -358,17 +372,18 @@ export class Queries {
   /** Takes a live page whose signatures are checked. One connection may carry several readers' keys. */
   live(page: Page): void {
     const head = page.head.item;
+    this.link.directory.checkEra(page.head.certificate, head.ns);
     const follows = [...(this.follows.get(head.ns) ?? [])];
     const takers = follows.filter((open) => open.isGranted && open.question.hasRoom?.());
     const opened = takers.length > 0 ? new OpenPage(page) : void checkHead(page.head);
-    const isOneHistory = this.view.witness(head);
+    const isOneHistory = this.view.witness(page.head);
     if (this.audited?.open.question.ns === head.ns) this.audited = undefined;
     this.link.progressed();
     for (const open of follows) {
       open.heardAt = performance.now();
       if (!isOneHistory) this.end(open, new ReadError("broken_promise", head.ns));
       else if (opened && takers.includes(open)) open.question.answer(opened);
-      else open.question.grow?.(head.size);
+      else open.question.grow?.(heightOf(page.head));
     }
   }
 
@@ -391,12 +406,21 @@ export class Queries {
       return this.retry(open, "busy");
     }
     if (why.kind === "busy") return this.retry(open, "busy", why.retryMs);
+    if (why.kind === "not_yet" && why.why.kind === "frozen") {
+      // A follow that has started waits for the owners, as it does through any other outage.
+      open.question.stalled?.();
+      return open.giveUpAt === Infinity ? this.retry(open, "unavailable", THAW_POLL_MS) : end("frozen");
+    }
     if (why.kind === "unavailable" || why.kind === "not_yet") {
       if (why.kind === "not_yet" && query.kind === "follow") this.checkAbsence(open);
       open.question.stalled?.();
       return retryInTime("unavailable");
     }
-    if (query.kind.startsWith("locate") || (why.kind === "invalid" && !access.token)) {
+    if (
+      query.kind.startsWith("locate") ||
+      query.kind === "decree" ||
+      (why.kind === "invalid" && !access.token)
+    ) {
       throw new ProofError("wrong_answer", "it turned away a valid query");
     }
     if (why.kind === "trimmed" || why.kind === "deleted") return end(why.kind, why);
@@ -416,7 +440,7 @@ export class Queries {
   /** A follow of a namespace that does not exist is only declined. A certified head says whether that is true. */
   private checkAbsence(open: OpenQuery): void {
     const { ns, access, floor, mayWait } = open.question;
-    if (open.isChecking || (mayWait && !open.floor)) return;
+    if (open.isChecking || (mayWait && !open.floor?.size && !floor?.size && open.heardAt === 0)) return;
     open.isChecking = true;
     const conclude = (error: Error | undefined) => {
       open.isChecking = false;
@@ -428,9 +452,19 @@ export class Queries {
       access,
       floor,
       timeoutMs: PROBE_WITHIN_MS,
-      answer: ({ head }) => conclude(head.size === 0 ? new ReadError("no_namespace", ns) : undefined),
+      answer: (page) => {
+        const isAbsent = page.head.size === 0;
+        // A recovery may have lost it whole, and only its reader knows what that means.
+        if (isAbsent && page.era > 0 && this.open.has(open.tag)) open.question.answer(page);
+        conclude(isAbsent && page.era === 0 ? new ReadError("no_namespace", ns) : undefined);
+      },
       fail: (error) => conclude(error instanceof ReadError && error.code === "diverged" ? error : undefined),
     });
+  }
+
+  /** Asks another query in an answered one's place. Its tag is new, so that no second answer to the first can meet it. */
+  private replace(open: OpenQuery, query: Query): void {
+    if (this.open.delete(open.tag)) this.start<Query>({ ...open.question, query });
   }
 
   /** Notes an answer that others may have had to wait for. */
@@ -453,7 +487,8 @@ export class Queries {
       if (this.granting.size >= FOLLOWS_ASKED) return void this.waiting.add(open);
       this.granting.add(open);
     }
-    open.floor ??= Math.max(this.view.size(ns), question.floor ?? 0);
+    const seen = this.view.height(ns);
+    open.floor ??= question.floor && isBelow(seen, question.floor) ? question.floor : seen;
     const sendWith = (token: Token | null) => {
       if (epoch !== this.link.epoch || !this.open.has(tag)) return;
       [open.sentAt, open.isAside] = [performance.now(), false];

@@ -2,7 +2,7 @@
 
 import pLimit from "p-limit";
 import { type Budget, Share } from "./budget.js";
-import { Feed, type Owner, type Place, type Span } from "./feed.js";
+import { Feed, type Owner, type Place, printPlace, type Span } from "./feed.js";
 import { toBytes } from "./format/codec.js";
 import { toHex } from "./format/hash.js";
 import type { Entry, OpenPage } from "./format/page.js";
@@ -12,14 +12,21 @@ import { type Store, update } from "./store.js";
 /** How many namespaces look for their first entry at once. Each may get 1 MiB. */
 const SEEKING = 16;
 
-/** A cursor has a line for each namespace: `ID:NUMBER`, `ID:NUMBER:ROOT` or `ID:NUMBER:ahead`. */
+/** A cursor has a line for each namespace: `ID:NUMBER`, `ID:NUMBER:ROOT` or `ID:NUMBER:ahead`, and after a recovery `@ERA`. */
 export function parseCursor(text: string, where: string): Map<string, Place> {
   const places = new Map<string, Place>();
   text.split("\n").forEach((line, at) => {
     if (line.trim() === "") return;
-    const parts = /^([0-9a-f]{64}):(\d{1,16})(?::([0-9a-f]{64})|:(ahead))?$/.exec(line.trim().toLowerCase());
+    const parts = /^([0-9a-f]{64}):(\d{1,16})(?::([0-9a-f]{64})|:(ahead))?(?:@(\d{1,7}))?$/.exec(
+      line.trim().toLowerCase(),
+    );
     if (!parts) throw new TypeError(`${where}, line ${at + 1}: give a reader's cursor as it was saved`);
-    places.set(parts[1]!, { seq: Number(parts[2]), root: parts[3], isAhead: parts[4] !== undefined });
+    places.set(parts[1]!, {
+      seq: Number(parts[2]),
+      root: parts[3],
+      era: Number(parts[5] ?? 0),
+      isAhead: parts[4] !== undefined,
+    });
   });
   return places;
 }
@@ -92,11 +99,9 @@ export class Reader implements AsyncIterable<Entry> {
   /** Text for `resume`, which goes on after the last entry that this reader has given, on any node. */
   cursor(): string {
     const line = ([{ ns, place }, progress]: [Feed, Progress | undefined]) => {
-      if (!progress && place.isAhead) return `${ns}:${place.seq}:ahead`;
-      const { seq, root } = progress
-        ? { ...progress, root: toHex(progress.page.rootAt(progress.seq)) }
-        : place;
-      return root === undefined ? `${ns}:${seq}` : `${ns}:${seq}:${root}`;
+      if (!progress) return printPlace(ns, place);
+      const { seq, page } = progress;
+      return printPlace(ns, { seq, root: toHex(page.rootAt(seq)), era: page.era });
     };
     return [...this.progress].map(line).join("\n");
   }

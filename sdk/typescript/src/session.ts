@@ -2,15 +2,15 @@
  * Joins the link to the writes and queries. No reply reaches them before its certificate is checked.
  *
  * Signatures are checked many at once, and replies are taken up in the order in which they came. One
- * from an unknown charter steps aside until the node has shown the handovers, so it holds up no other.
+ * from an unknown charter steps aside until the node has shown its decree and handovers, so it holds up no other.
  */
 
-import { Agreement } from "./agreement.js";
 import { Budget } from "./budget.js";
 import { Clock } from "./clock.js";
 import type { Reading } from "./connection.js";
+import { eraOf } from "./format/decree.js";
 import { ProofError } from "./format/tree.js";
-import type { Certificate, Reply, ReplyOf } from "./format/types.js";
+import type { Certificate, Query, Reply } from "./format/types.js";
 import type { Signer } from "./format/write.js";
 import { Link, type Party, type Status } from "./link.js";
 import { Parts } from "./parts.js";
@@ -48,8 +48,6 @@ export class Session implements Party {
   private waitingBytes = 0;
   /** The charters that are being fetched, by committee and generation. */
   private readonly fetching = new Map<string, { fetched: Promise<unknown>; withdraw: () => void }>();
-  /** The nodes that have shown another charter than the one that is known, since each committee last proved anything. */
-  private readonly forks = new Map<string, Agreement>();
 
   constructor(
     urls: string[],
@@ -143,53 +141,12 @@ export class Session implements Party {
   }
 
   private async verify(reply: Reply, certificate: Certificate | undefined, epoch: number): Promise<void> {
-    const verified = !certificate || this.holds(reply, certificate, epoch);
-    const taken = Promise.all([verified, this.inTurn]).then(([holds]) =>
-      holds && epoch === this.link.epoch ? this.take(reply) : undefined,
+    const verified = certificate && this.link.directory.verify(certificate);
+    const taken = Promise.all([verified, this.inTurn]).then(() =>
+      epoch === this.link.epoch ? this.take(reply) : undefined,
     );
     this.inTurn = taken.catch((error) => this.link.blame(error, epoch));
     await this.inTurn;
-  }
-
-  private async holds(reply: Reply, certificate: Certificate, epoch: number): Promise<boolean> {
-    const [{ directory }, ns] = [this.link, this.subject(reply)];
-    try {
-      await directory.verify(certificate);
-    } catch (error) {
-      if (ns === undefined || epoch !== this.link.epoch || !directory.isHanded(certificate)) throw error;
-      // The node's chain shows whether it lies, or the committee has other members under this number.
-      const blame = () => this.link.blame(error, epoch);
-      this.fetchCharter(certificate, ns).then(blame, blame);
-      return false;
-    }
-    if (this.forks.size > 0 && ns !== undefined) this.forks.delete(directory.committee(ns));
-    return true;
-  }
-
-  /**
-   * Ends a committee's requests once several nodes agree against the client. It cannot go over to their charter,
-   * since a majority of former members could have signed that.
-   */
-  private noteFork(ns: string): void {
-    const { directory } = this.link;
-    const committee = directory.committee(ns);
-    const forks = this.forks.get(committee) ?? new Agreement();
-    this.forks.set(committee, forks);
-    if (!forks.isReachedWith(this.link.url, this.link.urls)) return;
-    for (const side of [this.writes, this.queries])
-      side.giveUpOn((other) => directory.committee(other) === committee, "diverged");
-  }
-
-  private async located(reply: ReplyOf<"located">): Promise<void> {
-    const ns = this.queries.ns(reply.tag);
-    try {
-      if ((await this.queries.located(reply)) && this.options.discover)
-        for (const { url } of reply.members) this.link.urls.admit(url);
-    } catch (error) {
-      if (ns !== undefined && error instanceof ProofError && error.code === "forked_charter")
-        this.noteFork(ns);
-      throw error;
-    }
   }
 
   /** The namespace that a certified reply is about, unless nobody waits for it. */
@@ -204,7 +161,9 @@ export class Session implements Party {
     const name = `${statement.committee}/${statement.generation}`;
     let fetch = this.fetching.get(name);
     if (!fetch) {
-      const question = { ns, query: { kind: "locate" }, access: {}, timeoutMs: CHARTER_WITHIN_MS } as const;
+      const era = eraOf(statement);
+      const query: Query = this.link.directory.knowsEra(era) ? { kind: "locate" } : { kind: "decree", era };
+      const question = { ns, query, access: {}, timeoutMs: CHARTER_WITHIN_MS };
       let withdraw = () => {};
       const fetched = new Promise((answer, fail) => {
         const stop = this.queries.start({ ...question, answer, fail });
@@ -226,7 +185,11 @@ export class Session implements Party {
       case "live":
         return this.queries.live(reply.page);
       case "located":
-        return this.located(reply);
+        if ((await this.queries.located(reply)) && this.options.discover)
+          for (const { url } of reply.members) this.link.urls.admit(url);
+        return;
+      case "decree":
+        return this.queries.decreed(reply);
       case "page":
       case "policy":
         return this.queries.answered(reply);

@@ -9,6 +9,7 @@
 import { Backlog, type Turn } from "./backlog.js";
 import { type Clock, settledBy } from "./clock.js";
 import { decode } from "./format/codec.js";
+import { eraOf } from "./format/decree.js";
 import { checkCovers, receiptLeaf } from "./format/directory.js";
 import { settingsOf } from "./format/settings.js";
 import { climb, ProofError } from "./format/tree.js";
@@ -187,12 +188,7 @@ export class Writes {
 
   close(): void {
     this.isClosed = true;
-    this.giveUpOn(() => true, "timeout");
-  }
-
-  giveUpOn(pick: (ns: string) => boolean, reason: Doubt): void {
-    for (const write of this.open.values())
-      if (pick(write.ns)) this.finish(write, { outcome: "unknown", reason });
+    for (const write of this.open.values()) this.finish(write, { outcome: "unknown", reason: "timeout" });
   }
 
   /** Takes verdicts whose certificate's signatures are checked. */
@@ -208,7 +204,9 @@ export class Writes {
       verdict,
     }));
     const leaves = items.map((item, at) => ({ position: verdicts[at]!.position, hash: receiptLeaf(item) }));
-    checkCovers(certificate, proof, new Set(items.map(({ ns }) => ns)), leaves);
+    const [about, era] = [new Set(items.map(({ ns }) => ns)), eraOf(certificate.statement)];
+    checkCovers(certificate, proof, about, leaves);
+    for (const ns of about) this.link.directory.checkEra(certificate, ns);
     this.link.progressed(writes.reduce((first, { sentAt }) => Math.min(first, sentAt ?? first), Infinity));
     verdicts.forEach(({ tag, position, verdict }, at) => {
       const write = this.open.get(tag);
@@ -218,7 +216,7 @@ export class Writes {
         this.link.pace.up.measure(bytes.length, performance.now() - write.sentAt);
       }
       write.sentAt = undefined;
-      if (verdict.kind === "saved") this.view.raise(write.ns, verdict.seq);
+      if (verdict.kind === "saved") this.view.raise(write.ns, { era, size: verdict.seq });
       else if (verdict.why.kind === "expired") {
         this.clock.certify(certificate.statement.committee, verdict.why.now);
         if (this.signAgain(write)) return;
@@ -229,7 +227,9 @@ export class Writes {
       };
       this.finish(
         write,
-        verdict.kind === "saved" ? { outcome: "saved", seq: verdict.seq } : refused(verdict.why),
+        verdict.kind === "saved"
+          ? { outcome: "saved", seq: verdict.seq, ...(era > 0 && { era }) }
+          : refused(verdict.why),
         receipt,
       );
     });

@@ -23,6 +23,8 @@ interface Call extends Pick<ReadOptions, "to" | "follow" | "resume" | "token"> {
   time: number;
   start?: ReadOptions["from"];
   count: number;
+  accept_era?: number;
+  open: boolean;
 }
 
 const READ_ERRORS: Partial<Record<ReadError["code"], string>> = {
@@ -55,7 +57,13 @@ let writer: Writer | undefined;
 
 const ops: Record<string, (call: Call) => unknown> = {
   url: () => ({ url: client.url ?? null }),
-  create: async ({ name, key }: Call) => ({ ns: await client.create(name, { key }) }),
+  create: async ({ name, key, accept_era }: Call) => ({
+    ns: await client.create(name, { key, acceptEra: accept_era }),
+  }),
+  async resume({ ns, key, open }: Call) {
+    const written = await client.resume(ns, { key, open });
+    return written ? outcome(Promise.resolve(written)) : {};
+  },
   write: (call: Call) =>
     outcome(client.write(call.ns, Buffer.from(call.data, "hex"), { ...call, expectSeq: call.expect_seq })),
   grant: ({ ns, keys, key, id, roles }: Call) => outcome(client.grant(ns, keys, { key, id, role: roles })),
@@ -110,7 +118,11 @@ for await (const line of lines) {
     console.log(JSON.stringify(await ops[call.op]!(call)));
   } catch (error) {
     if (!(error instanceof ReadError)) throw error;
-    console.log(JSON.stringify({ error: READ_ERRORS[error.code] ?? error.code }));
+    const { code, at, recovery } = error;
+    const answer = recovery
+      ? { error: code, at, era: recovery.decree.era, cursor: recovery.cursor }
+      : { error: READ_ERRORS[code] ?? code };
+    console.log(JSON.stringify(answer));
   }
 }
 client.close();

@@ -204,6 +204,28 @@ test("handovers, then heads", async () => {
   }
 });
 
+test("decrees and eras", async () => {
+  const { steps, resume, requests, replies } = vectors<{
+    steps: (Judged & { kind: "decree" | "handover" | "head" })[];
+    resume: { era: number; open: boolean; bytes: string };
+    requests: Named[];
+    replies: Named[];
+  }>("eras");
+  const directory = new Directory(hexToBytes(ids.network.bytes));
+  for (const step of steps) {
+    await judge(step, () => {
+      if (step.kind === "decree") return directory.learnDecree(roundTrip(types.DecreeProof, step.bytes));
+      if (step.kind === "handover") return directory.learn(roundTrip(types.Handover, step.bytes));
+      return directory.verify(roundTrip(types.certified(types.Head), step.bytes).certificate);
+    });
+  }
+  const change = { kind: "resume", era: resume.era, open: resume.open };
+  assert.deepEqual(roundTrip(types.Write, resume.bytes).action, { kind: "change", change });
+  const request = roundTrip(types.Request, requests[0]!.bytes);
+  assert.deepEqual(request.kind === "query" && request.query, { kind: "decree", era: 1 });
+  assert.equal(roundTrip(types.Reply, replies[0]!.bytes).kind, "decree");
+});
+
 const pages = vectors<{
   pages: (Judged & { first: number; last: number })[];
   policy_pages: (Named & { valid: boolean })[];
@@ -268,13 +290,14 @@ test("requests, replies and reasons", () => {
 
 test("the receipt's file is proved and made again, and exports' pages open", async () => {
   const checked = { receipts: 0, pages: 0 };
-  for (const file of vectors<{ files: Named[] }>("files").files) {
+  for (const file of ["files", "eras"].flatMap((name) => vectors<{ files: Named[] }>(name).files)) {
     const input = new Input(hexToBytes(file.bytes), 10);
     const directory = new Directory(bytes.read(input).subarray(1));
     while (!input.isEmpty) {
       const record = new Input(bytes.read(input));
       const kind = record.u8();
       if (kind === 1) await directory.learn(types.Handover.read(record));
+      if (kind === 8) await directory.learnDecree(types.DecreeProof.read(record));
       if (kind === 4) {
         const page = types.Page.read(record);
         await directory.verify(page.head.certificate);

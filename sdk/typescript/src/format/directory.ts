@@ -1,15 +1,17 @@
 /**
  * Who may sign for which IDs, proved from the network ID alone: the founding policy names the first
  * committees, and every later charter comes in a handover that the committee before it certified.
+ * A decree founds committees anew, in a later era, and replaces those before it.
  */
 
 import { equalBytes } from "@noble/curves/utils.js";
 import { bytes, type Codec, decode, encode, type Hash, Output, toBytes, u16 } from "./codec.js";
+import { eraOf, firstGeneration, isWellFormed, ProvenDecree, same } from "./decree.js";
 import { Domain, hashing } from "./hash.js";
 import { message, verify } from "./signature.js";
 import { climb, type Placed, ProofError } from "./tree.js";
 import { bitsOf, Certificate, certified, type Certified, Charter, FirstPolicy } from "./types.js";
-import { Handover, Head, LIMITS, NsId, type Proof, Receipt, Statement } from "./types.js";
+import { type Decree, DecreeProof, Handover, Head, NsId, type Proof, Receipt, Statement } from "./types.js";
 import { namespaceId } from "./write.js";
 
 type Members = Charter["members"];
@@ -37,12 +39,17 @@ export function checkHead({ item, position, proof, certificate }: Certified<Head
   checkCovers(certificate, proof, [item.ns], [{ position, hash: headLeaf(item) }]);
 }
 
-const same = (a: unknown, b: unknown): boolean => JSON.stringify(a) === JSON.stringify(b);
+/** A founding or decreed charter has no handover. */
+interface Link {
+  charter: Charter;
+  handover?: Handover;
+}
 
 export class Directory {
   readonly network: string;
-  /** Each committee's generations from 0, without a gap. A founding charter has no handover. */
-  private readonly committees = new Map<string, { charter: Charter; handover?: Handover }[]>();
+  /** Each era's committees, with their generations from the first, without a gap. */
+  private readonly eras = new Map<number, Map<string, Link[]>>([[0, new Map()]]);
+  private readonly decrees = new Map<number, ProvenDecree>();
   private last: { encoded: Uint8Array; checked: Promise<void> } | undefined;
 
   /** The caller compares `network` with the ID that it trusts. */
@@ -56,7 +63,7 @@ export class Directory {
         if (!node) throw new ProofError("bad_genesis");
         return { number, node: node.key, disk: node.disk };
       });
-      this.committees.set(prefix, [{ charter: { committee: prefix, generation: 0, members, outgoing: [] } }]);
+      this.add({ charter: { committee: prefix, generation: 0, members, outgoing: [] } });
     }
   }
 
@@ -64,27 +71,55 @@ export class Directory {
     return this.link(statement.committee, statement.generation) !== undefined;
   }
 
-  /** Whether the charter that a certificate names came in a handover, which a restore may have undone. */
-  isHanded({ statement }: Certificate): boolean {
-    return this.link(statement.committee, statement.generation)?.handover !== undefined;
+  knowsEra(era: number): boolean {
+    return this.eras.has(era);
+  }
+
+  decree(era: number): Decree | undefined {
+    return this.decrees.get(era)?.decree;
   }
 
   /** The longest known committee that covers `ns`. */
   committee(ns: string): string {
-    let bits = bitsOf(ns, 256);
-    while (bits && !this.committees.has(bits)) bits = bits.slice(0, -1);
-    return bits;
+    return this.reach(ns).committee;
   }
 
   /** The latest charter that is known on the way to `ns`. */
   reach(ns: string): { committee: string; generation: number } {
-    const committee = this.committee(ns);
-    return { committee, generation: (this.committees.get(committee)?.length ?? 1) - 1 };
+    let committee = bitsOf(ns, 256);
+    const committees = this.eras.get(this.eraAt(committee))!;
+    while (committee && !committees.has(committee)) committee = committee.slice(0, -1);
+    return { committee, generation: committees.get(committee)?.at(-1)?.charter.generation ?? 0 };
+  }
+
+  /** Checks that a certificate is of the era that `ns` is in, by the decrees that are known now. */
+  checkEra({ statement }: Certificate, ns: string): void {
+    const era = this.decrees.size === 0 ? 0 : this.eraAt(bitsOf(ns, 256));
+    if (eraOf(statement) !== era)
+      throw new ProofError(eraOf(statement) < era ? "replaced" : "wrong_committee");
+  }
+
+  /** Checks a decree and adds it. Returns its era. */
+  async learnDecree(proof: DecreeProof): Promise<number> {
+    // Decoded afresh, so that it does not keep the whole message that it came in.
+    const next = await ProvenDecree.check(decode(DecreeProof, encode(DecreeProof, proof)), this.founding);
+    const { era } = next.decree;
+    if (this.decrees.has(era)) {
+      if (!same(this.decree(era), next.decree)) throw new ProofError("forked_decree");
+      return era;
+    }
+    for (const [other, known] of this.decrees)
+      if (!(other < era ? next.follows(known) : known.follows(next))) throw new ProofError("former_stewards");
+    this.decrees.set(era, next);
+    this.eras.set(era, new Map());
+    for (const charter of next.charters) this.add({ charter });
+    return era;
   }
 
   /** Checks a certificate's signatures. The answers from one batch come in a row, and share one check. */
   async verify(certificate: Certificate): Promise<void> {
     const { committee, generation } = certificate.statement;
+    if (eraOf(certificate.statement) < this.eraAt(committee)) throw new ProofError("replaced");
     const encoded = encode(Certificate, certificate);
     if (!this.last || !equalBytes(this.last.encoded, encoded)) {
       this.last = { encoded, checked: this.verifyUnder(this.charter(committee, generation), certificate) };
@@ -100,13 +135,16 @@ export class Directory {
     if (same(held(), next)) return;
     if (!next.committee.startsWith(signed.committee)) throw new ProofError("wrong_committee");
     checkCovers(certificate, proof, [], [{ position, hash: itemLeaf(2, Charter, next) }]);
-    const isBirth = next.generation === 0;
+    const era = eraOf(next);
+    const isBirth = next.generation === firstGeneration(era);
     const old = isBirth
       ? this.charter(signed.committee, signed.generation)
       : this.charter(next.committee, next.generation - 1);
     const [wasJoint, isJoint] = [old.outgoing.length > 0, next.outgoing.length > 0];
+    // An era does not extend to the children that its decree keeps.
+    const isItsEras = this.decrees.get(era)?.replaces(next.committee) ?? true;
     const stepFits = isBirth
-      ? !wasJoint && !isJoint && old.committee !== next.committee
+      ? !wasJoint && !isJoint && old.committee !== next.committee && eraOf(old) === era && isItsEras
       : wasJoint !== isJoint && signed.committee === next.committee && signed.generation === next.generation;
     if (!stepFits || !same(isJoint ? next.outgoing : next.members, old.members) || !isWellFormed(next)) {
       throw new ProofError("bad_handover");
@@ -115,10 +153,8 @@ export class Directory {
     if (held()) {
       if (!same(held(), next)) throw new ProofError("forked_charter");
     } else {
-      const links = this.committees.get(next.committee) ?? [];
       // Decoded afresh, so that it does not keep the whole message that it came in.
-      links.push({ charter: next, handover: decode(Handover, encode(Handover, handover)) });
-      this.committees.set(next.committee, links);
+      this.add({ charter: next, handover: decode(Handover, encode(Handover, handover)) });
     }
   }
 
@@ -126,13 +162,16 @@ export class Directory {
   receiptFile(receipt: Certified<Receipt>, write: Uint8Array): Uint8Array {
     const chain: Handover[] = [];
     let { committee, generation } = receipt.certificate.statement;
+    const era = eraOf(receipt.certificate.statement);
+    const decree = this.decrees.get(era);
     for (let handover; (handover = this.link(committee, generation)?.handover);) {
       chain.push(handover);
-      if (generation > 0) generation--;
+      if (generation > firstGeneration(era)) generation--;
       else ({ committee, generation } = handover.certificate.statement);
     }
     const records = [
       new Output().u8(0).raw(this.founding),
+      ...(decree ? [new Output().u8(8).put(DecreeProof, decree.proof)] : []),
       ...chain.reverse().map((handover) => new Output().u8(1).put(Handover, handover)),
       new Output().u8(5).put(certified(Receipt), receipt).u8(1).raw(write),
     ];
@@ -141,13 +180,27 @@ export class Directory {
     return file.drain();
   }
 
-  private link(committee: string, generation: number) {
-    return this.committees.get(committee)?.[generation];
+  /** The era of the latest known decree that replaces this prefix, or 0. */
+  private eraAt(prefix: string): number {
+    let latest = 0;
+    for (const [era, decree] of this.decrees) if (era > latest && decree.replaces(prefix)) latest = era;
+    return latest;
+  }
+
+  private add(link: Link): void {
+    const [committees, { committee }] = [this.eras.get(eraOf(link.charter))!, link.charter];
+    const links = committees.get(committee) ?? [];
+    links.push(link);
+    committees.set(committee, links);
+  }
+
+  private link(committee: string, generation: number): Link | undefined {
+    return this.eras.get(eraOf({ generation }))?.get(committee)?.[generation % 2 ** 32];
   }
 
   private charter(committee: string, generation: number): Charter {
     const link = this.link(committee, generation);
-    if (!link) throw new ProofError("unknown_charter");
+    if (!link) throw new ProofError(this.knowsEra(eraOf({ generation })) ? "unknown_charter" : "unknown_era");
     return link.charter;
   }
 
@@ -169,15 +222,4 @@ export class Directory {
     const checks = signatures.map(({ signature }, at) => verify(keys[at]!, signed, signature));
     if ((await Promise.all(checks)).includes(false)) throw new ProofError("no_majority");
   }
-}
-
-/** No node has two seats among the members, and no number names two members. */
-function isWellFormed({ members, outgoing }: Charter): boolean {
-  const everyone = [...members, ...outgoing];
-  return (
-    members.length >= 1 &&
-    members.length <= LIMITS.members &&
-    new Set(members.map(({ node }) => node)).size === members.length &&
-    everyone.every((a) => everyone.every((b) => a.number !== b.number || same(a, b)))
-  );
 }

@@ -1,6 +1,7 @@
 /** Entries as readers get them, and the pages that prove them. */
 
 import { decode, type Hash, Input } from "./codec.js";
+import { eraOf } from "./decree.js";
 import { checkHead } from "./directory.js";
 import { Domain, hashing } from "./hash.js";
 import { type Settings, settingsOf } from "./settings.js";
@@ -87,6 +88,7 @@ export const bytesOf = ({ runs }: Page): number => runs.reduce((sum, run) => sum
 /** A page whose entries are under its certificate's root. The caller checks the signatures. */
 export class OpenPage {
   readonly head: Head;
+  readonly era: number;
   readonly first: number;
   readonly bytes: number;
   readonly entries: Entry[] = [];
@@ -99,6 +101,7 @@ export class OpenPage {
   constructor(page: Page) {
     checkHead(page.head);
     const head = (this.head = page.head.item);
+    this.era = eraOf(page.head.certificate.statement);
     this.left = new Frontier(page.left);
     this.first = this.left.size + 1;
     this.bytes = bytesOf(page);

@@ -15,6 +15,11 @@ export class ProofError extends Error {
       | "no_majority"
       | "bad_handover"
       | "forked_charter"
+      | "unknown_era"
+      | "replaced"
+      | "bad_decree"
+      | "forked_decree"
+      | "former_stewards"
       | "bad_genesis"
       | "bad_entries"
       | "wrong_answer",

@@ -13,6 +13,7 @@ export const LIMITS = {
   firstChanges: 16,
   nameBytes: 255,
   members: 7,
+  era: 1 << 20,
 } as const;
 
 export const NsId = hex(32, "a namespace's ID");
@@ -230,11 +231,29 @@ export const Head = struct({ ns: NsId, size: u64, root: hash, policyHash: hash, 
 export type Head = Value<typeof Head>;
 export const Receipt = struct({ ns: NsId, write: hash, verdict: Verdict });
 export type Receipt = Value<typeof Receipt>;
-const Members = list(struct({ number: u32, node: PublicKey, disk: DiskId }));
+const Member = struct({ number: u32, node: PublicKey, disk: DiskId });
+const Members = list(Member);
 export const Charter = struct({ committee: Prefix, generation: u64, members: Members, outgoing: Members });
 export type Charter = Value<typeof Charter>;
 export const Handover = certified(Charter);
 export type Handover = Certified<Charter>;
+
+export const Decree = struct({
+  era: u32,
+  lost: list(PublicKey),
+  courier: PublicKey,
+  committees: list(
+    struct({
+      committee: Prefix,
+      keeps: list(Prefix),
+      members: list(struct({ member: Member, start: hex(16, "a start's ID") })),
+      seed: hex(32, "a seed's hash"),
+    }),
+  ),
+});
+export type Decree = Value<typeof Decree>;
+export const DecreeProof = struct({ rotations: list(encoded(Write)), write: encoded(Write) });
+export type DecreeProof = Value<typeof DecreeProof>;
 
 export const Edge = struct({ size: u64, hashes: list(hash) });
 export type Edge = Value<typeof Edge>;
@@ -259,6 +278,7 @@ export const Query = variants({
   policy: { from: u64 },
   locate: {},
   locate_after: { committee: Prefix, generation: u64 },
+  decree: { era: u32 },
 });
 export type Query = Value<typeof Query>;
 export const Request = variants({
@@ -283,6 +303,7 @@ export const Reply = variants({
   live: { page: Page },
   policy: { tag: u64, page: PolicyPage },
   located: { tag: u64, chain: list(Handover), leader: PublicKey, members: list(NodeInfo), size: u64 },
+  decree: { tag: u64, proof: DecreeProof },
 });
 export type Reply = Value<typeof Reply>;
 export type ReplyOf<Kind extends Reply["kind"]> = Extract<Reply, { kind: Kind }>;

@@ -249,6 +249,7 @@ function changeFits(change: Change): boolean {
     return false;
   if ("keys" in change) return within(change.keys, LIMITS.keysPerChange) && change.keys.every(isUsable);
   if ("owners" in change) return ownersFit(change.owners);
+  if (change.kind === "resume") return change.era >= 1 && change.era <= LIMITS.era;
   if (change.kind === "set") {
     const places = change.settings.map(({ kind }) => SETTING_NAMES.indexOf(kind));
     if (places.length === 0 || !ascending(places)) return false;

@@ -1,0 +1,60 @@
+/** A namespace's policy entries: fetching them all, and what their `resume` entries say. */
+
+import { eraOf } from "./format/decree.js";
+import { type Entry, policyEntries, provesPolicy } from "./format/page.js";
+import { ReadError } from "./outcome.js";
+import type { Access, Queries } from "./queries.js";
+
+/** The most that is fetched before it is proved. */
+const POLICY_BYTES = 256 << 20;
+
+export interface Policy {
+  entries: Entry[];
+  /** The era and size of the head that proves them. The size is 0 if the namespace does not exist. */
+  era: number;
+  size: number;
+}
+
+/** Each page has its own time-out. Nodes that keep lying get one in all, from the first lie. */
+export async function fetchPolicy(
+  queries: Queries,
+  ns: string,
+  access: Access,
+  timeoutMs: number,
+): Promise<Policy> {
+  let giveUpAt = Infinity;
+  while (performance.now() < giveUpAt) {
+    let entries: Entry[] = [];
+    for (let bytes = 0; bytes < POLICY_BYTES;) {
+      const query = { kind: "policy", from: (entries.at(-1)?.seq ?? 0) + 1 } as const;
+      const page = await queries.ask(ns, query, access, timeoutMs);
+      const [era, { size }] = [eraOf(page.head.certificate.statement), page.head.item];
+      if (size === 0) return { entries: [], era, size };
+      entries = entries.concat(policyEntries(page));
+      bytes = page.entries.reduce((sum, { write }) => sum + write.length, bytes);
+      if (page.more && page.entries.length > 0) continue;
+      if (provesPolicy(entries, page.head.item)) return { entries, era, size };
+      break;
+    }
+    queries.link.blame("its policy entries do not match the head");
+    giveUpAt = Math.min(giveUpAt, performance.now() + timeoutMs);
+  }
+  throw new ReadError("timeout", ns);
+}
+
+export const resumesOf = ({ entries }: Policy): { seq: number; era: number; open: boolean }[] =>
+  entries.flatMap(({ seq, write: { action } }) =>
+    action.kind === "change" && action.change.kind === "resume" ? [{ seq, ...action.change }] : [],
+  );
+
+/**
+ * How many of a log's entries are known to be those that a reader of the earlier `era` was given.
+ *
+ * A log is that era's own from its `resume` up to a later one. A log that was recovered from a copy with no
+ * such `resume` may have parted from the reader's anywhere.
+ */
+export function sharedEntries(policy: Policy, era: number): number {
+  const resumes = resumesOf(policy);
+  if (era > 0 && resumes.every((resume) => resume.era !== era)) return 0;
+  return (resumes.find((resume) => resume.era > era)?.seq ?? policy.size + 1) - 1;
+}
