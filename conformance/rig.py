@@ -12,6 +12,8 @@ from contextlib import suppress
 from dataclasses import dataclass
 from functools import cache
 from pathlib import Path
+from shutil import copy
+from tempfile import mkdtemp
 from typing import Any
 
 import keelway
@@ -88,6 +90,26 @@ class Network:
         while self.frozen:
             with suppress(ProcessLookupError):
                 os.kill(self.frozen.pop(), signal.SIGCONT)
+
+    def back_up(self) -> Path:
+        """A backup of all that has been saved. The nodes stop for it, since a running one's may lag."""
+        self.cli("dev", "stop")
+        folder = Path(mkdtemp(dir=self.home))
+        for config in self.home.glob("dev/node*/node.toml"):
+            self.cli("node", "backup", str(folder / f"{config.parent.name}.kwb"), "--config", str(config))
+        self.cli("dev", "--detach")
+        return folder
+
+    def recover(self, backup: Path) -> None:
+        """Loses every disk, and begins the next era from the backup."""
+        self.cli("dev", "stop")
+        for node in self.nodes():
+            self.cli("dev", "start", node["name"], "--new-disk")
+        copy(self.home / "dev/keys/steward.key", self.home / "keys")
+        plan = str(backup / "plan")
+        self.cli("recover", "plan", *map(str, backup.glob("*.kwb")), "--out", plan)
+        self.cli("sign", plan, "--key", "steward")
+        self.cli("recover", "apply", plan)
 
     def log(self, ns: str) -> list[Json]:
         """The entries as the command line reads them, in an adapter's form."""

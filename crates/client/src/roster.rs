@@ -5,14 +5,16 @@ use keelway_format::Refusal;
 use keelway_roster::Roster;
 
 impl Client {
-    /// The roster as it is now. The client's trust learns the handovers in it.
+    /// The roster as it is now. The client's trust learns the decrees and handovers in it.
     pub async fn roster(&self) -> Result<Roster, ReadError> {
         let mut reader = self.read(Read::new(self.network())).await?;
         let mut roster = Roster::founded(self.trust().directory().expect("it has verified a head").genesis());
         while let Some(batch) = reader.next_batch().await {
             for entry in batch?.entries {
                 // Any node may post handovers, and those that do not check are worth nothing.
-                let _ = self.trust().learn(&roster.fold(&entry).handovers);
+                let folded = roster.fold(&entry);
+                folded.decrees.into_iter().for_each(|proof| drop(self.trust().learn_decree(&proof.into())));
+                let _ = self.trust().learn(&folded.handovers);
             }
         }
         Ok(roster)

@@ -128,9 +128,13 @@ pub async fn head(
         Answer::Head(head) if head.item.size > 0 => {
             let (Head { size, root, policy_hash, time, .. }, committee) =
                 (head.item, head.certificate.statement.committee);
-            Ok(Json(json!({
+            let mut answer = json!({
                 "ns": ns, "last_seq": size, "root": root, "policy_hash": policy_hash, "time": time.0, "committee": committee,
-            })))
+            });
+            if let era @ 1.. = head.certificate.statement.era() {
+                answer["era"] = era.into();
+            }
+            Ok(Json(answer))
         }
         _ => Err(ReadError::NotFound.into()),
     }

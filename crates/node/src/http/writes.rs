@@ -67,6 +67,9 @@ pub async fn post(
     };
     answer["outcome"] = outcome.into();
     answer["seq"] = written.saved().ok().into();
+    if let Some(era @ 1..) = written.receipt.as_ref().map(|receipt| receipt.certificate().statement.era()) {
+        answer["era"] = era.into();
+    }
     answer["reason"] = answer["code"].clone();
     answer["id"] = id.to_string().into();
     if writing.receipt

@@ -1,0 +1,94 @@
+"""Clients that outlive a recovery, in which every disk is lost and the steward decrees a new era from a backup."""
+
+import pytest
+
+from rig import ALICE, OWNER, Client, Connect, Json, Network, fate, numbered
+
+
+def payloads(taken: Json) -> list[bytes]:
+    return [bytes.fromhex(entry["data"]) for entry in taken["entries"] if entry["kind"] == "data"]
+
+
+def write_all(client: Client, ns: str, data: list[bytes]) -> None:
+    client.call("append", ns, data=data)
+    assert None not in client.flush()
+
+
+def resume(client: Client, ns: str, *, open: bool = True) -> int | str | None:
+    answer = client.call("resume", ns, open=open)
+    return fate(answer) if answer else None
+
+
+def test_a_reader_that_saw_more_is_told_and_goes_on(network: Network, connect: Connect) -> None:
+    client = connect()
+    ns, whole = client.create("loses"), client.create("whole")
+    write_all(client, ns, numbered(0, 4))
+    backup = network.back_up()
+    gone = client.create("gone")
+    write_all(client, ns, numbered(4, 8))
+    for one in ns, whole, gone:
+        client.call("open", one, follow=True)
+    cursors = [client.take(ns, count)["cursor"] for count in (3, 4, 2)]
+    client.take(whole, 1)
+    client.take(gone, 1)
+    network.recover(backup)
+
+    told = {"error": "diverged", "at": 9, "era": 1, "cursor": f"{ns}:5@1"}
+    assert client.take(ns, 1) == told
+    assert client.take(gone, 1) == {"error": "diverged", "at": 1, "era": 1, "cursor": f"{gone}:0@1"}
+    assert resume(client, whole) == 2
+    assert fate(client.write(whole, b"on")) == 3
+    taken = client.take(whole, 2)
+    assert (payloads(taken), taken["cursor"][-2:]) == ([b"on"], "@1")
+
+    # The new log grows past every cursor, so that only its history can show the loss.
+    assert resume(client, ns) == 6
+    write_all(client, ns, numbered(10, 15))
+    for other in client, connect():
+        for cursor, at in (cursors[1], 7), (cursors[2], 9), (f"{ns}:7", 7):
+            assert (other.call("open", ns, resume=cursor) or other.take(ns)) == told | {"at": at}
+        for cursor, seq in (cursors[0], 3), (f"{ns}:5", 5), (str(told["cursor"]), 5):
+            assert other.read(ns, resume=cursor) == network.log(ns)[seq:]
+
+
+def test_a_recovered_namespace_waits_for_its_owner(network: Network, connect: Connect) -> None:
+    client, guest = connect(), connect()
+    ns = client.create()
+    assert resume(client, ns) is None
+    invitation = client.call("invite", ns, guest=ALICE.public, expires=2**47)["text"]
+    assert fate(guest.write(ns, b"in", ALICE, invitation=invitation)) == 2
+    guest.call("open", ns, ALICE, follow=True, start="next")
+    network.recover(network.back_up())
+
+    for is_shut in False, True:
+        assert fate(guest.write(ns, b"early", ALICE)) == "not_yet: frozen"
+        assert connect().read(ns, ALICE) == "frozen"
+        assert fate(client.write(ns, b"mine", OWNER)) == (4 if is_shut else "not_yet: frozen")
+        assert resume(client, ns, open=False) == (None if is_shut else 3)
+    assert [resume(client, ns), resume(client, ns)] == [5, None]
+    written = guest.write(ns, b"again", ALICE)
+    assert fate(written) == 6
+    assert payloads(guest.take(ns, 4)) == [b"mine", b"again"]
+
+    (network.home / "receipt").write_bytes(bytes.fromhex(written["receipt"]))
+    [proved] = network.cli("verify", str(network.home / "receipt"))
+    assert (proved["seq"], proved["era"]) == (6, 1)
+
+
+@pytest.mark.parametrize("recoveries", [1, 2])
+def test_create_resumes_only_a_new_namespace_in_an_accepted_era(
+    network: Network, connect: Connect, recoveries: int
+) -> None:
+    client = connect()
+    old = client.create("old")
+    client.write(old, b"history")
+    for _ in range(recoveries):
+        network.recover(network.back_up())
+
+    def first_write(name: str, accept_era: int) -> int | str:
+        ns = client.send(op="create", seed=OWNER.seed, name=name, accept_era=accept_era)["ns"]
+        return fate(client.write(ns, b"first"))
+
+    assert first_write("new", recoveries - 1) == "not_yet: frozen"
+    assert first_write("old", recoveries) == "not_yet: frozen"
+    assert [first_write("new", recoveries), first_write("new", recoveries + 1)] == [3, 4]
