@@ -61,8 +61,8 @@ class Network:
         self.thaw()
         self.cli("dev", "stop")
 
-    def cli(self, *args: str) -> list[Json]:
-        command = [str(BINARY), *args, "--json", "--home", str(self.home), "--timeout", "30s"]
+    def cli(self, *args: str, timeout: str = "30s") -> list[Json]:
+        command = [str(BINARY), *args, "--json", "--home", str(self.home), "--timeout", timeout]
         done = subprocess.run(command, stdout=subprocess.PIPE, check=True)
         return [json.loads(line) for line in done.stdout.splitlines()]
 
@@ -91,14 +91,22 @@ class Network:
             with suppress(ProcessLookupError):
                 os.kill(self.frozen.pop(), signal.SIGCONT)
 
-    def back_up(self) -> Path:
-        """A backup of all that has been saved. The nodes stop for it, since a running one's may lag."""
-        self.cli("dev", "stop")
+    def back_up(self, *namespaces: str) -> Path:
+        """A backup with all the entries of these namespaces. A node's own copy is a little behind."""
         folder = Path(mkdtemp(dir=self.home))
-        for config in self.home.glob("dev/node*/node.toml"):
-            self.cli("node", "backup", str(folder / f"{config.parent.name}.kwb"), "--config", str(config))
-        self.cli("dev", "--detach")
-        return folder
+        backup, config = str(folder / "node1.kwb"), str(self.home / "dev/node1/node.toml")
+
+        def is_whole(ns: str) -> bool:
+            with suppress(subprocess.CalledProcessError):
+                [kept] = self.cli("export", ns, "--backup", backup, "--out", str(folder / ns), "--replace")
+                return bool(kept["last_seq"] == self.cli("ns", "show", ns)[0]["last_seq"])
+            return False
+
+        while self.cli("node", "backup", backup, "--config", config, "--replace"):
+            if all(map(is_whole, namespaces)):
+                break
+            time.sleep(0.5)
+        return Path(backup)
 
     def recover(self, backup: Path) -> None:
         """Loses every disk, and begins the next era from the backup."""
@@ -106,8 +114,8 @@ class Network:
         for node in self.nodes():
             self.cli("dev", "start", node["name"], "--new-disk")
         copy(self.home / "dev/keys/steward.key", self.home / "keys")
-        plan = str(backup / "plan")
-        self.cli("recover", "plan", *map(str, backup.glob("*.kwb")), "--out", plan)
+        plan = str(backup.with_name("plan"))
+        self.cli("recover", "plan", str(backup), "--out", plan, timeout="10s")
         self.cli("sign", plan, "--key", "steward")
         self.cli("recover", "apply", plan)
 

@@ -23,7 +23,7 @@ def test_a_reader_that_saw_more_is_told_and_goes_on(network: Network, connect: C
     client = connect()
     ns, whole = client.create("loses"), client.create("whole")
     write_all(client, ns, numbered(0, 4))
-    backup = network.back_up()
+    backup = network.back_up(ns, whole)
     gone = client.create("gone")
     write_all(client, ns, numbered(4, 8))
     for one in ns, whole, gone:
@@ -58,7 +58,7 @@ def test_a_recovered_namespace_waits_for_its_owner(network: Network, connect: Co
     invitation = client.call("invite", ns, guest=ALICE.public, expires=2**47)["text"]
     assert fate(guest.write(ns, b"in", ALICE, invitation=invitation)) == 2
     guest.call("open", ns, ALICE, follow=True, start="next")
-    network.recover(network.back_up())
+    network.recover(network.back_up(ns))
 
     for is_shut in False, True:
         assert fate(guest.write(ns, b"early", ALICE)) == "not_yet: frozen"
@@ -83,7 +83,7 @@ def test_create_resumes_only_a_new_namespace_in_an_accepted_era(
     old = client.create("old")
     client.write(old, b"history")
     for _ in range(recoveries):
-        network.recover(network.back_up())
+        network.recover(network.back_up(old))
 
     def first_write(name: str, accept_era: int) -> int | str:
         ns = client.send(op="create", seed=OWNER.seed, name=name, accept_era=accept_era)["ns"]
