@@ -92,21 +92,14 @@ class Network:
                 os.kill(self.frozen.pop(), signal.SIGCONT)
 
     def back_up(self, *namespaces: str) -> Path:
-        """A backup with all the entries of these namespaces. A node's own copy is a little behind."""
-        folder = Path(mkdtemp(dir=self.home))
-        backup, config = str(folder / "node1.kwb"), str(self.home / "dev/node1/node.toml")
-
-        def is_whole(ns: str) -> bool:
-            with suppress(subprocess.CalledProcessError):
-                [kept] = self.cli("export", ns, "--backup", backup, "--out", str(folder / ns), "--replace")
-                return bool(kept["last_seq"] == self.cli("ns", "show", ns)[0]["last_seq"])
-            return False
-
-        while self.cli("node", "backup", backup, "--config", config, "--replace"):
-            if all(map(is_whole, namespaces)):
-                break
-            time.sleep(0.5)
-        return Path(backup)
+        """A backup with every entry of the roster and of these, which are all the other namespaces."""
+        backup, config = Path(mkdtemp(dir=self.home)) / "node1.kwb", self.home / "dev/node1/node.toml"
+        while True:
+            saved = sum(self.cli("ns", "show", ns)[0]["last_seq"] for ns in (self.id, *namespaces))
+            self.cli("node", "backup", str(backup), "--config", str(config), "--replace")
+            if self.cli("verify", str(backup))[0]["entries"] >= saved:
+                return backup
+            time.sleep(0.1)
 
     def recover(self, backup: Path) -> None:
         """Loses every disk, and begins the next era from the backup."""
