@@ -1,5 +1,9 @@
 """Clients that outlive a recovery, in which every disk is lost and the steward decrees a new era from a backup."""
 
+import json
+from http.client import HTTPConnection, HTTPResponse
+from urllib.parse import urlsplit
+
 import pytest
 
 from rig import ALICE, OWNER, Client, Connect, Json, Network, fate, numbered
@@ -92,3 +96,46 @@ def test_create_resumes_only_a_new_namespace_in_an_accepted_era(
     assert first_write("new", recoveries - 1) == "not_yet: frozen"
     assert first_write("old", recoveries) == "not_yet: frozen"
     assert [first_write("new", recoveries), first_write("new", recoveries + 1)] == [3, 4]
+
+
+def test_the_command_line_resumes_an_app_and_http_names_the_era(network: Network) -> None:
+    def get(query: str, **headers: str) -> HTTPResponse:
+        connection = HTTPConnection(urlsplit(network.urls[0]).netloc)
+        connection.request("GET", f"/v1/ns/{lot}/entries?{query}", headers=headers)
+        return connection.getresponse()
+
+    def first_event(last_id: str) -> list[str]:
+        with get("", **{"Accept": "text/event-stream", "Last-Event-ID": last_id}) as stream:
+            lines = []
+            while not (line := stream.readline().decode().strip()).startswith("data:"):
+                lines.append(line)
+            return [*lines[-2:], line]
+
+    def create(name: str) -> str:
+        return str(network.cli("ns", "create", name, "--app", "shop", "--public")[0]["ns"])
+
+    lot, other = create("lot"), create("other")
+    backup = network.back_up(lot, other, "shop")
+    network.cli("write", "lot", "lost")
+    network.recover(backup)
+
+    resumed = network.cli("ns", "resume", "--app", "shop")
+    assert [(one["name"], one["seq"]) for one in resumed] == [("shop", 4), ("lot", 3), ("other", 3)]
+    assert network.cli("ns", "resume", "--app", "shop") == []
+    assert network.cli("ns", "resume", "lot") == [{"outcome": "unchanged", "era": 1}]
+    assert network.cli("write", create("later"), "bid")[0]["seq"] == 4
+    assert network.cli("write", "lot", "bid")[0]["seq"] == 4
+    network.cli("export", "lot", "--out", str(network.home / "export"))
+    [proved] = network.cli("verify", str(network.home / "export"))
+    assert (proved["era"], proved["resumed"]) == (1, [{"era": 1, "seq": 3}])
+
+    with get("from=4&era=0") as answer:
+        problem = json.load(answer)
+        assert (answer.status, problem["code"], problem["next"], problem["era"]) == (409, "diverged", 3, 1)
+    for query in "from=3&era=0", "from=3&era=1":
+        with get(query) as answer:
+            page = json.load(answer)
+            assert ([entry["seq"] for entry in page["entries"]], page["era"]) == ([3, 4], 1)
+    assert first_event("2")[1] == "id: 3@1"
+    assert first_event("3@1")[1] == "id: 4@1"
+    assert first_event("3")[:2] == ["id: 3", "event: problem"]

@@ -8,6 +8,7 @@
 
 import { Connection, describe, type Listener, type Reading } from "./connection.js";
 import type { Directory } from "./format/directory.js";
+import { ProofError } from "./format/tree.js";
 import type { Reply, Request } from "./format/types.js";
 import { Pace } from "./pace.js";
 import { Urls } from "./urls.js";
@@ -116,6 +117,9 @@ export class Link {
   /** Leaves the node of that epoch for something false that it sent. */
   blame(error: unknown, epoch = this.epoch): void {
     if (epoch !== this.epoch || !this.current) return;
+    // An honest node does this if its answer was on its way, or it has yet to hear of the decree.
+    if (error instanceof ProofError && error.code === "replaced")
+      return this.leave("the node answered for a committee that a decree has replaced");
     // A lie counts as two failures, so that the liar rests before it is dialled again.
     this.current.connection.target.failures++;
     this.leave(`the node sent something false: ${describe(error)}`);
