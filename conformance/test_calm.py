@@ -99,7 +99,9 @@ def test_what_one_client_makes_serves_every_other(network: Network, connect: Con
     assert network.cli("verify", str(receipt), "--network", network.id)[0]["seq"] == 3
 
 
-def test_names_that_one_writer_ordered_are_read_and_verified_by_all(network: Network, connect: Connect) -> None:
+def test_names_that_one_writer_ordered_are_read_and_verified_by_all(
+    network: Network, connect: Connect
+) -> None:
     client, writer = connect(), connect(language="typescript")
     ns = client.create()
     names, payloads = ["a", "b", "c", "d"], numbered(0, 4)

@@ -1,4 +1,4 @@
-"""Clients that outlive a recovery, in which every disk is lost and the steward decrees a new era from a backup."""
+"""Clients that outlive a recovery: every disk is lost, and the steward decrees a new era from a backup."""
 
 import json
 from http.client import HTTPConnection, HTTPResponse
