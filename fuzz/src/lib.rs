@@ -1,13 +1,17 @@
 //! Each public function is one fuzz target. It decodes its bytes as the product does, and then uses
 //! what it decoded, since a value that decodes and cannot be handled is as bad as a broken decoder.
 
+mod backups;
 mod cluster;
 mod disks;
 mod messages;
+#[path = "../../crates/recover/tests/recover/paper.rs"]
+mod paper;
 #[path = "../../crates/format/tests/support/mod.rs"]
 mod support;
 mod verifiers;
 
+pub use backups::backup;
 pub use cluster::node;
 pub use disks::{disk, records};
 pub use messages::{decree, file, peer, reply, request, roster, text};
@@ -19,6 +23,7 @@ use keelway_format::encode;
 /// Each target's sound inputs, from the published vectors and from a short run of three nodes.
 pub fn seeds() -> Vec<(&'static str, Vec<u8>)> {
     let mut seeds = messages::seeds();
+    seeds.extend(backups::seeds().into_iter().map(|seed| ("backup", seed)));
     for (number, host) in cluster::honest_run().into_iter().enumerate() {
         let script = host.script.iter().flat_map(encode);
         seeds.push(("node", [number as u8].into_iter().chain(script).collect()));

@@ -7,12 +7,12 @@
 use crate::error::{Error, Named};
 use crate::network::{Caller, Held, Network, Next, Patience, named};
 use crate::plan::roster::RosterCopy;
-use crate::plan::{Plan, unheard};
+use crate::plan::{Plan, led, unheard};
 use crate::seed_file::{Coverage, Seeds};
 use keelway_format::recovery::{Answer, Stage, Step, Survey};
 use keelway_format::{
-    Decree, Decreed, Directory, Handover, Hash, NodeInfo, Prefix, ProofError, PublicKey, SecretKey, Verdict,
-    encode, era_of,
+    Decree, Decreed, Directory, Era, Handover, Hash, NodeInfo, Prefix, ProofError, PublicKey, SecretKey,
+    Verdict, encode,
 };
 use keelway_marks::{mark, rule};
 use std::collections::{BTreeMap, BTreeSet};
@@ -164,11 +164,10 @@ impl<'a, N: Network, R: Read + Seek> Run<'a, N, R> {
         if is_stored {
             return Ok(());
         }
-        let is_replaced = |seat: &&keelway_format::recovery::Seat| {
-            era_of(seat.generation) < self.decree.era && self.decree.replaces(&seat.committee)
-        };
-        match surveys.values().flat_map(|survey| &survey.seats).filter(is_replaced).find(|seat| seat.leads) {
-            Some(seat) => plan_again(format!("committee {} has a leader again", seat.committee)),
+        let is_replaced =
+            |(committee, era): &(Prefix, Era)| *era < self.decree.era && self.decree.replaces(committee);
+        match led(&surveys, &self.directory).into_iter().find(is_replaced) {
+            Some((committee, _)) => plan_again(format!("committee {committee} has a leader again")),
             None => self.check_nodes(),
         }
     }

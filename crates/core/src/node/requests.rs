@@ -37,7 +37,9 @@ impl Node {
                 Edge::hello(session, time, &view, &mut cx);
             }
             Request::Founding => host.out.reply(session, Reply::Founding(host.directory.founding().clone())),
-            Request::Recover { tag, call } => self.desk.call((session, tag), *call, &self.committees, host),
+            Request::Recover { tag, call } => {
+                self.desk.call((session, tag), *call, &mut self.committees, host)
+            }
             Request::Query { tag, query: Query::Decree { era }, .. } => {
                 Desk::show_decree((session, tag), era, host)
             }

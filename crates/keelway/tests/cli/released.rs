@@ -124,3 +124,13 @@ fn the_floors_that_members_of_0_2_0_reached_alone_become_one() {
     let firsts = shell.ok(&format!("unshare --map-root-user --net bash '{folder}/read-floors.sh'"));
     assert_eq!(Vec::from_iter(firsts.lines()), ["24"; 12]);
 }
+
+/// Its terms are above 2^32, and one child was born before the restore and one after it.
+#[test]
+fn a_network_that_0_4_0_restored_opens_whole_and_can_be_recovered() {
+    let (shell, folder) = (Shell::offline(), concat!(env!("CARGO_MANIFEST_DIR"), "/tests/released"));
+    shell.ok(&format!("tar -xzf '{folder}/0.4.0-restored.tar.gz'"));
+    shell.ok(&format!(
+        "unshare --map-root-user --net bash '{folder}/read-restored.sh' >log 2>&1 || ! tail -n 30 log >&2"
+    ));
+}

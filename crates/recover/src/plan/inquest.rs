@@ -4,6 +4,7 @@ use crate::error::{Error, Named};
 use crate::network::{Caller, Network};
 use keelway_format::recovery::{Seat, Survey};
 use keelway_format::{Charter, Directory, Era, Member, NodeInfo, Prefix, PublicKey, era_of};
+use keelway_marks::rule;
 use keelway_roster::{Roster, Standing};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -80,12 +81,6 @@ impl Inquest {
         self.surveys.iter().map(|(key, survey)| (&self.nodes[key], survey))
     }
 
-    /// The committees that have a leader, with their eras.
-    pub fn led(&self) -> BTreeSet<(Prefix, Era)> {
-        let seats = self.surveys.values().flat_map(|survey| &survey.seats);
-        seats.filter(|seat| seat.leads).map(|seat| (seat.committee, era_of(seat.generation))).collect()
-    }
-
     /// The living committees that would not start by themselves, even if the roster answered.
     ///
     /// One starts if a majority of its latest charter answers with data that is no copy, and the best of those logs
@@ -112,6 +107,21 @@ impl Inquest {
         };
         directory.charters().filter(|charter| !starts(charter)).map(|charter| charter.committee).collect()
     }
+}
+
+/// The committees that have a leader, with their eras. An idle leader may not know that its members have lost their
+/// disks, so it counts only if a majority of them may still have theirs.
+pub(crate) fn led(surveys: &BTreeMap<PublicKey, Survey>, directory: &Directory) -> BTreeSet<(Prefix, Era)> {
+    let has_disk =
+        |member: &Member| surveys.get(&member.node).is_none_or(|survey| survey.disk == member.disk);
+    let has_majority = |seat: &&Seat| {
+        let charter = directory.charter(&seat.committee, seat.generation);
+        charter.is_none_or(|charter| charter.is_majority(has_disk))
+            || !rule("recover.leaders_need_their_disks")
+    };
+    let leaders =
+        surveys.values().flat_map(|survey| &survey.seats).filter(|seat| seat.leads).filter(has_majority);
+    leaders.map(|seat| (seat.committee, era_of(seat.generation))).collect()
 }
 
 fn place(node: &NodeInfo) -> (PublicKey, String) {

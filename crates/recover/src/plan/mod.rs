@@ -11,6 +11,7 @@ mod merge;
 pub(crate) mod roster;
 
 pub use file::{Plan, is_plan};
+pub(crate) use inquest::led;
 pub use merge::{PassedOver, Tail, Taken, Totals};
 
 use crate::backup::{Origin, Spread};
@@ -74,16 +75,17 @@ pub fn plan(
     let mut inquest =
         Inquest::hold(&mut caller, (&live.as_ref().unwrap_or(&saved).fold, live.is_some()), &options.urls)?;
     let mut lost = options.lost.iter().map(|text| inquest.find(text)).collect::<Result<BTreeSet<_>, _>>()?;
-    let (mut led, answering_lost) =
-        (inquest.led(), inquest.name(inquest.surveys.keys().copied().filter(|key| lost.contains(key))));
-    inquest.surveys.retain(|key, _| !lost.contains(key));
+    let all_surveys = inquest.surveys.clone();
+    let answering_lost = inquest.surveys.extract_if(.., |key, _| lost.contains(key)).map(|(key, _)| key);
+    let answering_lost = Vec::from_iter(answering_lost);
 
-    let rosters = Vec::from_iter(live.iter().chain([&saved]));
-    let era = learn(&mut caller, &inquest, &rosters, &options.earlier, &led, &mut directory)?;
+    learn(&mut caller, &inquest, &Vec::from_iter(live.iter().chain([&saved])), &mut directory)?;
+    let mut led = led(&all_surveys, &directory);
     if live.as_ref().is_some_and(|live| live.is_of_latest_era(&directory)) {
         let charter = directory.owner(directory.network());
         led.insert((charter.committee, charter.era()));
     }
+    let era = remember(&options.earlier, &led, &mut directory);
     let committees = decree::committees(&directory, &given_up(&inquest, &options.replace, &led, &directory)?);
     let mut decree = Decree { era, lost: Vec::new(), courier: options.courier.public(), committees };
     let is_roster_lost = decree.replaces(&Prefix::whole(directory.network()));
@@ -128,24 +130,29 @@ pub fn plan(
     };
     Ok((
         Plan::new(head, writes).expect("it was made by the rules"),
-        Findings { origins, taken, answering_lost },
+        Findings { origins, taken, answering_lost: inquest.name(answering_lost) },
     ))
 }
 
-/// Teaches `directory` every decree and handover that is to be had, and returns the next era.
-///
-/// A decree that only a steward remembers counts as in force, unless a committee that it would replace still has a
-/// leader. A handover that does not follow is left out: a restore by 0.4.0 could undo one.
+/// Teaches `directory` every decree and handover that is to be had. A handover that does not follow is left out, since a
+/// restore by 0.4.0 could undo one.
 fn learn(
     caller: &mut Caller<impl Network>,
     inquest: &Inquest,
     rosters: &[&RosterCopy],
-    earlier: &[Arc<DecreeProof>],
-    led: &BTreeSet<(Prefix, Era)>,
     directory: &mut Directory,
-) -> Result<Era, Error> {
+) -> Result<(), Error> {
     rosters.iter().flat_map(|roster| &roster.decrees).for_each(|proof| _ = directory.learn_decree(proof));
     caller.learn_decrees(inquest.answering(), None, directory)?;
+    rosters.iter().flat_map(|roster| &roster.handovers).for_each(|handover| _ = directory.learn(handover));
+    let nodes = Vec::from_iter(inquest.answering().map(|(node, _)| node));
+    let silent = caller.charters(&nodes, |_, handover| Ok(_ = directory.learn(handover)))?;
+    if silent.is_empty() { Ok(()) } else { Err(Error::Silent(named(silent.into_iter().map(|at| nodes[at])))) }
+}
+
+/// Returns the next era. A decree that only a steward remembers counts as in force, unless a committee that it would
+/// replace still has a leader.
+fn remember(earlier: &[Arc<DecreeProof>], led: &BTreeSet<(Prefix, Era)>, directory: &mut Directory) -> Era {
     let mut last = directory.decrees().map(|known| known.decree.era).max().unwrap_or(0);
     for proof in earlier.iter().filter(|_| rule("recover.stewards_remember")) {
         let Some(decree) = Decree::of(&proof.write) else { continue };
@@ -156,13 +163,7 @@ fn learn(
             _ = directory.learn_decree(proof);
         }
     }
-    rosters.iter().flat_map(|roster| &roster.handovers).for_each(|handover| _ = directory.learn(handover));
-    let nodes = Vec::from_iter(inquest.answering().map(|(node, _)| node));
-    let silent = caller.charters(&nodes, |_, handover| Ok(_ = directory.learn(handover)))?;
-    if !silent.is_empty() {
-        return Err(Error::Silent(named(silent.into_iter().map(|at| nodes[at]))));
-    }
-    Ok(last.saturating_add(1))
+    last.saturating_add(1)
 }
 
 /// The committees to replace: those that are harmed or named, and have no leader.

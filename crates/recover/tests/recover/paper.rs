@@ -127,6 +127,8 @@ impl Holder {
 pub struct Nodes {
     pub holders: [Option<Holder>; 3],
     pub leader: Option<usize>,
+    /// Whether the others have other disks than the founding gave them.
+    pub has_new_disks: bool,
 }
 
 pub struct Planned {
@@ -143,7 +145,7 @@ pub fn options() -> Options<'static> {
 
 impl Nodes {
     pub fn emptied() -> Self {
-        Self { holders: [(); 3].map(|()| Some(Holder::empty())), leader: None }
+        Self { holders: [(); 3].map(|()| Some(Holder::empty())), leader: None, has_new_disks: false }
     }
 
     /// The backups are named by their positions.
@@ -164,7 +166,8 @@ impl Nodes {
             Step::Survey { .. } => {
                 let (eras, rotations, next) = Default::default();
                 let seats = Vec::from_iter((self.leader == Some(at)).then_some(seat));
-                let (disk, start) = (member.disk, [at as u8; 16]);
+                let is_new = self.has_new_disks && self.leader != Some(at);
+                let (disk, start) = (if is_new { DiskId([9; 16]) } else { member.disk }, [at as u8; 16]);
                 Answer::Survey(Box::new(Survey {
                     disk,
                     start,

@@ -113,6 +113,13 @@ fn a_committee_that_has_a_leader_is_never_replaced() {
 }
 
 #[test]
+fn an_idle_leader_whose_members_have_new_disks_is_replaced() {
+    let plan = || Nodes { leader: Some(1), has_new_disks: true, ..Nodes::emptied() }.plan(options(), &[]);
+    assert!(plan().is_ok());
+    assert!(matches!(without_rule("recover.leaders_need_their_disks", plan), Err(Error::NothingLost)));
+}
+
+#[test]
 fn an_era_is_above_every_decree_that_a_steward_remembers() {
     let earlier = vec![decree(directory().network(), 4, vec![decreed(Prefix::default(), &[], &[2, 3])])];
     let error = Nodes::emptied().plan(Options { earlier: earlier.clone(), ..options() }, &[]).err().unwrap();
@@ -144,8 +151,10 @@ fn a_plan_that_is_out_of_date_changes_nothing() {
     let Planned { mut plan, seed, .. } = plan_from(&[&lot()]).unwrap();
     plan.sign(&key(STEWARD));
     let apply = |mut nodes: Nodes| apply(&mut nodes, &plan, Cursor::new(&seed)).err().unwrap().to_string();
-    let with =
-        |holder| Nodes { holders: [holder, Some(Holder::empty()), Some(Holder::empty())], leader: None };
+    let with = |holder| Nodes {
+        holders: [holder, Some(Holder::empty()), Some(Holder::empty())],
+        ..Nodes::emptied()
+    };
     assert!(apply(Nodes { leader: Some(0), ..Nodes::emptied() }).contains("has a leader again"));
     assert!(apply(with(Some(Holder::of(&[&lot().written(1, b"more")])))).contains("holds what is on n0"));
     assert!(apply(with(None)).starts_with("no answer from n0"));

@@ -66,7 +66,7 @@ impl Desk {
         &mut self,
         (session, tag): (Session, Tag),
         call: Call,
-        committees: &Committees,
+        committees: &mut Committees,
         host: &mut Host,
     ) {
         if self.courier != Some(session) && !self.budget.take(CALLS, host.now.elapsed) {
@@ -96,7 +96,7 @@ impl Desk {
         &mut self,
         caller: Caller,
         call: Call,
-        committees: &Committees,
+        committees: &mut Committees,
         host: &mut Host,
     ) -> Result<Option<Answer>, String> {
         if call.node != host.out.me {

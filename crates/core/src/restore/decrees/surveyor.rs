@@ -15,10 +15,13 @@ const SEATS_PER_ANSWER: usize = 1024;
 /// How long pings have to come back, and how long the result then stands.
 const PING_WAIT: Duration = Duration::from_secs(1);
 const STANDS_FOR: Duration = Duration::from_secs(2);
+/// How long a leader has to find that its members answer pings from new disks, and how long the result then stands.
+const DOUBT_WAIT: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(super) struct Surveyor {
     pinged_at: Option<Duration>,
+    doubted_at: Option<Duration>,
 }
 
 impl Surveyor {
@@ -71,7 +74,7 @@ impl Surveyor {
         &mut self,
         prefix: Prefix,
         keeps: &[Prefix],
-        committees: &Committees,
+        committees: &mut Committees,
         host: &mut Host,
     ) -> Option<Answer> {
         let keeps = keelway_format::PrefixMap::from_iter(keeps.iter().map(|keep| (*keep, ())));
@@ -93,6 +96,12 @@ impl Surveyor {
         }
         let Some(present) = self.present(committees, host) else { return Some(Answer::Wait) };
         let working = doubtful.into_iter().find(|one| is_led(one, &present))?.committee;
+        let now = host.now.elapsed;
+        self.doubted_at.take_if(|at| *at + 2 * DOUBT_WAIT <= now);
+        if now < *self.doubted_at.get_or_insert(now) + DOUBT_WAIT {
+            committees.touch(&working).into_iter().for_each(|replica| replica.raft.verify_quorum(now));
+            return Some(Answer::Wait);
+        }
         Some(Answer::Refused(format!(
             "committee {working} has a leader and a majority, so it needs no recovery"
         )))
