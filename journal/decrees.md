@@ -94,4 +94,4 @@ A member has one part in hand at a time and checks every signature again, so the
 ## Left as it is
 
 - A stopped replica's Raft tail is dropped, not archived. After a restart that tail also holds what was applied since the last checkpoint, up to 5 s.
-- The calls that need no signature share a budget of 100 a second for each node. A stranger can slow `plan` by using it up. A session that has shown the courier's signature is exempt.
+- The calls that need no signature share a budget of 100 a second for each node, in which large ones count for more. A stranger can slow `plan` by using it up. A session that has shown the courier's signature is exempt.

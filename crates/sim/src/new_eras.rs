@@ -33,6 +33,7 @@ impl World {
         self.dismiss(user);
         match self.calls.tools.remove(&socket).flatten().flatten() {
             Some(Reply::Recovered { answer, .. }) => answer.open(self.network, &call),
+            Some(Reply::Declined { why: keelway_format::Decline::Busy { .. }, .. }) => Some(Answer::Wait),
             _ => None,
         }
         .ok_or(Failure::Unexpected("the node signs an answer"))

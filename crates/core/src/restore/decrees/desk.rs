@@ -26,6 +26,11 @@ use std::ops::Bound::{Excluded, Unbounded};
 use std::time::Duration;
 
 const CALLS: Rate = Rate::new(100, 200);
+/// A call counts once more for each so many bytes of it and of its answer.
+const BYTES_PER_CALL: usize = 16 << 10;
+/// Twice as many whole IDs as a decree has room for.
+const MAX_KEEPS: usize = 1 << 16;
+const KEEPS_PER_CALL: usize = 512;
 const BUSY_RETRY_MS: u32 = 100;
 const HANDOVERS_PER_ANSWER: usize = 256;
 const NODES_PER_ANSWER: usize = 256;
@@ -75,11 +80,16 @@ impl Desk {
                 .reply(session, Reply::Declined { tag, why: Decline::Busy { retry_ms: BUSY_RETRY_MS } });
         }
         let caller = Caller { session, tag, digest: call.digest(host.directory.network()) };
-        match self.take(caller, call, committees, host) {
-            Ok(Some(answer)) => caller.answer(answer, host),
-            Ok(None) => {}
-            Err(why) => caller.answer(Answer::Refused(why), host),
+        let mut cost = weight(&call);
+        if let Step::Holdings { keeps, .. } = &call.step {
+            cost += keeps.len() / KEEPS_PER_CALL;
         }
+        let answer =
+            self.take(caller, call, committees, host).unwrap_or_else(|why| Some(Answer::Refused(why)));
+        if self.courier != Some(session) {
+            self.budget.spend_many((cost + weight(&answer)) as u32, CALLS, host.now.elapsed);
+        }
+        answer.into_iter().for_each(|answer| caller.answer(answer, host));
     }
 
     /// Answers a client that has met a certificate of `era`.
@@ -128,6 +138,9 @@ impl Desk {
                 Answer::Decree(host.directory.decree(era).map(|known| known.proof.clone()))
             }
             Step::Store(proof) if host.directory.decrees().any(|known| known.proof == proof) => stored(host),
+            Step::Holdings { keeps, .. } if keeps.len() > MAX_KEEPS => {
+                return Err(format!("a range may leave out at most {MAX_KEEPS} prefixes"));
+            }
             Step::Holdings { .. } | Step::Store(_) if self.working.is_some() => Answer::Wait,
             Step::Store(proof) => {
                 self.working =
@@ -272,6 +285,10 @@ impl Desk {
             .chain(self.stragglers.deadline())
             .min()
     }
+}
+
+fn weight(value: &impl borsh::BorshSerialize) -> usize {
+    borsh::object_length(value).expect("it has a length") / BYTES_PER_CALL
 }
 
 fn bad_seed(why: &str) -> String {

@@ -144,3 +144,45 @@ fn a_member_that_dies_between_the_parts_of_a_long_seed_ends_with_all_of_it() {
         stage.end_in(1, G, &[&["first"][..], &[&*large; 9]].concat()).map(|()| parts.start > part)
     });
 }
+
+/// B is copying trimmed and later bids from A and C when those are lost. The nightly backup has none of them.
+fn half_copied(step: u32, is_heard: bool) -> Result<bool, Failure> {
+    let mut plan = two_committees(7);
+    (plan.tuning.log_window_bytes, plan.tuning.catch_up_bytes, plan.tuning.catch_up_steps_ahead) =
+        (0, 1 << 10, 0);
+    plan.tuning.index_every = ms(1);
+    let mut stage = staged(plan, right())?;
+    let (backups, ns) = (stage.backups(&[A])?, stage.app.ns);
+    stage.kill(B);
+    (0..12).try_for_each(|_| stage.bid(A, "copied").map(drop))?;
+    stage.change(Change::Trim { floor: 8 })?;
+    let last = stage.bid(A, "copied")?;
+    stage.settle()?;
+    stage.start(B);
+    stage.demand("B copies", |world| world.replica(B, left()).is_some_and(|one| one.catching_up))?;
+    stage.run_for(ms(step.into()))?;
+    stage.lose(&[A, C])?;
+    stage.settle()?;
+    let copied = stage.held(B, ns).0;
+    stage.recover_with(PlanInputs {
+        backups,
+        lost: Vec::from_iter((!is_heard).then_some(B)),
+        ..Default::default()
+    })?;
+    stage.judge_afresh();
+    stage.move_to(left(), &[B, F, G])?;
+    stage.settle()?;
+    expect(stage.held(B, ns) == stage.held(G, ns), TWO_HISTORIES)?;
+    let is_whole = is_heard && copied == last;
+    expect(!is_whole || stage.held(G, ns).0 == last, "a whole copy is kept")?;
+    [A, C].into_iter().for_each(|node| stage.wipe(node));
+    stage.reopen(B, 1)?;
+    stage.end().map(|()| copied < last)
+}
+
+#[test]
+fn what_a_catch_up_had_copied_at_any_step_is_on_every_member_or_on_none() {
+    for is_heard in [true, false] {
+        at_each_step(4, |step| half_copied(step, is_heard));
+    }
+}

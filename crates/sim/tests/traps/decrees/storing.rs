@@ -252,3 +252,23 @@ fn the_roster_alone_proves_a_decree_by_the_founders_successors_even_after_a_rest
         })
     });
 }
+
+#[test]
+fn large_calls_from_strangers_use_up_their_budget_which_then_comes_back() {
+    holds(|| {
+        let mut stage = staged(two_committees(7), right())?;
+        let (committee, keeps) = (left(), vec![stage.child(); 100_000]);
+        let step = Step::Holdings { committee, keeps, from: Default::default(), digest: Default::default() };
+        expect(matches!(stage.call_node(G, step, None)?, Answer::Refused(_)), "so many keeps are refused")?;
+        expect(
+            stage.call_node(G, Step::Decree { era: 1 }, None)? == Answer::Wait,
+            "the next call must wait",
+        )?;
+        stage.bid(G, "second")?;
+        stage.run_for(ms(5_000))?;
+        expect(
+            stage.call_node(G, Step::Decree { era: 1 }, None)? == Answer::Decree(None),
+            "it is answered later",
+        )
+    });
+}
