@@ -40,6 +40,7 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [A member that missed a move kept the payloads for ever](absent-member-keeps-data.md) | `absent-member-keeps-data` |
 | [Two stalls had no advice that could be followed](advice-that-leads-nowhere.md) | `status-cites-missing-section` |
 | [`app grant` said "saved" of a grant that had fallen](app-grant-says-saved-after-fall.md) | `app-grant-says-saved-after-fall` |
+| [Entries that had aged out were served for up to 47 s](busy-retentions-run-late.md) | `busy-retentions-run-late` |
 | [Readers that caught up together took gigabytes](catching-up-readers-fill-memory.md) | `catching-up-readers-fill-memory` |
 | [A returning member's backlog overflowed its link](backlog-breaks-link.md) | `backlog-breaks-link` |
 | [Backups that had no mark were taken for originals](backup-before-first-start-forks.md) | `backup-before-first-start-forks` |

@@ -36,14 +36,17 @@ pub(crate) struct Range {
     pub limit: u32,
     /// Whether it is [`arrears`], which hold no old entry.
     pub is_arrears: bool,
+    /// No entry that was stamped before this is served.
+    pub aged: Time,
 }
 
 /// What a gateway may read for a revoked reader whose follow it carried: the part of a range that is before the revocation.
-pub(crate) fn arrears(question: &Question, policy: Option<&Policy>) -> Option<Query> {
+pub(crate) fn arrears(question: &Question, policy: Option<&Policy>, floor: Seq) -> Option<Query> {
     let (Query::Read { from, limit: limit @ 1.. }, Some(token)) = (question.query, question.token) else {
         return None;
     };
-    let policy = policy.filter(|policy| policy.deleted_at().is_none() && from >= policy.floor().max(1))?;
+    let policy =
+        policy.filter(|policy| policy.deleted_at().is_none() && from >= policy.floor().max(floor))?;
     let left = policy.read_until(&token.key)?.checked_sub(from).filter(|left| *left > 0)?;
     Some(Query::Read { from, limit: left.min(limit.into()) as u32 })
 }
@@ -129,6 +132,8 @@ pub(crate) struct Fetcher {
 
 pub(crate) enum Served {
     Reader(Recipient, Reply),
+    /// The range begins with an entry that has aged out.
+    Overdue(Recipient, NsId),
     Member(Fetcher, Got),
     /// A part of some remains, and the tokens under which the next ones are wanted.
     Part(Fetcher, Got, Span, Vec<u64>),
@@ -231,7 +236,7 @@ impl Reads {
     }
 
     pub fn done(&mut self, served: &Served) {
-        self.queue(matches!(served, Served::Reader(..))).running -= 1;
+        self.queue(matches!(served, Served::Reader(..) | Served::Overdue(..))).running -= 1;
         if let Served::Part(fetch, Got::Remains(part), span, further) = served
             && let Some((cursor, (token, further))) = part.next.clone().zip(further.split_first())
         {
@@ -275,7 +280,10 @@ impl Reading {
                 Served::Part(fetch, Got::Remains(Box::new(remains)), span, further)
             }
             Self::Page { to, range } => {
-                let (is_arrears, page) = (range.is_arrears, range.read(disk)?);
+                let (is_arrears, aged, page) = (range.is_arrears, range.aged, range.read(disk)?);
+                if page.runs.first().is_some_and(|run| run.time < aged) {
+                    return Ok(Served::Overdue(to, page.head.item.ns));
+                }
                 let is_old =
                     page.runs.first().is_some_and(|run| run.time.plus_ms(ARREARS_MS) < page.head.item.time);
                 if is_arrears && is_old && rule("core.arrears_are_recent") {

@@ -68,6 +68,8 @@ pub(crate) enum Answer {
         query: Query,
         /// The token's key, and until when it may read.
         reader: Box<Option<(PublicKey, Time)>>,
+        /// Entries that were stamped before this have aged out, though the floor may not have passed them yet.
+        aged: Time,
     },
 }
 

@@ -201,6 +201,8 @@ pub(crate) enum MemberMessage {
     },
     /// A batch for this large namespace is coming.
     Warm(NsId),
+    /// A reader waits for this namespace's floor to pass entries that have aged out.
+    Overdue(NsId),
     /// The sender's node has no such replica, or does not know the receiver as a member.
     Missing,
     /// Is this one a voter? The sender's log does not show it.

@@ -234,6 +234,10 @@ impl Node {
                 host.reads.done(&served);
                 match *served {
                     Served::Reader(to, reply) => host.out.answer(to, reply),
+                    Served::Overdue(to, ns) => {
+                        host.out.answer_busy(to);
+                        committees.get(&to.committee).inspect(|replica| replica.report_overdue(ns, host));
+                    }
                     Served::Member(fetch, got) | Served::Part(fetch, got, ..) => {
                         let source =
                             committees.get(&fetch.envelope.committee).filter(|one| one.stamp == fetch.stamp);

@@ -3,6 +3,8 @@
 use crate::stage::*;
 use keelway_core::Lane;
 use keelway_format::{Action, Change, FirstPolicy, Retention, Seq, Setting};
+use keelway_marks::without_rule;
+use keelway_protocol::{Command, Read, Start};
 use keelway_sim::{App, Failure, ms};
 
 const FELL: &str = "the floor fell";
@@ -130,7 +132,9 @@ fn a_retention_is_on_time_beside_many_that_have_nothing_to_drop() {
         let last = stage.save(user, app.ns, &app.owner, Action::data("brief"))?;
         stage.restart_with_clocks(0)?;
         stage.run_for(ms(9_000))?;
+        // A reader would have the floor raised itself, unless the retention is lifted first.
         let user = stage.via(A);
+        stage.save(user, app.ns, &app.owner, Action::change(keep_bytes(None)))?;
         expect(stage.floor(user, &app)? == last + 1, "it is dropped on time")?;
         stage.judge(&apps).map(drop)
     });
@@ -146,9 +150,59 @@ fn a_retention_with_nothing_to_drop_wakes_when_an_entry_comes_of_age_or_is_added
             stage.run_for(ms(28_000))?;
             expect(floor_under(&mut stage, A)? == floor, "nothing goes early")?;
             stage.run_for(ms(8_000))?;
-            expect(floor_under(&mut stage, A)? == last + 1, "it is dropped on time")?;
+            let by_rounds = without_rule("core.aged_entries_are_withheld", || floor_under(&mut stage, A))?;
+            expect(by_rounds == last + 1, "it is dropped on time")?;
             stage.run_for(ms(20_000))?;
         }
+        stage.end()
+    });
+}
+
+/// No round comes in the course of a script.
+fn without_rounds() -> Result<Stage, Failure> {
+    let mut plan = plan();
+    plan.tuning.retain_every = ms(3_600_000);
+    Stage::with(plan)
+}
+
+#[test]
+fn what_has_aged_out_is_not_served_however_late_the_round_is() {
+    let script = |node: usize| {
+        let mut stage = without_rounds()?;
+        stage.change(keep_for(10_000))?;
+        let last = stage.bid(A, "brief")?;
+        let (user, app) = (stage.via(node), stage.app.clone());
+        stage.run_for(ms(9_000))?;
+        expect(stage.floor(user, &app)? == 1, "nothing goes early")?;
+        stage.run_for(ms(1_100))?;
+        expect(stage.floor(user, &app)? == last + 1, "it is not served")?;
+        stage.change(keep_bytes(None))?;
+        expect(floor_under(&mut stage, C)? == last + 1, "the floor that was told stays")?;
+        stage.end()
+    };
+    for node in [A, B, D] {
+        needs("core.aged_entries_are_withheld", "it is not served", || script(node));
+    }
+}
+
+#[test]
+fn a_log_whose_entries_age_out_steadily_can_be_read_from_its_earliest() {
+    needs("core.readers_get_a_respite", "the read starts at once", || {
+        let mut stage = without_rounds()?;
+        for _ in 0..500 {
+            stage.bid(A, "a bid")?;
+            stage.run_for(ms(10))?;
+        }
+        stage.change(keep_for(4_000))?;
+        let user = stage.via(D);
+        let read = Read { from: Start::Earliest, ..Read::new(stage.app.ns).key(&stage.app.owner) };
+        let id = stage.call(user, Command::Read(read));
+        stage.run_for(ms(1_000))?;
+        let (first, end) = (stage.reading(id).entries.first().map(|entry| entry.seq), &stage.reading(id).end);
+        expect(
+            *end == Some(Ok(())) && first.is_some_and(|first| (50..400).contains(&first)),
+            "the read starts at once",
+        )?;
         stage.end()
     });
 }

@@ -40,7 +40,7 @@ const SENDERS: &[(Sender, &[&str], &[&str])] = &[
     (Member, &["Approved"], &[]),
     (Leader, &["Propose"], &[]),
     (Member, &["Signed", "Serving", "Echo", "Echoed", "Distance", "Unfollowed", "Viable"], &[]),
-    (Member, &["Inherited", "OldUse", "Restate", "Heads"], &[]),
+    (Member, &["Inherited", "OldUse", "Restate", "Heads", "Overdue"], &[]),
     (Member, &["Missing", "WhoIs", "Introduce", "Admit", "Dismiss", "Fetch"], &[]),
     (Member, &["Offer", "BareOffer"], &["Missing"]),
     (Leader, &["Manifest", "Certified", "Confirmed", "Declined", "Survey", "Warm"], &[]),

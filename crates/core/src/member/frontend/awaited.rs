@@ -48,7 +48,7 @@ impl Awaited {
     pub(super) fn state_heads(&mut self, growths: &[Growth], feed: &mut Feed, host: &mut Host) -> bool {
         let mut asked: BTreeMap<u32, Vec<(PublicKey, Reader)>> = BTreeMap::new();
         for Routed { gateway, answer, .. } in &self.answers {
-            if let Answer::Query { section, query, reader } = answer {
+            if let Answer::Query { section, query, reader, .. } = answer {
                 asked
                     .entry(*section)
                     .or_default()
@@ -121,7 +121,7 @@ impl Awaited {
             match answer {
                 Answer::Verdict { .. } => {}
                 Answer::Declined(why) => host.out.answer(to, Reply::Declined { tag, why }),
-                Answer::Query { section, query, reader } => {
+                Answer::Query { section, query, reader, aged } => {
                     let Some((head, stated)) = heads.get(&section).zip(self.heads.get(&section)) else {
                         continue;
                     };
@@ -148,7 +148,7 @@ impl Awaited {
                         challenged.insert((gateway, section));
                     }
                     let reader = reader.map(|(key, _)| key);
-                    answer_query(to, (query, reader), head.clone(), &stated.tree, locator, host);
+                    answer_query(to, (query, reader, aged), head.clone(), &stated.tree, locator, host);
                 }
             }
         }
@@ -226,7 +226,7 @@ impl Awaited {
 
 fn answer_query(
     to: Recipient,
-    (query, reader): (Query, Reader),
+    (query, reader, aged): (Query, Reader, Time),
     head: Certified<Head>,
     tree: &Frontier,
     locator: &mut Locator,
@@ -239,7 +239,7 @@ fn answer_query(
             let is_arrears = to.session.is_own() && reader.is_some();
             Reading::Page {
                 to,
-                range: Range { head, tree: tree.clone(), from: from.max(1), limit, is_arrears },
+                range: Range { head, tree: tree.clone(), from: from.max(1), limit, is_arrears, aged },
             }
         }
         Query::Policy { from } => Reading::Policy { to, head, from },

@@ -64,6 +64,8 @@ struct Turn<'a> {
     share: usize,
     /// The lowest number that its retention leaves to be read, if the members are known to agree on it.
     floor: Option<Seq>,
+    /// Entries that were stamped before this have aged out.
+    aged: Time,
     tip: &'a mut Tip,
     apps: &'a mut Apps,
     roster: &'a keelway_roster::Roster,
@@ -135,13 +137,14 @@ impl Lead {
             let floor = is_agreed.then(|| {
                 replica.floor(ns, host).max(self.polls.paused.floor(ns, host.spaces.policy(ns), era))
             });
+            let aged = floor.and_then(|_| self.aged(ns, replica, host)).unwrap_or_default();
             let has_turn = ready && !Recheck::defers(&queue, host.spaces.policy(ns), stamp, now);
             if let Some(tip) = host.spaces.tip(ns).filter(|_| has_turn) {
                 let (apps, roster, tuning) = (&mut host.apps, &host.control.folded.roster, &host.tuning);
                 self.section(
                     &mut draft,
                     &mut queue,
-                    Turn { ns, committee, era, share, floor, tip, apps, roster, tuning, now },
+                    Turn { ns, committee, era, share, floor, aged, tip, apps, roster, tuning, now },
                 );
                 draft.answers.bulk_bytes += if is_bulk { draft.writes.len() - before } else { 0 };
                 let placement = tip.log.policy().map(|policy| policy.placement());
@@ -223,7 +226,7 @@ impl Lead {
     /// Takes a share of one namespace's requests. It must state the same items, in the
     /// same order, as a follower's `candidate::repeat`.
     fn section(&mut self, draft: &mut Draft, queue: &mut Queue, turn: Turn<'_>) {
-        let Turn { ns, committee, era, share, floor, tip, apps, roster, tuning, now } = turn;
+        let Turn { ns, committee, era, share, floor, aged, tip, apps, roster, tuning, now } = turn;
         let (time, start, until) = (draft.header.time, draft.writes.len(), draft.bytes + share);
         let mut section = Section::new(ns, tip.log.size() + 1, time);
         let (mut judged, mut has_other): (Vec<(Ask, Arc<Hashed>)>, _) = (Vec::new(), false);
@@ -311,6 +314,7 @@ impl Lead {
                         && let Some(rest) = arrears(
                             question,
                             tip.log.policy().filter(|policy| !policy.is_frozen(era) && !policy.is_shut()),
+                            floor.unwrap_or(1),
                         ) =>
                 {
                     (rest, Ok(()))
@@ -320,7 +324,7 @@ impl Lead {
             let is_public = tip.log.policy().is_none_or(|policy| policy.may_read(None));
             let until = |token: Token| if is_public { Time(u64::MAX) } else { token.expires };
             let reader = Box::new(question.token.map(|token| (token.key, until(token))));
-            let allowed = Answer::Query { section: draft.header.sections.len() as u32, query, reader };
+            let allowed = Answer::Query { section: draft.header.sections.len() as u32, query, reader, aged };
             if let (Ok(()), Query::Follow, Some(follower)) = (permit, query, ask.asker.via) {
                 self.followed.insert((ns, follower), draft.index);
             }
@@ -363,7 +367,7 @@ fn shed(committee: Prefix, queue: &mut Queue, host: &mut Host) {
 }
 
 /// A namespace that is asleep has no entries that are not applied.
-fn retention_at_tip(ns: NsId, host: &Host) -> Retention {
+pub(super) fn retention_at_tip(ns: NsId, host: &Host) -> Retention {
     host.spaces
         .policy(ns)
         .map(|policy| policy.retention())

@@ -3,8 +3,12 @@
 //! A committed floor drops entries on every member for good, and no follower can judge it as it does a write: that
 //! takes the disk and the clock. So the leader asks first. Each voter answers from its own copy of the namespace, its
 //! own retention and its own clock, and the leader proposes no more than a majority lets go.
+//!
+//! Floors are raised in rounds, so they trail the entries that have aged out. A range that begins with such an entry is
+//! answered "busy", and its namespace is looked at ahead of the round. So a reader is only ever told an agreed floor.
 
 use super::Lead;
+use super::cut::retention_at_tip;
 use crate::host::Host;
 use crate::message::{MemberMessage, Want};
 use crate::replica::Replica;
@@ -12,13 +16,22 @@ use crate::upkeep::grounds::STAMP_LAG_MS;
 use keelway_format::{Member, NsId, Retention, Seq, Time};
 use keelway_marks::{mark, rule};
 use keelway_raft::Config;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+/// Once a reader has had to wait for a floor, the namespace's entries age no further for this long. Otherwise, in a log
+/// that is written steadily, the entry at the new floor would have aged out by the time that the reader asks for it.
+const RESPITE: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(super) struct Polls {
     pub paused: super::paused::Paused,
     open: BTreeMap<NsId, Poll>,
     unasked: Vec<(NsId, Retention)>,
+    /// The agreed time at which each [`RESPITE`] began, and when it ends.
+    respites: BTreeMap<NsId, (Time, Duration)>,
+    /// The same, soonest first.
+    respite_ends: VecDeque<(Duration, NsId)>,
 }
 
 #[derive(Default)]
@@ -32,7 +45,44 @@ struct Poll {
     proposed: Seq,
 }
 
+impl Replica {
+    /// A range of this namespace has been turned away here, because its first entry has aged out.
+    pub fn report_overdue(&self, ns: NsId, host: &mut Host) {
+        mark("core.aged_entry_withheld");
+        if let Some(leader) = self.raft.leader() {
+            host.out.post(self.envelope(leader), MemberMessage::Overdue(ns));
+        }
+    }
+
+    pub fn on_overdue(&mut self, ns: NsId, host: &mut Host) {
+        let (now, time) = (host.now.elapsed, host.clocks.agreed(self.raft.config(), host.now));
+        let Some((Lead { polls, .. }, time)) = self.lead.as_deref_mut().zip(time) else { return };
+        while let Some((_, ended)) = polls.respite_ends.pop_front_if(|(end, _)| *end <= now) {
+            polls.respites.remove(&ended);
+        }
+        if host.upkeep.retention.hurry(ns) && !polls.respites.contains_key(&ns) {
+            polls.respites.insert(ns, (time, now + RESPITE));
+            polls.respite_ends.push_back((now + RESPITE, ns));
+        }
+    }
+}
+
 impl Lead {
+    /// The stamp before which the namespace's entries have surely aged out. It goes by the same time as a look for its
+    /// floor, so the next look lets all of them go.
+    pub(super) fn aged(&self, ns: NsId, replica: &Replica, host: &Host) -> Option<Time> {
+        let retention = retention_at_tip(ns, host);
+        let age_ms = retention.max_age_ms.filter(|_| rule("core.aged_entries_are_withheld"))?;
+        let time = host.clocks.agreed(replica.raft.config(), host.now)?;
+        let respite = self
+            .polls
+            .respites
+            .get(&ns)
+            .filter(|(_, end)| host.now.elapsed < *end && rule("core.readers_get_a_respite"));
+        let time = respite.map_or(time, |(began, _)| time.min(*began));
+        Some(Time(replica.ledger.time_for(retention, time).0.saturating_sub(age_ms)))
+    }
+
     /// By this node's disk, `retention` lets the entries below `floor` go at `time`.
     pub fn poll_floor(&mut self, ns: NsId, floor: Seq, retention: Retention, time: Time) {
         if !rule("core.floors_need_a_majority") {

@@ -249,6 +249,7 @@ impl Replica {
             MemberMessage::Warm(ns) if is_leader && self.owns(ns) => {
                 host.spaces.want(ns, self.committee, self.clock.tip, now, &mut host.storage);
             }
+            MemberMessage::Overdue(ns) if self.owns(ns) => self.on_overdue(ns, host),
             MemberMessage::Missing if self.raft.config().is_member(from) => {
                 let (generation, chain) = (self.raft.config().generation, host.chain(&self.committee));
                 host.out.post(self.envelope(from), MemberMessage::Admit { generation, chain });

@@ -1,7 +1,8 @@
 //! Looks after the disk in the background: gives back the space of what is trimmed, deleted, past its
 //! retention or moved away, looks for rot, and watches the free space.
 //!
-//! One small chore runs at a time, between the index's updates. None is due on an idle node but
+//! One small chore runs at a time, between the index's updates, and beside it one look for what is past a retention.
+//! None is due on an idle node but
 //! retention, where a namespace has asked for it, and a daily scrub.
 
 pub(crate) mod grounds;
@@ -130,8 +131,6 @@ pub(crate) struct Upkeep {
     pub retention: Retentions,
     /// Old uses of invitations that a policy lacks, with the epoch at which the index holds their entries.
     pub mends: BTreeMap<NsId, (u64, Vec<Entry>)>,
-    /// Whether the last chore was retention's, so that it is the cleaner's turn.
-    has_retained: bool,
     cleaner: Cleaner,
     /// The epochs that give the cleaner something to do.
     clean_after: BTreeSet<u64>,
@@ -286,6 +285,9 @@ pub(crate) fn keep_setter(setters: &mut Vec<Entry>, entry: &Entry) {
 /// Starts the chore that is most due, if any is.
 pub(crate) fn dispatch(committees: &mut Committees, host: &mut Host) {
     let now = host.now.elapsed;
+    if let Some(look) = retain(committees, host) {
+        host.out.job(Work::Chore(look));
+    }
     if host.upkeep.busy || host.upkeep.resume_at.is_some_and(|at| now < at) {
         return;
     }
@@ -297,27 +299,21 @@ pub(crate) fn dispatch(committees: &mut Committees, host: &mut Host) {
         .or_else(|| mend(host))
         .or_else(|| decrees::next_to_forget(host).map(Chore::Clear))
         .or_else(|| forget(committees, host))
-        .or_else(|| host.upkeep.has_retained.then(|| clean(host)).flatten())
-        .or_else(|| retain(committees, host))
         .or_else(|| clean(host))
         .or_else(|| (host.upkeep.scrub_at <= now).then(|| Chore::Scrub(host.upkeep.scrubber.clone())))
     else {
         return;
     };
     host.upkeep.busy = true;
-    if !matches!(chore, Chore::Refunds) {
-        host.upkeep.has_retained = matches!(chore, Chore::Retain(..));
-    }
     host.storage.lent = chore.writes();
     host.out.job(Work::Chore(chore));
 }
 
 pub(crate) fn deadline(host: &Host) -> Option<Duration> {
     let upkeep = &host.upkeep;
-    let retain_at = upkeep.retention.deadline();
     let measure_at = host.is_nearly_full().then_some(upkeep.measured.1 + host.tuning.retain_every);
-    let due = [retain_at, measure_at, upkeep.seek_at, Some(upkeep.scrub_at)].into_iter().flatten().min();
-    upkeep.resume_at.or(due).filter(|_| !upkeep.busy)
+    let due = [measure_at, upkeep.seek_at, Some(upkeep.scrub_at)].into_iter().flatten().min();
+    upkeep.resume_at.or(due).filter(|_| !upkeep.busy).into_iter().chain(upkeep.retention.deadline()).min()
 }
 
 fn measure(host: &Host) -> Option<Chore> {
@@ -394,8 +390,10 @@ fn clean(host: &mut Host) -> Option<Chore> {
 pub(crate) fn finished(finished: Finished, committees: &mut Committees, host: &mut Host) {
     let is_nearly_full = host.is_nearly_full();
     let Host { upkeep, storage, tuning, now, clocks, apps, .. } = host;
-    (upkeep.busy, upkeep.forgetting, storage.lent) = (false, None, false);
-    upkeep.resume_at = Some(now.elapsed + tuning.chore_gap);
+    if !matches!(finished, Finished::Floors(..)) {
+        (upkeep.busy, upkeep.forgetting, storage.lent) = (false, None, false);
+        upkeep.resume_at = Some(now.elapsed + tuning.chore_gap);
+    }
     match finished {
         Finished::Forgot { committee, gone, next } => {
             apps.expect_refunds();
@@ -409,17 +407,16 @@ pub(crate) fn finished(finished: Finished, committees: &mut Committees, host: &m
         }
         Finished::Floors(floors, epoch) => {
             // Looking writes nothing, so the round goes on at once unless it adds to the log.
-            let pause = upkeep
-                .resume_at
-                .take_if(|_| upkeep.retention.is_in_a_round() && rule("core.rounds_do_not_pause"));
+            let mut pause = if rule("core.rounds_do_not_pause") { Duration::ZERO } else { tuning.chore_gap };
             for (ns, retention, time, Expiry { floor, holds_until }) in floors {
                 if upkeep.retention.floor(ns).is_none_or(|agreed| floor <= agreed) {
                     upkeep.retention.rest(ns, holds_until, epoch);
                 } else if let Some(lead) = committees.owner(ns).and_then(|replica| replica.lead.as_mut()) {
                     lead.poll_floor(ns, floor, retention, time);
-                    upkeep.resume_at = upkeep.resume_at.or(pause);
+                    pause = pause.max(tuning.chore_gap / 4);
                 }
             }
+            upkeep.retention.looked(now.elapsed + pause);
         }
         Finished::Cleaned { cleaner, more, free_bytes, needs_tending } => {
             (upkeep.cleaner, upkeep.cleaned_at) = (cleaner, storage.pinned);

@@ -10,7 +10,7 @@ use crate::record::Row;
 use crate::storage::Storage;
 use keelway_format::{DecodeError, NsId, Prefix, PublicKey, Retention, Seq, Time, decode, encode};
 use keelway_marks::{mark, rule};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
@@ -57,6 +57,11 @@ pub(crate) struct Retentions {
     inherited: BTreeMap<NsId, Seq>,
     /// See [`Row::FloorsSought`].
     pub(super) has_sought_floors: bool,
+    /// The namespaces for whose floors readers wait.
+    overdue: VecDeque<NsId>,
+    /// Whether a look is out, and before when the round takes no further step.
+    is_looking: bool,
+    paused_until: Duration,
     /// Where the round goes on, if one is under way, and when that or the next was due.
     from: Option<NsId>,
     due: Duration,
@@ -177,7 +182,17 @@ impl Retentions {
         one.into_iter().filter(|one| one.whole_at <= epoch).for_each(|one| one.rests_until = time);
     }
 
-    /// The next few namespaces of a round that may have something to drop, if a round is due.
+    /// Has the namespace looked at ahead of the round. False if it has no retention.
+    pub fn hurry(&mut self, ns: NsId) -> bool {
+        let has_one = self.enforced.contains_key(&ns);
+        if has_one && self.overdue.len() < PASSED_PER_CHORE && !self.overdue.contains(&ns) {
+            self.overdue.push_back(ns);
+        }
+        has_one
+    }
+
+    /// The next few namespaces of a round that may have something to drop, if a round is due, after any for which readers wait.
+    /// No more are given until [`Retentions::looked`].
     /// `time_of` gives a namespace's time, if this node leads it.
     pub fn take_due(
         &mut self,
@@ -186,6 +201,15 @@ impl Retentions {
         mut time_of: impl FnMut(NsId) -> Option<Time>,
     ) -> Option<Vec<(NsId, Retention, Time)>> {
         self.deadline().filter(|due| *due <= now)?;
+        self.is_looking = true;
+        let mut some = Vec::new();
+        for ns in self.overdue.drain(..self.overdue.len().min(RETAINED_PER_CHORE)) {
+            let one = self.enforced.get(&ns).filter(|_| !self.inherited.contains_key(&ns));
+            some.extend(one.and_then(|one| Some((ns, one.retention, time_of(ns)?))));
+        }
+        if now < self.due.max(self.paused_until) {
+            return Some(some);
+        }
         if self.from.is_none() {
             self.due = now;
         }
@@ -195,21 +219,23 @@ impl Retentions {
                 time_of(*ns).filter(|time| one.rests_until <= *time && !self.inherited.contains_key(ns))?;
             Some((*ns, one.retention, time))
         };
-        let some = rest.by_ref().take(PASSED_PER_CHORE).filter_map(due).take(RETAINED_PER_CHORE).collect();
+        some.extend(rest.by_ref().take(PASSED_PER_CHORE).filter_map(due).take(RETAINED_PER_CHORE));
         self.from = rest.next().map(|(ns, _)| *ns);
         if self.from.is_none() {
-            // However long a round takes, the other chores get a part of the time.
+            // However long a round takes, other reads get a part of the time.
             self.due = (self.due + every).max(now + every / 5);
         }
         Some(some)
     }
 
-    pub fn is_in_a_round(&self) -> bool {
-        self.from.is_some()
+    /// A look has ended. The round is not to go on before `pause_until`.
+    pub fn looked(&mut self, pause_until: Duration) {
+        (self.is_looking, self.paused_until) = (false, self.paused_until.max(pause_until));
     }
 
     pub fn deadline(&self) -> Option<Duration> {
-        (!self.enforced.is_empty()).then_some(self.due)
+        let due = if self.overdue.is_empty() { self.due.max(self.paused_until) } else { Duration::ZERO };
+        (!self.enforced.is_empty() && !self.is_looking).then_some(due)
     }
 
     /// The entries up to `last` were gone at the source. Unless a retention was in force, a later entry must explain it.
