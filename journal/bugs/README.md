@@ -42,6 +42,7 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [`app grant` said "saved" of a grant that had fallen](app-grant-says-saved-after-fall.md) | `app-grant-says-saved-after-fall` |
 | [Entries that had aged out were served for up to 47 s](busy-retentions-run-late.md) | `busy-retentions-run-late` |
 | [Readers that caught up together took gigabytes](catching-up-readers-fill-memory.md) | `catching-up-readers-fill-memory` |
+| [Dropped payloads stayed on the disks](dropped-payloads-stay.md) | `dropped-payloads-stay` |
 | [A returning member's backlog overflowed its link](backlog-breaks-link.md) | `backlog-breaks-link` |
 | [Backups that had no mark were taken for originals](backup-before-first-start-forks.md) | `backup-before-first-start-forks` |
 | [A parent was copied onto a lost child's entries when its offer was too long to list the children](bare-offer-spares-a-lost-child.md) |  |

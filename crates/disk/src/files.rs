@@ -154,6 +154,16 @@ impl Files for Folder {
         self.change(segment, |open| open.write(offset.into(), bytes))
     }
 
+    fn erase(&self, segment: Segment, stretches: &[(u32, u32)]) -> Result<()> {
+        let zeros = vec![0; stretches.iter().map(|(start, end)| end - start).max().unwrap_or(0) as usize];
+        self.change(segment, |open| {
+            for (start, end) in stretches {
+                open.file.write_all_at(&zeros[..(end - start) as usize], (*start).into())?;
+            }
+            open.file.sync_data()
+        })
+    }
+
     fn read(&self, segment: Segment, offset: u32, len: u32) -> Result<Option<Bytes>> {
         match unless_missing(self.segment(segment)) {
             Ok(Some(open)) => open.read(offset.into(), len as usize).map_err(read_at(&open.path)),

@@ -13,6 +13,7 @@
 //! are freed, so each step does little of either.
 
 use crate::disk::spare_bytes;
+use crate::erasure::{self, Pass, Unerased};
 use crate::rows::{self, Budget, Key, Step, go_on_if};
 use crate::walk::{self, OtherRows};
 use crate::{Disk, Pos, Result, Segment, StoreError, View, removal};
@@ -28,6 +29,8 @@ const FREE_BYTES_PER_FREED: u64 = 8;
 const SPARSE_SHARE: u64 = 2;
 /// or this share, while the disk is short of room.
 const SPARSE_SHARE_WHEN_SHORT: u64 = 8;
+/// A segment counts as at least this share of a full one, so that those which were ended early do not pile up.
+const LEAST_SHARE: u32 = 16;
 /// After this many steps that carry out removals, one goes to giving back their space.
 const SWEEPS_IN_A_ROW: u32 = 8;
 /// Empty segments that one survey takes on.
@@ -101,6 +104,13 @@ pub struct Cleaner {
     pub wanted_bytes: u64,
     /// Whether trims leave [`crate::refunds`].
     pub notes_refunds: bool,
+    /// Set it to have all that has been dropped so far overwritten, by the steps that follow.
+    pub wants_erasure: bool,
+    /// What waited to be overwritten after the last step.
+    pub unerased: Unerased,
+    pass: Option<Pass>,
+    /// Whether the last step was the pass's, which takes turns with the other work.
+    has_erased: bool,
     /// Whether to look for empty segments before the walk goes on.
     is_survey_due: bool,
     sweeps: u32,
@@ -130,6 +140,30 @@ impl Cleaner {
     /// It leaves alone all from `pinned` on, and all that [`crate::open`] would replay. Every
     /// extent of a later update must lie there.
     pub fn step(&mut self, disk: &Disk, pinned: Pos) -> Result<bool> {
+        self.has_erased = self.is_erasing() && !self.has_erased;
+        let more =
+            if self.has_erased { self.erase(disk, pinned).map(|()| true) } else { self.free(disk, pinned) }?;
+        self.unerased = erasure::unerased(disk, pinned)?;
+        Ok(more || self.is_erasing())
+    }
+
+    pub fn is_erasing(&self) -> bool {
+        self.wants_erasure || self.pass.is_some()
+    }
+
+    fn erase(&mut self, disk: &Disk, pinned: Pos) -> Result<()> {
+        if std::mem::take(&mut self.wants_erasure) {
+            self.pass = Some(Pass::begin(disk, pinned)?);
+        }
+        if let Some(pass) = &mut self.pass
+            && !pass.step(disk)?
+        {
+            self.pass = None;
+        }
+        Ok(())
+    }
+
+    fn free(&mut self, disk: &Disk, pinned: Pos) -> Result<bool> {
         if let Some((segment, len)) = self.empty.pop() {
             let freed_bytes = BLOCK_BYTES.max(disk.files.segment_bytes() / STEPS_PER_REMOVAL);
             if len > freed_bytes {
@@ -173,7 +207,7 @@ impl Cleaner {
         let (disk, free_bytes) = (step.disk, step.disk.files.free_bytes()?);
         let mut segments = segments(disk, &*step.view)?;
         let live_bytes: u64 = segments.iter().map(|usage| usage.live_bytes).sum();
-        let kept = pinned.min(step.state.replay_from).segment()..Segment::FIRST_ANNEX;
+        let kept = erasure::kept(&step, pinned);
         let annex_end = step.state.annex_end;
         let share = if free_bytes < self.wanted_bytes { SPARSE_SHARE_WHEN_SHORT } else { SPARSE_SHARE };
         let in_use = segments.iter().filter(|usage| usage.live_bytes > 0).map(|usage| usage.segment);
@@ -182,6 +216,8 @@ impl Cleaner {
         segments.retain_mut(|usage| {
             if let Some(end) = annex_end.filter(|end| end.segment() == usage.segment) {
                 usage.bytes = end.offset().into();
+            } else if usage.live_bytes > 0 {
+                usage.bytes = usage.bytes.max((disk.files.segment_bytes() / LEAST_SHARE).into());
             }
             !kept.contains(&usage.segment) && share * usage.live_bytes <= (share - 1) * usage.bytes
         });
@@ -189,6 +225,7 @@ impl Cleaner {
         let empty = segments.iter().filter(|usage| usage.live_bytes == 0).take(REMOVALS_PER_SURVEY);
         let empty: Vec<_> = empty.map(|usage| (usage.segment, usage.bytes as u32)).collect();
         let mut going: BTreeSet<Segment> = empty.iter().map(|(segment, _)| *segment).collect();
+        going.iter().try_for_each(|segment| erasure::forget(&mut step, *segment))?;
         if empty.is_empty() {
             if is_walking {
                 return Ok(true);

@@ -27,6 +27,13 @@ pub trait Files: Send + Sync {
     /// A crash may tear these bytes in any way, but no others.
     fn write(&self, segment: Segment, offset: u32, bytes: &[u8]) -> Result<()>;
 
+    /// Writes zeros from each start to each end, all of which are within the segment.
+    fn erase(&self, segment: Segment, stretches: &[(u32, u32)]) -> Result<()> {
+        stretches
+            .iter()
+            .try_for_each(|(start, end)| self.write(segment, *start, &vec![0; (end - start) as usize]))
+    }
+
     /// Exactly `len` bytes, or None if the segment is missing or too short.
     fn read(&self, segment: Segment, offset: u32, len: u32) -> Result<Option<Bytes>>;
 

@@ -15,6 +15,8 @@ pub struct Journal {
     header: Header,
     end: Pos,
     segment_bytes: u32,
+    /// Whether the next record begins a new segment, however short this one is.
+    is_segment_ended: bool,
     waiting: Vec<Part>,
 }
 
@@ -44,6 +46,7 @@ impl Journal {
             header,
             end: header.end(),
             segment_bytes: segment_bytes.min(SEGMENT_BYTES),
+            is_segment_ended: false,
             waiting: Vec::new(),
         }
     }
@@ -53,7 +56,9 @@ impl Journal {
     pub fn append(&mut self, head: &[u8], body: Bytes) -> Pos {
         assert!(head.len() + body.len() <= RECORD_BYTES, "a record fits a segment");
         let len = Frame::BYTES + (head.len() + body.len()) as u32;
-        let is_new_segment = self.end.offset() + len >= self.segment_bytes && self.end != self.header.end();
+        let is_full =
+            std::mem::take(&mut self.is_segment_ended) || self.end.offset() + len >= self.segment_bytes;
+        let is_new_segment = is_full && self.end != self.header.end();
         if is_new_segment {
             self.header =
                 Header { segment: self.header.segment.next(), previous_end: self.end, ..self.header };
@@ -70,6 +75,11 @@ impl Journal {
         part.heads.extend(head);
         part.records.push((head.len(), body));
         from.plus(Frame::BYTES)
+    }
+
+    /// Has the next record begin a new segment.
+    pub fn end_segment(&mut self) {
+        self.is_segment_ended = true;
     }
 
     /// The place after everything appended so far.

@@ -2,7 +2,7 @@
 //!
 //! The [`Journal`] takes records and hands out a [`Flush`]. Once entries are flushed and committed,
 //! an [`Update`] files their places in the index. [`open`] returns what the index knows and the
-//! records that came after it. The [`Cleaner`] gives back the space of what was removed, and the
+//! records that came after it. The [`Cleaner`] gives back the space of what was removed or overwrites it, and the
 //! [`Scrubber`] looks for damage in what nobody reads.
 //!
 //! All I/O goes through [`Disk`], and every function that takes one blocks. Flushes run one at a
@@ -16,6 +16,7 @@
 mod annex;
 mod cleaner;
 mod disk;
+mod erasure;
 mod error;
 mod extent;
 mod filter;
@@ -44,6 +45,7 @@ mod walk;
 
 pub use cleaner::{Cleaner, SegmentUsage, Usage, usage};
 pub use disk::{Changes, Disk, Files, Index, Uptime, View, Visit};
+pub use erasure::{Stray, Unerased};
 pub use error::StoreError;
 pub use extent::Extent;
 pub use heads::{certified_head, uncovered};

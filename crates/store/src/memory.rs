@@ -191,6 +191,11 @@ impl Memory {
         self.host().used_bytes(self.folder.clone())
     }
 
+    /// Whether any file of the journal or the index has these bytes.
+    pub fn holds(&self, bytes: &[u8]) -> bool {
+        self.host().data.segments.values().any(|file| file.windows(bytes.len()).any(|part| part == bytes))
+    }
+
     pub fn row_count(&self) -> usize {
         let mut count = 0;
         let mut visit = |_: &[u8], _: &[u8]| {

@@ -107,6 +107,12 @@ pub fn open_with(
         disk.files.remove_note(&Flushed::name(disk_id))?;
     }
     tail.settle(disk)?;
+    // Entries that a lost step moved to the annex would stay there, unknown to the index, after they are dropped.
+    if let Some(end) = state.annex_end
+        && disk.files.read(end.segment(), end.offset(), 1)?.is_some()
+    {
+        disk.files.truncate(end.segment(), end.offset())?;
+    }
     step.commit(true)?;
     let segment = tail.header.segment.next();
     let header = Header { disk: disk_id, start, opening: entropy, segment, previous_end: tail.end };

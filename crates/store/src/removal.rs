@@ -236,8 +236,7 @@ fn trim_list(step: &mut Step, extents: &mut Vec<Extent>, size: Seq) -> Result<u6
     }
     if let Some(extent) = extents.first_mut().filter(|extent| extent.first <= size) {
         let rest = extent.starting_at(step.disk, size + 1)?;
-        step.release(extent);
-        step.hold(&rest);
+        step.release(&Extent { len: extent.len - rest.len, ..*extent });
         freed += u64::from(extent.len - rest.len);
         *extent = rest;
     }

@@ -5,12 +5,14 @@
 //! rows can be swept away later.
 
 use crate::annex::Annex;
+use crate::erasure::{self, Stretch};
 use crate::note::{Note, Synced};
 use crate::{Changes, Disk, Extent, Pos, Result, Segment, StoreError, View};
 use borsh::{BorshDeserialize, BorshSerialize};
 use keelway_format::{DiskId, NsId, decode, encode_into};
 use std::collections::BTreeMap;
 use std::ops::ControlFlow::{self, Continue};
+use std::ops::Range;
 use std::sync::Arc;
 
 /// No disk gets this far, and adding to a count up to here cannot overflow.
@@ -83,6 +85,11 @@ impl Key {
     /// A forgotten namespace's shelf, which the cleaner has yet to empty.
     pub fn junk(shelf: Shelf) -> Self {
         Self::table(b'e').number(shelf.0)
+    }
+
+    /// With a step's number after it: the stretches of the segment that this step let go of, until they are overwritten.
+    pub fn dropped(segment: Segment) -> Self {
+        Self::table(b'k').number(segment.0)
     }
 
     /// The bytes that trims have freed of this key's namespaces, and that the caller has not taken.
@@ -235,6 +242,7 @@ pub(crate) struct Step<'a> {
     /// Where each row is encoded, so that its own buffer is no longer than it.
     row: Vec<u8>,
     live_change: BTreeMap<Segment, i64>,
+    dropped: BTreeMap<Segment, Vec<Stretch>>,
     annex: Annex,
     annex_from: Option<Pos>,
 }
@@ -251,8 +259,8 @@ impl<'a> Step<'a> {
     }
 
     pub fn new(disk: &'a Disk, view: Arc<dyn View + 'a>, state: State) -> Self {
-        let (changes, row, live_change, annex) = Default::default();
-        Self { disk, view, annex_from: state.annex_end, state, changes, row, live_change, annex }
+        let (changes, row, live_change, dropped, annex) = Default::default();
+        Self { disk, view, annex_from: state.annex_end, state, changes, row, live_change, dropped, annex }
     }
 
     pub fn put(&mut self, key: Key, value: &(impl BorshSerialize + ?Sized)) {
@@ -275,8 +283,18 @@ impl<'a> Step<'a> {
         *self.live_change.entry(extent.at.segment()).or_default() += i64::from(extent.len);
     }
 
+    /// Counts the extent's bytes as unused, and has them overwritten.
     pub fn release(&mut self, extent: &Extent) {
         *self.live_change.entry(extent.at.segment()).or_default() -= i64::from(extent.len);
+        self.erase(extent.at..extent.end());
+    }
+
+    /// Lists bytes of one segment that nothing points to, to be overwritten.
+    pub fn erase(&mut self, Range { start, end }: Range<Pos>) {
+        if start < end {
+            let stretch = (start.offset(), start.offset() + (end.0 - start.0) as u32);
+            self.dropped.entry(start.segment()).or_default().push(stretch);
+        }
     }
 
     /// Gives the extent a place in the annex for its `bytes`, and holds it.
@@ -301,6 +319,9 @@ impl<'a> Step<'a> {
             }
         }
         self.state.step += 1;
+        for (segment, stretches) in std::mem::take(&mut self.dropped) {
+            self.put(Key::dropped(segment).number(self.state.step), &erasure::joined(stretches));
+        }
         self.put(Key::state(), &self.state.clone());
         drop(self.view);
         self.annex.write(self.disk, self.annex_from)?;

@@ -6,7 +6,9 @@
 use crate::page::{TileKey, tile_key};
 use crate::rows::{self, Key, Kind, Shelf, Step};
 use crate::summary::Summary;
-use crate::{Disk, Extent, Pos, Remains, Removal, Result, StoreError, TILE_LEVEL, heads, ids, removal};
+use crate::{
+    Disk, Extent, Pos, Remains, Removal, Result, StoreError, Stray, TILE_LEVEL, heads, ids, removal,
+};
 use keelway_format::{
     Certified, Entry, Frontier, Hash, Head, IdKey, NsId, Seen, Seq, Subtree, decode, leaf_hash,
 };
@@ -47,6 +49,7 @@ pub struct Update {
     pub heads: Vec<Certified<Head>>,
     /// These take effect before the growths.
     pub removals: Vec<Removal>,
+    pub strays: Vec<Stray>,
     /// The caller's own rows, to put or with None to delete. The last for a key counts.
     pub meta: Vec<(Vec<u8>, Option<Vec<u8>>)>,
     /// The first record that [`crate::open`] must return from now on.
@@ -70,6 +73,9 @@ impl Update {
         }
         for remains in self.remains {
             news.entry(remains.ns).or_default().1.push(remains);
+        }
+        for stray in self.strays {
+            stray.list(&mut step, news.get(&stray.ns).map_or(&[], |(growths, _)| growths))?;
         }
         let keys: Vec<Key> = news.keys().map(|ns| Key::summary(*ns)).collect();
         let mut rows = rows::get_many(&*step.view, &keys)?;

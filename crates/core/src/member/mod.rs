@@ -3,6 +3,7 @@
 pub(crate) mod admission;
 pub(crate) mod approval;
 pub(crate) mod backlog;
+pub(crate) mod bodies;
 pub(crate) mod candidate;
 pub(crate) mod clocks;
 pub(crate) mod committees;

@@ -3,6 +3,7 @@
 //! Nothing is applied here. Each replica comes back with an unchecked tail, and takes it through the
 //! same pipeline as entries from a leader.
 
+use super::bodies::Bodies;
 use crate::admission::Standing;
 use crate::record::{Checkpoint, Origin, Record, Row, Step};
 use crate::replica::Saved;
@@ -25,6 +26,7 @@ pub(crate) struct Recovered {
     pub decrees: crate::restore::decrees::Decrees,
     pub scrubber: keelway_store::Scrubber,
     pub apps: Vec<(PublicKey, Standing)>,
+    pub bodies: Bodies,
     /// The pieces so far of a long record.
     pieces: Vec<u8>,
 }
@@ -106,7 +108,13 @@ impl Recovered {
     /// `is_listed` says that a checkpoint names the record.
     fn replay(&mut self, at: Pos, bytes: Bytes, epoch: u64, is_listed: bool) -> Result<(), StoreError> {
         let mut rest = &bytes[..];
-        let (committee, step) = match Record::deserialize(&mut rest).map_err(damaged)? {
+        let record = Record::deserialize(&mut rest).map_err(damaged)?;
+        let head = bytes.len() - rest.len();
+        let placed = Placed { record: at, body: Pos(at.0 + head as u64) };
+        if !matches!(record, Record::Piece { .. }) {
+            self.bodies.add(placed.body, bytes.slice(head..));
+        }
+        let (committee, step) = match record {
             Record::Replica(committee, step) => (committee, step),
             Record::Copy(committee, step) if is_listed => (committee, step),
             Record::Needs { epoch: needed } if needed > epoch => {
@@ -152,8 +160,6 @@ impl Recovered {
                 if !cut(saved, index)? {
                     return Err(damaged("entries are missing"));
                 }
-                let head = bytes.len() - rest.len();
-                let placed = Placed { record: at, body: Pos(at.0 + head as u64) };
                 saved.tail.push((Entry { term, config, data: bytes.slice(head..) }, placed));
             }
             Step::Restore(origin) => {

@@ -4,6 +4,7 @@
 //! An update changes the index in memory. Every so often one also begins a checkpoint, which is written
 //! in short steps between the updates. A restart replays the journal from the last checkpoint.
 
+use super::bodies::Bodies;
 use crate::Tuning;
 use crate::host::Outbox;
 use crate::job::Work;
@@ -12,7 +13,8 @@ use crate::record::{Record, Row, Step};
 use borsh::BorshSerialize;
 use bytes::Bytes;
 use keelway_format::{NsId, Seq, Time, encode};
-use keelway_store::{Growth, Journal, Pos, Remains, Removal, Update};
+use keelway_store::{Growth, Journal, Pos, Remains, Removal, Segment, Update};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 /// An update this large goes out at once, so that none takes long.
@@ -48,6 +50,11 @@ struct Updating {
 pub(crate) struct Storage {
     journal: Journal,
     pub flushed: Pos,
+    bodies: Bodies,
+    /// The epoch of an update that listed stray entries, until the cleaner is told of it.
+    pub has_strays_at: Option<u64>,
+    /// No entry that waits to be applied is to stay before this segment.
+    pub left_behind: Segment,
     flushing_since: Option<Duration>,
     /// Of the records past `flushed`, and of those that the flush that is out holds.
     unflushed_bytes: usize,
@@ -84,10 +91,13 @@ pub(crate) struct Storage {
 }
 
 impl Storage {
-    pub fn new(journal: Journal, epoch: u64) -> Self {
+    pub fn new(journal: Journal, epoch: u64, bodies: Bodies) -> Self {
         Self {
             flushed: journal.end(),
             journal,
+            bodies,
+            has_strays_at: None,
+            left_behind: Segment(0),
             flushing_since: None,
             unflushed_bytes: 0,
             flushing_bytes: 0,
@@ -125,8 +135,12 @@ impl Storage {
             return self.append_in_pieces(head.into());
         }
         self.unflushed_bytes += head.len() + body.len();
-        let record = self.journal.append(&head, body);
-        Placed { record, body: Pos(record.0 + head.len() as u64) }
+        let at = self.journal.append(&head, body.clone());
+        let placed = Placed { record: at, body: Pos(at.0 + head.len() as u64) };
+        if !matches!(record, Record::Piece { .. }) {
+            self.bodies.add(placed.body, body);
+        }
+        placed
     }
 
     fn append_in_pieces(&mut self, mut rest: Bytes) -> Placed {
@@ -143,11 +157,24 @@ impl Storage {
         self.journal.end()
     }
 
+    /// Begins a new segment.
+    pub fn end_segment(&mut self) {
+        self.journal.end_segment();
+        self.append(&Record::Needs { epoch: self.synced }, Bytes::new());
+    }
+
+    /// Returns the epoch from which a start would read nothing before the present segment.
+    pub fn leave_old_segments(&mut self) -> u64 {
+        self.left_behind = self.end().segment();
+        self.sync()
+    }
+
     /// Indexes committed entries. Their extent is relative to `batch`, which stands at `at`.
     pub fn grow(&mut self, mut growth: Growth, batch: &[u8], at: Pos) {
         let extent = &mut growth.extent;
         extent.crc = crc32fast::hash(&batch[extent.at.0 as usize..][..extent.len as usize]);
         extent.at.0 += at.0;
+        self.bodies.note_filed(extent);
         let is_another = self.next.growths.last().is_some_and(|last| last.ns != growth.ns);
         self.next_entries += extent.count as usize + usize::from(is_another) * ENTRIES_PER_NAMESPACE;
         self.next.growths.push(growth);
@@ -245,11 +272,13 @@ impl Storage {
         self.deadline(tuning).is_some_and(|due| (self.dirty && (self.hurried || large)) || due <= now)
     }
 
-    /// `pinned` is the first record that some replica has yet to apply.
-    pub fn seal(&mut self, now: Duration, pinned: Option<Pos>) {
+    /// `pinned` is the first record that some replica has yet to apply, and `unapplied` has the bodies of all such.
+    pub fn seal(&mut self, now: Duration, pinned: Option<Pos>, unapplied: &BTreeSet<Pos>) {
         let epoch = self.next.epoch;
         let mut update = std::mem::replace(&mut self.next, empty_update(epoch + 1));
         update.replay_from = self.end();
+        update.strays = self.bodies.take_strays(unapplied);
+        self.has_strays_at = (!update.strays.is_empty()).then_some(epoch).or(self.has_strays_at);
         let due = *self.checkpoint_at.get_or_insert(now + CHECKPOINT_AFTER);
         if update.sync || due <= now || self.end().0 - self.checkpointed.0 >= CHECKPOINT_BYTES {
             (update.checkpoint, self.checkpointed, self.checkpoint_at) = (true, self.end(), None);

@@ -337,10 +337,11 @@ impl Node {
         let Self { host, edge, intake, committees, .. } = self;
         let now = host.now.elapsed;
         if host.storage.is_update_due(now, &host.tuning) {
-            committees.visit(|replica| replica.pins_too_much(host.storage.end()));
+            committees.visit(|replica| replica.pins_too_much(&host.storage));
             committees.checkpoint(host);
             host.apps.checkpoint(&mut host.storage);
-            host.storage.seal(now, committees.iter().filter_map(Replica::pinned).min());
+            let unapplied = committees.iter().flat_map(Replica::unapplied_bodies).collect();
+            host.storage.seal(now, committees.iter().filter_map(Replica::pinned).min(), &unapplied);
         }
         host.storage.dispatch(now, &mut host.out);
         host.control.meter.intake_is_behind =

@@ -82,7 +82,7 @@ impl Node {
                 leaps: Default::default(),
                 is_inquiring: rule("core.rebooted_members_inquire"),
             },
-            storage: Storage::new(opened.journal, opened.epoch),
+            storage: Storage::new(opened.journal, opened.epoch, recovered.bodies),
             spaces: Default::default(),
             reads: Default::default(),
             catch_up: Default::default(),

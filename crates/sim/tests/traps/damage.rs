@@ -120,7 +120,7 @@ fn a_node_that_never_runs_for_a_whole_round_still_scrubs_everything() {
 
 #[test]
 fn a_kill_undoes_only_the_last_seconds_of_a_long_cleaning() {
-    needs("core.cleaning_is_checkpointed", "the work stands", || {
+    let script = || {
         let mut plan = plan();
         (plan.segment_bytes, plan.tuning.chore_gap) = (64 << 10, ms(2_000));
         let mut stage = Stage::with(plan)?;
@@ -146,5 +146,9 @@ fn a_kill_undoes_only_the_last_seconds_of_a_long_cleaning() {
         stage.kill(C);
         stage.hosts[C].memory.crash();
         expect(live_bytes() <= earlier, "the work stands")
+    };
+    // A pass of erasure makes a checkpoint of its own, and takes every other step.
+    needs("core.cleaning_is_checkpointed", "the work stands", || {
+        keelway_marks::without_rule("core.dropped_bytes_are_erased", script)
     });
 }

@@ -21,6 +21,7 @@ mod damage;
 mod decrees;
 mod early_stamps;
 mod elections;
+mod erasure;
 mod false_floors;
 mod floods;
 mod floors;

@@ -170,3 +170,69 @@ fn a_false_count_of_bytes_in_use_does_not_start_walk_after_walk() {
     clean(&disk);
     store.check();
 }
+
+impl Store {
+    /// Leaves the last segment behind, and runs a whole pass of erasure.
+    fn erase(&mut self) {
+        self.journal.end_segment();
+        self.mix(1, 0);
+        let mut cleaner = Cleaner::default();
+        while self.step(&mut cleaner).unwrap() {}
+        assert_eq!(cleaner.unerased, Unerased::Old);
+        cleaner.wants_erasure = true;
+        while self.step(&mut cleaner).unwrap() {}
+        assert_eq!(cleaner.unerased, Unerased::Nothing);
+    }
+
+    /// Whether the disk has this entry of the scratch namespace.
+    fn holds(&self, seq: usize) -> bool {
+        self.memory.holds(&keelway_format::encode(&self.scratch.entries[seq - 1].write))
+    }
+}
+
+#[test]
+fn what_is_trimmed_is_overwritten_where_it_lies_and_nothing_is_moved() {
+    let mut store = Store::new();
+    store.mix(20, 1);
+    let growths = vec![store.scratch.grow(&mut store.journal, 10, 300)];
+    store.update(Update { growths, ..Update::default() });
+    store.scratch.floor = 26;
+    let removals = vec![Removal::Trim { ns: store.scratch.ns, floor: 26 }];
+    store.update(Update { removals, ..Update::default() });
+    store.erase();
+    // The index keeps policy entries, which are every eleventh.
+    assert!((1..=30).filter(|seq| seq % 11 != 1).all(|seq| store.holds(seq) == (seq >= 26)));
+    assert!(!keelway_marks::take_marks().contains("store.extents_moved"));
+    store.scratch.check(&store.memory.disk(), 7);
+    store.check();
+}
+
+#[test]
+fn a_stray_copy_is_overwritten_but_for_the_part_that_the_index_holds() {
+    let run = || {
+        let mut store = Store::new();
+        let filed = store.scratch.grow(&mut store.journal, 3, 300);
+        store.update(Update { growths: vec![filed.clone()], ..Update::default() });
+        let lost = store.scratch.grow(&mut store.journal, 3, 300).extent;
+        let len = (lost.at.0 - filed.extent.at.0) as u32 + lost.len;
+        let stray = Stray { ns: filed.ns, extent: Extent { count: 6, len, ..filed.extent } };
+        store.update(Update { strays: vec![stray], ..Update::default() });
+        store.erase();
+        [2, 3, 4, 6].map(|seq| store.holds(seq))
+    };
+    assert_eq!(run(), [true, true, false, false]);
+    assert_eq!(without_rule("store.strays_spare_what_is_held", run), [false; 4]);
+}
+
+#[test]
+fn segments_that_were_ended_early_do_not_pile_up() {
+    let mut store = Store::new();
+    for _ in 0..300 {
+        store.journal.end_segment();
+        let growths = vec![store.kept[0].grow(&mut store.journal, 1, 0)];
+        store.update(Update { growths, ..Update::default() });
+        clean(&store.memory.disk());
+    }
+    assert!(usage(&store.memory.disk()).unwrap().segments.len() < 50);
+    store.kept[0].check(&store.memory.disk(), 7);
+}

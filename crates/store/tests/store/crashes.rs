@@ -131,6 +131,7 @@ impl Node {
                 self.synced_epoch = if sync { epoch } else { self.synced_epoch };
             }
             Op::Clean { steps } => {
+                self.cleaner.wants_erasure |= pick.is_multiple_of(2);
                 for _ in 0..steps {
                     self.cleaner.step(&self.disk, Pos(u64::MAX))?;
                 }
@@ -240,6 +241,7 @@ fn random_work_reaches_the_rare_branches() {
         "segment_removed",
         "start_kept",
         "ids_annexed",
+        "dropped_bytes_erased",
     ] {
         assert!(marks.contains(&*format!("store.{mark}")), "{mark} was not reached");
     }
@@ -247,7 +249,9 @@ fn random_work_reaches_the_rare_branches() {
 
 #[test]
 fn each_rule_of_durability_is_needed() {
-    for rule in ["store.open_flushes_tail", "store.index_synced_before_removal"] {
+    for rule in
+        ["store.open_flushes_tail", "store.index_synced_before_removal", "store.index_synced_before_erasure"]
+    {
         assert!(!without_rule(rule, || holds(500)), "nothing broke without {rule}");
     }
 }

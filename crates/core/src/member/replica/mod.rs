@@ -583,7 +583,7 @@ impl Replica {
     }
 
     pub fn checkpoint(&mut self, host: &mut Host) {
-        if self.pins_too_much(host.storage.end()) {
+        if self.pins_too_much(&host.storage) {
             self.carry_tail(host);
         }
         let checkpoint = Checkpoint {

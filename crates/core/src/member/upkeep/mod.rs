@@ -5,6 +5,7 @@
 //! None is due on an idle node but
 //! retention, where a namespace has asked for it, and a daily scrub.
 
+mod erasure;
 pub(crate) mod grounds;
 mod inherited;
 mod retention;
@@ -132,6 +133,7 @@ pub(crate) struct Upkeep {
     /// Old uses of invitations that a policy lacks, with the epoch at which the index holds their entries.
     pub mends: BTreeMap<NsId, (u64, Vec<Entry>)>,
     cleaner: Cleaner,
+    erasure: erasure::Erasure,
     /// The epochs that give the cleaner something to do.
     clean_after: BTreeSet<u64>,
     cleaned_at: Pos,
@@ -291,7 +293,13 @@ pub(crate) fn dispatch(committees: &mut Committees, host: &mut Host) {
     if host.upkeep.busy || host.upkeep.resume_at.is_some_and(|at| now < at) {
         return;
     }
-    host.upkeep.resume_at = None;
+    let Host { upkeep, storage, tuning, .. } = host;
+    upkeep.resume_at = None;
+    upkeep.clean_after.extend(storage.has_strays_at.take());
+    if upkeep.erasure.advance(now, tuning, storage) {
+        upkeep.cleaner.wants_erasure = true;
+        upkeep.clean_after.insert(0);
+    }
     let Some(chore) = (host.clocks.note().map(Chore::Note))
         .or_else(|| measure(host))
         .or_else(|| strays::seek(committees, host))
@@ -312,7 +320,10 @@ pub(crate) fn dispatch(committees: &mut Committees, host: &mut Host) {
 pub(crate) fn deadline(host: &Host) -> Option<Duration> {
     let upkeep = &host.upkeep;
     let measure_at = host.is_nearly_full().then_some(upkeep.measured.1 + host.tuning.retain_every);
-    let due = [measure_at, upkeep.seek_at, Some(upkeep.scrub_at)].into_iter().flatten().min();
+    let due = [measure_at, upkeep.erasure.deadline(), upkeep.seek_at, Some(upkeep.scrub_at)]
+        .into_iter()
+        .flatten()
+        .min();
     upkeep.resume_at.or(due).filter(|_| !upkeep.busy).into_iter().chain(upkeep.retention.deadline()).min()
 }
 
@@ -419,6 +430,7 @@ pub(crate) fn finished(finished: Finished, committees: &mut Committees, host: &m
             upkeep.retention.looked(now.elapsed + pause);
         }
         Finished::Cleaned { cleaner, more, free_bytes, needs_tending } => {
+            upkeep.erasure.cleaned(cleaner.unerased, cleaner.is_erasing(), now.elapsed, tuning);
             (upkeep.cleaner, upkeep.cleaned_at) = (cleaner, storage.pinned);
             upkeep.free_bytes = Some(free_bytes);
             apps.expect_refunds();
