@@ -3,6 +3,7 @@
 import subprocess
 import time
 
+import keelway
 import pytest
 
 from rig import ADAPTERS, ALICE, BOB, Connect, Network, crowd, fate
@@ -117,3 +118,16 @@ def test_a_change_that_fails_in_one_part_sets_nothing(network: Network, connect:
     assert fate(client.call("set", ns, settings={"public": True, "close_at": None})) == "refused: closed"
     policy = network.cli("ns", "policy", ns)[0]
     assert [policy[name] for name in ("public", "members", "last_seq")] == [False, None, 3]
+
+
+def test_a_printed_key_is_the_same_key_as_its_digits(network: Network, connect: Connect) -> None:
+    client = connect()
+    ns = client.create()
+    alice, bob = (keelway.print_key(key.public) for key in (ALICE, BOB))
+    assert fate(client.call("grant", ns, keys=[alice, ALICE.public], id="alice")) == 2
+    assert network.cli("grant", ns, alice.upper(), "--id", "alice")[0]["seq"] == 2
+    assert network.cli("read", ns)[1]["keys"] == [ALICE.public]
+    invitation = client.call("invite", ns, guest=bob, expires=(int(time.time()) + 600) * 1000)["text"]
+    assert fate(client.write(ns, b"bid", BOB, invitation=invitation)) == 3
+    assert fate(client.call("revoke", ns, keys=[alice])) == 4
+    assert fate(client.write(ns, b"bid", ALICE)) == "refused: revoked"

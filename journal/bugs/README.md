@@ -25,7 +25,6 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [One backup with the longest log stopped a committee until it was confirmed](longest-copy-waits-for-confirming.md) |  |
 | [Handovers of a lost history erased a restored committee](lost-charter-erases-restored-committee.md) | `lost-charter-erases-restored-committee`, `gateway-keeps-lost-child`, `lost-grandchild-takes-namespaces`, `second-restore-leaps-short` |
 | [A very long invitation of 0.2.0 was read as one of 0.3.0](old-long-invitation.md) | `old-long-invitation`, `old-use-lost-at-upgrade`, `old-use-splits-members`, `old-use-via-0.3.0-stalls`, `old-use-split-by-0.3.0` |
-| [An old secret key or a mistyped key can pass for a public one](wrong-key-passes.md) |  |
 
 ## Fixed
 
@@ -326,3 +325,4 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [One wide doubt about the time stopped retention for as long as a small one lasted](wide-doubt-stops-retention.md) |  |
 | [A member rejected an honest batch after a catch-up](witness-makes-honest-batch-bad.md) | `witness-makes-honest-batch-bad`, `witness-stops-lagging-member` |
 | [A node that started with a wrong clock raised no alert of its own](wrong-clock-pages-others.md) | `wrong-clock-pages-others` |
+| [An old secret key or a mistyped key can pass for a public one](wrong-key-passes.md) |  |

@@ -1,7 +1,7 @@
 # An old secret key or a mistyped key can pass for a public one
 
 Scripts: none
-State: open after a failed attempt
+State: fixed
 
 A model noted this when it built [the test for a real key](../secret-or-public.md). One secret in sixteen from before 0.3.0 passes that test, and so does one mistyped key in sixteen. In a list of over 256 keys half of them passed, since the full test was too slow there.
 
@@ -14,3 +14,5 @@ A new key could be ground to hold a checksum of b bits, and any key one digit aw
 TypeScript still gives lists of over 16 keys only the test for a point, because even decoding a point is slow there.
 
 The test is `a_wrong_key_fares_no_better_in_a_long_list_than_alone`. `no_mistyped_key_passes` is ignored, and shows what is left.
+
+[Keys are now printed with a checksum](../printed-keys.md), and `no_mistyped_printed_key_passes` replaces that test. The limit that is left is that bare digits, which programs pass, still get only the test for a real key.

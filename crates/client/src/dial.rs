@@ -194,6 +194,8 @@ mod tests {
         assert_eq!(uri("ws://[::1]:2/v1/socket").as_deref(), Some("ws://[::1]:2/v1/socket"));
         let key = crate::new_key().public();
         assert_eq!(uri(&format!("https://a:1/#{key}")).as_deref(), Some("wss://a:1/v1/socket"));
+        let printed = NodeUrl::parse(&format!("https://a:1#{}", key.printed()));
+        assert_eq!(printed.ok().and_then(|url| url.key), Some(key));
         let unchecked = format!("http://a#{key}");
         for bad in ["", "a:1", "ftp://a", "http://", "http://a b", "http://a?x=1", "https://a#ab", &unchecked]
         {

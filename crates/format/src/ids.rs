@@ -1,4 +1,4 @@
-//! Hashes, keys and numbers. As text, all the byte strings are hexadecimal.
+//! Hashes, keys and numbers. As text, all the byte strings are hexadecimal. A key also has a [printed form](crate::Printed).
 
 use crate::codec::invalid;
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -22,14 +22,23 @@ impl Time {
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
-#[error("{what} is {digits} hexadecimal digits")]
-pub struct ParseIdError {
-    what: &'static str,
-    digits: usize,
+pub enum ParseIdError {
+    #[error("{what} is {digits} hexadecimal digits")]
+    NotDigits { what: &'static str, digits: usize },
+    #[error("a public key is kw1 and 58 more characters, or 64 hexadecimal digits")]
+    NotKey,
+    #[error("the key fails its checksum, so a character is wrong, missing or extra")]
+    Checksum,
 }
 
 macro_rules! hex_id {
     ($(#[$meta:meta])* $name:ident, $bytes:literal, $what:literal) => {
+        hex_id! {
+            $(#[$meta])* $name, $bytes, otherwise |_| Err(ParseIdError::NotDigits { what: $what, digits: 2 * $bytes })
+        }
+    };
+    // `$other` parses any text that is not the digits.
+    ($(#[$meta:meta])* $name:ident, $bytes:literal, otherwise $other:expr) => {
         $(#[$meta])*
         #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
         pub struct $name(pub [u8; $bytes]);
@@ -49,8 +58,7 @@ macro_rules! hex_id {
         impl FromStr for $name {
             type Err = ParseIdError;
             fn from_str(text: &str) -> Result<Self, ParseIdError> {
-                let error = ParseIdError { what: $what, digits: 2 * $bytes };
-                hex::FromHex::from_hex(text).map(Self).map_err(|_| error)
+                hex::FromHex::from_hex(text).map(Self).or_else(|_| ($other)(text))
             }
         }
 
@@ -85,7 +93,7 @@ hex_id! {
 }
 hex_id! {
     /// An Ed25519 public key. It is encoded after a byte that names the key type.
-    PublicKey, 32, "a public key"
+    PublicKey, 32, otherwise crate::key_text::parse_printed
 }
 
 const ED25519: u8 = 0;

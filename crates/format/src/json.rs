@@ -2,6 +2,7 @@
 //! signed or hashed in this form.
 
 use crate::ids::{PublicKey, Seq};
+use crate::key_text::Printed;
 use crate::page::Entry;
 use crate::policy::{Change, Grants, Owners, Role};
 use crate::setting::Setting;
@@ -147,14 +148,15 @@ impl Action {
     }
 }
 
-/// What the action does, in words. Data is not shown.
+/// What the action does, in words. Data is not shown. With `{:#}`, keys are shortened from their printed form.
 impl fmt::Display for Action {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Data { .. } => f.write_str("write data"),
             Self::Create(first) => {
-                write!(f, "create {:?}, owned by {}", first.name, first.owners)?;
-                first.changes.iter().try_for_each(|change| write!(f, "; {change}"))
+                write!(f, "create {:?}, owned by ", first.name)?;
+                first.owners.fmt(f)?;
+                first.changes.iter().try_for_each(|change| f.write_str("; ").and_then(|()| change.fmt(f)))
             }
             Self::Change(change) => change.fmt(f),
         }
@@ -169,8 +171,15 @@ impl fmt::Display for Keys<'_> {
         const SHOWN: usize = 5;
         match self.0 {
             [first, rest @ ..] if rest.len() < SHOWN => {
-                write!(f, "{first:.8}")?;
-                rest.iter().try_for_each(|key| write!(f, ", {key:.8}"))
+                let is_printed = f.alternate();
+                let short = |key: &PublicKey| {
+                    if is_printed {
+                        format!("{:.1$}", key.printed(), Printed::SHORT_CHARS)
+                    } else {
+                        format!("{key:.8}")
+                    }
+                };
+                f.write_str(&Vec::from_iter([first].into_iter().chain(rest).map(short)).join(", "))
             }
             many => write!(f, "{} keys", many.len()),
         }
@@ -191,10 +200,12 @@ impl fmt::Display for Change {
         match self {
             Self::Grant { keys, .. } | Self::GrantRoles { keys, .. } => {
                 let roles = Vec::from_iter(self.roles().iter().map(|role| role.name()));
-                write!(f, "grant {} to {}", roles.join(" and "), Keys(keys))
+                write!(f, "grant {} to ", roles.join(" and "))?;
+                Keys(keys).fmt(f)
             }
             Self::Revoke { keys, grants } => {
-                write!(f, "revoke {}", Keys(keys))?;
+                f.write_str("revoke ")?;
+                Keys(keys).fmt(f)?;
                 match grants {
                     Grants::Stand => Ok(()),
                     Grants::Fall => f.write_str(", whose grants fall"),
@@ -208,8 +219,8 @@ impl fmt::Display for Change {
             | Self::Set(_) => {
                 f.write_str(&Vec::from_iter(self.settings().iter().map(Setting::to_string)).join("; "))
             }
-            Self::SetOwners(owners) => write!(f, "hand ownership to {owners}"),
-            Self::Recover(owners) => write!(f, "recover ownership for {owners}"),
+            Self::SetOwners(owners) => f.write_str("hand ownership to ").and_then(|()| owners.fmt(f)),
+            Self::Recover(owners) => f.write_str("recover ownership for ").and_then(|()| owners.fmt(f)),
             Self::Resume { era, open: true } => write!(f, "resume in era {era}"),
             Self::Resume { era, open: false } => write!(f, "resume in era {era}, for the owners only"),
             Self::Close => f.write_str("close"),

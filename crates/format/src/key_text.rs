@@ -1,4 +1,7 @@
-//! Keeps secret keys and public keys apart, although both are written as 64 hexadecimal digits.
+//! Public keys as people copy them.
+//!
+//! A key is [`Printed`] with a checksum. Programs pass 64 hexadecimal digits, which have none, and which look like a
+//! secret key's. For those there is only a weaker test.
 //!
 //! A real public key is a point of the curve's prime-order subgroup. One string of 32 bytes in two is a
 //! point, and one in sixteen is in that subgroup. So the test for a real key turns away every secret
@@ -6,8 +9,43 @@
 //!
 //! This is a check on what people hand to a client. Which keys a log accepts is [`PublicKey::is_usable`].
 
-use crate::{PublicKey, SecretKey};
+use crate::{ParseIdError, PublicKey, SecretKey};
+use bech32::{Bech32m, Hrp};
 use curve25519_dalek::edwards::{CompressedEdwardsY, EdwardsPoint};
+use std::fmt;
+
+const PREFIX: Hrp = Hrp::parse_unchecked("kw");
+
+/// A key as it is shown to people: Bech32m (BIP 350), starting with `kw1`. Its checksum catches any four wrong
+/// characters. Whatever parses a [`PublicKey`] takes it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Printed(PublicKey);
+
+impl Printed {
+    /// How every printed key starts.
+    pub const START: &str = "kw1";
+    /// The length of a printed key.
+    pub const CHARS: usize = 61;
+    /// How much of a key is enough to recognise it by.
+    pub const SHORT_CHARS: usize = 11;
+}
+
+impl fmt::Display for Printed {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(&bech32::encode::<Bech32m>(PREFIX, &self.0.0).expect("a key is short enough"))
+    }
+}
+
+/// The case of the letters makes no difference.
+pub(crate) fn parse_printed(text: &str) -> Result<PublicKey, ParseIdError> {
+    let text = text.to_ascii_lowercase();
+    if !text.starts_with(Printed::START) {
+        return Err(ParseIdError::NotKey);
+    }
+    let key = bech32::decode(&text).ok().and_then(|(_, bytes)| Some(PublicKey(bytes.try_into().ok()?)));
+    // The decoder also takes the older checksum, and any padding.
+    key.filter(|key| key.printed().to_string() == text).ok_or(ParseIdError::Checksum)
+}
 
 /// The test for the subgroup costs as much as a signature, and the test for a point a tenth of that.
 /// A longer list than this gets the first only for the sum of each few keys. One wrong key always spoils its sum.
@@ -39,6 +77,11 @@ impl SecretKey {
 }
 
 impl PublicKey {
+    /// The form to show people. `Display` and JSON give the digits.
+    pub fn printed(self) -> Printed {
+        Printed(self)
+    }
+
     /// Finds the first key of a list that nobody can hold.
     pub fn check_real(keys: &[Self]) -> Result<(), NotPublic> {
         let step = if keys.len() > SHORT_LIST_KEYS { KEYS_PER_SUM } else { 1 };
@@ -89,13 +132,29 @@ mod tests {
     }
 
     #[test]
-    #[ignore = "fails: the text of a key has no checksum"]
-    fn no_mistyped_key_passes() {
-        let real = SecretKey::from_seed([1; 32]).public();
-        for bit in 0..256 {
-            let mut mistyped = real;
-            mistyped.0[bit / 8] ^= 1 << (bit % 8);
-            assert!(PublicKey::check_real(&[mistyped]).is_err(), "bit {bit}");
+    fn no_mistyped_printed_key_passes() {
+        let mut rng = ChaCha20Rng::seed_from_u64(4);
+        for _ in 0..4 {
+            let key = SecretKey::from_seed(rng.random()).public();
+            let text = key.printed().to_string();
+            assert_eq!(text.len(), Printed::CHARS);
+            for spelling in [&text, &text.to_uppercase(), &key.to_string()] {
+                assert_eq!(spelling.parse(), Ok(key));
+            }
+            let mut slips = Vec::new();
+            for (before, rest) in (0..text.len()).map(|at| text.split_at(at)) {
+                let (one, after) = rest.split_at(1);
+                slips.extend([format!("{before}{after}"), before.to_owned()]);
+                slips.extend(
+                    after.split_at_checked(1).map(|(next, after)| format!("{before}{next}{one}{after}")),
+                );
+                for other in ('a'..='z').chain('0'..='9') {
+                    slips.extend([format!("{before}{other}{after}"), format!("{before}{one}{other}{after}")]);
+                }
+            }
+            for slip in slips.iter().filter(|slip| **slip != text) {
+                assert!(slip.parse::<PublicKey>().is_err(), "{slip}");
+            }
         }
     }
 

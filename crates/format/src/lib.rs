@@ -39,7 +39,7 @@ pub use decree::{Decree, DecreeProof, Decreed, Era, ProvenDecree, era_of, first_
 pub use directory::{Directory, Handover, Reach};
 pub use ids::{DiskId, Hash, NsId, ParseIdError, PublicKey, Seq, Time};
 pub use invitation::{Expiry, Invitation};
-pub use key_text::NotPublic;
+pub use key_text::{NotPublic, Printed};
 pub use merkle::{Frontier, Subtree, leaf_hash, next_policy_hash, subtrees};
 pub use network::{Charter, Genesis, Member, NetworkSettings, NodeInfo, Operator};
 pub use order::{Order, Predecessor};

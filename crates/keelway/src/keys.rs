@@ -1,12 +1,12 @@
 //! Public keys as people give them, one at a time or in a list.
 //!
-//! A secret key is written like a public one, and a log keeps for ever what it is given. So every key
+//! A secret key is written like a public one's digits, and a log keeps for ever what it is given. So every key
 //! that a command takes comes through here, and no message quotes all of what may be a secret.
 
 use crate::{files, home::Home, home::Label, print, print::Out};
 use anyhow::{Context, Result, bail, ensure};
 use keelway_client::Changes;
-use keelway_format::{NotPublic, PublicKey};
+use keelway_format::{NotPublic, ParseIdError, Printed, PublicKey};
 use std::path::{Path, PathBuf};
 
 const KEY_DIGITS: usize = 64;
@@ -61,9 +61,12 @@ fn key_in(line: &str) -> Result<Option<&str>> {
     ensure!(!key.contains([',', ';', '\t']), "it has several columns: keep only the key");
     // Where a line end is missing, the next line's key runs into the comment. A line that is all comment
     // may hold a key that was struck out on purpose, as a word of its own.
-    let holds_key =
-        |word: &str| word.split(|c: char| !c.is_ascii_hexdigit()).any(|run| run.len() >= KEY_DIGITS);
-    let is_struck_out = |word: &str| key.is_empty() && word.trim_matches('#').len() == KEY_DIGITS;
+    let holds_key = |word: &str| {
+        let printed = word.to_ascii_lowercase().find(Printed::START);
+        printed.is_some_and(|at| word.len() - at >= Printed::CHARS)
+            || word.split(|c: char| !c.is_ascii_hexdigit()).any(|run| run.len() >= KEY_DIGITS)
+    };
+    let is_struck_out = |word: &str| key.is_empty() && word.trim_matches('#').parse::<PublicKey>().is_ok();
     ensure!(
         !comment.split(is_padding).any(|word| holds_key(word) && !is_struck_out(word)),
         "its comment holds a key: put that key on a line of its own, or remove it"
@@ -71,7 +74,7 @@ fn key_in(line: &str) -> Result<Option<&str>> {
     Ok((!key.is_empty()).then_some(key))
 }
 
-/// A public key in hexadecimal, or a local key's name.
+/// A public key in either form, or a local key's name.
 pub fn public_key(home: &Home, text: &str) -> Result<PublicKey> {
     Ok(resolve(home, &[Given(text, None)])?[0])
 }
@@ -91,18 +94,22 @@ fn resolve(home: &Home, given: &[Given]) -> Result<Vec<PublicKey>> {
 }
 
 fn parse(home: &Home, text: &str) -> Result<PublicKey> {
-    let Ok(key) = text.parse::<PublicKey>() else {
+    let parsed = text.parse::<PublicKey>();
+    let Ok(key) = parsed else {
         if let Ok(name) = text.parse::<Label>()
             && home.key_path(&name).exists()
         {
             return Ok(home.key(&name)?.public());
+        }
+        if let Err(error @ ParseIdError::Checksum) = parsed {
+            bail!("{error}: {CURE}");
         }
         let fault = match text.chars().find(|c| !c.is_ascii_hexdigit()) {
             Some(stray) => format!("{stray:?} is not one"),
             None => format!("it has {}", text.len()),
         };
         bail!(
-            "it is neither the name of a local key nor a public key (64 hexadecimal digits; {fault}): {CURE}"
+            "it is neither the name of a local key nor a public key (kw1…, or 64 hexadecimal digits; {fault}): {CURE}"
         );
     };
     ensure!(key.is_usable(), "it is a weak key, for which anybody could sign: make a new one");

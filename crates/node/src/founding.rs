@@ -36,7 +36,7 @@ pub fn found(founders: Founders) -> Result<FirstPolicy> {
         ensure!(keys.insert(key), "node {name} has another node's key: give each node its own");
         ensure!(names.insert(name.to_ascii_lowercase()), "two nodes are named {name}: rename one");
         let known = operators.iter().any(|listed| listed.key == *operator);
-        ensure!(known, "the operator of node {name} is not a founder: list the key {operator}");
+        ensure!(known, "the operator of node {name} is not a founder: list the key {}", operator.printed());
     }
     let committees = lay_out(&nodes[..nodes.len() - seatless], settings.members.into());
     let inviters =

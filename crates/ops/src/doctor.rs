@@ -76,7 +76,7 @@ fn key(config: &Config) -> Result<(PublicKey, String)> {
     let (key, file) = (keyfile::read(&config.key_file)?.public(), config.key_file.display());
     let is_private = config.key_file.metadata()?.permissions().mode() & 0o077 == 0;
     ensure!(is_private, "others can read {file}: run `chmod 600` on it");
-    Ok((key, key.to_string()))
+    Ok((key, key.printed().to_string()))
 }
 
 fn disk(config: &Config) -> Result<((), String)> {

@@ -49,11 +49,11 @@ pub struct Folded {
 /// Why a record does not count.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Ignored {
-    #[error("the key {0} is not an operator's: ask the stewards to run `keelway operator admit`")]
+    #[error("the key {} is not an operator's: ask the stewards to run `keelway operator admit`", .0.printed())]
     NotOperator(PublicKey),
     #[error("the node is not in the roster: add it with `keelway node add`")]
     NoSuchNode,
-    #[error("the node belongs to the operator {0}: sign with that key")]
+    #[error("the node belongs to the operator {}: sign with that key", .0.printed())]
     OtherOperator(PublicKey),
     #[error("the node is retired for good: set up a new one with `keelway node init`")]
     Retired,

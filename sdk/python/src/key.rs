@@ -60,6 +60,12 @@ impl Key {
         py.import("keelway._files")?.call_method1("create_secret", (path, seed)).map(drop)
     }
 
+    /// The public key with a checksum, for people to copy.
+    #[getter]
+    fn printed(&self) -> String {
+        self.0.public().printed().to_string()
+    }
+
     #[getter]
     fn public(&self) -> String {
         self.0.public().to_string()
@@ -81,6 +87,18 @@ impl Key {
     fn __repr__(&self) -> String {
         format!("<keelway.Key {}>", self.public())
     }
+}
+
+/// A public key in either form, as the 64 digits that entries and JSON have.
+#[pyfunction]
+pub fn parse_key(text: &str) -> PyResult<String> {
+    Ok(parse::<PublicKey>(text)?.to_string())
+}
+
+/// A public key in either form, with a checksum, for people to copy.
+#[pyfunction]
+pub fn print_key(text: &str) -> PyResult<String> {
+    Ok(parse::<PublicKey>(text)?.printed().to_string())
 }
 
 /// From seconds since the Unix epoch.

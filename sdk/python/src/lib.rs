@@ -24,7 +24,7 @@ mod _native {
     use crate::{
         client::{Connection, Head, namespace_id},
         exit::has_untold_failure,
-        key::Key,
+        key::{Key, parse_key, print_key},
         outcome::Saved,
         reader::{Entry, Feed, Places},
         session::settle,

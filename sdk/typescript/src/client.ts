@@ -4,6 +4,7 @@ import { settledBy } from "./clock.js";
 import { encode, toBytes } from "./format/codec.js";
 import { toHex } from "./format/hash.js";
 import type { Entry } from "./format/page.js";
+import { parseKey } from "./format/printed.js";
 import { changeFor, type Settings } from "./format/settings.js";
 import { type Action, type Change, FirstPolicy, type Grants, type Invitation } from "./format/types.js";
 import { LIMITS, type NodeInfo, type Role, ROLES } from "./format/types.js";
@@ -366,7 +367,7 @@ export class Client {
     const given = [keys].flat();
     checkPublic(given);
     // Repeats would take room in the policy, and make a revocation count as a flood.
-    const all = [...new Set(given.map((key) => key.toLowerCase()))];
+    const all = [...new Set(given.map(parseKey))];
     const changes = [];
     do changes.push(change(all.splice(0, LIMITS.keysPerChange)));
     while (all.length > 0);

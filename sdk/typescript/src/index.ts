@@ -9,6 +9,7 @@ export {
   type WriteOptions,
 } from "./client.js";
 export type { Entry } from "./format/page.js";
+export { parseKey, printKey } from "./format/printed.js";
 export type { Settings } from "./format/settings.js";
 export type { Change, Decree, Grants, NodeInfo, Owners, Role, Write } from "./format/types.js";
 export type { Signer } from "./format/write.js";

@@ -4,6 +4,7 @@ import { ed25519 } from "@noble/curves/ed25519.js";
 import { bytesToHex, concatBytes, hexToBytes } from "@noble/hashes/utils.js";
 import { base64urlnopad } from "@scure/base";
 import { type Codec, decode, encode } from "./format/codec.js";
+import { digitsOf, parseKey, printKey } from "./format/printed.js";
 import { isPoint, isUsable, message } from "./format/signature.js";
 import { Invitation, Ticket, Token } from "./format/types.js";
 import { invitationDigest, type Signer, tokenDigest } from "./format/write.js";
@@ -21,7 +22,12 @@ export class Key implements Signer {
     readonly secret: CryptoKey,
     publicKey: string,
   ) {
-    this.public = publicKey.toLowerCase();
+    this.public = parseKey(publicKey);
+  }
+
+  /** The public key with a checksum, for people to copy. */
+  get printed(): string {
+    return printKey(this.public);
   }
 
   static async generate(): Promise<Key> {
@@ -56,7 +62,7 @@ export function checkPublic(keys: string[]): void {
   const isReal = (key: string) =>
     isPoint(key) && (keys.length > FULLY_CHECKED_KEYS || ed25519.Point.fromHex(key).isTorsionFree());
   // A key that is misspelt or weak is left to the rules of form.
-  const at = keys.findIndex((key) => /^[0-9a-f]{64}$/i.test(key) && isUsable(key) && !isReal(key));
+  const at = keys.map(digitsOf).findIndex((key) => key !== undefined && isUsable(key) && !isReal(key));
   if (at >= 0) {
     throw new TypeError(
       `key ${at + 1} of ${keys.length} is a secret key or has a wrong digit: give the public key`,

@@ -3,6 +3,7 @@
  * because the named ones may all lie behind a firewall, and the given ones may all have retired.
  */
 
+import { digitsOf } from "./format/printed.js";
 import { backoffMs } from "./pace.js";
 
 /** The most named URLs that are kept. A new one replaces the one at the back of the queue. */
@@ -12,9 +13,10 @@ const URL_BYTES = 2048;
 const VAIN_DIALS = 7;
 
 export function socketUrl(url: string): string | undefined {
-  const [, base, key = ""] = /^((?:http|ws)s?:\/\/[^#?]*)(#[0-9a-f]{64})?$/i.exec(url) ?? [];
-  if (!base || !URL.canParse(base) || (key && !isTls(base))) return undefined;
-  return `${base.replace(/^http/i, "ws").replace(/\/+$/, "")}/v1/socket${key.toLowerCase()}`;
+  const [, base, named] = /^((?:http|ws)s?:\/\/[^#?]*)(?:#(.*))?$/i.exec(url) ?? [];
+  const key = named === undefined ? undefined : digitsOf(named);
+  if (!base || !URL.canParse(base) || (named !== undefined && !(key && isTls(base)))) return undefined;
+  return `${base.replace(/^http/i, "ws").replace(/\/+$/, "")}/v1/socket${key ? `#${key}` : ""}`;
 }
 
 const isTls = (url: string): boolean => /^(https|wss):/i.test(url);

@@ -1,6 +1,8 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
+import { parseKey, printKey } from "../src/format/printed.js";
+import { socketUrl } from "../src/urls.js";
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import { bytes, type Codec, decode, DecodeError, encode, encoded, hash, Input } from "../src/format/codec.js";
@@ -77,6 +79,23 @@ test("keys, namespaces and write IDs", () => {
   for (const { bytes, printed, text, id } of ids.write_ids) {
     assert.deepEqual(parseId(text, id.deadline), roundTrip(types.WriteId, bytes));
     assert.equal(printId(parseId(text, id.deadline)), printed);
+  }
+});
+
+test("keys as they are printed", () => {
+  const { keys, key_texts } = vectors<{
+    keys: Texts<"public" | "printed">[];
+    key_texts: { text: string; key: string | null }[];
+  }>("ids");
+  for (const key of keys)
+    assert.deepEqual([printKey(key.public), parseKey(key.printed)], [key.printed, key.public]);
+  for (const { text, key } of key_texts) {
+    if (key) assert.equal(parseKey(text), key);
+    else assert.throws(() => parseKey(text), TypeError, text);
+    assert.equal(
+      socketUrl(`https://node.example#${text}`),
+      key ? `wss://node.example/v1/socket#${key}` : undefined,
+    );
   }
 });
 

@@ -29,7 +29,8 @@ impl Command {
         };
         for name in names {
             let key = home.key(&name)?.public();
-            let text = if listing { format!("{key}  # {name}") } else { key.to_string() };
+            let text =
+                if listing { format!("{}  # {name}", key.printed()) } else { key.printed().to_string() };
             out.result(
                 &json!({"key": key, "name": name, "file": home.key_path(&name).display().to_string()}),
                 text,

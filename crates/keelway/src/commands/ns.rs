@@ -272,7 +272,7 @@ async fn policy(context: &Context, out: &mut Out, ns: NsId, list_keys: bool) -> 
             let json = json!(holder);
             out.result(
                 &json,
-                format_args!("{key}  # {}", if text.is_empty() { "no rights" } else { &text }),
+                format_args!("{}  # {}", key.printed(), if text.is_empty() { "no rights" } else { &text }),
             )?;
         }
         return Ok(Exit::Done);
@@ -281,6 +281,9 @@ async fn policy(context: &Context, out: &mut Out, ns: NsId, list_keys: bool) -> 
     // A retention raises the floor with no policy entry.
     if policy.deleted_at().is_none() {
         summary["first_seq"] = (context.trimmed(ns).await? + 1).into();
+    }
+    if !out.json {
+        summary["owners"] = policy.owners().keys.iter().map(|key| key.printed().to_string()).collect();
     }
     out.fields(&summary)?;
     Ok(Exit::Done)

@@ -226,7 +226,7 @@ fn show_receipt(out: &mut Out, receipt: Receipt, write: Option<Box<Write>>, era:
         let EntryJson { signer, signers, data, data_b64, kind, .. } = EntryJson::new(&entry);
         // Any set of the owners gets the same number, so the receipt does not show which of them signed the entry.
         let signer = signer.filter(|_| signers.is_empty());
-        let who = signer.map_or("the owners".into(), |key| key.to_string());
+        let who = signer.map_or("the owners".into(), |key| key.printed().to_string());
         let what = entry
             .write
             .payload()

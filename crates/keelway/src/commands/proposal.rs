@@ -73,16 +73,16 @@ impl Proposal {
         }
         out.text(format_args!("In namespace {ns}, until {expires}:"))?;
         for action in self.actions() {
-            out.text(format_args!("  {action}"))?;
+            out.text(format_args!("  {action:#}"))?;
             let granted = match action {
                 Action::Create(first) => first.changes.iter().cloned().map(Action::change).collect(),
                 _ => Vec::new(),
             };
             for key in action.keys().iter().chain(granted.iter().flat_map(Action::keys)) {
-                out.text(format_args!("    {key}"))?;
+                out.text(format_args!("    {}", key.printed()))?;
             }
         }
-        signed_by.iter().try_for_each(|key| out.text(format_args!("Signed by {key}")))?;
+        signed_by.iter().try_for_each(|key| out.text(format_args!("Signed by {}", key.printed())))?;
         Ok(Exit::Done)
     }
 }

@@ -126,8 +126,9 @@ fn print_entry(out: &mut Out, entry: &Entry) -> Result<()> {
     }
     let Entry { seq, time, write } = entry;
     let signer = write.signatures().next().map(|(key, _)| key).unwrap_or_default();
+    let signer = format!("{:.1$}", signer.printed(), keelway_format::Printed::SHORT_CHARS);
     match write.payload() {
-        Some(payload) => out.text(format_args!("{seq}  {time}  {signer:.8}  data    {}", Escaped(payload))),
-        None => out.text(format_args!("{seq}  {time}  {signer:.8}  policy  {}", write.body.action)),
+        Some(payload) => out.text(format_args!("{seq}  {time}  {signer}  data    {}", Escaped(payload))),
+        None => out.text(format_args!("{seq}  {time}  {signer}  policy  {:#}", write.body.action)),
     }
 }

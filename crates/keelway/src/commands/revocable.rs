@@ -32,7 +32,10 @@ impl Ungranted {
         if self.0.len() <= KEYS_SHOWN {
             let public: Vec<_> = self.0.iter().map(|key| SecretKey::from_seed(key.0).public()).collect();
             if let Some(key) = policy.holders().find(|key| public.contains(key)) {
-                bail!("nothing was sent, because that is the secret half of {key}: give this public key");
+                bail!(
+                    "nothing was sent, because that is the secret half of {}: give this public key",
+                    key.printed()
+                );
             }
         }
         if policy.is_open() {
@@ -46,7 +49,8 @@ impl Ungranted {
         if self.is_empty() {
             return Ok(());
         }
-        let mut list: String = self.0.iter().take(KEYS_SHOWN).map(|key| format!("  {key}\n")).collect();
+        let mut list: String =
+            self.0.iter().take(KEYS_SHOWN).map(|key| format!("  {}\n", key.printed())).collect();
         if self.0.len() > KEYS_SHOWN {
             list += &format!("  and {} more\n", self.0.len() - KEYS_SHOWN);
         }

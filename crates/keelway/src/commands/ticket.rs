@@ -44,7 +44,7 @@ impl Command {
             }
             Self::Use { ticket } => {
                 let ticket = keep(context, &ticket).await?;
-                let text = format_args!("{} may create namespaces until {}", ticket.app, ticket.expires);
+                let text = format!("{} may create namespaces until {}", ticket.app.printed(), ticket.expires);
                 out.result(&describe(&ticket), text)?;
             }
         }

@@ -115,7 +115,7 @@ fn the_whole_story() {
     assert_eq!(verify(0, "tombstone")["last_seq"], deleted);
     let won = verify(0, "won");
     assert_eq!((&won["seq"], &won["write"]["data"]), (&winning["seq"], &json!("130")));
-    assert_eq!(won["write"]["signer"], shell.ok("keelway key show alice").as_str());
+    assert_eq!(won["write"]["signer"], shell.json(0, "keelway key show alice")["key"]);
     assert_eq!(verify(0, "lost")["reason"], "closed");
 
     let mut sale = fs::read(shell.path("sale")).unwrap();

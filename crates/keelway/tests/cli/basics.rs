@@ -10,7 +10,7 @@ fn the_first_example_works_as_written() {
     let ns = shell.ok("keelway ns create auction");
     assert_eq!(shell.ok(r#"keelway write auction '{"bid": 100}'"#), "saved at 2");
     assert!(shell.ok("keelway read auction").ends_with(r#"{"bid": 100}"#));
-    let alice = shell.ok("keelway key new alice");
+    let alice = text(&shell.json(0, "keelway key new alice")["key"]);
     assert_eq!(shell.ok("keelway grant auction alice"), "saved at 3");
     assert_eq!(shell.ok(r#"keelway write auction '{"bid": 110}' --key alice"#), "saved at 4");
     assert_eq!(shell.ok("keelway revoke auction alice"), "saved at 5");

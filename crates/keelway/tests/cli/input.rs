@@ -84,7 +84,7 @@ fn a_cursor_resumes_where_the_last_read_ended() {
 #[test]
 fn key_lists_read_the_same_however_they_were_saved() {
     let shell = Shell::offline();
-    let keys = ["a", "b", "c"].map(|name| shell.ok(&format!("keelway key new {name}")));
+    let keys = ["a", "b", "c"].map(|name| text(&shell.json(0, &format!("keelway key new {name}"))["key"]));
     let invite = format!("keelway invite {0} --network {0} --key a --keys-from keys", "ab".repeat(32));
     let [a, b, c] = &keys;
     let windows = format!("\u{feff}{}\r\n\r\n  {b}\t# Bo\r\n\"{c}\",\r\n{a}", a.to_uppercase());
@@ -93,6 +93,7 @@ fn key_lists_read_the_same_however_they_were_saved() {
         format!("{a}\n{b}\nc\n").into_bytes(),
         windows.into_bytes(),
         utf16,
+        shell.ok("keelway key show a; keelway key show b | tr a-z A-Z; keelway key show c").into(),
         shell.ok("keelway key list").into(),
     ] {
         fs::write(shell.path("keys"), file).unwrap();

@@ -10,6 +10,7 @@ mod input;
 mod moves;
 mod output;
 mod pipes;
+mod printed;
 mod proposals;
 mod relay;
 mod released;

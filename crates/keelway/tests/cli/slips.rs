@@ -34,7 +34,11 @@ fn no_command_takes_a_secret_key_for_a_public_one() {
             assert!(said.contains("secret") && !said.contains(&secret), "{command}: {said}");
         }
     }
-    shell.fails(1, "keelway revoke lot --keys-from foreign", &format!("secret half of {}", foreign.public()));
+    shell.fails(
+        1,
+        "keelway revoke lot --keys-from foreign",
+        &format!("secret half of {}", foreign.public().printed()),
+    );
     shell.fails(1, "cp foreign a.key; keelway grant lot --keys-from a.key", "named like a secret key");
     assert_eq!(shell.json(0, "keelway write lot bid --key old")["seq"], 3);
 }
@@ -57,7 +61,7 @@ fn a_revocation_bars_every_key_that_its_list_names_or_sends_nothing() {
     shell.fails(
         1,
         revoke(format!("{a}\n{stranger}\n")),
-        &format!("1 of 2 keys were never granted:\n  {stranger}"),
+        &format!("1 of 2 keys were never granted:\n  {}", stranger.parse::<PublicKey>().unwrap().printed()),
     );
     shell.fails(1, "keelway revoke lot --keys-from list --propose p", "never granted");
     shell.fails(1, "keelway app revoke house --keys-from list", "1 of 2 keys were never granted");

@@ -43,7 +43,7 @@ fn an_app_needs_a_ticket_stays_within_it_and_can_be_blocked() {
     shell.ok(&format!("{}; keelway dev stop; keelway dev --detach", on_every_node("block other")));
     not_yet(&shell, large, "over_quota");
     let apps = shell.json_lines(0, "keelway node apps --config $KEELWAY_HOME/dev/node2/node.toml");
-    assert_eq!(text(&apps[0]["app"]), shell.ok("keelway key show dev").trim());
+    assert_eq!(apps[0]["app"], shell.json(0, "keelway key show dev")["key"]);
     assert_eq!((&apps[0]["namespaces"], &apps[0]["max_bytes"]), (&2.into(), &20_000.into()));
     assert!((12_000..20_000).contains(&apps[0]["bytes"].as_u64().unwrap()), "{apps:?}");
     not_yet(&shell, "keelway ns create c --key other", "blocked");

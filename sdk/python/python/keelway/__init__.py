@@ -27,7 +27,7 @@ from ._errors import (
     Unknown,
     WriteError,
 )
-from ._native import Entry, Head, Key, Saved, namespace_id
+from ._native import Entry, Head, Key, Saved, namespace_id, parse_key, print_key
 from ._streams import AsyncWriter, Pending, Reader, Writer, merge
 
 __all__ = [
@@ -62,4 +62,6 @@ __all__ = [
     "connect_async",
     "merge",
     "namespace_id",
+    "parse_key",
+    "print_key",
 ]

@@ -2,6 +2,7 @@
 
 import { bool, bytes, type Codec, DecodeError, encoded, exactU64, fixed, hash, hex } from "./codec.js";
 import { list, oneOf, option, string, struct, u16, u32, u64, u8, type Value, variants } from "./codec.js";
+import { parseKey } from "./printed.js";
 
 export const LIMITS = {
   payloadBytes: 1 << 20,
@@ -20,7 +21,7 @@ export const NsId = hex(32, "a namespace's ID");
 const keyBytes = hex(32, "a public key");
 export const PublicKey: Codec<string> = {
   read: (input) => (input.choice(1), keyBytes.read(input)),
-  write: (output, key) => output.u8(0).put(keyBytes, key),
+  write: (output, key) => output.u8(0).put(keyBytes, parseKey(key)),
 };
 const DiskId = hex(16, "a disk's ID");
 const Signature = fixed(64);

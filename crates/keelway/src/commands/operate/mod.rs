@@ -93,7 +93,7 @@ impl Operator {
                         .filter(|one| one.standing != keelway_roster::Standing::Retired)
                         .count();
                     let json = serde_json::json!({"key": key, "name": name, "nodes": nodes});
-                    out.result(&json, format_args!("{key}  {nodes:4} nodes  {name}"))?;
+                    out.result(&json, format_args!("{}  {nodes:4} nodes  {name}", key.printed()))?;
                 }
                 return Ok(Exit::Done);
             }

@@ -154,7 +154,11 @@ impl Command {
                     let (size, note) = (ByteSize(app.bytes), if app.blocked { "  blocked" } else { "" });
                     out.result(
                         &app,
-                        format_args!("{}  {:8} namespaces  {size:>10}{note}", app.app, app.namespaces),
+                        format_args!(
+                            "{}  {:8} namespaces  {size:>10}{note}",
+                            app.app.printed(),
+                            app.namespaces
+                        ),
                     )?;
                 }
                 Ok(Exit::Done)
@@ -213,8 +217,9 @@ impl Init {
             file.display(),
             settings.display()
         ));
+        let key = if out.json { card.key.to_string() } else { card.key.printed().to_string() };
         out.fields(
-            &json!({"name": card.name, "key": card.key, "url": card.url, "card": file, "config": settings}),
+            &json!({"name": card.name, "key": key, "url": card.url, "card": file, "config": settings}),
         )?;
         Ok(Exit::Done)
     }

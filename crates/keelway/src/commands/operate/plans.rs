@@ -79,7 +79,7 @@ pub fn describe(plan: &Plan) -> Value {
 
 /// No signature covers the nodes' names, so each comes with its key.
 pub fn show(plan: &Plan, out: &mut Out) -> Result<()> {
-    let node = |key: &PublicKey| format!("{key}  {}", plan.name(key).unwrap_or_default());
+    let node = |key: &PublicKey| format!("{}  {}", key.printed(), plan.name(key).unwrap_or_default());
     out.text(format_args!("Era {} of network {}", plan.decree().era, plan.network()))?;
     for new in &plan.decree().committees {
         let kept = if new.keeps.is_empty() {
@@ -91,7 +91,7 @@ pub fn show(plan: &Plan, out: &mut Out) -> Result<()> {
         new.members.iter().try_for_each(|(member, _)| out.text(format_args!("  {}", node(&member.node))))?;
     }
     plan.decree().lost.iter().try_for_each(|key| out.text(format_args!("Lost: {}", node(key))))?;
-    plan.signers().try_for_each(|key| out.text(format_args!("Signed by {key}")))?;
+    plan.signers().try_for_each(|key| out.text(format_args!("Signed by {}", key.printed())))?;
     out.text(format_args!(
         "It has {} of the {} signatures that it needs",
         plan.signers().count(),

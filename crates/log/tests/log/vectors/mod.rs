@@ -68,7 +68,7 @@ fn story() -> Room {
 
 #[test]
 fn keys_and_ids() {
-    let pair = |number| json!({"seed": hex::encode(key(number).seed()), "public": public(number)});
+    let pair = |number| json!({"seed": hex::encode(key(number).seed()), "public": public(number), "printed": public(number).printed().to_string()});
     let plain = |name| FirstPolicy::plain(directory().network(), public(OWNER), name);
     let changes = vec![Change::SetPublic(true), Change::Grant { role: Role::Writer, keys: keys(&[6]) }];
     let shared = FirstPolicy { owners: Owners::new(2, keys(&[1, 2, 3])), changes, ..plain("shared") };
@@ -91,7 +91,24 @@ fn keys_and_ids() {
     let y = |low, rest, high| PublicKey(std::array::from_fn(|at| [low, rest, high][at.div_ceil(30).min(2)]));
     let in_policies = [public(1), y(2, 0, 0), y(0, 0, 0), y(1, 0, 0), y(1, 0, 0x80), y(0xf0, 0xff, 0x7f)]
         .map(|key| json!({"key": key, "valid": key.is_usable()}));
+    let printed = public(1).printed().to_string();
+    let key_texts = [
+        printed.clone(),
+        printed.to_uppercase(),
+        format!("KW1{}", &printed[3..]),
+        public(1).to_string().to_uppercase(),
+        printed.replacen('q', "p", 1),
+        printed[..60].into(),
+        format!("{printed}q"),
+        // Sound in themselves, with the older checksum, another prefix, spare bits that are set, and 31 bytes.
+        "kw132yw8ht5p8cetl2jmvknewjawt9xwzdlrk2pyxlnwjyqrdq0dawqenvm5s".into(),
+        "kx132yw8ht5p8cetl2jmvknewjawt9xwzdlrk2pyxlnwjyqrdq0dawqda6dwu".into(),
+        "kw132yw8ht5p8cetl2jmvknewjawt9xwzdlrk2pyxlnwjyqrdq0dawp3egzvq".into(),
+        "kw13r3a6aqf7x2l65km957t5htjefnsn0cajsfphum53qqmgrm0tsx4u46c".into(),
+    ]
+    .map(|text| json!({"key": text.parse::<PublicKey>().ok(), "text": text}));
     let vectors = json!({
+        "key_texts": key_texts,
         "keys": (1..=9).chain(198..=204).map(pair).collect::<Vec<_>>(),
         "network": json::first_policy(directory().founding()),
         "first_policies": firsts.each_ref().map(json::first_policy),
