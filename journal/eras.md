@@ -51,9 +51,11 @@ A frozen namespace gives no `Expired` or `SeqPassed`, since the write may be amo
 
 - The creation's callback called the generic method that had made it. `cargo check` and clippy accept that, and `cargo build` does not.
 - The conformance rig first took backups from nodes that had just been stopped, and they held no entry. All three clients rightly said that the namespace was lost whole. The rig now waits for a whole backup.
+- An answer of a replaced committee was first called a lie, though an honest node sends one that was already on its way. The client now only leaves that node.
 
 ## Limits
 
+- If that answer also names a charter that the client lacks, and the new committee has no handover yet, the client meets no decree and still calls it a lie. It costs one change of node. Calling every unproved charter a stall instead would excuse forged generations too.
 - Only owners can resume. If their keys are lost too, the recovery keys cannot take over a frozen namespace, since that entry would reuse a number unasked.
 - Anybody who holds a lost write's bytes can submit them after the `Resume`, until their deadline. A named write's deadline has no bound.
 - An ordered writer that sits idle through a recovery and its `Resume` goes on, though its earlier writes may be lost.

@@ -6,7 +6,6 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 
 | Bug | Scripts |
 |---|---|
-| [A client with two URLs, of which one stays down, is not told that a restore has shortened its log](dead-second-url-hides-restore.md) | `dead-second-url-hides-restore` |
 | [Deleted namespaces keep their own committees](deleted-keep-seats.md) | `deleted-keep-seats` |
 | [A full member that misses a deletion is left behind](full-member-misses-deletion.md) | `full-member-misses-deletion` |
 | [A restore stalls if the survivor was half way through copying a trimmed namespace](half-copied-trim-stalls-restore.md) |  |
@@ -19,7 +18,6 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | Bug | Scripts |
 |---|---|
 | [Members that all boot with fast clocks take log time ahead](all-clocks-fast-at-boot.md) |  |
-| [A running client that knows a move which a restore has undone stops at the next move](client-keeps-lost-move.md) | `client-keeps-lost-move` |
 | [A leader's unfinished copy reaches only one of two restored members](copy-reaches-one-of-two.md) |  |
 | [A gateway that sends 48 kB a second can keep a TypeScript client whose write it swallows](flooding-gateway-keeps-typescript.md) | `flooding-gateway-keeps-typescript` |
 | [One backup with the longest log stopped a committee until it was confirmed](longest-copy-waits-for-confirming.md) |  |
@@ -30,6 +28,8 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 
 | Bug | Scripts |
 |---|---|
+| [A client with two URLs, of which one stays down, is not told that a restore has shortened its log](dead-second-url-hides-restore.md) | `dead-second-url-hides-restore` |
+| [A running client that knows a move which a restore has undone stops at the next move](client-keeps-lost-move.md) | `client-keeps-lost-move` |
 | [With one member down, writes filled another's disk until it exited](absent-member-counts-as-room.md) | `absent-member-counts-as-room`, `slow-member-fills-neighbours-disk` |
 | [A copy of a TypeScript writer's write can pass an earlier one](copied-write-passes-earlier.md) | `copied-write-passes-earlier` |
 | [One operator could take a namespace for itself](operator-takes-namespace.md) | `operator-takes-namespace` |

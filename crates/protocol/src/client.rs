@@ -249,8 +249,6 @@ impl Client {
                 Err(ProofError::UnknownCharter { committee, .. }) if parkings < PARKINGS => {
                     return self.park(committee, ns, Query::Locate, reply, parkings + 1);
                 }
-                // An honest node shows no chain for a committee that a decree has replaced since it answered.
-                Err(ProofError::UnknownCharter { .. }) => return Err(Fault::Stalled),
                 Err(ProofError::UnknownEra { era }) if parkings < PARKINGS => {
                     let committee = certificate.statement.committee;
                     return self.park(committee, ns, Query::Decree { era }, reply, parkings + 1);
