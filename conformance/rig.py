@@ -33,6 +33,7 @@ ADAPTERS = {
 class Key:
     seed: str
     public: str
+    printed: str
 
 
 OWNER, ALICE, BOB = (Key(**key) for key in json.loads((HERE / "../vectors/ids.json").read_text())["keys"][:3])

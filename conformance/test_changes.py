@@ -123,7 +123,8 @@ def test_a_change_that_fails_in_one_part_sets_nothing(network: Network, connect:
 def test_a_printed_key_is_the_same_key_as_its_digits(network: Network, connect: Connect) -> None:
     client = connect()
     ns = client.create()
-    alice, bob = (keelway.print_key(key.public) for key in (ALICE, BOB))
+    alice, bob = ALICE.printed, BOB.printed
+    assert (keelway.print_key(ALICE.public), keelway.parse_key(bob)) == (alice, BOB.public)
     assert fate(client.call("grant", ns, keys=[alice, ALICE.public], id="alice")) == 2
     assert network.cli("grant", ns, alice.upper(), "--id", "alice")[0]["seq"] == 2
     assert network.cli("read", ns)[1]["keys"] == [ALICE.public]
