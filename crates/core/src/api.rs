@@ -84,8 +84,6 @@ pub enum Command {
         committee: Prefix,
         to: Option<PublicKey>,
     },
-    /// One of the nodes that this one's settings name has answered the driver.
-    JoinAnswered,
     /// The roster's next entries, which the driver has read and verified as a client, and the handovers that
     /// it met. This is how a node finds peers when it knows none that are alive.
     Join {
@@ -150,6 +148,8 @@ pub enum Event {
         "cannot archive what a decree replaces under {committee}, and so cannot join its new era ({why})"
     )]
     NotArchived { committee: Prefix, why: String },
+    #[error("committee {committee} {awaited}")]
+    Waits { committee: Prefix, awaited: crate::Awaited },
     #[error("joined committee {0}")]
     Joined(Prefix),
     #[error("left committee {0}")]

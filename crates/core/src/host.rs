@@ -70,7 +70,9 @@ impl Host {
     /// Takes in committed entries. Their extent is relative to `batch`, which stands at `at` in the journal.
     pub fn apply(&mut self, growth: Growth, batch: &[u8], at: Pos) {
         if growth.ns == self.directory.network() {
-            self.control.folded.held_size = growth.tree.size();
+            let folded = &mut self.control.folded;
+            folded.held_size = growth.tree.size();
+            folded.readings.applied(growth.extent, batch, folded.roster.size);
         }
         self.counters.entries_applied += u64::from(growth.extent.count);
         self.spaces.apply(&growth);

@@ -43,7 +43,6 @@ pub(crate) use member::{
     recovery, replica, spaces, storage, upkeep,
 };
 pub(crate) use messages::{batch, peer as message, record};
-pub(crate) use restore::inquiry;
 
 pub use admission::AppStatus;
 pub use api::{Command, CommandError, Config, Event, Input, Now, Output};
@@ -59,6 +58,7 @@ pub use messages::introduction::{Introduction, Rebuff};
 pub use node::Node;
 pub use restore::backup::{begin_backup, entries_past_checkpoint};
 pub use status::{
-    Charted, Children, ClockFault, Counters, Hot, LeaderChanges, ReplicaStatus, Second, Status, Traffic,
+    Awaited, Charted, Children, ClockFault, Counters, Hot, LeaderChanges, ReplicaStatus, Second, Status,
+    Traffic,
 };
 pub use tuning::{Repair, Tuning, VERSION};

@@ -160,7 +160,7 @@ pub struct ReplicaStatus {
     pub leader: Option<PublicKey>,
     pub leads: bool,
     pub gated: bool,
-    /// Whether it is gated on data that is a copy, which no operator has confirmed.
+    /// Whether it is gated on data that is a copy.
     #[serde(default)]
     pub copied: bool,
     pub catching_up: bool,
@@ -178,6 +178,9 @@ pub struct ReplicaStatus {
     pub aim: Vec<PublicKey>,
     /// The members whose answers it lacks for a quorum.
     pub waits_for: Vec<PublicKey>,
+    /// What it waits for outside its committee.
+    #[serde(default)]
+    pub awaits: Option<Awaited>,
     /// While it leads, the last index that it knows each voter to have checked and flushed.
     pub stored: BTreeMap<PublicKey, u64>,
     pub last_index: u64,
@@ -250,5 +253,75 @@ impl From<&keelway_format::Charter> for Charted {
         let nodes = |members: &[keelway_format::Member]| members.iter().map(|member| member.node).collect();
         let (members, outgoing) = (nodes(&charter.members), nodes(&charter.outgoing));
         Self { committee: charter.committee, generation: charter.generation, members, outgoing }
+    }
+}
+
+/// What a committee waits for outside itself, before it starts cold or ends a move.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "for", rename_all = "snake_case")]
+pub enum Awaited {
+    Roster,
+    /// `among` has the first few of those that have not answered.
+    Outsiders {
+        more: usize,
+        among: Vec<PublicKey>,
+    },
+    Listening,
+    Decree,
+    Opening,
+    Record,
+    Keepers {
+        among: Vec<PublicKey>,
+    },
+}
+
+impl Awaited {
+    /// Whether the committee saves nothing meanwhile. Otherwise only a move waits.
+    pub fn is_cold(&self) -> bool {
+        matches!(self, Self::Roster | Self::Outsiders { .. } | Self::Listening | Self::Decree)
+    }
+
+    /// The rest of a sentence that begins with the committee's name.
+    pub fn explain(&self, name: impl Fn(&PublicKey) -> String) -> String {
+        let names = |nodes: &[PublicKey]| Vec::from_iter(nodes.iter().map(&name)).join(", ");
+        match self {
+            Self::Roster => {
+                "has restarted cold, and waits for the roster to show that it has not moved: start the \
+                             members of the roster's committee"
+                    .into()
+            }
+            Self::Outsiders { more, among } => format!(
+                "holds the roster and has restarted cold, and waits for {more} more of the nodes outside it to say \
+                 that it has not moved: start those, such as {}",
+                names(among)
+            ),
+            Self::Listening => {
+                "has restarted cold, and listens for a few seconds in case it has moved".into()
+            }
+            Self::Decree => {
+                "has restarted on data that is older than a decree: start members that hold later data, \
+                             or have the stewards recover it"
+                    .into()
+            }
+            Self::Opening => {
+                "cannot end its move until it has read the roster: if the network has never been \
+                              opened, run `keelway network open`"
+                    .into()
+            }
+            Self::Record => {
+                "cannot end its move until the roster has recorded it: check the roster's committee".into()
+            }
+            Self::Keepers { among } => format!(
+                "cannot end its move until half of the nodes outside it have stored that: start or retire those that \
+                 have not, such as {}",
+                names(among)
+            ),
+        }
+    }
+}
+
+impl std::fmt::Display for Awaited {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(&self.explain(PublicKey::to_string))
     }
 }

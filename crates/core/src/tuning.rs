@@ -1,4 +1,4 @@
-//! Limits and waits. None but the inquiry's bears on safety, and the simulator shrinks them to prove it.
+//! Limits and waits. None but `listen` bears on safety, and the simulator shrinks them to prove it.
 
 use crate::Rate;
 use keelway_raft::Timing;
@@ -18,10 +18,8 @@ pub struct Tuning {
     /// How long a new network's committees wait for their first members to lead, which spreads the
     /// leaders evenly however the nodes start.
     pub head_start: Duration,
-    /// How long a node that has just started listens for later charters, before it helps gated members to a quorum.
-    pub inquiry: Duration,
-    /// How long it goes on listening if none of the nodes that its settings name has answered. Zero if they name none.
-    pub inquiry_unanswered: Duration,
+    /// How long a cold committee that holds the roster listens for later charters, if it has no outsider to ask.
+    pub listen: Duration,
     /// Signature jobs that may run at once, for requests and again for each committee's batches.
     pub workers: usize,
     /// A batch with more signatures than this is shared among workers.
@@ -152,8 +150,7 @@ impl Default for Tuning {
             roster_retry: Duration::from_millis(250),
             raft: Timing::default(),
             head_start: Duration::from_secs(10),
-            inquiry: Duration::from_secs(3),
-            inquiry_unanswered: Duration::ZERO,
+            listen: Duration::from_secs(3),
             workers: 4,
             signatures_per_job: 16,
             requests_per_job: 128,

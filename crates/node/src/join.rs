@@ -15,9 +15,6 @@ use std::{sync::Arc, time::Duration};
 
 /// How long one reading of the roster may take.
 const PATIENCE: Duration = Duration::from_secs(20);
-/// How long gated members wait for any `join` node to answer, before they take their committee for the present one.
-/// The URLs may be out of date, so they do not wait for ever.
-pub const WAIT_FOR_ANY: Duration = Duration::from_secs(60);
 /// The wait before another try, for a node that is not in the roster and for one that is.
 const RETRY_UNLISTED: Duration = Duration::from_secs(1);
 const RETRY_LISTED: Duration = Duration::from_secs(300);
@@ -75,7 +72,6 @@ pub async fn addresses(driver: Arc<Driver>, urls: Vec<String>, trust: Trust) {
     let follow = async |url: &String| loop {
         if let Ok(Whereabouts { node, peer_address }) = http.get(url, "/v1/network").await {
             driver.peers.hint(node, peer_address);
-            _ = driver.command(Command::JoinAnswered);
             if driver.is_ready() {
                 break;
             }

@@ -93,9 +93,7 @@ fn run(config: Config, start: Start, host: Host) -> Result<()> {
     let peers = peers::Peers::new(&key, network, &config, sockets)?;
     let clock = Clock { origin: Instant::now(), wall: host.wall };
     let cores = std::thread::available_parallelism().context("cannot count the processors")?.get();
-    let inquiry_unanswered = if config.join.is_empty() { Duration::ZERO } else { join::WAIT_FOR_ANY };
-    let tuning =
-        keelway_core::Tuning { workers: (cores / 2).clamp(2, MAX_WORKERS), inquiry_unanswered, ..tuning };
+    let tuning = keelway_core::Tuning { workers: (cores / 2).clamp(2, MAX_WORKERS), ..tuning };
     let label = Label::check(&config.data, node, network)?;
     folders::prepare_data(&config.data)?;
     if origin::may_be_copy(&config.data)? {

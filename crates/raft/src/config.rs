@@ -1,7 +1,8 @@
 //! Who is in a committee, and what makes a quorum of them.
 //!
 //! A quorum is a majority of ungated voters, or else every voter, in each half when joint. Every voter is not enough
-//! if a majority of them may have old data. Elections and commits share that one definition.
+//! if a majority of them are copies, or if a gated one lacks a clearance.
+//! Elections and commits share that one definition.
 
 use std::fmt::Debug;
 
@@ -20,7 +21,8 @@ impl<M: Copy + Ord + Debug> Member for M {}
 /// What a voter's answer is worth.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Trust {
-    MayBeOld,
+    Uncleared,
+    Copy,
     Gated,
     Ungated,
 }
@@ -124,11 +126,12 @@ fn half_index<M: Member>(half: &[M], answer: &impl Fn(M) -> (Index, Trust)) -> I
     let mut answers: Vec<(Index, Trust)> = half.iter().map(|voter| answer(*voter)).collect();
     answers.sort_unstable_by(|a, b| b.cmp(a));
     let by_majority = answers.iter().filter(|(_, trust)| *trust == Trust::Ungated).nth(half.len() / 2);
-    let old = answers.iter().filter(|(_, trust)| *trust == Trust::MayBeOld).count();
+    let copies = answers.iter().filter(|(_, trust)| *trust == Trust::Copy).count();
+    let are_cleared = answers.iter().all(|(_, trust)| *trust != Trust::Uncleared);
     let excused = usize::from(!rule("raft.lost_members_count"));
     let by_everyone = answers
         .iter()
         .nth_back(excused)
-        .filter(|_| old <= half.len() / 2 && rule("raft.every_member_is_a_quorum"));
+        .filter(|_| are_cleared && copies <= half.len() / 2 && rule("raft.every_member_is_a_quorum"));
     by_majority.max(by_everyone).map_or(0, |(index, _)| *index)
 }

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use keelway_marks::{mark, rule};
 
+use crate::config::Trust;
 use crate::dispute::Dispute;
 use crate::replica::Role;
 use crate::timing::{VOTER_WAITS, backoff};
@@ -119,6 +120,14 @@ impl<M: Member> Raft<M> {
             Some(Phase::Waiting) if self.vote.term == 0 && self.may_campaign() => self.stand(now),
             Some(Phase::Waiting | Phase::PreVoting) => self.pre_vote(now),
             _ => {}
+        }
+    }
+
+    /// Counts the grants that it still holds, or else asks again at once.
+    pub(crate) fn resume_campaign(&mut self, now: Duration) {
+        self.count_votes(now);
+        if matches!(self.phase(), Some(Phase::Waiting | Phase::PreVoting)) {
+            self.pre_vote(now);
         }
     }
 
@@ -270,10 +279,16 @@ impl<M: Member> Raft<M> {
         }
         let grants = [&seeker.grants[..], &[(self.me, self.standing())]].concat();
         let grant = |voter| grants.iter().find(|(from, _)| *from == voter).map(|(_, standing)| *standing);
+        let is_quorum = |trust: fn(&Self, M, Standing) -> Trust| {
+            self.config().is_trusted_quorum(|voter| Some(trust(self, voter, grant(voter)?)))
+        };
         // It may have heard of a later charter since it stood.
-        let won = !(self.is_outrun() && seeker.phase == Phase::Voting)
-            && self.config().is_trusted_quorum(|voter| Some(self.trust(voter, grant(voter)?)));
-        match seeker.phase {
+        let (phase, is_spent) = (seeker.phase, self.is_outrun() && seeker.phase == Phase::Voting);
+        let won = !is_spent && is_quorum(Self::cleared_trust);
+        if won || is_quorum(Self::trust) {
+            self.want_clearance(if won { &[] } else { &grants });
+        }
+        match phase {
             Phase::PreVoting if won && self.is_disputed() => self.win_dispute(),
             Phase::PreVoting if won => self.stand(now),
             Phase::Voting if won => self.lead(now, &grants),

@@ -6,7 +6,8 @@
 //!
 //! Gated members are still a quorum if they are every member, as after a power cut. That holds only while each
 //! majority has one member that has forgotten nothing. Otherwise the configuration itself may be an old one, whose
-//! committee has gone on elsewhere. So members also say when they have cause to think that their data is old.
+//! committee has gone on elsewhere. So members say when their data is a copy, and the
+//! others need a [clearance](crate::clearance).
 
 use std::time::Duration;
 
@@ -34,22 +35,25 @@ pub enum Gate {
 pub struct Standing {
     pub start: StartId,
     pub gate: Gate,
-    /// Its data is a copy that has not rejoined, or its host is still asking whether the committee has moved on.
-    pub may_be_old: bool,
+    /// Its data is a copy that has not rejoined.
+    pub is_copy: bool,
 }
 
 /// An entry that the committee is known to have committed, and the generation in which it did.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Proven {
     pub generation: u64,
-    pub index: Index,
     pub term: Term,
+    pub index: Index,
 }
 
 impl Proven {
-    /// Whether a log that ends so is long enough. One that 0.4.0 restored may be shorter, in a later term.
-    pub(crate) fn is_reached(self, generation: u64, last_term: Term, last_index: Index) -> bool {
-        last_index >= self.index || generation >= self.generation && last_term > self.term
+    /// Whether a log that ends so holds the entry. Its length alone would not show that, since a deposed leader's tail
+    /// may be longer. One that 0.4.0 restored may be shorter, in a later term.
+    pub fn is_reached(self, generation: u64, last_term: Term, last_index: Index) -> bool {
+        let is_long_enough = last_index >= self.index && !rule("raft.stale_tails_reach_nothing");
+        generation >= self.generation
+            && ((last_term, last_index) >= (self.term, self.index) || is_long_enough)
     }
 }
 
@@ -100,13 +104,6 @@ impl<M: Member> Raft<M> {
             .chain(self.config_at(self.commit).start_of(self.me))
     }
 
-    /// Whether the host is still asking other nodes if the committee has moved on.
-    pub fn set_inquiring(&mut self, now: Duration, is_inquiring: bool) {
-        if std::mem::replace(&mut self.is_inquiring, is_inquiring) && !is_inquiring && self.gated() {
-            self.standing_rose(now);
-        }
-    }
-
     /// A log that falls short of what the host has proof of leads no more, and gets no ordinary vote here.
     pub fn outrun(&mut self, now: Duration, proven: Proven) {
         if rule("raft.later_charters_stop_old_members") {
@@ -119,9 +116,7 @@ impl<M: Member> Raft<M> {
 
     /// Whether its log falls short of what [`outrun`](Self::outrun) has proved.
     pub fn is_outrun(&self) -> bool {
-        let generation = self.config().generation;
-        generation < self.proven.generation
-            || !self.proven.is_reached(generation, self.log.last_term(), self.log.last_index())
+        !self.proven.is_reached(self.config().generation, self.log.last_term(), self.log.last_index())
     }
 
     fn standing_rose(&mut self, now: Duration) {
@@ -144,14 +139,14 @@ impl<M: Member> Raft<M> {
             _ if self.log.last_index() == 0 && rule("raft.empty_founder_counts") => Gate::Empty,
             _ => Gate::Closed,
         };
-        let may_be_old = !matches!(gate, Gate::Lifted { .. }) && (self.is_inquiring || self.is_copy());
-        Standing { start: self.start, gate, may_be_old }
+        let is_copy = !matches!(gate, Gate::Lifted { .. }) && self.is_copy();
+        Standing { start: self.start, gate, is_copy }
     }
 
     pub(crate) fn trust(&self, member: M, standing: Standing) -> Trust {
         match standing {
             _ if self.believes(member, standing) => Trust::Ungated,
-            Standing { may_be_old: true, .. } if rule("raft.copies_make_no_quorum") => Trust::MayBeOld,
+            Standing { is_copy: true, .. } if rule("raft.copies_make_no_quorum") => Trust::Copy,
             _ => Trust::Gated,
         }
     }

@@ -105,20 +105,40 @@ impl<M: Member> Raft<M> {
         self.progress(member).is_some_and(|progress| progress.ungated)
     }
 
-    /// How far `voter` holds this leader's log, and what its word is worth.
-    fn latest_answer(&self, voter: M) -> (Index, Trust) {
-        let Role::Leader(leader) = &self.role else { return (0, Trust::Gated) };
-        let (matched, standing) = match leader.peer(voter) {
-            Some(peer) => (peer.matched, peer.standing),
-            None if voter == self.me => (self.durable_index(), Some(self.standing())),
-            None => (0, None),
-        };
-        (matched, standing.map_or(Trust::Gated, |said| self.trust(voter, said)))
+    /// How far `voter` holds this leader's log, and what it last said of itself.
+    fn latest_answer(&self, voter: M) -> Option<(Index, Standing)> {
+        let Role::Leader(leader) = &self.role else { return None };
+        match leader.peer(voter) {
+            Some(peer) => Some((peer.matched, peer.standing?)),
+            None => (voter == self.me).then(|| (self.durable_index(), self.standing())),
+        }
+    }
+
+    /// The same, with what its word is worth by `trust`.
+    fn weighed_answer(&self, voter: M, trust: fn(&Self, M, Standing) -> Trust) -> (Index, Trust) {
+        self.latest_answer(voter).map_or((0, Trust::Gated), |(held, said)| (held, trust(self, voter, said)))
+    }
+
+    /// Wants a clearance if only the lack of one keeps more from being committed.
+    fn check_for_cold_quorum(&mut self) {
+        let is_cold = self.commit < self.log.last_index()
+            && self.config().all_voters().any(|voter| !self.counts(voter))
+            && self.config().trusted_index(|voter| self.weighed_answer(voter, Self::trust))
+                > self.commit.max(self.cleared_index());
+        let voters = self.config().all_voters().filter(|_| is_cold);
+        let answers = Vec::from_iter(voters.filter_map(|voter| Some((voter, self.latest_answer(voter)?.1))));
+        self.want_clearance(&answers);
+    }
+
+    /// The highest index that a quorum holds.
+    fn cleared_index(&self) -> Index {
+        self.config().trusted_index(|voter| self.weighed_answer(voter, Self::cleared_trust))
     }
 
     /// Whether the voters that `agree` are a quorum, by their latest answers.
     fn is_quorum(&self, agrees: impl Fn(M) -> bool) -> bool {
-        self.config().is_trusted_quorum(|voter| agrees(voter).then(|| self.latest_answer(voter).1))
+        self.config()
+            .is_trusted_quorum(|voter| agrees(voter).then(|| self.weighed_answer(voter, Self::trust).1))
     }
 
     /// Takes office. The first entry also rejoins the voters that need it.
@@ -204,7 +224,7 @@ impl<M: Member> Raft<M> {
     pub(crate) fn advance_commit(&mut self, now: Duration) {
         // A commit can lift this leader's own gate, which can commit more.
         while self.is_leader() {
-            let index = self.config().trusted_index(|voter| self.latest_answer(voter));
+            let index = self.cleared_index();
             let own_term = self.log.term(index) == Some(self.vote.term) || !rule("raft.commit_own_term_only");
             if index <= self.commit || !own_term {
                 break;
@@ -217,6 +237,7 @@ impl<M: Member> Raft<M> {
         }
         let Role::Leader(leader) = &self.role else { return };
         self.held_by_all = leader.peers.iter().map(|peer| peer.matched).fold(self.flushed, Index::min);
+        self.check_for_cold_quorum();
         self.append_rejoins(now);
         self.leave_if_removed(now);
     }

@@ -15,6 +15,7 @@
 //! - **Failure detection.** There are no heartbeats. Call [`Raft::suspect`] whenever [`Raft::leader`] names a
 //!   member that is not known to be alive: a late message can bring a dead leader back.
 //! - **Start IDs.** Take the [next](StartId::next) [`StartId`] unless the disk is provably the one last used.
+//! - **Clearances.** Whenever [`Raft::wants_clearance`], ask outside the committee, and then call [`Raft::clear`].
 //! - **Saves in order.** What survives a crash is a prefix of the `Save*` effects.
 //! - **Births and removals.** Never create a replica because of a message, nor over a tombstone (trap 29).
 //!   If a replica was created empty and its birth is replayed later, give the birth to [`Raft::restore`].
@@ -22,6 +23,7 @@
 //!
 //! Members are trusted to follow the protocol: a lying member can stall or fork its committee.
 
+mod clearance;
 mod config;
 mod disk;
 mod dispute;

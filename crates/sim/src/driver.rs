@@ -201,7 +201,14 @@ impl World {
         let (peer, is_bulk) = (self.node_with(key), message.is_bulk());
         let Some(process) = &self.hosts[node].process else { return };
         let (Some(peer), true) = (peer, process.peers.contains(&key)) else {
-            return self.after(LEAST_SLEEP, Event::Unknown(process.life, key));
+            let life = process.life;
+            if key == self.rogue.key
+                && process.peers.contains(&key)
+                && let Some(answer) = self.rogue.answer_as_outsider(message, self.cards[self.plan.nodes].disk)
+            {
+                return self.after(2 * self.plan.link_delay, Event::Outsider(life, Box::new(answer)));
+            }
+            return self.after(LEAST_SLEEP, Event::Unknown(life, key));
         };
         say!(self, Messages, "n{node} > n{peer} {message:?}");
         let (link, mut bytes) = ((peer, is_bulk, true), encode(message));

@@ -130,7 +130,7 @@ macro_rules! shrink {
 fn node_limits(dice: &mut Dice) -> Tuning {
     let mut limits = Tuning { head_start: ms(dice.pick(&[0, 20, 300])), ..Tuning::default() };
     shrink! { dice, limits:
-        inquiry: [ms(0), ms(200)],
+        listen: [ms(0), ms(200)],
         workers: [1, 2],
         catch_up_steps_ahead: [0, 2],
         chain_bytes: [0, 2 << 10],

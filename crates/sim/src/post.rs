@@ -78,6 +78,11 @@ impl Kind {
         decode(&[&[self.outer], &envelope[..], self.inner.as_slice(), body].concat()).ok()
     }
 
+    /// The same for a kind that has no envelope, with its fields.
+    pub(crate) fn with(&self, fields: impl BorshSerialize) -> PeerMessage {
+        self.message(blank_envelope(), &encode(&fields)).expect("the fields fit the kind")
+    }
+
     /// The body whose every field is zero or empty.
     pub fn blank(&self) -> Option<Vec<u8>> {
         (0..LONGEST_BLANK).map(|len| vec![0; len]).find(|body| self.message(blank_envelope(), body).is_some())

@@ -1,15 +1,17 @@
 //! A node that is in the roster but on no committee, and a client that follows no protocol.
 //!
 //! Both repeat what they have overheard, whole or damaged. Members are trusted to follow the
-//! protocol, so nonsense never comes under a member's key.
+//! protocol, so nonsense never comes under a member's key. The node is an outsider of the roster's committee, and
+//! does an outsider's duty, which is trusted too.
 
 use crate::dice::Dice;
+use crate::post::Kind;
 use crate::trace::say;
 use crate::world::World;
-use keelway_core::{Input, Session};
+use keelway_core::{Input, PeerMessage, Session};
 use keelway_format::wire::{Query, Reply, Request, Tag};
-use keelway_format::{Decline, Hashed, Page, PublicKey, Write, check_writes, decode, encode};
-use std::collections::BTreeSet;
+use keelway_format::{Decline, DiskId, Hashed, Page, Prefix, PublicKey, Write, check_writes, decode, encode};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 /// How many messages of each kind it keeps.
@@ -18,7 +20,9 @@ const KEPT: usize = 64;
 const FIRST_SESSION: u64 = 1 << 48;
 
 pub struct Rogue {
-    key: PublicKey,
+    pub(crate) key: PublicKey,
+    /// The latest generation of each committee that it has been asked to keep.
+    kept: BTreeMap<Prefix, u64>,
     dice: Dice,
     messages: Vec<Vec<u8>>,
     requests: Vec<Request>,
@@ -35,6 +39,7 @@ impl Rogue {
     pub fn new(key: PublicKey, dice: Dice) -> Self {
         Self {
             key,
+            kept: BTreeMap::new(),
             dice,
             messages: Vec::new(),
             requests: Vec::new(),
@@ -45,6 +50,28 @@ impl Rogue {
             last_decline: None,
             entries: 0,
             answered: BTreeSet::new(),
+        }
+    }
+
+    /// Keeps joint charters, and answers a roll call unless it has kept a later one.
+    pub(crate) fn answer_as_outsider(&mut self, message: &PeerMessage, disk: DiskId) -> Option<PeerMessage> {
+        let bytes = encode(message);
+        let (kind, mut body) = Kind::split(&bytes);
+        match kind.name.as_str() {
+            "Keep" => {
+                let (committee, generation): (Prefix, u64) =
+                    borsh::BorshDeserialize::deserialize(&mut body).ok()?;
+                let kept = self.kept.entry(committee).or_default();
+                *kept = generation.max(*kept);
+                Some(Kind::named("Kept").with((committee, generation)))
+            }
+            "RollCall" => {
+                let (committee, token, generation): (Prefix, u64, u64) =
+                    borsh::BorshDeserialize::deserialize(&mut body).ok()?;
+                let is_present = self.kept.get(&committee).is_none_or(|kept| *kept <= generation);
+                is_present.then(|| Kind::named("Present").with((committee, token, disk)))
+            }
+            _ => None,
         }
     }
 

@@ -142,7 +142,19 @@ impl World {
         self.run_for(GLANCE)
     }
 
+    /// Creates the roster through `via`, unless a node has read it already. A move ends only once it is recorded there.
+    pub fn open_roster(&mut self, via: usize) -> Result<(), Failure> {
+        if self.nodes().filter_map(|node| self.status(node)).all(|status| status.roster_size == 0) {
+            let (user, roster) = (self.user(&[via], false), self.roster.clone());
+            self.save(user, roster.ns, &roster.owner, roster.creation())?;
+        }
+        Ok(())
+    }
+
     pub fn move_to(&mut self, committee: Prefix, nodes: &[usize]) -> Result<(), Failure> {
+        if !committee.covers(self.network) && keelway_marks::rule("core.joint_charters_are_read_back") {
+            self.open_roster(nodes[0])?;
+        }
         let mut keys: Vec<_> = nodes.iter().map(|node| self.key_of(*node)).collect();
         keys.sort_unstable();
         let command = Command::Move { committee, nodes: keys.clone() };

@@ -80,6 +80,8 @@ pub(crate) enum Event {
     Done(Life, Box<Done>),
     /// A message was for a key with no machine, or no address.
     Unknown(Life, PublicKey),
+    /// The rogue answers as an outsider.
+    Outsider(Life, Box<keelway_core::PeerMessage>),
     PollUser(usize),
     UserInput(usize, Box<keelway_protocol::Input>),
 }
@@ -296,7 +298,14 @@ impl World {
             Event::RunJobs(life) if self.is_alive(life) => self.run_jobs(life.node),
             Event::Done(life, done) if self.is_alive(life) => self.feed(life.node, Input::Done(*done)),
             Event::Unknown(life, key) if self.is_alive(life) => self.feed(life.node, Input::PeerDown(key)),
-            Event::Poll(_) | Event::RunJobs(_) | Event::Done(..) | Event::Unknown(..) => {}
+            Event::Outsider(life, answer) if self.is_alive(life) => {
+                self.feed(life.node, Input::Peer(self.rogue.key, *answer))
+            }
+            Event::Poll(_)
+            | Event::RunJobs(_)
+            | Event::Outsider(..)
+            | Event::Done(..)
+            | Event::Unknown(..) => {}
             Event::PollUser(user) => self.poll_user(user),
             Event::UserInput(user, input) => self.feed_user(user, *input),
         }

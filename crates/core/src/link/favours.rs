@@ -40,7 +40,10 @@ impl Host {
     /// Whether to pass over a peer's message.
     pub fn ignores(&mut self, from: PublicKey, message: &Message) -> bool {
         let round = match message {
-            Message::ChainAfter(..) | Message::Describe(_) | Message::WhichTicket(_) => {
+            Message::ChainAfter(..)
+            | Message::RollCall(_)
+            | Message::Describe(_)
+            | Message::WhichTicket(_) => {
                 return !self.may_oblige(from);
             }
             Message::ReaskAll => Round::Reask,

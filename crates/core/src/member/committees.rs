@@ -224,7 +224,7 @@ impl Committees {
 
     fn remove(&mut self, committee: Prefix, host: &mut Host) {
         let replica = self.replicas.remove(&committee).expect("it has a seat");
-        host.restore.leaps.leave(&committee);
+        host.restore.leave(&committee);
         self.backlog.set(committee, 0);
         if let Some(at) = replica.timer {
             self.timers.remove(&(at, committee));
@@ -365,6 +365,7 @@ impl Committees {
             && (parent.seat.era() == birth.era() || !rule("core.eras_do_not_mix"))
         {
             parent.raft.learn_commit(birth.index, birth.term);
+            parent.heed_birth(&birth, host.now.elapsed);
         }
         let Some(seat) = self.touch(&committee).map(|replica| replica.seat) else { return };
         let leaves_out = |charter: &keelway_format::Charter| {

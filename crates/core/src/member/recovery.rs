@@ -71,6 +71,8 @@ pub(crate) fn recover(
             | Row::Unwitnessed(_)) => recovered.retention.restore(row, value).map_err(damaged)?,
             row @ (Row::Roster
             | Row::RosterRoot
+            | Row::RosterHead
+            | Row::Turnover(_)
             | Row::LostListing(_)
             | Row::Listing(_)
             | Row::Posted(_)

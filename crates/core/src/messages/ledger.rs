@@ -13,6 +13,8 @@ use std::collections::BTreeMap;
 pub(crate) const LEAP: Term = 1 << 20;
 /// Begins a [`Birth`]. Releases up to 0.4.0 began it with a term or a generation, which was never this high.
 const BIRTH_OF_0_5: u64 = u64::MAX;
+/// Begins a [`Ledger`]. Releases up to 0.4.0 began it with a time, or with `u64::MAX`.
+const LEDGER_OF_0_5: u64 = u64::MAX - 1;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Ledger {
@@ -27,11 +29,15 @@ pub(crate) struct Ledger {
     /// The children whose births are not recorded yet. Until then the parent changes no members, and
     /// its catch-up carries their namespaces, since a majority of them may not have started.
     pub births: BTreeMap<Prefix, Birth>,
+    /// The log time of the joint entry before the latest, and that of the latest, here or in an ancestor. Either is
+    /// zero if there is none, or if a release before 0.5.0 applied it.
+    pub joints: [Time; 2],
 }
 
 impl BorshSerialize for Ledger {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Self { time, early, aim, pinned, next_number, births } = self;
+        let Self { time, early, aim, pinned, next_number, births, joints } = self;
+        (LEDGER_OF_0_5, joints).serialize(writer)?;
         early.write_with(*time, writer)?;
         (aim, pinned, next_number, births).serialize(writer)
     }
@@ -39,9 +45,18 @@ impl BorshSerialize for Ledger {
 
 impl BorshDeserialize for Ledger {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (early, time) = EarlyStamps::read_with_time(reader)?;
+        let (joints, (early, time)) = match u64::deserialize_reader(reader)? {
+            LEDGER_OF_0_5 => {
+                (BorshDeserialize::deserialize_reader(reader)?, EarlyStamps::read_with_time(reader)?)
+            }
+            first => {
+                let first = first.to_le_bytes();
+                let mut whole = io::Read::chain(&first[..], &mut *reader);
+                (Default::default(), EarlyStamps::read_with_time(&mut whole)?)
+            }
+        };
         let (aim, pinned, next_number, births) = BorshDeserialize::deserialize_reader(reader)?;
-        Ok(Self { time, early, aim, pinned, next_number, births })
+        Ok(Self { time, early, aim, pinned, next_number, births, joints })
     }
 }
 
@@ -69,6 +84,8 @@ pub(crate) struct Birth {
     pub config: Config<Member>,
     /// The term in which the child's log begins: that of the carve-out if it is past a [`LEAP`], and otherwise 0.
     pub term: Term,
+    /// The log time of the joint entry that seated its members. See [`Ledger::joints`].
+    pub seated: Time,
     pub time: Time,
     pub early: EarlyStamps,
     pub next_number: u32,
@@ -77,8 +94,8 @@ pub(crate) struct Birth {
 
 impl BorshSerialize for Birth {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Self { config, term, time, early, next_number, carved } = self;
-        (BIRTH_OF_0_5, term, config).serialize(writer)?;
+        let Self { config, term, seated, time, early, next_number, carved } = self;
+        (BIRTH_OF_0_5, term, seated, config).serialize(writer)?;
         early.write_with(*time, writer)?;
         (next_number, carved).serialize(writer)
     }
@@ -86,17 +103,17 @@ impl BorshSerialize for Birth {
 
 impl BorshDeserialize for Birth {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (term, config) = match u64::deserialize_reader(reader)? {
+        let (term, seated, config) = match u64::deserialize_reader(reader)? {
             BIRTH_OF_0_5 => BorshDeserialize::deserialize_reader(reader)?,
             first => {
                 let (voters, outgoing, learners, rejoins) = BorshDeserialize::deserialize_reader(reader)?;
                 let config = Config { generation: 0, voters, outgoing, learners, rejoins };
-                (if first >= LEAP { first } else { 0 }, config)
+                (if first >= LEAP { first } else { 0 }, Time(0), config)
             }
         };
         let (early, time) = EarlyStamps::read_with_time(reader)?;
         let (next_number, carved) = BorshDeserialize::deserialize_reader(reader)?;
-        Ok(Self { config, term, time, early, next_number, carved })
+        Ok(Self { config, term, seated, time, early, next_number, carved })
     }
 }
 
@@ -105,8 +122,13 @@ impl Birth {
     pub fn origin(self) -> Origin {
         let generation = keelway_format::first_generation(keelway_format::era_of(self.config.generation));
         let config = Config { generation, learners: Vec::new(), ..self.config };
-        let ledger =
-            Ledger { time: self.time, early: self.early, next_number: self.next_number, ..Ledger::default() };
+        let ledger = Ledger {
+            time: self.time,
+            early: self.early,
+            next_number: self.next_number,
+            joints: [self.seated; 2],
+            ..Ledger::default()
+        };
         Origin { base: Base { index: 1, term: self.term, config }, ledger, carved: self.carved }
     }
 }
@@ -121,6 +143,7 @@ mod tests {
         let birth = |generation, term| Birth {
             config: Config { generation, ..Config::default() },
             term,
+            seated: Time(0),
             time: Time(5),
             early: EarlyStamps::default(),
             next_number: 3,
@@ -130,7 +153,7 @@ mod tests {
         assert_eq!(read(&encode(&birth(7 << 32, 0))), encode(&birth(7 << 32, 0)));
         // An older birth is the same from its configuration on.
         for (first, term) in [(4, 0), (7 << 32, 7 << 32)] {
-            assert_eq!(read(&encode(&birth(first, 0))[16..]), encode(&birth(0, term)));
+            assert_eq!(read(&encode(&birth(first, 0))[24..]), encode(&birth(0, term)));
         }
     }
 }

@@ -1,6 +1,7 @@
 //! Every type that one node sends to another or puts in its journal. They import nothing else from this crate.
 
 pub(crate) mod batch;
+pub(crate) mod cold;
 pub(crate) mod early;
 pub(crate) mod introduction;
 pub(crate) mod ledger;

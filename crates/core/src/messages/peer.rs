@@ -155,6 +155,14 @@ pub(crate) enum Message {
     NearlyFull,
     /// The latest generation that the sender knows of each committee. Whichever node knows less is sent the chain.
     Generations(Vec<(Prefix, u64)>),
+    RollCall(super::cold::RollCall),
+    /// With the roll call's committee and token, and the sender's disk.
+    Present(Prefix, u64, keelway_format::DiskId),
+    /// To the caller of a roll: the roster has had this head, which the caller's log does not reach.
+    RosterHead(Box<keelway_format::Certified<keelway_format::Head>>),
+    /// Store this generation of the committee, with which the chain ends. Answered by `Kept`, once it is on disk.
+    Keep(Prefix, u64, Vec<Handover>),
+    Kept(Prefix, u64),
     /// Answered by `Marked`, with the same number. See [`crate::windows`].
     Mark(u64),
     Marked(u64),

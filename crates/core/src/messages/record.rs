@@ -121,6 +121,10 @@ pub(crate) enum Row {
     Decree(Era),
     /// The [`Progress`] of a decreed committee's namespaces.
     Range(Era, Prefix),
+    /// The latest certified head of the roster that this node has read entries under.
+    RosterHead,
+    /// The nodes that one entry of the roster has listed or retired. Its number is big-endian, as for an admission.
+    Turnover([u8; 8]),
 }
 
 /// How far a node has come in making a decreed committee's namespaces those of the new era.

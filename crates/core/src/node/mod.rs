@@ -9,7 +9,6 @@ use crate::committees::Committees;
 use crate::doubts::Doubts;
 use crate::edge::Edge;
 use crate::host::{Host, Recipient};
-use crate::inquiry::{self, Inquiry};
 use crate::intake::{Intake, Side};
 use crate::job::Outcome;
 use crate::link::Link;
@@ -18,6 +17,8 @@ use crate::reads::Served;
 use crate::repair::{self, Reviewer};
 use crate::replica::Replica;
 use crate::restore::decrees::Desk;
+use crate::restore::former::{self, FormerMembers};
+use crate::restore::{leaving, roll_call};
 use crate::roster::Errands;
 use crate::upkeep::{self};
 use crate::{Event, Input, Now, Output};
@@ -36,7 +37,7 @@ pub struct Node {
     doubts: Doubts,
     errands: Errands,
     reviewer: Reviewer,
-    inquiry: Inquiry,
+    former: FormerMembers,
     /// The peers whose links have broken, and who have not been heard from since.
     broken: BTreeSet<PublicKey>,
     stopped: bool,
@@ -68,7 +69,7 @@ impl Node {
                 self.host.link.uplink.link_broke(node);
                 self.broken.extend(self.host.is_peer(&node).then_some(node));
                 self.host.control.reports.link_broke(node);
-                self.inquiry.link_broke(node, now.elapsed);
+                self.former.link_broke(node, now.elapsed);
                 self.host.clocks.link_broke(node);
                 self.host.tell_eras_again(node);
                 self.distrust(node, true);
@@ -107,7 +108,18 @@ impl Node {
                 host.oblige(from, Message::ChainPart(committee, known, host.chain_after(&committee, known)))
             }
             Message::ChainPart(committee, asked, part) => host.learn_part(from, committee, asked, &part),
-            Message::Generations(known) => inquiry::compare(from, &known, committees, host),
+            Message::Generations(known) => former::compare(from, &known, committees, host),
+            Message::RollCall(call) => roll_call::answer(from, call, committees.disk, host),
+            Message::Present(committee, token, disk) => {
+                roll_call::hear_present((from, disk), (committee, token), committees, host)
+            }
+            Message::RosterHead(head) => roll_call::hear_head(&head, committees, host),
+            Message::Keep(committee, generation, chain) => {
+                leaving::keep(from, committee, generation, &chain, host)
+            }
+            Message::Kept(committee, generation) => {
+                leaving::hear_kept(from, committee, generation, committees, host)
+            }
             Message::Mark(total) => host.out.send(from, Message::Marked(total)),
             Message::Marked(total) => host
                 .link
@@ -277,7 +289,7 @@ impl Node {
             self.take_checked();
             self.desk.poll(&mut self.committees, &mut self.host);
             upkeep::dispatch(&mut self.committees, &mut self.host);
-            self.inquiry.poll(&mut self.committees, &mut self.host);
+            self.former.poll(&self.committees, &mut self.host);
             self.reviewer.poll(&mut self.committees, &mut self.errands, &mut self.host);
             while self.settle() {}
             self.dispatch();
@@ -324,6 +336,7 @@ impl Node {
         }
         self.carry_out_gateway();
         let Self { host, committees, .. } = self;
+        crate::restore::wake_waiting(committees, host);
         committees.drive(host);
         host.send_notices();
         host.ask_for_tickets();
@@ -363,7 +376,7 @@ impl Node {
             self.doubts.deadline(),
             self.edge.gateway.deadline(),
             liveness.deadline(),
-            Some(self.inquiry.deadline()),
+            Some(self.former.deadline()),
         ];
         let background = [self.errands.deadline(&self.host), Some(self.reviewer.deadline(&self.host))];
         let all = own.into_iter().chain(background).chain([

@@ -6,13 +6,13 @@ use crate::committees::Committees;
 use crate::control::Control;
 use crate::edge::Edge;
 use crate::host::{Host, Outbox};
-use crate::inquiry::Inquiry;
 use crate::intake::{Intake, Side};
 use crate::record::Seat;
 use crate::recovery::recover;
 use crate::repair::Reviewer;
 use crate::replica::Birth;
 use crate::restore::Restore;
+use crate::restore::former::FormerMembers;
 use crate::roster::{Errands, Folded};
 use crate::storage::Storage;
 use crate::upkeep::Upkeep;
@@ -75,13 +75,7 @@ impl Node {
             directory,
             viable: Default::default(),
             draining: false,
-            restore: Restore {
-                // Trap 18: a matching note keeps each gate as it was, open or closed.
-                vouched: is_plain_restart && !rule("core.note_lifts_no_gate"),
-                decrees: recovered.decrees,
-                leaps: Default::default(),
-                is_inquiring: rule("core.rebooted_members_inquire"),
-            },
+            restore: Restore::default(),
             storage: Storage::new(opened.journal, opened.epoch, recovered.bodies),
             spaces: Default::default(),
             reads: Default::default(),
@@ -93,6 +87,11 @@ impl Node {
             leader_changes: Default::default(),
             hottest: Default::default(),
         };
+        // Trap 18: a matching note keeps each gate as it was, open or closed.
+        host.restore.vouched = is_plain_restart && !rule("core.note_lifts_no_gate");
+        host.restore.decrees = recovered.decrees;
+        let Folded { readings, roster, held_size, .. } = &mut host.control.folded;
+        readings.open(disk, host.directory.network(), roster.size, *held_size)?;
         host.spaces.skipped_0_3 = keelway_store::skipped_0_3(disk)?;
         host.inherit(disk)?;
         host.announce_book();
@@ -100,7 +99,7 @@ impl Node {
         let gateway =
             Gateway::new(host.out.me, host.tuning.gateway(), ChaCha8Rng::from_rng(&mut host.random));
         let mut node = Self {
-            inquiry: Inquiry::new(&host),
+            former: FormerMembers::new(&host),
             host,
             edge: Edge::new(gateway),
             intake: Intake::new(Side::Member),
@@ -131,7 +130,7 @@ impl Node {
             let next_number = charter.members.len() as u32;
             let config = keelway_raft::Config { voters: charter.members, rejoins, ..Default::default() };
             let (time, early) = (Time(0), Default::default());
-            let birth = Birth { config, term: 0, time, early, next_number, carved: Vec::new() };
+            let birth = Birth { config, term: 0, seated: time, time, early, next_number, carved: Vec::new() };
             committees.found(charter.committee, Seat { member, generation: 0 }, birth, host);
         }
     }

@@ -112,7 +112,7 @@ impl Node {
     /// Starts on an operator's command. Poll afterward.
     pub fn command(&mut self, now: Now, command: Command) -> Result<(), CommandError> {
         self.host.now = now;
-        let Self { host, committees, inquiry, .. } = self;
+        let Self { host, committees, .. } = self;
         let committee = match &command {
             Command::Drain => {
                 host.draining = true;
@@ -139,10 +139,6 @@ impl Node {
             }
             Command::PingColleagues => {
                 host.link.liveness.call_roll(committees.colleagues(), now.elapsed, &mut host.out);
-                return Ok(());
-            }
-            Command::JoinAnswered => {
-                inquiry.answered(host);
                 return Ok(());
             }
             Command::Join { entries, root, handovers } => {
@@ -194,7 +190,6 @@ impl Node {
             | Command::Checkpoint
             | Command::Vouch
             | Command::PingColleagues
-            | Command::JoinAnswered
             | Command::Join { .. }
             | Command::ReplaceRoster(..)
             | Command::Block { .. } => Ok(()),

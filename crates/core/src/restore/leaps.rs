@@ -21,7 +21,7 @@ const APART: Term = 1 << 8;
 /// The generations from here on are of committees that a decree has begun, whose terms say nothing of a leap.
 const FIRST_DECREED: u64 = 1 << 32;
 
-fn has_leapt(from: Term, to: Term) -> bool {
+pub(super) fn has_leapt(from: Term, to: Term) -> bool {
     to >= LEAP && from.saturating_add(APART) <= to
 }
 

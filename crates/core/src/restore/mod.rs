@@ -1,14 +1,55 @@
 //! What keeps old disks from bringing back a committee that has been replaced.
 
 pub(crate) mod backup;
+pub(crate) mod cold;
 pub(crate) mod decrees;
-pub(crate) mod inquiry;
+pub(crate) mod former;
 pub(crate) mod leaps;
+pub(crate) mod leaving;
+pub(crate) mod roll_call;
+mod waits;
 
+use crate::Awaited;
+use crate::committees::Committees;
+use crate::host::Host;
+use keelway_format::Prefix;
+use std::collections::BTreeMap;
+use waits::{Rounds, Wait, named};
+
+#[derive(Default)]
 pub(crate) struct Restore {
     pub vouched: bool,
     pub decrees: decrees::Decrees,
     pub leaps: leaps::Leaps,
-    /// See [`inquiry`].
-    pub is_inquiring: bool,
+    /// The replicas that wait for a clearance, and the leaders that wait to leave a joint charter.
+    asks: BTreeMap<Prefix, cold::Ask>,
+    leaving: BTreeMap<Prefix, leaving::Leaving>,
+    keeping: leaving::Keeping,
+}
+
+impl Restore {
+    /// What the replica of `committee` waits for outside its committee.
+    pub fn awaited(&self, committee: &Prefix) -> Option<Awaited> {
+        let cold = self.asks.get(committee).map(|ask| &ask.wait);
+        cold.or(self.leaving.get(committee).map(|leaving| &leaving.wait))?.awaited.clone()
+    }
+
+    /// The replica of `committee` has gone.
+    pub fn leave(&mut self, committee: &Prefix) {
+        self.leaps.leave(committee);
+        self.asks.remove(committee);
+        self.leaving.remove(committee);
+    }
+}
+
+/// Passes on what the roster and the disk have done to those that wait for it.
+pub(crate) fn wake_waiting(committees: &mut Committees, host: &mut Host) {
+    leaving::answer_leaders(host);
+    let (Restore { asks, leaving, .. }, readings) = (&host.restore, &mut host.control.folded.readings);
+    if std::mem::take(&mut readings.has_news) {
+        asks.keys().chain(leaving.keys()).for_each(|committee| _ = committees.touch(committee));
+        if asks.is_empty() && leaving.is_empty() {
+            readings.withdraw();
+        }
+    }
 }

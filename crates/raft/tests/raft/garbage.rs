@@ -42,7 +42,7 @@ impl Nonsense {
         let gate = *[Gate::Closed, Gate::Empty, Gate::Vouched, Gate::Lifted { at: second }]
             .choose(&mut self.0)
             .unwrap();
-        let standing = Standing { start: self.start(), gate, may_be_old: gate == Gate::Empty };
+        let standing = Standing { start: self.start(), gate, is_copy: gate == Gate::Empty };
         let ballot = Ballot {
             term,
             start: self.start(),

@@ -179,6 +179,10 @@ impl World {
             if !node.slow_checks {
                 raft.checked(now, raft.last_index());
             }
+            // There is only one committee here, so nothing outside it has anything to say.
+            if let Some(starts) = raft.wants_clearance() {
+                raft.clear(now, starts.to_vec());
+            }
             for effect in raft.drain(now) {
                 match effect {
                     Effect::Send { to, message } => packets.push((to, Body::Raft(message))),

@@ -154,7 +154,7 @@ fn a_retired_node_spends_no_allowance_of_its_operators_nodes() {
 
 #[test]
 fn new_handovers_are_posted_faster_than_an_allowance_grows() {
-    needs("core.new_handovers_are_free", "each move is posted", || {
+    needs("core.new_handovers_are_free", "the end of a move", || {
         let mut world = opened()?;
         let (child, leader) = (Prefix::whole(world.app_under(root()).ns), world.hosts[A].key.clone());
         world.carve(root(), child)?;

@@ -258,6 +258,7 @@ fn all_of_a_nodes_catch_ups_share_one_rate() {
                 stage.save(user, app.ns, &app.owner, Action::data(vec![7; 2_000]))?;
             }
         }
+        stage.open_roster(A)?;
         let nodes = [A, B, D].map(|node| stage.key_of(node)).to_vec();
         for committee in committees {
             stage.command_leader(committee, Command::Move { committee, nodes: nodes.clone() });

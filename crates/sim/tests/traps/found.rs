@@ -95,7 +95,7 @@ fn an_idle_leader_that_talks_but_hears_nothing_is_replaced() {
 /// The leavers have gone, every member is gated, and C takes D and E for strangers.
 #[test]
 fn a_power_cut_just_after_a_move_does_not_strand_a_member_that_missed_it() {
-    needs("core.handovers_are_learned_from_the_tail", STUCK, || {
+    let script = || {
         let mut stage = Stage::new()?;
         stage.cut_power(C);
         stage.plan.tuning.index_every = ms(60_000);
@@ -107,10 +107,16 @@ fn a_power_cut_just_after_a_move_does_not_strand_a_member_that_missed_it() {
         for node in [A, B, D, E, F, G] {
             stage.cut_power(node);
         }
-        [C, D, E].into_iter().for_each(|node| stage.start(node));
+        stage.tell("F and G answer the roll call, and tell nobody of the move");
+        for node in [F, G] {
+            stage.hosts[node].withholds = vec!["Chain", "ChainPart"];
+        }
+        [C, D, E, F, G].into_iter().for_each(|node| stage.start(node));
         stage.bid(D, "afterwards")?;
         stage.end()
-    });
+    };
+    holds(script);
+    unannounced(|| needs("core.handovers_are_learned_from_the_tail", STUCK, script));
 }
 
 #[test]

@@ -43,7 +43,6 @@ fn one_backup_with_the_longest_log_needs_no_confirming_beside_an_empty_replica()
 
 /// A gets the same three votes as in the first script, since C's image leaves no trace.
 #[test]
-#[ignore = "fails: a cold quorum does not yet ask the roster"]
 fn a_backup_and_an_image_of_before_the_birth_revive_no_child_that_has_left_them() {
     const ONCE: &str = "no number is given twice";
     holds(|| {

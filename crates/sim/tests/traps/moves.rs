@@ -116,7 +116,8 @@ fn trap_29_members_that_have_left_do_not_revive_the_committee() {
     };
     holds(|| script(ms(0)));
     // Asked before they have a leader, they would tell G of the move even without the rule.
-    needs("core.tombstones", LOST, || script(ms(100)));
+    holds(|| script(ms(100)));
+    unannounced(|| needs("core.tombstones", LOST, || script(ms(100))));
 }
 
 #[test]
@@ -284,7 +285,7 @@ fn a_chain_too_long_for_a_message_reaches_new_clients_gateways_and_members() {
         stage.end()
     };
     needs("core.long_chains_are_fetched", STUCK, script);
-    needs("long-chains-are-fetched", "lying", script);
+    unannounced(|| needs("long-chains-are-fetched", "lying", script));
 }
 
 #[test]

@@ -204,12 +204,12 @@ fn trap_20_a_member_that_comes_back_with_less_loses_its_mark() {
 
 #[test]
 fn trap_22_a_wiped_member_is_not_excused() {
-    needs("raft.lost_members_count", LOST, || old_members_meet(wipe_a));
+    needs_without_clearances("raft.lost_members_count", LOST, || old_members_meet(wipe_a));
 }
 
 #[test]
 fn trap_22_nor_is_a_retired_member_that_is_cut_off() {
-    needs("raft.lost_members_count", LOST, || {
+    needs_without_clearances("raft.lost_members_count", LOST, || {
         old_members_meet(|stage| {
             let (user, key) = (stage.via(D), stage.operator_keys[A].clone());
             let (roster, record) = (stage.roster.ns, Record::Standing(stage.key_of(A), Standing::Retired));

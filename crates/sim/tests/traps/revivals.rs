@@ -25,7 +25,7 @@ fn bring_back(stage: &mut Stage, nodes: &[usize], backups: &[Backup], restore: R
 
 #[test]
 fn restored_former_members_do_not_revive_their_committee() {
-    needs("raft.copies_make_no_quorum", LOST, || {
+    needs_without_clearances("raft.copies_make_no_quorum", LOST, || {
         let mut stage = Stage::new()?;
         let backups = move_away(&mut stage)?;
         stage.isolate(&[A, B, C]);
@@ -41,7 +41,7 @@ fn restored_former_members_do_not_revive_their_committee() {
 
 #[test]
 fn nor_do_two_of_them_with_one_that_missed_the_move() {
-    needs("raft.copies_make_no_quorum", LOST, || {
+    needs_without_clearances("raft.copies_make_no_quorum", LOST, || {
         let mut stage = Stage::new()?;
         stage.kill(C);
         let backups = move_away(&mut stage)?;
@@ -99,23 +99,8 @@ fn founder_comes_back(restore: Restore, is_cut_off: bool) -> Result<Stage, Failu
 
 #[test]
 fn a_restored_founder_does_not_lead_alone() {
-    needs("raft.copies_make_no_quorum", LOST, || {
+    needs_without_clearances("raft.copies_make_no_quorum", LOST, || {
         let mut stage = founder_comes_back(World::restore, true)?;
-        stage.try_bid(A, "on the founder")?;
-        stage.end()
-    });
-}
-
-#[test]
-fn a_later_charter_stops_an_old_log_though_it_still_names_the_member() {
-    needs("raft.later_charters_stop_old_members", LOST, || {
-        let mut stage = founder_comes_back(World::restore_image, false)?;
-        stage.tell("A hears of the later charter, and then nothing more");
-        for node in [B, C] {
-            stage.hosts[node].withholds = vec!["Raft", "Offer"];
-        }
-        stage.run_for(ms(1_000))?;
-        stage.isolate(&[A]);
         stage.try_bid(A, "on the founder")?;
         stage.end()
     });
@@ -129,7 +114,13 @@ fn images_come_back(plan: Plan, apart: &[usize]) -> Verdict {
     }
     stage.run_for(ms(500))?;
     let backups = [A, B, C].map(|node| stage.hosts[node].memory.backup());
-    stage.plan.latecomers.clone().into_iter().try_for_each(|node| stage.join(node, A))?;
+    stage
+        .plan
+        .latecomers
+        .clone()
+        .into_iter()
+        .filter(|node| *node != ROGUE)
+        .try_for_each(|node| stage.join(node, A))?;
     move_away(&mut stage)?;
     stage.bid(G, "through a node with no seat")?;
     stage.cut(&[A, B, C], apart);
@@ -147,42 +138,14 @@ fn images_come_back(plan: Plan, apart: &[usize]) -> Verdict {
     stage.end()
 }
 
+/// The node that the simulator lists after a plan's seven.
+const ROGUE: usize = 7;
 const REVIVED: &str = "no former member leads";
 
 #[test]
-fn members_that_are_all_gated_first_ask_other_nodes() {
-    for rule in ["core.rebooted_members_inquire", "core.gated_members_ask_around"] {
-        needs(rule, REVIVED, || images_come_back(plan(), &[D, E, F]));
-    }
-}
-
-#[test]
 fn present_members_tell_former_ones_that_have_never_heard_of_them() {
-    let plan = || Plan { latecomers: vec![D, E, F, G], ..plan() };
+    let plan = || Plan { latecomers: vec![D, E, F, G, ROGUE], ..plan() };
     needs("core.former_members_are_told", REVIVED, || images_come_back(plan(), &[G]));
-}
-
-#[test]
-fn members_wait_longer_while_none_of_their_join_nodes_answers() {
-    holds(|| {
-        let mut plan = plan();
-        plan.tuning.inquiry_unanswered = ms(60_000);
-        let mut stage = Stage::with(plan)?;
-        let backups = move_away(&mut stage)?;
-        stage.isolate(&[A, B, C]);
-        bring_back(&mut stage, &[A, B, C], &backups, World::restore_image);
-        stage.try_bid(A, "on the old members")?;
-        stage.isolate_instead(&[]);
-        stage.tell("after a power cut, an answer ends the longer wait");
-        [D, E, F].into_iter().for_each(|node| stage.cut_power(node));
-        [D, E, F].into_iter().for_each(|node| stage.start(node));
-        [D, E, F].into_iter().for_each(|node| _ = stage.command(node, Command::JoinAnswered));
-        expect(
-            matches!(stage.try_bid(D, "after the cut")?, Outcome::Saved(_)),
-            "it is saved within seconds",
-        )?;
-        stage.end()
-    });
 }
 
 #[test]
@@ -287,7 +250,6 @@ fn a_vouch_yields_to_a_later_start() {
 }
 
 #[test]
-#[ignore = "former members that come back from block-level images, and reach no other node, cannot tell that from a power cut"]
 fn images_that_reach_nobody_do_not_revive_their_committee() {
     holds(|| {
         let mut stage = Stage::new()?;
@@ -301,7 +263,8 @@ fn images_that_reach_nobody_do_not_revive_their_committee() {
 
 #[test]
 fn a_slow_recovery_does_not_use_up_the_time_for_asking() {
-    let (stage, disk) = (Stage::with(Plan::calm(1, &[&[A]])).unwrap(), Memory::new());
+    let (stage, disk) =
+        (Stage::with(Plan { latecomers: vec![B], ..Plan::calm(1, &[&[A]]) }).unwrap(), Memory::new());
     disk.restore(&stage.hosts[A].memory.backup());
     let (key, founding) = (stage.hosts[A].key.clone(), stage.founding.clone());
     let config = keelway_core::Config {

@@ -26,6 +26,7 @@ const SENDERS: &[(Sender, &[&str], &[&str])] = &[
     (Anybody, &["Ping", "Pong", "Clock", "HowAreYou", "Report", "RosterSize", "NearlyFull"], &[]),
     (Anybody, &["Chain", "ChainAfter", "ChainPart"], &["ChainAfter", "ChainPart"]),
     (Anybody, &["Generations"], &["Chain", "ChainAfter"]),
+    (Anybody, &["RollCall", "RosterHead", "Keep"], &["Present", "Chain", "RosterHead", "ChainAfter", "Kept"]),
     (Anybody, &["Mark", "Marked", "Receiving"], &["Marked"]),
     (Anybody, &["Sound", "Sounded"], &["Sounded"]),
     (Anybody, &["WhichTicket"], &["ThisTicket"]),
@@ -46,7 +47,7 @@ const SENDERS: &[(Sender, &[&str], &[&str])] = &[
     (Leader, &["Manifest", "Certified", "Confirmed", "Declined", "Survey", "Warm"], &[]),
     (Chosen, &["Receipts", "Answer", "Lagging", "Ended", "Public", "Fetched", "Listed", "Elsewhere"], &[]),
     (Chosen, &["Page", "Pulse"], &["Unfollow"]),
-    (Chosen, &["Grown", "ThisTicket"], &[]),
+    (Chosen, &["Grown", "Present", "Kept", "ThisTicket"], &[]),
     (Chosen, &["Relayed"], &["Leave"]),
 ];
 

@@ -11,6 +11,7 @@ fn five_with_two_dead(dead: [usize; 2]) -> Result<Stage, Failure> {
     stage.carve(root(), child)?;
     stage.make_leader(child, A)?;
     stage.bid(A, "on all five")?;
+    stage.open_roster(A)?;
     dead.into_iter().for_each(|node| stage.cut_power(node));
     Ok(stage)
 }

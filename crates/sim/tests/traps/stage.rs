@@ -48,6 +48,13 @@ pub fn needs(rule: &'static str, broken: &str, script: impl Fn() -> Verdict) {
     }
 }
 
+/// As [`needs`], for a rule that clearances would make up for in this script.
+#[track_caller]
+pub fn needs_without_clearances(rule: &'static str, broken: &str, script: impl Fn() -> Verdict) {
+    holds(&script);
+    without_rule("raft.cold_quorums_need_a_clearance", || needs(rule, broken, script));
+}
+
 /// As [`holds`], once with the leader as the member that serves, and once with a follower.
 #[track_caller]
 pub fn holds_at_each_member(script: impl Fn(usize) -> Verdict) {
@@ -66,6 +73,13 @@ pub fn needs_at_each_member(rule: &'static str, broken: &str, script: impl Fn(us
 /// Runs a script among gateways that send every write at once. No leader may count on them to heed its credit.
 pub fn heedless(script: impl FnOnce() -> Verdict) -> Verdict {
     without_rule("gateway.writes_need_credit", script)
+}
+
+/// Runs a test in which moves end unannounced. Otherwise the roster and the outsiders would pass on the news too.
+pub fn unannounced(test: impl FnOnce()) {
+    without_rule("core.joint_charters_are_read_back", || {
+        without_rule("core.outsiders_keep_joint_charters", test)
+    });
 }
 
 pub fn expect(is_so: bool, what: &'static str) -> Verdict {

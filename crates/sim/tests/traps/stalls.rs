@@ -34,7 +34,7 @@ fn a_member_that_was_removed_unawares_can_join_a_child() {
     holds(script);
     // The parent's new leader would also tell C, in its own time.
     keelway_marks::without_rule("core.former_members_are_told", || {
-        needs("core.stale_parents_ask_their_leader", STUCK, script)
+        unannounced(|| needs("core.stale_parents_ask_their_leader", STUCK, script))
     });
 }
 

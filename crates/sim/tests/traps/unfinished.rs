@@ -89,6 +89,7 @@ fn a_node_that_leads_many_committees_repairs_the_last_of_them() {
         apps.sort_by_key(|app| app.ns);
         let last = apps.pop().expect("there are many");
         stage.create(A, &last)?;
+        stage.open_roster(A)?;
         for app in apps.iter().chain([&last]) {
             stage.command(A, Command::Carve { prefix: Prefix::whole(app.ns) });
             stage.run_for(ms(20))?;

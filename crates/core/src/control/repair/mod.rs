@@ -37,7 +37,6 @@ use std::time::Duration;
 
 /// Keeps a review short on a node that leads a committee for each of many namespaces.
 const COMMITTEES_PER_REVIEW: usize = 256;
-const HANDOVERS_PER_POST: usize = 32;
 /// The emptiest nodes that a review considers, and how many more from each site and operator.
 const SHORTLIST: usize = 24;
 const SHORTLIST_PER_GROUP: usize = 2;
@@ -149,6 +148,8 @@ pub(crate) struct Reviewer {
     repeats: bool,
     due: Duration,
     evens_leads_from: Duration,
+    /// How many shared committees this node led at the last review.
+    shared_leads: usize,
 }
 
 impl Reviewer {
@@ -174,6 +175,13 @@ impl Reviewer {
         self.sweep_had_work |= wishes::review(committees, host);
 
         let leads = || committees.iter().filter(|replica| replica.lead.is_some());
+        // Whoever is handing leads to this node is handing some to others too, and their reports do not show that yet.
+        let shared_leads = leads().filter(|replica| is_shared(replica.committee)).count();
+        if std::mem::replace(&mut self.shared_leads, shared_leads) < shared_leads
+            && rule("core.leads_are_evened_once_a_period")
+        {
+            self.evens_leads_from = now + 2 * repair.review_every;
+        }
         let mut led: Vec<Prefix> =
             leads().map(|replica| replica.committee).filter(|one| *one >= self.cursor).collect();
         let moving = leads().filter(|replica| replica.is_moving()).count();
@@ -304,11 +312,7 @@ fn post(led: &[Prefix], committees: &Committees, errands: &mut Errands, host: &m
         errands.post(&Record::Disk(committees.disk), host);
         return true;
     }
-    let mut seen = BTreeSet::new();
-    let unposted = led.iter().flat_map(|committee| host.control.folded.unposted(*committee, &host.directory));
-    let distinct =
-        unposted.filter(|handover| seen.insert((handover.item.committee, handover.item.generation)));
-    let handovers: Vec<_> = distinct.take(HANDOVERS_PER_POST).collect();
+    let handovers = host.control.folded.unposted(led.iter().copied(), &host.directory);
     if !handovers.is_empty() {
         errands.post(&Record::Handovers(handovers), host);
     }

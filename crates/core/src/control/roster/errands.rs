@@ -23,6 +23,8 @@ const PATIENCE: Duration = Duration::from_secs(5);
 /// A node rests this long between reads for each node in the network, which bounds the reads of all.
 const REST_PER_NODE: Duration = Duration::from_millis(2);
 const RETRY_DOUBLINGS: u32 = 8;
+/// The longest wait after a failure, while a committee cannot go on without a read.
+const URGENT_RETRY: Duration = Duration::from_secs(1);
 
 struct Errand {
     client: Client,
@@ -40,6 +42,8 @@ pub(crate) struct Errands {
     sought_size: Seq,
     /// When the next errand may start, or when to poll the one that is open.
     due: Duration,
+    /// The same for a read that a committee waits for.
+    urgent_due: Duration,
 }
 
 impl Errands {
@@ -62,7 +66,11 @@ impl Errands {
     }
 
     pub fn deadline(&self, host: &Host) -> Option<Duration> {
-        (self.is_open() || is_behind(host)).then_some(self.due)
+        let folded = &host.control.folded;
+        if !self.is_open() && folded.readings.is_wanted() {
+            return Some(self.urgent_due);
+        }
+        (self.is_open() || is_behind(host) || !folded.readings.urgent.is_empty()).then_some(self.due)
     }
 
     /// Takes the gateway's replies, and returns what to feed the node.
@@ -72,7 +80,14 @@ impl Errands {
         if !is_due && host.out.own_replies.is_empty() {
             return inputs;
         }
-        if is_due && !self.is_open() {
+        if is_due && !self.is_open() && !is_behind(host) && !host.control.folded.readings.is_wanted() {
+            let urgent = std::mem::take(&mut host.control.folded.readings.urgent);
+            let handovers = host.control.folded.unposted(urgent, &host.directory);
+            if !handovers.is_empty() {
+                self.post(&Record::Handovers(handovers), host);
+            }
+        } else if is_due && !self.is_open() {
+            host.control.folded.readings.begin();
             let network = host.directory.network();
             let read =
                 Read::new(network).start(Start::After(host.control.folded.cursor(network))).timeout(PATIENCE);
@@ -102,6 +117,13 @@ impl Errands {
             host.tuning.roster_retry * (1 << (self.failures - 1))
         };
         self.due = host.now.elapsed + host.random.random_range(rest / 2..=rest);
+        let retry_at = host.now.elapsed + URGENT_RETRY;
+        self.urgent_due = match succeeded {
+            true if host.lacks_own_decree() => retry_at,
+            true => self.due,
+            false => self.due.min(retry_at),
+        };
+        host.control.folded.readings.has_news = true;
         vec![Input::Closed(errand.session)]
     }
 
@@ -161,6 +183,7 @@ impl Errand {
                         let mut place = Place::new(host.control.folded.cursor(host.directory.network()));
                         if let Some(last) = batch.entries.last() {
                             place.advance(&batch.page, last.seq);
+                            host.control.folded.readings.keep(&batch.page.head, &mut host.storage);
                             host.take_roster(&batch.entries, place.cursor().root);
                         }
                         let consumed = Command::Consumed { bytes: batch.weight() };
@@ -185,7 +208,14 @@ impl Errand {
                     }
                     client::Output::Event(client::Event::Ended(_, result)) => {
                         match result {
-                            Ok(_) => host.finish_roster(),
+                            Ok(_) => {
+                                host.finish_roster();
+                                end_read(host);
+                            }
+                            // A roster that has yet to be opened shows no move.
+                            Err(ReadError::NotFound) if host.control.folded.roster.size == 0 => {
+                                end_read(host)
+                            }
                             Err(ReadError::Trimmed { .. }) => {
                                 (
                                     host.control.folded.history.is_doubted,
@@ -210,6 +240,13 @@ impl Errand {
                 }
             }
         }
+    }
+}
+
+/// A recovered roster may lack handovers until it holds its own decree, so until then no read of it is good enough.
+fn end_read(host: &mut Host) {
+    if !host.lacks_own_decree() {
+        host.control.folded.readings.end();
     }
 }
 

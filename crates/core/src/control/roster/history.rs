@@ -93,9 +93,11 @@ impl Host {
         let lost = std::mem::replace(&mut self.control.folded, fresh);
         let rows = (lost.roster.nodes.keys().copied().map(Row::Listing))
             .chain(lost.posted.into_keys().map(Row::Posted))
-            .chain(lost.admission_rows.into_iter().map(Row::Admission));
+            .chain(lost.admission_rows.into_iter().map(Row::Admission))
+            .chain(lost.turnover.entries.into_keys().map(Row::Turnover));
         rows.for_each(|row| self.storage.delete(row));
         (self.control.folded.history, self.control.folded.newcomers) = (lost.history, lost.newcomers);
+        self.control.folded.readings = lost.readings;
         self.fold_roster(&entries);
         for (node, listing) in lost.roster.nodes {
             if self

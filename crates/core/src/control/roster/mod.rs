@@ -10,6 +10,8 @@
 mod errands;
 mod history;
 mod newcomers;
+pub(crate) mod readings;
+pub(crate) mod turnover;
 
 pub(crate) use errands::Errands;
 
@@ -27,6 +29,8 @@ use newcomers::Newcomers;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+const HANDOVERS_PER_POST: usize = 32;
+
 pub(crate) struct Folded {
     pub roster: Roster,
     /// While `roster` is as 0.3.0 or earlier folded it, the fold from entry 1 that will take its place.
@@ -41,6 +45,8 @@ pub(crate) struct Folded {
     /// The retired nodes in the book that hold no seat, and since when.
     leaving: BTreeMap<PublicKey, Duration>,
     newcomers: Newcomers,
+    pub turnover: turnover::Turnover,
+    pub readings: readings::Readings,
     /// Whether the roster or the directory has changed since the last review.
     pub news: bool,
 }
@@ -57,6 +63,8 @@ impl Folded {
             posted: BTreeMap::new(),
             leaving: BTreeMap::new(),
             newcomers: Newcomers::default(),
+            turnover: Default::default(),
+            readings: Default::default(),
             news: true,
         }
     }
@@ -75,6 +83,8 @@ impl Folded {
             Row::Fallen => (self.roster.admissions.fallen, self.refold) = (decode(value)?, None),
             Row::Listing(node) => drop(self.roster.nodes.insert(node, decode(value)?)),
             Row::LostListing(node) => drop(self.history.lost.insert(node, decode(value)?)),
+            Row::RosterHead => self.readings.head = Some(decode(value)?),
+            Row::Turnover(seq) => drop(self.turnover.entries.insert(seq, decode(value)?)),
             Row::Posted(committee) => drop(self.posted.insert(committee, decode(value)?)),
             _ => {}
         }
@@ -110,26 +120,37 @@ impl Folded {
         serving.map(|listing| &listing.info).chain(former).map(|info| (info.key, info.clone())).collect()
     }
 
-    /// The handovers that the roster lacks for `committee`. A namespace's own committee is left out until
-    /// it moves or a decree replaces its parent: there can be millions, and until then its parent's members answer for it.
-    pub fn unposted(&self, committee: Prefix, directory: &Directory) -> Vec<Handover> {
-        let is_posted = |committee, generation| {
-            self.posted
-                .get(&committee)
-                .is_some_and(|at| *at >= generation && era_of(*at) == era_of(generation))
-        };
-        let is_due = directory.latest(&committee).is_some_and(|latest| {
-            let has_lost_parent = directory.birth(&committee).is_some_and(|birth| {
+    /// Whether the roster holds this generation of `committee`.
+    pub fn is_posted(&self, committee: Prefix, generation: u64) -> bool {
+        self.posted.get(&committee).is_some_and(|at| *at >= generation && era_of(*at) == era_of(generation))
+    }
+
+    /// The first of the handovers that the roster lacks for `committees`, as many as one entry takes.
+    pub fn unposted(
+        &self,
+        committees: impl IntoIterator<Item = Prefix>,
+        directory: &Directory,
+    ) -> Vec<Handover> {
+        // A namespace's own committee is left out until it moves or a decree replaces its parent: there can be millions,
+        // and until then its parent's members answer for it. The roster's own posts its joint charter together with the next.
+        let rosters = directory.owner(directory.network()).committee;
+        let is_due = |committee: &Prefix| {
+            let has_lost_parent = directory.birth(committee).is_some_and(|birth| {
                 birth.item.era() < directory.era_at(&birth.certificate.statement.committee)
                     && rule("core.kept_children_are_posted")
             });
-            let is_news =
-                !latest.is_first() || has_lost_parent || committee.bit_len() < Prefix::WHOLE_ID_BITS;
-            is_news && latest.outgoing.is_empty() && !is_posted(committee, latest.generation)
-        });
-        let mut chain = if is_due { directory.chain(&committee) } else { Vec::new() };
-        chain.retain(|handover| !is_posted(handover.item.committee, handover.item.generation));
-        chain
+            directory.latest(committee).is_some_and(|latest| {
+                (!latest.is_first() || has_lost_parent || committee.bit_len() < Prefix::WHOLE_ID_BITS)
+                    && (latest.outgoing.is_empty() || *committee != rosters)
+                    && !self.is_posted(*committee, latest.generation)
+            })
+        };
+        let mut seen = BTreeSet::new();
+        let is_news = |Handover { item, .. }: &Handover| {
+            !self.is_posted(item.committee, item.generation) && seen.insert((item.committee, item.generation))
+        };
+        let chains = committees.into_iter().filter(is_due).flat_map(|committee| directory.chain(&committee));
+        chains.filter(is_news).take(HANDOVERS_PER_POST).collect()
     }
 }
 
@@ -194,7 +215,11 @@ impl Host {
     fn fold_roster(&mut self, entries: &[Entry]) {
         let (before, mut book_changed) = (self.control.folded.read_size(), false);
         for entry in entries {
+            self.control.folded.turnover.before_fold(&self.control.folded.roster);
             let folded = self.fold_entry(entry);
+            let Folded { turnover, roster, readings, .. } = &mut self.control.folded;
+            turnover.note(entry, &folded.nodes, roster, &mut self.storage);
+            readings.folded(roster.size);
             for node in folded.nodes {
                 let listing = &self.control.folded.roster.nodes[&node];
                 self.storage.put(Row::Listing(node), listing);

@@ -186,6 +186,13 @@ impl Host {
         }
     }
 
+    /// Makes a peer of a node that this one's own log lists, if its copy of the roster does not.
+    pub fn admit_listed(&mut self, info: &NodeInfo) {
+        if !self.is_listed(&info.key) {
+            self.admit_newcomer(info.clone());
+        }
+    }
+
     fn admit_newcomer(&mut self, info: NodeInfo) {
         let node = info.key;
         let old = self.control.folded.newcomers.known.insert(node, (info.clone(), self.now.elapsed));

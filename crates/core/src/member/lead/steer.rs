@@ -267,6 +267,9 @@ fn move_on(
     let dropped: Vec<Member> =
         config.learners.iter().copied().filter(|one| !newcomers.contains(one)).collect();
     let stepped = if config.is_joint() {
+        if !crate::restore::leaving::may_leave(replica, host) {
+            return false;
+        }
         replica.raft.leave_joint(now)
     } else if newcomers != config.learners {
         let stepped = replica.raft.set_learners(now, newcomers);

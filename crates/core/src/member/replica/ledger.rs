@@ -8,6 +8,7 @@ use crate::messages::ledger::Birth;
 use keelway_format::{Charter, Hash, Item, Member, NsId, Prefix, PrefixMap, Seq, Statement, limits};
 use keelway_marks::{mark, rule};
 use keelway_raft::{Base, Config, Index, Proven};
+use std::time::Duration;
 
 pub(crate) fn charter(committee: Prefix, config: &Config<Member>) -> Charter {
     Charter {
@@ -16,6 +17,11 @@ pub(crate) fn charter(committee: Prefix, config: &Config<Member>) -> Charter {
         members: config.voters.clone(),
         outgoing: config.outgoing.clone(),
     }
+}
+
+/// The entry that a certificate shows to be committed.
+pub(crate) fn proven(&Statement { generation, term, index, .. }: &Statement) -> Proven {
+    Proven { generation, term, index }
 }
 
 /// The prefixes carved out of a committee, at the tip.
@@ -156,6 +162,7 @@ impl Replica {
                 let birth = Birth {
                     config,
                     term: if term >= crate::restore::leaps::LEAP { term } else { 0 },
+                    seated: self.ledger.joints[1],
                     time: self.ledger.time,
                     early: self.ledger.early.clone(),
                     next_number: self.ledger.next_number,
@@ -197,14 +204,33 @@ impl Replica {
         else {
             return;
         };
-        let Statement { index, term, .. } = handover.certificate.statement;
-        self.raft.outrun(host.now.elapsed, Proven { generation, index, term });
+        self.raft.outrun(host.now.elapsed, proven(&handover.certificate.statement));
         if self.raft.config().generation < generation {
             mark("core.outrun_by_a_charter");
             for member in self.raft.config().all_voters().filter(|member| *member != self.seat.member) {
                 host.out.notify(member.node, Notice::Chain(self.committee));
             }
         }
+    }
+
+    /// A log that lacks what its committee has certified is an old one too.
+    pub fn heed(&mut self, signed: &Statement, now: Duration) {
+        let own = (self.committee, self.seat.era());
+        if (signed.committee, signed.era()) == own {
+            self.raft.outrun(now, proven(signed));
+        }
+    }
+
+    /// One that lacks a birth would go on ordering the child's namespaces.
+    pub fn heed_birth(&mut self, signed: &Statement, now: Duration) {
+        if rule("core.births_stop_old_parents") {
+            self.heed(signed, now);
+        }
+    }
+
+    /// Whether it has carved `ns` out, and has yet to record that child's birth.
+    pub fn is_bearing(&self, ns: NsId) -> bool {
+        self.carved.is_pending(&Prefix::whole(ns)) || self.ledger.births.keys().any(|child| child.covers(ns))
     }
 
     /// The members of the charter before the latest learn from the leader whether they are still wanted.

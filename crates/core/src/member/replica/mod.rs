@@ -26,7 +26,7 @@ mod witness;
 pub(crate) use crate::messages::ledger::{Birth, Ledger};
 pub(crate) use arrivals::Arrivals;
 pub(crate) use fetches::Lookahead;
-pub(crate) use ledger::charter;
+pub(crate) use ledger::{charter, proven};
 
 use crate::Event;
 use crate::batch::Batch;
@@ -132,7 +132,6 @@ impl Replica {
         let entries = tail.into_iter().map(|(entry, _)| entry).collect();
         let seed = host.random.next_u64();
         let mut raft = Raft::new(seat.member, host.start, vote, base, entries, host.tuning.raft, seed, now);
-        raft.set_inquiring(now, host.restore.is_inquiring);
         if host.restore.vouched {
             raft.vouch(now);
         }
@@ -430,6 +429,8 @@ impl Replica {
         if self.deliver(host) {
             self.perform_effects(host);
         }
+        crate::restore::cold::drive(self, host);
+        crate::restore::leaving::drive(self, host);
         self.drive_lead(host);
         self.drive_inheritance(host);
         self.drive_frontend(host);
@@ -631,6 +632,7 @@ impl Replica {
             outgoing: nodes(&config.outgoing),
             learners: nodes(&config.learners),
             aim: nodes(coming_aim.unwrap_or(self.aimed_at())),
+            awaits: host.restore.awaited(&self.committee),
             waits_for: nodes(&self.raft.waits_for()),
             stored: config.all_voters().filter_map(stored).collect(),
             last_index: self.raft.last_index(),

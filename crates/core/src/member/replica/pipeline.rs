@@ -6,6 +6,7 @@ use crate::batch::{Batch, Op, Section};
 use crate::candidate::{Candidate, Check, Effects, Part};
 use crate::host::Host;
 use crate::member::heads::Stated;
+use crate::roster::readings::entries_in;
 use crate::storage::Placed;
 use crate::upkeep::{self, grounds::Unapplied};
 use keelway_format::{Hashed, ItemTree, Member, NsId, Statement, Time};
@@ -55,6 +56,15 @@ impl Replica {
     /// Each with its place in the journal.
     pub(super) fn unapplied_batches(&self) -> impl Iterator<Item = (&Batch, Pos)> {
         self.slots.iter().map(|slot| (&slot.candidate.batch, slot.placed.body))
+    }
+
+    /// The entries of `ns` that are checked but not applied.
+    pub fn unapplied_entries(&self, ns: keelway_format::NsId) -> Vec<keelway_format::Entry> {
+        let entries = |slot: &Slot| {
+            let growths = slot.growths.iter().filter(|growth| growth.ns == ns);
+            Vec::from_iter(growths.flat_map(|growth| entries_in(growth.extent, &slot.candidate.batch.data)))
+        };
+        self.slots.iter().take(self.checked).flat_map(entries).collect()
     }
 
     pub fn unapplied_ops(&self) -> impl Iterator<Item = &Op> {
@@ -267,6 +277,11 @@ impl Replica {
             (self.applied, self.checked) = (self.applied + 1, self.checked - 1);
             self.ledger.time = slot.time().unwrap_or(self.ledger.time);
             self.clock.settle(self.ledger.time, host.now.elapsed);
+            if self.raft.config_at(self.applied).is_joint()
+                && !self.raft.config_at(self.applied - 1).is_joint()
+            {
+                self.ledger.joints = [self.ledger.joints[1], self.ledger.time];
+            }
             let batch = slot.candidate.batch;
             let heads = slot.heads;
             if heads.is_none() && batch.header.sections.iter().any(|section| section.accepted.count > 0) {

@@ -158,8 +158,15 @@ pub(super) fn take_seat(id: RangeId, time: Time, committees: &mut Committees, ho
         ..Config::default()
     };
     let next_number = config.voters.iter().map(|voter| voter.number.saturating_add(1)).max().unwrap_or(0);
-    let birth =
-        Birth { config, term: 0, time, early: Default::default(), next_number, carved: new.keeps.clone() };
+    let birth = Birth {
+        config,
+        term: 0,
+        seated: Time(0),
+        time,
+        early: Default::default(),
+        next_number,
+        carved: new.keeps.clone(),
+    };
     mark("core.era_begun");
     committees.found(committee, Seat { member, generation: first_generation(era) }, birth, host);
     if let Some(replica) = committees.touch(&committee).filter(|_| !rule("core.decrees_name_their_starts")) {

@@ -50,7 +50,6 @@ impl Host {
 
     /// Whether this copy of the roster is of a recovered committee that has yet to record its own decree. The handovers
     /// that the plan carried come before that, so until then the copy may lack some.
-    #[expect(dead_code, reason = "clearances will ask")]
     pub fn lacks_own_decree(&self) -> bool {
         let recorded = &self.control.folded.roster.admissions.recoveries;
         let era = self.era_of(self.directory.network()).max(recorded.resumed);

@@ -1,22 +1,18 @@
-//! Keeps former members from reviving a committee that has moved on.
+//! Calls a committee's former members, in case they are back from old images.
 //!
-//! A disk that is put back from a block-level image looks to its node like a power cut. Only other nodes can tell it
-//! that its committees have since changed their members. So a node with gated replicas asks around, and for its first
-//! moments helps no gated members to a quorum. It may know none of the present members, so leaders also tell their
-//! committees' former members, and call them again whenever a link breaks. Members that have no leader do so themselves.
+//! A [clearance](super::cold) stops such images unless they hold the roster and list no outsider that knows better.
+//! They may then know none of the present members. So leaders tell their committees' former members of the latest
+//! charter, and call them again whenever a link breaks. Members that have no leader do so themselves.
 
 use crate::committees::Committees;
 use crate::host::{Host, Notice};
 use crate::message::Message;
 use keelway_format::{Prefix, PublicKey};
 use keelway_marks::{mark, rule};
-use rand::seq::IteratorRandom;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-/// How many nodes each round of questions goes to.
-const NODES_ASKED: usize = 8;
-/// The gap between rounds just after a start, and between calls to a former member that is down.
+/// The gap between calls to a former member that is down.
 const SOON: Duration = Duration::from_millis(500);
 const COMMITTEES_PER_MESSAGE: usize = 4096;
 /// The most chains that one message sets moving. The rest follow in later rounds.
@@ -24,10 +20,7 @@ const CHAINS_PER_MESSAGE: usize = 256;
 
 type Generations = Vec<(Prefix, u64)>;
 
-pub(crate) struct Inquiry {
-    /// None until the first poll, since a node hears nothing while it recovers.
-    ends_at: Option<Duration>,
-    ask_at: Duration,
+pub(crate) struct FormerMembers {
     /// When to list the former members again and tell the new ones, and when to tell them all.
     tell_at: Duration,
     round_at: Duration,
@@ -38,26 +31,15 @@ pub(crate) struct Inquiry {
     recall_at: Option<Duration>,
 }
 
-impl Inquiry {
+impl FormerMembers {
     pub fn new(host: &Host) -> Self {
         let now = host.now.elapsed;
         let (told, lost) = Default::default();
-        Self { ends_at: None, ask_at: now, tell_at: now, round_at: now, told, lost, recall_at: None }
-    }
-
-    /// Another node runs, and will soon have said what it knows.
-    pub fn answered(&mut self, host: &Host) {
-        self.ends_at = Some(self.end(host).min(host.now.elapsed + host.tuning.inquiry));
-    }
-
-    fn end(&mut self, host: &Host) -> Duration {
-        *self
-            .ends_at
-            .get_or_insert(host.now.elapsed + host.tuning.inquiry.max(host.tuning.inquiry_unanswered))
+        Self { tell_at: now, round_at: now, told, lost, recall_at: None }
     }
 
     pub fn deadline(&self) -> Duration {
-        self.recall_at.into_iter().fold(self.ask_at.min(self.tell_at), Duration::min)
+        self.recall_at.into_iter().fold(self.tell_at, Duration::min)
     }
 
     pub fn link_broke(&mut self, node: PublicKey, now: Duration) {
@@ -67,19 +49,8 @@ impl Inquiry {
         }
     }
 
-    pub fn poll(&mut self, committees: &mut Committees, host: &mut Host) {
+    pub fn poll(&mut self, committees: &Committees, host: &mut Host) {
         let (now, period) = (host.now.elapsed, host.tuning.repair.review_every);
-        if self.ask_at <= now {
-            let ends_at = self.end(host);
-            if ends_at <= now && std::mem::take(&mut host.restore.is_inquiring) {
-                committees.visit(|replica| {
-                    replica.raft.set_inquiring(now, false);
-                    replica.raft.gated()
-                });
-            }
-            ask_around(committees, host);
-            self.ask_at = if now < ends_at { ends_at.min(now + SOON) } else { now + period };
-        }
         if self.tell_at <= now {
             let before = std::mem::replace(&mut self.told, former_members(committees, host));
             let is_round = self.round_at <= now;
@@ -98,19 +69,6 @@ impl Inquiry {
                 self.told.get(&node).into_iter().for_each(|news| send(node, news, host));
             }
         }
-    }
-}
-
-fn ask_around(committees: &Committees, host: &mut Host) {
-    let gated = committees.iter().filter(|replica| replica.raft.gated() && replica.raft.leader().is_none());
-    let latest = gated.filter_map(|replica| host.directory.latest(&replica.committee));
-    let known: Generations = latest.map(|charter| (charter.committee, charter.generation)).collect();
-    if known.is_empty() || !rule("core.gated_members_ask_around") {
-        return;
-    }
-    let others = host.nodes.keys().copied().filter(|node| *node != host.out.me);
-    for node in others.sample(&mut host.random, NODES_ASKED) {
-        send(node, &known, host);
     }
 }
 
@@ -146,7 +104,7 @@ pub(crate) fn compare(from: PublicKey, known: &[(Prefix, u64)], committees: &Com
     for (committee, theirs) in known {
         let ours = host.directory.latest(committee).map(|charter| charter.generation);
         if ours > Some(*theirs) {
-            mark("core.inquiry_answered");
+            mark("core.caller_is_behind");
             host.out.notify(from, Notice::Chain(*committee));
         } else if ours < Some(*theirs)
             && (committees.get(committee).is_some() || committees.has_missed(*committee))

@@ -1,0 +1,158 @@
+//! Clears a log that holds the roster, by asking the nodes outside its committee.
+//!
+//! A log's **outsiders** are the nodes that it lists, less its members and those that are retired or lost. More than
+//! half of them must say that they know of nothing which the log lacks. Half of them [keep](super::leaving) each joint
+//! charter before a move ends, so that majority has a node which would know.
+
+use super::{Rounds, named};
+use crate::Awaited;
+use crate::committees::Committees;
+use crate::host::Host;
+use crate::message::Message;
+use crate::messages::cold::RollCall;
+use crate::replica::{Replica, proven};
+use crate::roster::turnover::in_service;
+use keelway_format::{
+    Certified, Directory, DiskId, Head, Member, NodeInfo, Prefix, PublicKey, Statement, era_of,
+};
+use keelway_marks::{mark, rule};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+/// The outsiders among the nodes `in_service`, for a log with these members in this generation.
+pub(super) fn outsiders(
+    in_service: impl Iterator<Item = PublicKey>,
+    (members, generation): (&[Member], u64),
+    directory: &Directory,
+) -> BTreeSet<PublicKey> {
+    let mut nodes: BTreeSet<PublicKey> = in_service.collect();
+    let lost = directory.decree(era_of(generation)).into_iter().flat_map(|proven| &proven.decree.lost);
+    let seated = members.iter().map(|member| &member.node).filter(|_| rule("core.members_are_no_outsiders"));
+    lost.chain(seated).for_each(|node| _ = nodes.remove(node));
+    nodes
+}
+
+pub(crate) struct Call {
+    question: RollCall,
+    /// A joint charter has a list for each half, since it may never have been committed.
+    lists: Vec<BTreeSet<PublicKey>>,
+    /// The outsiders that have yet to answer from their listed disks.
+    silent: BTreeMap<PublicKey, NodeInfo>,
+    rounds: Rounds,
+    /// With no outsider to ask, it leaves this long for a leader to call its former members.
+    listens_until: Duration,
+}
+
+impl Call {
+    pub fn new(replica: &Replica, host: &mut Host) -> Self {
+        let (raft, folded, now) = (&replica.raft, &host.control.folded, host.now.elapsed);
+        let (config, last_index) = (raft.config(), raft.last_index());
+        // The node's copy may lack the latest listings, and cannot be read on without the quorum that is in question.
+        let roster = match rule("core.outsiders_are_those_of_the_log") {
+            true => folded
+                .readings
+                .as_of_log(&folded.roster, &replica.unapplied_entries(host.directory.network())),
+            false => folded.roster.clone(),
+        };
+        let halves = [&config.voters, &config.outgoing].into_iter().filter(|half| !half.is_empty());
+        let list =
+            |half: &Vec<Member>| outsiders(in_service(&roster), (half, config.generation), &host.directory);
+        let lists = Vec::from_iter(halves.map(list));
+        let listens = lists.iter().any(BTreeSet::is_empty) && rule("core.logs_without_outsiders_listen");
+        let question = RollCall {
+            committee: replica.committee,
+            token: host.out.token(),
+            generation: config.generation,
+            last_term: raft.term_at(last_index).unwrap_or(0),
+            last_index,
+        };
+        // Retired and lost nodes do not count, but they too may hold a proof.
+        let is_other = |node: &&PublicKey| !lists.iter().any(|list| list.contains(node));
+        for node in host.nodes.keys().filter(is_other) {
+            host.out.send(*node, Message::RollCall(question));
+        }
+        Self {
+            question,
+            silent: lists.iter().flatten().map(|node| (*node, roster.nodes[node].info.clone())).collect(),
+            lists,
+            rounds: Rounds::default(),
+            listens_until: if listens { now + host.tuning.listen } else { now },
+        }
+    }
+
+    /// Asks those that have not answered, if that is due. None once the call has passed.
+    pub fn awaited(&mut self, replica: &mut Replica, host: &mut Host) -> Option<Awaited> {
+        let lacking = |list: &BTreeSet<PublicKey>| {
+            let needed = if rule("core.roll_calls_need_a_majority") { list.len() / 2 + 1 } else { 1 };
+            let present = list.iter().filter(|node| !self.silent.contains_key(node)).count();
+            needed.min(list.len()).saturating_sub(present)
+        };
+        let more = self.lists.iter().map(lacking).max().filter(|_| rule("core.the_roll_is_called"));
+        if let Some(more @ 1..) = more {
+            if self.rounds.is_due(replica, host.now.elapsed) {
+                for (node, info) in &self.silent {
+                    host.admit_listed(info);
+                    host.out.send(*node, Message::RollCall(self.question));
+                }
+            }
+            return Some(Awaited::Outsiders { more, among: named(self.silent.keys()) });
+        }
+        (host.now.elapsed < self.listens_until).then(|| {
+            replica.wake_by(self.listens_until);
+            Awaited::Listening
+        })
+    }
+}
+
+/// Says that this node is present, or else sends its proof of something that the caller's log lacks.
+pub(crate) fn answer(from: PublicKey, call: RollCall, disk: DiskId, host: &mut Host) {
+    let (directory, committee) = (&host.directory, call.committee);
+    // The caller is sent the decree as any peer is.
+    if directory.era_at(&committee) > era_of(call.generation) {
+        return;
+    }
+    let is_later = |signed: &Statement| {
+        (signed.committee, signed.era()) == (committee, era_of(call.generation))
+            && !proven(signed).is_reached(call.generation, call.last_term, call.last_index)
+            && !super::leaps::has_leapt(signed.term, call.last_term)
+    };
+    let moved =
+        directory.latest(&committee).and_then(|latest| directory.handover(&committee, latest.generation));
+    let later = moved
+        .into_iter()
+        .chain(directory.births_under(committee))
+        .find(|one| is_later(&one.certificate.statement));
+    let head = host.control.folded.readings.head.as_ref().filter(|_| rule("core.later_roster_entries_veto"));
+    let answer = match (later, head.filter(|head| is_later(&head.certificate.statement))) {
+        (Some(handover), _) => Message::Chain(host.chain(&handover.item.committee)),
+        (None, Some(head)) => Message::RosterHead(Box::new(head.clone())),
+        (None, None) => Message::Present(committee, call.token, disk),
+    };
+    host.oblige(from, answer);
+}
+
+pub(crate) fn hear_present(
+    (from, disk): (PublicKey, DiskId),
+    (committee, token): (Prefix, u64),
+    committees: &mut Committees,
+    host: &mut Host,
+) {
+    let call = host.restore.asks.get_mut(&committee).and_then(|ask| ask.call.as_mut());
+    let Some(call) = call.filter(|call| call.question.token == token) else { return };
+    let is_listed = |info: &NodeInfo| info.disk == disk || !rule("core.outsiders_answer_from_listed_disks");
+    if call.silent.get(&from).is_some_and(is_listed) {
+        call.silent.remove(&from);
+        committees.touch(&committee);
+    }
+}
+
+pub(crate) fn hear_head(head: &Certified<Head>, committees: &mut Committees, host: &Host) {
+    let signed = &head.certificate.statement;
+    if host.restore.asks.contains_key(&signed.committee)
+        && host.directory.verify_item(head).is_ok()
+        && let Some(replica) = committees.touch(&signed.committee)
+    {
+        mark("core.roll_call_vetoed_by_a_head");
+        replica.heed(signed, host.now.elapsed);
+    }
+}
