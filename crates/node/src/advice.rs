@@ -3,11 +3,15 @@
 use crate::survey::{Stall, Survey};
 use keelway_format::Prefix;
 
+/// The most moves that get a warning each.
+const MOVES_NAMED: usize = 8;
+
 impl Stall {
     pub fn why(&self) -> String {
         let Self { waits_for, apart, .. } = self;
         match waits_for.join(", ") {
             _ if !apart.is_empty() => format!("{} cannot reach each other's peer ports", apart.join(", ")),
+            _ if let Some(cold) = &self.cold => format!("it {cold}"),
             names if names.is_empty() => "its members answer, but have certified nothing".into(),
             names => format!("it waits for {names}"),
         }
@@ -80,6 +84,8 @@ impl Survey {
                 mute.join(", ")
             )
         });
-        unfit.chain(short).chain(self.clock_faults().into_values()).collect()
+        let moves = self.waiting_moves().into_iter().take(MOVES_NAMED);
+        let moves = moves.map(|(committee, why)| format!("committee {committee} {why}"));
+        unfit.chain(short).chain(moves).chain(self.clock_faults().into_values()).collect()
     }
 }

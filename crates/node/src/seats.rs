@@ -50,13 +50,16 @@ pub struct Seat {
     /// Whether it holds the committee's state as a member, and is not just learning it.
     pub votes: bool,
     pub gated: bool,
-    /// Whether it is gated on data that is a copy, which no operator has confirmed.
+    /// Whether it is gated on data that is a copy.
     pub copied: bool,
     /// The latest charter that it knows, if its log ends before that.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub unreached: Option<Charted>,
     /// The members whose answers it lacks.
     pub waits_for: Vec<PublicKey>,
+    /// What it waits for outside its committee.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub awaits: Option<keelway_core::Awaited>,
     /// The last index of its log.
     pub last_index: u64,
     /// If it leads, the last index that it knows each voter to have checked and flushed.
@@ -79,7 +82,9 @@ impl Seats {
         } = status;
         clock_faults.truncate(LISTED_CLOCK_FAULTS);
         let (total, leads) = (replicas.len(), replicas.iter().filter(|replica| replica.leads).count());
-        replicas.sort_by_key(|replica| (replica.leader.is_some() && !replica.gated, replica.committee.len()));
+        replicas.sort_by_key(|replica| {
+            (replica.leader.is_some() && !replica.gated && replica.awaits.is_none(), replica.committee.len())
+        });
         let mut unreached = BTreeMap::from_iter(unreached.into_iter().map(|one| (one.committee, one)));
         let seat = |replica: ReplicaStatus| {
             let is_voter = replica.members.contains(&node) || replica.outgoing.contains(&node);
@@ -96,6 +101,7 @@ impl Seats {
                 gated: replica.gated,
                 copied: replica.copied,
                 waits_for: replica.waits_for,
+                awaits: replica.awaits,
                 last_index: replica.last_index,
                 stored: replica.stored,
             })

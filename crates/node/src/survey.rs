@@ -37,12 +37,14 @@ pub struct Committee {
     pub leader: Option<PublicKey>,
     /// The members that have answered for it, and whether each is gated.
     present: BTreeMap<PublicKey, bool>,
-    /// Those among them whose data is an unconfirmed copy.
+    /// Those among them whose data is a copy.
     copied: BTreeSet<PublicKey>,
     /// And those whose logs end before a charter that they know.
     outrun: BTreeSet<PublicKey>,
     /// The members whose answers another member lacks.
     pub(crate) unheard: BTreeSet<PublicKey>,
+    /// What a member waits for outside the committee.
+    awaits: Option<keelway_core::Awaited>,
     /// The highest index in any member's log.
     pub last_index: u64,
     /// How far its leader knows each voter to have stored. It is empty if no leader has answered for it.
@@ -101,7 +103,7 @@ impl Committee {
         2 * half.iter().filter(|member| self.copied.contains(member)).count() > half.len()
     }
 
-    /// The members that run on copies, if they are too many to go on without an operator's word.
+    /// The members that run on copies, if they are too many to go on without a decree.
     fn blocking_copies(&self) -> impl Iterator<Item = &PublicKey> {
         let blocks = self.is_mostly_copies(&self.members) || self.is_mostly_copies(&self.outgoing);
         self.copied.iter().filter(move |_| blocks)
@@ -142,7 +144,7 @@ pub struct Stall {
     /// Members that would be enough, but cannot reach each other.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub apart: Vec<String>,
-    /// The members that run on copies of their data, if they are too many to go on without an operator's word.
+    /// The members that run on copies of their data, if they are too many to go on without a decree.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub copied: Vec<String>,
     /// The members that run on copies, if they would count once the absent members were back, with no operator's word.
@@ -151,6 +153,9 @@ pub struct Stall {
     /// The members that answer, if all their logs end before a change of members that is known to have happened.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub outrun: Vec<String>,
+    /// What it waits for outside itself, if all its members are back from a cold start.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub cold: Option<String>,
 }
 
 impl Survey {
@@ -197,6 +202,7 @@ impl Survey {
                 }
                 committee.aims.extend((!seat.aim.is_empty()).then(|| seat.aim.clone()));
                 committee.unheard.extend(&seat.waits_for);
+                committee.awaits = seat.awaits.clone().or(committee.awaits.take());
                 // A deposed leader may not know it yet. Its successor has stored more.
                 if seat.leads && seat.stored.values().max() >= committee.stored.values().max() {
                     (committee.leader, committee.stored) = (Some(*node), seat.stored.clone());
@@ -299,6 +305,15 @@ impl Survey {
         faults.into_iter().map(|fault| (fault.node(), fault.explain(|key| self.name(key)))).collect()
     }
 
+    /// The committees whose moves wait for something outside them, each with the rest of a sentence that says what.
+    pub fn waiting_moves(&self) -> BTreeMap<Prefix, String> {
+        let waits = |(prefix, committee): (&Prefix, &Committee)| {
+            let awaited = committee.awaits.as_ref().filter(|awaited| !awaited.is_cold())?;
+            Some((*prefix, awaited.explain(|node| self.name(node))))
+        };
+        self.committees.iter().filter_map(waits).collect()
+    }
+
     /// How many committees lack a member.
     pub fn degraded(&self) -> usize {
         let lacks = |one: &&Committee| one.members.iter().any(|member| self.is_gated(one, member).is_none());
@@ -342,11 +357,15 @@ impl Survey {
                 let members = members.filter(|member| coming_state(member) == wanted);
                 Vec::from_iter(members.map(|member| self.name(member)).collect::<BTreeSet<_>>())
             };
+            let cold = committee.awaits.as_ref().filter(|awaited| awaited.is_cold());
+            let needs_no_vouch = cold.map_or(has_quorum(false), |awaited| {
+                matches!(awaited, keelway_core::Awaited::Listening | keelway_core::Awaited::Decree)
+            });
             let is_outrun = committee.outrun.len() == committee.present.len();
             let outrun =
                 || committee.outrun.iter().filter(|_| is_outrun).map(|member| self.name(member)).collect();
             let vouch = || {
-                if !is_outrun && has_quorum(true) && !has_quorum(false) && copied().is_empty() {
+                if !is_outrun && has_quorum(true) && !needs_no_vouch && copied().is_empty() {
                     let is_copy = |name: &String| committee.copied.iter().any(|one| self.name(one) == *name);
                     names(Some(true)).into_iter().filter(|name| !is_copy(name)).collect()
                 } else {
@@ -358,7 +377,8 @@ impl Survey {
                 let copies = committee.copied.iter().filter(|member| waits && state(member) == Some(true));
                 copies.map(|member| self.name(member)).collect()
             };
-            let serves = has_quorum(false) && committee.trial.is_none_or(|trial| trial.certified);
+            let serves =
+                has_quorum(false) && cold.is_none() && committee.trial.is_none_or(|trial| trial.certified);
             (!serves || short_aims().next().is_some()).then(|| Stall {
                 committee: *prefix,
                 waits_for: names(None),
@@ -367,6 +387,7 @@ impl Survey {
                 copied: copied(),
                 restored: restored(),
                 outrun: outrun(),
+                cold: cold.map(|awaited| awaited.explain(|node| self.name(node))),
             })
         };
         self.committees.iter().filter_map(stall).collect()
@@ -405,6 +426,7 @@ impl Survey {
                     copied: Vec::new(),
                     restored: Vec::new(),
                     outrun: Vec::new(),
+                    cold: None,
                 }
             })
         };

@@ -46,6 +46,7 @@ impl Args {
             out.json(
                 &json!({"network": context.network()?, "stalled": stalls, "degraded": degraded, "down": down,
                              "unlisted": unlisted, "unsurveyed": survey.unsurveyed(),
+"waiting_moves": survey.waiting_moves(),
                              "unfit": survey.unfit(), "clock_faults": Vec::from_iter(survey.clock_faults().values()),
                              "roster_size": survey.roster.as_ref().map(|roster| roster.size),
                              "nodes": rows, "committees": committees.collect::<Value>()}),
