@@ -4,7 +4,7 @@ use crate::commands::eventually;
 use crate::leaving::keep_still;
 use crate::shell::{Shell, text};
 
-/// The roster's only member is restored from before `lost` admissions, and takes `new` others. node2 keeps its data.
+/// The roster's only member is recovered from before `lost` admissions, and takes `new` others. node2 keeps its data.
 fn outlives_a_restore(lost: usize, new: usize) {
     let shell = Shell::offline();
     shell.ok("keelway dev --detach --nodes 1; keelway dev add 1; cp home/dev/keys/*.key home/keys");
@@ -24,16 +24,13 @@ fn outlives_a_restore(lost: usize, new: usize) {
     let stop =
         |node: &str| shell.ok(&format!("cd home/dev/{node}; kill $(cat node.pid); flock node.pid true"));
     stop("node1");
-    shell.ok("cp -a home/dev/node1/data backup; keelway dev start node1");
+    shell.ok("keelway node backup old.kwb --config home/dev/node1/node.toml; keelway dev start node1");
     admit("lost", lost);
     agree();
     stop("node2");
     stop("node1");
-    shell.ok("rm -r home/dev/node1/data; mv backup home/dev/node1/data");
-    // Without its mark the backup can arrive, as an image would.
-    shell.ok(": >home/dev/node1/data/origin");
-    let _node =
-        shell.start("keelway node run --config home/dev/node1/node.toml --notes notes --arrive 2>log");
+    shell.ok("keelway dev start node1 --new-disk; keelway recover plan old.kwb --lost node2 --out plan");
+    shell.ok("keelway sign plan --key steward; keelway recover apply plan");
     admit("new", new);
     for _ in 0..2 {
         shell.ok("keelway dev start node2");
