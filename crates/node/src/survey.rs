@@ -314,9 +314,9 @@ impl Survey {
         self.committees.iter().filter_map(waits).collect()
     }
 
-    /// How many committees lack a member.
+    /// How many committees lack a member. An outgoing one counts, since quorums need that half until the move ends.
     pub fn degraded(&self) -> usize {
-        let lacks = |one: &&Committee| one.members.iter().any(|member| self.is_gated(one, member).is_none());
+        let lacks = |one: &&Committee| one.everyone().any(|member| self.is_gated(one, member).is_none());
         self.committees.values().filter(lacks).count()
     }
 

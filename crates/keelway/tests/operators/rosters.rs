@@ -96,8 +96,8 @@ fn members_find_each_other_at_addresses_that_a_restored_roster_has_lost() {
             |at: usize| format!("$(curl -sf {}/status | jq -e .roster_size)", text(&nodes[at]["admin"]));
         (3..6).for_each(|at| eventually(&shell, &format!(r#"[ "{}" = "{}" ]"#, size(0), size(at))));
     };
-    shell.ok(r"keelway dev stop
-         for at in 1 2 3; do cp -a home/dev/node$at/data node$at; keelway dev start node$at; done
+    ["node4", "node5", "node6"].into_iter().for_each(|node| crate::health::kill(&shell, node));
+    shell.ok(r"keelway node backup old.kwb --config home/dev/node1/node.toml
          for at in 4 5 6; do
            settings=home/dev/node$at/node.toml
            sed -i '/^\[peers\]/,/^listen/s/127\.0\.0\.1:/127.0.0.2:/' $settings
@@ -106,9 +106,11 @@ fn members_find_each_other_at_addresses_that_a_restored_roster_has_lost() {
          done
          keelway dev --detach");
     agree();
-    shell.ok("keelway dev stop
-         for at in 1 2 3; do rm -r home/dev/node$at/data; mv node$at home/dev/node$at/data; done
-         keelway dev --detach");
+    ["node1", "node2", "node3"].into_iter().for_each(|node| crate::health::kill(&shell, node));
+    shell.ok("for at in 1 2 3; do keelway dev start node$at --new-disk; done");
+    let at = |at: usize| format!("--at node{}={}", at + 1, text(&nodes[at]["url"]));
+    shell.ok(&format!("keelway recover plan old.kwb {} {} {} --out plan", at(3), at(4), at(5)));
+    shell.ok("keelway sign plan --key steward; keelway recover apply plan");
     agree();
     // A block returns once the index is on disk, and with it the restored roster.
     shell.ok("for at in 4 5 6; do keelway node block steward --config home/dev/node$at/node.toml; done");

@@ -224,13 +224,16 @@ fn a_move_ends_only_once_the_roster_holds_it() {
 fn a_leader_that_may_not_write_to_the_roster_has_another_record_its_move() {
     needs("core.retired_leaders_hand_over_their_moves", STUCK, || {
         let (mut stage, child) = apart_from_the_roster(&[A])?;
-        stage.tell("the stewards bar A, whose committee is then moved off it");
+        stage.cut(&[A, B], &[G, H, I]);
+        try_move(&mut stage, child, &[B])?;
+        stage.tell("the stewards bar A before it has reached the roster");
         let (user, roster) = (stage.via(G), stage.roster.clone());
         let bar = keelway_format::Change::Revoke {
             keys: vec![stage.key_of(A)],
             grants: keelway_format::Grants::Stand,
         };
         stage.save(user, roster.ns, &roster.owner, keelway_format::Action::change(bar))?;
+        stage.isolate_instead(&[]);
         stage.insist("the end of the move", |world| has_moved(world, child))?;
         stage.bid(G, "on the new member")?;
         stage.end()
@@ -410,6 +413,7 @@ fn so_must_half_of_each_earlier_list() {
         let mut stage = without_outsiders()?;
         stage.join(G, A)?;
         let images = images(&mut stage)?;
+        stage.isolate(&[G]);
         [D, E, F].into_iter().try_for_each(|node| stage.join(node, A))?;
         stage.bid(A, "after the listings")?;
         move_past(stage, &images, &[G])

@@ -23,7 +23,7 @@ const PATIENCE: Duration = Duration::from_secs(5);
 /// A node rests this long between reads for each node in the network, which bounds the reads of all.
 const REST_PER_NODE: Duration = Duration::from_millis(2);
 const RETRY_DOUBLINGS: u32 = 8;
-/// The longest wait after a failure, while a committee cannot go on without a read.
+/// The longest wait after a failure, while a committee cannot go on without the errand.
 const URGENT_RETRY: Duration = Duration::from_secs(1);
 
 struct Errand {
@@ -42,7 +42,7 @@ pub(crate) struct Errands {
     sought_size: Seq,
     /// When the next errand may start, or when to poll the one that is open.
     due: Duration,
-    /// The same for a read that a committee waits for.
+    /// The same for an errand that a committee waits for.
     urgent_due: Duration,
 }
 
@@ -67,10 +67,10 @@ impl Errands {
 
     pub fn deadline(&self, host: &Host) -> Option<Duration> {
         let folded = &host.control.folded;
-        if !self.is_open() && folded.readings.is_wanted() {
+        if !self.is_open() && (folded.readings.is_wanted() || !folded.readings.urgent.is_empty()) {
             return Some(self.urgent_due);
         }
-        (self.is_open() || is_behind(host) || !folded.readings.urgent.is_empty()).then_some(self.due)
+        (self.is_open() || is_behind(host)).then_some(self.due)
     }
 
     /// Takes the gateway's replies, and returns what to feed the node.
