@@ -117,9 +117,11 @@ fn a_clearance_is_good_only_for_the_starts_that_it_names() {
         let (mut stage, child) = apart_from_the_roster(&FORMER)?;
         stage.make_leader(child, A)?;
         stage.tell("A gets a clearance for B and C, and is then left behind");
-        cut_power(&mut stage, &[B, C]);
-        stage.bid(A, "after the cut")?;
-        stage.make_leader(child, A)?;
+        let present = images(&mut stage)?;
+        stage.bid(A, "which B and C forget")?;
+        put_back(&mut stage, &[B, C], &present);
+        stage.bid(A, "after their reboots")?;
+        expect(stage.leader(child) == Some(A), "A still leads")?;
         let images = images(&mut stage)?;
         stage.isolate(&[A]);
         stage.bid(B, "on B and C")?;
@@ -223,9 +225,10 @@ fn a_move_ends_only_once_the_roster_holds_it() {
 #[test]
 fn a_leader_that_may_not_write_to_the_roster_has_another_record_its_move() {
     needs("core.retired_leaders_hand_over_their_moves", STUCK, || {
-        let (mut stage, child) = apart_from_the_roster(&[A])?;
-        stage.cut(&[A, B], &[G, H, I]);
-        try_move(&mut stage, child, &[B])?;
+        let (mut stage, child) = apart_from_the_roster(&FORMER)?;
+        stage.make_leader(child, A)?;
+        stage.cut(&[A, B, C, D], &[G, H, I]);
+        try_move(&mut stage, child, &[B, C, D])?;
         stage.tell("the stewards bar A before it has reached the roster");
         let (user, roster) = (stage.via(G), stage.roster.clone());
         let bar = keelway_format::Change::Revoke {
