@@ -11,7 +11,7 @@ loses a committed entry, and the model does it in 5 steps.
 Each start draws a start ID, unless a note outside the data folder proves that the disk is the one last used. A member is gated
 until it knows that an entry *rejoin(member, start ID)* is committed. A quorum is a majority of ungated members, or else every member,
 unless a majority of them [run on copies of their data](bugs/restored-ex-members-fork.md).
-Rejoins are part of the configuration, so catch-up and carve-outs carry them with no code of their own.
+Such a quorum also needs a [clearance](cold-starts.md). Rejoins are part of the configuration, so catch-up and carve-outs carry them with no code of their own.
 
 | Simpler option | How it fails |
 |---|---|

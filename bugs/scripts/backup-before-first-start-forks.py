@@ -36,7 +36,11 @@ with Network(size=1, before_start=prepare) as net:
     if "--no-pause" not in sys.argv:
         for node in others:
             node.child.send_signal(signal.SIGSTOP)
-    first.start() or setup_failed("it did not start")
+    if not first.start():
+        "--new-disk" in first.log() or setup_failed("it did not start")
+        print("it refuses the backup, and is given a new disk as it says")
+        shutil.rmtree(first.folder / "data")
+        first.start("--new-disk") or setup_failed("it did not start on a new disk")
     via = ("--node", first.url, "--timeout", "4s")
     time.sleep(4)
     print("create:", net.run("ns", "create", "orders", *via)[:2])

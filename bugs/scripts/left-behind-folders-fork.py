@@ -22,6 +22,7 @@ with Network() as net:
     olds, news = net.nodes, [Node(net, f"{node.name}-new") for node in net.nodes]
     for old, new in zip(olds, news):
         old.stop()
+        net.ok("node", "depart", "--config", old.folder / "node.toml")
         shutil.copytree(old.folder, new.folder)
         net.ok(
             "node",
@@ -45,9 +46,7 @@ with Network() as net:
             cwd=new.folder,
         )
     for new in news:
-        new.start() or setup_failed(new.log()[-300:])
-        # The moved folders are copies, and the operator's word that the old ones will never run again proves wrong.
-        net.text("node", "confirm-restore", "--config", new.folder / "node.toml")
+        new.start("--arrive") or setup_failed(new.log()[-300:])
     for old, new in zip(olds, news):
         net.ok(
             "node", "add", new.folder / "card.toml", "--key", f"op-{old.name}", "--node", new.url, "--timeout", "30s"

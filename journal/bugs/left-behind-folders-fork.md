@@ -12,6 +12,10 @@ Nodes that move one at a time did not fork, since the log of a later mover gates
 
 ## The fix
 
+`keelway node depart` disables a folder before it is copied, and only a copy of it can start ([cold starts](../cold-starts.md)). Both scripts pass, and `a_folder_that_has_departed_runs_only_as_a_copy_that_arrives` tests it. The rest of this page is about the first fix, which 0.4.0 had and which is gone.
+
+## The first fix
+
 Only the moved node knows of the move, so it has to speak first. A move of most of a committee needs `node confirm-restore`. That command now also saves, in `moves.json`, the address at which the copy's roster had the node, and counts the confirmed copies in the folder's history.
 From then on the node dials that address four times a second. A node that restarts neither stands nor votes for its first second, though it follows a leader at once, since that shows a committee which runs already.
 It exits, then or later, for a caller that proves its own key, has more confirmed copies behind it, and has a roster that is no older. The last condition lets an operator take an old folder into use again.

@@ -1,7 +1,7 @@
 # One backup with the longest log stopped a committee until it was confirmed
 
 Scripts: none
-State: open after a failed attempt
+State: fixed
 
 The simulator found it, in seeds 123001115, 125110618 and 127000115. One member of three had missed a child's birth, and so had an empty replica. Another was put back from a backup that held one entry more than the third member had. The child then elected nobody, though only a minority had been restored. Nothing was lost.
 
@@ -26,3 +26,7 @@ An image leaves no trace, so no rule that goes by the votes can tell the two cas
 Three more scripts there show what each looser form would give back: one with an empty replica of a restored node, one with empty replicas alone, and one with a gated voter in place of the ungated one.
 
 A fix would need word from outside the votes that the committee has not moved, which is what the confirmation gives.
+
+## The fix
+
+A [clearance](../cold-starts.md) is that word. The rule about empty replicas is gone, and both scripts in `traps/late_seats.rs` pass.
