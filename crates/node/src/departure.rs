@@ -37,8 +37,9 @@ pub fn take_as_departed(data: &Path) -> Result<bool> {
 }
 
 /// What a start is to take these files for. The start's own mark then ends the departure.
-pub(crate) fn provenance(data: &Path, arrives: bool) -> Result<Provenance> {
-    let (shown, is_copy) = (data.display(), origin::is_copy(data)?);
+/// `is_founder` says that the founding policy gives the node a seat.
+pub(crate) fn provenance(data: &Path, arrives: bool, is_founder: bool) -> Result<Provenance> {
+    let (shown, is_copy, has_run) = (data.display(), origin::is_copy(data)?, origin::has_run(data)?);
     match origin::last_use(data)? {
         Use::Departed if !is_copy => bail!(
             "{shown} has departed, and must not run again. Start a copy of it with --arrive, and delete this folder"
@@ -51,7 +52,12 @@ pub(crate) fn provenance(data: &Path, arrives: bool) -> Result<Provenance> {
         // Releases before 0.5.0 had no way to depart.
         Use::Departed | Use::Unknown if arrives => Ok(Provenance::Arrival),
         _ if !is_copy => Ok(Provenance::Original),
-        _ if !origin::has_run(data)? => Ok(Provenance::Arrival),
+        _ if !has_run && (arrives || !is_founder) => Ok(Provenance::Arrival),
+        // It would take its founding seats again, and may know of no node that could say that they have moved.
+        _ if !has_run => bail!(
+            "{shown} is a copy of a founder's folder that had never run. If this node has never run anywhere, start it \
+             with --arrive. Otherwise empty the folder, which holds no data, and start it with --new-disk"
+        ),
         _ if arrives => bail!(
             "{shown} cannot arrive, since it was copied before its original had departed. Run `keelway node depart` \
              on the original and copy that again, or leave out --arrive to start this as a backup"
@@ -90,7 +96,7 @@ mod tests {
 
         /// What a start makes of a folder, without `--arrive` and with it.
         fn starts(&self, name: &str) -> [Option<Provenance>; 2] {
-            [false, true].map(|arrives| provenance(&self.at(name), arrives).ok())
+            [false, true].map(|arrives| provenance(&self.at(name), arrives, true).ok())
         }
     }
 

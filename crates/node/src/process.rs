@@ -86,6 +86,8 @@ fn run(config: Config, start: Start, host: Host) -> Result<()> {
     drop(runtime.block_on(async { signal(SignalKind::hangup()) })?);
     let directory = runtime.block_on(join::network(&config))?;
     let (node, network, founding) = (key.public(), directory.network(), directory.founding().clone());
+    let is_founder =
+        directory.charters().flat_map(|charter| &charter.members).any(|member| member.node == node);
     drop(directory);
     let _entered = runtime.enter();
     // TLS takes about 50 ms to seed its generator. Better now, beside recovery, than in a handshake.
@@ -108,11 +110,11 @@ fn run(config: Config, start: Start, host: Host) -> Result<()> {
         Ok((Node::open(config, &disk, rand::random(), clock.now())?, disk))
     };
     if start.new_disk {
-        let provenance = departure::provenance(&config.data, start.arrive)?;
+        let provenance = departure::provenance(&config.data, start.arrive, is_founder)?;
         let check = || open(provenance).and_then(|(_, disk)| Scrubber::check_all(&disk));
         replace_disk(&config, node, confirm_damage(check))?;
     }
-    let provenance = departure::provenance(&config.data, start.arrive)?;
+    let provenance = departure::provenance(&config.data, start.arrive, is_founder)?;
     let (core, disk) = open(provenance).with_context(|| config.data.display().to_string())?;
     let marker = origin::Marker::new(&config.data)?;
 

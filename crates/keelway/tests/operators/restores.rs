@@ -24,14 +24,15 @@ fn a_network_that_is_restored_whole_waits_and_takes_no_vouch() {
 }
 
 #[test]
-fn a_backup_from_before_the_first_start_is_no_copy() {
+fn a_founders_folder_that_was_copied_before_its_first_start_must_arrive() {
     let shell = Shell::offline();
     shell.ok(r#"keelway key new acme; mkdir notes
           keelway node init --name one --site here --operator acme --notes notes --peers-advertise 127.0.0.1:1 \
               --peers-listen 127.0.0.1:0 --clients-listen 127.0.0.1:0 --admin-listen 127.0.0.1:0
           keelway network found card.toml --stewards acme
           sleep 0.05; cp -r data backup; rm -r data; mv backup data"#);
-    let _node = shell.start("keelway node run --config node.toml 2>log");
+    shell.fails(1, "timeout 30 keelway node run --config node.toml", "had never run");
+    let _node = shell.start("keelway node run --config node.toml --arrive 2>log");
     shell.ok("for try in $(seq 200); do grep -q 'leading committee' log && exit; sleep 0.3; done; false");
     shell.ok("! grep 'data is a copy' log");
 }
