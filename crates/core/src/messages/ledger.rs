@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 pub(crate) const LEAP: Term = 1 << 20;
 /// Begins a [`Birth`]. Releases up to 0.4.0 began it with a term or a generation, which was never this high.
 const BIRTH_OF_0_5: u64 = u64::MAX;
-/// Begins a [`Ledger`]. Releases up to 0.4.0 began it with a time, or with `u64::MAX`.
+/// Begins a [`Ledger`] that has joints. Any other begins as in 0.4.0: with a time, or with `u64::MAX`.
 const LEDGER_OF_0_5: u64 = u64::MAX - 1;
 
 #[derive(Clone, Debug, Default)]
@@ -37,7 +37,9 @@ pub(crate) struct Ledger {
 impl BorshSerialize for Ledger {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         let Self { time, early, aim, pinned, next_number, births, joints } = self;
-        (LEDGER_OF_0_5, joints).serialize(writer)?;
+        if *joints != [Time(0); 2] {
+            (LEDGER_OF_0_5, joints).serialize(writer)?;
+        }
         early.write_with(*time, writer)?;
         (aim, pinned, next_number, births).serialize(writer)
     }
@@ -137,6 +139,15 @@ impl Birth {
 mod tests {
     use super::*;
     use keelway_format::{decode, encode};
+
+    #[test]
+    fn a_ledger_keeps_its_joints() {
+        for joints in [[Time(0); 2], [Time(0), Time(4)]] {
+            let read: Ledger =
+                decode(&encode(&Ledger { time: Time(5), joints, ..Ledger::default() })).unwrap();
+            assert_eq!((read.time, read.joints), (Time(5), joints));
+        }
+    }
 
     #[test]
     fn a_birth_keeps_its_term_apart_from_its_generation_and_those_of_0_4_0_are_read() {
