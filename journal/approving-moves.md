@@ -43,6 +43,8 @@ Members keep consents in memory only. If they all restart before the move begins
 
 A shrink needs the namespace's policy, so the judgement wakes the namespace and says "busy". The next review came ten seconds later, when it was asleep again, and the committee never shrank. An existing script caught that. A busy judgement now brings the next review forward.
 
+The first planner called a move off whenever a further plan was refused. With two drained members and one acceptable spare, it aimed at that spare, was refused the second, called off the first, and began again, 50 times a second. A storm found it. Now only a move that is itself refused, or whose newcomer must go, is called off.
+
 ## What is left
 
 A joint entry of 0.4.0 has no approvals. A member takes it if its charter is certified, or if it would approve the move itself. One that is neither waits until a majority that holds it is running, since a lone leader's word for it looks exactly like the attack.

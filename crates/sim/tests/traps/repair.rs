@@ -48,7 +48,7 @@ impl Stage {
         replicas.into_iter().all(|replica| replica.generation == 0 && replica.learners.is_empty())
     }
 
-    fn set(&mut self, node: usize, standing: Standing) -> Verdict {
+    pub fn set(&mut self, node: usize, standing: Standing) -> Verdict {
         let (user, key) = (self.via(A), self.operator_keys[node].clone());
         let (roster, record) = (self.roster.ns, Record::Standing(self.key_of(node), standing));
         self.save(user, roster, &key, record.action()).map(drop)

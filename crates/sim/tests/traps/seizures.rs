@@ -187,6 +187,24 @@ fn a_move_that_its_members_no_longer_approve_is_called_off() {
 }
 
 #[test]
+fn a_move_goes_on_though_the_one_after_it_cannot_be_approved() {
+    holds(|| {
+        let mut stage = stage(6)?;
+        for node in [B, C] {
+            stage.hosts[node].withholds = vec!["Approved"];
+            stage.set(node, keelway_roster::Standing::Drained)?;
+        }
+        stage.run_for(DEAD_AFTER)?;
+        stage.take_letters();
+        stage.run_for(DEAD_AFTER)?;
+        expect(!stage.take_letters().iter().any(|letter| letter.kind == "Dismiss"), "the newcomer stays")?;
+        stage.hosts[B].withholds.clear();
+        stage.await_members(root(), |members| members.contains(&F))?;
+        stage.end()
+    });
+}
+
+#[test]
 fn a_member_that_would_not_approve_follows_a_move_that_the_others_did() {
     holds(|| {
         let mut stage = stage(5)?;

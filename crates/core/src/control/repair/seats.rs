@@ -81,7 +81,8 @@ impl Review<'_> {
         true
     }
 
-    /// The best plan that the members can approve. One that they no longer can is called off.
+    /// The best plan that the members can approve. A move is called off once they no longer can, or if a newcomer must
+    /// go and no other node may take its place.
     fn approvable_plan(
         &mut self,
         lead: &Lead,
@@ -90,8 +91,11 @@ impl Review<'_> {
         tidy: bool,
         host: &mut Host,
     ) -> Option<(Plan, &'static str)> {
-        let mut favoured = Vec::new();
+        let (present, aim) = (&replica.raft.config().voters, replica.aimed_at());
+        let (mut favoured, mut has_unfit_newcomer) = (Vec::new(), false);
         while let Some((plan, why)) = self.plan(lead, replica, (scale, tidy), &favoured, host) {
+            has_unfit_newcomer |=
+                aim.iter().any(|one| !present.contains(one) && !plan.members.contains(&one.node));
             match replica.judge_move(&plan.members, host) {
                 Ok(()) => return Some((plan, why)),
                 Err(CommandError::NeedsConsent(operator)) if !favoured.contains(&operator) => {
@@ -104,7 +108,6 @@ impl Review<'_> {
             }
         }
         let nodes = |members: &[Member]| Vec::from_iter(members.iter().map(|member| member.node));
-        let (present, aim) = (&replica.raft.config().voters, replica.aimed_at());
         let is_hopeless = |host: &mut Host| {
             matches!(
                 replica.judge_move(&nodes(aim), host),
@@ -113,7 +116,7 @@ impl Review<'_> {
         };
         let is_under_way = aim.len() != present.len() || aim.iter().any(|member| !present.contains(member));
         (is_under_way
-            && (!favoured.is_empty() || is_hopeless(host))
+            && (has_unfit_newcomer || is_hopeless(host))
             && rule("core.unapprovable_moves_are_called_off"))
         .then(|| {
             (Plan { members: nodes(present), newcomers: Vec::new() }, "the members cannot approve the move")
