@@ -158,8 +158,12 @@ pub fn seeds() -> Vec<(&'static str, Vec<u8>)> {
 
     seeds.push(("reply", vectors("eras", "replies", "/bytes").concat()));
     seeds.extend(vectors("eras", "files", "/bytes").into_iter().map(|file| ("file", file)));
-    let proofs = vectors("eras", "steps", "/bytes").into_iter().filter_map(|bytes| decode::<DecreeProof>(&bytes).ok());
-    seeds.push(("decree", proofs.filter_map(|proof| Decree::of(&proof.write)).flat_map(|decree| encode(&decree)).collect()));
+    let proofs =
+        vectors("eras", "steps", "/bytes").into_iter().filter_map(|bytes| decode::<DecreeProof>(&bytes).ok());
+    seeds.push((
+        "decree",
+        proofs.filter_map(|proof| Decree::of(&proof.write)).flat_map(|decree| encode(&decree)).collect(),
+    ));
     let life = published_writes().into_iter().flat_map(|write| encode(&Request::Write { tag: 1, write }));
     seeds.push(("request", life.collect()));
     seeds.push(("file", encode(&(DIRECTORY.founding(), support::move_away(DIRECTORY.network()).to_vec()))));
