@@ -54,7 +54,7 @@ impl Host {
             key: node_key(number as u32),
             founding: FOUNDING.clone(),
             tuning: Tuning::default(),
-            is_copy: false,
+            provenance: keelway_core::Provenance::Original,
         };
         let now = Now { elapsed: Duration::ZERO, wall: START };
         let node = Node::open(config, &disk, [number as u8; 32], now)?;
