@@ -69,6 +69,19 @@ A kept child's birth also names an index and a term of its old parent. A new par
 A lost entry may have lifted a retention, and a trim cannot be undone. Pausing it only while a namespace is frozen would be no use, because it would run in the second between the `Resume` and the owner's repeated change. So it also rests while the namespace is shut.
 Meanwhile the leader keeps the floor that it would propose in memory, and tells readers that one. It is the only floor that can fall.
 
+## The rules and their scripts
+
+| Rule | Without it | Switch |
+|---|---|---|
+| A decree replaces every committee under its prefix, known or not | A child that no backup knew saves on | `core.decrees_spread` |
+| It keeps each child that works | The plan is refused by the child's members | `recover.living_children_are_kept` |
+| The roster and all former members hold it before the era begins | Old disks are cleared; a crash revives a replica | `recover.decrees_are_recorded_first`, `core.decrees_are_synced` |
+| The plan lacks nothing that they hold | A saved write is missing | `recover.seeds_are_checked_again`, `recover.stopped_nodes_are_heard_again` |
+| Only the decree's starts are ungated | Members that were put back give a number twice | `core.decrees_name_their_starts` |
+| A node stops, archives and forgets | A survivor saves on; two histories mix | `core.decrees_stop_replicas`, `core.cleared_ranges_are_archived`, `core.cleared_ranges_are_forgotten` |
+| A recovered roster clears nobody until it holds the handovers and its decree | A moved committee's former members save writes | `recover.rosters_take_handovers`, `core.rosters_wait_for_their_decree` |
+| A namespace is frozen | Numbers are reused unasked; a retention drops entries | `recovered-namespaces-freeze`, `resume-names-its-era`, `core.frozen_namespaces_keep_their_entries` |
+
 ## What the scripts found
 
 The first recovery from end to end worked, and then hung the simulator: a loop over `0..generation` takes 2^32 turns in era 1.

@@ -120,9 +120,14 @@ fn a_retention_whose_end_may_be_lost_withholds_entries_and_drops_none_until_the_
         stage.run_for(ms(90_000))?;
         expect(stage.floor(user, &app)? > 3, "the aged bid is withheld")?;
         stage.resume(user, &app, 1, false)?;
-        stage.run_for(ms(30_000))?;
+        for text in ["older", "newer"] {
+            stage.run_for(ms(20_000))?;
+            stage.save(user, app.ns, &app.owner, Action::data(text))?;
+        }
+        stage.run_for(ms(50_000))?;
+        stage.expect_log(G, &app, &["newer"])?;
         stage.change(Change::SetRetention(Retention::default()))?;
-        stage.expect_log(G, &app, &["first"])?;
+        stage.expect_log(G, &app, &["first", "older", "newer"])?;
         stage.tell("a retention runs once the namespace is open");
         stage.change(Change::SetRetention(retention))?;
         stage.run_for(ms(30_000))?;

@@ -6,6 +6,7 @@ mod freezing;
 mod histories;
 mod latecomers;
 mod losses;
+mod rosters;
 mod seating;
 mod storing;
 

@@ -1,0 +1,71 @@
+//! What the roster must hold, so that it clears no old disks of a replaced or moved committee.
+
+use super::*;
+use keelway_marks::without_rule;
+use keelway_protocol::Outcome;
+use std::collections::BTreeSet;
+
+const REVIVED: &str = "old disks save nothing";
+
+/// A, B and C start after a reboot, and can reach only the roster's members.
+fn revive(stage: &mut Stage, roster: &[usize]) -> Verdict {
+    let others =
+        Vec::from_iter(stage.nodes().filter(|node| ![A, B, C].contains(node) && !roster.contains(node)));
+    stage.cut(&[A, B, C], &others);
+    [A, B, C].into_iter().for_each(|node| stage.start(node));
+    stage.run_for(ms(20_000))?;
+    expect(!matches!(stage.try_bid(A, "revived")?, Outcome::Saved(_)), REVIVED)
+}
+
+#[test]
+fn a_replaced_committee_that_starts_cold_finds_its_decree_in_the_roster() {
+    needs("recover.decrees_are_recorded_first", REVIVED, || {
+        without_rule("core.decrees_spread", || {
+            let mut stage = staged(two_committees(9), right())?;
+            [A, B, C].into_iter().for_each(|node| stage.cut_power(node));
+            stage.recover_with(PlanInputs { lost: vec![D, E, F], ..Default::default() })?;
+            revive(&mut stage, &[D, E, F])
+        })
+    });
+}
+
+/// The auction moves from A, B and C after the roster's last backup. The roster is recovered from that, on nodes that
+/// know nothing else, and the tool crashes before the roster's `stops_before`th write. Then A, B and C are put back.
+fn after_a_move_that_the_seed_lacks(stops_before: usize) -> Verdict {
+    let mut stage = staged(two_committees(9), right())?;
+    let (backups, images) = (stage.backups(&[D])?, [A, B, C].map(|node| stage.hosts[node].memory.backup()));
+    stage.move_to(left(), &[G, H, I])?;
+    stage.bid(G, "second")?;
+    stage.settle()?;
+    [A, B, C].into_iter().zip(&images).for_each(|(node, image)| stage.restore_image(node, image));
+    stage.cut(&[G, H, I], &[D, E, F]);
+    stage.renew(&[D, E, F])?;
+    let plan = stage.plan_with(PlanInputs { backups, ..Default::default() })?;
+    expect(BTreeSet::from_iter(stage.heirs(&plan, right())) == [D, E, F].into(), "the roster stays put")?;
+    let mut writes = 0..stops_before;
+    _ = Meddler(
+        &mut stage,
+        |_: &mut World, steps: &[&Step]| Ok(!steps.is_empty() || writes.next().is_some()),
+    )
+    .apply_plan(&plan)?;
+    revive(&mut stage, &[D, E, F])?;
+    stage.tell("that bid expires, or it would reach the real committee");
+    stage.run_for(ms(35_000))?;
+    stage.mend();
+    stage.apply(&plan)?;
+    stage.expect_log(A, &stage.app.clone(), &["first", "second"])?;
+    stage.judge_afresh();
+    stage.end()
+}
+
+#[test]
+fn a_recovered_roster_takes_the_handovers_that_the_plan_heard_of() {
+    needs("recover.rosters_take_handovers", REVIVED, || after_a_move_that_the_seed_lacks(usize::MAX));
+}
+
+#[test]
+fn until_its_own_decree_follows_them_it_clears_nobody() {
+    needs("core.rosters_wait_for_their_decree", REVIVED, || {
+        (0..2).try_for_each(after_a_move_that_the_seed_lacks)
+    });
+}
